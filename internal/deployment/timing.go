@@ -1,0 +1,67 @@
+package deployment
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+// RetainedIntervals is the number of intervals for which meters keep their
+// reports and responses: 7 days of 15 minutes. An older pending total expires.
+const RetainedIntervals = 672
+
+// Timing fixes the interval grid, and every protocol timeout scales with it.
+// Interval n covers [n*Interval, (n+1)*Interval) since the Unix epoch.
+type Timing struct {
+	Interval time.Duration `yaml:"interval"`
+	// Cutoff is the time after the close at which fog nodes stop waiting for
+	// missing meters, if the privacy floor is met.
+	Cutoff time.Duration `yaml:"cutoff"`
+	// Deadline is the time after the close by which the outcome is readable.
+	Deadline time.Duration `yaml:"deadline"`
+}
+
+// DefaultTiming returns the timing of a production deployment.
+func DefaultTiming() Timing {
+	return Timing{Interval: 15 * time.Minute, Cutoff: 45 * time.Second, Deadline: 120 * time.Second}
+}
+
+// Validate returns an error that names the first invalid field.
+func (t Timing) Validate() error {
+	switch {
+	case t.Interval < time.Second:
+		return fmt.Errorf("timing.interval is %s, expected at least 1s", t.Interval)
+	case t.Cutoff < 100*time.Millisecond:
+		return fmt.Errorf("timing.cutoff is %s, expected at least 100ms", t.Cutoff)
+	case t.Deadline <= t.Cutoff:
+		return fmt.Errorf("timing.deadline is %s, expected more than timing.cutoff (%s)", t.Deadline, t.Cutoff)
+	}
+	return nil
+}
+
+// IntervalAt returns the number of the interval that contains instant.
+func (t Timing) IntervalAt(instant time.Time) uint32 {
+	return uint32(min(max(instant.Sub(time.Unix(0, 0))/t.Interval, 0), math.MaxUint32))
+}
+
+// StartTime returns the first instant of interval, in UTC.
+func (t Timing) StartTime(interval uint32) time.Time {
+	seconds, nanoseconds := int64(t.Interval/time.Second), int64(t.Interval%time.Second)
+	return time.Unix(int64(interval)*seconds, int64(interval)*nanoseconds).UTC()
+}
+
+// CloseTime returns the first instant after interval, in UTC.
+func (t Timing) CloseTime(interval uint32) time.Time { return t.StartTime(interval).Add(t.Interval) }
+
+// RadioTimeout is the time after which an unanswered datagram counts as lost,
+// and a meter's first retry delay: 3 s by default.
+func (t Timing) RadioTimeout() time.Duration { return t.Cutoff / 15 }
+
+// MaxBackoff is a meter's longest delay between two attempts, jitter included:
+// 30 s by default.
+func (t Timing) MaxBackoff() time.Duration { return t.Deadline / 4 }
+
+// WithholdDelay is the time after the close at which a total below the privacy
+// floor is withheld. It leaves time to commit the outcome by the deadline:
+// 112.5 s by default.
+func (t Timing) WithholdDelay() time.Duration { return t.Deadline - (t.Deadline-t.Cutoff)/10 }

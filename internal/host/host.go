@@ -1,0 +1,36 @@
+// Package host is the boundary between a node and its operating system.
+// Production commands use System. Only the simulator constructs another Host,
+// so no configuration of a production node can inject a fault.
+package host
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Host provides the clock, network and disk of one node.
+type Host struct {
+	// Now returns the wall clock, which may step. Timeouts do not use it.
+	Now func() time.Time
+	// Dial opens every outgoing TCP connection.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// FS holds the node's data directory.
+	FS vfs.FS
+	// DropDatagram reports whether a meter datagram is lost. It may be nil.
+	DropDatagram func(outbound bool) bool
+}
+
+// System returns the Host of the operating system.
+func System() Host {
+	var dialer net.Dialer
+	return Host{
+		Now: time.Now,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", address)
+		},
+		FS: vfs.Default,
+	}
+}

@@ -1,0 +1,124 @@
+// Package keys holds the X25519 identities of meters, fog nodes and the center,
+// and derives every symmetric key from their pairwise secrets.
+package keys
+
+import (
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+)
+
+// Size is the length in bytes of public keys, private keys and symmetric keys.
+const Size = 32
+
+// TagSize is the length in bytes of an authentication tag: HMAC-SHA-256
+// truncated to 96 bits, the tag length of DLMS/COSEM metering traffic.
+const TagSize = 12
+
+// Public is an X25519 public key. Its text form is hexadecimal.
+type Public [Size]byte
+
+// Secret is the X25519 output that two parties share. It is used only through
+// DeriveKey and DeriveBytes.
+type Secret [Size]byte
+
+// Symmetric is a key derived from a Secret for one purpose.
+type Symmetric [Size]byte
+
+// Tag authenticates a message under a Symmetric key.
+type Tag [TagSize]byte
+
+// Private is an X25519 private key.
+type Private struct {
+	key *ecdh.PrivateKey
+}
+
+// Generate returns a private key read from random.
+func Generate(random io.Reader) (*Private, error) {
+	var seed [Size]byte
+	if _, err := io.ReadFull(random, seed[:]); err != nil {
+		return nil, fmt.Errorf("generate private key: %w", err)
+	}
+	return NewPrivate(seed[:])
+}
+
+// NewPrivate returns the private key whose encoding is data.
+func NewPrivate(data []byte) (*Private, error) {
+	key, err := ecdh.X25519().NewPrivateKey(data)
+	if err != nil {
+		return nil, fmt.Errorf("private key of %d bytes: %w", len(data), err)
+	}
+	return &Private{key: key}, nil
+}
+
+// Bytes returns the encoding that NewPrivate accepts.
+func (p *Private) Bytes() []byte { return p.key.Bytes() }
+
+// Public returns the public half of the key.
+func (p *Private) Public() Public { return Public(p.key.PublicKey().Bytes()) }
+
+// Agree returns the secret shared with peer. It fails if peer has low order.
+func (p *Private) Agree(peer Public) (Secret, error) {
+	peerKey, err := ecdh.X25519().NewPublicKey(peer[:])
+	if err != nil {
+		return Secret{}, fmt.Errorf("public key %s: %w", peer, err)
+	}
+	secret, err := p.key.ECDH(peerKey)
+	if err != nil {
+		return Secret{}, fmt.Errorf("public key %s: %w", peer, err)
+	}
+	return Secret(secret), nil
+}
+
+// DeriveBytes returns length bytes of HKDF-SHA-256 with an empty salt and the
+// info string label || 0x00 || context. Labels are versioned: "fogsum/v1/...".
+func (s Secret) DeriveBytes(label string, context []byte, length int) []byte {
+	derived, err := hkdf.Key(sha256.New, s[:], nil, label+"\x00"+string(context), length)
+	if err != nil {
+		panic(fmt.Sprintf("keys: derive %d bytes: %v", length, err))
+	}
+	return derived
+}
+
+// DeriveKey returns the first Size bytes of DeriveBytes as a key.
+func (s Secret) DeriveKey(label string, context []byte) Symmetric {
+	return Symmetric(s.DeriveBytes(label, context, Size))
+}
+
+// ComputePRF returns HMAC-SHA-256 of message.
+func (k *Symmetric) ComputePRF(message []byte) [sha256.Size]byte {
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write(message)
+	return [sha256.Size]byte(mac.Sum(nil))
+}
+
+// ComputeTag returns the tag of message.
+func (k *Symmetric) ComputeTag(message []byte) Tag {
+	sum := k.ComputePRF(message)
+	return Tag(sum[:TagSize])
+}
+
+// VerifyTag reports in constant time whether tag authenticates message.
+func (k *Symmetric) VerifyTag(message []byte, tag Tag) bool {
+	expected := k.ComputeTag(message)
+	return hmac.Equal(expected[:], tag[:])
+}
+
+func (p Public) String() string { return hex.EncodeToString(p[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Public) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Public) UnmarshalText(text []byte) error {
+	decoded, err := hex.DecodeString(string(text))
+	if err != nil || len(decoded) != Size {
+		return fmt.Errorf("public key %q: expected %d hexadecimal digits", text, 2*Size)
+	}
+	copy(p[:], decoded)
+	return nil
+}

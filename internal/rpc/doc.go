@@ -1,0 +1,5 @@
+// Package rpc holds the protobuf services between nodes. The protobuf package
+// name, fogsum.v1, is their wire format version.
+package rpc
+
+//go:generate buf generate
