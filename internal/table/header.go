@@ -1,0 +1,82 @@
+package table
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// maxHeaderRow is the last non-empty row that may be the header.
+const maxHeaderRow = 50
+
+type header struct {
+	separator rune
+	rowNumber int
+	fields    []string
+	// indexes maps each Column.Name that is present to the index of its field.
+	indexes map[string]int
+	// duplicateError is set if two fields match one column.
+	duplicateError error
+}
+
+// findHeader returns the first row of sample, under any separator, that matches
+// the most columns.
+func findHeader(sample []byte, columns []Column) (header, error) {
+	var best header
+	for _, separator := range ",;\t|" {
+		reader := newCSVReader(bytes.NewReader(sample), separator)
+		reader.LazyQuotes = true
+		for range maxHeaderRow {
+			fields, err := reader.Read()
+			if err != nil {
+				break
+			}
+			if candidate := matchHeader(trimFields(fields), columns); len(candidate.indexes) > len(best.indexes) {
+				best, best.separator = candidate, separator
+				best.rowNumber, _ = reader.FieldPos(0)
+			}
+		}
+	}
+	var missing []string
+	for _, column := range columns {
+		if _, ok := best.indexes[column.Name]; !ok && !column.Optional {
+			missing = append(missing, column.Name)
+		}
+	}
+	switch {
+	case len(best.indexes) == 0:
+		return header{}, fmt.Errorf("none of the first %d rows is a header with the columns %s", maxHeaderRow, strings.Join(missing, ", "))
+	case len(missing) > 0:
+		return header{}, fmt.Errorf("the header in row %d has no column %s", best.rowNumber, strings.Join(missing, ", "))
+	}
+	return best, best.duplicateError
+}
+
+func matchHeader(fields []string, columns []Column) header {
+	result := header{fields: slices.Clone(fields), indexes: map[string]int{}}
+	for index, field := range fields {
+		normalized := normalizeName(field)
+		isMatch := func(name string) bool { return normalizeName(name) == normalized }
+		for _, column := range columns {
+			if !isMatch(column.Name) && !slices.ContainsFunc(column.Aliases, isMatch) {
+				continue
+			}
+			if previous, ok := result.indexes[column.Name]; ok {
+				result.duplicateError = fmt.Errorf("the headers %q and %q both mean %s; remove or rename one", fields[previous], field, column.Name)
+			}
+			result.indexes[column.Name] = index
+		}
+	}
+	return result
+}
+
+func normalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, name)
+}

@@ -1,0 +1,197 @@
+// Package table reads the CSV files that users supply, as spreadsheets save
+// them: with any common separator, title rows above the header, columns in any
+// order and letter case, and empty rows. It never guesses: an ambiguous number
+// or date is an error that names the row, the column and the value.
+package table
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// sampleSize is the length of the prefix in which the header is searched,
+	// and from which each column's decimal mark and date order are inferred.
+	sampleSize = 1 << 20
+	// MaxRowSize bounds the length in bytes of a row.
+	MaxRowSize = 64 << 10
+)
+
+// Column describes a column. Headers match Name and Aliases regardless of
+// letter case, spaces and punctuation. Other columns of a file are ignored.
+type Column struct {
+	Name     string
+	Aliases  []string
+	Optional bool
+}
+
+// Row is one non-empty row below the header. It is valid only during the call
+// that receives it. Its methods identify a column by its Column.Name.
+type Row struct {
+	// Number counts the file's lines from 1, as a spreadsheet numbers its rows.
+	Number int
+	fields []string
+	source *source
+}
+
+// source holds what the rows of one file share.
+type source struct {
+	name   string
+	header header
+	sample []byte
+	// decimalMarks and dateOrders cache the conventions inferred for each column.
+	decimalMarks map[string]rune
+	dateOrders   map[string]dateOrder
+}
+
+// ReadFile calls visit for each row of the file at path, until the first error.
+func ReadFile(path string, columns []Column, visit func(Row) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return Read(path, file, columns, visit)
+}
+
+// Read is ReadFile for an open file, which errors call name. It reads ahead by
+// up to 1 MiB, so it does not suit an interactive stream.
+func Read(name string, input io.Reader, columns []Column, visit func(Row) error) error {
+	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(encoding.UTF8Validator)), sampleSize)
+	sample, err := text.Peek(sampleSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return describeReadError(name, 1+bytes.Count(sample, []byte("\n")), err)
+	}
+	file := &source{name: name, sample: bytes.Clone(sample), decimalMarks: map[string]rune{}, dateOrders: map[string]dateOrder{}}
+	if err == nil {
+		file.sample = file.sample[:bytes.LastIndexByte(sample, '\n')+1] // Omit the partial row.
+	}
+	if file.header, err = findHeader(file.sample, columns); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return file.readRows(text, visit)
+}
+
+func (s *source) readRows(text io.Reader, visit func(Row) error) error {
+	limiter := &rowLimiter{reader: text}
+	reader := newCSVReader(limiter, s.header.separator)
+	for row := (Row{source: s}); ; {
+		limiter.remaining = MaxRowSize
+		// An unbalanced quote is harmless in a title, but would merge data rows.
+		reader.LazyQuotes = row.Number < s.header.rowNumber
+		fields, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return describeReadError(s.name, row.Number+1, err)
+		}
+		row.Number, _ = reader.FieldPos(0)
+		row.fields = trimFields(fields)
+		if row.Number <= s.header.rowNumber || len(row.fields) == 0 || slices.Equal(row.fields, s.header.fields) {
+			continue
+		}
+		if len(row.fields) > len(s.header.fields) {
+			return row.Errorf("%d fields, but the header has %d; quote any value that contains %q",
+				len(row.fields), len(s.header.fields), s.header.separator)
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+}
+
+// inferConvention returns the only nonzero result of classify over the sampled
+// values of column, or zero if they give none or several. It fills cache.
+func inferConvention[T comparable](s *source, cache map[string]T, column string, classify func(string) T) T {
+	convention, isCached := cache[column]
+	if isCached {
+		return convention
+	}
+	var unknown T
+	found := map[T]bool{}
+	// The caller's own pass reports a malformed row when it gets there.
+	_ = s.readRows(bytes.NewReader(s.sample), func(row Row) error {
+		if class := classify(row.Text(column)); class != unknown {
+			found[class], convention = true, class
+		}
+		return nil
+	})
+	if len(found) > 1 {
+		convention = unknown
+	}
+	cache[column] = convention
+	return convention
+}
+
+// Has reports whether the file has column.
+func (r Row) Has(column string) bool {
+	_, ok := r.source.header.indexes[column]
+	return ok
+}
+
+// Text returns the value of column without surrounding space, or "" if the file
+// or the row lacks it.
+func (r Row) Text(column string) string {
+	if index, ok := r.source.header.indexes[column]; ok && index < len(r.fields) {
+		return r.fields[index]
+	}
+	return ""
+}
+
+// Errorf returns an error that starts with the file name and the row number.
+func (r Row) Errorf(format string, arguments ...any) error {
+	return fmt.Errorf("%s row %d: %w", r.source.name, r.Number, fmt.Errorf(format, arguments...))
+}
+
+func newCSVReader(text io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(text)
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
+	reader.TrimLeadingSpace = separator != '\t'
+	return reader
+}
+
+// trimFields removes surrounding space from each field, and trailing empty fields.
+func trimFields(fields []string) []string {
+	count := 0
+	for index := range fields {
+		if fields[index] = strings.TrimSpace(fields[index]); fields[index] != "" {
+			count = index + 1
+		}
+	}
+	return fields[:count]
+}
+
+func describeReadError(name string, rowNumber int, err error) error {
+	if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+		rowNumber, err = parseError.StartLine, parseError.Err
+	} else if errors.Is(err, encoding.ErrInvalidUTF8) {
+		err = errors.New(`the text is not UTF-8; save the file as "CSV UTF-8"`)
+	}
+	return fmt.Errorf("%s row %d: %w", name, rowNumber, err)
+}
+
+// rowLimiter fails once remaining bytes have been read.
+type rowLimiter struct {
+	reader    io.Reader
+	remaining int
+}
+
+func (l *rowLimiter) Read(buffer []byte) (int, error) {
+	if l.remaining <= 0 {
+		return 0, fmt.Errorf("the row exceeds %d bytes, or a quote is not closed", MaxRowSize)
+	}
+	count, err := l.reader.Read(buffer)
+	l.remaining -= count
+	return count, err
+}

@@ -1,0 +1,137 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// dateOrder says how to read a date such as 01/02/2024. Zero means unknown.
+type dateOrder int
+
+const (
+	dayFirst dateOrder = iota + 1
+	monthFirst
+)
+
+var (
+	// timePattern splits a value into date, time of day and UTC offset.
+	timePattern = regexp.MustCompile(
+		`^(.+?)(?:(?:T|,?\s+)(\d{1,2}:\d\d(?::\d\d(?:[.,]\d+)?)?\s*(?:[AP]M)?)\s*(Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)?)?$`)
+
+	unambiguousLayouts = []string{
+		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2.1.2006", "2.1.06", "2-Jan-2006", "2-Jan-06",
+		"2 Jan 2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006", "Jan 2 2006", "January 2 2006",
+	}
+	orderedLayouts = map[dateOrder][]string{
+		dayFirst:   {"2/1/2006", "2/1/06", "2-1-2006"},
+		monthFirst: {"1/2/2006", "1/2/06", "1-2-2006"},
+	}
+	clockLayouts  = []string{"15:04:05", "15:04", "3:04:05PM", "3:04PM", ""}
+	offsetLayouts = []string{"Z07:00", "-0700", "-07", "MST"}
+
+	errNotTime = errors.New("expected a date and time such as 2031-12-24 18:15")
+)
+
+// ParseTime returns the value of column as an instant. A value without a UTC
+// offset is a time in location. A date such as 01/02/2024 is read in the order
+// that the column's other values use, and is an error if they do not tell.
+func (r Row) ParseTime(column string, location *time.Location) (time.Time, error) {
+	instant, err := parseTime(r.Text(column), location, func() dateOrder {
+		return inferConvention(r.source, r.source.dateOrders, column, func(text string) dateOrder {
+			dateText, _, _ := splitTime(text)
+			return findDateOrder(dateText)
+		})
+	})
+	if err != nil {
+		return time.Time{}, r.Errorf("%s is %q: %w", column, r.Text(column), err)
+	}
+	return instant, nil
+}
+
+// ParseTime is Row.ParseTime for a single value, such as a command's argument.
+func ParseTime(text string, location *time.Location) (time.Time, error) {
+	instant, err := parseTime(strings.TrimSpace(text), location, func() dateOrder { return 0 })
+	if err != nil {
+		return time.Time{}, fmt.Errorf("%q: %w", text, err)
+	}
+	return instant, nil
+}
+
+func parseTime(text string, location *time.Location, inferOrder func() dateOrder) (time.Time, error) {
+	if instant, err := time.Parse(time.RFC3339, text); err == nil {
+		return instant, nil
+	}
+	dateText, clockText, offsetText := splitTime(text)
+	date, err := parseDate(dateText, inferOrder)
+	if err != nil {
+		return time.Time{}, err
+	}
+	clock, ok := parseLayouts(strings.Join(strings.Fields(clockText), ""), clockLayouts)
+	if !ok {
+		return time.Time{}, errNotTime
+	}
+	if offsetText != "" {
+		zoned, ok := parseLayouts(offsetText, offsetLayouts)
+		if !ok {
+			return time.Time{}, errNotTime
+		}
+		location = time.FixedZone(zoned.Zone())
+	}
+	instant := time.Date(date.Year(), date.Month(), date.Day(), clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), location)
+	showsClock := func(shift time.Duration) bool { return instant.Add(shift).Hour() == clock.Hour() }
+	if !showsClock(0) || showsClock(time.Hour) || showsClock(-time.Hour) {
+		return time.Time{}, fmt.Errorf("daylight saving in %s skips or repeats this time; add its UTC offset", location)
+	}
+	return instant, nil
+}
+
+func splitTime(text string) (dateText, clockText, offsetText string) {
+	if match := timePattern.FindStringSubmatch(strings.ToUpper(text)); match != nil {
+		return match[1], match[2], match[3]
+	}
+	return "", "", ""
+}
+
+func parseDate(text string, inferOrder func() dateOrder) (time.Time, error) {
+	if date, ok := parseLayouts(text, unambiguousLayouts); ok {
+		return date, nil
+	}
+	asDayFirst, allowsDayFirst := parseLayouts(text, orderedLayouts[dayFirst])
+	asMonthFirst, allowsMonthFirst := parseLayouts(text, orderedLayouts[monthFirst])
+	switch {
+	case !allowsDayFirst && !allowsMonthFirst:
+		return time.Time{}, errNotTime
+	case !allowsDayFirst || asDayFirst.Equal(asMonthFirst):
+		return asMonthFirst, nil
+	case !allowsMonthFirst || inferOrder() == dayFirst:
+		return asDayFirst, nil
+	case inferOrder() == monthFirst:
+		return asMonthFirst, nil
+	}
+	return time.Time{}, fmt.Errorf("the date can mean %s or %s; write it in that form",
+		asDayFirst.Format(time.DateOnly), asMonthFirst.Format(time.DateOnly))
+}
+
+// findDateOrder returns the only order in which the date text parses, or 0.
+func findDateOrder(text string) dateOrder {
+	_, allowsDayFirst := parseLayouts(text, orderedLayouts[dayFirst])
+	switch _, allowsMonthFirst := parseLayouts(text, orderedLayouts[monthFirst]); {
+	case allowsDayFirst == allowsMonthFirst:
+		return 0
+	case allowsDayFirst:
+		return dayFirst
+	}
+	return monthFirst
+}
+
+func parseLayouts(text string, layouts []string) (time.Time, bool) {
+	for _, layout := range layouts {
+		if parsed, err := time.Parse(layout, text); err == nil {
+			return parsed, true
+		}
+	}
+	return time.Time{}, false
+}
