@@ -1,0 +1,146 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	logName       = "records.log"
+	temporaryName = "records.log.tmp"
+	lockName      = "LOCK"
+	// The first frame of a log is headerPrefix, the format version and the owner.
+	headerPrefix  = "fogsum fog log, format "
+	formatVersion = 1
+)
+
+// Log is the durable copy of a State. It is not safe for concurrent use.
+type Log struct {
+	fs        vfs.FS
+	directory string
+	header    []byte
+	lock      io.Closer
+	file      vfs.File
+	buffer    []byte
+	damaged   bool
+}
+
+// Open locks directory and loads its log, or creates an empty one. owner
+// identifies the node and deployment, and the log of another owner is refused.
+// If the log is damaged, the State has the records that remain and no marker.
+func Open(fileSystem vfs.FS, directory, owner string) (*Log, *State, error) {
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return nil, nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockName))
+	if err != nil {
+		return nil, nil, fmt.Errorf("lock data directory %s: %w", directory, err)
+	}
+	log := &Log{fs: fileSystem, directory: directory, lock: lock}
+	log.header = fmt.Appendf(nil, "%s%d, %s", headerPrefix, formatVersion, owner)
+	state, err := log.load()
+	if err == nil {
+		// After a crash or a failed fsync, what was read may exist in the page
+		// cache alone. Rewriting it makes all of state durable.
+		err = errors.Join(log.Apply(state.TakeSnapshot()), log.syncDirectory(fileSystem.PathDir(directory)))
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("open log in %s: %w", directory, err), log.Close())
+	}
+	return log, state, nil
+}
+
+func (l *Log) load() (*State, error) {
+	state := NewState()
+	file, err := l.fs.Open(l.fs.PathJoin(l.directory, logName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return state, nil
+	} else if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	frames, damaged := splitFrames(content)
+	switch {
+	case len(frames) == 0 || !bytes.HasPrefix(frames[0], []byte(headerPrefix)):
+		damaged = true
+	case !bytes.Equal(frames[0], l.header):
+		return nil, fmt.Errorf("header is %q, expected %q", frames[0], l.header)
+	default:
+		frames = frames[1:]
+	}
+	for _, frame := range frames {
+		if state.replayFrame(frame) != nil {
+			damaged = true
+		}
+	}
+	if l.damaged = damaged; damaged {
+		for _, group := range state.groups {
+			group.markers = nil
+		}
+	}
+	return state, nil
+}
+
+// WasDamaged reports whether Open found damage that a crash does not explain.
+func (l *Log) WasDamaged() bool { return l.damaged }
+
+// Apply returns nil once write is durable. After an error, write may or may not
+// be durable, and the only valid call is Close.
+func (l *Log) Apply(write *Write) error {
+	if !write.Replace {
+		return l.writeFrames(write.Frames)
+	}
+	temporaryPath := l.fs.PathJoin(l.directory, temporaryName)
+	if err := l.closeFile(); err != nil {
+		return err
+	}
+	file, err := l.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	l.file = file
+	if err := l.writeFrames(append([][]byte{l.header}, write.Frames...)); err != nil {
+		return err
+	}
+	if err := l.fs.Rename(temporaryPath, l.fs.PathJoin(l.directory, logName)); err != nil {
+		return err
+	}
+	return l.syncDirectory(l.directory)
+}
+
+func (l *Log) writeFrames(payloads [][]byte) error {
+	for _, payload := range payloads {
+		l.buffer = appendFrame(l.buffer[:0], payload)
+		if _, err := l.file.Write(l.buffer); err != nil {
+			return err
+		}
+	}
+	return l.file.SyncData()
+}
+
+func (l *Log) syncDirectory(path string) error {
+	directory, err := l.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (l *Log) closeFile() error {
+	file := l.file
+	if l.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// Close releases the directory.
+func (l *Log) Close() error { return errors.Join(l.closeFile(), l.lock.Close()) }

@@ -1,0 +1,83 @@
+// Package store holds a fog node's replicated records in memory, and makes them
+// durable in an append-only log. Records have one encoding, on disk and between
+// replicas.
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+)
+
+// Kind is the type of a record. Tables are copied in ascending order of Kind,
+// so a replica has a meter's share offsets before it has the meter's report.
+type Kind uint8
+
+// The kinds of record.
+const (
+	KindOffsets Kind = iota + 1
+	KindAddress
+	KindReport
+	// kindMarkers is local to one disk, and is never replicated.
+	kindMarkers
+)
+
+const (
+	recordHeaderSize = 11
+	// maxSlotCount and maxValueSize bound the memory that one record can claim.
+	maxSlotCount = 1 << 14
+	maxValueSize = 1 << 11
+)
+
+// TableKey identifies a table within a neighborhood.
+type TableKey struct {
+	Kind  Kind
+	Epoch uint16
+	// Interval is 0 unless Kind is KindReport.
+	Interval uint32
+}
+
+func compareTableKeys(a, b TableKey) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Interval, b.Interval))
+}
+
+// Record is the value of one meter in one table.
+type Record struct {
+	TableKey
+	Slot  int
+	Value []byte
+}
+
+// Append appends the record's encoding to dst: kind (1 byte), epoch (2),
+// interval (4), slot (2), value length (2) and value. Integers are big-endian.
+func (r Record) Append(dst []byte) []byte {
+	dst = append(dst, byte(r.Kind))
+	dst = binary.BigEndian.AppendUint16(dst, r.Epoch)
+	dst = binary.BigEndian.AppendUint32(dst, r.Interval)
+	dst = binary.BigEndian.AppendUint16(dst, uint16(r.Slot))
+	dst = binary.BigEndian.AppendUint16(dst, uint16(len(r.Value)))
+	return append(dst, r.Value...)
+}
+
+// parseRecord decodes the first record of data. The record's Value aliases data.
+func parseRecord(data []byte) (record Record, rest []byte, err error) {
+	if len(data) < recordHeaderSize {
+		return Record{}, nil, fmt.Errorf("record header has %d bytes, expected %d", len(data), recordHeaderSize)
+	}
+	record.Kind = Kind(data[0])
+	record.Epoch = binary.BigEndian.Uint16(data[1:])
+	record.Interval = binary.BigEndian.Uint32(data[3:])
+	record.Slot = int(binary.BigEndian.Uint16(data[7:]))
+	valueSize := int(binary.BigEndian.Uint16(data[9:]))
+	data = data[recordHeaderSize:]
+	switch {
+	case record.Kind < KindOffsets || record.Kind > kindMarkers:
+		return Record{}, nil, fmt.Errorf("unknown record kind %d", record.Kind)
+	case record.Slot >= maxSlotCount:
+		return Record{}, nil, fmt.Errorf("record slot is %d, expected under %d", record.Slot, maxSlotCount)
+	case valueSize == 0 || valueSize > min(len(data), maxValueSize):
+		return Record{}, nil, fmt.Errorf("record value length is %d, expected 1 to %d", valueSize, min(len(data), maxValueSize))
+	}
+	record.Value = data[:valueSize]
+	return record, data[valueSize:], nil
+}

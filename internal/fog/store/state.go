@@ -1,0 +1,210 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Invariant: every insertion and marker is appended to State.changes in the
+// order in which it was made. A durable marker therefore implies that all
+// earlier records are durable. Deletions are not logged: a restarted node
+// deletes again what the center reports as settled.
+
+const (
+	neighborhoodSize = 4
+	markerSize       = 8
+	maxMarkerCount   = maxValueSize / markerSize
+)
+
+// State is the content of a fog node's disk. It does no I/O, and is not safe for
+// concurrent use.
+type State struct {
+	groups  map[uint32]*Group
+	changes []byte
+	// sizes is the encoded size of the live records of each kind.
+	sizes [kindMarkers]int
+}
+
+// NewState returns the State of an empty disk.
+func NewState() *State { return &State{groups: map[uint32]*Group{}} }
+
+// Group holds the records of one neighborhood.
+type Group struct {
+	state        *State
+	neighborhood uint32
+	tables       map[TableKey]*Table
+	markers      []uint64
+}
+
+// Group returns the records of neighborhood, which may be none.
+func (s *State) Group(neighborhood uint32) *Group {
+	group := s.groups[neighborhood]
+	if group == nil {
+		group = &Group{state: s, neighborhood: neighborhood, tables: map[TableKey]*Table{}}
+		s.groups[neighborhood] = group
+	}
+	return group
+}
+
+// DeleteGroups deletes each neighborhood for which isObsolete returns true.
+func (s *State) DeleteGroups(isObsolete func(neighborhood uint32) bool) {
+	for neighborhood, group := range s.groups {
+		if isObsolete(neighborhood) {
+			group.DeleteTables(func(TableKey) bool { return true })
+			delete(s.groups, neighborhood)
+		}
+	}
+}
+
+// Size returns the approximate length in bytes of a snapshot.
+func (s *State) Size() int { return s.sizes[KindOffsets] + s.sizes[KindAddress] + s.sizes[KindReport] }
+
+// ReportSize returns the part of Size that reports take.
+func (s *State) ReportSize() int { return s.sizes[KindReport] }
+
+// ChangeSize returns the length in bytes of what TakeChanges would return.
+func (s *State) ChangeSize() int { return len(s.changes) }
+
+// Write is a unit of work for a Log.
+type Write struct {
+	Frames [][]byte
+	// Replace means that Frames are a snapshot, which replaces the log.
+	Replace bool
+}
+
+// TakeChanges returns the Write that makes every change so far durable.
+func (s *State) TakeChanges() *Write {
+	write := &Write{Frames: [][]byte{s.changes}}
+	s.changes = nil
+	return write
+}
+
+// TakeSnapshot is TakeChanges, but also drops deleted records from the log.
+func (s *State) TakeSnapshot() *Write {
+	s.changes = nil
+	write := &Write{Replace: true}
+	for _, neighborhood := range slices.Sorted(maps.Keys(s.groups)) {
+		group := s.groups[neighborhood]
+		for _, key := range group.TableKeys() {
+			table := group.tables[key]
+			frame := make([]byte, 0, table.count*entrySize(table.valueSize))
+			for slot := range table.slots.All() {
+				frame = group.appendEntry(frame, Record{TableKey: key, Slot: slot, Value: table.Get(slot)})
+			}
+			write.Frames = append(write.Frames, frame)
+		}
+		if len(group.markers) > 0 {
+			write.Frames = append(write.Frames, group.appendMarkers(nil))
+		}
+	}
+	return write
+}
+
+// replayFrame applies one frame of a Write.
+func (s *State) replayFrame(frame []byte) error {
+	for len(frame) > 0 {
+		if len(frame) < neighborhoodSize {
+			return fmt.Errorf("log entry has %d bytes, expected at least %d", len(frame), neighborhoodSize)
+		}
+		record, rest, err := parseRecord(frame[neighborhoodSize:])
+		if err != nil {
+			return err
+		}
+		group := s.Group(binary.BigEndian.Uint32(frame))
+		if record.Kind == kindMarkers {
+			group.markers = nil
+			for value := record.Value; len(value) >= markerSize; value = value[markerSize:] {
+				group.markers = append(group.markers, binary.BigEndian.Uint64(value))
+			}
+		} else if _, err := group.insert(record); err != nil {
+			return err
+		}
+		frame = rest
+	}
+	return nil
+}
+
+func entrySize(valueSize int) int { return neighborhoodSize + recordHeaderSize + valueSize }
+
+func (g *Group) appendEntry(dst []byte, record Record) []byte {
+	return record.Append(binary.BigEndian.AppendUint32(dst, g.neighborhood))
+}
+
+func (g *Group) appendMarkers(dst []byte) []byte {
+	record := Record{TableKey: TableKey{Kind: kindMarkers}}
+	for _, view := range g.markers {
+		record.Value = binary.BigEndian.AppendUint64(record.Value, view)
+	}
+	return g.appendEntry(dst, record)
+}
+
+// Table returns the table with key, or nil.
+func (g *Group) Table(key TableKey) *Table { return g.tables[key] }
+
+// TableKeys returns the keys of all tables, in ascending order.
+func (g *Group) TableKeys() []TableKey {
+	return slices.SortedFunc(maps.Keys(g.tables), compareTableKeys)
+}
+
+func (g *Group) insert(record Record) (changed bool, err error) {
+	table := g.tables[record.TableKey]
+	if table == nil {
+		table = &Table{valueSize: len(record.Value)}
+		g.tables[record.TableKey] = table
+	}
+	previousCount := table.count
+	changed, err = table.put(record)
+	g.state.sizes[record.Kind] += (table.count - previousCount) * entrySize(table.valueSize)
+	return changed, err
+}
+
+// Put stores a copy of record, and reports whether that changed the table.
+func (g *Group) Put(record Record) (changed bool, err error) {
+	if record.Kind == kindMarkers {
+		return false, errors.New("view markers cannot be replicated")
+	}
+	if changed, err = g.insert(record); changed {
+		g.state.changes = g.appendEntry(g.state.changes, record)
+	}
+	return changed, err
+}
+
+// PutEncoded stores a concatenation of encoded records.
+func (g *Group) PutEncoded(records []byte) error {
+	for len(records) > 0 {
+		record, rest, err := parseRecord(records)
+		if err != nil {
+			return err
+		}
+		if _, err := g.Put(record); err != nil {
+			return err
+		}
+		records = rest
+	}
+	return nil
+}
+
+// DeleteTables deletes each table for which isObsolete returns true.
+func (g *Group) DeleteTables(isObsolete func(TableKey) bool) {
+	for key, table := range g.tables {
+		if isObsolete(key) {
+			g.state.sizes[key.Kind] -= table.count * entrySize(table.valueSize)
+			delete(g.tables, key)
+		}
+	}
+}
+
+// Markers returns the views whose merged records this disk holds.
+func (g *Group) Markers() []uint64 { return slices.Clone(g.markers) }
+
+// AddMarker records that the group holds the merged records of view, and deletes
+// each older marker for which isObsolete returns true. Past maxMarkerCount it
+// deletes the oldest, which can withhold a total and cannot falsify one.
+func (g *Group) AddMarker(view uint64, isObsolete func(view uint64) bool) {
+	g.markers = slices.DeleteFunc(g.markers, func(marker uint64) bool { return marker == view || isObsolete(marker) })
+	g.markers = append(g.markers[max(0, len(g.markers)+1-maxMarkerCount):], view)
+	g.state.changes = g.appendMarkers(g.state.changes)
+}
