@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// Query selects totals. The zero Query selects the latest closed interval of
+// every neighborhood.
+type Query struct {
+	// Neighborhoods and Feeders select the union of their neighborhoods.
+	Neighborhoods, Feeders []string
+	// From and To select the intervals that overlap [From, To). Without To, the
+	// range ends with the latest closed interval. Without From, it has one interval.
+	From, To time.Time
+	// Included requests Total.Included, which needs the scope "meters".
+	Included bool
+	// PageSize is the number of rows in a response. Zero is the server's default.
+	PageSize int
+
+	// Period (interval, hour or day), GroupBy (neighborhood, feeder or fleet) and
+	// TimeZone (an IANA name) apply to roll-ups, whose range is extended to whole
+	// periods. The defaults are interval, neighborhood and UTC.
+	Period, GroupBy, TimeZone string
+}
+
+func (q Query) encode() url.Values {
+	parameters := url.Values{"neighborhood": q.Neighborhoods, "feeder": q.Feeders}
+	for name, instant := range map[string]time.Time{"from": q.From, "to": q.To} {
+		if !instant.IsZero() {
+			parameters.Set(name, instant.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	for name, value := range map[string]string{"period": q.Period, "group_by": q.GroupBy, "time_zone": q.TimeZone} {
+		if value != "" {
+			parameters.Set(name, value)
+		}
+	}
+	if q.Included {
+		parameters.Set("included", "true")
+	}
+	if q.PageSize != 0 {
+		parameters.Set("limit", strconv.Itoa(q.PageSize))
+	}
+	return parameters
+}
+
+// ListTotals iterates over one row for each selected neighborhood and interval,
+// pending ones too, in order of time. An error is the last element.
+func (c *Client) ListTotals(ctx context.Context, query Query) iter.Seq2[Total, error] {
+	return listRows[Total](ctx, c, "/v1/totals", query)
+}
+
+// ListRollups iterates over one row for each selected group and period, in order
+// of time. An error is the last element.
+func (c *Client) ListRollups(ctx context.Context, query Query) iter.Seq2[Rollup, error] {
+	return listRows[Rollup](ctx, c, "/v1/rollups", query)
+}
+
+// page is the body of every response that is a list.
+type page[Row any] struct {
+	Rows       []Row  `json:"rows"`
+	NextCursor string `json:"next_cursor"`
+}
+
+func listRows[Row any](ctx context.Context, c *Client, path string, query Query) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		for parameters := query.encode(); ; {
+			current, err := getJSON[page[Row]](ctx, c, request{path: path, parameters: parameters}, retryTimeout)
+			if err != nil {
+				yield(*new(Row), err)
+				return
+			}
+			for _, row := range current.Rows {
+				if !yield(row, nil) {
+					return
+				}
+			}
+			if current.NextCursor == "" {
+				return
+			}
+			parameters.Set("cursor", current.NextCursor)
+		}
+	}
+}
+
+// ExportTotals streams the selected totals to output in a format: table, csv,
+// jsonl, parquet or espi. After an error, the output is incomplete.
+func (c *Client) ExportTotals(ctx context.Context, query Query, format string, output io.Writer) error {
+	return c.export(ctx, "/v1/totals", query, format, output)
+}
+
+// ExportRollups is like ExportTotals, for roll-ups. It does not support espi.
+func (c *Client) ExportRollups(ctx context.Context, query Query, format string, output io.Writer) error {
+	return c.export(ctx, "/v1/rollups", query, format, output)
+}
+
+func (c *Client) export(ctx context.Context, path string, query Query, format string, output io.Writer) error {
+	query.PageSize = 0
+	parameters := query.encode()
+	parameters.Set("format", format)
+	response, err := retry(ctx, retryTimeout, func() (*http.Response, error) {
+		return c.sendHedged(ctx, request{path: path, parameters: parameters}, c.newHeader())
+	})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if byteCount, err := io.Copy(output, response.Body); err != nil {
+		return fmt.Errorf("export is incomplete after %d bytes: %w", byteCount, err)
+	}
+	return nil
+}
+
+// ListNeighborhoods returns the directory of neighborhoods.
+func (c *Client) ListNeighborhoods(ctx context.Context) ([]Neighborhood, error) {
+	result, err := getJSON[page[Neighborhood]](ctx, c, request{path: "/v1/neighborhoods"}, retryTimeout)
+	return result.Rows, err
+}
+
+// ListFogNodes returns the state of the fog nodes. It needs the scope "health".
+func (c *Client) ListFogNodes(ctx context.Context) ([]FogNode, error) {
+	result, err := getJSON[page[FogNode]](ctx, c, request{path: "/v1/fog-nodes"}, retryTimeout)
+	return result.Rows, err
+}
+
+// GetInfo describes the deployment. It accepts a token of any scope.
+func (c *Client) GetInfo(ctx context.Context) (Info, error) {
+	return getJSON[Info](ctx, c, request{path: "/v1/info"}, retryTimeout)
+}

@@ -1,0 +1,133 @@
+package client
+
+import "time"
+
+// The values of Total.Status. Published and withheld are final.
+const (
+	StatusPublished = "published"
+	StatusWithheld  = "withheld"
+	StatusPending   = "pending"
+)
+
+// Total is the state of one neighborhood in one interval.
+type Total struct {
+	Neighborhood string `json:"neighborhood"`
+	// Feeder is the neighborhood's current feeder. It is not signed.
+	Feeder string `json:"feeder"`
+	// Interval counts intervals since the Unix epoch, and covers [Start, End).
+	Interval uint32    `json:"interval"`
+	Start    time.Time `json:"interval_start"`
+	End      time.Time `json:"interval_end"`
+	Status   string    `json:"status"`
+	// Reason says why the total is withheld or pending.
+	Reason string `json:"reason"`
+	// TotalWh is the net energy of the included meters, negative for a net
+	// export. It is nil unless the total is published.
+	TotalWh *int64 `json:"total_wh"`
+	// IncludedCount is the number of readings in TotalWh.
+	IncludedCount int `json:"included_count"`
+	// ReportedCount is the number of meters that reported in time. It is nil
+	// while the total is pending.
+	ReportedCount *int `json:"reported_count"`
+	EnrolledCount int  `json:"enrolled_count"`
+	// SettledAt is the time of the outcome by the center's clock. It is not
+	// signed, and is zero while the total is pending.
+	SettledAt time.Time `json:"settled_at,omitzero"`
+	// IncludedHash and Signature are hexadecimal.
+	IncludedHash string `json:"included_hash"`
+	Signature    string `json:"signature"`
+	// Included lists the IDs of the included meters, and IncludedSalt links it to
+	// IncludedHash. Both are present on request, if the total is published.
+	Included     []string `json:"included,omitempty"`
+	IncludedSalt string   `json:"included_salt,omitempty"`
+}
+
+// Rollup is the sum of the published totals of a group of neighborhoods over a
+// period. It never estimates: Missing lists everything that the sum lacks.
+type Rollup struct {
+	// Neighborhood is empty unless the group is one neighborhood. Feeder is empty
+	// if the group is the fleet.
+	Neighborhood string `json:"neighborhood"`
+	Feeder       string `json:"feeder"`
+	// Start and End have the offsets of the requested time zone.
+	Start time.Time `json:"period_start"`
+	End   time.Time `json:"period_end"`
+	// IntervalCount is the number of intervals in the period.
+	IntervalCount int `json:"interval_count"`
+	// Complete reports whether PublishedCount equals ExpectedCount.
+	Complete bool `json:"complete"`
+	// TotalWh is nil unless the roll-up is complete.
+	TotalWh *int64 `json:"total_wh"`
+	// PublishedWh is the sum of the published totals, or nil if there is none.
+	PublishedWh *int64 `json:"published_wh"`
+	// ExpectedCount is the number of totals in the period since each
+	// neighborhood's first interval. The next three counts add up to it.
+	ExpectedCount  int64 `json:"expected_count"`
+	PublishedCount int64 `json:"published_count"`
+	WithheldCount  int64 `json:"withheld_count"`
+	PendingCount   int64 `json:"pending_count"`
+	// IncludedCount and EnrolledCount are summed over the published totals. Their
+	// difference is the number of readings that those totals lack.
+	IncludedCount int64 `json:"included_count"`
+	EnrolledCount int64 `json:"enrolled_count"`
+	Missing       []Gap `json:"missing"`
+}
+
+// Gap is a run of consecutive totals of one neighborhood that a Rollup lacks.
+type Gap struct {
+	Neighborhood string    `json:"neighborhood"`
+	Start        time.Time `json:"start"`
+	End          time.Time `json:"end"`
+	Status       string    `json:"status"`
+	Reason       string    `json:"reason"`
+}
+
+// Neighborhood is an entry of the directory.
+type Neighborhood struct {
+	ID     string `json:"id"`
+	Feeder string `json:"feeder"`
+	// FirstIntervalStart is zero if the neighborhood has no roster.
+	FirstIntervalStart time.Time `json:"first_interval_start,omitzero"`
+}
+
+// FogNode is the center's record of a fog node.
+type FogNode struct {
+	Node          uint32 `json:"node"`
+	Name          string `json:"name"`
+	FailureDomain string `json:"failure_domain"`
+	// State is serving, degraded, down, idle, unregistered or lost.
+	State string `json:"state"`
+	// Neighborhoods lists those of which the node is a replica.
+	Neighborhoods []string `json:"neighborhoods"`
+	// MemberCount and LeaderCount are the numbers of active views that contain
+	// the node, and that it leads.
+	MemberCount int `json:"member_count"`
+	LeaderCount int `json:"leader_count"`
+}
+
+// Info describes the deployment, the center's clock and the caller's token.
+type Info struct {
+	DeploymentID string    `json:"deployment_id"`
+	Now          time.Time `json:"now"`
+	IntervalMs   float64   `json:"interval_ms"`
+	CutoffMs     float64   `json:"cutoff_ms"`
+	DeadlineMs   float64   `json:"deadline_ms"`
+	// LatestIntervalStart is the start of the latest closed interval.
+	LatestIntervalStart time.Time `json:"latest_interval_start"`
+	// FeedCursor is the position after every outcome that is settled now.
+	FeedCursor string   `json:"feed_cursor"`
+	Scopes     []string `json:"scopes"`
+	// Reasons maps each value of Total.Reason to an explanation.
+	Reasons map[string]string `json:"reasons"`
+}
+
+// Error is a response with a status other than 200.
+type Error struct {
+	StatusCode int `json:"-"`
+	// Code is a stable name, such as invalid_parameter or cursor_expired.
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// Error implements the error interface.
+func (e *Error) Error() string { return e.Message + " (" + e.Code + ")" }

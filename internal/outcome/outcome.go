@@ -1,0 +1,96 @@
+// Package outcome defines the final result of one neighborhood and interval,
+// its stored form and its signature.
+//
+// An outcome is signed once, before it is committed, and never changes. Reading
+// one therefore costs no cryptography.
+package outcome
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+)
+
+const storageVersion = 1
+
+// EncodedSize is the length in bytes of the stored form.
+const EncodedSize = 3 + 4 + 4 + 8 + 8 + sha256.Size + ed25519.SignatureSize
+
+// Outcome is a published or withheld total. It contains no pointer. The API
+// also describes a pending interval with an Outcome, which is never stored.
+type Outcome struct {
+	Neighborhood, Interval uint32
+	Status                 Status
+	Reason                 Reason
+	// ReportedCount is the size of the frozen set, or zero if there was none.
+	ReportedCount, EnrolledCount uint32
+	// TotalWh and IncludedHash are zero unless the total is published.
+	TotalWh      int64
+	IncludedHash [sha256.Size]byte
+	// SettledUnixMs is the center's clock at the proposal. It is not signed, so
+	// that every proposal of the same result has the same signature.
+	SettledUnixMs int64
+	Signature     [ed25519.SignatureSize]byte
+}
+
+// IncludedCount returns the number of readings in TotalWh.
+func (o *Outcome) IncludedCount() uint32 {
+	if o.Status != Published {
+		return 0
+	}
+	return o.ReportedCount
+}
+
+// Validate returns an error unless o is final and consistent.
+func (o *Outcome) Validate() error {
+	switch {
+	case o.Status != Published && o.Status != Withheld:
+		return fmt.Errorf("status is %s, expected published or withheld", o.Status)
+	case int(o.Reason) >= len(reasons) || o.Reason.Status() != o.Status:
+		return fmt.Errorf("reason %q does not apply to status %s", o.Reason, o.Status)
+	case o.Status == Withheld && o.TotalWh != 0:
+		return fmt.Errorf("total_wh is %d, expected none for status withheld", o.TotalWh)
+	}
+	return nil
+}
+
+// Append appends the stored form of o to dst. It omits Neighborhood and
+// Interval, which belong in the record's key.
+func (o *Outcome) Append(dst []byte) []byte {
+	dst = o.appendResult(append(dst, storageVersion))
+	dst = binary.BigEndian.AppendUint64(dst, uint64(o.SettledUnixMs))
+	return append(dst, o.Signature[:]...)
+}
+
+// appendResult appends the fields that are both stored and signed.
+func (o *Outcome) appendResult(dst []byte) []byte {
+	dst = append(dst, byte(o.Status), byte(o.Reason))
+	dst = binary.BigEndian.AppendUint32(dst, o.ReportedCount)
+	dst = binary.BigEndian.AppendUint32(dst, o.EnrolledCount)
+	dst = binary.BigEndian.AppendUint64(dst, uint64(o.TotalWh))
+	return append(dst, o.IncludedHash[:]...)
+}
+
+// Parse decodes the first EncodedSize bytes of data, without allocating.
+func Parse(neighborhood, interval uint32, data []byte) (Outcome, error) {
+	if len(data) < EncodedSize {
+		return Outcome{}, fmt.Errorf("stored outcome has %d bytes, expected at least %d", len(data), EncodedSize)
+	}
+	if data[0] != storageVersion {
+		return Outcome{}, fmt.Errorf("stored outcome has version %d, expected %d", data[0], storageVersion)
+	}
+	parsed := Outcome{
+		Neighborhood:  neighborhood,
+		Interval:      interval,
+		Status:        Status(data[1]),
+		Reason:        Reason(data[2]),
+		ReportedCount: binary.BigEndian.Uint32(data[3:]),
+		EnrolledCount: binary.BigEndian.Uint32(data[7:]),
+		TotalWh:       int64(binary.BigEndian.Uint64(data[11:])),
+		IncludedHash:  [sha256.Size]byte(data[19:]),
+		SettledUnixMs: int64(binary.BigEndian.Uint64(data[51:])),
+		Signature:     [ed25519.SignatureSize]byte(data[59:]),
+	}
+	return parsed, parsed.Validate()
+}

@@ -1,0 +1,111 @@
+package outcome
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Status is the state of one neighborhood's total for one interval. The values
+// are stored and signed, so they never change.
+type Status uint8
+
+// Published and Withheld are final. Pending is the absence of an outcome.
+const (
+	Pending Status = iota
+	Published
+	Withheld
+)
+
+var statusNames = []string{Pending: "pending", Published: "published", Withheld: "withheld"}
+
+// String returns the name that the API uses.
+func (s Status) String() string {
+	if int(s) >= len(statusNames) {
+		return fmt.Sprintf("status(%d)", s)
+	}
+	return statusNames[s]
+}
+
+// ParseStatus is the inverse of Status.String.
+func ParseStatus(name string) (Status, error) {
+	index := slices.Index(statusNames, name)
+	if index < 0 {
+		return 0, fmt.Errorf("status is %q, expected one of %q", name, statusNames)
+	}
+	return Status(index), nil
+}
+
+// Reason says why a total is withheld or pending. The values of the withheld
+// reasons are stored and signed, so new reasons go at the end.
+type Reason uint8
+
+// The reasons. Reason.Description explains each.
+const (
+	ReasonNone Reason = iota
+
+	ReasonTooFewMeters
+	ReasonDropout
+	ReasonUndecodable
+	ReasonDataLost
+	ReasonExpired
+
+	ReasonOpen
+	ReasonCollecting
+	ReasonRecovering
+	ReasonNoActiveView
+	ReasonInDoubt
+	ReasonNoRoster
+	ReasonRestoreHold
+)
+
+var reasons = []struct {
+	status            Status
+	name, description string
+}{
+	ReasonNone:         {Published, "", ""},
+	ReasonTooFewMeters: {Withheld, "too_few_meters", "Fewer meters reported than the privacy floor requires."},
+	ReasonDropout:      {Withheld, "dropout", "More of the enrolled meters were missing than the dropout limit permits."},
+	ReasonUndecodable:  {Withheld, "undecodable", "The aggregate did not decrypt to a valid total, so a report was corrupt."},
+	ReasonDataLost:     {Withheld, "data_lost", "Acknowledged reports may have been lost with the fog nodes' disks."},
+	ReasonExpired:      {Withheld, "expired", "The total stayed pending for longer than meters keep their records."},
+	ReasonOpen:         {Pending, "open", "The interval has not closed."},
+	ReasonCollecting:   {Pending, "collecting", "The fog nodes have not frozen the set of included meters."},
+	ReasonRecovering:   {Pending, "recovering", "The included set is frozen, and the share holders' responses are outstanding."},
+	ReasonNoActiveView: {Pending, "no_active_view", "No majority of the neighborhood's fog replicas is serving."},
+	ReasonInDoubt:      {Pending, "in_doubt", "An absent fog node may hold acknowledged reports that the others lack."},
+	ReasonNoRoster:     {Pending, "no_roster", "No unexpired roster covers the interval."},
+	ReasonRestoreHold:  {Pending, "restore_hold", "The center was restored from a backup, and may have settled the interval before."},
+}
+
+// String returns the name that the API uses, which is empty for ReasonNone.
+func (r Reason) String() string {
+	if int(r) >= len(reasons) {
+		return fmt.Sprintf("reason(%d)", r)
+	}
+	return reasons[r].name
+}
+
+// Status returns the only status that r can accompany.
+func (r Reason) Status() Status { return reasons[r].status }
+
+// Description returns one sentence that explains r to a user.
+func (r Reason) Description() string { return reasons[r].description }
+
+// ListReasons returns every reason except ReasonNone.
+func ListReasons() []Reason {
+	var list []Reason
+	for reason := ReasonNone + 1; int(reason) < len(reasons); reason++ {
+		list = append(list, reason)
+	}
+	return list
+}
+
+// ParseReason is the inverse of Reason.String.
+func ParseReason(name string) (Reason, error) {
+	for index := range reasons {
+		if reasons[index].name == name {
+			return Reason(index), nil
+		}
+	}
+	return 0, fmt.Errorf("reason is %q, expected one of %q", name, ListReasons())
+}
