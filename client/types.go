@@ -9,37 +9,40 @@ const (
 	StatusPending   = "pending"
 )
 
+// StatusUnenrolled is the status of a Gap before a neighborhood's first interval.
+const StatusUnenrolled = "unenrolled"
+
 // Total is the state of one neighborhood in one interval.
 type Total struct {
-	Neighborhood string `json:"neighborhood"`
+	Neighborhood string `json:"neighborhood" parquet:"neighborhood,dict"`
 	// Feeder is the neighborhood's current feeder. It is not signed.
-	Feeder string `json:"feeder"`
+	Feeder string `json:"feeder" parquet:"feeder,dict"`
 	// Interval counts intervals since the Unix epoch, and covers [Start, End).
-	Interval uint32    `json:"interval"`
-	Start    time.Time `json:"interval_start"`
-	End      time.Time `json:"interval_end"`
-	Status   string    `json:"status"`
+	Interval uint32    `json:"interval" parquet:"interval"`
+	Start    time.Time `json:"interval_start" parquet:"interval_start,timestamp(microsecond)"`
+	End      time.Time `json:"interval_end" parquet:"interval_end,timestamp(microsecond)"`
+	Status   string    `json:"status" parquet:"status,dict"`
 	// Reason says why the total is withheld or pending.
-	Reason string `json:"reason"`
+	Reason string `json:"reason" parquet:"reason,optional,dict"`
 	// TotalWh is the net energy of the included meters, negative for a net
 	// export. It is nil unless the total is published.
-	TotalWh *int64 `json:"total_wh"`
+	TotalWh *int64 `json:"total_wh" parquet:"total_wh"`
 	// IncludedCount is the number of readings in TotalWh.
-	IncludedCount int `json:"included_count"`
+	IncludedCount int `json:"included_count" parquet:"included_count"`
 	// ReportedCount is the number of meters that reported in time. It is nil
 	// while the total is pending.
-	ReportedCount *int `json:"reported_count"`
-	EnrolledCount int  `json:"enrolled_count"`
+	ReportedCount *int `json:"reported_count" parquet:"reported_count"`
+	EnrolledCount int  `json:"enrolled_count" parquet:"enrolled_count"`
 	// SettledAt is the time of the outcome by the center's clock. It is not
 	// signed, and is zero while the total is pending.
-	SettledAt time.Time `json:"settled_at,omitzero"`
+	SettledAt time.Time `json:"settled_at,omitzero" parquet:"settled_at,optional,timestamp(microsecond)"`
 	// IncludedHash and Signature are hexadecimal.
-	IncludedHash string `json:"included_hash"`
-	Signature    string `json:"signature"`
+	IncludedHash string `json:"included_hash" parquet:"included_hash,optional"`
+	Signature    string `json:"signature" parquet:"signature,optional"`
 	// Included lists the IDs of the included meters, and IncludedSalt links it to
 	// IncludedHash. Both are present on request, if the total is published.
-	Included     []string `json:"included,omitempty"`
-	IncludedSalt string   `json:"included_salt,omitempty"`
+	Included     []string `json:"included,omitempty" parquet:"included,optional,list"`
+	IncludedSalt string   `json:"included_salt,omitempty" parquet:"included_salt,optional"`
 }
 
 // Rollup is the sum of the published totals of a group of neighborhoods over a
@@ -47,39 +50,39 @@ type Total struct {
 type Rollup struct {
 	// Neighborhood is empty unless the group is one neighborhood. Feeder is empty
 	// if the group is the fleet.
-	Neighborhood string `json:"neighborhood"`
-	Feeder       string `json:"feeder"`
+	Neighborhood string `json:"neighborhood" parquet:"neighborhood,dict"`
+	Feeder       string `json:"feeder" parquet:"feeder,dict"`
 	// Start and End have the offsets of the requested time zone.
-	Start time.Time `json:"period_start"`
-	End   time.Time `json:"period_end"`
+	Start time.Time `json:"period_start" parquet:"period_start,timestamp(microsecond)"`
+	End   time.Time `json:"period_end" parquet:"period_end,timestamp(microsecond)"`
 	// IntervalCount is the number of intervals in the period.
-	IntervalCount int `json:"interval_count"`
-	// Complete reports whether PublishedCount equals ExpectedCount.
-	Complete bool `json:"complete"`
+	IntervalCount int `json:"interval_count" parquet:"interval_count"`
+	// Complete reports whether Missing is empty.
+	Complete bool `json:"complete" parquet:"complete"`
 	// TotalWh is nil unless the roll-up is complete.
-	TotalWh *int64 `json:"total_wh"`
+	TotalWh *int64 `json:"total_wh" parquet:"total_wh"`
 	// PublishedWh is the sum of the published totals, or nil if there is none.
-	PublishedWh *int64 `json:"published_wh"`
+	PublishedWh *int64 `json:"published_wh" parquet:"published_wh"`
 	// ExpectedCount is the number of totals in the period since each
 	// neighborhood's first interval. The next three counts add up to it.
-	ExpectedCount  int64 `json:"expected_count"`
-	PublishedCount int64 `json:"published_count"`
-	WithheldCount  int64 `json:"withheld_count"`
-	PendingCount   int64 `json:"pending_count"`
+	ExpectedCount  int64 `json:"expected_count" parquet:"expected_count"`
+	PublishedCount int64 `json:"published_count" parquet:"published_count"`
+	WithheldCount  int64 `json:"withheld_count" parquet:"withheld_count"`
+	PendingCount   int64 `json:"pending_count" parquet:"pending_count"`
 	// IncludedCount and EnrolledCount are summed over the published totals. Their
 	// difference is the number of readings that those totals lack.
-	IncludedCount int64 `json:"included_count"`
-	EnrolledCount int64 `json:"enrolled_count"`
-	Missing       []Gap `json:"missing"`
+	IncludedCount int64 `json:"included_count" parquet:"included_count"`
+	EnrolledCount int64 `json:"enrolled_count" parquet:"enrolled_count"`
+	Missing       []Gap `json:"missing" parquet:"missing,list"`
 }
 
 // Gap is a run of consecutive totals of one neighborhood that a Rollup lacks.
 type Gap struct {
-	Neighborhood string    `json:"neighborhood"`
-	Start        time.Time `json:"start"`
-	End          time.Time `json:"end"`
-	Status       string    `json:"status"`
-	Reason       string    `json:"reason"`
+	Neighborhood string    `json:"neighborhood" parquet:"neighborhood,dict"`
+	Start        time.Time `json:"start" parquet:"start,timestamp(microsecond)"`
+	End          time.Time `json:"end" parquet:"end,timestamp(microsecond)"`
+	Status       string    `json:"status" parquet:"status,dict"`
+	Reason       string    `json:"reason" parquet:"reason,optional,dict"`
 }
 
 // Neighborhood is an entry of the directory.

@@ -1,0 +1,107 @@
+// Package export writes totals and roll-ups as files, and verifies such files.
+//
+// Every Writer streams: it holds at most one bounded block of rows. In every
+// format a missing number is absent or null, and never zero.
+package export
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"fogsum.example/fogsum/client"
+)
+
+// Writer encodes rows. Its output should be buffered.
+type Writer[Row any] interface {
+	// Write encodes row, and does not retain it.
+	Write(row *Row) error
+	// Close ends the file. It does not close the output.
+	Close() error
+}
+
+// Format is a file format.
+type Format struct {
+	Name, Extension, ContentType string
+	// HoldsIncluded reports whether the format has included meter lists.
+	HoldsIncluded bool
+	// ByNeighborhood reports whether each neighborhood's totals must be adjacent.
+	ByNeighborhood bool
+	// NewTotalWriter returns a Writer for the totals of one deployment.
+	NewTotalWriter func(output io.Writer, deploymentID []byte) Writer[client.Total]
+	// NewRollupWriter is nil if the format cannot say what a roll-up lacks.
+	NewRollupWriter func(output io.Writer) Writer[client.Rollup]
+}
+
+var formats = []Format{
+	{
+		Name: "table", Extension: ".txt", ContentType: "text/plain; charset=utf-8",
+		NewTotalWriter:  func(w io.Writer, _ []byte) Writer[client.Total] { return newTableWriter(w, totalColumns) },
+		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] { return newTableWriter(w, rollupColumns) },
+	},
+	{
+		Name: "csv", Extension: ".csv", ContentType: "text/csv; charset=utf-8",
+		NewTotalWriter:  func(w io.Writer, _ []byte) Writer[client.Total] { return newCSVWriter(w, totalColumns) },
+		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] { return newCSVWriter(w, rollupColumns) },
+	},
+	{
+		Name: "jsonl", Extension: ".jsonl", ContentType: "application/jsonl", HoldsIncluded: true,
+		NewTotalWriter:  func(w io.Writer, _ []byte) Writer[client.Total] { return newJSONLinesWriter[client.Total](w) },
+		NewRollupWriter: newJSONLinesWriter[client.Rollup],
+	},
+	{
+		Name: "parquet", Extension: ".parquet", ContentType: "application/vnd.apache.parquet", HoldsIncluded: true,
+		NewTotalWriter: func(w io.Writer, _ []byte) Writer[client.Total] {
+			return newParquetWriter(w, func(total *client.Total) int { return len(total.Included) })
+		},
+		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] {
+			return newParquetWriter(w, func(rollup *client.Rollup) int { return len(rollup.Missing) })
+		},
+	},
+	{
+		Name: "espi", Extension: ".xml", ContentType: "application/atom+xml", ByNeighborhood: true,
+		NewTotalWriter: newESPIWriter,
+	},
+}
+
+// ListFormatNames returns the name of every format.
+func ListFormatNames() []string {
+	var names []string
+	for _, format := range formats {
+		names = append(names, format.Name)
+	}
+	return names
+}
+
+// FindFormat returns the format with a name, in any letter case.
+func FindFormat(name string) (*Format, error) {
+	for index := range formats {
+		if strings.EqualFold(formats[index].Name, name) {
+			return &formats[index], nil
+		}
+	}
+	return nil, fmt.Errorf("format is %q, expected one of %s", name, strings.Join(ListFormatNames(), ", "))
+}
+
+// InferFormatName returns the name of the format that has the extension of path,
+// or "" if there is none.
+func InferFormatName(path string) string {
+	for _, format := range formats {
+		if strings.EqualFold(format.Extension, filepath.Ext(path)) {
+			return format.Name
+		}
+	}
+	return ""
+}
+
+type jsonLinesWriter[Row any] struct{ encoder *json.Encoder }
+
+func newJSONLinesWriter[Row any](output io.Writer) Writer[Row] {
+	return jsonLinesWriter[Row]{json.NewEncoder(output)}
+}
+
+func (w jsonLinesWriter[Row]) Write(row *Row) error { return w.encoder.Encode(row) }
+
+func (jsonLinesWriter[Row]) Close() error { return nil }

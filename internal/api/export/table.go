@@ -1,0 +1,78 @@
+package export
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// tableBlockRows is the number of rows that are aligned together. Columns only
+// widen from one block to the next.
+const tableBlockRows = 1000
+
+// tableWriter writes aligned columns for a terminal.
+type tableWriter[Row any] struct {
+	output  io.Writer
+	columns []column[Row]
+	widths  []int
+	// cells holds the current block, row after row.
+	cells []string
+}
+
+func newTableWriter[Row any](output io.Writer, columns []column[Row]) Writer[Row] {
+	columns = slices.DeleteFunc(slices.Clone(columns), func(c column[Row]) bool { return c.csvOnly })
+	w := &tableWriter[Row]{output: output, columns: columns, widths: make([]int, len(columns))}
+	for index, column := range columns {
+		w.addCell(index, strings.ToUpper(strings.TrimSuffix(column.name, "_count")))
+	}
+	return w
+}
+
+func (w *tableWriter[Row]) addCell(columnIndex int, text string) {
+	if text == "" {
+		text = "-"
+	} else if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		text = strconv.QuoteToGraphic(text) // A terminal would interpret control characters.
+	}
+	w.cells = append(w.cells, text)
+	w.widths[columnIndex] = max(w.widths[columnIndex], utf8.RuneCountInString(text))
+}
+
+func (w *tableWriter[Row]) Write(row *Row) error {
+	for index, column := range w.columns {
+		w.addCell(index, string(column.appendCell(nil, row)))
+	}
+	if len(w.cells) < tableBlockRows*len(w.columns) {
+		return nil
+	}
+	return w.flushBlock()
+}
+
+func (w *tableWriter[Row]) Close() error { return w.flushBlock() }
+
+func (w *tableWriter[Row]) flushBlock() error {
+	var line []byte
+	for cells := range slices.Chunk(w.cells, len(w.columns)) {
+		line = line[:0]
+		for index, text := range cells {
+			switch {
+			case w.columns[index].kind == cellNumber:
+				line = fmt.Appendf(line, "%*s  ", w.widths[index], text)
+			case index < len(cells)-1:
+				line = fmt.Appendf(line, "%-*s  ", w.widths[index], text)
+			default:
+				line = append(line, text...)
+			}
+		}
+		if _, err := w.output.Write(append(bytes.TrimRight(line, " "), '\n')); err != nil {
+			return err
+		}
+	}
+	w.cells = w.cells[:0]
+	return nil
+}

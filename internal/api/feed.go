@@ -1,0 +1,93 @@
+package api
+
+// The feed is the ledger's outcomes in commit order. Every node holds a prefix of
+// the same sequence, so a cursor is valid on all of them, and outcomes that a node
+// has need no barrier. Only the claim that there is nothing more needs one.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/client"
+)
+
+// feedCursor is the position after the outcome with number Sequence.
+type feedCursor struct{ History, Sequence uint64 }
+
+func (s *server) serveFeed(c *call) error {
+	limit, err := c.parseLimit()
+	if err != nil {
+		return err
+	}
+	wait, err := time.ParseDuration(cmp.Or(c.parameters.Get("wait"), "0s"))
+	if err != nil || wait < 0 || wait > maxFeedWait {
+		return newParameterError("wait is %.100q, expected a duration from 0s to %s", c.parameters.Get("wait"), maxFeedWait)
+	}
+	cursor, err := s.parseFeedCursor(c)
+	if err != nil {
+		return err
+	}
+	if s.Store.GetFeedHead().Sequence == cursor.Sequence {
+		waitContext, cancel := context.WithTimeout(c.ctx, wait)
+		defer cancel()
+		if s.Store.WaitForFeed(waitContext, cursor.Sequence) != nil {
+			if err := s.passBarrier(c.ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return sendPage(c, func(emit func(*client.Total) error) (string, error) {
+		rowCount, err := s.scanFeed(cursor.Sequence, min(limit, maxFeedPageRows), s.newTotalVisitor(c, emit))
+		return formatCursor(feedCursorPrefix, feedCursor{cursor.History, cursor.Sequence + uint64(rowCount)}), err
+	})
+}
+
+// parseFeedCursor returns a position that this node's copy of the feed contains.
+func (s *server) parseFeedCursor(c *call) (cursor feedCursor, err error) {
+	hasCursor, err := c.parseCursor(feedCursorPrefix, &cursor)
+	isContained := func() bool {
+		head := s.Store.GetFeedHead()
+		return cursor.History == head.History && cursor.Sequence <= head.Sequence
+	}
+	if err != nil || hasCursor && isContained() {
+		return cursor, err
+	}
+	// The cursor may come from a node that is ahead of this one.
+	if err := s.passBarrier(c.ctx); err != nil {
+		return cursor, err
+	}
+	if !hasCursor {
+		return feedCursor{History: s.Store.GetFeedHead().History}, nil
+	}
+	if !isContained() {
+		return cursor, newError(http.StatusGone, "cursor_expired",
+			"cursor is from another deployment, or from before the center was restored: take feed_cursor from /v1/info, then reread the recent range from /v1/totals")
+	}
+	return cursor, nil
+}
+
+func (s *server) scanFeed(after uint64, limit int, visit visitor) (rowCount int, err error) {
+	outcomes, err := s.Store.ReadFeed(after, limit)
+	if err != nil {
+		return 0, err
+	}
+	directory := s.Store.ListNeighborhoods()
+	for index := range outcomes {
+		directoryIndex, exists := findNeighborhood(directory, outcomes[index].Neighborhood)
+		if !exists {
+			return 0, fmt.Errorf("neighborhood %d has an outcome but is not in the directory", outcomes[index].Neighborhood)
+		}
+		if err := visit(&directory[directoryIndex], &outcomes[index]); err != nil {
+			return 0, err
+		}
+	}
+	return len(outcomes), nil
+}
+
+func findNeighborhood(neighborhoods []Neighborhood, number uint32) (index int, exists bool) {
+	return slices.BinarySearchFunc(neighborhoods, number, func(n Neighborhood, number uint32) int { return cmp.Compare(n.Number, number) })
+}
