@@ -36,8 +36,7 @@ type ApplyRequest struct {
 	// in version order. A roster that is already stored is skipped.
 	Rosters [][]byte `protobuf:"bytes,3,rep,name=rosters,proto3" json:"rosters,omitempty"`
 	// Fog nodes whose disks will never return. Intervals in doubt for lack of
-	// them are withheld as data_lost. A lost node that registers again is treated
-	// as a new machine with an empty disk.
+	// them are withheld as data_lost. A lost node may register again.
 	LostFogNodes []uint32 `protobuf:"varint,4,rep,packed,name=lost_fog_nodes,json=lostFogNodes,proto3" json:"lost_fog_nodes,omitempty"`
 	// Fog nodes to delete. They must participate in no neighborhood.
 	RemovedFogNodes   []uint32 `protobuf:"varint,5,rep,packed,name=removed_fog_nodes,json=removedFogNodes,proto3" json:"removed_fog_nodes,omitempty"`
@@ -670,8 +669,14 @@ type NeighborhoodStatus struct {
 	// Of the latest roster. Zero without one.
 	Epoch         uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RosterVersion uint32 `protobuf:"varint,4,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The signed route, as encoded by package roster.
+	Route []byte `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
+	// For the open interval, or for the first interval if that is later.
+	EnrolledCount uint32 `protobuf:"varint,6,opt,name=enrolled_count,json=enrolledCount,proto3" json:"enrolled_count,omitempty"`
+	// The lowest interval that a roster applied now may change.
+	EarliestChange uint32 `protobuf:"varint,7,opt,name=earliest_change,json=earliestChange,proto3" json:"earliest_change,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NeighborhoodStatus) Reset() {
@@ -728,6 +733,27 @@ func (x *NeighborhoodStatus) GetEpoch() uint32 {
 func (x *NeighborhoodStatus) GetRosterVersion() uint32 {
 	if x != nil {
 		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *NeighborhoodStatus) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *NeighborhoodStatus) GetEnrolledCount() uint32 {
+	if x != nil {
+		return x.EnrolledCount
+	}
+	return 0
+}
+
+func (x *NeighborhoodStatus) GetEarliestChange() uint32 {
+	if x != nil {
+		return x.EarliestChange
 	}
 	return 0
 }
@@ -1149,6 +1175,132 @@ func (x *BackupResponse) GetChunk() []byte {
 	return nil
 }
 
+type RestoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the first message: a time after which the previous center committed
+	// nothing. Zero: now.
+	StoppedUnixMs int64 `protobuf:"varint,1,opt,name=stopped_unix_ms,json=stoppedUnixMs,proto3" json:"stopped_unix_ms,omitempty"`
+	// The next bytes of the backup file.
+	Chunk []byte `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// Part of the changes that were applied after the backup. They are committed
+	// with the restore, and their rosters may take effect in the past.
+	Change        *ApplyRequest `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreRequest) Reset() {
+	*x = RestoreRequest{}
+	mi := &file_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRequest) ProtoMessage() {}
+
+func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
+func (*RestoreRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RestoreRequest) GetStoppedUnixMs() int64 {
+	if x != nil {
+		return x.StoppedUnixMs
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *RestoreRequest) GetChange() *ApplyRequest {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+type RestoreResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Intervals below that lack an outcome stay pending until one is imported.
+	HeldBefore    uint32 `protobuf:"varint,1,opt,name=held_before,json=heldBefore,proto3" json:"held_before,omitempty"`
+	HeldCount     uint64 `protobuf:"varint,2,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	OutcomeCount  uint64 `protobuf:"varint,3,opt,name=outcome_count,json=outcomeCount,proto3" json:"outcome_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreResponse) Reset() {
+	*x = RestoreResponse{}
+	mi := &file_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreResponse) ProtoMessage() {}
+
+func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
+func (*RestoreResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RestoreResponse) GetHeldBefore() uint32 {
+	if x != nil {
+		return x.HeldBefore
+	}
+	return 0
+}
+
+func (x *RestoreResponse) GetHeldCount() uint64 {
+	if x != nil {
+		return x.HeldCount
+	}
+	return 0
+}
+
+func (x *RestoreResponse) GetOutcomeCount() uint64 {
+	if x != nil {
+		return x.OutcomeCount
+	}
+	return 0
+}
+
 type ImportOutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is one line of a JSON Lines export with included meter lists.
@@ -1159,7 +1311,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1323,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1336,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportOutcomesRequest) GetOutcomes() [][]byte {
@@ -1204,7 +1356,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1368,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1381,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportOutcomesResponse) GetNewOutcomeCount() uint32 {
@@ -1249,7 +1401,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1413,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1426,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetStatusRequest) GetFindingLimit() uint32 {
@@ -1318,7 +1470,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1482,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1495,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStatusResponse) GetNode() uint32 {
@@ -1475,7 +1627,7 @@ type CenterNode struct {
 
 func (x *CenterNode) Reset() {
 	*x = CenterNode{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1639,7 @@ func (x *CenterNode) String() string {
 func (*CenterNode) ProtoMessage() {}
 
 func (x *CenterNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1652,7 @@ func (x *CenterNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CenterNode.ProtoReflect.Descriptor instead.
 func (*CenterNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CenterNode) GetNode() uint32 {
@@ -1536,7 +1688,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1700,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1713,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Finding) GetKind() string {
@@ -1609,7 +1761,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1773,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1786,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExplainRequest) GetNeighborhoodId() string {
@@ -1673,7 +1825,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1837,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1850,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExplainResponse) GetStatus() string {
@@ -1818,12 +1970,15 @@ const file_admin_proto_rawDesc = "" +
 	"\fleader_count\x18\b \x01(\rR\vleaderCount\"\x1a\n" +
 	"\x18ListNeighborhoodsRequest\"`\n" +
 	"\x19ListNeighborhoodsResponse\x12C\n" +
-	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xbb\x01\n" +
+	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xa1\x02\n" +
 	"\x12NeighborhoodStatus\x12;\n" +
 	"\fneighborhood\x18\x01 \x01(\v2\x17.fogsum.v1.NeighborhoodR\fneighborhood\x12+\n" +
 	"\x05state\x18\x02 \x01(\v2\x15.fogsum.v1.GroupStateR\x05state\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12%\n" +
-	"\x0eroster_version\x18\x04 \x01(\rR\rrosterVersion\"?\n" +
+	"\x0eroster_version\x18\x04 \x01(\rR\rrosterVersion\x12\x14\n" +
+	"\x05route\x18\x05 \x01(\fR\x05route\x12%\n" +
+	"\x0eenrolled_count\x18\x06 \x01(\rR\renrolledCount\x12'\n" +
+	"\x0fearliest_change\x18\a \x01(\rR\x0eearliestChange\"?\n" +
 	"\x12ListRostersRequest\x12)\n" +
 	"\x10neighborhood_ids\x18\x01 \x03(\tR\x0fneighborhoodIds\"/\n" +
 	"\x13ListRostersResponse\x12\x18\n" +
@@ -1841,7 +1996,17 @@ const file_admin_proto_rawDesc = "" +
 	"\x18RemoveCenterNodeResponse\"\x0f\n" +
 	"\rBackupRequest\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"3\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x7f\n" +
+	"\x0eRestoreRequest\x12&\n" +
+	"\x0fstopped_unix_ms\x18\x01 \x01(\x03R\rstoppedUnixMs\x12\x14\n" +
+	"\x05chunk\x18\x02 \x01(\fR\x05chunk\x12/\n" +
+	"\x06change\x18\x03 \x01(\v2\x17.fogsum.v1.ApplyRequestR\x06change\"v\n" +
+	"\x0fRestoreResponse\x12\x1f\n" +
+	"\vheld_before\x18\x01 \x01(\rR\n" +
+	"heldBefore\x12\x1d\n" +
+	"\n" +
+	"held_count\x18\x02 \x01(\x04R\theldCount\x12#\n" +
+	"\routcome_count\x18\x03 \x01(\x04R\foutcomeCount\"3\n" +
 	"\x15ImportOutcomesRequest\x12\x1a\n" +
 	"\boutcomes\x18\x01 \x03(\fR\boutcomes\"D\n" +
 	"\x16ImportOutcomesResponse\x12*\n" +
@@ -1896,7 +2061,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x11missing_meter_ids\x18\b \x03(\tR\x0fmissingMeterIds\x12*\n" +
 	"\x11faulty_holder_ids\x18\t \x03(\tR\x0ffaultyHolderIds\x12+\n" +
 	"\x05state\x18\n" +
-	" \x01(\v2\x15.fogsum.v1.GroupStateR\x05state2\xa6\a\n" +
+	" \x01(\v2\x15.fogsum.v1.GroupStateR\x05state2\xea\a\n" +
 	"\x05Admin\x12:\n" +
 	"\x05Apply\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
@@ -1907,7 +2072,8 @@ const file_admin_proto_rawDesc = "" +
 	"ListTokens\x12\x1c.fogsum.v1.ListTokensRequest\x1a\x1d.fogsum.v1.ListTokensResponse\x12R\n" +
 	"\rAddCenterNode\x12\x1f.fogsum.v1.AddCenterNodeRequest\x1a .fogsum.v1.AddCenterNodeResponse\x12[\n" +
 	"\x10RemoveCenterNode\x12\".fogsum.v1.RemoveCenterNodeRequest\x1a#.fogsum.v1.RemoveCenterNodeResponse\x12?\n" +
-	"\x06Backup\x12\x18.fogsum.v1.BackupRequest\x1a\x19.fogsum.v1.BackupResponse0\x01\x12U\n" +
+	"\x06Backup\x12\x18.fogsum.v1.BackupRequest\x1a\x19.fogsum.v1.BackupResponse0\x01\x12B\n" +
+	"\aRestore\x12\x19.fogsum.v1.RestoreRequest\x1a\x1a.fogsum.v1.RestoreResponse(\x01\x12U\n" +
 	"\x0eImportOutcomes\x12 .fogsum.v1.ImportOutcomesRequest\x1a!.fogsum.v1.ImportOutcomesResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.fogsum.v1.GetStatusRequest\x1a\x1c.fogsum.v1.GetStatusResponse\x12@\n" +
 	"\aExplain\x12\x19.fogsum.v1.ExplainRequest\x1a\x1a.fogsum.v1.ExplainResponseB$Z\"fogsum.example/fogsum/internal/rpcb\x06proto3"
@@ -1924,7 +2090,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_admin_proto_goTypes = []any{
 	(*ApplyRequest)(nil),              // 0: fogsum.v1.ApplyRequest
 	(*ApplyResponse)(nil),             // 1: fogsum.v1.ApplyResponse
@@ -1947,16 +2113,18 @@ var file_admin_proto_goTypes = []any{
 	(*RemoveCenterNodeResponse)(nil),  // 18: fogsum.v1.RemoveCenterNodeResponse
 	(*BackupRequest)(nil),             // 19: fogsum.v1.BackupRequest
 	(*BackupResponse)(nil),            // 20: fogsum.v1.BackupResponse
-	(*ImportOutcomesRequest)(nil),     // 21: fogsum.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 22: fogsum.v1.ImportOutcomesResponse
-	(*GetStatusRequest)(nil),          // 23: fogsum.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 24: fogsum.v1.GetStatusResponse
-	(*CenterNode)(nil),                // 25: fogsum.v1.CenterNode
-	(*Finding)(nil),                   // 26: fogsum.v1.Finding
-	(*ExplainRequest)(nil),            // 27: fogsum.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 28: fogsum.v1.ExplainResponse
-	nil,                               // 29: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*GroupState)(nil),                // 30: fogsum.v1.GroupState
+	(*RestoreRequest)(nil),            // 21: fogsum.v1.RestoreRequest
+	(*RestoreResponse)(nil),           // 22: fogsum.v1.RestoreResponse
+	(*ImportOutcomesRequest)(nil),     // 23: fogsum.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 24: fogsum.v1.ImportOutcomesResponse
+	(*GetStatusRequest)(nil),          // 25: fogsum.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 26: fogsum.v1.GetStatusResponse
+	(*CenterNode)(nil),                // 27: fogsum.v1.CenterNode
+	(*Finding)(nil),                   // 28: fogsum.v1.Finding
+	(*ExplainRequest)(nil),            // 29: fogsum.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 30: fogsum.v1.ExplainResponse
+	nil,                               // 31: fogsum.v1.GetStatusResponse.FindingCountsEntry
+	(*GroupState)(nil),                // 32: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	2,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
@@ -1966,41 +2134,44 @@ var file_admin_proto_depIdxs = []int32{
 	2,  // 4: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
 	10, // 5: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
 	3,  // 6: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	30, // 7: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
+	32, // 7: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
 	4,  // 8: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	25, // 9: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	29, // 10: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	26, // 11: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	30, // 12: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	0,  // 13: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
-	0,  // 14: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	5,  // 15: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	8,  // 16: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	11, // 17: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	13, // 18: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	15, // 19: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	17, // 20: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	19, // 21: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	21, // 22: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	23, // 23: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	27, // 24: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	1,  // 25: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
-	1,  // 26: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	6,  // 27: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	9,  // 28: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	12, // 29: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	14, // 30: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	16, // 31: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	18, // 32: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	20, // 33: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	22, // 34: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	24, // 35: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	28, // 36: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	25, // [25:37] is the sub-list for method output_type
-	13, // [13:25] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	0,  // 9: fogsum.v1.RestoreRequest.change:type_name -> fogsum.v1.ApplyRequest
+	27, // 10: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	31, // 11: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	28, // 12: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	32, // 13: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	0,  // 14: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
+	0,  // 15: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
+	5,  // 16: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
+	8,  // 17: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
+	11, // 18: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	13, // 19: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	15, // 20: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	17, // 21: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	19, // 22: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	21, // 23: fogsum.v1.Admin.Restore:input_type -> fogsum.v1.RestoreRequest
+	23, // 24: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	25, // 25: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	29, // 26: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	1,  // 27: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
+	1,  // 28: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	6,  // 29: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	9,  // 30: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	12, // 31: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	14, // 32: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	16, // 33: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	18, // 34: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	20, // 35: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	22, // 36: fogsum.v1.Admin.Restore:output_type -> fogsum.v1.RestoreResponse
+	24, // 37: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	26, // 38: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	30, // 39: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	27, // [27:40] is the sub-list for method output_type
+	14, // [14:27] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2009,14 +2180,14 @@ func file_admin_proto_init() {
 		return
 	}
 	file_center_proto_init()
-	file_admin_proto_msgTypes[24].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
