@@ -71,8 +71,11 @@ type Envelope struct {
 	CenterUnreachable bool   `protobuf:"varint,4,opt,name=center_unreachable,json=centerUnreachable,proto3" json:"center_unreachable,omitempty"`
 	DiskStalled       bool   `protobuf:"varint,5,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// True if the sender's probes of its meter link are unanswered.
-	MeterLinkDown bool            `protobuf:"varint,6,opt,name=meter_link_down,json=meterLinkDown,proto3" json:"meter_link_down,omitempty"`
-	Messages      []*GroupMessage `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
+	MeterLinkDown bool `protobuf:"varint,6,opt,name=meter_link_down,json=meterLinkDown,proto3" json:"meter_link_down,omitempty"`
+	// Ignored unless receiver_incarnation is current.
+	Messages []*GroupMessage `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The nodes that the sender reaches in both directions.
+	Reachable     []uint32 `protobuf:"varint,8,rep,packed,name=reachable,proto3" json:"reachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +155,13 @@ func (x *Envelope) GetMeterLinkDown() bool {
 func (x *Envelope) GetMessages() []*GroupMessage {
 	if x != nil {
 		return x.Messages
+	}
+	return nil
+}
+
+func (x *Envelope) GetReachable() []uint32 {
+	if x != nil {
+		return x.Reachable
 	}
 	return nil
 }
@@ -551,9 +561,7 @@ type Append struct {
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Records  []byte `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
 	// True once the receiver has been sent the union of the view's records.
-	Merged bool `protobuf:"varint,5,opt,name=merged,proto3" json:"merged,omitempty"`
-	// The GroupState revision that the leader holds.
-	Revision      uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	Merged        bool `protobuf:"varint,5,opt,name=merged,proto3" json:"merged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,13 +629,6 @@ func (x *Append) GetMerged() bool {
 		return x.Merged
 	}
 	return false
-}
-
-func (x *Append) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
 }
 
 // Confirm states that every Append up to sequence is fsynced.
@@ -811,7 +812,7 @@ var File_fog_proto protoreflect.FileDescriptor
 const file_fog_proto_rawDesc = "" +
 	"\n" +
 	"\tfog.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\x11\n" +
-	"\x0fDeliverResponse\"\xb4\x02\n" +
+	"\x0fDeliverResponse\"\xd2\x02\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\x14receiver_incarnation\x18\x02 \x01(\x04R\x13receiverIncarnation\x12$\n" +
@@ -819,7 +820,8 @@ const file_fog_proto_rawDesc = "" +
 	"\x12center_unreachable\x18\x04 \x01(\bR\x11centerUnreachable\x12!\n" +
 	"\fdisk_stalled\x18\x05 \x01(\bR\vdiskStalled\x12&\n" +
 	"\x0fmeter_link_down\x18\x06 \x01(\bR\rmeterLinkDown\x123\n" +
-	"\bmessages\x18\a \x03(\v2\x17.fogsum.v1.GroupMessageR\bmessages\"\xfe\x02\n" +
+	"\bmessages\x18\a \x03(\v2\x17.fogsum.v1.GroupMessageR\bmessages\x12\x1c\n" +
+	"\treachable\x18\b \x03(\rR\treachable\"\xfe\x02\n" +
 	"\fGroupMessage\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
 	"\x04sync\x18\x02 \x01(\v2\x0f.fogsum.v1.SyncH\x00R\x04sync\x125\n" +
@@ -846,14 +848,13 @@ const file_fog_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\binterval\x18\x03 \x01(\rR\binterval\x12\x14\n" +
-	"\x05slots\x18\x04 \x01(\fR\x05slots\"\xa0\x01\n" +
+	"\x05slots\x18\x04 \x01(\fR\x05slots\"\x84\x01\n" +
 	"\x06Append\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x16\n" +
-	"\x06merged\x18\x05 \x01(\bR\x06merged\x12\x1a\n" +
-	"\brevision\x18\x06 \x01(\x04R\brevision\"S\n" +
+	"\x06merged\x18\x05 \x01(\bR\x06merged\"S\n" +
 	"\aConfirm\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1a\n" +
