@@ -4,9 +4,6 @@ package keys
 
 import (
 	"crypto/ecdh"
-	"crypto/hkdf"
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -74,38 +71,17 @@ func (p *Private) Agree(peer Public) (Secret, error) {
 	return Secret(secret), nil
 }
 
-// DeriveBytes returns length bytes of HKDF-SHA-256 with an empty salt and the
-// info string label || 0x00 || context. Labels are versioned: "fogsum/v1/...".
-func (s Secret) DeriveBytes(label string, context []byte, length int) []byte {
-	derived, err := hkdf.Key(sha256.New, s[:], nil, label+"\x00"+string(context), length)
-	if err != nil {
-		panic(fmt.Sprintf("keys: derive %d bytes: %v", length, err))
+// AgreeAll returns the secret shared with each of peers. It fails if any peer
+// has low order.
+func (p *Private) AgreeAll(peers []Public) ([]Secret, error) {
+	secrets := make([]Secret, len(peers))
+	for index, peer := range peers {
+		var err error
+		if secrets[index], err = p.Agree(peer); err != nil {
+			return nil, err
+		}
 	}
-	return derived
-}
-
-// DeriveKey returns the first Size bytes of DeriveBytes as a key.
-func (s Secret) DeriveKey(label string, context []byte) Symmetric {
-	return Symmetric(s.DeriveBytes(label, context, Size))
-}
-
-// ComputePRF returns HMAC-SHA-256 of message.
-func (k *Symmetric) ComputePRF(message []byte) [sha256.Size]byte {
-	mac := hmac.New(sha256.New, k[:])
-	mac.Write(message)
-	return [sha256.Size]byte(mac.Sum(nil))
-}
-
-// ComputeTag returns the tag of message.
-func (k *Symmetric) ComputeTag(message []byte) Tag {
-	sum := k.ComputePRF(message)
-	return Tag(sum[:TagSize])
-}
-
-// VerifyTag reports in constant time whether tag authenticates message.
-func (k *Symmetric) VerifyTag(message []byte, tag Tag) bool {
-	expected := k.ComputeTag(message)
-	return hmac.Equal(expected[:], tag[:])
+	return secrets, nil
 }
 
 func (p Public) String() string { return hex.EncodeToString(p[:]) }

@@ -14,15 +14,6 @@ import (
 // MaxReadingWh bounds a reading: -MaxReadingWh <= wh <= MaxReadingWh.
 const MaxReadingWh = 1 << 23
 
-// ID selects a scheme in a roster.
-type ID uint8
-
-// The supported schemes.
-const (
-	Paillier ID = 1
-	ElGamal  ID = 2
-)
-
 // ErrUndecodable means that the masks did not cancel: the aggregate, the
 // included set or a holder's response is wrong.
 var ErrUndecodable = errors.New("aggregate does not decrypt to a total in range")
@@ -97,8 +88,9 @@ type Epoch interface {
 
 	// SetUpHolder runs the key agreement of the holder with committee index
 	// holder with every member, by slot. It returns the secret state for
-	// Respond. previousState, if not nil, is the state for a prefix of members.
-	SetUpHolder(key *keys.Private, holder int, members []keys.Public, previousState []byte) ([]byte, error)
+	// Respond. previousState, if not nil, is the state for a prefix of members,
+	// and is refused if it was derived from other secrets.
+	SetUpHolder(secrets MeterSecrets, holder int, members []keys.Public, previousState []byte) ([]byte, error)
 	// Respond returns the holder's share of the closing mask plus the masks of
 	// the meters outside included. Responses for two sets in one interval
 	// reveal a share of the masks of their difference.

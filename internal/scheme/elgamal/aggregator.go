@@ -1,0 +1,71 @@
+package elgamal
+
+import (
+	"fmt"
+
+	"filippo.io/edwards25519"
+
+	"fogsum.example/fogsum/internal/scheme"
+)
+
+type aggregator struct {
+	ciphertext edwards25519.Point
+	offsets    []scalarSum
+}
+
+func (e *epoch) NewAggregator() scheme.Aggregator {
+	return &aggregator{ciphertext: *identity, offsets: make([]scalarSum, e.Params.OffsetCount())}
+}
+
+func (a *aggregator) Add(report, offsets []byte) error {
+	if err := a.checkOffsets(offsets); err != nil {
+		return err
+	}
+	point, err := decodePoint(report)
+	if err != nil {
+		return fmt.Errorf("report: %w", err)
+	}
+	a.ciphertext.Add(&a.ciphertext, &point)
+	a.addOffsets(offsets)
+	return nil
+}
+
+func (a *aggregator) addOffsets(offsets []byte) {
+	for index := range a.offsets {
+		a.offsets[index].add((*[scalarSize]byte)(offsets[index*scalarSize:]))
+	}
+}
+
+// checkOffsets returns an error unless offsets consists of canonical scalars.
+// All but a fraction 2^-127 of those are below 2^252, which one byte shows.
+func (a *aggregator) checkOffsets(offsets []byte) error {
+	var highBytes byte
+	for position := scalarSize - 1; position < len(offsets); position += scalarSize {
+		highBytes |= offsets[position]
+	}
+	if highBytes < 0x10 && len(offsets) == len(a.offsets)*scalarSize {
+		return nil
+	}
+	_, err := decodeScalars("offsets payload", offsets, len(a.offsets))
+	return err
+}
+
+func (a *aggregator) Bytes() []byte {
+	encoded := append(make([]byte, 0, pointSize+len(a.offsets)*scalarSize), a.ciphertext.Bytes()...)
+	for index := range a.offsets {
+		encoded = append(encoded, a.offsets[index].reduce().Bytes()...)
+	}
+	return encoded
+}
+
+// decodeAggregate is the inverse of aggregator.Bytes.
+func (e *epoch) decodeAggregate(encoded []byte) (ciphertext edwards25519.Point, offsets []edwards25519.Scalar, err error) {
+	if err := scheme.CheckSize("aggregate", encoded, pointSize+e.Sizes().Offsets); err != nil {
+		return ciphertext, nil, err
+	}
+	if ciphertext, err = decodePoint(encoded[:pointSize]); err != nil {
+		return ciphertext, nil, fmt.Errorf("aggregate: %w", err)
+	}
+	offsets, err = decodeScalars("aggregate", encoded[pointSize:], e.Params.OffsetCount())
+	return ciphertext, offsets, err
+}

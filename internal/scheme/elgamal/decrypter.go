@@ -1,0 +1,53 @@
+package elgamal
+
+import (
+	"fmt"
+
+	"filippo.io/edwards25519"
+
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/masking"
+	"fogsum.example/fogsum/internal/slotset"
+)
+
+type decrypter struct {
+	context      [32]byte
+	pads         masking.CenterPads
+	inverseScale *edwards25519.Scalar
+	logarithms   *logarithmTable
+}
+
+// NewDecrypter builds the process-wide logarithm table on first use, so that no
+// total waits for it.
+func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, error) {
+	scale := reduceScalar(e.DeriveScale(secrets.Scale))
+	return &decrypter{
+		context:      e.Params.Context,
+		pads:         e.DeriveCenterPads(secrets.Meters),
+		inverseScale: scale.Invert(scale),
+		logarithms:   getLogarithmTable(),
+	}, nil
+}
+
+func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error) {
+	var padSum scalarSum
+	if err := d.pads.Visit(included, func(pad *masking.Pad) { padSum.add((*[scalarSize]byte)(pad)) }); err != nil {
+		return 0, err
+	}
+	point, err := decodePoint(unmasked)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", scheme.ErrUndecodable, err)
+	}
+	padFactor := padSum.reduce()
+	padFactor.Negate(padFactor.Multiply(padFactor, d.inverseScale))
+	intervalPoint := hashToPoint(d.context, interval)
+	// 8 * (unmasked - padSum*H) / scale = total * 8*G.
+	target := edwards25519.NewIdentityPoint().MultiScalarMult(
+		[]*edwards25519.Scalar{d.inverseScale, padFactor},
+		[]*edwards25519.Point{point.MultByCofactor(&point), intervalPoint.MultByCofactor(intervalPoint)})
+	total, ok := d.logarithms.findLogarithm(target, hintWh, int64(included.Count())*scheme.MaxReadingWh)
+	if !ok {
+		return 0, scheme.ErrUndecodable
+	}
+	return total, nil
+}

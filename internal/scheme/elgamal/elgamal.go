@@ -1,0 +1,84 @@
+// Package elgamal implements secret-key exponential ElGamal on edwards25519.
+//
+// Meter i reports the point (s*x)*G + (e + k)*H, where x is its reading, s the
+// epoch's scale, e its pad with the center, k its mask key, which is shared among
+// the holders, and H a hash of the epoch and interval. Under the decisional
+// Diffie-Hellman assumption k*H is a fresh mask in every interval.
+//
+// Points from other parties may have a component of low order. It is cleared
+// before any comparison or multiplication by a secret, so it affects no result.
+// docs/cryptography.md specifies the encodings.
+package elgamal
+
+import (
+	"io"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/masking"
+	"fogsum.example/fogsum/internal/slotset"
+)
+
+type epoch struct {
+	masking.Deriver
+}
+
+// NewEpoch returns the scheme for params.
+func NewEpoch(params scheme.Params) (scheme.Epoch, error) {
+	if err := params.Validate(); err != nil {
+		return nil, err
+	}
+	reduce := func(material masking.Material) masking.Pad { return masking.Pad(reduceScalar(material).Bytes()) }
+	return &epoch{Deriver: masking.Deriver{Params: &params, Reduce: reduce}}, nil
+}
+
+func (e *epoch) Sizes() scheme.Sizes {
+	return scheme.Sizes{Offsets: e.Params.OffsetCount() * scalarSize, Report: pointSize, Response: pointSize}
+}
+
+// SetUpMeter returns the state s || e + k.
+func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, err error) {
+	pads, err := e.DeriveMeterPads(secrets)
+	if err != nil {
+		return nil, nil, err
+	}
+	values := make([]edwards25519.Scalar, len(pads)+1)
+	for index, pad := range append(pads, e.DeriveCenterPad(secrets.Center, secrets.Slot)) {
+		if _, err := values[index].SetCanonicalBytes(pad[:]); err != nil {
+			return nil, nil, err
+		}
+	}
+	key, offsetValues := masking.ComputeOffsets(scalarGroup{}, values[:len(pads)], e.Params.Threshold)
+	key.Add(&key, &values[len(pads)])
+	offsets = slices.Grow(offsets, e.Sizes().Offsets)
+	for index := range offsetValues {
+		offsets = append(offsets, offsetValues[index].Bytes()...)
+	}
+	return slices.Concat(reduceScalar(e.DeriveScale(secrets.Scale)).Bytes(), key.Bytes()), offsets, nil
+}
+
+// Encrypt is deterministic.
+func (e *epoch) Encrypt(_ io.Reader, state []byte, interval uint32, wh int64) ([]byte, error) {
+	if err := scheme.CheckReading(wh); err != nil {
+		return nil, err
+	}
+	secrets, err := decodeScalars("meter state", state, 2)
+	if err != nil {
+		return nil, err
+	}
+	scale, key := &secrets[0], &secrets[1]
+	ciphertext := new(edwards25519.Point).ScalarBaseMult(scale.Multiply(scale, convertInt64(wh)))
+	return ciphertext.Add(ciphertext, e.multiplyIntervalPoint(interval, key)).Bytes(), nil
+}
+
+func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]byte, error) {
+	var sum scalarSum
+	err := masking.VisitHolderPads(state, included, func(pad *masking.Pad) { sum.add((*[scalarSize]byte)(pad)) })
+	if err != nil {
+		return nil, err
+	}
+	share := sum.reduce()
+	return e.multiplyIntervalPoint(interval, share.Negate(share)).Bytes(), nil
+}

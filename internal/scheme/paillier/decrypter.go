@@ -1,0 +1,43 @@
+package paillier
+
+import (
+	"fmt"
+
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/masking"
+	"fogsum.example/fogsum/internal/slotset"
+)
+
+type decrypter struct {
+	key          *privateKey
+	pads         masking.CenterPads
+	inverseScale element
+}
+
+func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, error) {
+	key, err := loadPrivateKey(secrets.PaillierKey, e.key.encoded)
+	if err != nil {
+		return nil, err
+	}
+	scale := e.DeriveScale(secrets.Scale)
+	return &decrypter{key: key, pads: e.DeriveCenterPads(secrets.Meters), inverseScale: reduceBytes(scale[:]).invert()}, nil
+}
+
+// Decrypt returns the same error for every well-formed ciphertext that is out of
+// range, so that a fog node cannot use the center as a decryption oracle.
+func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, _ int64) (int64, error) {
+	var padSum element
+	if err := d.pads.Visit(included, func(pad *masking.Pad) { padSum = padSum.add(evaluatePad(pad, interval)) }); err != nil {
+		return 0, err
+	}
+	if err := scheme.CheckSize("ciphertext", unmasked, ciphertextSize); err != nil {
+		return 0, fmt.Errorf("%w: %w", scheme.ErrUndecodable, err)
+	}
+	plaintext, ok := d.key.decrypt(unmasked)
+	bound := int64(included.Count()) * scheme.MaxReadingWh
+	shifted := plaintext.subtract(padSum).multiply(d.inverseScale).add(convertInt64(bound))
+	if !ok || shifted.high != 0 || shifted.low > uint64(2*bound) {
+		return 0, scheme.ErrUndecodable
+	}
+	return int64(shifted.low) - bound, nil
+}
