@@ -151,3 +151,11 @@ func (b cancelingBody) Close() error {
 	defer b.cancel()
 	return b.ReadCloser.Close()
 }
+
+// Forward sends the path, query and Authorization header of a GET request to a
+// center node, with failover. It does not add the Client's own token, so a proxy
+// that calls it grants nothing. The caller closes the response's body.
+func (c *Client) Forward(incoming *http.Request) (*http.Response, error) {
+	header := http.Header{"Authorization": incoming.Header.Values("Authorization")}
+	return c.sendHedged(incoming.Context(), request{path: incoming.URL.EscapedPath(), parameters: incoming.URL.Query()}, header)
+}

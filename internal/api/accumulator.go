@@ -18,6 +18,8 @@ type accumulator struct {
 	members        []member
 	memberByNumber map[uint32]*member
 	emittedCount   int
+	// omitMissing leaves only the counts of what each roll-up lacks.
+	omitMissing bool
 }
 
 type group struct {
@@ -132,6 +134,9 @@ func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
 		}
 		if rollup.Complete = len(rollup.Missing) == 0; rollup.Complete {
 			rollup.TotalWh = &g.sumWh
+		}
+		if a.omitMissing {
+			rollup.Missing = nil
 		}
 		a.emittedCount++
 		if err := emit(rollup); err != nil {

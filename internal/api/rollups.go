@@ -19,6 +19,10 @@ func (s *server) serveRollups(c *call) error {
 	if err != nil {
 		return err
 	}
+	withMissing, err := c.parseChoice("missing", "true", "false")
+	if err != nil {
+		return err
+	}
 	periods, err := s.parseCalendar(c)
 	if err != nil {
 		return err
@@ -31,8 +35,10 @@ func (s *server) serveRollups(c *call) error {
 	if groupBy != "neighborhood" && c.parameters.Has("neighborhood") || groupBy == "fleet" && c.parameters.Has("feeder") {
 		return newParameterError("group_by %s sums the whole %[1]s, so the request cannot select a part of it", groupBy)
 	}
+	sums := newAccumulator(selected.neighborhoods, groupBy, periods)
+	sums.omitMissing = withMissing == "false"
 	source := func(emit func(*client.Rollup) error) (string, error) {
-		return s.scanRollups(c, selected, newAccumulator(selected.neighborhoods, groupBy, periods), limit, emit)
+		return s.scanRollups(c, selected, sums, limit, emit)
 	}
 	if format == nil {
 		return sendPage(c, source)

@@ -3,7 +3,9 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	_ "embed"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -17,9 +19,13 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
+	"fogsum.example/fogsum/internal/api/dashboard"
 	"fogsum.example/fogsum/internal/deployment"
 	"fogsum.example/fogsum/internal/outcome"
 )
+
+//go:embed openapi.yaml
+var openAPIDocument string
 
 // Config holds the parameters of Serve.
 type Config struct {
@@ -61,7 +67,7 @@ var endpoints = []endpoint{
 	{"/v1/neighborhoods", ScopeTotals, nil, (*server).serveNeighborhoods},
 	{"/v1/fog-nodes", ScopeHealth, nil, (*server).serveFogNodes},
 	{"/v1/totals", ScopeTotals, append([]string{"included"}, rangeParameters...), (*server).serveTotals},
-	{"/v1/rollups", ScopeTotals, append([]string{"period", "group_by", "time_zone"}, rangeParameters...), (*server).serveRollups},
+	{"/v1/rollups", ScopeTotals, append([]string{"period", "group_by", "time_zone", "missing"}, rangeParameters...), (*server).serveRollups},
 	{feedPath, ScopeTotals, []string{"cursor", "limit", "wait", "included"}, (*server).serveFeed},
 }
 
@@ -107,6 +113,15 @@ func newServer(config Config) *server {
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
+	mux.Handle("GET /", dashboard.NewHandler())
+	mux.HandleFunc("GET /v1/openapi.yaml", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "application/yaml")
+		fmt.Fprint(response, openAPIDocument)
+	})
+	mux.HandleFunc("GET /v1/", func(response http.ResponseWriter, request *http.Request) {
+		s.reportError(&call{ctx: request.Context(), response: response},
+			newError(http.StatusNotFound, "not_found", "path %.100q does not exist: see /v1/openapi.yaml", request.URL.Path))
+	})
 	for _, e := range endpoints {
 		mux.HandleFunc("GET "+e.path, func(response http.ResponseWriter, request *http.Request) {
 			start := time.Now()

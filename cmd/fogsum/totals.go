@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/api/export"
+	"fogsum.example/fogsum/internal/table"
+)
+
+func init() { rootCommand.AddCommand(newTotalsCommand()) }
+
+type totalsFlags struct {
+	apiFlags
+	query                        client.Query
+	from, to, format, outputPath string
+}
+
+func newTotalsCommand() *cobra.Command {
+	var f totalsFlags
+	command := &cobra.Command{
+		Use:   "totals",
+		Short: "Query or export the totals of a running cluster",
+		Long: `Query or export the totals of a running cluster: by default, the latest closed
+interval of every neighborhood. --period or --group-by sums the published totals,
+and lists what each sum lacks.`,
+		Example: `  fogsum totals --config operator.yaml
+  fogsum totals --config operator.yaml --from 2027-01-01 --to 2027-02-01 --output january.parquet
+  fogsum totals --url https://center-0:8443 --ca ca.crt --group-by feeder --period day --time-zone Europe/Zurich`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.exportTotals(command) },
+	}
+	f.register(command)
+	flags := command.Flags()
+	flags.StringArrayVar(&f.query.Neighborhoods, "neighborhood", nil, "ID of a neighborhood; may be repeated (default: all)")
+	flags.StringArrayVar(&f.query.Feeders, "feeder", nil, "select the neighborhoods of a feeder; may be repeated")
+	flags.StringVar(&f.from, "from", "", "start of the range, as a date or a time (default: one interval before its end)")
+	flags.StringVar(&f.to, "to", "", "exclusive end of the range (default: the latest close)")
+	flags.StringVar(&f.query.TimeZone, "time-zone", "UTC", "IANA time zone of --from, --to and --period")
+	flags.StringVar(&f.query.Period, "period", "", "sum over each interval, hour or day")
+	flags.StringVar(&f.query.GroupBy, "group-by", "", "sum over each neighborhood or feeder, or the fleet")
+	flags.BoolVar(&f.query.Included, "included", false, `list the included meters; needs the scope "meters" and jsonl or parquet`)
+	flags.StringVar(&f.format, "format", "", strings.Join(export.ListFormatNames(), ", ")+" (default: by the extension of --output, or table)")
+	flags.StringVarP(&f.outputPath, "output", "o", "", "file to create once the export is complete (default: standard output)")
+	command.MarkFlagsMutuallyExclusive("included", "period")
+	command.MarkFlagsMutuallyExclusive("included", "group-by")
+	return command
+}
+
+func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
+	query := f.query
+	if query.From, err = f.parseTime("--from", f.from); err != nil {
+		return err
+	}
+	if query.To, err = f.parseTime("--to", f.to); err != nil {
+		return err
+	}
+	c, _, err := f.newClient()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	exportRows := c.ExportRollups
+	if query.Period == "" && query.GroupBy == "" {
+		exportRows, query.TimeZone = c.ExportTotals, ""
+	}
+	defaultFormat, permissions := "table", os.FileMode(0o666)
+	if query.Included {
+		defaultFormat, permissions = "jsonl", 0o600 // The lists show which homes are dark.
+	}
+	format := cmp.Or(f.format, export.InferFormatName(f.outputPath), defaultFormat)
+	write := func(output io.Writer) error { return exportRows(command.Context(), query, format, output) }
+	if f.outputPath == "" || f.outputPath == "-" {
+		return write(command.OutOrStdout())
+	}
+	return writeExportFile(f.outputPath, permissions, write)
+}
+
+func (f *totalsFlags) parseTime(flagName, text string) (instant time.Time, err error) {
+	location, err := time.LoadLocation(f.query.TimeZone)
+	if err != nil {
+		return instant, fmt.Errorf("--time-zone is %q, expected an IANA name such as Europe/Zurich", f.query.TimeZone)
+	}
+	if text == "" {
+		return instant, nil
+	}
+	if instant, err = table.ParseTime(text, location); err != nil {
+		err = fmt.Errorf("%s: %w", flagName, err)
+	}
+	return instant, err
+}
+
+// writeExportFile replaces the file at path only if write succeeds.
+func writeExportFile(path string, permissions os.FileMode, write func(io.Writer) error) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("--output is %s, which exists and is not a regular file", path)
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(permissions))
+	if err != nil {
+		return fmt.Errorf("--output: %w", err)
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := write(file); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/internal/api/export"
+	"fogsum.example/fogsum/internal/config"
+)
+
+func init() { rootCommand.AddCommand(newVerifyCommand()) }
+
+func newVerifyCommand() *cobra.Command {
+	var deploymentPath, format string
+	command := &cobra.Command{
+		Use:   "verify EXPORT...",
+		Short: "Check the center's signatures in an export of totals, offline",
+		Long: `Check the center's signature on each row of a CSV, JSON Lines or Parquet export of
+totals, and any included meter lists. It fails if a row is forged, altered or
+repeated. The signatures do not cover the columns feeder and settled_at.`,
+		Example: "  fogsum verify --deployment deployment.yaml january.parquet",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			d, err := config.LoadDeployment(deploymentPath)
+			if err != nil {
+				return fmt.Errorf("--deployment: %w", err)
+			}
+			for _, path := range paths {
+				report, err := export.VerifyFile(command.Context(), d, path, cmp.Or(format, export.InferFormatName(path), "csv"))
+				if err != nil {
+					return err
+				}
+				fmt.Fprintf(command.OutOrStdout(), "%s: verified %d published (%d with meter lists) and %d withheld; %d pending, %d absent from the file\n",
+					path, report.PublishedCount, report.IncludedListCount, report.WithheldCount, report.PendingCount, report.AbsentCount)
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&deploymentPath, "deployment", "deployment.yaml", "public deployment file, which holds the center's signing key")
+	command.Flags().StringVar(&format, "format", "", "csv, jsonl or parquet (default: by the file's extension)")
+	return command
+}

@@ -1,0 +1,168 @@
+package export
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/table"
+)
+
+const (
+	// maxLineSize bounds a line of JSON, which may list 8,000 meter IDs.
+	maxLineSize  = 4 << 20
+	maxKeysInRow = 64
+)
+
+// totalVisitor receives a row and its number in the file. It may retain total.
+type totalVisitor func(rowNumber int, total *client.Total) error
+
+// readTotals reads an export of totals in a format that holds signatures.
+func readTotals(path, formatName string, visit totalVisitor) error {
+	read := map[string]func(*os.File, totalVisitor) error{
+		"csv": readCSV, "jsonl": readJSONLines, "parquet": readParquet,
+	}[strings.ToLower(formatName)]
+	if read == nil {
+		return fmt.Errorf("%s: format is %q, expected csv, jsonl or parquet, which hold signatures", path, formatName)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return read(file, visit)
+}
+
+func readCSV(file *os.File, visit totalVisitor) error {
+	var columns []table.Column
+	for _, column := range totalColumns {
+		columns = append(columns, table.Column{Name: column.name, Optional: column.name == "feeder" || column.name == "settled_at"})
+	}
+	return table.Read(file.Name(), file, columns, func(row table.Row) error {
+		total, err := parseCSVRow(row)
+		if err != nil {
+			return err
+		}
+		return visit(row.Number, total)
+	})
+}
+
+// parseCSVRow returns the fields that verification uses.
+func parseCSVRow(row table.Row) (*client.Total, error) {
+	var failures []error
+	parseInteger := func(column string, minimum, maximum int64) int64 {
+		value, err := row.ParseInteger(column, minimum, maximum)
+		failures = append(failures, err)
+		return value
+	}
+	parseTime := func(column string) time.Time {
+		value, err := row.ParseTime(column, time.UTC)
+		failures = append(failures, err)
+		return value
+	}
+	total := &client.Total{
+		Neighborhood:  strings.TrimPrefix(row.Text("neighborhood"), textMarker),
+		Interval:      uint32(parseInteger("interval", 0, math.MaxUint32)),
+		Start:         parseTime("interval_start"),
+		End:           parseTime("interval_end"),
+		Status:        strings.ToLower(row.Text("status")),
+		Reason:        strings.ToLower(row.Text("reason")),
+		IncludedCount: int(parseInteger("included_count", 0, math.MaxInt32)),
+		EnrolledCount: int(parseInteger("enrolled_count", 0, math.MaxInt32)),
+		IncludedHash:  row.Text("included_hash"),
+		Signature:     row.Text("signature"),
+	}
+	if row.Text("total_wh") != "" {
+		total.TotalWh = new(parseInteger("total_wh", -1<<53, 1<<53))
+	}
+	if row.Text("reported_count") != "" {
+		total.ReportedCount = new(int(parseInteger("reported_count", 0, math.MaxInt32)))
+	}
+	return total, errors.Join(failures...)
+}
+
+func readJSONLines(file *os.File, visit totalVisitor) error {
+	scanner := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(nil, maxLineSize)
+	rowNumber := 1
+	for ; scanner.Scan(); rowNumber++ {
+		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+			continue
+		}
+		var total client.Total
+		err := json.Unmarshal(scanner.Bytes(), &total)
+		if err == nil {
+			err = checkUniqueKeys(scanner.Bytes())
+		}
+		if err != nil {
+			return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err)
+		}
+		if err := visit(rowNumber, &total); err != nil {
+			return err
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("%s: row %d is longer than %d bytes", file.Name(), rowNumber, maxLineSize)
+	}
+	return scanner.Err()
+}
+
+// checkUniqueKeys refuses an object of which another reader could see other values
+// than were verified. encoding/json keeps a key's last value, in any letter case.
+func checkUniqueKeys(object []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(object))
+	_, err := decoder.Token()
+	for keys := []string(nil); err == nil && decoder.More(); err = decoder.Decode(new(json.RawMessage)) {
+		token, tokenErr := decoder.Token()
+		key, _ := token.(string)
+		switch {
+		case tokenErr != nil:
+			return tokenErr
+		case slices.ContainsFunc(keys, func(earlier string) bool { return strings.EqualFold(earlier, key) }):
+			return fmt.Errorf("key %.100q occurs twice", key)
+		case len(keys) == maxKeysInRow:
+			return fmt.Errorf("object has over %d keys", maxKeysInRow)
+		}
+		keys = append(keys, key)
+	}
+	return err
+}
+
+func readParquet(file *os.File, visit totalVisitor) (err error) {
+	defer func() {
+		// parquet.NewGenericReader reports a malformed file or schema by panicking.
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("%s: not a Parquet export of totals: %v", file.Name(), failure)
+		}
+	}()
+	reader := parquet.NewGenericReader[client.Total](file)
+	defer reader.Close()
+	for rowNumber := 1; ; {
+		totals := make([]client.Total, 256)
+		count, readErr := reader.Read(totals)
+		for index := range count {
+			if err := visit(rowNumber, &totals[index]); err != nil {
+				return err
+			}
+			rowNumber++
+		}
+		if errors.Is(readErr, io.EOF) {
+			return nil
+		} else if readErr != nil {
+			return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, readErr)
+		}
+	}
+}

@@ -1,0 +1,297 @@
+openapi: 3.0.3
+info:
+  title: fogsum totals API
+  version: "1"
+  description: |
+    Exact neighborhood electricity totals. Every center node gives the same answers
+    and accepts the same cursors: after status 429 or 503, try another node.
+    A missing number is null, never zero. An unknown parameter is an error.
+    Within version 1, responses may gain fields and reasons.
+    If a request fails after status 200, the response is aborted and does not end normally.
+servers:
+  - url: /
+security:
+  - token: []
+paths:
+  /v1/totals:
+    get:
+      operationId: listTotals
+      summary: One row for each selected neighborhood and interval
+      description: |
+        Needs the scope `totals`. Rows are in order of interval, then of neighborhood
+        number. They run from a neighborhood's first interval up to the open one.
+      parameters:
+        - $ref: "#/components/parameters/neighborhood"
+        - $ref: "#/components/parameters/feeder"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/included"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - name: format
+          in: query
+          description: Only json is paged. espi (Green Button) omits withheld and pending intervals.
+          schema: {type: string, enum: [json, table, csv, jsonl, parquet, espi], default: json}
+      responses:
+        "200":
+          description: A page, or an export of the whole range.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/TotalPage"}}
+            text/plain: {}
+            text/csv: {}
+            application/jsonl: {}
+            application/vnd.apache.parquet: {}
+            application/atom+xml: {}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rollups:
+    get:
+      operationId: listRollups
+      summary: Sums of published totals by period and group
+      description: |
+        Needs the scope `totals`. The range is extended to whole periods, and an interval
+        belongs to the period in which it starts. A page ends with the period that brings
+        it to `limit` rows. A request cannot select a part of a group.
+      parameters:
+        - $ref: "#/components/parameters/neighborhood"
+        - $ref: "#/components/parameters/feeder"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - {name: period, in: query, schema: {type: string, enum: [interval, hour, day], default: interval}}
+        - {name: group_by, in: query, schema: {type: string, enum: [neighborhood, feeder, fleet], default: neighborhood}}
+        - {name: time_zone, in: query, description: An IANA name., schema: {type: string, default: UTC}}
+        - {name: missing, in: query, description: Whether to list the gaps., schema: {type: boolean, default: true}}
+        - {name: format, in: query, schema: {type: string, enum: [json, table, csv, jsonl, parquet], default: json}}
+      responses:
+        "200":
+          description: A page, or an export of the whole range.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, next_cursor]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/Rollup"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+            text/plain: {}
+            text/csv: {}
+            application/jsonl: {}
+            application/vnd.apache.parquet: {}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/feed:
+    get:
+      operationId: readFeed
+      summary: Published and withheld totals in commit order
+      description: |
+        Needs the scope `totals`. Passing each `next_cursor` to the next request, on any
+        node, yields every outcome exactly once. Without a cursor the feed starts at the
+        first outcome; `feed_cursor` of /v1/info skips the past. After the center is
+        restored from a backup, earlier cursors get status 410.
+      parameters:
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/included"
+        - name: wait
+          in: query
+          description: How long to wait for an outcome before returning an empty page, up to 30s.
+          schema: {type: string, default: 0s, example: 10s}
+      responses:
+        "200":
+          description: The outcomes after the cursor.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/TotalPage"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/neighborhoods:
+    get:
+      operationId: listNeighborhoods
+      summary: Every neighborhood, in one page
+      description: Needs the scope `totals`.
+      responses:
+        "200":
+          description: The directory.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, next_cursor]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/Neighborhood"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/fog-nodes:
+    get:
+      operationId: listFogNodes
+      summary: The state of every fog node, in one page
+      description: Needs the scope `health`.
+      responses:
+        "200":
+          description: The fog nodes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, next_cursor]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/FogNode"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/info:
+    get:
+      operationId: getInfo
+      summary: The deployment, the center's clock and the token's scopes
+      responses:
+        "200":
+          description: The deployment.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Info"}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    neighborhood:
+      name: neighborhood
+      in: query
+      description: The request selects the union of its neighborhoods and feeders, or without either, the fleet.
+      schema: {type: array, items: {type: string}}
+    feeder:
+      name: feeder
+      in: query
+      schema: {type: array, items: {type: string}}
+    from:
+      name: from
+      in: query
+      description: The request selects the intervals that overlap [from, to). Without from, only the last.
+      schema: {type: string, format: date-time}
+    to:
+      name: to
+      in: query
+      description: The default is the latest close.
+      schema: {type: string, format: date-time}
+    included:
+      name: included
+      in: query
+      description: List the included meters. Needs the scope `meters`, and the format json, jsonl or parquet.
+      schema: {type: boolean, default: false}
+    limit:
+      name: limit
+      in: query
+      description: Rows in a page. A page has at most 5,000 in the feed, and 500 with included meters.
+      schema: {type: integer, minimum: 1, maximum: 50000, default: 5000}
+    cursor:
+      name: cursor
+      in: query
+      description: The previous page's next_cursor. Repeat the other parameters.
+      schema: {type: string}
+  responses:
+    Error:
+      description: |
+        400 invalid_parameter, 401 unauthenticated, 403 missing_scope, 404 not_found,
+        410 cursor_expired, 429 too_many_requests, 500 internal or 503 unavailable.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [code, message]
+            properties:
+              code:
+                type: string
+                enum: [invalid_parameter, unauthenticated, missing_scope, not_found, cursor_expired, too_many_requests, internal, unavailable]
+              message: {type: string}
+  schemas:
+    NextCursor:
+      type: string
+      description: Empty on the last page of a range, and never in the feed.
+    Reason:
+      type: string
+      description: Empty if published. The next five are withheld, and the rest pending.
+      enum: ["", too_few_meters, dropout, undecodable, data_lost, expired, open, collecting, recovering, no_active_view, in_doubt, no_roster, restore_hold]
+    TotalPage:
+      type: object
+      required: [rows, next_cursor]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/Total"}}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    Total:
+      type: object
+      required: [neighborhood, feeder, interval, interval_start, interval_end, status, reason, total_wh, included_count, reported_count, enrolled_count, included_hash, signature]
+      properties:
+        neighborhood: {type: string}
+        feeder: {type: string, description: The current feeder. Not signed.}
+        interval: {type: integer, format: int64, description: Intervals since the Unix epoch.}
+        interval_start: {type: string, format: date-time}
+        interval_end: {type: string, format: date-time}
+        status: {type: string, enum: [published, withheld, pending]}
+        reason: {$ref: "#/components/schemas/Reason"}
+        total_wh: {type: integer, format: int64, nullable: true, description: Net energy; negative for a net export. Null unless published.}
+        included_count: {type: integer, description: The number of readings in total_wh.}
+        reported_count: {type: integer, nullable: true, description: The number of meters that reported in time. Null while pending.}
+        enrolled_count: {type: integer}
+        settled_at: {type: string, format: date-time, description: By the center's clock. Not signed. Absent while pending.}
+        included_hash: {type: string, pattern: "^([0-9a-f]{64})?$", description: Empty unless published.}
+        signature: {type: string, pattern: "^([0-9a-f]{128})?$", description: Ed25519. Empty while pending.}
+        included: {type: array, items: {type: string}, description: Meter IDs; on request and if published.}
+        included_salt: {type: string, pattern: "^[0-9a-f]{32}$"}
+    Rollup:
+      type: object
+      required: [neighborhood, feeder, period_start, period_end, interval_count, complete, total_wh, published_wh, expected_count, published_count, withheld_count, pending_count, included_count, enrolled_count, missing]
+      properties:
+        neighborhood: {type: string, description: Empty unless grouped by neighborhood.}
+        feeder: {type: string, description: Empty for the fleet.}
+        period_start: {type: string, format: date-time}
+        period_end: {type: string, format: date-time}
+        interval_count: {type: integer, description: "92, 96 or 100 for a local day of 15-minute intervals."}
+        complete: {type: boolean}
+        total_wh: {type: integer, format: int64, nullable: true, description: Null unless complete.}
+        published_wh: {type: integer, format: int64, nullable: true, description: The sum of the published totals. Null if there is none.}
+        expected_count: {type: integer, format: int64, description: The sum of the next three counts.}
+        published_count: {type: integer, format: int64}
+        withheld_count: {type: integer, format: int64}
+        pending_count: {type: integer, format: int64, description: Includes the period's future intervals.}
+        included_count: {type: integer, format: int64, description: Summed over the published totals.}
+        enrolled_count: {type: integer, format: int64, description: Summed over the published totals.}
+        missing: {type: array, nullable: true, items: {$ref: "#/components/schemas/Gap"}, description: Null only with missing=false.}
+    Gap:
+      type: object
+      required: [neighborhood, start, end, status, reason]
+      properties:
+        neighborhood: {type: string}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        status: {type: string, enum: [withheld, pending, unenrolled], description: unenrolled precedes the neighborhood's first interval.}
+        reason: {$ref: "#/components/schemas/Reason"}
+    Neighborhood:
+      type: object
+      required: [id, feeder]
+      properties:
+        id: {type: string}
+        feeder: {type: string}
+        first_interval_start: {type: string, format: date-time, description: Absent without a roster.}
+    FogNode:
+      type: object
+      required: [node, name, failure_domain, state, neighborhoods, member_count, leader_count]
+      properties:
+        node: {type: integer, format: int64}
+        name: {type: string}
+        failure_domain: {type: string}
+        state:
+          type: string
+          enum: [serving, degraded, down, idle, unregistered, lost]
+          description: A node is serving, degraded or down if it is in the active view of all, some or none of its neighborhoods.
+        neighborhoods: {type: array, items: {type: string}}
+        member_count: {type: integer}
+        leader_count: {type: integer}
+    Info:
+      type: object
+      required: [deployment_id, now, interval_ms, cutoff_ms, deadline_ms, latest_interval_start, feed_cursor, scopes, reasons]
+      properties:
+        deployment_id: {type: string}
+        now: {type: string, format: date-time}
+        interval_ms: {type: number}
+        cutoff_ms: {type: number}
+        deadline_ms: {type: number}
+        latest_interval_start: {type: string, format: date-time, description: The start of the latest closed interval.}
+        feed_cursor: {type: string}
+        scopes: {type: array, items: {type: string, enum: [totals, meters, health]}}
+        reasons: {type: object, additionalProperties: {type: string}, description: An explanation of each reason.}
