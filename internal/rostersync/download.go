@@ -1,0 +1,89 @@
+package rostersync
+
+import (
+	"fmt"
+
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/slotset"
+)
+
+// maxWindow is the largest number of requests in flight. The window opens by one
+// with each reply and closes to one after a timeout, so an unreachable or
+// congested fog node costs one small datagram per retry.
+const maxWindow = 4
+
+// Download reassembles one section. The caller owns the retry timer.
+type Download struct {
+	section Section
+	id      uint16
+	// prefixSize is the offset of chunk 0.
+	prefixSize int
+	// data is the known prefix before the first reply, and then has the length
+	// of the section.
+	data     []byte
+	received slotset.Set
+
+	chunkCount, receivedCount, nextChunk int
+	window, inFlightCount                int
+}
+
+// NewDownload starts the download of a section, of which the caller already
+// holds prefix.
+func NewDownload(section Section, id uint16, prefix []byte) *Download {
+	return &Download{section: section, id: id, prefixSize: len(prefix), data: prefix, chunkCount: 1, window: 1}
+}
+
+// Section returns the section being downloaded.
+func (d *Download) Section() Section { return d.section }
+
+// HasRequest reports whether AppendRequest may be called.
+func (d *Download) HasRequest() bool {
+	for d.received.Contains(d.nextChunk) {
+		d.nextChunk++
+	}
+	return d.nextChunk < d.chunkCount && d.inFlightCount < d.window
+}
+
+// AppendRequest appends the body of the request for the next missing chunk.
+func (d *Download) AppendRequest(dst []byte, meter keys.Public) []byte {
+	address := chunkAddress{section: d.section, id: d.id, offset: uint32(d.prefixSize + d.nextChunk*ChunkSize)}
+	d.nextChunk++
+	d.inFlightCount++
+	return address.append(append(dst, meter[:]...))
+}
+
+// HandleTimeout treats the requests in flight as lost.
+func (d *Download) HandleTimeout() { d.nextChunk, d.inFlightCount, d.window = 0, 0, 1 }
+
+// HandleReply stores the chunk in a reply body, and reports whether it was new.
+// Duplicates and replies to other downloads are not errors.
+func (d *Download) HandleReply(body []byte) (isNew bool, err error) {
+	address, sectionSize, chunk, err := parseReply(body)
+	if err != nil || address.section != d.section || address.id != d.id || address.offset > MaxSectionSize {
+		return false, err
+	}
+	distance := int(address.offset) - d.prefixSize
+	index := distance / ChunkSize
+	if distance < 0 || distance%ChunkSize != 0 || index >= d.chunkCount || d.received.Contains(index) {
+		return false, nil
+	}
+	if d.receivedCount == 0 {
+		prefix := d.data
+		d.data = make([]byte, sectionSize)
+		copy(d.data, prefix)
+		d.chunkCount = max((sectionSize-d.prefixSize+ChunkSize-1)/ChunkSize, 1)
+	} else if sectionSize != len(d.data) {
+		return false, fmt.Errorf("section size changed from %d to %d bytes", len(d.data), sectionSize)
+	}
+	copy(d.data[min(int(address.offset), sectionSize):], chunk)
+	d.received.Add(index)
+	d.receivedCount++
+	d.inFlightCount, d.window = max(d.inFlightCount-1, 0), min(d.window+1, maxWindow)
+	return true, nil
+}
+
+// GetResult returns the section once every chunk has arrived. It is empty if
+// the server does not have it.
+func (d *Download) GetResult() (section []byte, isComplete bool) {
+	return d.data, d.receivedCount == d.chunkCount
+}

@@ -1,0 +1,72 @@
+package rostersync
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+const (
+	manifestPrefixSize = 6
+	manifestEntrySize  = 9
+	// maxManifestEpochs keeps a manifest in one chunk, because replicas may
+	// serve different ones.
+	maxManifestEpochs = (ChunkSize - manifestPrefixSize) / manifestEntrySize
+)
+
+// Manifest tells one meter what a fog node holds. It is not signed.
+type Manifest struct {
+	// Generation is the value that the node's acks carry.
+	Generation   uint8
+	RouteVersion uint32
+	// HasForward is true if SectionForward is not empty.
+	HasForward bool
+	// Epochs is in ascending order.
+	Epochs []ManifestEntry
+}
+
+// ManifestEntry describes the latest roster of one epoch.
+type ManifestEntry struct {
+	Epoch, Version uint16
+	FirstInterval  uint32
+	// IsMember is true if the roster lists the requesting meter.
+	IsMember bool
+}
+
+// Append appends the encoding of SectionManifest.
+func (m *Manifest) Append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint32(append(dst, m.Generation), m.RouteVersion)
+	dst = appendBool(dst, m.HasForward)
+	for _, entry := range m.Epochs {
+		dst = binary.BigEndian.AppendUint16(dst, entry.Epoch)
+		dst = binary.BigEndian.AppendUint16(dst, entry.Version)
+		dst = binary.BigEndian.AppendUint32(dst, entry.FirstInterval)
+		dst = appendBool(dst, entry.IsMember)
+	}
+	return dst
+}
+
+// ParseManifest decodes SectionManifest.
+func ParseManifest(section []byte) (*Manifest, error) {
+	if len(section) < manifestPrefixSize || len(section) > ChunkSize || (len(section)-manifestPrefixSize)%manifestEntrySize != 0 {
+		return nil, fmt.Errorf("manifest has %d bytes, expected %d plus a multiple of %d, in one chunk",
+			len(section), manifestPrefixSize, manifestEntrySize)
+	}
+	manifest := &Manifest{Generation: section[0], RouteVersion: binary.BigEndian.Uint32(section[1:]), HasForward: section[5] != 0}
+	for entry := range slices.Chunk(section[manifestPrefixSize:], manifestEntrySize) {
+		manifest.Epochs = append(manifest.Epochs, ManifestEntry{
+			Epoch:         binary.BigEndian.Uint16(entry),
+			Version:       binary.BigEndian.Uint16(entry[2:]),
+			FirstInterval: binary.BigEndian.Uint32(entry[4:]),
+			IsMember:      entry[8] != 0,
+		})
+	}
+	return manifest, nil
+}
+
+func appendBool(dst []byte, value bool) []byte {
+	if value {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
+}
