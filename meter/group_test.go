@@ -1,0 +1,298 @@
+package meter_test
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+
+	"fogsum.example/fogsum/internal/centerlink"
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rostersync"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/schemes"
+	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/meter"
+)
+
+// group is a stub for one neighborhood's replicas and its part of the center.
+type group struct {
+	network  *network
+	number   uint32
+	fogKeys  []*keys.Private
+	linkKeys map[link]keys.Symmetric
+	isDown   [4]bool
+	leader   uint8
+
+	route        []byte
+	routeVersion uint32
+	rosters      []*roster.Roster
+	server       *rostersync.Server
+
+	// status, if set, is the reply to every report.
+	status    wire.Status
+	offsets   map[messageID][]byte // by epoch
+	reports   map[messageID][]byte // acked payloads, by interval
+	responses map[messageID][]byte // by interval
+}
+
+type link struct {
+	device *device
+	node   uint32
+}
+
+type messageID struct {
+	device *device
+	number uint32
+}
+
+// addGroup enrolls devices in a new neighborhood, and gives its route to those
+// that have none.
+func (n *network) addGroup(id scheme.ID, devices []*device) *group {
+	g := &group{
+		network: n, number: uint32(len(n.groups) + 7), linkKeys: map[link]keys.Symmetric{},
+		offsets: map[messageID][]byte{}, reports: map[messageID][]byte{}, responses: map[messageID][]byte{},
+	}
+	n.groups[g.number] = g
+	for range g.isDown {
+		g.fogKeys = append(g.fogKeys, requireValue(keys.Generate(n.entropy)))
+	}
+	g.setRoute(0, 1, 2)
+	g.rotateEpoch(id, firstInterval, devices)
+	for _, d := range devices {
+		if d.route == nil {
+			d.route = g.route
+		}
+	}
+	return g
+}
+
+// startGroup runs a new neighborhood of meterCount meters through key setup.
+func (n *network) startGroup(id scheme.ID, meterCount int) *group {
+	devices := n.addDevices(meterCount)
+	g := n.addGroup(id, devices)
+	for _, d := range devices {
+		d.startMeter()
+	}
+	n.runFor(n.timing.Interval / 3)
+	for _, d := range devices {
+		if !d.IsSetUp() {
+			n.t.Fatalf("meter %s is not set up; events: %v", d.id, d.events)
+		}
+	}
+	return g
+}
+
+func (g *group) setRoute(nodes ...uint32) {
+	g.routeVersion++
+	route := roster.Route{Neighborhood: g.number, Version: g.routeVersion}
+	for _, node := range nodes {
+		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(7000+node))
+		route.Replicas = append(route.Replicas, roster.Endpoint{Node: node, Address: address, Key: g.fogKeys[node].Public()})
+	}
+	requireNoError(route.Sign(g.network.deployment.ID, g.network.signingKey))
+	g.route = requireValue(route.MarshalBinary())
+	g.serveRosters(g.rosters...)
+}
+
+func (g *group) deriveCenterSecrets(r *roster.Roster) scheme.CenterSecrets {
+	n := g.network
+	return scheme.CenterSecrets{
+		PaillierKey: n.paillierKey,
+		Meters:      requireValue(n.centerKey.AgreeAll(r.MemberKeys())),
+		Scale:       centerlink.DeriveScaleSeed(n.centerKey, r.ComputeContext(n.deployment.ID)),
+	}
+}
+
+func (g *group) serveRosters(rosters ...*roster.Roster) {
+	var epochs []rostersync.Epoch
+	for _, r := range rosters {
+		epoch, secrets := rostersync.Epoch{Roster: r}, g.deriveCenterSecrets(r)
+		for slot, secret := range secrets.Meters {
+			epoch.Grants = append(epoch.Grants, centerlink.SealGrant(secret, r.ComputeContext(g.network.deployment.ID), slot, secrets.Scale)...)
+		}
+		epochs = append(epochs, epoch)
+	}
+	g.rosters, g.server = rosters, requireValue(rostersync.NewServer(g.network.deployment, g.route, epochs))
+}
+
+func (g *group) getLatestRoster() *roster.Roster { return g.rosters[len(g.rosters)-1] }
+
+// makeSpec returns the spec of the epoch after the latest.
+func (g *group) makeSpec(id scheme.ID, first uint32, devices []*device) roster.Spec {
+	spec := roster.Spec{
+		Neighborhood: g.number, NeighborhoodID: "n", Epoch: 1, Version: 1, Scheme: id,
+		FirstInterval: first, ExpiryInterval: first + 10_000, Members: listMembers(devices...),
+	}
+	if len(g.rosters) > 0 {
+		spec.Epoch, spec.Version = g.getLatestRoster().Epoch+1, g.getLatestRoster().Version+1
+	}
+	return spec
+}
+
+func (g *group) signRoster(r *roster.Roster, err error) *roster.Roster {
+	requireNoError(err)
+	requireNoError(r.Sign(g.network.deployment.ID, g.network.authorityKey))
+	return r
+}
+
+func (g *group) rotateEpoch(id scheme.ID, first uint32, devices []*device) {
+	g.serveRosters(append(g.rosters, g.signRoster(roster.New(g.makeSpec(id, first, devices), g.network.entropy)))...)
+}
+
+func (g *group) amendRoster(amendment roster.Amendment) {
+	next := g.signRoster(g.getLatestRoster().Amend(amendment))
+	g.serveRosters(append(slices.Clone(g.rosters[:len(g.rosters)-1]), next)...)
+}
+
+func (g *group) findRoster(interval uint32) *roster.Roster {
+	for _, r := range slices.Backward(g.rosters) {
+		if r.FirstInterval <= interval {
+			return r
+		}
+	}
+	return g.rosters[0]
+}
+
+func (g *group) findDevice(r *roster.Roster, slot int) *device {
+	devices := g.network.devices
+	return devices[slices.IndexFunc(devices, func(d *device) bool { return d.key == r.Members[slot].Key })]
+}
+
+func (g *group) getLinkKey(d *device, node uint32) *keys.Symmetric {
+	key, found := g.linkKeys[link{d, node}]
+	if !found {
+		fogKey := g.fogKeys[node]
+		key = wire.DeriveLinkKey(requireValue(fogKey.Agree(d.key)), g.network.deployment.ID, d.key, fogKey.Public())
+		g.linkKeys[link{d, node}] = key
+	}
+	return &key
+}
+
+func (g *group) makeDatagram(d *device, node uint32, header wire.Header, body []byte) []byte {
+	return wire.AppendTag(append(wire.AppendHeader(nil, header), body...), g.getLinkKey(d, node))
+}
+
+func (g *group) sendDatagram(d *device, node uint32, header wire.Header, body []byte) {
+	datagram := g.makeDatagram(d, node, header, body)
+	g.network.transmitDatagram(d, datagram, func() { d.receiveDatagram(datagram) })
+}
+
+func (g *group) handleDatagram(d *device, datagram meter.Datagram) {
+	if g.isDown[datagram.Node] {
+		return
+	}
+	if header, reply := g.makeReply(d, datagram.Node, datagram.Data); reply != nil {
+		g.sendDatagram(d, datagram.Node, header, reply)
+	}
+}
+
+func (g *group) makeReply(d *device, node uint32, datagram []byte) (wire.Header, []byte) {
+	if !wire.Verify(datagram, g.getLinkKey(d, node)) {
+		g.network.t.Errorf("meter %s sent a datagram with an invalid tag", d.id)
+	}
+	header, body, _ := wire.Split(datagram)
+	ack := wire.Ack{Leader: g.leader, Generation: g.server.Generation()}
+	switch header.Type {
+	case wire.TypeSyncRequest:
+		header.Type = wire.TypeSyncReply
+		return header, requireValue(g.server.Respond(requireValue(rostersync.RequestKey(body)), body))
+	case wire.TypeOffsets:
+		g.storeOnce(g.offsets, messageID{d, uint32(header.Epoch)}, body)
+		ack.Status = wire.StatusOffsetsStored
+	case wire.TypeReport:
+		report := requireValue(wire.ParseReport(body))
+		ack.Interval, ack.Status = report.Interval, g.handleReport(d, header, report)
+	case wire.TypeShareResponse:
+		response := requireValue(wire.ParseShareResponse(body))
+		g.storeOnce(g.responses, messageID{d, response.Interval}, response.Value)
+		return header, nil
+	default:
+		return header, nil
+	}
+	header.Type = wire.TypeAck
+	return header, ack.Append(nil)
+}
+
+func (g *group) handleReport(d *device, header wire.Header, report wire.Report) wire.Status {
+	r := g.findRoster(report.Interval)
+	switch {
+	case g.status != 0:
+		return g.status
+	case r.Epoch != header.Epoch || !r.IsEnrolled(int(header.Slot), report.Interval) || r.Members[header.Slot].Key != d.key:
+		return wire.StatusWrongEpoch
+	case r.Scheme == scheme.ElGamal && r.Threshold < r.CommitteeSize && g.offsets[messageID{d, uint32(r.Epoch)}] == nil:
+		return wire.StatusNeedOffsets
+	}
+	g.storeOnce(g.reports, messageID{d, report.Interval}, report.Payload)
+	return wire.StatusAcked
+}
+
+// storeOnce fails the test if a meter sends two values for one message.
+func (g *group) storeOnce(messages map[messageID][]byte, id messageID, value []byte) {
+	if earlier, found := messages[id]; found && !bytes.Equal(earlier, value) {
+		g.network.t.Errorf("meter %s sent two different payloads for interval or epoch %d", id.device.id, id.number)
+	}
+	messages[id] = bytes.Clone(value)
+}
+
+// makeShareRequest returns the center-authorized request for the meter in slot.
+func (g *group) makeShareRequest(r *roster.Roster, slot int, interval uint32, included slotset.Set) (wire.Header, wire.ShareRequest) {
+	context := r.ComputeContext(g.network.deployment.ID)
+	key := centerlink.DeriveAuthorizationKey(requireValue(g.network.centerKey.Agree(r.Members[slot].Key)), context)
+	return wire.Header{Type: wire.TypeShareRequest, Neighborhood: g.number, Epoch: r.Epoch, Slot: uint16(slot)}, wire.ShareRequest{
+		Interval: interval, RosterVersion: r.Version, SlotCount: max(len(r.Members), slices.Max(slices.Collect(included.All()))+1), Included: included,
+		Authorization: centerlink.AuthorizeSet(&key, interval, centerlink.HashIncludedSet(context, r.MemberKeys(), included)),
+	}
+}
+
+// collectResponses asks every holder of r, up to attemptCount times.
+func (g *group) collectResponses(r *roster.Roster, interval uint32, included slotset.Set, attemptCount int) (responses []scheme.Response) {
+	node := uint32(slices.Index(g.isDown[:], false))
+	for attempt := 0; attempt <= attemptCount && len(responses) < len(r.Committee); attempt++ {
+		responses = nil
+		for holder, slot := range r.Committee {
+			d := g.findDevice(r, slot)
+			if value := g.responses[messageID{d, interval}]; value != nil {
+				responses = append(responses, scheme.Response{Holder: holder, Value: value})
+			} else if attempt < attemptCount && d.Meter != nil {
+				header, request := g.makeShareRequest(r, slot, interval, included)
+				g.sendDatagram(d, node, header, request.Append(nil))
+			}
+		}
+		g.network.runFor(g.network.timing.RadioTimeout())
+	}
+	return responses
+}
+
+// checkTotal recovers and decrypts interval from the acked reports, and compares
+// the result with the readings of expectedCount meters.
+func (g *group) checkTotal(interval uint32, expectedCount int) {
+	t, r := g.network.t, g.findRoster(interval)
+	t.Helper()
+	epoch := requireValue(schemes.NewEpoch(r.SchemeParams(g.network.deployment)))
+	aggregator := epoch.NewAggregator()
+	var included slotset.Set
+	var expectedWh int64
+	for slot := range r.Members {
+		d := g.findDevice(r, slot)
+		if payload := g.reports[messageID{d, interval}]; payload != nil {
+			requireNoError(aggregator.Add(payload, g.offsets[messageID{d, uint32(r.Epoch)}]))
+			included.Add(slot)
+			expectedWh += d.makeReading(interval).Wh
+		}
+	}
+	if included.Count() != expectedCount {
+		t.Fatalf("interval +%d has %d acked reports, expected %d", interval-firstInterval, included.Count(), expectedCount)
+	}
+	responses := g.collectResponses(r, interval, included, 8)
+	if len(responses) < r.Threshold {
+		t.Fatalf("interval +%d has %d responses, expected at least %d", interval-firstInterval, len(responses), r.Threshold)
+	}
+	unmasked := requireValue(epoch.Unmask(interval, aggregator.Bytes(), responses))
+	totalWh, err := requireValue(epoch.NewDecrypter(g.deriveCenterSecrets(r))).Decrypt(interval, included, unmasked, expectedWh)
+	if err != nil || totalWh != expectedWh {
+		t.Fatalf("interval +%d decrypts to %d Wh (error %v), expected %d Wh", interval-firstInterval, totalWh, err, expectedWh)
+	}
+}

@@ -1,0 +1,159 @@
+package meter
+
+// The share holder answers one request per interval with its share of the masks
+// that the included meters leave uncancelled.
+//
+// Invariants:
+//   - At most one kindAnswer record is ever created for an interval, across all
+//     epochs and neighborhoods. It is durable before the response is sent. Two
+//     answers would unmask the difference between their sets.
+//   - A record is created only for a set of enrolled meters that meets the
+//     roster's limits.
+//   - The commit that evicts a record raises firstRetained above its interval.
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/centerlink"
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/wire"
+)
+
+var (
+	errNotHolder    = errors.New("meter is not a share holder of that epoch in that interval")
+	errUnauthorized = errors.New("the center has not authorized the included set")
+	errSecondSet    = errors.New("meter has answered for another included set")
+)
+
+type holderState struct {
+	answerCount   int
+	firstRetained uint32
+
+	// pollInterval is the interval of the poll at pollDue. It is 0 until the
+	// first poll after a start has been scheduled.
+	pollInterval uint32
+	pollDue      time.Duration
+}
+
+// shareRequest is a request with its epoch number and its sender's route index.
+type shareRequest struct {
+	wire.ShareRequest
+	epoch   uint16
+	replica int
+}
+
+func (m *Meter) handleShareRequest(now Time, n *neighborhood, request shareRequest, out *Output) error {
+	if request.RosterVersion > n.rosterVersion {
+		m.deferShareRequest(n, request)
+		return nil
+	}
+	e := n.findEpochByNumber(request.epoch)
+	setHash, err := m.checkShareRequest(now, e, &request.ShareRequest)
+	if err != nil {
+		out.addEvent(EventRefused, request.Interval, fmt.Errorf("share request: %w", err))
+		return nil
+	}
+	record := m.storage.Get(kindAnswer.makeKey(uint64(request.Interval)))
+	if record == nil {
+		if record, err = m.createAnswer(e, &request.ShareRequest, setHash); err != nil {
+			return err
+		}
+		out.addEvent(EventAnswered, request.Interval, nil)
+	}
+	response := wire.ShareResponse{Interval: request.Interval, Value: record[sha256.Size:]}
+	untagged := response.Append(startDatagram(e.makeHeader(wire.TypeShareResponse), len(response.Value)))
+	out.Datagrams = append(out.Datagrams, m.finishDatagram(n, request.replica, untagged))
+	return nil
+}
+
+// checkShareRequest returns the hash of the included set, if the meter may
+// answer for it.
+func (m *Meter) checkShareRequest(now Time, e *epoch, request *wire.ShareRequest) (setHash [sha256.Size]byte, err error) {
+	if !e.isHolder() || !e.coversInterval(request.Interval) {
+		return setHash, errNotHolder
+	}
+	if err := m.checkIntervalBounds(now, request.Interval, m.holder.firstRetained); err != nil {
+		return setHash, err
+	}
+	if setHash, err = m.verifyIncludedSet(e, request.Interval, request.Included); err != nil {
+		return setHash, err
+	}
+	if !centerlink.VerifySet(e.authorizationKey, request.Interval, setHash, request.Authorization) {
+		return setHash, errUnauthorized
+	}
+	if record := m.storage.Get(kindAnswer.makeKey(uint64(request.Interval))); record != nil && !bytes.HasPrefix(record, setHash[:]) {
+		return setHash, errSecondSet
+	}
+	return setHash, nil
+}
+
+// createAnswer computes and commits the kindAnswer record for request.
+func (m *Meter) createAnswer(e *epoch, request *wire.ShareRequest, setHash [sha256.Size]byte) ([]byte, error) {
+	value, err := e.scheme.Respond(m.storage.Get(kindHolderSecret.makeKey(e.getID())), request.Interval, request.Included)
+	if err != nil {
+		return nil, fmt.Errorf("compute share for interval %d: %w", request.Interval, err)
+	}
+	record := slices.Concat(setHash[:], value)
+	changes := []Entry{{Key: kindAnswer.makeKey(uint64(request.Interval)), Value: record}}
+	if m.holder.answerCount < deployment.RetainedIntervals {
+		m.holder.answerCount++
+	} else {
+		oldest := min(listIDs(m.storage, kindAnswer)[0], uint64(request.Interval))
+		m.holder.firstRetained = uint32(oldest) + 1
+		mark := makeIntegerRecord(kindEvictionMark, uint64(kindAnswer), m.holder.firstRetained)
+		changes = append(changes, mark, Entry{Key: kindAnswer.makeKey(oldest)})
+	}
+	return record, m.commitChanges(changes...)
+}
+
+// sendPoll tells the fog nodes where to reach the holder: once after a start,
+// and once for each interval for which it has not been asked by the midpoint
+// between cutoff and deadline.
+func (m *Meter) sendPoll(now Time, out *Output) {
+	if !m.isHolder() {
+		return
+	}
+	timing, holder := m.deployment.Timing, &m.holder
+	current := timing.IntervalAt(now.Wall)
+	if holder.pollInterval == 0 {
+		holder.pollInterval, holder.pollDue = max(current, 2)-1, now.Monotonic+m.drawJitter(timing.RadioTimeout())
+	}
+	isAnswered := m.storage.Get(kindAnswer.makeKey(uint64(holder.pollInterval))) != nil
+	if !isAnswered && !m.checkDue(now, holder.pollDue) {
+		return
+	}
+	if e := m.findEpoch(holder.pollInterval); !isAnswered && e.isHolder() {
+		n := e.neighborhood
+		untagged := wire.Poll{Interval: holder.pollInterval}.Append(startDatagram(e.makeHeader(wire.TypePoll), 0))
+		out.Datagrams = append(out.Datagrams, m.finishDatagram(n, (int(n.leader)+int(n.pollCount))%len(n.route.Replicas), untagged))
+		n.pollCount++
+	}
+	// The next poll is for the first interval whose midpoint is still ahead.
+	midpoint := (timing.Cutoff + timing.Deadline) / 2
+	next := timing.IntervalAt(now.Wall.Add(-midpoint))
+	if isAnswered && holder.pollInterval <= current {
+		next = max(next, holder.pollInterval+1)
+	}
+	holder.pollInterval = next
+	holder.pollDue = now.convertToMonotonic(timing.CloseTime(next).Add(midpoint)) + m.drawJitter(timing.RadioTimeout())
+	m.scheduleWakeup(holder.pollDue)
+}
+
+func (m *Meter) isHolder() bool {
+	for e := range m.iterateEpochs {
+		if e.isHolder() {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Meter) loadAnswers() error {
+	m.holder.answerCount = len(listIDs(m.storage, kindAnswer))
+	return loadIntegerRecord(m.storage, kindEvictionMark, uint64(kindAnswer), &m.holder.firstRetained)
+}

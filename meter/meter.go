@@ -1,0 +1,244 @@
+// Package meter is the smart meter's side of fogsum: it encrypts and reports
+// readings, and, if the roster makes it a share holder, helps to unmask totals.
+//
+// Meter is a state machine. It takes readings, datagrams and time, and returns
+// datagrams, events and its next wake-up time. It starts no goroutine, and its
+// only I/O is its Storage. Client runs one on a UDP socket.
+//
+// Neither the servers nor the wall clock are trusted. A household's privacy
+// rests on these rules, which the meter enforces by itself:
+//
+//  1. It accepts only an unexpired roster signed by the enrollment authority,
+//     and never an older version than one it has accepted (install.go).
+//  2. It produces one report per interval, ever (history.go, reporter.go).
+//  3. As a holder, it answers for one included set per interval, ever (holder.go).
+//  4. It answers only if that set meets the roster's limits (holder.go).
+//  5. It evicts by count, never by clock, and refuses intervals that are evicted
+//     or far in the future (history.go, holder.go).
+//  6. It reports only an interval that lasted about its full length on a
+//     monotonic timer (history.go).
+//  7. Its key is lost with its state, and erased when it retires (identity.go).
+package meter
+
+import (
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/wire"
+)
+
+// Deployment holds the public constants of an installation: its ID, its trust
+// anchors and its timing. LoadDeployment reads it from the deployment file.
+type Deployment = deployment.Deployment
+
+// Timing is a deployment's interval grid.
+type Timing = deployment.Timing
+
+// LoadDeployment reads and validates the deployment file at path.
+func LoadDeployment(path string) (*Deployment, error) { return config.LoadDeployment(path) }
+
+// Config configures a Meter.
+type Config struct {
+	Deployment *Deployment
+	// Route is the signed route of the meter's neighborhood. Once the meter has
+	// stored a route, it is optional, and is ignored if the meter has a newer
+	// one or has moved to another neighborhood.
+	Route []byte
+	// Storage holds the key made by GenerateKey.
+	Storage Storage
+	// Random is the source for encryption and jitter. The default is
+	// crypto/rand. A predictable source is for tests only.
+	Random io.Reader
+	// ReportSpread delays each report's first attempt to a random time within
+	// this period after the close, so that meters that share a radio channel do
+	// not transmit at once. With 0, the caller chooses the time by calling Record.
+	ReportSpread time.Duration
+
+	// Cache is optional, and useful only to a process that runs many meters.
+	Cache *Cache
+	// SyncID is the slot field of roster downloads, by which a process that
+	// runs many meters on one socket can demultiplex the replies.
+	SyncID uint16
+}
+
+// Meter is one meter and share holder. It is not safe for concurrent use.
+type Meter struct {
+	deployment   *Deployment
+	storage      Storage
+	random       io.Reader
+	jitter       rand.PCG
+	cache        *Cache
+	reportSpread time.Duration
+	syncID       uint16
+
+	key       *keys.Private
+	publicKey keys.Public
+
+	// neighborhoods has more than one element only around a move.
+	neighborhoods []*neighborhood
+
+	readingCount         int
+	firstRetainedReading uint32
+	pending              []pendingReport // ascending by interval
+	backlogDue           time.Duration
+
+	holder holderState
+
+	droppedCount uint64
+	wasSetUp     bool
+	wakeup       time.Duration
+	// stopErr is returned by every call once the meter has stopped.
+	stopErr error
+}
+
+// New starts a meter from the state in config.Storage. Call Tick next.
+func New(config Config) (*Meter, error) {
+	if config.Deployment == nil || config.Storage == nil {
+		return nil, errors.New("meter.Config needs Deployment and Storage")
+	}
+	if err := config.Deployment.Validate(); err != nil {
+		return nil, fmt.Errorf("deployment: %w", err)
+	}
+	m := &Meter{
+		deployment: config.Deployment, storage: config.Storage, random: selectRandom(config.Random),
+		cache: config.Cache, reportSpread: config.ReportSpread, syncID: config.SyncID,
+	}
+	var seed [16]byte
+	if _, err := io.ReadFull(m.random, seed[:]); err != nil {
+		return nil, fmt.Errorf("read jitter seed: %w", err)
+	}
+	m.jitter.Seed(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))
+	for _, load := range []func() error{m.loadKey, m.loadNeighborhoods, m.loadEpochs, m.loadHistory, m.loadPendingReports, m.loadAnswers} {
+		if err := load(); err != nil {
+			return nil, err
+		}
+	}
+	if len(config.Route) > 0 {
+		if err := m.acceptBootstrapRoute(config.Route); err != nil {
+			return nil, fmt.Errorf("route: %w", err)
+		}
+	}
+	if len(m.neighborhoods) == 0 {
+		return nil, errors.New("meter has no stored route, so it needs its neighborhood's route")
+	}
+	for _, n := range m.neighborhoods {
+		if len(n.epochs) == 0 || !m.hasOpenEnrollment() {
+			m.ensureSync(n)
+		}
+	}
+	return m, nil
+}
+
+func selectRandom(random io.Reader) io.Reader {
+	if random == nil {
+		return cryptorand.Reader
+	}
+	return random
+}
+
+// NextWakeup returns the monotonic time at which Tick must be called, or false
+// if no timer is running. Every call to Record, Receive or Tick may change it.
+func (m *Meter) NextWakeup() (monotonic time.Duration, ok bool) {
+	return m.wakeup, m.stopErr == nil && m.wakeup != never
+}
+
+// Tick performs the work that is due. Extra calls are harmless, and one should
+// follow a step of the wall clock.
+func (m *Meter) Tick(now Time, out *Output) error {
+	if m.stopErr != nil {
+		return m.stopErr
+	}
+	if m.isDueToRetire(now) {
+		return m.retireAfterRemoval(out)
+	}
+	m.wakeup = never
+	if err := m.encryptWaitingReadings(out); err != nil {
+		return err
+	}
+	for _, n := range m.neighborhoods {
+		m.sendSyncRequests(now, n, out)
+		for _, e := range n.epochs {
+			m.sendOffsets(now, e, out)
+		}
+	}
+	m.sendReports(now, out)
+	m.sendPoll(now, out)
+
+	isSetUp := m.IsSetUp()
+	if isSetUp && !m.wasSetUp {
+		out.addEvent(EventSetUp, 0, nil)
+	}
+	m.wasSetUp = isSetUp
+	return nil
+}
+
+// IsSetUp reports whether key setup is complete for every roster that the meter
+// knows of: it is enrolled, a fog node has stored its share offsets, and, as a
+// holder, it has derived its pads.
+func (m *Meter) IsSetUp() bool {
+	for _, n := range m.neighborhoods {
+		if n.sync != nil && n.sync.manifest != nil {
+			return false
+		}
+	}
+	for e := range m.iterateEpochs {
+		if e.offsetsUnsent {
+			return false
+		}
+	}
+	return m.countEnrolledEpochs() > 0
+}
+
+// Receive processes a datagram from any source, and does not retain it. A
+// malformed, forged or replayed datagram is dropped, and is not an error.
+func (m *Meter) Receive(now Time, datagram []byte, out *Output) error {
+	if m.stopErr != nil {
+		return m.stopErr
+	}
+	header, body, err := wire.Split(datagram)
+	n := m.findNeighborhood(header.Neighborhood)
+	if err == nil && n != nil {
+		if replica, isAuthentic := m.authenticateDatagram(n, datagram); isAuthentic {
+			if err := m.dispatchMessage(now, n, replica, header, body, out); err != nil {
+				return err
+			}
+			return m.Tick(now, out)
+		}
+	}
+	m.droppedCount++
+	return nil
+}
+
+// DroppedCount returns the number of datagrams that failed authentication.
+func (m *Meter) DroppedCount() uint64 { return m.droppedCount }
+
+func (m *Meter) dispatchMessage(now Time, n *neighborhood, replica int, header wire.Header, body []byte, out *Output) error {
+	switch header.Type {
+	case wire.TypeAck:
+		e := n.findEpochByNumber(header.Epoch)
+		if ack, err := wire.ParseAck(body); err == nil && e != nil && e.slot == int(header.Slot) {
+			return m.handleAck(now, e, ack, out)
+		}
+	case wire.TypeShareRequest:
+		if request, err := wire.ParseShareRequest(body); err == nil {
+			return m.handleShareRequest(now, n, shareRequest{request, header.Epoch, replica}, out)
+		}
+	case wire.TypeSyncReply:
+		return m.handleSyncReply(now, n, replica, body, out)
+	case wire.TypeProbe:
+		if probe, err := wire.ParseProbe(body); err == nil {
+			header.Type = wire.TypeProbeReply
+			out.Datagrams = append(out.Datagrams, m.finishDatagram(n, replica, probe.Append(startDatagram(header, 8))))
+		}
+	default: // a meter's own datagram, reflected
+	}
+	return nil
+}

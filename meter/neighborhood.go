@@ -1,0 +1,163 @@
+package meter
+
+import (
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/wire"
+)
+
+// neighborhood is the meter's link to one replica group, and the epochs that it
+// has learned from it.
+type neighborhood struct {
+	route *verifiedRoute
+	// linkKeys is indexed like the route. A key is zero until its first use.
+	linkKeys []keys.Symmetric
+	// epochs is in ascending order.
+	epochs []*epoch
+	// sync is nil unless a sync is scheduled or in progress.
+	sync *syncSession
+
+	// confirmedThrough is the highest interval for which no roster that the
+	// meter lacks can be in force.
+	confirmedThrough uint32
+	// rosterVersion is the highest version ever accepted.
+	rosterVersion uint16
+	// generation is that of the last complete sync.
+	generation uint8
+	// leader is the route index for first attempts.
+	leader uint8
+	// pollCount counts the polls since the last datagram received, and rotates
+	// them through the replicas.
+	pollCount uint8
+}
+
+func (n *neighborhood) getID() uint64 { return uint64(n.route.Neighborhood) }
+
+func (n *neighborhood) makeContactRecord() Entry {
+	return makeIntegerRecord(kindContact, n.getID(), n.confirmedThrough, uint32(n.generation))
+}
+
+func (n *neighborhood) setRoute(route *verifiedRoute) {
+	n.route, n.linkKeys, n.leader = route, make([]keys.Symmetric, len(route.Replicas)), 0
+}
+
+func (m *Meter) findNeighborhood(number uint32) *neighborhood {
+	for _, n := range m.neighborhoods {
+		if n.route.Neighborhood == number {
+			return n
+		}
+	}
+	return nil
+}
+
+// acceptBootstrapRoute stores Config.Route, unless the meter has moved from that
+// neighborhood to another.
+func (m *Meter) acceptBootstrapRoute(encoded []byte) error {
+	route, err := m.verifyRoute(encoded)
+	if err != nil {
+		return err
+	}
+	wasMember := m.storage.Get(kindRosterVersion.makeKey(uint64(route.Neighborhood))) != nil
+	if wasMember && m.findNeighborhood(route.Neighborhood) == nil && m.hasOpenEnrollment() {
+		return nil
+	}
+	_, err = m.storeRoute(route)
+	return err
+}
+
+// storeRoute persists route, unless the meter holds that or a later version.
+func (m *Meter) storeRoute(route *verifiedRoute) (*neighborhood, error) {
+	n := m.findNeighborhood(route.Neighborhood)
+	if n != nil && route.Version <= n.route.Version {
+		return n, nil
+	}
+	changes := []Entry{{Key: kindRoute.makeKey(uint64(route.Neighborhood)), Value: route.encoded}}
+	if n != nil {
+		n.setRoute(route)
+		return n, m.commitChanges(changes...)
+	}
+	// A fog node can forward the meter to any neighborhood, so keep at most one
+	// that has not delivered a roster.
+	if index := slices.IndexFunc(m.neighborhoods, func(n *neighborhood) bool { return len(n.epochs) == 0 }); index >= 0 {
+		changes = append(changes, m.removeNeighborhood(index)...)
+	}
+	n, err := m.addNeighborhood(route)
+	if err != nil {
+		return nil, err
+	}
+	return n, m.commitChanges(changes...)
+}
+
+func (m *Meter) addNeighborhood(route *verifiedRoute) (*neighborhood, error) {
+	n := &neighborhood{}
+	n.setRoute(route)
+	var generation, rosterVersion uint32
+	if err := loadIntegerRecord(m.storage, kindContact, n.getID(), &n.confirmedThrough, &generation); err != nil {
+		return nil, err
+	}
+	if err := loadIntegerRecord(m.storage, kindRosterVersion, n.getID(), &rosterVersion); err != nil {
+		return nil, err
+	}
+	n.generation, n.rosterVersion = uint8(generation), uint16(rosterVersion)
+	m.neighborhoods = append(m.neighborhoods, n)
+	return n, nil
+}
+
+// removeNeighborhood removes m.neighborhoods[index], and returns the deletions
+// for the caller to commit.
+func (m *Meter) removeNeighborhood(index int) []Entry {
+	id := m.neighborhoods[index].getID()
+	m.neighborhoods = slices.Delete(m.neighborhoods, index, index+1)
+	return []Entry{{Key: kindRoute.makeKey(id)}, {Key: kindContact.makeKey(id)}}
+}
+
+func (m *Meter) loadNeighborhoods() error {
+	for _, id := range listIDs(m.storage, kindRoute) {
+		route, err := m.verifyRoute(m.storage.Get(kindRoute.makeKey(id)))
+		if err != nil {
+			return fmt.Errorf("stored route: %w", err)
+		}
+		if _, err := m.addNeighborhood(route); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Meter) getLinkKey(n *neighborhood, replica int) *keys.Symmetric {
+	key := &n.linkKeys[replica]
+	if *key == (keys.Symmetric{}) {
+		fogKey := n.route.Replicas[replica].Key
+		secret, err := m.key.Agree(fogKey)
+		if err != nil {
+			panic(fmt.Sprintf("meter: verifyRoute accepted an invalid key: %v", err))
+		}
+		*key = wire.DeriveLinkKey(secret, m.deployment.ID, m.publicKey, fogKey)
+	}
+	return key
+}
+
+// authenticateDatagram returns the route index of the replica that sent datagram.
+func (m *Meter) authenticateDatagram(n *neighborhood, datagram []byte) (replica int, isAuthentic bool) {
+	for distance := range n.route.Replicas {
+		replica = (int(n.leader) + distance) % len(n.route.Replicas)
+		if wire.Verify(datagram, m.getLinkKey(n, replica)) {
+			n.pollCount = 0
+			return replica, true
+		}
+	}
+	return 0, false
+}
+
+// startDatagram returns an encoded header, with capacity for an interval number,
+// payloadSize more bytes and the tag.
+func startDatagram(header wire.Header, payloadSize int) []byte {
+	return wire.AppendHeader(make([]byte, 0, wire.Overhead+4+payloadSize), header)
+}
+
+func (m *Meter) finishDatagram(n *neighborhood, replica int, untagged []byte) Datagram {
+	endpoint := &n.route.Replicas[replica]
+	return Datagram{Node: endpoint.Node, Address: endpoint.Address, Data: wire.AppendTag(untagged, m.getLinkKey(n, replica))}
+}

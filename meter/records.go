@@ -1,0 +1,95 @@
+package meter
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// recordKind is the top byte of a storage key. The rest is the ID named below.
+// Integers in values are big-endian.
+type recordKind uint8
+
+const (
+	// ID 0: stateVersion, then the private key.
+	kindPrivateKey recordKind = iota + 1
+	// ID kindReadings or kindAnswer: the lowest interval that is not refused.
+	kindEvictionMark
+	// ID interval/readingsPerPage: see history.go.
+	kindReadings
+	// ID interval: an unsettled reading. See reporter.go.
+	kindReport
+	// ID interval: the hash of the included set, then the response.
+	kindAnswer
+
+	// ID neighborhood: the signed route.
+	kindRoute
+	// ID neighborhood: confirmedThrough, then the generation.
+	kindContact
+	// ID neighborhood: the highest roster version accepted. It is never deleted.
+	kindRosterVersion
+
+	// The remaining kinds have the ID neighborhood<<16 | epoch.
+	kindHeader        // the signed roster header
+	kindMembership    // members: slot, From and Until
+	kindCommittee     // the committee section, unless kindMembers is present
+	kindMembers       // holders and non-members: the members section
+	kindMeterSecret   // the state for scheme.Epoch.Encrypt
+	kindHolderSecret  // holders: the state for scheme.Epoch.Respond
+	kindOffsets       // the per-epoch share offsets, if the scheme has any
+	kindOffsetsUnsent // present until a fog node has stored the offsets
+	kindLimit
+)
+
+// stateVersion is the version of the records above.
+const stateVersion = 1
+
+const recordIDBits = 56
+
+func (k recordKind) makeKey(id uint64) uint64 { return uint64(k)<<recordIDBits | id }
+
+// listIDs returns the IDs of the records of kind, in ascending order.
+func listIDs(storage Storage, kind recordKind) []uint64 {
+	ids := storage.List(kind.makeKey(0), (kind+1).makeKey(0)-1)
+	for index := range ids {
+		ids[index] -= kind.makeKey(0)
+	}
+	return ids
+}
+
+// makeIntegerRecord returns a record whose value is a list of 32-bit integers.
+func makeIntegerRecord(kind recordKind, id uint64, integers ...uint32) Entry {
+	value := make([]byte, 0, 4*len(integers))
+	for _, integer := range integers {
+		value = binary.BigEndian.AppendUint32(value, integer)
+	}
+	return Entry{Key: kind.makeKey(id), Value: value}
+}
+
+// loadIntegerRecord is the inverse of makeIntegerRecord. An absent record leaves
+// integers unchanged.
+func loadIntegerRecord(storage Storage, kind recordKind, id uint64, integers ...*uint32) error {
+	value := storage.Get(kind.makeKey(id))
+	if value == nil {
+		return nil
+	}
+	if len(value) != 4*len(integers) {
+		return describeCorruption(kind, id, fmt.Errorf("%d bytes, expected %d", len(value), 4*len(integers)))
+	}
+	for index, integer := range integers {
+		*integer = binary.BigEndian.Uint32(value[4*index:])
+	}
+	return nil
+}
+
+func describeCorruption(kind recordKind, id uint64, cause error) error {
+	return fmt.Errorf("%w: record %#016x: %w", ErrCorrupt, kind.makeKey(id), cause)
+}
+
+// commitChanges persists changes, or stops the meter: after a failed commit,
+// memory and storage may disagree about what the meter has promised.
+func (m *Meter) commitChanges(changes ...Entry) error {
+	if err := m.storage.Commit(changes...); err != nil {
+		m.stopErr = fmt.Errorf("%w: %w", ErrStorage, err)
+	}
+	return m.stopErr
+}

@@ -1,0 +1,262 @@
+package meter
+
+// The reporter takes each recorded reading to an ack.
+//
+// Invariants:
+//   - A reading is encrypted at most once. The payload is durable before it is
+//     sent, and every attempt sends the stored bytes.
+//   - A reading is encrypted only under an epoch that was confirmed recently
+//     enough that no unknown roster can govern its interval.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/wire"
+)
+
+// A kindReport record is the epoch's record ID followed by the payload, or
+// reportPrefixSize zeros while the reading waits for its epoch.
+const reportPrefixSize = 8
+
+var (
+	errNotEnrolled = errors.New("meter is not enrolled for the interval")
+	errWrongEpoch  = errors.New("fog node holds another roster for the interval")
+)
+
+// pendingReport is a reading that is neither acked nor given up.
+type pendingReport struct {
+	interval uint32
+	// needsOffsets is true if the reply to the last attempt was need_offsets.
+	needsOffsets bool
+	// epoch is nil until the reading is encrypted.
+	epoch *epoch
+	timer retryTimer
+}
+
+// PendingCount returns the number of recorded readings whose final event has
+// not been emitted yet.
+func (m *Meter) PendingCount() int { return len(m.pending) }
+
+func (m *Meter) findPendingReport(interval uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(m.pending, interval, func(report pendingReport, interval uint32) int {
+		return cmp.Compare(report.interval, interval)
+	})
+}
+
+func (m *Meter) hasUnencryptedReading() bool {
+	return slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch == nil })
+}
+
+// addPendingReport commits the report record of reading together with page.
+func (m *Meter) addPendingReport(now Time, reading Reading, page Entry) error {
+	report := pendingReport{interval: reading.Interval, epoch: m.findConfirmedEpoch(reading.Interval)}
+	record, err := m.makeReportRecord(report.epoch, reading.Interval, reading.Wh)
+	if err != nil {
+		return err
+	}
+	if err := m.commitChanges(page, record); err != nil {
+		return err
+	}
+	if m.reportSpread > 0 {
+		closeTime := now.convertToMonotonic(m.deployment.Timing.CloseTime(reading.Interval))
+		report.timer.due = min(closeTime, now.Monotonic) + m.drawJitter(m.reportSpread)
+	}
+	index, _ := m.findPendingReport(reading.Interval)
+	m.pending = slices.Insert(m.pending, index, report)
+	if report.epoch == nil && index == len(m.pending)-1 {
+		for _, n := range m.neighborhoods {
+			if n.hasOpenEnrollment() || !m.hasOpenEnrollment() {
+				m.expediteSync(n)
+			}
+		}
+	}
+	return nil
+}
+
+// makeReportRecord encrypts wh under e, unless e is nil.
+func (m *Meter) makeReportRecord(e *epoch, interval uint32, wh int64) (Entry, error) {
+	key := kindReport.makeKey(uint64(interval))
+	if e == nil {
+		return Entry{Key: key, Value: make([]byte, reportPrefixSize)}, nil
+	}
+	payload, err := e.scheme.Encrypt(m.random, m.storage.Get(kindMeterSecret.makeKey(e.getID())), interval, wh)
+	if err != nil {
+		return Entry{}, fmt.Errorf("encrypt interval %d: %w", interval, err)
+	}
+	value := binary.BigEndian.AppendUint64(make([]byte, 0, reportPrefixSize+len(payload)), e.getID())
+	return Entry{Key: key, Value: append(value, payload...)}, nil
+}
+
+// encryptWaitingReadings encrypts each reading whose epoch has been confirmed,
+// and drops those that precede the meter's enrollment.
+func (m *Meter) encryptWaitingReadings(out *Output) error {
+	for index := len(m.pending) - 1; index >= 0; index-- {
+		report := &m.pending[index]
+		if report.epoch != nil {
+			continue
+		}
+		var err error
+		switch e := m.findEpoch(report.interval); {
+		case e != nil && e.isConfirmed(report.interval):
+			err = m.encryptReading(report, e)
+		case e != nil:
+			m.ensureSync(e.neighborhood)
+		case m.isBeforeEnrollment(report.interval):
+			err = m.settleReport(index, EventDropped, errNotEnrolled, out)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Meter) encryptReading(report *pendingReport, e *epoch) error {
+	wh, _ := m.findReading(report.interval) // loadPendingReports has checked that it exists
+	record, err := m.makeReportRecord(e, report.interval, wh)
+	if err != nil {
+		return err
+	}
+	report.epoch = e
+	return m.commitChanges(record)
+}
+
+// settleReport removes m.pending[index], in one commit with otherChanges.
+func (m *Meter) settleReport(index int, kind EventKind, reason error, out *Output, otherChanges ...Entry) error {
+	interval := m.pending[index].interval
+	if err := m.commitChanges(append(otherChanges, Entry{Key: kindReport.makeKey(uint64(interval))})...); err != nil {
+		return err
+	}
+	m.pending = slices.Delete(m.pending, index, index+1)
+	if len(m.pending) == 0 && cap(m.pending) > 1 {
+		m.pending = nil // release the capacity of a drained backlog
+	}
+	out.addEvent(kind, interval, reason)
+	return nil
+}
+
+// sendReports transmits each report that is due and within its deadline. If no
+// such report is pending, the newest overdue one may use the backlog window.
+func (m *Meter) sendReports(now Time, out *Output) {
+	timing := m.deployment.Timing
+	hasCurrentReport := false
+	for index := len(m.pending) - 1; index >= 0; index-- {
+		report := &m.pending[index]
+		if report.epoch == nil {
+			continue
+		}
+		if now.Wall.Sub(timing.CloseTime(report.interval)) < timing.Deadline {
+			hasCurrentReport = true
+			if m.checkDue(now, report.timer.due) {
+				m.sendReport(now, report, out)
+			}
+			continue
+		}
+		if !hasCurrentReport && m.checkDue(now, m.backlogDue) &&
+			m.checkDueInWindow(now, &report.timer.due, getBacklogWindow(timing)) {
+			m.sendReport(now, report, out)
+			m.backlogDue = report.timer.due
+		}
+		return
+	}
+}
+
+func (m *Meter) sendReport(now Time, report *pendingReport, out *Output) {
+	e := report.epoch
+	payload := m.storage.Get(kindReport.makeKey(uint64(report.interval)))[reportPrefixSize:]
+	untagged := wire.Report{Interval: report.interval, Payload: payload}.Append(startDatagram(e.makeHeader(wire.TypeReport), len(payload)))
+	datagram := m.finishDatagram(e.neighborhood, m.startAttempt(now, &report.timer, e.neighborhood), untagged)
+	datagram.IsReport, datagram.Interval = true, report.interval
+	out.Datagrams = append(out.Datagrams, datagram)
+	report.needsOffsets = false
+}
+
+// sendOffsets transmits the share offsets of e, if they are unsent and due.
+func (m *Meter) sendOffsets(now Time, e *epoch, out *Output) {
+	if !e.offsetsUnsent {
+		return
+	}
+	blocksReport := slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch == e })
+	if !blocksReport && m.deployment.Timing.IntervalAt(now.Wall) >= e.getEnd() {
+		e.offsetsUnsent = false // a later need_offsets reply sets it again
+		return
+	}
+	if !m.checkSetupDue(now, &e.offsetsTimer, blocksReport || m.countEnrolledEpochs() == 1) {
+		return
+	}
+	payload := m.storage.Get(kindOffsets.makeKey(e.getID()))
+	untagged := wire.Offsets{Payload: payload}.Append(startDatagram(e.makeHeader(wire.TypeOffsets), len(payload)))
+	replica := m.startAttempt(now, &e.offsetsTimer.retryTimer, e.neighborhood)
+	out.Datagrams = append(out.Datagrams, m.finishDatagram(e.neighborhood, replica, untagged))
+}
+
+func (m *Meter) handleAck(now Time, e *epoch, ack wire.Ack, out *Output) error {
+	n, timing := e.neighborhood, m.deployment.Timing
+	if int(ack.Leader) < len(n.route.Replicas) {
+		n.leader = ack.Leader
+	}
+	if ack.Status == wire.StatusOffsetsStored {
+		return m.handleOffsetsStored(e)
+	}
+	index, found := m.findPendingReport(ack.Interval)
+	if !found || m.pending[index].epoch != e {
+		return nil // a duplicate or a replay
+	}
+	m.observeGeneration(now, n, ack.Generation)
+	m.backlogDue = now.Monotonic + m.drawJitter(timing.RadioTimeout()/2)
+	switch report := &m.pending[index]; ack.Status {
+	case wire.StatusAcked:
+		if err := m.handleOffsetsStored(e); err != nil {
+			return err
+		}
+		return m.settleReport(index, EventAcked, nil, out, n.makeContactRecord())
+	case wire.StatusTooLate:
+		return m.settleReport(index, EventTooLate, nil, out, n.makeContactRecord())
+	case wire.StatusWrongEpoch:
+		m.ensureSync(n)
+		return m.settleReport(index, EventDropped, errWrongEpoch, out)
+	case wire.StatusNeedOffsets:
+		// Offsets sent along with this attempt may still be in flight.
+		isInFlight := e.offsetsUnsent && e.offsetsTimer.attemptCount <= fastAttemptCount
+		if !report.needsOffsets && !isInFlight {
+			e.offsetsUnsent, e.offsetsTimer = true, setupTimer{}
+		}
+		report.needsOffsets = true
+	case wire.StatusDeferred:
+		report.timer = retryTimer{due: now.Monotonic + timing.MaxBackoff() - m.drawJitter(timing.MaxBackoff()/3)}
+	}
+	return nil
+}
+
+func (m *Meter) handleOffsetsStored(e *epoch) error {
+	if !e.offsetsUnsent {
+		return nil
+	}
+	e.offsetsUnsent = false
+	for index := range m.pending {
+		if report := &m.pending[index]; report.epoch == e && report.needsOffsets {
+			report.timer = retryTimer{}
+		}
+	}
+	return m.commitChanges(Entry{Key: kindOffsetsUnsent.makeKey(e.getID())})
+}
+
+func (m *Meter) loadPendingReports() error {
+	for _, id := range listIDs(m.storage, kindReport) {
+		report, value := pendingReport{interval: uint32(id)}, m.storage.Get(kindReport.makeKey(id))
+		if _, found := m.findReading(report.interval); !found || len(value) < reportPrefixSize {
+			return describeCorruption(kindReport, id, errors.New("report is truncated or has no reading"))
+		}
+		if epochID := binary.BigEndian.Uint64(value); epochID != 0 {
+			if report.epoch = m.findEpochByID(epochID); report.epoch == nil {
+				return describeCorruption(kindReport, id, errors.New("report has an unknown epoch"))
+			}
+		}
+		m.pending = append(m.pending, report)
+	}
+	return nil
+}

@@ -1,0 +1,317 @@
+package meter
+
+// A sync brings one neighborhood up to date. It downloads the manifest, then each
+// newer roster in ascending order, then a newer route, then the route to which
+// the meter moves. It runs in the setup window, unless a report or an answer
+// waits for it. A session is volatile: after a reboot, the generation in the next
+// ack starts another.
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/rostersync"
+	"fogsum.example/fogsum/internal/wire"
+)
+
+// maxPacingIntervals bounds the period over which a neighborhood spreads the key
+// setup of a future epoch.
+const maxPacingIntervals = 96
+
+// setupTimer is a retryTimer that is confined to the setup window until its
+// message becomes urgent.
+type setupTimer struct {
+	retryTimer
+	isUrgent bool
+}
+
+func (m *Meter) checkSetupDue(now Time, timer *setupTimer, isUrgent bool) bool {
+	if isUrgent && !timer.isUrgent {
+		timer.retryTimer = retryTimer{}
+	}
+	if timer.isUrgent = isUrgent; isUrgent {
+		return m.checkDue(now, timer.due)
+	}
+	return m.checkDueInWindow(now, &timer.due, getSetupWindow(m.deployment.Timing))
+}
+
+type syncSession struct {
+	download *rostersync.Download
+	timer    setupTimer
+	// hasProgress is true from a new chunk until the requests that follow it.
+	hasProgress bool
+	// failureCount counts the preceding sessions that ended without a result.
+	failureCount uint16
+
+	// manifest is nil until it has arrived. Each part is removed once it is done.
+	manifest *rostersync.Manifest
+	// manifestHorizon is the highest interval for which the manifest is complete.
+	manifestHorizon uint32
+	candidate       *candidateRoster
+	// request waits for the roster version that it names.
+	request *shareRequest
+}
+
+// restartSync replaces the session of n by one that starts at the manifest.
+func (m *Meter) restartSync(n *neighborhood) {
+	session := &syncSession{download: m.newDownloadWithNonce(rostersync.SectionManifest)}
+	if n.sync != nil {
+		session.request, session.failureCount = n.sync.request, n.sync.failureCount
+	}
+	n.sync = session
+}
+
+func (m *Meter) newDownloadWithNonce(section rostersync.Section) *rostersync.Download {
+	return rostersync.NewDownload(section, uint16(m.jitter.Uint64()), nil)
+}
+
+func (m *Meter) ensureSync(n *neighborhood) {
+	if n.sync == nil {
+		m.restartSync(n)
+	}
+}
+
+// expediteSync starts a sync, or ends the delay or long backoff of a running one.
+func (m *Meter) expediteSync(n *neighborhood) {
+	m.ensureSync(n)
+	if timer := &n.sync.timer; timer.attemptCount == 0 || timer.attemptCount > fastAttemptCount {
+		timer.retryTimer = retryTimer{}
+	}
+}
+
+// retrySync starts over at the next replica, after a backoff.
+func (m *Meter) retrySync(now Time, n *neighborhood) {
+	m.restartSync(n)
+	n.leader = uint8((int(n.leader) + 1) % len(n.route.Replicas))
+	n.sync.failureCount = min(n.sync.failureCount+1, 4*fastAttemptCount)
+	n.sync.delayStart(now, m.drawBackoff(n.sync.failureCount))
+}
+
+// delayStart sets a delay that only expediteSync shortens.
+func (s *syncSession) delayStart(now Time, delay time.Duration) {
+	s.timer = setupTimer{retryTimer: retryTimer{due: now.Monotonic + delay}, isUrgent: true}
+}
+
+// deferShareRequest keeps request until the meter has the roster that it names.
+func (m *Meter) deferShareRequest(n *neighborhood, request shareRequest) {
+	if s := n.sync; s != nil && s.manifest != nil {
+		if epochs := s.manifest.Epochs; len(epochs) == 0 || epochs[len(epochs)-1].Version < request.RosterVersion {
+			m.restartSync(n)
+		}
+	}
+	m.expediteSync(n)
+	n.sync.request = &request
+}
+
+// observeGeneration handles the generation of a fresh ack.
+func (m *Meter) observeGeneration(now Time, n *neighborhood, generation uint8) {
+	s := n.sync
+	hasManifest := s != nil && s.manifest != nil
+	switch {
+	case !hasManifest && generation == n.generation:
+		n.confirmedThrough = m.getContactHorizon(now)
+	case !hasManifest:
+		m.ensureSync(n)
+	case generation == s.manifest.Generation:
+		s.manifestHorizon = m.getContactHorizon(now)
+		n.confirmFromManifest()
+	case s.candidate == nil:
+		m.restartSync(n)
+	}
+}
+
+// getContactHorizon returns the highest interval whose roster a fog node holds
+// by now. It relies on the center installing a change at least two whole
+// intervals before it takes effect.
+func (m *Meter) getContactHorizon(now Time) uint32 {
+	horizon := m.deployment.Timing.IntervalAt(now.Wall) + 1
+	if len(m.pending) > 0 {
+		horizon = max(horizon, m.pending[len(m.pending)-1].interval)
+	}
+	return horizon
+}
+
+// confirmFromManifest confirms the intervals that no outstanding roster affects.
+func (n *neighborhood) confirmFromManifest() {
+	switch epochs := n.sync.manifest.Epochs; {
+	case len(epochs) == 0:
+		n.confirmedThrough = n.sync.manifestHorizon
+	case n.findEpochByNumber(epochs[0].Epoch) == nil:
+		n.confirmedThrough = min(n.sync.manifestHorizon, max(epochs[0].FirstInterval, 1)-1)
+	}
+}
+
+func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
+	s := n.sync
+	if s == nil {
+		return
+	}
+	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
+	if !m.checkSetupDue(now, &s.timer, isUrgent) {
+		return
+	}
+	if s.timer.attemptCount > 2*fastAttemptCount && len(n.epochs) > 0 && !n.hasOpenEnrollment() && m.hasOpenEnrollment() && !isUrgent {
+		n.sync = nil // the meter has moved, and these fog nodes may no longer know it
+		return
+	}
+	if !s.hasProgress {
+		s.download.HandleTimeout()
+	}
+	s.hasProgress = false
+	replica := m.startAttempt(now, &s.timer.retryTimer, n)
+	header := wire.Header{Type: wire.TypeSyncRequest, Neighborhood: n.route.Neighborhood, Slot: m.syncID}
+	for s.download.HasRequest() {
+		untagged := s.download.AppendRequest(startDatagram(header, rostersync.RequestSize), m.publicKey)
+		out.Datagrams = append(out.Datagrams, m.finishDatagram(n, replica, untagged))
+	}
+}
+
+func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []byte, out *Output) error {
+	s := n.sync
+	if s == nil {
+		return nil
+	}
+	isNew, err := s.download.HandleReply(body)
+	if !isNew && err == nil {
+		return nil
+	}
+	n.leader, s.timer.retryTimer, s.hasProgress = uint8(replica), retryTimer{}, true
+	if section, isComplete := s.download.GetResult(); isComplete {
+		err = m.handleSection(now, n, section, out)
+	}
+	if err != nil && m.stopErr == nil {
+		out.addEvent(EventRefused, 0, fmt.Errorf("roster sync: %w", err))
+		m.retrySync(now, n)
+	}
+	return m.stopErr
+}
+
+// handleSection processes a complete download and starts the next.
+func (m *Meter) handleSection(now Time, n *neighborhood, section []byte, out *Output) (err error) {
+	s := n.sync
+	if len(section) == 0 {
+		m.retrySync(now, n) // the replica's versions differ from the manifest's
+		return nil
+	}
+	switch s.download.Section() {
+	case rostersync.SectionManifest:
+		s.manifest, err = rostersync.ParseManifest(section)
+		s.manifestHorizon = m.getContactHorizon(now)
+	case rostersync.SectionEnrollment:
+		s.candidate, err = m.verifyEnrollment(now, n, section)
+		if errors.Is(err, errRosterExpired) {
+			// A later epoch in the manifest may be valid.
+			out.addEvent(EventRefused, 0, err)
+			s.manifest.Epochs, err = s.manifest.Epochs[1:], nil
+		} else if err == nil {
+			return m.fetchPeers(now, n, out)
+		}
+	case rostersync.SectionCommittee, rostersync.SectionMembers:
+		return m.installCandidate(now, n, section, out)
+	case rostersync.SectionRoute, rostersync.SectionForward:
+		err = m.handleRoute(n, section)
+	}
+	if err != nil {
+		return err
+	}
+	return m.startNextDownload(now, n)
+}
+
+// fetchPeers downloads the part of the candidate's peers that the meter lacks.
+func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
+	s := n.sync
+	held, version := n.findEpochByNumber(s.candidate.header.Epoch), s.candidate.header.Version
+	switch hasMembers := held != nil && held.members != nil; {
+	case !s.candidate.needsMembers() && (held == nil || hasMembers):
+		s.download = rostersync.NewDownload(rostersync.SectionCommittee, version, nil)
+	case s.candidate.needsMembers() && !hasMembers:
+		s.download = rostersync.NewDownload(rostersync.SectionMembers, version, nil)
+	case hasMembers && held.header.MembersRoot != s.candidate.header.MembersRoot:
+		s.download = rostersync.NewDownload(rostersync.SectionMembers, version, held.encoded[:keys.Size*held.header.MemberCount])
+	default:
+		return m.installCandidate(now, n, held.encoded, out)
+	}
+	return nil
+}
+
+func (m *Meter) installCandidate(now Time, n *neighborhood, peers []byte, out *Output) error {
+	s := n.sync
+	if err := m.installRoster(n, s.candidate, peers); err != nil {
+		return err
+	}
+	s.candidate, s.manifest.Epochs = nil, s.manifest.Epochs[1:]
+	if request := s.request; request != nil && request.RosterVersion <= n.rosterVersion {
+		s.request = nil
+		if err := m.handleShareRequest(now, n, *request, out); err != nil {
+			return err
+		}
+	}
+	return m.startNextDownload(now, n)
+}
+
+func (m *Meter) handleRoute(n *neighborhood, section []byte) error {
+	route, err := m.verifyRoute(section)
+	if err != nil {
+		return err
+	}
+	s := n.sync
+	isForward := s.download.Section() == rostersync.SectionForward
+	if !isForward && route.Neighborhood != n.route.Neighborhood {
+		return fmt.Errorf("route is for neighborhood %d, expected %d", route.Neighborhood, n.route.Neighborhood)
+	}
+	target, err := m.storeRoute(route)
+	if err != nil {
+		return err
+	}
+	m.ensureSync(target)
+	target.sync.request = nil // its sender's index may have changed
+	s.manifest.RouteVersion, s.manifest.HasForward = 0, s.manifest.HasForward && !isForward
+	return nil
+}
+
+// needsRoster reports whether entry enrolls the meter or ends its enrollment.
+func (n *neighborhood) needsRoster(entry rostersync.ManifestEntry) bool {
+	latest := n.getLatestEpoch()
+	return entry.Version > n.rosterVersion && (entry.IsMember || latest != nil && latest.getEnd() > entry.FirstInterval)
+}
+
+func (m *Meter) startNextDownload(now Time, n *neighborhood) error {
+	s, timing := n.sync, m.deployment.Timing
+	for len(s.manifest.Epochs) > 0 && !n.needsRoster(s.manifest.Epochs[0]) {
+		s.manifest.Epochs = s.manifest.Epochs[1:]
+	}
+	n.confirmFromManifest()
+	switch {
+	case len(s.manifest.Epochs) > 0:
+		entry := s.manifest.Epochs[0]
+		s.download = rostersync.NewDownload(rostersync.SectionEnrollment, entry.Version, nil)
+		// Spread the neighborhood's key setup over half of the time that is left.
+		spread := min(timing.StartTime(entry.FirstInterval).Sub(now.Wall)/2, maxPacingIntervals*timing.Interval)
+		s.timer = setupTimer{retryTimer: retryTimer{due: now.Monotonic + m.drawJitter(spread)}}
+	case s.manifest.RouteVersion > n.route.Version:
+		s.download = m.newDownloadWithNonce(rostersync.SectionRoute)
+	case s.manifest.HasForward && len(n.epochs) > 0 && !m.hasOpenEnrollment():
+		s.download = m.newDownloadWithNonce(rostersync.SectionForward)
+	default:
+		return m.finishSync(now, n)
+	}
+	return nil
+}
+
+// finishSync ends the session. Acks do not announce an enrollment or a move, so
+// a meter that waits for one schedules another.
+func (m *Meter) finishSync(now Time, n *neighborhood) error {
+	n.generation, n.sync.request = n.sync.manifest.Generation, nil
+	switch {
+	case m.hasOpenEnrollment():
+		n.sync = nil
+	case len(n.epochs) == 0:
+		m.retrySync(now, n)
+	default:
+		m.restartSync(n)
+		n.sync.delayStart(now, m.deployment.Timing.Interval*3/4)
+	}
+	return m.commitChanges(n.makeContactRecord())
+}
