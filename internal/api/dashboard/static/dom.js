@@ -1,0 +1,102 @@
+// DOM construction. Names from the API only ever become text nodes and attribute values.
+
+/**
+ * @param {string} id
+ * @returns {HTMLElement}
+ */
+export function getElement(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`index.html has no element with id ${id}`);
+  return element;
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} className
+ * @param {...(Node | string)} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Replaces only the children that differ, so that a refresh keeps the focus and the scroll position.
+ * @param {HTMLElement} parent
+ * @param {HTMLElement[]} children
+ */
+export function updateChildren(parent, children) {
+  const current = [...parent.children];
+  children.forEach((child, index) => {
+    if (index >= current.length) parent.append(child);
+    else if (!current[index].isEqualNode(child)) current[index].replaceWith(child);
+  });
+  for (const surplus of current.slice(children.length)) surplus.remove();
+}
+
+/**
+ * Makes a click on element select group.
+ * @param {HTMLElement} element
+ * @param {Group} group
+ * @returns {HTMLElement}
+ */
+export function linkGroup(element, group) {
+  Object.assign(element.dataset, group);
+  return element;
+}
+
+/**
+ * @typedef {object} Cell
+ * @property {string} label
+ * @property {string} className
+ * @property {string} tooltip
+ * @property {Group} [group]
+ */
+
+/**
+ * Draws blocks of cells at the size that fills about height pixels, and labels them if they are few.
+ * @param {HTMLElement} grid
+ * @param {Cell[][]} blocks
+ * @param {number} height
+ */
+export function renderCellGrid(grid, blocks, height) {
+  const [minimumSize, labelledSize, maximumSize] = [5, 44, 68];
+  const fittingSize = Math.floor(Math.sqrt((grid.clientWidth * height) / blocks.flat().length)) - 1;
+  const cellSize = Math.min(Math.max(fittingSize, minimumSize), maximumSize);
+  const isLabelled = grid.classList.toggle("labelled", cellSize >= labelledSize);
+  grid.style.setProperty("--cell-size", `${cellSize}px`);
+  const createCell = (/** @type {Cell} */ cell) => {
+    const element = createElement("span", `cell ${cell.className}`, isLabelled ? cell.label : "");
+    element.dataset.tooltip = cell.tooltip;
+    return cell.group ? linkGroup(element, cell.group) : element;
+  };
+  updateChildren(
+    grid,
+    blocks.map((cells) => {
+      const block = createElement("div", "cell-group", ...cells.map(createCell));
+      const columnCount =
+        blocks.length === 1 ? cells.length : Math.ceil(cells.length / Math.floor(Math.sqrt(cells.length)));
+      block.style.setProperty("--columns", String(columnCount));
+      return block;
+    }),
+  );
+}
+
+/**
+ * Shows the data-tooltip attribute of the element under the pointer.
+ * @param {MouseEvent} event
+ */
+export function updateTooltip(event) {
+  const margin = 14;
+  const tooltip = getElement("tooltip");
+  tooltip.textContent =
+    /** @type {Element} */ (event.target).closest("[data-tooltip]")?.getAttribute("data-tooltip") ?? "";
+  tooltip.hidden = !tooltip.textContent;
+  const isBelow = event.clientY + tooltip.offsetHeight + margin < innerHeight;
+  tooltip.style.left = `${Math.min(event.clientX + margin, innerWidth - tooltip.offsetWidth - margin)}px`;
+  tooltip.style.top = `${isBelow ? event.clientY + margin : event.clientY - margin - tooltip.offsetHeight}px`;
+}

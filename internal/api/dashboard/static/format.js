@@ -1,0 +1,78 @@
+// Display formats. A missing number is a dash, never a zero.
+
+const MISSING = "–";
+const countFormat = new Intl.NumberFormat();
+const measurementFormat = new Intl.NumberFormat(undefined, { maximumSignificantDigits: 3 });
+const percentFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 2 });
+
+/**
+ * @param {number | null} count
+ * @returns {string}
+ */
+export function formatCount(count) {
+  return count === null ? MISSING : countFormat.format(count);
+}
+
+/**
+ * @param {number | null} percent
+ * @returns {string}
+ */
+export function formatPercent(percent) {
+  return percent === null ? MISSING : `${percentFormat.format(percent)}%`;
+}
+
+/**
+ * @param {number | null} value
+ * @param {[threshold: number, size: number, symbol: string][]} units in descending order
+ * @returns {string}
+ */
+function formatMeasurement(value, units) {
+  for (const [threshold, size, symbol] of units) {
+    if (value !== null && Math.abs(value) >= threshold) return `${measurementFormat.format(value / size)} ${symbol}`;
+  }
+  return MISSING;
+}
+
+/**
+ * @param {number | null} watts
+ * @returns {string}
+ */
+export function formatPower(watts) {
+  return formatMeasurement(watts, [
+    [1e9, 1e9, "GW"],
+    [1e6, 1e6, "MW"],
+    [1e3, 1e3, "kW"],
+    [0, 1, "W"],
+  ]);
+}
+
+/**
+ * @param {number | null} seconds
+ * @returns {string}
+ */
+export function formatDuration(seconds) {
+  return formatMeasurement(seconds, [
+    [2 * 86_400, 86_400, "days"],
+    [2 * 3600, 3600, "h"],
+    [180, 60, "min"],
+    [0, 1, "s"],
+  ]);
+}
+
+/**
+ * Formats an interval in the browser's time zone.
+ * @param {Info} info
+ * @param {number} interval
+ * @returns {string}
+ */
+export function formatInterval(info, interval) {
+  return new Intl.DateTimeFormat(undefined, {
+    month: "short",
+    day: "numeric",
+    hour: "2-digit",
+    minute: "2-digit",
+    second: info.interval_ms % 60_000 === 0 ? undefined : "2-digit",
+    hourCycle: "h23",
+    timeZoneName: "short",
+  }).formatRange(interval * info.interval_ms, (interval + 1) * info.interval_ms);
+}

@@ -1,0 +1,195 @@
+// The load and dropout curves of a neighborhood, a feeder or the fleet.
+
+import { fetchRows, sendRequest } from "./api.js";
+import { createAxis, getColor, renderChart } from "./chart.js";
+import { createElement, getElement, linkGroup, updateChildren } from "./dom.js";
+import { formatCount, formatInterval, formatPercent, formatPower } from "./format.js";
+import {
+  computeDropoutPercent,
+  computePercent,
+  computePower,
+  DROPOUT_LIMIT_PERCENT,
+  describeTotal,
+  parseInterval,
+} from "./totals.js";
+
+/**
+ * One interval of a curve.
+ * @typedef {object} Step
+ * @property {number} interval
+ * @property {number | null} power of the published totals
+ * @property {Total["status"]} status published only if every total is
+ * @property {number | null} dropoutPercent
+ * @property {string} description
+ */
+
+/**
+ * @param {Group} group
+ * @param {Record<string, string>} parameters
+ * @returns {[path: string, parameters: Record<string, string>]}
+ */
+function buildQuery({ kind, name }, parameters) {
+  if (kind === "neighborhood") return ["totals", { ...parameters, neighborhood: name }];
+  return [
+    "rollups",
+    { ...parameters, group_by: kind, ...(kind === "feeder" ? { feeder: name } : { missing: "false" }) },
+  ];
+}
+
+/**
+ * @param {Info} info
+ * @param {Group} group
+ * @param {Record<string, string>} range
+ * @returns {Promise<Step[]>}
+ */
+export async function fetchHistory(info, group, range) {
+  /** @type {(Total | Rollup)[]} */
+  const rows = await fetchRows(...buildQuery(group, range));
+  return rows.map((row) => ("status" in row ? convertTotal(info, row) : convertRollup(info, row)));
+}
+
+/** @type {(info: Info, total: Total) => Step} */
+function convertTotal(info, total) {
+  return {
+    interval: parseInterval(info, total.interval_start),
+    power: computePower(info, total.total_wh),
+    status: total.status,
+    dropoutPercent: computeDropoutPercent(total),
+    description: describeTotal(info, total),
+  };
+}
+
+/** @type {(info: Info, rollup: Rollup) => Step} */
+function convertRollup(info, rollup) {
+  const power = computePower(info, rollup.published_wh);
+  const gapStatus = rollup.withheld_count > 0 ? "withheld" : "pending";
+  const gaps = `Lacks ${formatCount(rollup.withheld_count)} withheld and ${formatCount(rollup.pending_count)} pending of`;
+  return {
+    interval: parseInterval(info, rollup.period_start),
+    power,
+    status: rollup.complete ? "published" : gapStatus,
+    dropoutPercent: computePercent(rollup.enrolled_count - rollup.included_count, rollup.enrolled_count),
+    description: `${formatPower(power)}\n${rollup.complete ? "Sum of all" : gaps} ${formatCount(rollup.expected_count)} totals`,
+  };
+}
+
+/**
+ * @param {Group} group
+ * @param {Record<string, string>} range
+ */
+export async function downloadHistory(group, range) {
+  const response = await sendRequest(...buildQuery(group, { ...range, format: "csv" }));
+  const link = createElement("a", "");
+  link.href = URL.createObjectURL(await response.blob());
+  link.download = `${group.name || group.kind}.csv`;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+/**
+ * @param {Group} group
+ * @param {string | undefined} feeder the feeder of group, if it is a neighborhood
+ */
+export function renderHistoryTitle(group, feeder) {
+  const title = createElement("span", "", "Net load: ");
+  if (group.kind !== "fleet")
+    title.append(linkGroup(createElement("button", "", "fleet"), { kind: "fleet", name: "" }), " › ");
+  if (feeder)
+    title.append(linkGroup(createElement("button", "", `feeder ${feeder}`), { kind: "feeder", name: feeder }), " › ");
+  title.append(`${group.kind} ${group.name}`.trim());
+  updateChildren(getElement("history-title"), [title]);
+}
+
+/**
+ * @param {Info} info
+ * @param {Step[]} steps
+ * @param {(interval: number) => void} selectInterval
+ */
+export function renderHistory(info, steps, selectInterval) {
+  const intervalSeconds = info.interval_ms / 1000;
+  // Two points for each interval give it its full width, also between two gaps.
+  const times = steps.flatMap(({ interval }) => [interval * intervalSeconds, (interval + 0.999) * intervalSeconds]);
+  const listPoints = (/** @type {(step: Step) => number | null} */ getValue) =>
+    steps.flatMap((step) => [getValue(step), getValue(step)]);
+  const getStep = (/** @type {number} */ pointIndex) => steps[Math.floor(pointIndex / 2)];
+  const xAxis = { ...createTimeAxis(steps.length * intervalSeconds), space: 90 };
+  const accent = getColor("accent");
+  /** @type {Pick<import("./chart.js").Chart, "describePoint" | "selectPoint">} */
+  const interactions = {
+    describePoint: (index) => `${formatInterval(info, getStep(index).interval)}\n${getStep(index).description}`,
+    selectPoint: (index) => selectInterval(getStep(index).interval),
+  };
+  renderChart(getElement("load-chart"), {
+    ...interactions,
+    data: [
+      times,
+      listPoints((step) => step.power),
+      listPoints((step) => (step.status === "published" ? step.power : null)),
+    ],
+    series: [
+      { stroke: accent, width: 1, dash: [3, 3] },
+      { stroke: accent, width: 2, fill: `${accent}1f` },
+    ],
+    scales: { y: { range: (_, minimum, maximum) => [Math.min(0, 1.1 * minimum), Math.max(1, 1.1 * maximum)] } },
+    xAxis: { ...xAxis, ...createAxis(() => ""), size: 0 },
+    yAxis: createAxis(formatPower),
+    drawBackground: (plot) => drawGaps(plot, steps, intervalSeconds),
+  });
+  renderChart(getElement("missing-chart"), {
+    ...interactions,
+    data: [times, listPoints((step) => step.dropoutPercent)],
+    series: [{ stroke: getColor("muted"), fill: `${getColor("muted")}33`, width: 1 }],
+    scales: { y: { range: (_, _minimum, maximum) => [0, Math.max(1.3 * DROPOUT_LIMIT_PERCENT, 1.05 * maximum)] } },
+    xAxis,
+    yAxis: { ...createAxis(formatPercent), space: 18 },
+    thresholds: [
+      {
+        axis: "y",
+        value: DROPOUT_LIMIT_PERCENT,
+        label: `missing meters: ${DROPOUT_LIMIT_PERCENT}% limit`,
+        color: "withheld",
+      },
+    ],
+  });
+  const gapCount = steps.filter((step) => step.power === null).length;
+  const partialCount = steps.filter((step) => step.status !== "published").length - gapCount;
+  getElement("history-note").textContent =
+    `Of ${steps.length} intervals, ${gapCount} without a total (shaded) and ${partialCount} with a partial sum (dashed). Click one to see the fleet at that time.`;
+}
+
+/**
+ * @param {number} spanSeconds
+ * @returns {import("uplot").Axis}
+ */
+function createTimeAxis(spanSeconds) {
+  const format = new Intl.DateTimeFormat(undefined, {
+    weekday: spanSeconds > 86_400 ? "short" : undefined,
+    hour: "2-digit",
+    minute: "2-digit",
+    second: spanSeconds < 1200 ? "2-digit" : undefined,
+    hourCycle: "h23",
+  });
+  return createAxis((seconds) => format.format(1000 * seconds));
+}
+
+/**
+ * Shades each interval that has no total, and underlines each that lacks some.
+ * @param {import("uplot")} plot
+ * @param {Step[]} steps
+ * @param {number} intervalSeconds
+ */
+function drawGaps(plot, steps, intervalSeconds) {
+  const { ctx: context, bbox: box } = plot;
+  const colors = { withheld: getColor("withheld"), pending: getColor("overdue") };
+  context.save();
+  for (const { interval, power, status } of steps) {
+    if (status === "published") continue;
+    const [left, right] = [interval, interval + 1].map((edge) =>
+      Math.round(plot.valToPos(edge * intervalSeconds, "x", true)),
+    );
+    const height = power === null ? box.height : 4 * devicePixelRatio;
+    context.fillStyle = colors[status] + (power === null ? "33" : "");
+    context.fillRect(left, box.top + box.height - height, Math.max(1, right - left), height);
+  }
+  context.restore();
+}
