@@ -1,0 +1,183 @@
+// Package fog runs a fog node: it connects the state machine of package replica
+// to the meter link, the other fog nodes, the center and the disk.
+//
+// One goroutine owns the state machine. Every queue into it is bounded, and the
+// queue of meter datagrams is the socket's own buffer.
+package fog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/host"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/telemetry"
+	"fogsum.example/fogsum/internal/transport"
+)
+
+const eventQueueLength = 64
+
+// server is the I/O shell of one fog node.
+type server struct {
+	config *config.Fog
+	host   host.Host
+	logger *slog.Logger
+	// tasks tracks the goroutines that the event loop starts.
+	tasks sync.WaitGroup
+
+	// events carries calls into the goroutine that owns node.
+	events chan func(*replica.Node)
+	// stopped is closed when that goroutine has returned.
+	stopped chan struct{}
+	writes  chan *store.Write
+	socket  *meterSocket
+	centers *centerPool
+	senders map[uint32]*peerSender
+}
+
+// Run serves as a fog node until ctx is done or the disk fails. After a failed
+// write the content of the disk is unknown, so the node must start again from it.
+func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (err error) {
+	s := &server{
+		config: c, host: h, logger: logger, senders: map[uint32]*peerSender{},
+		events: make(chan func(*replica.Node), eventQueueLength), stopped: make(chan struct{}), writes: make(chan *store.Write, 1),
+	}
+	registry, err := telemetry.NewRegistry(c.TLS)
+	if err != nil {
+		return err
+	}
+	registry.MustRegister(collector{s})
+	rpcServer, err := transport.NewServer(c.TLS)
+	if err != nil {
+		return err
+	}
+	rpc.RegisterFogServer(rpcServer, &peerReceiver{server: s})
+
+	log, state, err := store.Open(h.FS, c.DataDirectory, fmt.Sprintf("node %d of deployment %x", c.Node, []byte(c.Deployment.ID)))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	if log.WasDamaged() {
+		logger.Error("log is damaged, so this disk vouches for no view", "data_directory", c.DataDirectory)
+	}
+	if s.centers, err = newCenterPool(c, h, logger); err != nil {
+		return err
+	}
+	defer s.centers.close()
+	if s.socket, err = listenForMeters(c.MeterListen, h.DropDatagram); err != nil {
+		return fmt.Errorf("meter_listen: %w", err)
+	}
+	defer s.socket.close()
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.RPCListen)
+	if err != nil {
+		return fmt.Errorf("rpc_listen: %w", err)
+	}
+
+	logger.Info("fog node started", "node", c.Node, "meter_listen", c.MeterListen, "rpc_listen", c.RPCListen)
+	node := replica.New(replica.Config{Node: c.Node, Deployment: c.Deployment, Key: c.Key, Logger: logger}, state)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return telemetry.Serve(ctx, c.MetricsListen, registry, s.checkReadiness) })
+	group.Go(func() error { return s.runWriter(ctx, log) })
+	group.Go(func() error {
+		if err := rpcServer.Serve(listener); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	s.runEventLoop(ctx, node)
+	close(s.stopped)
+	rpcServer.Stop()
+	s.tasks.Wait()
+	return group.Wait()
+}
+
+// post runs event on the state machine, and reports false if the node has stopped.
+func (s *server) post(event func(*replica.Node)) bool {
+	select {
+	case s.events <- event:
+		return true
+	case <-s.stopped:
+		return false
+	}
+}
+
+func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
+	start := time.Now()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		var event func(*replica.Node)
+		select {
+		case <-ctx.Done():
+			return
+		case event = <-s.events:
+		case <-s.socket.readable:
+			s.socket.watching = false
+		case <-timer.C:
+		}
+		node.SetTime(s.host.Now(), time.Since(start))
+		if event != nil {
+			event(node)
+		}
+		for range len(s.events) {
+			(<-s.events)(node)
+		}
+		receivedCount, drained := s.socket.receive(node.HandleDatagram)
+		output := node.Step()
+		s.dispatch(ctx, &output)
+
+		// While datagrams keep arriving, the socket is polled: a wake-up costs more
+		// than a report does. Otherwise the next datagram wakes the loop.
+		delay := output.WakeAt - time.Since(start)
+		switch {
+		case !drained:
+			delay = 0
+		case receivedCount > 0 && output.ReceiveDelay > 0:
+			delay = min(delay, output.ReceiveDelay)
+		default:
+			s.socket.watch()
+		}
+		timer.Reset(delay)
+	}
+}
+
+func (s *server) dispatch(ctx context.Context, output *replica.Output) {
+	for _, exchange := range output.Exchanges {
+		s.tasks.Go(func() {
+			response := s.centers.exchange(ctx, exchange.Request)
+			s.post(func(node *replica.Node) { node.HandleExchange(exchange.ID, response) })
+		})
+	}
+	for _, envelope := range output.Envelopes {
+		s.sendEnvelope(ctx, envelope)
+	}
+	if output.Write != nil {
+		s.writes <- output.Write
+	}
+	s.socket.send(output.Datagrams)
+}
+
+func (s *server) runWriter(ctx context.Context, log *store.Log) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case write := <-s.writes:
+			if err := log.Apply(write); err != nil {
+				return fmt.Errorf("write to data_directory %s: %w", s.config.DataDirectory, err)
+			}
+			s.post((*replica.Node).HandleSynced)
+		}
+	}
+}

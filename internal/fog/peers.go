@@ -1,0 +1,124 @@
+package fog
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/pki"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/transport"
+)
+
+// Past either limit, envelopes to a peer are dropped. Its sessions then restart.
+const (
+	maxQueuedEnvelopes = 256
+	maxQueuedBytes     = 64 << 20
+)
+
+// peerSender is the queue of envelopes to one fog node.
+type peerSender struct {
+	address     string
+	queue       chan *rpc.Envelope
+	queuedBytes atomic.Int64
+	// connected is false while there is no stream to the peer.
+	connected atomic.Bool
+	stop      context.CancelFunc
+}
+
+func (s *server) sendEnvelope(ctx context.Context, envelope replica.Envelope) {
+	sender := s.senders[envelope.Node]
+	if sender == nil || sender.address != envelope.Address {
+		conn, err := transport.Dial(s.host, s.config.TLS, envelope.Address, pki.Identity{Role: pki.RoleFog, Node: envelope.Node})
+		if err != nil {
+			s.logger.Error("cannot dial peer", "peer", envelope.Node, "address", envelope.Address, "error", err)
+			return
+		}
+		if sender != nil {
+			sender.stop()
+		}
+		sender = &peerSender{address: envelope.Address, queue: make(chan *rpc.Envelope, maxQueuedEnvelopes)}
+		ctx, sender.stop = context.WithCancel(ctx)
+		s.senders[envelope.Node] = sender
+		s.tasks.Go(func() { sender.run(ctx, conn) })
+	}
+	// Without a stream, only the newest heartbeat is worth delivering.
+	for len(sender.queue) > 0 && !sender.connected.Load() {
+		select {
+		case stale := <-sender.queue:
+			sender.queuedBytes.Add(-int64(stale.SizeVT()))
+		default:
+		}
+	}
+	if len(sender.queue) < maxQueuedEnvelopes && sender.queuedBytes.Load() < maxQueuedBytes {
+		sender.queuedBytes.Add(int64(envelope.Message.SizeVT()))
+		sender.queue <- envelope.Message
+	}
+}
+
+func (p *peerSender) run(ctx context.Context, conn *grpc.ClientConn) {
+	defer func() { _ = conn.Close() }()
+	for ctx.Err() == nil {
+		p.runStream(ctx, rpc.NewFogClient(conn))
+	}
+}
+
+// runStream waits for a connection, and sends envelopes until it breaks.
+func (p *peerSender) runStream(ctx context.Context, client rpc.FogClient) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := client.Deliver(ctx, grpc.WaitForReady(true))
+	p.connected.Store(err == nil)
+	defer p.connected.Store(false)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case envelope := <-p.queue:
+			p.queuedBytes.Add(-int64(envelope.SizeVT()))
+			if err != nil || stream.Send(envelope) != nil {
+				return
+			}
+		}
+	}
+}
+
+// peerReceiver implements rpc.FogServer.
+type peerReceiver struct {
+	rpc.UnimplementedFogServer
+	server *server
+	// streams maps each node to its newest stream.
+	streams sync.Map
+}
+
+// Deliver passes one fog node's envelopes to the state machine.
+func (r *peerReceiver) Deliver(stream grpc.ClientStreamingServer[rpc.Envelope, rpc.DeliverResponse]) error {
+	sender, err := transport.RequireRole(stream.Context(), pki.RoleFog)
+	if err != nil {
+		return err
+	}
+	r.streams.Store(sender, stream)
+	defer func() {
+		if r.streams.CompareAndDelete(sender, stream) {
+			r.server.post(func(node *replica.Node) { node.HandleDisconnect(sender) })
+		}
+	}()
+	for {
+		envelope, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return stream.SendAndClose(&rpc.DeliverResponse{})
+		} else if err != nil {
+			return err
+		}
+		if !r.server.post(func(node *replica.Node) { node.HandleEnvelope(sender, envelope) }) {
+			return status.Error(codes.Unavailable, "node is stopping")
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/slotset"
+)
+
+// collection tracks one closed, unsettled interval, and decides when waiting for
+// its meters ends. Followers track it too, so that a new leader need not wait again.
+//
+// Its durations count time in service only, on the monotonic clock. An outage
+// therefore delays a total, and never makes its meters look absent.
+type collection struct {
+	interval uint32
+	// epoch is nil if the config no longer has the interval's epoch.
+	epoch         *epoch
+	enrolledCount int
+	requiredCount int
+
+	// served is the time since the close.
+	served time.Duration
+	// sinceReport is the time since the last new report in which meters were free
+	// to send their backlog.
+	sinceReport time.Duration
+	// sinceBacklog is the time since a meter last sent an overdue report for this
+	// interval or a later one. Meters send their backlog newest first.
+	sinceBacklog time.Duration
+	// dueAt is the time since which the leader has owed the outcome, or never.
+	dueAt time.Duration
+
+	// The leader's fields. aggregator has combined exactly the reports of included.
+	aggregator scheme.Aggregator
+	included   slotset.Set
+	// examinedCount is the number of stored reports at the last aggregation.
+	examinedCount int
+	// sealed means that a freeze may have been committed, so that the interval's
+	// reports are acked only from the frozen set.
+	sealed bool
+}
+
+func (c *collection) setEpoch(e *epoch) {
+	c.epoch, c.aggregator, c.included, c.examinedCount = e, nil, nil, 0
+	if e != nil {
+		c.enrolledCount = e.roster.Enrolled(c.interval).Count()
+		c.requiredCount = e.roster.Limits.CountRequired(c.enrolledCount)
+	}
+}
+
+func (g *group) searchCollections(interval uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(g.collections, interval, func(c *collection, interval uint32) int { return cmp.Compare(c.interval, interval) })
+}
+
+// findCollection returns the collection of interval, or nil.
+func (g *group) findCollection(interval uint32) *collection {
+	if index, found := g.searchCollections(interval); found {
+		return g.collections[index]
+	}
+	return nil
+}
+
+func (g *group) getReports(c *collection) *store.Table {
+	return g.records.Table(store.TableKey{Kind: store.KindReport, Epoch: c.epoch.roster.Epoch, Interval: c.interval})
+}
+
+// getAge returns the time since interval closed, by the wall clock.
+func (n *Node) getAge(interval uint32) time.Duration { return n.wall.Sub(n.timing.CloseTime(interval)) }
+
+// hasReachedAge reports whether interval closed at least age ago, and otherwise
+// schedules a tick for that time.
+func (n *Node) hasReachedAge(interval uint32, age time.Duration) bool {
+	return n.isDue(n.now + age - n.getAge(interval))
+}
+
+func (g *group) updateCollections(elapsed time.Duration) {
+	n := g.node
+	g.collections = slices.DeleteFunc(g.collections, func(c *collection) bool { return c.epoch == nil || g.isSettled(c.interval) })
+	oldest := max(g.state.SettledBefore, g.config.epochs[0].roster.FirstInterval, max(n.openInterval, deployment.RetainedIntervals)-deployment.RetainedIntervals)
+	for interval := oldest; interval < n.openInterval; interval++ {
+		if index, found := g.searchCollections(interval); !found && !g.isSettled(interval) {
+			c := &collection{interval: interval, dueAt: never}
+			c.setEpoch(g.config.findEpochInForce(interval))
+			g.collections = slices.Insert(g.collections, index, c)
+		}
+	}
+	if len(g.collections) == 0 {
+		return
+	}
+	inService := g.isInService()
+	for _, c := range g.collections {
+		if inService {
+			c.addService(n, min(elapsed, max(n.getAge(c.interval), 0)))
+		}
+		reportCount, frozen := g.getReports(c).Count(), g.isFrozen(c.interval)
+		if !frozen && reportCount < c.requiredCount {
+			n.activity.belowFloor = true
+		}
+		if g.isInDoubt(c.interval) {
+			c.dueAt = never
+		} else if frozen || n.getAge(c.interval) > n.timing.Deadline || g.leader == nil && c.isComplete(n, reportCount) {
+			c.dueAt = min(c.dueAt, n.now)
+		}
+	}
+}
+
+// isInService reports whether a meter that sends its report now gets it stored:
+// there is a live leader, and a majority of the replicas hear meters.
+func (g *group) isInService() bool {
+	n := g.node
+	if g.state.View == nil || !n.isRunning(g.state.View.Members[0]) || n.isStoreFull() {
+		return false
+	}
+	return g.hasMajority(func(node uint32) bool {
+		if node == n.Node {
+			return !n.isLinkDown()
+		}
+		p := n.findPeer(node)
+		return p.isReachable() && !p.heartbeat.MeterLinkDown
+	})
+}
+
+func (c *collection) addService(n *Node, elapsed time.Duration) {
+	c.served += elapsed
+	c.sinceBacklog += elapsed
+	// Around each close, meters suspend their backlog for the current report.
+	radioTimeout, phase := n.timing.RadioTimeout(), n.getAge(n.openInterval-1)
+	if phase > min(n.timing.Cutoff+2*radioTimeout, n.timing.Interval/2) && phase < n.timing.Interval-radioTimeout {
+		c.sinceReport += elapsed
+	}
+}
+
+// recordBacklogProgress notes that a meter has sent its report for interval, and
+// so may be about to send older ones.
+func (g *group) recordBacklogProgress(interval uint32) {
+	if len(g.collections) == 0 || g.collections[0].dueAt == never && len(g.collections) == 1 || g.node.getAge(interval) <= g.node.timing.Deadline {
+		return
+	}
+	for _, c := range g.collections {
+		if c.interval <= interval {
+			c.sinceBacklog = 0
+		}
+	}
+}
+
+// isComplete reports whether reportCount reports meet the privacy floor, and
+// waiting for more is over.
+func (c *collection) isComplete(n *Node, reportCount int) bool {
+	timing := n.timing
+	switch {
+	case reportCount < c.requiredCount:
+		return false
+	case reportCount >= c.enrolledCount:
+		return true
+	case !n.hasReachedAge(c.interval, timing.Cutoff):
+		return false
+	case n.getAge(c.interval) > timing.Deadline:
+		return c.sinceReport >= timing.MaxBackoff()
+	}
+	// After an outage the remaining meters get more time, as the deadline allows.
+	return c.served >= timing.Cutoff*requiredServicePercent/100 || n.hasReachedAge(c.interval, (timing.Cutoff+timing.Deadline)/2)
+}
+
+// isAbandoned reports whether the missing meters have had a full window in which
+// to report, so that an interval below the privacy floor must be withheld.
+func (g *group) isAbandoned(c *collection) bool {
+	n := g.node
+	window := n.timing.WithholdDelay()
+	switch {
+	case !n.hasReachedAge(c.interval, window):
+		return false
+	case c.requiredCount > c.enrolledCount:
+		return true
+	case n.getAge(c.interval) > n.timing.Deadline:
+		return g.isInService() && c.sinceBacklog >= window
+	}
+	return g.isInService() && c.served >= window*requiredServicePercent/100
+}

@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rostersync"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/schemes"
+	"fogsum.example/fogsum/internal/wire"
+)
+
+// neighborhoodConfig is the decoded form of rpc.NeighborhoodConfig.
+type neighborhoodConfig struct {
+	version uint64
+	route   *roster.Route
+	// epochs is in ascending order, and is not empty.
+	epochs     []*epoch
+	syncServer *rostersync.Server
+	// located holds the leaving meters whose next neighborhood has been looked up.
+	located map[keys.Public]bool
+}
+
+type epoch struct {
+	roster *roster.Roster
+	scheme scheme.Epoch
+	sizes  scheme.Sizes
+	// linkKeys is indexed by slot. A zero key has not been derived yet, and all
+	// keys below derivedCount have been.
+	linkKeys     []keys.Symmetric
+	derivedCount int
+}
+
+// findEpoch returns the epoch with the given number, or nil.
+func (c *neighborhoodConfig) findEpoch(number uint16) *epoch {
+	for _, e := range c.epochs {
+		if e.roster.Epoch == number {
+			return e
+		}
+	}
+	return nil
+}
+
+// findEpochInForce returns the epoch of interval, or nil.
+func (c *neighborhoodConfig) findEpochInForce(interval uint32) *epoch {
+	for _, e := range slices.Backward(c.epochs) {
+		if e.roster.FirstInterval <= interval {
+			return e
+		}
+	}
+	return nil
+}
+
+// findMeter returns the latest epoch that lists key, or nil, and the key's slot.
+func (c *neighborhoodConfig) findMeter(key keys.Public) (*epoch, int) {
+	for _, e := range slices.Backward(c.epochs) {
+		for slot := range e.roster.Members {
+			if member := &e.roster.Members[slot]; member.Key[0] == key[0] && member.Key == key {
+				return e, slot
+			}
+		}
+	}
+	return nil, 0
+}
+
+// hasCurrentConfig reports whether the group has the config that the center last
+// announced. Without it, the group could misjudge who is enrolled.
+func (g *group) hasCurrentConfig() bool {
+	return g.config != nil && g.config.version >= g.latestConfigVersion
+}
+
+func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
+	if g.config != nil && encoded.Version <= g.config.version {
+		return
+	}
+	config, err := g.node.parseConfig(encoded)
+	if err != nil {
+		g.logger.Error("invalid neighborhood config", "version", encoded.Version, "error", err)
+		g.requests[operationKey{kind: operationGetConfig}] = g.node.now + g.node.tuning.centerPoll
+		return
+	}
+	if g.config != nil {
+		for _, e := range config.epochs {
+			if previous := g.config.findEpoch(e.roster.Epoch); previous != nil && previous.roster.Seed == e.roster.Seed {
+				e.derivedCount = min(previous.derivedCount, copy(e.linkKeys, previous.linkKeys))
+			}
+		}
+	}
+	g.config = config
+	g.node.link.keysPending = true
+	for _, c := range g.collections {
+		c.setEpoch(config.findEpochInForce(c.interval))
+	}
+	if g.leader != nil {
+		g.leader.acks = nil
+	}
+	g.deleteObsoleteRecords()
+}
+
+func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig, error) {
+	if len(encoded.Epochs) == 0 {
+		return nil, errors.New("no roster")
+	}
+	route, err := roster.ParseRoute(encoded.Route)
+	if err != nil {
+		return nil, err
+	}
+	config := &neighborhoodConfig{version: encoded.Version, route: route, located: map[keys.Public]bool{}}
+	var served []rostersync.Epoch
+	for _, encodedEpoch := range encoded.Epochs {
+		parsed, err := roster.Parse(encodedEpoch.Roster)
+		if err != nil {
+			return nil, err
+		}
+		instance, err := schemes.NewEpoch(parsed.SchemeParams(n.Deployment))
+		if err != nil {
+			return nil, fmt.Errorf("epoch %d: %w", parsed.Epoch, err)
+		}
+		config.epochs = append(config.epochs, &epoch{
+			roster: parsed, scheme: instance, sizes: instance.Sizes(), linkKeys: make([]keys.Symmetric, len(parsed.Members)),
+		})
+		served = append(served, rostersync.Epoch{Roster: parsed, Grants: encodedEpoch.Grants})
+	}
+	config.syncServer, err = rostersync.NewServer(n.Deployment, encoded.Route, served)
+	return config, err
+}
+
+// getLinkKey returns the key that this node shares with the meter in slot, or
+// nil if there is no such meter.
+func (n *Node) getLinkKey(e *epoch, slot int) *keys.Symmetric {
+	if e == nil || slot >= len(e.linkKeys) {
+		return nil
+	}
+	if e.linkKeys[slot] == (keys.Symmetric{}) && !n.deriveLinkKeyRange(e, slot, slot+1) {
+		return nil
+	}
+	return &e.linkKeys[slot]
+}
+
+func (n *Node) deriveLinkKeyRange(e *epoch, firstSlot, endSlot int) (ok bool) {
+	meterKeys := make([]keys.Public, 0, endSlot-firstSlot)
+	for _, member := range e.roster.Members[firstSlot:endSlot] {
+		meterKeys = append(meterKeys, member.Key)
+	}
+	secrets, err := n.Key.AgreeAll(meterKeys)
+	if err != nil {
+		return false
+	}
+	fogKey := n.Key.Public()
+	for index, secret := range secrets {
+		e.linkKeys[firstSlot+index] = wire.DeriveLinkKey(secret, n.Deployment.ID, meterKeys[index], fogKey)
+	}
+	return true
+}
+
+// deriveLinkKeys derives one batch of link keys ahead of their first use, and
+// reports whether it found any.
+func (n *Node) deriveLinkKeys() bool {
+	if !n.link.keysPending {
+		return false
+	}
+	for _, g := range n.groups {
+		if g.config == nil {
+			continue
+		}
+		for _, e := range g.config.epochs {
+			if firstSlot := e.derivedCount; firstSlot < len(e.linkKeys) {
+				e.derivedCount = min(firstSlot+linkKeyBatchSize, len(e.linkKeys))
+				n.deriveLinkKeyRange(e, firstSlot, e.derivedCount)
+				return true
+			}
+		}
+	}
+	n.link.keysPending = false
+	return false
+}

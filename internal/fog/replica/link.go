@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"net/netip"
+	"time"
+
+	"fogsum.example/fogsum/internal/wire"
+)
+
+// linkMonitor tells meters that have dropped out from a meter link that is down.
+// Missing reports look the same in both cases, but only a dropout may withhold a
+// total. So while a total is below the privacy floor, the node needs fresh
+// datagrams from some meter, of any neighborhood, and probes for them.
+type linkMonitor struct {
+	// silence is the time spent below the floor since the last fresh datagram.
+	silence time.Duration
+	// probeCount is the number of probe rounds during silence.
+	probeCount int
+	// nonce is that of the last probe round. It never repeats.
+	nonce uint64
+	// cursor rotates through the neighborhoods and their meters.
+	cursor int
+
+	// The sender of the last fresh datagram.
+	lastGroup   *group
+	lastMeter   meterID
+	lastAddress netip.AddrPort
+
+	// keysPending means that some link key may not have been derived yet.
+	keysPending bool
+}
+
+func (n *Node) isLinkDown() bool { return n.link.silence > 3*n.timing.RadioTimeout() }
+
+// recordContact records a datagram that cannot have been a replay.
+func (g *group) recordContact(meter meterID, address netip.AddrPort) {
+	m := &g.node.link
+	m.silence, m.probeCount, m.lastGroup, m.lastMeter, m.lastAddress = 0, 0, g, meter, address
+}
+
+func (g *group) handleProbeReply(meter meterID, source netip.AddrPort, body []byte) Disposition {
+	const validRoundCount = 4
+	probe, err := wire.ParseProbe(body)
+	if err != nil {
+		return Malformed
+	}
+	if g.node.link.nonce-probe.Nonce >= validRoundCount {
+		return Replayed
+	}
+	g.recordContact(meter, source)
+	return Accepted
+}
+
+func (n *Node) monitorLink(elapsed time.Duration) {
+	m := &n.link
+	if !n.activity.belowFloor {
+		return
+	}
+	// The first probe follows a silence of RadioTimeout, and the others follow at
+	// half of that.
+	if m.silence += elapsed; m.silence < time.Duration(m.probeCount+2)*n.timing.RadioTimeout()/2 {
+		return
+	}
+	m.nonce = max(m.nonce+1, n.incarnation<<32)
+	body := wire.Probe{Nonce: m.nonce}.Append(nil)
+	m.probeCount++
+	if g := m.lastGroup; g != nil && !g.closed {
+		if g.sendToMeter(m.lastMeter, path{address: m.lastAddress, gateway: n.Node}, wire.TypeProbe, body); m.probeCount == 1 {
+			return
+		}
+	}
+	for range escalatedProbeCount {
+		m.cursor++
+		n.groups[m.cursor%len(n.groups)].probeMeter(m.cursor/len(n.groups), body)
+	}
+}
+
+// probeMeter probes one meter whose address is known. Consecutive values of
+// cursor select distant slots, because a dark street occupies adjacent ones.
+func (g *group) probeMeter(cursor int, body []byte) {
+	const primeStride = 8419
+	if g.config == nil {
+		return
+	}
+	for index := range g.config.epochs {
+		e := g.config.epochs[(cursor+index)%len(g.config.epochs)]
+		slotCount := len(e.roster.Members)
+		for offset := range slotCount {
+			meter := meterID{epoch: e.roster.Epoch, slot: uint16((cursor%slotCount*primeStride + offset) % slotCount)}
+			if to, found := g.findPath(meter); found {
+				g.sendToMeter(meter, path{address: to.address, gateway: g.node.Node}, wire.TypeProbe, body)
+				return
+			}
+		}
+	}
+}

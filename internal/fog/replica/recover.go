@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"fogsum.example/fogsum/internal/fog/recovery"
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/wire"
+)
+
+// activeRecovery connects a recovery session to the meter link and the center.
+type activeRecovery struct {
+	*recovery.Session
+	frozen *rpc.Frozen
+	roster *roster.Roster
+	// requestBody is the encoded wire.ShareRequest of the last holder asked.
+	requestBody []byte
+	// submitted is the attempt that the center was last asked to decrypt.
+	submitted *recovery.Attempt
+	// lastRound is the index of the last round started, or -1.
+	lastRound int
+}
+
+func (l *leader) findRecovery(interval uint32) *activeRecovery {
+	for _, r := range l.recoveries {
+		if r.frozen.Interval == interval {
+			return r
+		}
+	}
+	return nil
+}
+
+func (l *leader) beginRecovery(frozen *rpc.Frozen) {
+	e := l.config.findEpoch(uint16(frozen.Epoch))
+	if e == nil || uint32(e.roster.Version) < frozen.RosterVersion || len(frozen.Authorizations) != len(e.roster.Committee)*keys.TagSize {
+		return
+	}
+	included := slotset.Set(frozen.Included)
+	// Holders that have just reported go first. The order rotates with the
+	// interval, which spreads the holders' work.
+	var reported, others []int
+	for offset := range e.roster.Committee {
+		holder := (offset + int(frozen.Interval%roster.MaxCommitteeSize)) % len(e.roster.Committee)
+		if slot := e.roster.Committee[holder]; included.Contains(slot) {
+			reported = append(reported, holder)
+		} else if e.roster.IsEnrolled(slot, frozen.Interval) {
+			others = append(others, holder)
+		}
+	}
+	request := wire.ShareRequest{Interval: frozen.Interval, RosterVersion: uint16(frozen.RosterVersion), Included: included}
+	for slot := range included.All() {
+		request.SlotCount = slot + 1
+	}
+	session := recovery.NewSession(recovery.Config{
+		Epoch: e.scheme, Timing: l.node.timing, Threshold: e.roster.Threshold,
+		Interval: frozen.Interval, Aggregate: frozen.Aggregate, Holders: append(reported, others...),
+	})
+	l.recoveries = append(l.recoveries, &activeRecovery{Session: session, frozen: frozen, roster: e.roster, requestBody: request.Append(nil), lastRound: -1})
+	slices.SortFunc(l.recoveries, func(a, b *activeRecovery) int { return cmp.Compare(b.frozen.Interval, a.frozen.Interval) })
+}
+
+// advanceRecoveries asks holders and submits results, newest interval first.
+// Recovery needs no view: the frozen set is final.
+func (l *leader) advanceRecoveries() {
+	n := l.node
+	l.recoveries = slices.DeleteFunc(l.recoveries, func(r *activeRecovery) bool { return l.isSettled(r.frozen.Interval) })
+	firstRoundCount := 0
+	for _, r := range l.recoveries {
+		if r.lastRound <= 0 {
+			if firstRoundCount++; firstRoundCount > maxRecoveries && r.lastRound < 0 {
+				continue
+			}
+		}
+		n.activity.recovering = true
+		if attempt := r.NextAttempt(n.getAge(r.frozen.Interval) >= n.timing.WithholdDelay()); attempt != nil {
+			l.submitAttempt(r, attempt)
+			continue
+		}
+		holders, round := r.StartRound(n.now)
+		for _, holder := range holders {
+			r.lastRound = round
+			if to, found := l.selectPath(r.getMeter(holder), round); found {
+				l.askHolder(r, holder, to)
+			}
+		}
+		n.isDue(r.NextRoundAt())
+	}
+}
+
+func (r *activeRecovery) getMeter(holder int) meterID {
+	return meterID{epoch: r.roster.Epoch, slot: uint16(r.roster.Committee[holder])}
+}
+
+// findHolder returns the committee index of meter, or -1.
+func (r *activeRecovery) findHolder(meter meterID) int {
+	if meter.epoch != r.roster.Epoch {
+		return -1
+	}
+	return slices.Index(r.roster.Committee, int(meter.slot))
+}
+
+// selectPath returns the path of the meter's last report for the first round.
+// Later rounds rotate through the gateways, and try the source of its last poll.
+func (l *leader) selectPath(meter meterID, round int) (to path, found bool) {
+	to, found = l.findPath(meter)
+	replicas := l.state.Replicas
+	if polled, hasPolled := l.polledPaths[meter]; hasPolled && (!found || round%2 == 1) {
+		to, found = polled, true
+	}
+	if round > 0 {
+		to.gateway = replicas[(max(slices.Index(replicas, to.gateway), 0)+round)%len(replicas)]
+	}
+	return to, found
+}
+
+func (l *leader) askHolder(r *activeRecovery, holder int, to path) {
+	wire.SetAuthorization(r.requestBody, keys.Tag(r.frozen.Authorizations[holder*keys.TagSize:]))
+	l.sendToMeter(r.getMeter(holder), to, wire.TypeShareRequest, r.requestBody)
+	l.node.stats.ShareRequests++
+}
+
+func (l *leader) handlePoll(meter meterID, from path) Disposition {
+	l.polledPaths[meter] = from
+	for _, r := range l.recoveries[:min(len(l.recoveries), maxRecoveries)] {
+		if holder := r.findHolder(meter); r.IsAwaited(holder) {
+			l.askHolder(r, holder, from)
+		}
+	}
+	return Accepted
+}
+
+func (l *leader) handleShareResponse(meter meterID, response wire.ShareResponse) Disposition {
+	r := l.findRecovery(response.Interval)
+	if r == nil {
+		return Late
+	}
+	holder := r.findHolder(meter)
+	if !r.IsAwaited(holder) {
+		return Replayed
+	}
+	if r.AddResponse(l.node.now, holder, response.Value) {
+		l.markDirty()
+	}
+	l.node.isDue(r.NextRoundAt())
+	return Accepted
+}
+
+func (l *leader) submitAttempt(r *activeRecovery, attempt *recovery.Attempt) {
+	key := operationKey{kind: operationPublish, interval: r.frozen.Interval}
+	if !l.canRequest(key) {
+		return
+	}
+	r.submitted = attempt
+	publish := &rpc.Publish{Interval: r.frozen.Interval, Unmasked: attempt.Unmasked, Conclusive: attempt.Conclusive}
+	for _, holder := range attempt.FaultyHolders {
+		publish.FaultyHolders = append(publish.FaultyHolders, uint32(holder))
+	}
+	l.request(key, &rpc.Operation{Kind: &rpc.Operation_Publish{Publish: publish}})
+}
+
+// rejectAttempt records that the center could not decrypt publish.
+func (l *leader) rejectAttempt(publish *rpc.Publish) {
+	r := l.findRecovery(publish.GetInterval())
+	if r != nil && r.submitted != nil && bytes.Equal(r.submitted.Unmasked, publish.Unmasked) {
+		l.node.stats.FailedDecryptions++
+		r.Reject()
+	}
+}
