@@ -1175,132 +1175,6 @@ func (x *BackupResponse) GetChunk() []byte {
 	return nil
 }
 
-type RestoreRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the first message: a time after which the previous center committed
-	// nothing. Zero: now.
-	StoppedUnixMs int64 `protobuf:"varint,1,opt,name=stopped_unix_ms,json=stoppedUnixMs,proto3" json:"stopped_unix_ms,omitempty"`
-	// The next bytes of the backup file.
-	Chunk []byte `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	// Part of the changes that were applied after the backup. They are committed
-	// with the restore, and their rosters may take effect in the past.
-	Change        *ApplyRequest `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestoreRequest) Reset() {
-	*x = RestoreRequest{}
-	mi := &file_admin_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestoreRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestoreRequest) ProtoMessage() {}
-
-func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
-func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *RestoreRequest) GetStoppedUnixMs() int64 {
-	if x != nil {
-		return x.StoppedUnixMs
-	}
-	return 0
-}
-
-func (x *RestoreRequest) GetChunk() []byte {
-	if x != nil {
-		return x.Chunk
-	}
-	return nil
-}
-
-func (x *RestoreRequest) GetChange() *ApplyRequest {
-	if x != nil {
-		return x.Change
-	}
-	return nil
-}
-
-type RestoreResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Intervals below that lack an outcome stay pending until one is imported.
-	HeldBefore    uint32 `protobuf:"varint,1,opt,name=held_before,json=heldBefore,proto3" json:"held_before,omitempty"`
-	HeldCount     uint64 `protobuf:"varint,2,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
-	OutcomeCount  uint64 `protobuf:"varint,3,opt,name=outcome_count,json=outcomeCount,proto3" json:"outcome_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestoreResponse) Reset() {
-	*x = RestoreResponse{}
-	mi := &file_admin_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestoreResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestoreResponse) ProtoMessage() {}
-
-func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
-func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *RestoreResponse) GetHeldBefore() uint32 {
-	if x != nil {
-		return x.HeldBefore
-	}
-	return 0
-}
-
-func (x *RestoreResponse) GetHeldCount() uint64 {
-	if x != nil {
-		return x.HeldCount
-	}
-	return 0
-}
-
-func (x *RestoreResponse) GetOutcomeCount() uint64 {
-	if x != nil {
-		return x.OutcomeCount
-	}
-	return 0
-}
-
 type ImportOutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is one line of a JSON Lines export with included meter lists.
@@ -1311,7 +1185,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1197,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1210,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportOutcomesRequest) GetOutcomes() [][]byte {
@@ -1356,7 +1230,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1242,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1255,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportOutcomesResponse) GetNewOutcomeCount() uint32 {
@@ -1401,7 +1275,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1287,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1300,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatusRequest) GetFindingLimit() uint32 {
@@ -1461,6 +1335,8 @@ type GetStatusResponse struct {
 	WithheldCount        uint64 `protobuf:"varint,14,opt,name=withheld_count,json=withheldCount,proto3" json:"withheld_count,omitempty"`
 	// Intervals that are past their deadline and have no outcome.
 	OverdueCount uint64 `protobuf:"varint,15,opt,name=overdue_count,json=overdueCount,proto3" json:"overdue_count,omitempty"`
+	// The sum of the meters in all silent_meters findings.
+	SilentMeterCount uint32 `protobuf:"varint,18,opt,name=silent_meter_count,json=silentMeterCount,proto3" json:"silent_meter_count,omitempty"`
 	// By Finding.kind.
 	FindingCounts map[string]uint32 `protobuf:"bytes,16,rep,name=finding_counts,json=findingCounts,proto3" json:"finding_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Findings      []*Finding        `protobuf:"bytes,17,rep,name=findings,proto3" json:"findings,omitempty"`
@@ -1470,7 +1346,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1358,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1371,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStatusResponse) GetNode() uint32 {
@@ -1603,6 +1479,13 @@ func (x *GetStatusResponse) GetOverdueCount() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetSilentMeterCount() uint32 {
+	if x != nil {
+		return x.SilentMeterCount
+	}
+	return 0
+}
+
 func (x *GetStatusResponse) GetFindingCounts() map[string]uint32 {
 	if x != nil {
 		return x.FindingCounts
@@ -1618,16 +1501,20 @@ func (x *GetStatusResponse) GetFindings() []*Finding {
 }
 
 type CenterNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	RpcAddress    string                 `protobuf:"bytes,2,opt,name=rpc_address,json=rpcAddress,proto3" json:"rpc_address,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Node       uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	RpcAddress string                 `protobuf:"bytes,2,opt,name=rpc_address,json=rpcAddress,proto3" json:"rpc_address,omitempty"`
+	// False until a new member has caught up.
+	Voter bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	// The member is the answering node, or is connected to it.
+	Connected     bool `protobuf:"varint,4,opt,name=connected,proto3" json:"connected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CenterNode) Reset() {
 	*x = CenterNode{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1526,7 @@ func (x *CenterNode) String() string {
 func (*CenterNode) ProtoMessage() {}
 
 func (x *CenterNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1539,7 @@ func (x *CenterNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CenterNode.ProtoReflect.Descriptor instead.
 func (*CenterNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CenterNode) GetNode() uint32 {
@@ -1667,6 +1554,20 @@ func (x *CenterNode) GetRpcAddress() string {
 		return x.RpcAddress
 	}
 	return ""
+}
+
+func (x *CenterNode) GetVoter() bool {
+	if x != nil {
+		return x.Voter
+	}
+	return false
+}
+
+func (x *CenterNode) GetConnected() bool {
+	if x != nil {
+		return x.Connected
+	}
+	return false
 }
 
 // Finding is a condition of one neighborhood that needs an operator's attention.
@@ -1688,7 +1589,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1601,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1614,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Finding) GetKind() string {
@@ -1761,7 +1662,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1674,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1687,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExplainRequest) GetNeighborhoodId() string {
@@ -1825,7 +1726,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1738,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1751,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExplainResponse) GetStatus() string {
@@ -1996,23 +1897,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x18RemoveCenterNodeResponse\"\x0f\n" +
 	"\rBackupRequest\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x7f\n" +
-	"\x0eRestoreRequest\x12&\n" +
-	"\x0fstopped_unix_ms\x18\x01 \x01(\x03R\rstoppedUnixMs\x12\x14\n" +
-	"\x05chunk\x18\x02 \x01(\fR\x05chunk\x12/\n" +
-	"\x06change\x18\x03 \x01(\v2\x17.fogsum.v1.ApplyRequestR\x06change\"v\n" +
-	"\x0fRestoreResponse\x12\x1f\n" +
-	"\vheld_before\x18\x01 \x01(\rR\n" +
-	"heldBefore\x12\x1d\n" +
-	"\n" +
-	"held_count\x18\x02 \x01(\x04R\theldCount\x12#\n" +
-	"\routcome_count\x18\x03 \x01(\x04R\foutcomeCount\"3\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"3\n" +
 	"\x15ImportOutcomesRequest\x12\x1a\n" +
 	"\boutcomes\x18\x01 \x03(\fR\boutcomes\"D\n" +
 	"\x16ImportOutcomesResponse\x12*\n" +
 	"\x11new_outcome_count\x18\x01 \x01(\rR\x0fnewOutcomeCount\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xa2\x06\n" +
+	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xd0\x06\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -2029,18 +1920,21 @@ const file_admin_proto_rawDesc = "" +
 	"\x16unprepared_epoch_count\x18\f \x01(\rR\x14unpreparedEpochCount\x12'\n" +
 	"\x0fpublished_count\x18\r \x01(\x04R\x0epublishedCount\x12%\n" +
 	"\x0ewithheld_count\x18\x0e \x01(\x04R\rwithheldCount\x12#\n" +
-	"\roverdue_count\x18\x0f \x01(\x04R\foverdueCount\x12V\n" +
+	"\roverdue_count\x18\x0f \x01(\x04R\foverdueCount\x12,\n" +
+	"\x12silent_meter_count\x18\x12 \x01(\rR\x10silentMeterCount\x12V\n" +
 	"\x0efinding_counts\x18\x10 \x03(\v2/.fogsum.v1.GetStatusResponse.FindingCountsEntryR\rfindingCounts\x12.\n" +
 	"\bfindings\x18\x11 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\x1a@\n" +
 	"\x12FindingCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\t\n" +
-	"\a_leader\"A\n" +
+	"\a_leader\"u\n" +
 	"\n" +
 	"CenterNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\x93\x01\n" +
+	"rpcAddress\x12\x14\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x1c\n" +
+	"\tconnected\x18\x04 \x01(\bR\tconnected\"\x93\x01\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12\x16\n" +
@@ -2061,7 +1955,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x11missing_meter_ids\x18\b \x03(\tR\x0fmissingMeterIds\x12*\n" +
 	"\x11faulty_holder_ids\x18\t \x03(\tR\x0ffaultyHolderIds\x12+\n" +
 	"\x05state\x18\n" +
-	" \x01(\v2\x15.fogsum.v1.GroupStateR\x05state2\xea\a\n" +
+	" \x01(\v2\x15.fogsum.v1.GroupStateR\x05state2\xa6\a\n" +
 	"\x05Admin\x12:\n" +
 	"\x05Apply\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
@@ -2072,8 +1966,7 @@ const file_admin_proto_rawDesc = "" +
 	"ListTokens\x12\x1c.fogsum.v1.ListTokensRequest\x1a\x1d.fogsum.v1.ListTokensResponse\x12R\n" +
 	"\rAddCenterNode\x12\x1f.fogsum.v1.AddCenterNodeRequest\x1a .fogsum.v1.AddCenterNodeResponse\x12[\n" +
 	"\x10RemoveCenterNode\x12\".fogsum.v1.RemoveCenterNodeRequest\x1a#.fogsum.v1.RemoveCenterNodeResponse\x12?\n" +
-	"\x06Backup\x12\x18.fogsum.v1.BackupRequest\x1a\x19.fogsum.v1.BackupResponse0\x01\x12B\n" +
-	"\aRestore\x12\x19.fogsum.v1.RestoreRequest\x1a\x1a.fogsum.v1.RestoreResponse(\x01\x12U\n" +
+	"\x06Backup\x12\x18.fogsum.v1.BackupRequest\x1a\x19.fogsum.v1.BackupResponse0\x01\x12U\n" +
 	"\x0eImportOutcomes\x12 .fogsum.v1.ImportOutcomesRequest\x1a!.fogsum.v1.ImportOutcomesResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.fogsum.v1.GetStatusRequest\x1a\x1c.fogsum.v1.GetStatusResponse\x12@\n" +
 	"\aExplain\x12\x19.fogsum.v1.ExplainRequest\x1a\x1a.fogsum.v1.ExplainResponseB$Z\"fogsum.example/fogsum/internal/rpcb\x06proto3"
@@ -2090,7 +1983,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_admin_proto_goTypes = []any{
 	(*ApplyRequest)(nil),              // 0: fogsum.v1.ApplyRequest
 	(*ApplyResponse)(nil),             // 1: fogsum.v1.ApplyResponse
@@ -2113,18 +2006,16 @@ var file_admin_proto_goTypes = []any{
 	(*RemoveCenterNodeResponse)(nil),  // 18: fogsum.v1.RemoveCenterNodeResponse
 	(*BackupRequest)(nil),             // 19: fogsum.v1.BackupRequest
 	(*BackupResponse)(nil),            // 20: fogsum.v1.BackupResponse
-	(*RestoreRequest)(nil),            // 21: fogsum.v1.RestoreRequest
-	(*RestoreResponse)(nil),           // 22: fogsum.v1.RestoreResponse
-	(*ImportOutcomesRequest)(nil),     // 23: fogsum.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 24: fogsum.v1.ImportOutcomesResponse
-	(*GetStatusRequest)(nil),          // 25: fogsum.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 26: fogsum.v1.GetStatusResponse
-	(*CenterNode)(nil),                // 27: fogsum.v1.CenterNode
-	(*Finding)(nil),                   // 28: fogsum.v1.Finding
-	(*ExplainRequest)(nil),            // 29: fogsum.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 30: fogsum.v1.ExplainResponse
-	nil,                               // 31: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*GroupState)(nil),                // 32: fogsum.v1.GroupState
+	(*ImportOutcomesRequest)(nil),     // 21: fogsum.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 22: fogsum.v1.ImportOutcomesResponse
+	(*GetStatusRequest)(nil),          // 23: fogsum.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 24: fogsum.v1.GetStatusResponse
+	(*CenterNode)(nil),                // 25: fogsum.v1.CenterNode
+	(*Finding)(nil),                   // 26: fogsum.v1.Finding
+	(*ExplainRequest)(nil),            // 27: fogsum.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 28: fogsum.v1.ExplainResponse
+	nil,                               // 29: fogsum.v1.GetStatusResponse.FindingCountsEntry
+	(*GroupState)(nil),                // 30: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	2,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
@@ -2134,44 +2025,41 @@ var file_admin_proto_depIdxs = []int32{
 	2,  // 4: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
 	10, // 5: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
 	3,  // 6: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	32, // 7: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
+	30, // 7: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
 	4,  // 8: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	0,  // 9: fogsum.v1.RestoreRequest.change:type_name -> fogsum.v1.ApplyRequest
-	27, // 10: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	31, // 11: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	28, // 12: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	32, // 13: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	0,  // 14: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
-	0,  // 15: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	5,  // 16: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	8,  // 17: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	11, // 18: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	13, // 19: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	15, // 20: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	17, // 21: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	19, // 22: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	21, // 23: fogsum.v1.Admin.Restore:input_type -> fogsum.v1.RestoreRequest
-	23, // 24: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	25, // 25: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	29, // 26: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	1,  // 27: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
-	1,  // 28: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	6,  // 29: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	9,  // 30: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	12, // 31: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	14, // 32: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	16, // 33: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	18, // 34: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	20, // 35: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	22, // 36: fogsum.v1.Admin.Restore:output_type -> fogsum.v1.RestoreResponse
-	24, // 37: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	26, // 38: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	30, // 39: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	27, // [27:40] is the sub-list for method output_type
-	14, // [14:27] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	25, // 9: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	29, // 10: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	26, // 11: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	30, // 12: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	0,  // 13: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
+	0,  // 14: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
+	5,  // 15: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
+	8,  // 16: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
+	11, // 17: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	13, // 18: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	15, // 19: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	17, // 20: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	19, // 21: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	21, // 22: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	23, // 23: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	27, // 24: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	1,  // 25: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
+	1,  // 26: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	6,  // 27: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	9,  // 28: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	12, // 29: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	14, // 30: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	16, // 31: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	18, // 32: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	20, // 33: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	22, // 34: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	24, // 35: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	28, // 36: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	25, // [25:37] is the sub-list for method output_type
+	13, // [13:25] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2180,14 +2068,14 @@ func file_admin_proto_init() {
 		return
 	}
 	file_center_proto_init()
-	file_admin_proto_msgTypes[26].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

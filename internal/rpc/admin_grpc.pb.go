@@ -33,7 +33,6 @@ const (
 	Admin_AddCenterNode_FullMethodName     = "/fogsum.v1.Admin/AddCenterNode"
 	Admin_RemoveCenterNode_FullMethodName  = "/fogsum.v1.Admin/RemoveCenterNode"
 	Admin_Backup_FullMethodName            = "/fogsum.v1.Admin/Backup"
-	Admin_Restore_FullMethodName           = "/fogsum.v1.Admin/Restore"
 	Admin_ImportOutcomes_FullMethodName    = "/fogsum.v1.Admin/ImportOutcomes"
 	Admin_GetStatus_FullMethodName         = "/fogsum.v1.Admin/GetStatus"
 	Admin_Explain_FullMethodName           = "/fogsum.v1.Admin/Explain"
@@ -58,8 +57,6 @@ type AdminClient interface {
 	// Backup sends a consistent copy of the ledger. The concatenated chunks are
 	// the file that `fogsum center restore` reads.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupResponse], error)
-	// Restore loads a backup into a newly bootstrapped center that holds nothing.
-	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreRequest, RestoreResponse], error)
 	// ImportOutcomes stores signed outcomes that a restored ledger lacks.
 	ImportOutcomes(ctx context.Context, in *ImportOutcomesRequest, opts ...grpc.CallOption) (*ImportOutcomesResponse, error)
 	// GetStatus answers from the node's own copy, also without a quorum.
@@ -186,19 +183,6 @@ func (c *adminClient) Backup(ctx context.Context, in *BackupRequest, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_BackupClient = grpc.ServerStreamingClient[BackupResponse]
 
-func (c *adminClient) Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreRequest, RestoreResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[3], Admin_Restore_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[RestoreRequest, RestoreResponse]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Admin_RestoreClient = grpc.ClientStreamingClient[RestoreRequest, RestoreResponse]
-
 func (c *adminClient) ImportOutcomes(ctx context.Context, in *ImportOutcomesRequest, opts ...grpc.CallOption) (*ImportOutcomesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ImportOutcomesResponse)
@@ -248,8 +232,6 @@ type AdminServer interface {
 	// Backup sends a consistent copy of the ledger. The concatenated chunks are
 	// the file that `fogsum center restore` reads.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error
-	// Restore loads a backup into a newly bootstrapped center that holds nothing.
-	Restore(grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]) error
 	// ImportOutcomes stores signed outcomes that a restored ledger lacks.
 	ImportOutcomes(context.Context, *ImportOutcomesRequest) (*ImportOutcomesResponse, error)
 	// GetStatus answers from the node's own copy, also without a quorum.
@@ -291,9 +273,6 @@ func (UnimplementedAdminServer) RemoveCenterNode(context.Context, *RemoveCenterN
 }
 func (UnimplementedAdminServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
-}
-func (UnimplementedAdminServer) Restore(grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]) error {
-	return status.Error(codes.Unimplemented, "method Restore not implemented")
 }
 func (UnimplementedAdminServer) ImportOutcomes(context.Context, *ImportOutcomesRequest) (*ImportOutcomesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ImportOutcomes not implemented")
@@ -462,13 +441,6 @@ func _Admin_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_BackupServer = grpc.ServerStreamingServer[BackupResponse]
 
-func _Admin_Restore_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(AdminServer).Restore(&grpc.GenericServerStream[RestoreRequest, RestoreResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Admin_RestoreServer = grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]
-
 func _Admin_ImportOutcomes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ImportOutcomesRequest)
 	if err := dec(in); err != nil {
@@ -582,11 +554,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Backup",
 			Handler:       _Admin_Backup_Handler,
 			ServerStreams: true,
-		},
-		{
-			StreamName:    "Restore",
-			Handler:       _Admin_Restore_Handler,
-			ClientStreams: true,
 		},
 	},
 	Metadata: "admin.proto",

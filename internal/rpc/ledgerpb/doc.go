@@ -1,3 +1,3 @@
-// Package ledgerpb holds the generated types of the center's log entries, stored
-// records and backup files.
+// Package ledgerpb holds the generated types of the center's log entries and
+// stored records.
 package ledgerpb

@@ -1,0 +1,179 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+// MaxTokenCount bounds the list that each API request searches.
+const MaxTokenCount = 1000
+
+// uploadRetention is the age at which the parts of an uncommitted change are deleted.
+const uploadRetention = 24 * time.Hour
+
+// applyChange applies an operator's change. findEarliestChange returns the lowest
+// interval of a group that a roster may change.
+func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*Group) uint32) error {
+	if err := applyEach(change.FogNodes, u.putFogNode); err != nil {
+		return err
+	}
+	if err := u.putNeighborhoods(change.Neighborhoods); err != nil {
+		return err
+	}
+	if err := applyEach(change.Rosters, func(data []byte) error { return u.putRoster(data, findEarliestChange) }); err != nil {
+		return err
+	}
+	if err := applyEach(change.LostFogNodes, u.declareLost); err != nil {
+		return err
+	}
+	if err := applyEach(change.RemovedFogNodes, u.removeFogNode); err != nil {
+		return err
+	}
+	return u.updateTokens(change.Tokens, change.RevokedTokenNames)
+}
+
+func applyEach[T any](values []T, apply func(T) error) error {
+	for _, value := range values {
+		if err := apply(value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// assembleChange merges and deletes the staged parts of upload. It also deletes
+// the parts that abandoned or rejected uploads left behind.
+func (u *update) assembleChange(upload *ledgerpb.Upload) (*rpc.ApplyRequest, error) {
+	var parts [][]byte
+	for index := range upload.GetIndex() {
+		key := makeUploadKey(upload.Id, index)
+		part, found, err := u.tx.Get(key)
+		if err != nil {
+			return nil, err
+		}
+		if !found {
+			return nil, &Rejection{Message: "a staged part of the change is missing", IsTransient: true}
+		}
+		parts = append(parts, part)
+		u.deleteKey(key)
+	}
+	change := &rpc.ApplyRequest{}
+	if err := change.UnmarshalVT(slices.Concat(append(parts, upload.GetPart())...)); err != nil {
+		return nil, Rejectf("change is malformed: %v", err)
+	}
+	oldestID := uint64(max(u.now.Add(-uploadRetention).UnixNano(), 0))
+	return change, u.tx.Scan(makeKey(prefixUpload), makeUploadKey(oldestID, 0), func(key, _ []byte) bool {
+		u.deleteKey(slices.Clone(key))
+		return true
+	})
+}
+
+func (u *update) putNeighborhoods(neighborhoods []*rpc.Neighborhood) error {
+	if len(neighborhoods) == 0 {
+		return nil
+	}
+	if err := applyEach(neighborhoods, u.putNeighborhood); err != nil {
+		return err
+	}
+	numberByID := make(map[string]uint32, u.groups.Len())
+	for number, group := range u.Groups() {
+		if other, exists := numberByID[group.Id]; exists {
+			return Rejectf("neighborhoods %d and %d have the same id %q", other, number, group.Id)
+		}
+		numberByID[group.Id] = number
+	}
+	return nil
+}
+
+func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
+	if err := u.validateNeighborhood(neighborhood); err != nil {
+		return err
+	}
+	group := u.GetGroup(neighborhood.Number)
+	switch {
+	case group == nil:
+		group = &Group{Group: &ledgerpb.Group{Number: neighborhood.Number, Id: neighborhood.Id, State: &rpc.GroupState{}}}
+		raiseGroupCounters(group, u.Metadata.History)
+	case group.Id != neighborhood.Id:
+		return Rejectf("neighborhood %d has the id %q, which cannot change to %q", group.Number, group.Id, neighborhood.Id)
+	case group.Feeder == neighborhood.Feeder && slices.Equal(group.State.Replicas, neighborhood.Replicas):
+		return nil
+	default:
+		group = group.clone()
+	}
+	group.Feeder = neighborhood.Feeder
+	if !slices.Equal(group.State.Replicas, neighborhood.Replicas) {
+		group.State.Replicas = neighborhood.Replicas
+		group.RouteVersion++
+		group.ConfigVersion++
+	}
+	u.Metadata.DirectoryRevision++
+	u.storeGroup(group)
+	return nil
+}
+
+func (s *State) validateNeighborhood(neighborhood *rpc.Neighborhood) error {
+	if err := roster.ValidateID(neighborhood.Id); err != nil {
+		return Rejectf("neighborhood %d: id: %v", neighborhood.Number, err)
+	}
+	if err := validateOptionalName(neighborhood.Feeder); err != nil {
+		return Rejectf("neighborhood %q: feeder: %v", neighborhood.Id, err)
+	}
+	if count := len(neighborhood.Replicas); count == 0 || count > roster.MaxRouteLength {
+		return Rejectf("neighborhood %q has %d replicas, expected 1 to %d", neighborhood.Id, count, roster.MaxRouteLength)
+	}
+	for index, node := range neighborhood.Replicas {
+		if s.GetFogNode(node) == nil {
+			return Rejectf("neighborhood %q: replica %d is not a fog node", neighborhood.Id, node)
+		}
+		if slices.Contains(neighborhood.Replicas[:index], node) {
+			return Rejectf("neighborhood %q lists replica %d twice", neighborhood.Id, node)
+		}
+	}
+	return nil
+}
+
+func validateOptionalName(name string) error {
+	if name == "" {
+		return nil
+	}
+	return roster.ValidateID(name)
+}
+
+func (u *update) updateTokens(added []*rpc.Token, revokedNames []string) error {
+	if len(added)+len(revokedNames) == 0 {
+		return nil
+	}
+	tokens := slices.Clone(u.Tokens)
+	removeToken := func(name string) {
+		tokens = slices.DeleteFunc(tokens, func(token *rpc.Token) bool { return token.Name == name })
+	}
+	for _, token := range added {
+		removeToken(token.Name)
+		switch err := roster.ValidateID(token.Name); {
+		case err != nil:
+			return Rejectf("token name: %v", err)
+		case len(token.Hash) != sha256.Size:
+			return Rejectf("token %q: hash has %d bytes, expected %d", token.Name, len(token.Hash), sha256.Size)
+		case slices.ContainsFunc(tokens, func(other *rpc.Token) bool { return bytes.Equal(other.Hash, token.Hash) }):
+			return Rejectf("token %q has the hash of another token", token.Name)
+		case len(tokens) == MaxTokenCount:
+			return Rejectf("token %q exceeds the limit of %d tokens", token.Name, MaxTokenCount)
+		}
+		tokens = append(tokens, token)
+	}
+	for _, name := range revokedNames {
+		removeToken(name)
+	}
+	slices.SortFunc(tokens, func(a, b *rpc.Token) int { return cmp.Compare(a.Name, b.Name) })
+	u.Tokens = tokens
+	u.setMessage(tokensKey, &rpc.ListTokensResponse{Tokens: tokens})
+	return nil
+}

@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/netip"
+
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+// ParseEndpoint returns the route entry of a fog node.
+func ParseEndpoint(definition *rpc.FogNode) (roster.Endpoint, error) {
+	address, err := netip.ParseAddrPort(definition.MeterAddress)
+	if err != nil || address.Port() == 0 || address.Addr().IsUnspecified() || address.Addr().Zone() != "" {
+		return roster.Endpoint{}, fmt.Errorf("meter_address is %q, expected an IP address and port such as 192.0.2.1:4059", definition.MeterAddress)
+	}
+	if len(definition.Key) != keys.Size {
+		return roster.Endpoint{}, fmt.Errorf("key has %d bytes, expected %d", len(definition.Key), keys.Size)
+	}
+	endpoint := roster.Endpoint{Node: definition.Node, Address: address, Key: keys.Public(definition.Key)}
+	return endpoint, endpoint.Key.Validate()
+}
+
+func validateFogNode(definition *rpc.FogNode) error {
+	if err := validateOptionalName(definition.Name); err != nil {
+		return fmt.Errorf("name: %w", err)
+	}
+	if err := validateOptionalName(definition.FailureDomain); err != nil {
+		return fmt.Errorf("failure_domain: %w", err)
+	}
+	if _, _, err := net.SplitHostPort(definition.RpcAddress); err != nil {
+		return fmt.Errorf("rpc_address: %w", err)
+	}
+	_, err := ParseEndpoint(definition)
+	return err
+}
+
+func (u *update) putFogNode(definition *rpc.FogNode) error {
+	if err := validateFogNode(definition); err != nil {
+		return Rejectf("fog node %d: %v", definition.Node, err)
+	}
+	record := u.GetFogNode(definition.Node).CloneVT()
+	if record == nil {
+		u.storeFogNode(&ledgerpb.FogNode{Definition: definition, AssignmentVersion: u.issueNodeCounter()})
+		return nil
+	}
+	previous := record.Definition
+	record.Definition = definition
+	u.storeFogNode(record)
+
+	isRouteChanged := previous.MeterAddress != definition.MeterAddress || !bytes.Equal(previous.Key, definition.Key)
+	for _, group := range u.ListAssignedGroups(definition.Node) {
+		switch {
+		case isRouteChanged:
+			group = group.clone()
+			group.RouteVersion++
+			group.ConfigVersion++
+			u.storeGroup(group)
+		case previous.RpcAddress != definition.RpcAddress:
+			u.bumpAssignmentVersions(group.ListParticipants())
+		}
+	}
+	return nil
+}
+
+// declareLost states that no disk that node has had so far will return.
+func (u *update) declareLost(node uint32) error {
+	record := u.GetFogNode(node).CloneVT()
+	if record == nil {
+		return Rejectf("lost_fog_nodes: %d is not a fog node", node)
+	}
+	record.LostBefore = record.Incarnation + 1
+	u.storeFogNode(record)
+	for _, group := range u.ListAssignedGroups(node) {
+		if len(group.State.Doubts) > 0 {
+			group = group.clone()
+			u.abandonLostViews(group)
+			u.storeGroup(group)
+		}
+	}
+	return nil
+}
+
+func (u *update) removeFogNode(node uint32) error {
+	if groups := u.ListAssignedGroups(node); len(groups) > 0 {
+		return Rejectf("removed_fog_nodes: node %d still participates in %d neighborhoods, such as %q", node, len(groups), groups[0].Id)
+	}
+	u.fogNodes.Delete(node)
+	u.deleteKey(makeKey(prefixFogNode, node))
+	return nil
+}

@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+// MinRosterLead is the number of intervals from the open one to the first that a
+// roster may change. Meters encrypt up to one interval after their last contact
+// without checking their epoch, and need another interval to fetch a roster.
+const MinRosterLead = 3
+
+// Group is the record of one neighborhood and its replica group.
+type Group struct {
+	*ledgerpb.Group
+	// Rosters holds the latest roster of each epoch in RosterVersions, ascending.
+	Rosters []*roster.Roster
+}
+
+func (g *Group) clone() *Group { return &Group{Group: g.CloneVT(), Rosters: slices.Clone(g.Rosters)} }
+
+// ListParticipants returns, in ascending order, the replicas and the members of
+// the current view, the last active view and the views in doubt.
+func (g *Group) ListParticipants() []uint32 {
+	nodes := append(make([]uint32, 0, 16), g.State.Replicas...)
+	addMembers := func(view *rpc.View) {
+		for _, member := range view.GetMembers() {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	addMembers(g.State.View)
+	addMembers(g.State.LastActiveView)
+	for _, doubt := range g.State.Doubts {
+		addMembers(doubt.View)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func (g *Group) isViewActive() bool {
+	return g.State.View != nil && g.State.View.Number == g.State.LastActiveView.GetNumber()
+}
+
+// GetLatestRoster returns the roster with the highest version, or nil.
+func (g *Group) GetLatestRoster() *roster.Roster { return g.FindRoster(math.MaxUint32) }
+
+// FindRoster returns the element of Rosters whose epoch is in force for interval,
+// or nil. It may have expired.
+func (g *Group) FindRoster(interval uint32) *roster.Roster {
+	for _, candidate := range slices.Backward(g.Rosters) {
+		if candidate.FirstInterval <= interval {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// FindEpoch returns the element of Rosters for epoch, or nil.
+func (g *Group) FindEpoch(epoch uint32) *roster.Roster {
+	for _, candidate := range g.Rosters {
+		if uint32(candidate.Epoch) == epoch {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// findRosterVersion returns the lowest version known to describe interval as the
+// latest one does. Share requests name it, so that a holder need not fetch an
+// amendment during a recovery that the amendment does not affect.
+func (g *Group) findRosterVersion(interval uint32) uint32 {
+	for _, version := range slices.Backward(g.RosterVersions) {
+		if version.FirstInterval <= interval {
+			return version.Version
+		}
+	}
+	return 0
+}
+
+// IsSettled reports whether interval has an outcome, is held after a restore, or
+// precedes the first roster.
+func (g *Group) IsSettled(interval uint32) bool {
+	return interval < g.State.SettledBefore || containsSorted(g.State.Settled, interval)
+}
+
+// IsFrozen reports whether interval is frozen and not settled.
+func (g *Group) IsFrozen(interval uint32) bool { return containsSorted(g.State.Frozen, interval) }
+
+// IsDecided reports whether interval is frozen or settled.
+func (g *Group) IsDecided(interval uint32) bool { return g.IsSettled(interval) || g.IsFrozen(interval) }
+
+// FindDoubt returns a doubt that prevents freezing interval, or nil.
+func (g *Group) FindDoubt(interval uint32) *rpc.Doubt {
+	for _, doubt := range g.State.Doubts {
+		if interval <= doubt.AckHorizon {
+			return doubt
+		}
+	}
+	return nil
+}
+
+// CountUnsettled returns the number of unsettled intervals below end.
+func (g *Group) CountUnsettled(end uint32) uint32 {
+	if len(g.Rosters) == 0 || end <= g.State.SettledBefore {
+		return 0
+	}
+	return end - g.State.SettledBefore - countBelow(g.State.Settled, end)
+}
+
+// hasUndecided reports whether an interval up to last is neither frozen nor settled.
+func (g *Group) hasUndecided(last uint32) bool {
+	return g.CountUnsettled(last+1) > countBelow(g.State.Frozen, last+1)
+}
+
+// FindEarliestChange returns the lowest interval that a roster stored at now may
+// change. No report for it has been acked, so a fog node with the previous roster
+// cannot have acked a meter that the new one omits.
+func (g *Group) FindEarliestChange(timing deployment.Timing, now time.Time) uint32 {
+	if len(g.Rosters) == 0 {
+		return timing.IntervalAt(now)
+	}
+	return max(timing.IntervalAt(now)+MinRosterLead, g.findFirstUnusedInterval())
+}
+
+// findFirstUnusedInterval returns the interval after the last one that may have
+// been acked, frozen or settled.
+func (g *Group) findFirstUnusedInterval() uint32 {
+	first := max(g.State.AckHorizon+1, g.State.SettledBefore)
+	for _, interval := range slices.Concat(g.State.Settled, g.State.Frozen) {
+		first = max(first, interval+1)
+	}
+	return first
+}
+
+func (g *Group) markSettled(interval uint32) {
+	g.State.Frozen = slices.DeleteFunc(g.State.Frozen, func(frozen uint32) bool { return frozen == interval })
+	g.State.Settled = insertSorted(g.State.Settled, interval)
+	g.advanceWatermark(g.State.SettledBefore)
+}
+
+// advanceWatermark raises SettledBefore to at least minimum, and then over the
+// settled intervals that follow.
+func (g *Group) advanceWatermark(minimum uint32) {
+	state := g.State
+	state.SettledBefore = max(state.SettledBefore, minimum)
+	for len(state.Settled) > 0 && state.Settled[0] <= state.SettledBefore {
+		state.SettledBefore = max(state.SettledBefore, state.Settled[0]+1)
+		state.Settled = state.Settled[1:]
+	}
+}
+
+// dropObsolete removes the doubts that cover no undecided interval, and the
+// epochs before the last fully settled one.
+func (g *Group) dropObsolete() {
+	g.State.Doubts = slices.DeleteFunc(g.State.Doubts, func(doubt *rpc.Doubt) bool { return !g.hasUndecided(doubt.AckHorizon) })
+	for len(g.Rosters) > 2 && g.Rosters[2].FirstInterval <= g.State.SettledBefore {
+		epoch := uint32(g.Rosters[0].Epoch)
+		g.Rosters = slices.Delete(g.Rosters, 0, 1)
+		g.RosterVersions = slices.DeleteFunc(g.RosterVersions, func(version *ledgerpb.RosterVersion) bool { return version.Epoch == epoch })
+	}
+	for index := len(g.RosterVersions) - 1; index > 0; index-- {
+		previous, next := g.RosterVersions[index-1], g.RosterVersions[index]
+		if previous.Epoch == next.Epoch && next.FirstInterval <= g.State.SettledBefore {
+			g.RosterVersions = slices.Delete(g.RosterVersions, index-1, index)
+		}
+	}
+}
+
+func containsSorted(sorted []uint32, value uint32) bool {
+	_, found := slices.BinarySearch(sorted, value)
+	return found
+}
+
+func countBelow(sorted []uint32, end uint32) uint32 {
+	index, _ := slices.BinarySearch(sorted, end)
+	return uint32(index)
+}
+
+func insertSorted(sorted []uint32, value uint32) []uint32 {
+	return slices.Insert(sorted, int(countBelow(sorted, value)), value)
+}

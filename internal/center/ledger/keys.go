@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// The first byte of each key. Numbers in keys are big-endian. The measurements
+// behind the layout are in journal/ledger-layout.md.
+const (
+	prefixMetadata  = 0x10 // ledgerpb.Metadata
+	prefixTokens    = 0x11 // rpc.ListTokensResponse
+	prefixFogNode   = 0x12 // node: ledgerpb.FogNode
+	prefixGroup     = 0x13 // neighborhood: ledgerpb.Group
+	prefixFrozen    = 0x14 // neighborhood, interval: rpc.Frozen
+	prefixRoster    = 0x20 // neighborhood, epoch: the epoch's latest signed roster
+	prefixSignature = 0x21 // neighborhood, version: the signature of that roster
+	prefixOutcome   = 0x30 // block, neighborhood, interval within the block: outcome record
+	prefixFeed      = 0x31 // sequence of the last entry: (neighborhood, interval) entries
+	prefixUpload    = 0x40 // upload ID, index: a staged part of a change
+)
+
+// outcomeBlockLength is the number of consecutive intervals whose outcomes are
+// adjacent for one neighborhood.
+const outcomeBlockLength = 4
+
+var (
+	metadataKey = []byte{prefixMetadata}
+	tokensKey   = []byte{prefixTokens}
+)
+
+func makeKey(prefix byte, numbers ...uint32) []byte {
+	key := append(make([]byte, 0, 16), prefix)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint32(key, number)
+	}
+	return key
+}
+
+const outcomeKeySize = 10
+
+func makeOutcomeKey(neighborhood, interval uint32) []byte {
+	return append(makeKey(prefixOutcome, interval/outcomeBlockLength, neighborhood), byte(interval%outcomeBlockLength))
+}
+
+func parseOutcomeKey(key []byte) (neighborhood, interval uint32, err error) {
+	if len(key) != outcomeKeySize {
+		return 0, 0, fmt.Errorf("outcome key %x has %d bytes, expected %d", key, len(key), outcomeKeySize)
+	}
+	return binary.BigEndian.Uint32(key[5:]), binary.BigEndian.Uint32(key[1:])*outcomeBlockLength + uint32(key[9]), nil
+}
+
+func makeFeedKey(sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeKey(prefixFeed), sequence)
+}
+
+func makeUploadKey(id uint64, index uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(makeKey(prefixUpload), id), index)
+}
+
+// message is implemented by the generated protobuf types.
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+func appendMessage(dst []byte, m message) []byte {
+	offset, size := len(dst), m.SizeVT()
+	dst = slices.Grow(dst, size)[:offset+size]
+	if _, err := m.MarshalToSizedBufferVT(dst[offset:]); err != nil {
+		// The generated encoders have no failure mode for a buffer of SizeVT bytes.
+		panic(fmt.Sprintf("ledger: encode %T: %v", m, err))
+	}
+	return dst
+}

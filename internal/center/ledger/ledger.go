@@ -1,0 +1,152 @@
+// Package ledger is the center's replicated state machine: fog nodes, rosters,
+// replica groups, frozen sets and outcomes.
+//
+// Invariants:
+//   - Apply is a function of the state and the command. It reads no clock, and
+//     no command makes it panic or fail, short of a storage error or a command
+//     format from a later release.
+//   - A rejected command changes nothing.
+//   - An interval is frozen at most once and settled at most once, and an outcome
+//     record is never rewritten.
+//   - A State returned by GetState is immutable, and every record that it implies
+//     is readable from the store.
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+// formatVersion is the first byte of a command, and the version of the records.
+const formatVersion = 1
+
+// Ledger implements consensus.StateMachine.
+type Ledger struct {
+	signer outcome.Signer
+	// applied includes commands whose transaction is not yet readable.
+	applied   *State
+	committed atomic.Pointer[committedState]
+}
+
+type committedState struct {
+	state *State
+	// superseded is closed when a later state is committed.
+	superseded chan struct{}
+}
+
+// Result is what Apply returns for every command.
+type Result struct {
+	// Rejection, if not nil, says why the command changed nothing.
+	Rejection *Rejection
+	// State is the state after the command, unless it was rejected.
+	State *State
+	// Exchange has one result for each write of an Exchange command. It lacks the
+	// assignment and the frozen sets.
+	Exchange *rpc.ExchangeResponse
+	// Count is the number of rosters stored, or of intervals expired, held or
+	// imported.
+	Count int
+}
+
+// UnwrapResult converts what Apply returned into a Result, or into its Rejection.
+func UnwrapResult(applied any) (*Result, error) {
+	result := applied.(*Result)
+	if result.Rejection != nil {
+		return nil, result.Rejection
+	}
+	return result, nil
+}
+
+// Rejection is the error of a request that is invalid in the current state.
+type Rejection struct {
+	Message string
+	// IsTransient is true if the same request may succeed later.
+	IsTransient bool
+}
+
+func (r *Rejection) Error() string { return r.Message }
+
+// Rejectf returns a permanent Rejection with a formatted message.
+func Rejectf(format string, arguments ...any) error {
+	return &Rejection{Message: fmt.Sprintf(format, arguments...)}
+}
+
+// New returns an empty ledger, which signs withheld outcomes with signer.
+func New(signer outcome.Signer) *Ledger {
+	l := &Ledger{signer: signer, applied: newState()}
+	l.committed.Store(&committedState{state: newState(), superseded: make(chan struct{})})
+	return l
+}
+
+// EncodeCommand returns the log entry of command, with the proposer's time now.
+func EncodeCommand(command *ledgerpb.Command, now time.Time) []byte {
+	command.NowUnixMs = now.UnixMilli()
+	return appendMessage([]byte{formatVersion}, command)
+}
+
+// GetState returns the latest committed state. It is safe for concurrent use.
+func (l *Ledger) GetState() *State { return l.committed.Load().state }
+
+// WatchState returns GetState, and a channel that is closed when it is superseded.
+func (l *Ledger) WatchState() (*State, <-chan struct{}) {
+	committed := l.committed.Load()
+	return committed.state, committed.superseded
+}
+
+// Apply implements consensus.StateMachine. The result is a *Result.
+func (l *Ledger) Apply(tx consensus.Transaction, index uint64, entry []byte) (any, error) {
+	if len(entry) > 0 && entry[0] > formatVersion {
+		// Skipping an entry that upgraded nodes apply would make this copy diverge.
+		return nil, fmt.Errorf("log entry %d has format version %d, expected %d: upgrade this node", index, entry[0], formatVersion)
+	}
+	result, err := l.runUpdate(tx, func(u *update) error { return u.applyEntry(entry) })
+	if rejection := AsRejection(err); rejection != nil {
+		return &Result{Rejection: rejection}, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("apply log entry %d: %w", index, err)
+	}
+	return result, nil
+}
+
+// runUpdate keeps the effects of run, unless it fails.
+func (l *Ledger) runUpdate(tx consensus.Transaction, run func(*update) error) (*Result, error) {
+	u := &update{State: l.applied.clone(), tx: tx, signer: l.signer, timing: l.signer.Deployment.Timing}
+	if err := run(u); err != nil {
+		return nil, err
+	}
+	if err := u.flushWrites(); err != nil {
+		return nil, err
+	}
+	result := u.result
+	l.applied, result.State = u.clone(), u.State
+	return &result, nil
+}
+
+// Committed implements consensus.StateMachine.
+func (l *Ledger) Committed(uint64) {
+	next := &committedState{state: l.applied.clone(), superseded: make(chan struct{})}
+	close(l.committed.Swap(next).superseded)
+}
+
+// Reload implements consensus.StateMachine. It reads no outcome, so its duration
+// does not depend on the length of the history.
+func (l *Ledger) Reload(reader consensus.Reader) error {
+	state, err := loadState(reader)
+	if err != nil {
+		return fmt.Errorf("load ledger: %w", err)
+	}
+	if id := state.Metadata.DeploymentId; len(id) > 0 && !bytes.Equal(id, l.signer.Deployment.ID) {
+		return fmt.Errorf("the ledger belongs to deployment %x, expected %x", id, []byte(l.signer.Deployment.ID))
+	}
+	l.applied = state
+	l.Committed(0)
+	return nil
+}

@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/slotset"
+)
+
+const (
+	// feedEntrySize is the length of a neighborhood and an interval in a feed record.
+	feedEntrySize = 8
+	// maxScanGap is the largest difference of neighborhood numbers that one scan
+	// bridges. Beyond it, a new seek costs less than the skipped records.
+	maxScanGap = 16
+)
+
+// storeOutcome settles an interval that has no outcome. record is a valid
+// encoded Record. The caller stores group.
+func (u *update) storeOutcome(group *Group, interval uint32, record []byte) {
+	if parsed, err := outcome.Parse(group.Number, interval, record); err == nil && parsed.Status == outcome.Published {
+		group.LastTotalWh = parsed.TotalWh
+		u.Metadata.PublishedCount++
+	} else {
+		u.Metadata.WithheldCount++
+	}
+	u.Metadata.LatestInterval = max(u.Metadata.LatestInterval, interval)
+	u.setValue(makeOutcomeKey(group.Number, interval), record)
+	u.feedEntries = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(u.feedEntries, group.Number), interval)
+	if group.IsFrozen(interval) {
+		u.deleteKey(makeKey(prefixFrozen, group.Number, interval))
+	}
+	group.markSettled(interval)
+}
+
+// storeWithheld signs and stores a withheld outcome. Ed25519 is deterministic, so
+// every node computes the same record.
+func (u *update) storeWithheld(group *Group, interval uint32, reason outcome.Reason, slots slotset.Set, isFrozen bool) {
+	record := Record{Slots: slots, IsFrozen: isFrozen, Outcome: outcome.Outcome{
+		Neighborhood: group.Number, Interval: interval, Status: outcome.Withheld, Reason: reason,
+		ReportedCount: uint32(slots.Count()), SettledUnixMs: u.now.UnixMilli(),
+	}}
+	if current := group.FindRoster(interval); current != nil {
+		record.Epoch, record.RosterVersion = uint32(current.Epoch), group.findRosterVersion(interval)
+		record.EnrolledCount = uint32(CountEnrolled(current, interval))
+	}
+	u.signer.Sign(&record.Outcome, group.Id, nil)
+	u.storeOutcome(group, interval, record.Encode())
+}
+
+// ReadRecord returns the outcome of a neighborhood's interval, or nil.
+func ReadRecord(reader consensus.Reader, neighborhood, interval uint32) (*Record, error) {
+	value, found, err := reader.Get(makeOutcomeKey(neighborhood, interval))
+	if !found || err != nil {
+		return nil, err
+	}
+	return parseRecord(neighborhood, interval, value)
+}
+
+// ScanOutcomes calls visit for each outcome of neighborhoods, which is ascending,
+// with from <= Interval < to. The intervals of one neighborhood are visited in
+// ascending order. visit must not retain its argument.
+func ScanOutcomes(reader consensus.Reader, neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error {
+	var parsed outcome.Outcome
+	return scanEncodedRecords(reader, neighborhoods, from, to, func(neighborhood, interval uint32, value []byte) (err error) {
+		if parsed, err = outcome.Parse(neighborhood, interval, value); err == nil {
+			visit(&parsed)
+		}
+		return err
+	})
+}
+
+// ScanRecords is ScanOutcomes for whole records, which visit may retain.
+func ScanRecords(reader consensus.Reader, neighborhoods []uint32, from, to uint32, visit func(*Record)) error {
+	return scanEncodedRecords(reader, neighborhoods, from, to, func(neighborhood, interval uint32, value []byte) error {
+		record, err := parseRecord(neighborhood, interval, value)
+		if err == nil {
+			visit(record)
+		}
+		return err
+	})
+}
+
+func scanEncodedRecords(reader consensus.Reader, neighborhoods []uint32, from, to uint32, visit func(neighborhood, interval uint32, value []byte) error) error {
+	for len(neighborhoods) > 0 && from < to {
+		runLength := 1
+		for runLength < len(neighborhoods) && neighborhoods[runLength]-neighborhoods[runLength-1] <= maxScanGap {
+			runLength++
+		}
+		run := neighborhoods[:runLength]
+		neighborhoods = neighborhoods[runLength:]
+		visitSelected := func(key, value []byte) error {
+			neighborhood, interval, err := parseOutcomeKey(key)
+			if err != nil || interval < from || interval >= to || !containsSorted(run, neighborhood) {
+				return err
+			}
+			return visit(neighborhood, interval, value)
+		}
+		for block := from / outcomeBlockLength; block <= (to-1)/outcomeBlockLength; block++ {
+			lower := makeKey(prefixOutcome, block, run[0])
+			upper := append(makeKey(prefixOutcome, block, run[runLength-1]), outcomeBlockLength)
+			if err := scanRange(reader, lower, upper, visitSelected); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ReadFeed returns up to limit outcomes in commit order, beginning with sequence
+// after+1. The first outcome has sequence 1.
+func ReadFeed(reader consensus.Reader, after uint64, limit int) ([]outcome.Outcome, error) {
+	var entries []byte
+	err := reader.Scan(append(makeFeedKey(after), 0), makeKey(prefixFeed+1), func(key, value []byte) bool {
+		unreadCount := min(binary.BigEndian.Uint64(key[1:])-after, uint64(len(value)/feedEntrySize))
+		entries = append(entries, value[len(value)-int(unreadCount)*feedEntrySize:]...)
+		return len(entries)/feedEntrySize < limit
+	})
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]outcome.Outcome, min(limit, len(entries)/feedEntrySize))
+	for index := range outcomes {
+		entry := entries[index*feedEntrySize:]
+		neighborhood, interval := binary.BigEndian.Uint32(entry), binary.BigEndian.Uint32(entry[4:])
+		value, _, err := reader.Get(makeOutcomeKey(neighborhood, interval))
+		if err == nil {
+			outcomes[index], err = outcome.Parse(neighborhood, interval, value)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("feed sequence %d: %w", after+uint64(index)+1, err)
+		}
+	}
+	return outcomes, nil
+}

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+
+	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/slotset"
+)
+
+// Record is an outcome with the meters that it concerns.
+type Record struct {
+	outcome.Outcome
+	Epoch, RosterVersion uint32
+	// Slots is the frozen set if IsFrozen, and otherwise the slots that reported.
+	// Slots are append-only, so the epoch's latest roster resolves them.
+	Slots    slotset.Set
+	IsFrozen bool
+	// FaultyHolders lists committee indexes.
+	FaultyHolders []uint32
+	// IncludedIDs replaces Slots in an imported outcome whose roster is not stored.
+	IncludedIDs []string
+}
+
+// Encode returns the stored form: the outcome, and then a ledgerpb.OutcomeDetail
+// with the shorter of two encodings of Slots.
+func (r *Record) Encode() []byte {
+	detail := &ledgerpb.OutcomeDetail{
+		Epoch: r.Epoch, RosterVersion: r.RosterVersion, Frozen: r.IsFrozen,
+		FaultyHolders: r.FaultyHolders, IncludedIds: r.IncludedIDs,
+	}
+	var gap uint32
+	for slot := range r.Slots.All() {
+		for ; detail.SlotCount < uint32(slot); detail.SlotCount++ {
+			detail.Gaps, gap = append(detail.Gaps, gap), 0
+		}
+		detail.SlotCount++
+		gap++
+	}
+	if bitmap := bytes.TrimRight(r.Slots, "\x00"); len(bitmap) < len(detail.Gaps) {
+		detail.Bitmap, detail.SlotCount, detail.Gaps = bitmap, 0, nil
+	}
+	return appendMessage(r.Append(make([]byte, 0, outcome.EncodedSize+detail.SizeVT())), detail)
+}
+
+func parseRecord(neighborhood, interval uint32, data []byte) (*Record, error) {
+	parsed, err := outcome.Parse(neighborhood, interval, data)
+	if err != nil {
+		return nil, err
+	}
+	var detail ledgerpb.OutcomeDetail
+	if err := detail.UnmarshalVT(data[outcome.EncodedSize:]); err != nil {
+		return nil, fmt.Errorf("outcome detail: %w", err)
+	}
+	slots, err := decodeSlots(&detail)
+	if err != nil {
+		return nil, err
+	}
+	return &Record{
+		Outcome: parsed, Epoch: detail.Epoch, RosterVersion: detail.RosterVersion, Slots: slots,
+		IsFrozen: detail.Frozen, FaultyHolders: detail.FaultyHolders, IncludedIDs: detail.IncludedIds,
+	}, nil
+}
+
+func decodeSlots(detail *ledgerpb.OutcomeDetail) (slotset.Set, error) {
+	if detail.SlotCount == 0 {
+		return detail.Bitmap, nil
+	}
+	if detail.SlotCount > roster.MaxSlotCount {
+		return nil, fmt.Errorf("outcome detail has slot_count %d, expected at most %d", detail.SlotCount, roster.MaxSlotCount)
+	}
+	slots := make(slotset.Set, (detail.SlotCount+7)/8)
+	gaps, runLength := detail.Gaps, uint32(0)
+	for slot := range int(detail.SlotCount) {
+		if len(gaps) > 0 && gaps[0] == runLength {
+			gaps, runLength = gaps[1:], 0
+			continue
+		}
+		slots.Add(slot)
+		runLength++
+	}
+	return slots, nil
+}
+
+// ListMeterIDs returns the IDs of the slots of r, in slot order.
+func ListMeterIDs(r *roster.Roster, slots slotset.Set) []string {
+	ids := make([]string, 0, slots.Count())
+	for slot := range slots.All() {
+		if slot < len(r.Members) {
+			ids = append(ids, r.Members[slot].ID)
+		}
+	}
+	return ids
+}

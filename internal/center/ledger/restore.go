@@ -1,0 +1,153 @@
+package ledger
+
+// A restored ledger lacks what the previous center committed between the backup
+// and its stop. Invariants:
+//   - Every interval that the previous center could have settled is held: fog
+//     nodes see it as settled, and only a signed outcome can be imported for it.
+//   - Every counter exceeds any value that the previous center issued.
+//   - Reports that an unknown view acked for later intervals are treated as those
+//     of a view of all participants, each of which has restarted.
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+// historyShift converts the Unix time of a restore, in seconds, to the base of the
+// 64-bit counters. A counter that advances less than 2^20 times a second stays
+// below the base of any later restore, also of the same backup.
+const historyShift = 20
+
+// Restore turns the backup in tx into the initial state of a new center. The
+// previous center committed nothing after stopped. change repeats the changes made
+// after the backup, and its rosters are verified. Result.Count is the number of
+// intervals held.
+func (l *Ledger) Restore(tx consensus.Transaction, change *rpc.ApplyRequest, stopped, now time.Time) (*Result, error) {
+	if err := l.Reload(tx); err != nil {
+		return nil, err
+	}
+	return l.runUpdate(tx, func(u *update) error {
+		u.now = now
+		return u.finishRestore(change, stopped)
+	})
+}
+
+func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) error {
+	// One tolerance is that of hasElapsed, the other is for the center's own clocks.
+	heldBefore := u.timing.IntervalAt(stopped.Add(2 * u.getSkewTolerance()))
+	switch text := stopped.UTC().Format(time.RFC3339); {
+	case stopped.After(u.now):
+		return Rejectf("the stop time %s is in the future", text)
+	case heldBefore <= u.Metadata.LatestInterval:
+		return Rejectf("the stop time %s is before the backup's latest outcome", text)
+	}
+	u.Metadata.History = uint64(max(u.now.Unix(), int64(u.Metadata.History>>historyShift)+1)) << historyShift
+	u.Metadata.NodeCounter = max(u.Metadata.NodeCounter, u.Metadata.History)
+	for _, record := range u.clone().FogNodes() {
+		record = record.CloneVT()
+		// Members of the substitute view have incarnation 0, so only a node that is
+		// still lost may keep a LostBefore.
+		if record.LostBefore <= record.Incarnation {
+			record.LostBefore = 0
+		}
+		record.Incarnation, record.AssignmentVersion = 0, u.issueNodeCounter()
+		u.storeFogNode(record)
+	}
+
+	// The previous center accepted these rosters at some time after the backup.
+	err := u.applyChange(change, func(group *Group) uint32 {
+		if len(group.Rosters) == 0 {
+			return 0
+		}
+		return group.findFirstUnusedInterval()
+	})
+	if err != nil {
+		return err
+	}
+	u.result.Count = 0
+	for _, group := range u.clone().Groups() {
+		group = group.clone()
+		u.holdIntervals(group, heldBefore)
+		u.substituteView(group, stopped)
+		raiseGroupCounters(group, u.Metadata.History)
+		u.storeGroup(group)
+	}
+	return nil
+}
+
+func (u *update) holdIntervals(group *Group, end uint32) {
+	heldCount := group.CountUnsettled(end)
+	if heldCount == 0 {
+		return
+	}
+	u.result.Count += int(heldCount)
+	group.HeldCount, group.HeldBefore = group.HeldCount+heldCount, end
+	frozenCount := countBelow(group.State.Frozen, end)
+	for _, interval := range group.State.Frozen[:frozenCount] {
+		u.deleteKey(makeKey(prefixFrozen, group.Number, interval))
+	}
+	group.State.Frozen = group.State.Frozen[frozenCount:]
+	group.advanceWatermark(end)
+}
+
+// substituteView fences every view of the previous center, and replaces the last
+// active view with one that stands for whichever was active at stopped.
+func (u *update) substituteView(group *Group, stopped time.Time) {
+	state := group.State
+	var members []*rpc.Member
+	for _, node := range group.ListParticipants() {
+		if slices.Contains(state.Replicas, node) || findMember(state.View, node) != nil || findMember(state.LastActiveView, node) != nil {
+			members = append(members, &rpc.Member{Node: node})
+		}
+	}
+	state.View = &rpc.View{Number: max(state.View.GetNumber()+1, u.Metadata.History), Members: members}
+	state.LastActiveView = &rpc.View{Number: state.LastActiveView.GetNumber(), Members: members}
+	state.AckHorizon = max(state.AckHorizon, u.findMaxHorizon(stopped.Add(u.getSkewTolerance())))
+}
+
+func raiseGroupCounters(group *Group, history uint64) {
+	group.State.Revision = max(group.State.Revision, history)
+	group.ConfigVersion = max(group.ConfigVersion, history)
+	group.RouteVersion = max(group.RouteVersion, uint32(history>>historyShift))
+}
+
+// importOutcomes stores outcomes whose signatures the proposer has verified.
+func (u *update) importOutcomes(request *ledgerpb.ImportOutcomes) error {
+	imported := make(map[string]*Record)
+	for _, item := range request.Outcomes {
+		record, err := parseRecord(item.Neighborhood, item.Interval, item.Record)
+		if err != nil {
+			return Rejectf("%v", err)
+		}
+		key := string(makeOutcomeKey(item.Neighborhood, item.Interval))
+		stored := imported[key]
+		if stored == nil {
+			if stored, err = ReadRecord(u.tx, item.Neighborhood, item.Interval); err != nil {
+				return err
+			}
+		}
+		startTime := u.timing.StartTime(item.Interval).Format(time.RFC3339)
+		switch group := u.GetGroup(item.Neighborhood); {
+		case group == nil:
+			return Rejectf("neighborhood %d does not exist", item.Neighborhood)
+		case len(group.Rosters) == 0 || item.Interval < group.FirstInterval || item.Interval > maxInterval:
+			return Rejectf("neighborhood %q has no roster for the interval at %s", group.Id, startTime)
+		case stored == nil:
+			group = group.clone()
+			if group.IsSettled(item.Interval) {
+				group.HeldCount--
+			}
+			u.storeOutcome(group, item.Interval, item.Record)
+			u.storeGroup(group)
+			imported[key] = record
+			u.result.Count++
+		case stored.Signature != record.Signature:
+			return Rejectf("neighborhood %q already has a different outcome for the interval at %s", group.Id, startTime)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+// putRoster stores a roster whose signature and hashes the proposer has verified.
+func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) error {
+	next, err := roster.Parse(data)
+	if err != nil {
+		return Rejectf("%v", err)
+	}
+	group := u.GetGroup(next.Neighborhood)
+	if group == nil || group.Id != next.NeighborhoodID {
+		return Rejectf("roster of neighborhood %q: no neighborhood has that id and the number %d", next.NeighborhoodID, next.Neighborhood)
+	}
+	signatureKey := makeKey(prefixSignature, group.Number, uint32(next.Version))
+	storedSignature, _, err := u.tx.Get(signatureKey)
+	previous := group.GetLatestRoster()
+	if err != nil || bytes.Equal(storedSignature, next.Signature) || previous != nil && bytes.Equal(previous.Signature, next.Signature) {
+		return err
+	}
+	earliestChange := findEarliestChange(group)
+	if err := roster.CheckSuccessor(previous, next, earliestChange); err != nil {
+		return Rejectf("%v", err)
+	}
+
+	group = group.clone()
+	version := &ledgerpb.RosterVersion{Epoch: uint32(next.Epoch), Version: uint32(next.Version), FirstInterval: next.FirstInterval}
+	switch {
+	case previous == nil:
+		// Without a roster no report was acked, so no earlier view can have lost one.
+		group.FirstInterval, group.State.SettledBefore, group.LostBefore = next.FirstInterval, next.FirstInterval, 0
+	case previous.Epoch == next.Epoch:
+		version.FirstInterval = max(min(earliestChange, previous.ExpiryInterval), next.FirstInterval)
+		group.Rosters = group.Rosters[:len(group.Rosters)-1]
+	}
+	group.Rosters = append(group.Rosters, next)
+	group.RosterVersions = append(group.RosterVersions, version)
+	group.ConfigVersion++
+	u.storeGroup(group)
+	u.setValue(makeKey(prefixRoster, group.Number, version.Epoch), data)
+	u.setValue(signatureKey, next.Signature)
+	u.Metadata.DirectoryRevision++
+	u.result.Count++
+	return nil
+}
+
+// CountEnrolled returns the number of members of r that are enrolled for interval.
+func CountEnrolled(r *roster.Roster, interval uint32) int {
+	count := 0
+	for slot := range r.Members {
+		if r.Members[slot].IsEnrolled(interval) {
+			count++
+		}
+	}
+	return count
+}
+
+// ReadRoster returns the latest roster of any stored epoch of g. minVersion is that
+// of a record in reader, which may be newer than g.
+func (g *Group) ReadRoster(reader consensus.Reader, epoch, minVersion uint32) (*roster.Roster, error) {
+	if cached := g.FindEpoch(epoch); cached != nil && uint32(cached.Version) >= minVersion {
+		return cached, nil
+	}
+	return readRoster(reader, g.Number, epoch)
+}
+
+// ReadRosterInForce is FindRoster over all stored epochs.
+func (g *Group) ReadRosterInForce(reader consensus.Reader, interval uint32) (inForce *roster.Roster, err error) {
+	if cached := g.FindRoster(interval); cached != nil {
+		return cached, nil
+	}
+	err = scanRange(reader, makeKey(prefixRoster, g.Number), makeKey(prefixRoster, g.Number, math.MaxUint32), func(_, value []byte) error {
+		stored, err := roster.Parse(value)
+		if err == nil && stored.FirstInterval <= interval {
+			inForce = stored
+		}
+		return err
+	})
+	return inForce, err
+}
+
+func readRoster(reader consensus.Reader, neighborhood, epoch uint32) (*roster.Roster, error) {
+	value, found, err := reader.Get(makeKey(prefixRoster, neighborhood, epoch))
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, fmt.Errorf("neighborhood %d has no roster of epoch %d", neighborhood, epoch)
+	}
+	return roster.Parse(value)
+}

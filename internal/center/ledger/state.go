@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+// treeDegree is small because each write copies one B-tree node per level.
+const treeDegree = 8
+
+// State is an immutable snapshot of everything but frozen sets, outcomes and past
+// rosters. It is safe for concurrent use, and callers modify nothing in it.
+type State struct {
+	// Metadata holds the counters of the ledger.
+	Metadata *ledgerpb.Metadata
+	// Tokens is sorted by name.
+	Tokens []*rpc.Token
+
+	fogNodes *btreemap.BTreeMap[uint32, *ledgerpb.FogNode]
+	groups   *btreemap.BTreeMap[uint32, *Group]
+	// assignments is keyed by makeAssignmentKey, and is derived from groups.
+	assignments *btreemap.BTreeMap[uint64, struct{}]
+}
+
+func makeAssignmentKey(node, neighborhood uint32) uint64 {
+	return uint64(node)<<32 | uint64(neighborhood)
+}
+
+func newState() *State {
+	return &State{
+		Metadata:    &ledgerpb.Metadata{FormatVersion: formatVersion},
+		fogNodes:    btreemap.New[uint32, *ledgerpb.FogNode](treeDegree, cmp.Compare),
+		groups:      btreemap.New[uint32, *Group](treeDegree, cmp.Compare),
+		assignments: btreemap.New[uint64, struct{}](treeDegree, cmp.Compare),
+	}
+}
+
+// clone returns a copy-on-write copy in constant time. It writes to the trees of
+// s, so s must not be visible to another goroutine.
+func (s *State) clone() *State {
+	return &State{
+		Metadata:    s.Metadata.CloneVT(),
+		Tokens:      s.Tokens,
+		fogNodes:    s.fogNodes.Clone(),
+		groups:      s.groups.Clone(),
+		assignments: s.assignments.Clone(),
+	}
+}
+
+// CountOutcomes returns the number of outcomes, which is the last feed sequence.
+func (s *State) CountOutcomes() uint64 { return s.Metadata.PublishedCount + s.Metadata.WithheldCount }
+
+// GetFogNode returns the record of a fog node, or nil.
+func (s *State) GetFogNode(node uint32) *ledgerpb.FogNode {
+	_, record, _ := s.fogNodes.Get(node)
+	return record
+}
+
+// GetGroup returns the group of a neighborhood, or nil.
+func (s *State) GetGroup(neighborhood uint32) *Group {
+	_, group, _ := s.groups.Get(neighborhood)
+	return group
+}
+
+// GetAssignedGroup returns the group of a neighborhood if node participates in
+// it, and otherwise nil. It is the authorization check of every fog operation.
+func (s *State) GetAssignedGroup(node, neighborhood uint32) *Group {
+	if !s.assignments.Has(makeAssignmentKey(node, neighborhood)) {
+		return nil
+	}
+	return s.GetGroup(neighborhood)
+}
+
+// FogNodes iterates over the fog nodes in ascending order.
+func (s *State) FogNodes() iter.Seq2[uint32, *ledgerpb.FogNode] {
+	return s.fogNodes.Ascend(btreemap.Min[uint32](), btreemap.Max[uint32]())
+}
+
+// Groups iterates over the groups in ascending order of neighborhood.
+func (s *State) Groups() iter.Seq2[uint32, *Group] {
+	return s.groups.Ascend(btreemap.Min[uint32](), btreemap.Max[uint32]())
+}
+
+// ListAssignedGroups returns the groups in which node participates, ascending.
+func (s *State) ListAssignedGroups(node uint32) []*Group {
+	var groups []*Group
+	for key := range s.assignments.Ascend(btreemap.GE(makeAssignmentKey(node, 0)), btreemap.LE(makeAssignmentKey(node, math.MaxUint32))) {
+		groups = append(groups, s.GetGroup(uint32(key)))
+	}
+	return groups
+}
+
+// FindRestartedMember returns a member of view whose incarnation is not current,
+// or nil.
+func (s *State) FindRestartedMember(view *rpc.View) *rpc.Member {
+	for _, member := range view.GetMembers() {
+		if member.Incarnation == 0 || member.Incarnation != s.GetFogNode(member.Node).GetIncarnation() {
+			return member
+		}
+	}
+	return nil
+}
+
+// IsServing reports whether the view of group is active and no member has restarted.
+func (s *State) IsServing(group *Group) bool {
+	return group.isViewActive() && s.FindRestartedMember(group.State.View) == nil
+}
+
+func loadState(reader consensus.Reader) (*State, error) {
+	state := newState()
+	var tokens rpc.ListTokensResponse
+	if _, err := readMessage(reader, metadataKey, state.Metadata); err != nil {
+		return nil, err
+	}
+	if version := state.Metadata.FormatVersion; version != formatVersion {
+		return nil, fmt.Errorf("records have format version %d, expected %d", version, formatVersion)
+	}
+	if _, err := readMessage(reader, tokensKey, &tokens); err != nil {
+		return nil, err
+	}
+	state.Tokens = tokens.Tokens
+	if err := scanRange(reader, makeKey(prefixFogNode), makeKey(prefixFogNode+1), state.loadFogNode); err != nil {
+		return nil, err
+	}
+	return state, scanRange(reader, makeKey(prefixGroup), makeKey(prefixGroup+1), func(_, value []byte) error {
+		return state.loadGroup(reader, value)
+	})
+}
+
+func (s *State) loadFogNode(_, value []byte) error {
+	record := &ledgerpb.FogNode{}
+	if err := record.UnmarshalVT(value); err != nil {
+		return err
+	}
+	if record.Definition == nil {
+		return errors.New("fog node has no definition")
+	}
+	s.fogNodes.ReplaceOrInsert(record.Definition.Node, record)
+	return nil
+}
+
+func (s *State) loadGroup(reader consensus.Reader, value []byte) error {
+	group := &Group{Group: &ledgerpb.Group{}}
+	if err := group.UnmarshalVT(value); err != nil {
+		return err
+	}
+	if group.State == nil {
+		return errors.New("group has no state")
+	}
+	for _, version := range group.RosterVersions {
+		if group.FindEpoch(version.Epoch) == nil {
+			stored, err := readRoster(reader, group.Number, version.Epoch)
+			if err != nil {
+				return err
+			}
+			group.Rosters = append(group.Rosters, stored)
+		}
+	}
+	for _, node := range group.ListParticipants() {
+		if s.GetFogNode(node) == nil {
+			return fmt.Errorf("participant %d is not a fog node", node)
+		}
+		s.assignments.ReplaceOrInsert(makeAssignmentKey(node, group.Number), struct{}{})
+	}
+	s.groups.ReplaceOrInsert(group.Number, group)
+	return nil
+}
+
+func readMessage(reader consensus.Reader, key []byte, destination message) (found bool, err error) {
+	value, found, err := reader.Get(key)
+	if found {
+		err = destination.UnmarshalVT(value)
+	}
+	if err != nil {
+		return false, fmt.Errorf("record %x: %w", key, err)
+	}
+	return found, nil
+}
+
+// scanRange is Reader.Scan for a visit function that stops by returning an error.
+func scanRange(reader consensus.Reader, lower, upper []byte, visit func(key, value []byte) error) error {
+	var visitErr error
+	err := reader.Scan(lower, upper, func(key, value []byte) bool {
+		if visitErr = visit(key, value); visitErr != nil {
+			visitErr = fmt.Errorf("record %x: %w", key, visitErr)
+		}
+		return visitErr == nil
+	})
+	return errors.Join(err, visitErr)
+}

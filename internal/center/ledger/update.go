@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+// maxInterval bounds a command's time, so that interval arithmetic cannot overflow.
+const maxInterval = math.MaxUint32 - 1<<20
+
+// update is the execution of one command. It works on a copy of the state and
+// buffers its writes, so that a rejection discards both. Reads from tx therefore
+// do not see the command's own writes.
+type update struct {
+	*State
+	tx     consensus.Transaction
+	signer outcome.Signer
+	timing deployment.Timing
+	// now is the proposer's wall clock.
+	now time.Time
+
+	writes []write
+	// feedEntries lists the outcomes of this command, in feed record format.
+	feedEntries []byte
+	result      Result
+}
+
+type write struct {
+	key, value []byte
+	isDeletion bool
+}
+
+// AsRejection returns the Rejection that err wraps, or nil.
+func AsRejection(err error) *Rejection {
+	rejection, _ := errors.AsType[*Rejection](err)
+	return rejection
+}
+
+func (u *update) applyEntry(entry []byte) error {
+	var command ledgerpb.Command
+	if len(entry) == 0 || entry[0] != formatVersion {
+		return Rejectf("command has no valid format version")
+	}
+	if err := command.UnmarshalVT(entry[1:]); err != nil {
+		return Rejectf("command is malformed: %v", err)
+	}
+	u.now = time.UnixMilli(command.NowUnixMs)
+	if command.NowUnixMs < 0 || u.timing.IntervalAt(u.now) > maxInterval {
+		return Rejectf("now_unix_ms %d is out of range", command.NowUnixMs)
+	}
+	switch kind := command.Kind.(type) {
+	case *ledgerpb.Command_Exchange:
+		return u.applyExchange(kind.Exchange)
+	case *ledgerpb.Command_Stage:
+		u.setValue(makeUploadKey(kind.Stage.Id, kind.Stage.Index), kind.Stage.Part)
+		return nil
+	case *ledgerpb.Command_Change:
+		change, err := u.assembleChange(kind.Change)
+		if err != nil {
+			return err
+		}
+		return u.applyChange(change, func(group *Group) uint32 { return group.FindEarliestChange(u.timing, u.now) })
+	case *ledgerpb.Command_ReportClock:
+		return u.reportClock(kind.ReportClock)
+	case *ledgerpb.Command_ImportOutcomes:
+		return u.importOutcomes(kind.ImportOutcomes)
+	default:
+		return Rejectf("command has no known kind")
+	}
+}
+
+func (u *update) setValue(key, value []byte) {
+	u.writes = append(u.writes, write{key: key, value: value})
+}
+
+func (u *update) setMessage(key []byte, m message) { u.setValue(key, appendMessage(nil, m)) }
+
+func (u *update) deleteKey(key []byte) {
+	u.writes = append(u.writes, write{key: key, isDeletion: true})
+}
+
+func (u *update) flushWrites() (err error) {
+	if len(u.feedEntries) > 0 {
+		u.setValue(makeFeedKey(u.CountOutcomes()), u.feedEntries)
+	}
+	u.Metadata.DeploymentId = u.signer.Deployment.ID
+	u.setMessage(metadataKey, u.Metadata)
+	for _, w := range u.writes {
+		if w.isDeletion {
+			err = u.tx.Delete(w.key)
+		} else {
+			err = u.tx.Set(w.key, w.value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// issueNodeCounter returns a new incarnation or assignment version. One counter
+// serves all nodes, so a node that is removed and added again repeats no value.
+func (u *update) issueNodeCounter() uint64 {
+	u.Metadata.NodeCounter++
+	return u.Metadata.NodeCounter
+}
+
+func (u *update) storeFogNode(record *ledgerpb.FogNode) {
+	u.fogNodes.ReplaceOrInsert(record.Definition.Node, record)
+	u.setMessage(makeKey(prefixFogNode, record.Definition.Node), record)
+}
+
+func (u *update) bumpAssignmentVersions(nodes []uint32) {
+	for _, node := range nodes {
+		record := u.GetFogNode(node).CloneVT()
+		record.AssignmentVersion = u.issueNodeCounter()
+		u.storeFogNode(record)
+	}
+}
+
+// storeGroup replaces a group with a modified clone, and updates what derives
+// from it. The caller does not modify group afterwards.
+func (u *update) storeGroup(group *Group) {
+	group.dropObsolete()
+	group.State.Revision++
+	u.setMessage(makeKey(prefixGroup, group.Number), group.Group)
+
+	participants := group.ListParticipants()
+	if _, previous, exists := u.groups.ReplaceOrInsert(group.Number, group); exists {
+		previousParticipants := previous.ListParticipants()
+		if previous.ConfigVersion == group.ConfigVersion && slices.Equal(previousParticipants, participants) {
+			return
+		}
+		removed := slices.DeleteFunc(previousParticipants, func(node uint32) bool { return containsSorted(participants, node) })
+		for _, node := range removed {
+			u.assignments.Delete(makeAssignmentKey(node, group.Number))
+		}
+		u.bumpAssignmentVersions(removed)
+	}
+	for _, node := range participants {
+		u.assignments.ReplaceOrInsert(makeAssignmentKey(node, group.Number), struct{}{})
+	}
+	u.bumpAssignmentVersions(participants)
+}

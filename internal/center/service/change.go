@@ -1,0 +1,52 @@
+package service
+
+import (
+	"context"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+// partSize is the size in bytes at which bulk data is split into log entries, so
+// that a freeze never queues behind much of it.
+const partSize = 1 << 20
+
+// ApplyChange verifies an operator's change and commits it atomically. It returns
+// the number of new rosters. uploadID is as ledgerpb.Upload describes.
+func (s *Service) ApplyChange(ctx context.Context, propose ProposeFunc, change *rpc.ApplyRequest, uploadID uint64) (int, error) {
+	if err := s.verifyRosters(change.Rosters); err != nil {
+		return 0, err
+	}
+	encoded, err := change.MarshalVT()
+	if err != nil {
+		return 0, err
+	}
+	upload := &ledgerpb.Upload{Id: uploadID}
+	for ; len(encoded) > partSize; upload.Index++ {
+		upload.Part, encoded = encoded[:partSize], encoded[partSize:]
+		if _, err := propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: upload}}); err != nil {
+			return 0, err
+		}
+	}
+	upload.Part = encoded
+	result, err := propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Change{Change: upload}})
+	if err != nil {
+		return 0, err
+	}
+	return result.Count, nil
+}
+
+func (s *Service) verifyRosters(rosters [][]byte) error {
+	return s.runEach(len(rosters), func(index int) error {
+		r, err := roster.Parse(rosters[index])
+		if err == nil {
+			err = r.Verify(s.config.Deployment)
+		}
+		if err != nil {
+			return ledger.Rejectf("rosters[%d]: %v", index, err)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,104 @@
+package service
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+// groupIndex maps neighborhood IDs to groups.
+type groupIndex map[string]*ledger.Group
+
+func indexGroups(state *ledger.State) groupIndex {
+	index := make(groupIndex)
+	for _, group := range state.Groups() {
+		index[group.Id] = group
+	}
+	return index
+}
+
+func (i groupIndex) findGroup(id string) (*ledger.Group, error) {
+	if group := i[id]; group != nil {
+		return group, nil
+	}
+	return nil, ledger.Rejectf("neighborhood %q does not exist", id)
+}
+
+// ListFogNodes returns the fog nodes in ascending order.
+func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
+	state := s.ledger.GetState()
+	var nodes []*rpc.FogNodeStatus
+	for node, record := range state.FogNodes() {
+		status := &rpc.FogNodeStatus{
+			Node: record.Definition, Incarnation: record.Incarnation,
+			RegisteredUnixMs: record.RegisteredUnixMs, Lost: record.Incarnation < record.LostBefore,
+		}
+		for _, group := range state.ListAssignedGroups(node) {
+			status.ParticipantCount++
+			if slices.Contains(group.State.Replicas, node) {
+				status.ReplicaCount++
+			}
+			if index := findMemberIndex(group, node); index >= 0 && state.IsServing(group) {
+				status.MemberCount++
+				if index == 0 {
+					status.LeaderCount++
+				}
+			}
+		}
+		nodes = append(nodes, status)
+	}
+	return nodes
+}
+
+// findMemberIndex returns the index of node in the current view of group, or -1.
+func findMemberIndex(group *ledger.Group, node uint32) int {
+	return slices.IndexFunc(group.State.View.GetMembers(), func(member *rpc.Member) bool { return member.Node == node })
+}
+
+// ListNeighborhoods returns the neighborhoods in ascending order.
+func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, error) {
+	state, timing := s.ledger.GetState(), s.config.Deployment.Timing
+	var list []*rpc.NeighborhoodStatus
+	for number, group := range state.Groups() {
+		status := &rpc.NeighborhoodStatus{
+			Neighborhood: &rpc.Neighborhood{Number: number, Id: group.Id, Feeder: group.Feeder, Replicas: group.State.Replicas},
+			State:        group.State, EarliestChange: group.FindEarliestChange(timing, now),
+		}
+		if latest := group.GetLatestRoster(); latest != nil {
+			interval := max(timing.IntervalAt(now), group.Rosters[0].FirstInterval)
+			status.Epoch, status.RosterVersion = uint32(latest.Epoch), uint32(latest.Version)
+			status.EnrolledCount = uint32(ledger.CountEnrolled(group.FindRoster(interval), interval))
+		}
+		list = append(list, status)
+	}
+	return list, s.runEach(len(list), func(index int) (err error) {
+		list[index].Route, err = s.signRoute(state, state.GetGroup(list[index].Neighborhood.Number))
+		return err
+	})
+}
+
+// ListRosters returns the latest roster of each neighborhood in ids that has one.
+// If ids is empty, it covers all neighborhoods.
+func (s *Service) ListRosters(ids []string) ([]*roster.Roster, error) {
+	state := s.ledger.GetState()
+	if len(ids) == 0 {
+		for _, group := range state.Groups() {
+			ids = append(ids, group.Id)
+		}
+	}
+	groups := indexGroups(state)
+	var rosters []*roster.Roster
+	for _, id := range ids {
+		group, err := groups.findGroup(id)
+		if err != nil {
+			return nil, err
+		}
+		if latest := group.GetLatestRoster(); latest != nil {
+			rosters = append(rosters, latest)
+		}
+	}
+	return rosters, nil
+}

@@ -1,0 +1,138 @@
+package service
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"fogsum.example/fogsum/internal/centerlink"
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/scheme"
+)
+
+// epochKeys is the center's immutable key material for the first len(secrets)
+// slots of one epoch. It is derived, and never stored.
+type epochKeys struct {
+	context           [32]byte
+	scale             scheme.ScaleSeed
+	secrets           []keys.Secret
+	authorizationKeys []keys.Symmetric
+	decrypter         scheme.Decrypter
+}
+
+type epochID struct {
+	neighborhood uint32
+	epoch        uint16
+}
+
+type keyCache struct {
+	mutex   sync.Mutex
+	entries map[epochID]*keyCacheEntry
+	// workers is a semaphore of Config.KeyWorkerCount.
+	workers chan struct{}
+}
+
+type keyCacheEntry struct {
+	// mutex is held while keys is computed.
+	mutex sync.Mutex
+	keys  atomic.Pointer[epochKeys]
+}
+
+func (c *keyCache) getEntry(r *roster.Roster) *keyCacheEntry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	id := epochID{r.Neighborhood, r.Epoch}
+	if c.entries[id] == nil {
+		c.entries[id] = &keyCacheEntry{}
+	}
+	return c.entries[id]
+}
+
+func (k *epochKeys) coversRoster(r *roster.Roster) bool {
+	return k != nil && len(k.secrets) >= len(r.Members)
+}
+
+// getKeys returns the keys for every slot of r, and computes those not yet cached.
+func (s *Service) getKeys(r *roster.Roster) (*epochKeys, error) {
+	entry := s.keys.getEntry(r)
+	if cached := entry.keys.Load(); cached.coversRoster(r) {
+		return cached, nil
+	}
+	entry.mutex.Lock()
+	defer entry.mutex.Unlock()
+	cached := entry.keys.Load()
+	if cached.coversRoster(r) {
+		return cached, nil
+	}
+	s.keys.workers <- struct{}{}
+	defer func() { <-s.keys.workers }()
+	computed, err := s.computeKeys(r, cached)
+	if err != nil {
+		return nil, fmt.Errorf("keys of neighborhood %q, epoch %d: %w", r.NeighborhoodID, r.Epoch, err)
+	}
+	entry.keys.Store(computed)
+	return computed, nil
+}
+
+// computeKeys extends previous, which may be nil, to the slots of r.
+func (s *Service) computeKeys(r *roster.Roster, previous *epochKeys) (*epochKeys, error) {
+	var secrets []keys.Secret
+	if previous != nil {
+		secrets = previous.secrets
+	}
+	added, err := s.config.Secrets.Agreement.AgreeAll(r.MemberKeys()[len(secrets):])
+	if err != nil {
+		return nil, err
+	}
+	params := r.SchemeParams(s.config.Deployment)
+	k := &epochKeys{
+		context:           params.Context,
+		scale:             centerlink.DeriveScaleSeed(s.config.Secrets.Agreement, params.Context),
+		secrets:           slices.Concat(secrets, added),
+		authorizationKeys: make([]keys.Symmetric, len(r.Committee)),
+	}
+	for holder, slot := range r.Committee {
+		k.authorizationKeys[holder] = centerlink.DeriveAuthorizationKey(k.secrets[slot], k.context)
+	}
+	epoch, err := s.config.NewEpoch(params)
+	if err != nil {
+		return nil, err
+	}
+	k.decrypter, err = epoch.NewDecrypter(scheme.CenterSecrets{PaillierKey: s.config.Secrets.Paillier, Meters: k.secrets, Scale: k.scale})
+	return k, err
+}
+
+// ListUnpreparedRosters returns the rosters of unsettled intervals whose keys are
+// not cached.
+func (s *Service) ListUnpreparedRosters() []*roster.Roster {
+	var unprepared []*roster.Roster
+	for _, group := range s.ledger.GetState().Groups() {
+		for index, r := range group.Rosters {
+			isSettled := index+1 < len(group.Rosters) && group.Rosters[index+1].FirstInterval <= group.State.SettledBefore
+			if !isSettled && !s.keys.getEntry(r).keys.Load().coversRoster(r) {
+				unprepared = append(unprepared, r)
+			}
+		}
+	}
+	return unprepared
+}
+
+// PrepareKeys caches the keys of r, so that no request has to wait for them.
+func (s *Service) PrepareKeys(r *roster.Roster) error {
+	_, err := s.getKeys(r)
+	return err
+}
+
+// EvictKeys drops the keys of the epochs that the ledger no longer serves.
+func (s *Service) EvictKeys() {
+	s.keys.mutex.Lock()
+	defer s.keys.mutex.Unlock()
+	state := s.ledger.GetState()
+	maps.DeleteFunc(s.keys.entries, func(id epochID, _ *keyCacheEntry) bool {
+		group := state.GetGroup(id.neighborhood)
+		return group == nil || group.FindEpoch(uint32(id.epoch)) == nil
+	})
+}

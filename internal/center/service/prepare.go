@@ -1,0 +1,141 @@
+package service
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/scheme"
+)
+
+// The limits of an ExchangeRequest. Together they bound a log entry to 4 MiB.
+const (
+	MaxOperationCount = 256
+	MaxOperationSize  = 16 << 10
+)
+
+// IsBehind reports whether request refers to something that this node has not
+// applied. A caller that can wait for a read barrier should then do so first.
+// Without one the response is still correct, but the fog node has to retry.
+func (s *Service) IsBehind(node uint32, request *rpc.ExchangeRequest) bool {
+	state := s.ledger.GetState()
+	if record := state.GetFogNode(node); record == nil || request.AssignmentVersion > record.AssignmentVersion {
+		return true
+	}
+	return slices.ContainsFunc(request.Operations, func(operation *rpc.Operation) bool {
+		if operation.GetPublish() == nil && operation.GetGetFrozen() == nil {
+			return false
+		}
+		group := state.GetAssignedGroup(node, operation.Neighborhood)
+		return group == nil || !group.IsDecided(max(operation.GetPublish().GetInterval(), operation.GetGetFrozen().GetInterval()))
+	})
+}
+
+// Prepare returns the log entry for the registration and the writes of a request
+// from the authenticated fog node, or nil if it has neither. It decrypts each
+// Publish. now is this node's wall clock.
+func (s *Service) Prepare(reader consensus.Reader, node uint32, request *rpc.ExchangeRequest, now time.Time) ([]byte, error) {
+	if count := len(request.Operations); count > MaxOperationCount {
+		return nil, ledger.Rejectf("request has %d operations, expected at most %d", count, MaxOperationCount)
+	}
+	exchange := &ledgerpb.Exchange{Node: node, Incarnation: request.Incarnation}
+	state := s.ledger.GetState()
+	var decryptions []func() error
+	for index, operation := range request.Operations {
+		if size := operation.SizeVT(); size > MaxOperationSize {
+			return nil, ledger.Rejectf("operation %d has %d bytes, expected at most %d", index, size, MaxOperationSize)
+		}
+		if isRead(operation) {
+			continue
+		}
+		write := convertWrite(operation)
+		exchange.Writes = append(exchange.Writes, write)
+		if group := state.GetAssignedGroup(node, write.Neighborhood); group != nil && write.GetSettle() != nil {
+			decryptions = append(decryptions, func() error {
+				return s.decryptFrozen(reader, group, operation.GetPublish(), now, write.GetSettle())
+			})
+		}
+	}
+	if request.Incarnation != 0 && len(exchange.Writes) == 0 {
+		return nil, nil
+	}
+	if err := s.runEach(len(decryptions), func(index int) error { return decryptions[index]() }); err != nil {
+		return nil, err
+	}
+	return ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}, now), nil
+}
+
+func isRead(operation *rpc.Operation) bool {
+	switch operation.Kind.(type) {
+	case *rpc.Operation_GetState, *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_LocateMeter:
+		return true
+	}
+	return false
+}
+
+// convertWrite leaves Kind nil for an unknown operation, which the ledger refuses.
+func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
+	write := &ledgerpb.Write{Neighborhood: operation.Neighborhood}
+	switch kind := operation.Kind.(type) {
+	case *rpc.Operation_BeginView:
+		write.Kind = &ledgerpb.Write_BeginView{BeginView: kind.BeginView}
+	case *rpc.Operation_ActivateView:
+		write.Kind = &ledgerpb.Write_ActivateView{ActivateView: kind.ActivateView}
+	case *rpc.Operation_ExtendHorizon:
+		write.Kind = &ledgerpb.Write_ExtendHorizon{ExtendHorizon: kind.ExtendHorizon}
+	case *rpc.Operation_Freeze:
+		write.Kind = &ledgerpb.Write_Freeze{Freeze: kind.Freeze}
+	case *rpc.Operation_Withhold:
+		write.Kind = &ledgerpb.Write_Withhold{Withhold: kind.Withhold}
+	case *rpc.Operation_Publish:
+		write.Kind = &ledgerpb.Write_Settle{Settle: &ledgerpb.Settle{Interval: kind.Publish.GetInterval()}}
+	}
+	return write
+}
+
+// decryptFrozen sets the result of request in settle. It leaves settle without a
+// result if this node does not see the interval as frozen. A frozen set never
+// changes, so a result is valid whenever the ledger comes to apply it.
+func (s *Service) decryptFrozen(reader consensus.Reader, group *ledger.Group, request *rpc.Publish, now time.Time, settle *ledgerpb.Settle) error {
+	if !group.IsFrozen(settle.Interval) {
+		return nil
+	}
+	frozen, err := ledger.ReadFrozen(reader, group.Number, settle.Interval)
+	if err != nil || len(frozen.Aggregate) == 0 {
+		return err
+	}
+	r := group.FindEpoch(frozen.Epoch)
+	k, err := s.getKeys(r)
+	if err != nil {
+		return err
+	}
+	record := ledger.Record{
+		Epoch: frozen.Epoch, RosterVersion: frozen.RosterVersion, Slots: frozen.Included, IsFrozen: true,
+		Outcome: outcome.Outcome{Neighborhood: group.Number, Interval: settle.Interval, SettledUnixMs: now.UnixMilli()},
+	}
+	record.ReportedCount, record.EnrolledCount = uint32(record.Slots.Count()), uint32(ledger.CountEnrolled(r, settle.Interval))
+	switch totalWh, err := k.decrypter.Decrypt(settle.Interval, record.Slots, request.Unmasked, group.LastTotalWh); {
+	case err == nil:
+		record.Status, record.TotalWh = outcome.Published, totalWh
+	case !errors.Is(err, scheme.ErrUndecodable):
+		return err
+	case request.Conclusive:
+		record.Status, record.Reason = outcome.Withheld, outcome.ReasonUndecodable
+	default:
+		settle.DecryptionFailed = true
+		return nil
+	}
+	for holder := range uint32(len(r.Committee)) {
+		if slices.Contains(request.FaultyHolders, holder) {
+			record.FaultyHolders = append(record.FaultyHolders, holder)
+		}
+	}
+	s.signer.Sign(&record.Outcome, group.Id, ledger.ListMeterIDs(r, record.Slots))
+	settle.Record = record.Encode()
+	return nil
+}

@@ -1,0 +1,194 @@
+package service
+
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/centerlink"
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+// maxConfigBytes is the size of the rosters and grants after which a response
+// refuses further GetConfig operations, so that it fits a 16 MiB message.
+const maxConfigBytes = 8 << 20
+
+// Respond returns the response to request. applied is what the ledger's Apply
+// returned for the entry from Prepare, or nil if there was no entry. reader must
+// contain that entry's writes. The response shares memory with the ledger's state,
+// so the caller does not modify it.
+//
+// Group states and assignment come from one ledger state. A response therefore
+// never carries an ack horizon without the config versions that precede it.
+func (s *Service) Respond(reader consensus.Reader, node uint32, request *rpc.ExchangeRequest, applied any) (*rpc.ExchangeResponse, error) {
+	state, written := s.ledger.GetState(), &rpc.ExchangeResponse{}
+	if applied != nil {
+		result, err := ledger.UnwrapResult(applied)
+		if err != nil {
+			return nil, err
+		}
+		state, written = result.State, result.Exchange
+	}
+	record := state.GetFogNode(node)
+	if record == nil {
+		return nil, ledger.NewUnknownNodeError(node)
+	}
+	if written.StaleIncarnation {
+		return written, nil
+	}
+
+	response := &rpc.ExchangeResponse{Incarnation: written.Incarnation, Results: make([]*rpc.Result, len(request.Operations))}
+	if record.AssignmentVersion > request.AssignmentVersion {
+		response.Assignment = buildAssignment(state, node)
+	}
+	writeResults, configBytes := written.Results, 0
+	var incomplete []int
+	for index, operation := range request.Operations {
+		var result *rpc.Result
+		if isRead(operation) {
+			result = admitRead(state, node, operation, &configBytes)
+		} else {
+			result, writeResults = writeResults[0], writeResults[1:]
+		}
+		response.Results[index] = result
+		if result.Code == rpc.Code_CODE_OK && hasPayload(operation) {
+			incomplete = append(incomplete, index)
+		}
+	}
+	return response, s.runEach(len(incomplete), func(index int) error {
+		index = incomplete[index]
+		return s.addPayload(reader, state, request.Operations[index], response.Results[index])
+	})
+}
+
+func buildAssignment(state *ledger.State, node uint32) *rpc.Assignment {
+	assignment := &rpc.Assignment{Version: state.GetFogNode(node).AssignmentVersion}
+	var peers []uint32
+	for _, group := range state.ListAssignedGroups(node) {
+		assignment.Neighborhoods = append(assignment.Neighborhoods, &rpc.AssignedNeighborhood{Neighborhood: group.Number, ConfigVersion: group.ConfigVersion})
+		peers = append(peers, group.ListParticipants()...)
+	}
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
+		if peer != node {
+			assignment.Peers = append(assignment.Peers, &rpc.FogPeer{Node: peer, RpcAddress: state.GetFogNode(peer).Definition.RpcAddress})
+		}
+	}
+	return assignment
+}
+
+// admitRead returns the result of a read without its payload, and adds the size
+// of a GetConfig payload to configBytes.
+func admitRead(state *ledger.State, node uint32, operation *rpc.Operation, configBytes *int) *rpc.Result {
+	group := state.GetAssignedGroup(node, operation.Neighborhood)
+	if group == nil {
+		return ledger.NewNotAssignedResult(node, operation.Neighborhood)
+	}
+	result := &rpc.Result{State: group.State}
+	if _, isConfig := operation.Kind.(*rpc.Operation_GetConfig); isConfig {
+		if *configBytes > maxConfigBytes {
+			result.Code, result.Detail = rpc.Code_CODE_TOO_EARLY, "the response is full: repeat the operation"
+		}
+		for _, r := range group.Rosters {
+			for slot := range r.Members {
+				*configBytes += len(r.Members[slot].ID) + roster.EntrySize + centerlink.GrantSize
+			}
+		}
+	}
+	return result
+}
+
+func hasPayload(operation *rpc.Operation) bool {
+	switch operation.Kind.(type) {
+	case *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_Freeze, *rpc.Operation_Withhold, *rpc.Operation_LocateMeter:
+		return true
+	}
+	return false
+}
+
+func (s *Service) addPayload(reader consensus.Reader, state *ledger.State, operation *rpc.Operation, result *rpc.Result) (err error) {
+	group := state.GetGroup(operation.Neighborhood)
+	switch kind := operation.Kind.(type) {
+	case *rpc.Operation_GetConfig:
+		result.Config, err = s.buildConfig(state, group)
+	case *rpc.Operation_GetFrozen:
+		err = s.addFrozen(reader, group, kind.GetFrozen.GetInterval(), result)
+	case *rpc.Operation_Freeze:
+		err = s.addFrozen(reader, group, kind.Freeze.GetInterval(), result)
+	case *rpc.Operation_Withhold:
+		err = s.addFrozen(reader, group, kind.Withhold.GetInterval(), result)
+	case *rpc.Operation_LocateMeter:
+		if destination := s.moves.findDestination(state, group.Number, kind.LocateMeter.GetMeterKey()); destination != nil {
+			result.Route, err = s.signRoute(state, destination)
+		} else {
+			result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "meter_key has not moved to another neighborhood"
+		}
+	}
+	return err
+}
+
+func (s *Service) buildConfig(state *ledger.State, group *ledger.Group) (*rpc.NeighborhoodConfig, error) {
+	route, err := s.signRoute(state, group)
+	if err != nil {
+		return nil, err
+	}
+	config := &rpc.NeighborhoodConfig{Version: group.ConfigVersion, Route: route}
+	for _, r := range group.Rosters {
+		k, err := s.getKeys(r)
+		if err != nil {
+			return nil, err
+		}
+		epoch := &rpc.EpochConfig{Grants: make([]byte, 0, len(r.Members)*centerlink.GrantSize)}
+		for slot := range r.Members {
+			epoch.Grants = append(epoch.Grants, centerlink.SealGrant(k.secrets[slot], k.context, slot, k.scale)...)
+		}
+		if epoch.Roster, err = r.MarshalBinary(); err != nil {
+			return nil, err
+		}
+		config.Epochs = append(config.Epochs, epoch)
+	}
+	return config, nil
+}
+
+func (s *Service) signRoute(state *ledger.State, group *ledger.Group) ([]byte, error) {
+	route := roster.Route{Neighborhood: group.Number, Version: group.RouteVersion}
+	for _, node := range group.State.Replicas {
+		endpoint, err := ledger.ParseEndpoint(state.GetFogNode(node).Definition)
+		if err != nil {
+			return nil, err
+		}
+		route.Replicas = append(route.Replicas, endpoint)
+	}
+	if err := route.Sign(s.config.Deployment.ID, s.config.Secrets.Signing); err != nil {
+		return nil, err
+	}
+	return route.MarshalBinary()
+}
+
+// addFrozen authorizes only a set that the ledger has committed, so no fog node
+// can obtain authorizations for two sets of one interval.
+func (s *Service) addFrozen(reader consensus.Reader, group *ledger.Group, interval uint32, result *rpc.Result) error {
+	if !group.IsDecided(interval) {
+		result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "the interval is neither frozen nor settled"
+		return nil
+	}
+	frozen, err := ledger.ReadFrozen(reader, group.Number, interval)
+	result.Frozen = frozen
+	if err != nil || len(frozen.Aggregate) == 0 {
+		return err
+	}
+	r := group.FindEpoch(frozen.Epoch)
+	k, err := s.getKeys(r)
+	if err != nil {
+		return err
+	}
+	setHash := centerlink.HashIncludedSet(k.context, r.MemberKeys(), frozen.Included)
+	frozen.Authorizations = make([]byte, 0, len(k.authorizationKeys)*keys.TagSize)
+	for holder := range k.authorizationKeys {
+		tag := centerlink.AuthorizeSet(&k.authorizationKeys[holder], interval, setHash)
+		frozen.Authorizations = append(frozen.Authorizations, tag[:]...)
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/slotset"
+)
+
+// Restore verifies the rosters of change, and calls ledger.Restore.
+func (s *Service) Restore(tx consensus.Transaction, change *rpc.ApplyRequest, stopped, now time.Time) (*ledger.Result, error) {
+	if err := s.verifyRosters(change.Rosters); err != nil {
+		return nil, err
+	}
+	result, err := s.ledger.Restore(tx, change, stopped, now)
+	if err != nil {
+		return nil, err
+	}
+	s.ledger.Committed(0)
+	return result, nil
+}
+
+// ExportedOutcome is an outcome whose signature and included list the caller has
+// verified. Outcome.Neighborhood is ignored.
+type ExportedOutcome struct {
+	NeighborhoodID string
+	Outcome        outcome.Outcome
+	IncludedIDs    []string
+}
+
+// ImportOutcomes atomically stores the outcomes that the ledger lacks, and returns
+// their number.
+func (s *Service) ImportOutcomes(ctx context.Context, propose ProposeFunc, reader consensus.Reader, exported []ExportedOutcome) (int, error) {
+	groups := indexGroups(s.ledger.GetState())
+	request := &ledgerpb.ImportOutcomes{Outcomes: make([]*ledgerpb.ImportedOutcome, len(exported))}
+	err := s.runEach(len(exported), func(index int) error {
+		group, err := groups.findGroup(exported[index].NeighborhoodID)
+		if err == nil {
+			request.Outcomes[index], err = convertExported(reader, group, &exported[index])
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	result, err := propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ImportOutcomes{ImportOutcomes: request}})
+	if err != nil {
+		return 0, err
+	}
+	return result.Count, nil
+}
+
+func convertExported(reader consensus.Reader, group *ledger.Group, exported *ExportedOutcome) (*ledgerpb.ImportedOutcome, error) {
+	record := ledger.Record{Outcome: exported.Outcome, IncludedIDs: exported.IncludedIDs}
+	if len(record.IncludedIDs) != int(record.IncludedCount()) {
+		return nil, ledger.Rejectf("neighborhood %q, interval %d: included has %d meters, expected %d: export the outcomes with their included lists",
+			group.Id, record.Interval, len(record.IncludedIDs), record.IncludedCount())
+	}
+	r, err := group.ReadRosterInForce(reader, record.Interval)
+	if err != nil {
+		return nil, err
+	}
+	if r != nil && record.Status == outcome.Published {
+		var slots slotset.Set
+		unmatched := record.IncludedIDs
+		for slot := range r.Enrolled(record.Interval).All() {
+			if len(unmatched) > 0 && r.Members[slot].ID == unmatched[0] {
+				slots.Add(slot)
+				unmatched = unmatched[1:]
+			}
+		}
+		if len(unmatched) == 0 {
+			record.Epoch, record.RosterVersion = uint32(r.Epoch), uint32(r.Version)
+			record.Slots, record.IsFrozen, record.IncludedIDs = slots, true, nil
+		}
+	}
+	return &ledgerpb.ImportedOutcome{Neighborhood: group.Number, Interval: record.Interval, Record: record.Encode()}, nil
+}

@@ -1,0 +1,85 @@
+// Package service is the center's logic around the ledger: it turns requests into
+// commands, and the results of commands into responses. It reads no clock, opens
+// no socket and starts no goroutine, so a seeded simulation can run it.
+//
+// All costly cryptography happens here, on the proposing node and before the
+// proposal, so that the apply loop of every node stays short: see
+// journal/decryption-placement.md.
+package service
+
+import (
+	"context"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/schemes"
+)
+
+// Config holds the parameters of New. Only Deployment and Secrets are required.
+type Config struct {
+	Deployment *deployment.Deployment
+	Secrets    config.CenterSecrets
+	// ForEach calls run for each index below count, possibly in parallel, and
+	// returns when all calls have. The default is a loop.
+	ForEach func(count int, run func(index int))
+	// KeyWorkerCount bounds the epochs whose key agreements run at once, so that a
+	// fleet's simultaneous requests leave CPU time for Raft. The default is 1.
+	KeyWorkerCount int
+	// NewEpoch instantiates a scheme. The default is schemes.NewEpoch.
+	NewEpoch func(scheme.Params) (scheme.Epoch, error)
+}
+
+// Service is one center node's ledger and key caches. It is safe for concurrent use.
+type Service struct {
+	config Config
+	signer outcome.Signer
+	ledger *ledger.Ledger
+	keys   keyCache
+	moves  moveIndex
+}
+
+// ProposeFunc commits a command and returns its result once it is applied locally.
+// If the ledger rejects the command, the error is its *ledger.Rejection.
+type ProposeFunc func(ctx context.Context, command *ledgerpb.Command) (*ledger.Result, error)
+
+// New returns a service with an empty ledger.
+func New(c Config) *Service {
+	if c.ForEach == nil {
+		c.ForEach = func(count int, run func(int)) {
+			for index := range count {
+				run(index)
+			}
+		}
+	}
+	if c.NewEpoch == nil {
+		c.NewEpoch = schemes.NewEpoch
+	}
+	signer := outcome.Signer{Deployment: c.Deployment, Key: c.Secrets.Signing}
+	return &Service{config: c, signer: signer, ledger: ledger.New(signer), keys: keyCache{
+		entries: make(map[epochID]*keyCacheEntry),
+		workers: make(chan struct{}, max(c.KeyWorkerCount, 1)),
+	}}
+}
+
+// Ledger returns the state machine to which the node's log is applied.
+func (s *Service) Ledger() *ledger.Ledger { return s.ledger }
+
+// Signer returns the signer of outcomes.
+func (s *Service) Signer() outcome.Signer { return s.signer }
+
+// runEach is Config.ForEach for a function that can fail. It returns the error
+// with the lowest index.
+func (s *Service) runEach(count int, run func(index int) error) error {
+	errs := make([]error, count)
+	s.config.ForEach(count, func(index int) { errs[index] = run(index) })
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

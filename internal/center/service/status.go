@@ -1,0 +1,198 @@
+package service
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/slotset"
+)
+
+const (
+	// recentIntervalCount is the number of outcomes that a meter must miss in a row
+	// to count as silent: one hour by default.
+	recentIntervalCount = 4
+	// expiryWarningIntervalCount is the notice of a roster's expiry: 30 days by
+	// default. A short-lived roster gets a quarter of its lifetime.
+	expiryWarningIntervalCount = 30 * 96
+	// dropoutWarningPercent is the part of the permitted dropout that is reported.
+	dropoutWarningPercent = 70
+)
+
+// findingRemedies has an entry for each rpc.Finding.Kind.
+var findingRemedies = map[string]string{
+	"no_active_view":     remedies[outcome.ReasonNoActiveView],
+	"degraded_group":     "Start or reconnect the absent replicas, or replace them.",
+	"in_doubt":           remedies[outcome.ReasonInDoubt],
+	"overdue":            "Run fogsum explain for the oldest interval.",
+	"restore_hold":       remedies[outcome.ReasonRestoreHold],
+	"near_dropout_limit": "Repair the missing meters, and retire those that will not return.",
+	"silent_meters":      "Repair or retire the meters: each counts towards the dropout limit.",
+	"faulty_holders":     "Replace the meters, and begin a new epoch to renew the committee.",
+	"no_roster":          remedies[outcome.ReasonNoRoster],
+	"roster_expiring":    remedies[outcome.ReasonNoRoster],
+	"thin_committee":     "Retire the silent holders, and begin a new epoch to renew the committee.",
+}
+
+// statusBuilder accumulates a status over the groups of one ledger state.
+type statusBuilder struct {
+	*Service
+	state        *ledger.State
+	now          time.Time
+	findingLimit uint32
+	response     *rpc.GetStatusResponse
+}
+
+// GetStatus returns the fields of the status that derive from the ledger, with up
+// to findingLimit findings of each kind. FindingCounts has every kind.
+func (s *Service) GetStatus(reader consensus.Reader, findingLimit uint32, now time.Time) (*rpc.GetStatusResponse, error) {
+	state := s.ledger.GetState()
+	b := statusBuilder{Service: s, state: state, now: now, findingLimit: findingLimit, response: &rpc.GetStatusResponse{
+		NowUnixMs:            now.UnixMilli(),
+		UnpreparedEpochCount: uint32(len(s.ListUnpreparedRosters())),
+		PublishedCount:       state.Metadata.PublishedCount,
+		WithheldCount:        state.Metadata.WithheldCount,
+		FindingCounts:        make(map[string]uint32),
+	}}
+	for kind := range findingRemedies {
+		b.response.FindingCounts[kind] = 0
+	}
+	for range state.FogNodes() {
+		b.response.FogNodeCount++
+	}
+	recentRecords, err := readRecentRecords(reader, state)
+	if err != nil {
+		return nil, err
+	}
+	for number, group := range state.Groups() {
+		b.response.NeighborhoodCount++
+		b.checkReplicas(group)
+		b.checkProgress(group)
+		b.checkRoster(group, b.checkMeters(group, recentRecords[number]))
+	}
+	return b.response, nil
+}
+
+// readRecentRecords returns, by neighborhood and in ascending order, the records of
+// the latest intervals that say which meters reported.
+func readRecentRecords(reader consensus.Reader, state *ledger.State) (map[uint32][]*ledger.Record, error) {
+	var numbers []uint32
+	for number := range state.Groups() {
+		numbers = append(numbers, number)
+	}
+	// The range has one extra interval, because the latest may be incomplete.
+	latest, records := state.Metadata.LatestInterval, make(map[uint32][]*ledger.Record)
+	return records, ledger.ScanRecords(reader, numbers, latest-min(latest, recentIntervalCount), latest+1, func(record *ledger.Record) {
+		if hasReportedSlots(record) {
+			records[record.Neighborhood] = append(records[record.Neighborhood], record)
+		}
+	})
+}
+
+func (b *statusBuilder) addFinding(kind string, group *ledger.Group, meterIDs []string, format string, arguments ...any) {
+	if b.response.FindingCounts[kind]++; b.response.FindingCounts[kind] <= b.findingLimit {
+		b.response.Findings = append(b.response.Findings, &rpc.Finding{
+			Kind: kind, NeighborhoodId: group.Id, Detail: fmt.Sprintf(format, arguments...), Remedy: findingRemedies[kind], MeterIds: meterIDs,
+		})
+	}
+}
+
+func (b *statusBuilder) formatStart(interval uint32) string {
+	return formatTime(b.config.Deployment.Timing.StartTime(interval))
+}
+
+func (b *statusBuilder) checkReplicas(group *ledger.Group) {
+	if doubts := group.State.Doubts; len(doubts) > 0 {
+		b.addFinding("in_doubt", group, nil, "%s", describeDoubt(b.state, group, doubts[0]))
+	}
+	if !b.state.IsServing(group) {
+		b.addFinding("no_active_view", group, nil, "%s", describeInactiveView(b.state, group))
+		return
+	}
+	b.response.ActiveGroupCount++
+	absent := slices.DeleteFunc(slices.Clone(group.State.Replicas), func(node uint32) bool { return findMemberIndex(group, node) >= 0 })
+	if len(absent) == 0 {
+		b.response.CompleteGroupCount++
+	} else {
+		b.addFinding("degraded_group", group, nil, "The active view lacks fog node %s.", formatNodes(b.state, absent...))
+	}
+}
+
+func (b *statusBuilder) checkProgress(group *ledger.Group) {
+	timing := b.config.Deployment.Timing
+	if count := group.CountUnsettled(timing.IntervalAt(b.now.Add(-timing.Deadline))); count > 0 {
+		oldest := group.State.SettledBefore
+		b.response.OverdueCount += uint64(count)
+		b.addFinding("overdue", group, nil, "Intervals pending past their deadline: %d. The oldest starts at %s, with the reason %s.",
+			count, b.formatStart(oldest), b.findPendingReason(b.state, group, oldest, b.now))
+	}
+	if group.HeldCount > 0 {
+		b.addFinding("restore_hold", group, nil, "Intervals before %s without an outcome: %d.", b.formatStart(group.HeldBefore), group.HeldCount)
+	}
+}
+
+// checkMeters reports on the recent records of group, and returns the silent slots
+// of its latest roster.
+func (b *statusBuilder) checkMeters(group *ledger.Group, records []*ledger.Record) (silent slotset.Set) {
+	if len(records) == 0 {
+		return nil
+	}
+	latest := records[len(records)-1]
+	r := group.FindEpoch(latest.Epoch)
+	if r == nil {
+		return nil
+	}
+	records = records[max(len(records)-recentIntervalCount, 0):]
+	records = slices.DeleteFunc(records, func(record *ledger.Record) bool { return record.Epoch != latest.Epoch })
+
+	enrolledCount := int(latest.EnrolledCount)
+	missingCount, permittedCount := enrolledCount-int(latest.ReportedCount), enrolledCount-r.Limits.CountRequired(enrolledCount)
+	if missingCount > 0 && 100*missingCount >= dropoutWarningPercent*permittedCount {
+		b.addFinding("near_dropout_limit", group, nil, "At %s, %s", b.formatStart(latest.Interval), describeCounts(latest, r))
+	}
+	var faultyHolders []uint32
+	for _, record := range records {
+		faultyHolders = append(faultyHolders, record.FaultyHolders...)
+	}
+	if ids := listHolderIDs(r, faultyHolders); len(ids) > 0 {
+		b.addFinding("faulty_holders", group, ids, "Share holders that sent wrong responses: %d.", len(ids))
+	}
+	if len(records) == recentIntervalCount {
+		silent = findMissingSlots(r, records...)
+	}
+	if ids := ledger.ListMeterIDs(r, silent); len(ids) > 0 {
+		b.response.SilentMeterCount += uint32(len(ids))
+		b.addFinding("silent_meters", group, ids, "Meters that missed each of the last %d intervals: %d.", recentIntervalCount, len(ids))
+	}
+	if r != group.GetLatestRoster() {
+		return nil
+	}
+	return silent
+}
+
+func (b *statusBuilder) checkRoster(group *ledger.Group, silent slotset.Set) {
+	r, interval := group.GetLatestRoster(), b.config.Deployment.Timing.IntervalAt(b.now)
+	switch {
+	case r == nil:
+		b.addFinding("no_roster", group, nil, "The neighborhood has no roster.")
+		return
+	case interval >= r.ExpiryInterval:
+		b.addFinding("no_roster", group, nil, "Roster version %d expired at %s.", r.Version, b.formatStart(r.ExpiryInterval))
+	case r.ExpiryInterval-interval <= min(expiryWarningIntervalCount, (r.ExpiryInterval-r.FirstInterval)/4):
+		b.addFinding("roster_expiring", group, nil, "Roster version %d expires at %s.", r.Version, b.formatStart(r.ExpiryInterval))
+	}
+	unavailableCount := 0
+	for _, slot := range r.Committee {
+		if r.Members[slot].Until != 0 || silent.Contains(slot) {
+			unavailableCount++
+		}
+	}
+	// With a third of the spare holders gone (7 of 21), a storm becomes a risk.
+	if unavailableCount > 0 && 3*unavailableCount >= r.CommitteeSize-r.Threshold {
+		b.addFinding("thin_committee", group, nil, "%d of %d share holders are retired or silent, and a total needs %d.", unavailableCount, r.CommitteeSize, r.Threshold)
+	}
+}
