@@ -30,6 +30,7 @@ var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, wri
 // call is the state of one request.
 type call struct {
 	ctx        context.Context
+	request    *http.Request
 	response   http.ResponseWriter
 	parameters url.Values
 	token      *rpc.Token

@@ -40,6 +40,10 @@ func (s *server) serveFeed(c *call) error {
 			}
 		}
 	}
+	// The token may have been revoked during the wait.
+	if _, err := s.authenticate(c.request); err != nil {
+		return err
+	}
 	return sendPage(c, func(emit func(*client.Total) error) (string, error) {
 		rowCount, err := s.scanFeed(cursor.Sequence, min(limit, maxFeedPageRows), s.newTotalVisitor(c, emit))
 		return formatCursor(feedCursorPrefix, feedCursor{cursor.History, cursor.Sequence + uint64(rowCount)}), err

@@ -125,8 +125,8 @@ func (s *server) newHandler() http.Handler {
 	for _, e := range endpoints {
 		mux.HandleFunc("GET "+e.path, func(response http.ResponseWriter, request *http.Request) {
 			start := time.Now()
-			c := &call{ctx: request.Context(), response: response}
-			err := s.runCall(c, request, e)
+			c := &call{ctx: request.Context(), request: request, response: response}
+			err := s.runCall(c, e)
 			statusCode := s.reportError(c, err)
 			s.requestSeconds.WithLabelValues(e.path, strconv.Itoa(statusCode)).Observe(time.Since(start).Seconds())
 			if err != nil && c.hasHeader {
@@ -137,18 +137,18 @@ func (s *server) newHandler() http.Handler {
 	return mux
 }
 
-func (s *server) runCall(c *call, request *http.Request, e endpoint) (err error) {
+func (s *server) runCall(c *call, e endpoint) (err error) {
 	if !s.storeUsers.TryRLock() {
 		return newError(http.StatusServiceUnavailable, "unavailable", "this center node is shutting down")
 	}
 	defer s.storeUsers.RUnlock()
-	if c.token, err = s.authenticate(request); err != nil {
+	if c.token, err = s.authenticate(c.request); err != nil {
 		return err
 	}
 	if err := c.requireScope(e.scope); err != nil {
 		return err
 	}
-	if c.parameters, err = url.ParseQuery(request.URL.RawQuery); err != nil {
+	if c.parameters, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return newParameterError("query string: %v", err)
 	}
 	if err := c.checkParameterNames(e.parameters); err != nil {
@@ -170,7 +170,7 @@ func (s *server) runCall(c *call, request *http.Request, e endpoint) (err error)
 			return err
 		}
 		// The barrier may have applied the token's revocation.
-		if _, err := s.authenticate(request); err != nil {
+		if _, err := s.authenticate(c.request); err != nil {
 			return err
 		}
 	}

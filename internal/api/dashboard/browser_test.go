@@ -48,7 +48,8 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 	stormSize := neighborhoodCount/32 + 4
 	for step := range uint32(96) {
 		hour := math.Mod(19.5+float64(step)/4, 24)
-		meterWh := 75 + 70*math.Exp(-math.Pow(hour-7.5, 2)/4) + 40*math.Exp(-math.Pow(hour-12.5, 2)/9) + 150*math.Exp(-math.Pow(hour-18.7, 2)/8)
+		computePeak := func(center, width float64) float64 { return math.Exp(-(hour - center) * (hour - center) / width) }
+		meterWh := 75 + 70*computePeak(7.5, 4) + 40*computePeak(12.5, 9) + 150*computePeak(18.7, 8)
 		for number := range neighborhoodCount {
 			missingCount := uint32(min(24, 5*random.ExpFloat64()))
 			stormIndex := number - neighborhoodCount*2/5

@@ -8,9 +8,11 @@ import (
 
 const (
 	// rowGroupValues bounds the values that are buffered for one row group.
-	rowGroupValues = 1 << 20
+	rowGroupValues = 1 << 18
 	// scalarValuesPerRow is about the number of columns that are not lists.
 	scalarValuesPerRow = 16
+	// pageSize is buffered for each column.
+	pageSize = 64 << 10
 )
 
 // parquetWriter takes its schema from the tags of Row. Only the footer grows
@@ -24,7 +26,7 @@ type parquetWriter[Row any] struct {
 
 func newParquetWriter[Row any](output io.Writer, countListValues func(*Row) int) Writer[Row] {
 	return &parquetWriter[Row]{
-		writer:          parquet.NewGenericWriter[Row](output, parquet.Compression(&parquet.Zstd)),
+		writer:          parquet.NewGenericWriter[Row](output, parquet.Compression(&parquet.Zstd), parquet.PageBufferSize(pageSize)),
 		countListValues: countListValues,
 	}
 }

@@ -52,6 +52,8 @@ export function linkGroup(element, group) {
 /**
  * @typedef {object} Cell
  * @property {string} label
+ * @property {string} detail
+ * @property {string} block the title of the block that contains the cell
  * @property {string} className
  * @property {string} tooltip
  * @property {Group} [group]
@@ -60,26 +62,28 @@ export function linkGroup(element, group) {
 /**
  * Draws blocks of cells at the size that fills about height pixels, and labels them if they are few.
  * @param {HTMLElement} grid
- * @param {Cell[][]} blocks
+ * @param {Cell[]} allCells
  * @param {number} height
  */
-export function renderCellGrid(grid, blocks, height) {
-  const [minimumSize, labelledSize, maximumSize] = [5, 44, 68];
-  const fittingSize = Math.floor(Math.sqrt((grid.clientWidth * height) / blocks.flat().length)) - 1;
+export function renderCellGrid(grid, allCells, height) {
+  const blocks = [...Map.groupBy(allCells, (cell) => cell.block)];
+  const [minimumSize, labelledSize, maximumSize] = [5, 52, 68];
+  const fittingSize = Math.floor(Math.sqrt((grid.clientWidth * height) / allCells.length)) - 1;
   const cellSize = Math.min(Math.max(fittingSize, minimumSize), maximumSize);
   const isLabelled = grid.classList.toggle("labelled", cellSize >= labelledSize);
   grid.style.setProperty("--cell-size", `${cellSize}px`);
   const createCell = (/** @type {Cell} */ cell) => {
-    const element = createElement("span", `cell ${cell.className}`, isLabelled ? cell.label : "");
+    const element = createElement("span", `cell ${cell.className}`, isLabelled ? `${cell.label}\n${cell.detail}` : "");
     element.dataset.tooltip = cell.tooltip;
     return cell.group ? linkGroup(element, cell.group) : element;
   };
   updateChildren(
     grid,
-    blocks.map((cells) => {
+    blocks.map(([title, cells]) => {
       const block = createElement("div", "cell-group", ...cells.map(createCell));
       const columnCount =
         blocks.length === 1 ? cells.length : Math.ceil(cells.length / Math.floor(Math.sqrt(cells.length)));
+      if (isLabelled && title) block.prepend(createElement("p", "note", title));
       block.style.setProperty("--columns", String(columnCount));
       return block;
     }),

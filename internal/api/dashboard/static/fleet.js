@@ -15,7 +15,7 @@ import {
 
 const GRID_HEIGHT = 270;
 /** The number of neighborhoods that a reason lists until it is expanded. */
-const COLLAPSED_COUNT = 11;
+const COLLAPSED_COUNT = 7;
 /** The states that need attention, most urgent first. */
 const STATE_TITLES = {
   overdue: "Overdue",
@@ -90,23 +90,20 @@ export function renderFleetGrid(info, totals, selected) {
     updateChildren(grid, [createElement("p", "note", "No neighborhood is enrolled in this interval.")]);
     return;
   }
-  const totalsByFeeder = Map.groupBy(totals, (total) => total.feeder);
   /** @type {(total: Total) => import("./dom.js").Cell} */
   const createCell = (total) => ({
     label: total.neighborhood,
+    detail: total.status === "published" ? formatPower(computePower(info, total.total_wh)) : total.status,
+    block: total.feeder,
     className:
       classifyTotal(info, total) +
       (selected.kind !== "fleet" && total[selected.kind] === selected.name ? " selected" : ""),
     tooltip: `${total.neighborhood}${total.feeder && ` on feeder ${total.feeder}`}\n${describeTotal(info, total)}`,
     group: { kind: "neighborhood", name: total.neighborhood },
   });
-  renderCellGrid(
-    grid,
-    [...totalsByFeeder.values()].map((feederTotals) => feederTotals.map(createCell)),
-    GRID_HEIGHT,
-  );
+  renderCellGrid(grid, totals.map(createCell), GRID_HEIGHT);
   updateChildren(getElement("search-options"), [
-    ...[...totalsByFeeder.keys()].map((feeder) => new Option("feeder", feeder)),
+    ...[...new Set(totals.map((total) => total.feeder))].map((feeder) => new Option("feeder", feeder)),
     ...totals.map((total) => new Option("neighborhood", total.neighborhood)),
   ]);
 }

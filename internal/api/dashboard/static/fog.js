@@ -13,11 +13,13 @@ export function renderFogNodes(nodes) {
     const membership = `in ${node.member_count} of ${node.neighborhoods.length} groups, leads ${node.leader_count}`;
     return {
       label,
+      detail: node.state,
+      block: "",
       className: node.state,
       tooltip: `${label}${node.failure_domain && ` (${node.failure_domain})`}\n${node.state}: ${membership}`,
     };
   });
-  renderCellGrid(getElement("fog-grid"), [cells], GRID_HEIGHT);
+  renderCellGrid(getElement("fog-grid"), cells, GRID_HEIGHT);
   updateChildren(
     getElement("fog-legend"),
     [...Map.groupBy(cells, (cell) => cell.className)].map(([state, members]) =>

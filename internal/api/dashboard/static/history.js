@@ -30,10 +30,7 @@ import {
  */
 function buildQuery({ kind, name }, parameters) {
   if (kind === "neighborhood") return ["totals", { ...parameters, neighborhood: name }];
-  return [
-    "rollups",
-    { ...parameters, group_by: kind, ...(kind === "feeder" ? { feeder: name } : { missing: "false" }) },
-  ];
+  return ["rollups", { ...parameters, group_by: kind, ...(kind === "feeder" ? { feeder: name } : {}) }];
 }
 
 /**
@@ -44,7 +41,9 @@ function buildQuery({ kind, name }, parameters) {
  */
 export async function fetchHistory(info, group, range) {
   /** @type {(Total | Rollup)[]} */
-  const rows = await fetchRows(...buildQuery(group, range));
+  const rows = await fetchRows(
+    ...buildQuery(group, group.kind === "neighborhood" ? range : { ...range, missing: "false" }),
+  );
   return rows.map((row) => ("status" in row ? convertTotal(info, row) : convertRollup(info, row)));
 }
 
@@ -102,10 +101,11 @@ export function renderHistoryTitle(group, feeder) {
 
 /**
  * @param {Info} info
+ * @param {Group} group
  * @param {Step[]} steps
  * @param {(interval: number) => void} selectInterval
  */
-export function renderHistory(info, steps, selectInterval) {
+export function renderHistory(info, group, steps, selectInterval) {
   const intervalSeconds = info.interval_ms / 1000;
   // Two points for each interval give it its full width, also between two gaps.
   const times = steps.flatMap(({ interval }) => [interval * intervalSeconds, (interval + 0.999) * intervalSeconds]);
@@ -146,7 +146,7 @@ export function renderHistory(info, steps, selectInterval) {
       {
         axis: "y",
         value: DROPOUT_LIMIT_PERCENT,
-        label: `missing meters: ${DROPOUT_LIMIT_PERCENT}% limit`,
+        label: `missing meters${group.kind === "neighborhood" ? "" : " in published totals"}: ${DROPOUT_LIMIT_PERCENT}% limit`,
         color: "withheld",
       },
     ],

@@ -96,7 +96,7 @@ function renderSnapshot({ info, interval, group, totals, steps, fogNodes }, prev
       group,
       totals.find((total) => group.kind === "neighborhood" && total.neighborhood === group.name)?.feeder,
     );
-    renderHistory(info, steps, (clickedInterval) => updateSelection({ interval: clickedInterval }));
+    renderHistory(info, group, steps, (clickedInterval) => updateSelection({ interval: clickedInterval }));
   }
   renderFogNodes(fogNodes);
 }

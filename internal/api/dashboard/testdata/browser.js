@@ -68,7 +68,7 @@ describe("dashboard", () => {
     await waitForText(page, "#history-note", "6 without a total");
     await page.mouse.move(0, 0);
     await saveScreenshot(page, "dashboard");
-    await page.getByRole("button", { name: "11 more" }).click();
+    await page.getByRole("button", { name: "15 more" }).click();
     assert.equal(await page.locator(".reason.withheld button").count(), 22);
   });
 
