@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fogsum.example/fogsum/internal/center/consensus/core"
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+// restoreIndexGap is added to a backup's log index, so that the new cluster
+// repeats no index that the old one used after the backup.
+const restoreIndexGap = 1 << 36
+
+var errIncompleteRestore = errors.New("a restore into this data directory was interrupted; repeat it")
+
+// Backup writes a consistent copy of the state machine that includes every
+// command committed before the call. The node keeps serving meanwhile.
+func (n *Node) Backup(ctx context.Context, destination io.Writer) error {
+	if err := n.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	return n.database.writeStream(destination)
+}
+
+// BackupOffline writes the state machine of a stopped node, which may lack the
+// latest commands. It is the last resort of a cluster that has lost its quorum.
+func BackupOffline(config Config, destination io.Writer) error {
+	d, err := openDatabase(config)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.writeStream(destination), d.close())
+}
+
+// BackupSummary describes a valid backup.
+type BackupSummary struct {
+	// Index is the log index of the last command included.
+	Index       uint64
+	RecordCount int64
+}
+
+// VerifyBackup reads a backup to its end and checks its checksums.
+func VerifyBackup(source io.Reader) (BackupSummary, error) {
+	var summary BackupSummary
+	checkpoint, err := readStream(source, func(_, _ []byte) error {
+		summary.RecordCount++
+		return nil
+	})
+	summary.Index = checkpoint.GetIndex()
+	return summary, err
+}
+
+// Restore creates a new cluster of config.Peers from a backup. Run it on exactly
+// one node, and start all others with empty data directories: the new cluster
+// ignores nodes of the old one, and of any other restore.
+//
+// mark, unless nil, updates the restored state as if it were the command at
+// index. It need not be deterministic. After any error, the node cannot be
+// opened with part of the backup, and Restore can be repeated.
+func Restore(config Config, source io.Reader, mark func(tx Transaction, index uint64) error) error {
+	return initializeDatabase(config, func(d *database) error {
+		tables, original, err := d.stageStream(source)
+		if err != nil {
+			return err
+		}
+		checkpoint := core.NewInitialCheckpoint(rand.Uint64()|1, original.Index+restoreIndexGap, config.Peers)
+		// The restore is incomplete until the membership is committed with the mark.
+		if err := tables.install(&rpc.RaftCheckpoint{Index: checkpoint.Index, Term: checkpoint.Term}, &raftpb.HardState{}); err != nil {
+			return err
+		}
+		return d.updateState(checkpoint, pebble.Sync, func(tx Transaction) error {
+			if mark == nil {
+				return nil
+			}
+			return mark(tx, checkpoint.Index)
+		})
+	})
+}

@@ -1,0 +1,239 @@
+// Package core is the deterministic part of the center's consensus: Raft, the
+// restart gate, elections, reads and membership. Messages, ticks and storage
+// completions go in, and an Output comes out. It does no I/O, starts no
+// goroutine, and draws all randomness from Config.Seed.
+package core
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+// TickInterval is the intended time between calls to Core.Tick.
+const TickInterval = 50 * time.Millisecond
+
+// MaxMessageBytes bounds the entries of one message, unless it has only one.
+const MaxMessageBytes = 1 << 20
+
+const (
+	maxInflightMessages = 512
+	maxInflightBytes    = 32 << 20
+	maxApplyingBytes    = 8 << 20
+	maxUncommittedBytes = 128 << 20
+)
+
+// Config configures a Core.
+type Config struct {
+	Node uint32
+	// Peers are the nodes that the gate polls in addition to the stored members,
+	// which an empty disk lacks.
+	Peers []uint32
+	// Seed must differ at each start, because nonces are derived from it.
+	Seed uint64
+	// RetainedLogBytes is the size of the applied log that is kept for slow
+	// followers. Zero selects 32 MiB.
+	RetainedLogBytes int
+	// Logger may be nil.
+	Logger *slog.Logger
+	// DisableGate gives the plain library's behavior, which saves one election per
+	// restart but loses committed entries after a disk rollback. Set it only in
+	// tests that demonstrate that loss. See journal/restart-gate.md.
+	DisableGate bool
+}
+
+// Core is one node's consensus state. It is not safe for concurrent use. After
+// any sequence of calls, the shell must execute TakeOutput's result.
+type Core struct {
+	node    uint32
+	session uint64
+	random  *rand.Rand
+	logger  *slog.Logger
+	raft    *raft.RawNode
+	log     *stableLog
+	output  Output
+
+	// membership includes every change that has been output in a Batch.
+	membership *rpc.RaftMembership
+	// hardState is the latest one, which may not be durable yet.
+	hardState      *raftpb.HardState
+	pendingWrites  []pendingWrite
+	pendingBatches []pendingBatch
+	// offeredSnapshot is set while a MsgSnap is processed.
+	offeredSnapshot *Snapshot
+	lastProposal    uint64
+	foreignClusters map[uint32]uint64
+	// After promotionDelay ticks, a learner that has promotionIndex is promoted.
+	promotionDelay int
+	promotionIndex uint64
+
+	gate     gate
+	election election
+	reads    reads
+}
+
+// New starts a node from the content of its disk.
+func New(config Config, state State) (*Core, error) {
+	log, err := newStableLog(state, config.RetainedLogBytes)
+	if err != nil {
+		return nil, err
+	}
+	c := &Core{
+		node:            config.Node,
+		random:          rand.New(rand.NewPCG(config.Seed, uint64(config.Node))),
+		logger:          config.Logger,
+		log:             log,
+		membership:      state.Applied.GetMembership(),
+		hardState:       log.hardState,
+		foreignClusters: map[uint32]uint64{},
+	}
+	if c.logger == nil {
+		c.logger = slog.New(slog.DiscardHandler)
+	}
+	c.session = c.random.Uint64()
+	c.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        toRaftID(config.Node),
+		ElectionTick:              checkQuorumTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   log,
+		Applied:                   state.Applied.GetIndex(),
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             MaxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{c.logger},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start Raft: %w", err)
+	}
+	c.resetElectionTimer()
+	c.startGate(config)
+	return c, nil
+}
+
+// Tick advances the node's timers by TickInterval.
+func (c *Core) Tick() {
+	c.tickGate()
+	c.tickElection()
+	c.observeLeader()
+	c.tickReads()
+	c.promoteLearner()
+}
+
+// Step processes a message from an authenticated peer.
+func (c *Core) Step(m Message) {
+	if m.From == c.node || !c.checkCluster(m) {
+		return
+	}
+	switch {
+	case m.Poll != nil:
+		c.handlePoll(m.From, m.Poll)
+	case m.Reply != nil:
+		c.handleReply(m.From, m.Reply)
+	case m.Raft.GetFrom() != toRaftID(m.From) || !c.gate.admits(m.Raft):
+	case m.NeedsSnapshot():
+		c.stepSnapshot(m)
+	default:
+		c.stepRaft(m.Raft)
+	}
+	c.observeLeader()
+}
+
+// stepRaft passes a peer's message to the library, if its type is in use.
+func (c *Core) stepRaft(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgSnap,
+		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgReadIndexResp:
+	case raftpb.MsgHeartbeat:
+		if m.GetTerm() >= c.getTerm() && m.GetCommit() > c.log.getLastPosition().Index {
+			// The leader's Progress.Match is beyond this log, on which the library
+			// panics. Only a new term resets it. The gate's fence normally has.
+			c.raiseTerm(m.GetTerm() + 1)
+		}
+	case raftpb.MsgPreVote:
+		c.raiseTerm(max(m.GetTerm(), 1) - 1) // Invariant 1 in gate.go.
+	case raftpb.MsgPreVoteResp:
+		// The library also counts a delayed grant for the current term, which
+		// does not show that its sender has reached that term.
+		if !m.GetReject() && m.GetTerm() != c.getTerm()+1 {
+			return
+		}
+	case raftpb.MsgProp, raftpb.MsgReadIndex:
+		if !c.isLeader() || len(m.GetEntries()) == 0 {
+			return
+		}
+	default:
+		return
+	}
+	c.stepLibrary(m)
+	c.observeLeader()
+	if m.GetFrom() == c.election.leader && m.GetTerm() == c.election.term {
+		c.election.elapsed = 0
+	}
+}
+
+// stepLibrary steps a message whose rejection is equivalent to its loss.
+func (c *Core) stepLibrary(m *raftpb.Message) {
+	if err := c.raft.Step(m); err != nil {
+		c.logger.Debug("dropped a Raft message", "type", m.GetType(), "error", err)
+	}
+}
+
+// checkCluster rejects a message from another history, such as that of a node
+// whose disk predates a restore.
+func (c *Core) checkCluster(m Message) bool {
+	cluster := c.GetMembership().GetCluster()
+	if m.Cluster == cluster || m.Cluster == 0 || cluster == 0 {
+		return true
+	}
+	if c.foreignClusters[m.From] != m.Cluster {
+		c.foreignClusters[m.From] = m.Cluster
+		c.logger.Error("ignoring a center node of another cluster; after a restore, all other nodes must start with empty data directories",
+			"peer", m.From, "peer_cluster", m.Cluster, "cluster", cluster)
+	}
+	return false
+}
+
+func (c *Core) send(m Message) {
+	m.From, m.Cluster = c.node, c.GetMembership().GetCluster()
+	c.output.Messages = append(c.output.Messages, m)
+}
+
+// TakeOutput returns the work that has accumulated since the last call.
+func (c *Core) TakeOutput() Output {
+	c.processReady()
+	for c.startRead() {
+		c.processReady()
+	}
+	output := c.output
+	c.output = Output{}
+	return output
+}
+
+// GetStatus returns the node's current status.
+func (c *Core) GetStatus() Status {
+	status := Status{
+		HasLeader: c.hasLeader(),
+		IsLeader:  c.isLeader(),
+		Term:      c.hardState.GetTerm(),
+		Committed: c.hardState.GetCommit(),
+		Applied:   c.log.applied.GetIndex(),
+		Gated:     c.gate.phase != phaseOpen,
+		CaughtUp:  c.reads.caughtUp,
+	}
+	if status.HasLeader {
+		status.Leader = toNode(c.election.leader)
+	}
+	return status
+}

@@ -1,0 +1,152 @@
+package core
+
+// The library draws election timeouts from a global random source, so only a
+// leader's library instance is ticked. Other nodes use the seeded timer here.
+// No safety property depends on any of these timeouts.
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	heartbeatTicks = 2
+	// leaderTimeoutTicks without a message make a follower grant pre-votes.
+	leaderTimeoutTicks = 16
+	// electionJitterTicks bounds the further delay before it campaigns.
+	electionJitterTicks = 6
+	checkQuorumTicks    = 20
+	// staggerTicks separates the campaigns of nodes that lose a leader together.
+	staggerTicks = 2
+)
+
+type election struct {
+	// leader is a Raft ID. It and term are the last observed values.
+	leader, term     uint64
+	elapsed, timeout int
+	leaderlessTicks  int
+}
+
+func (c *Core) hasLeader() bool { return c.election.leader != raft.None }
+
+func (c *Core) isLeader() bool { return c.election.leader == toRaftID(c.node) }
+
+func (c *Core) getTerm() uint64 { return c.raft.BasicStatus().GetTerm() }
+
+func (c *Core) resetElectionTimer() {
+	c.election.elapsed = 0
+	c.election.timeout = leaderTimeoutTicks + 1 + c.random.IntN(electionJitterTicks)
+}
+
+// expediteElection shortens the timer when there is known to be no leader.
+// Voters other than the Raft ID excluded campaign in the order of their IDs.
+func (c *Core) expediteElection(excluded uint64) {
+	c.election.elapsed, c.election.timeout = 0, 1
+	for _, member := range c.membership.GetMembers() {
+		if member.Voter && member.Node < c.node && toRaftID(member.Node) != excluded {
+			c.election.timeout += staggerTicks
+		}
+	}
+}
+
+func (c *Core) tickElection() {
+	e := &c.election
+	if c.isLeader() {
+		c.raft.Tick()
+		return
+	}
+	if !c.hasLeader() {
+		e.leaderlessTicks++
+		if len(c.pendingWrites) > 0 {
+			return // Otherwise an fsync slower than the timeout prevents every election.
+		}
+	}
+	e.elapsed++
+	if c.hasLeader() && e.elapsed >= leaderTimeoutTicks {
+		c.forgetLeader()
+	}
+	if e.elapsed >= e.timeout {
+		c.startCampaign()
+	}
+}
+
+func (c *Core) startCampaign() {
+	// A pre-vote disturbs nobody, so it is retried soon. If it succeeds, the new
+	// term restores the full timeout.
+	c.election.elapsed, c.election.timeout = 0, electionJitterTicks+c.random.IntN(electionJitterTicks)
+	if c.gate.phase == phaseOpen && FindMember(c.membership, c.node).GetVoter() {
+		_ = c.raft.Campaign() // Stepping MsgHup returns no error.
+	}
+}
+
+func (c *Core) forgetLeader() {
+	c.stepLibrary(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	c.observeLeader()
+}
+
+// raiseTerm makes the node a follower in term, if that is above its own. A
+// leader campaigns again at once, since it probably has the longest log.
+func (c *Core) raiseTerm(term uint64) {
+	if term <= c.getTerm() {
+		return
+	}
+	wasLeader := c.isLeader()
+	c.stepLibrary(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	c.observeLeader()
+	if wasLeader {
+		c.startCampaign()
+	}
+}
+
+// observeLeader reacts to a change of the library's leader or term.
+func (c *Core) observeLeader() {
+	e := &c.election
+	status := c.raft.BasicStatus()
+	if status.Lead == e.leader && status.GetTerm() == e.term {
+		return
+	}
+	switch {
+	case c.isLeader() && status.Lead == raft.None:
+		// A fenced follower's response can depose a leader before the poll does.
+		e.elapsed, e.timeout = 0, staggerTicks
+	case status.Lead != raft.None || status.GetTerm() != e.term:
+		c.resetElectionTimer()
+	}
+	e.leader, e.term = status.Lead, status.GetTerm()
+	if c.hasLeader() {
+		e.leaderlessTicks = 0
+		c.logger.Info("the center has a leader", "leader", toNode(e.leader), "term", e.term)
+	}
+	c.abortRequests()
+}
+
+// abortRequests fails the proposals and repeats the read that may have been lost.
+func (c *Core) abortRequests() {
+	c.output.ProposalsAborted = c.lastProposal
+	c.reads.inflight = false
+}
+
+// ReportDisconnect reports that the connection from peer has closed. If peer is
+// the leader, an election starts without the usual timeout. A false report is
+// harmless: nodes that still hear the leader ignore the pre-vote.
+func (c *Core) ReportDisconnect(peer uint32) {
+	if peer != c.node && c.election.leader == toRaftID(peer) {
+		c.forgetLeader()
+		c.expediteElection(toRaftID(peer))
+	}
+}
+
+// ReportUnreachable reports that messages to peer were dropped.
+func (c *Core) ReportUnreachable(peer uint32) {
+	c.raft.ReportUnreachable(toRaftID(peer))
+	if c.election.leader == toRaftID(peer) {
+		c.abortRequests()
+	}
+}
+
+// IsElecting reports whether the leader was lost so recently that a request
+// should wait for its successor instead of failing.
+func (c *Core) IsElecting() bool {
+	const graceTicks = 6
+	return !c.hasLeader() && c.election.leaderlessTicks < graceTicks
+}

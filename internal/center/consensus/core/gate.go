@@ -1,0 +1,222 @@
+package core
+
+// The restart gate. A node cannot tell whether its disk was rolled back, so at
+// every start it recovers an upper bound on its earlier votes and
+// acknowledgments from its peers. Invariants:
+//
+//  1. No node reaches term T+1 before a majority has persisted T. Pre-votes and
+//     polls both keep this. So if M is the highest term in a complete round, the
+//     node has acknowledged nothing after term M, and voted in none after M+1.
+//  2. The floor comes from a round of peers that have persisted term M+1. They
+//     accept no more entries from a leader that holds one of the node's old
+//     acknowledgments, so every entry that those can commit is within the floor.
+//  3. The node votes only after term M+1, and neither votes for nor stands with
+//     a log behind the floor.
+//
+// models/gate checks these rules, and has a counterexample for each weakening.
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+const (
+	pollTicks        = 2
+	gateWarningTicks = 200
+)
+
+type gatePhase int
+
+const (
+	phaseObserve gatePhase = iota // learning the highest term
+	phaseFence                    // raising the peers to fenceTerm
+	phaseCatchUp                  // following a leader, with a log behind the floor
+	phaseOpen
+)
+
+type gate struct {
+	phase gatePhase
+	peers []uint32
+	ticks int
+	// membership is the latest one in any reply.
+	membership *rpc.RaftMembership
+	fenceTerm  uint64
+	floor      Position
+
+	// poll and replies are the current round.
+	poll    *rpc.GatePoll
+	replies map[uint32]*rpc.GateReply
+	// sessions are those of the last round in which every voter replied.
+	sessions map[uint32]uint64
+}
+
+func (g *gate) admits(m *raftpb.Message) bool {
+	if g.phase < phaseCatchUp {
+		return false
+	}
+	if m.GetType() != raftpb.MsgVote && m.GetType() != raftpb.MsgPreVote {
+		return true
+	}
+	candidate := Position{m.GetLogTerm(), m.GetIndex()}
+	return m.GetTerm() > g.fenceTerm && (g.phase == phaseOpen || !candidate.IsBehind(g.floor))
+}
+
+func (c *Core) startGate(config Config) {
+	if config.DisableGate {
+		c.gate.phase = phaseOpen
+		return
+	}
+	c.gate.peers = config.Peers
+	c.startRound(0)
+}
+
+func (c *Core) startRound(minTerm uint64) {
+	c.resetRound(minTerm)
+	c.sendPolls()
+}
+
+func (c *Core) resetRound(minTerm uint64) {
+	c.gate.poll = &rpc.GatePoll{Nonce: c.random.Uint64(), MinTerm: minTerm}
+	c.gate.replies = map[uint32]*rpc.GateReply{}
+}
+
+// sendPolls includes peers that have replied, because their gates may have opened since.
+func (c *Core) sendPolls() {
+	nodes := slices.Clone(c.gate.peers)
+	for _, member := range c.GetMembership().GetMembers() {
+		nodes = append(nodes, member.Node)
+	}
+	slices.Sort(nodes)
+	for _, node := range slices.Compact(nodes) {
+		if node != c.node {
+			c.send(Message{To: node, Poll: c.gate.poll})
+		}
+	}
+	c.handlePoll(c.node, c.gate.poll)
+}
+
+func (c *Core) tickGate() {
+	g := &c.gate
+	// Polls continue in phaseCatchUp while there is no leader: the floor may be
+	// an uncommitted entry whose only copy has been lost since.
+	if g.phase == phaseOpen || c.hasLeader() {
+		return
+	}
+	g.ticks++
+	if g.ticks%gateWarningTicks == 0 {
+		c.logger.Warn("the restart gate is waiting for replies from a majority of voters that have caught up, or from all voters",
+			"replied", slices.Sorted(maps.Keys(g.replies)),
+			"cluster_bootstrapped", c.GetMembership() != nil, "is_member", FindMember(c.GetMembership(), c.node) != nil)
+	}
+	if g.ticks%pollTicks == 0 {
+		c.sendPolls()
+	}
+}
+
+func (c *Core) handlePoll(from uint32, poll *rpc.GatePoll) {
+	c.raiseTerm(poll.MinTerm)
+	c.processReady()
+	c.runWhenDurable(func() {
+		last := c.log.getLastPosition()
+		reply := &rpc.GateReply{
+			Nonce: poll.Nonce, Session: c.session, Open: c.gate.phase == phaseOpen,
+			Term: c.log.hardState.GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
+			Membership: c.GetMembership(),
+		}
+		if from == c.node {
+			c.handleReply(from, reply)
+		} else {
+			c.send(Message{To: from, Reply: reply})
+		}
+	})
+}
+
+func (c *Core) handleReply(from uint32, reply *rpc.GateReply) {
+	g := &c.gate
+	if g.phase == phaseOpen || reply.Nonce != g.poll.Nonce {
+		return
+	}
+	g.replies[from] = reply
+	if reply.Membership.GetIndex() > g.membership.GetIndex() {
+		g.membership = reply.Membership
+	}
+	if g.replies[c.node] != nil && FindMember(c.GetMembership(), c.node) != nil {
+		c.evaluateRound()
+	}
+}
+
+// evaluateRound completes the round if its replies intersect every quorum in a
+// node that has lost nothing. A gated peer may have been rolled back too, so it
+// counts only if all voters reply.
+func (c *Core) evaluateRound() {
+	g := &c.gate
+	replies := []*rpc.GateReply{g.replies[c.node]}
+	sessions := map[uint32]uint64{}
+	voterCount, openCount := 0, 0
+	for _, member := range c.GetMembership().GetMembers() {
+		if !member.Voter {
+			continue
+		}
+		voterCount++
+		if reply := g.replies[member.Node]; reply != nil {
+			replies = append(replies, reply)
+			sessions[member.Node] = reply.Session
+			if reply.Open {
+				openCount++
+			}
+		}
+	}
+	switch {
+	case openCount > voterCount/2:
+		c.completeRound(replies)
+	case len(sessions) < voterCount:
+	case maps.Equal(sessions, g.sessions):
+		c.completeRound(replies)
+	default:
+		// An entry could have moved to a peer that had already replied, from one
+		// that then lost it. Two rounds with equal sessions exclude that.
+		g.sessions = sessions
+		c.startRound(g.poll.MinTerm)
+	}
+}
+
+func (c *Core) completeRound(replies []*rpc.GateReply) {
+	g := &c.gate
+	lowestTerm, highestTerm := replies[0].Term, replies[0].Term
+	var floor Position
+	for _, reply := range replies {
+		lowestTerm, highestTerm = min(lowestTerm, reply.Term), max(highestTerm, reply.Term)
+		if last := (Position{reply.LastTerm, reply.LastIndex}); floor.IsBehind(last) {
+			floor = last
+		}
+	}
+	if g.phase == phaseObserve {
+		g.phase, g.fenceTerm = phaseFence, highestTerm+1
+	}
+	switch {
+	case lowestTerm < g.fenceTerm-1:
+		c.startRound(g.fenceTerm - 1) // Invariant 1.
+	case lowestTerm < g.fenceTerm:
+		c.startRound(g.fenceTerm)
+	default:
+		g.phase, g.floor = phaseCatchUp, floor
+		c.resetRound(g.fenceTerm)
+		c.openGateIfCaughtUp()
+	}
+}
+
+func (c *Core) openGateIfCaughtUp() {
+	g := &c.gate
+	if g.phase != phaseCatchUp || c.log.getLastPosition().IsBehind(g.floor) {
+		return
+	}
+	g.phase = phaseOpen
+	c.logger.Info("the restart gate is open", "fence_term", g.fenceTerm, "floor_index", g.floor.Index)
+	if !c.hasLeader() {
+		c.expediteElection(0)
+	}
+}

@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/consensus/core"
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+// ErrInvalidChange means that a membership change was refused.
+var ErrInvalidChange = core.ErrInvalidChange
+
+// Status is a node's local view of the cluster.
+type Status struct {
+	core.Status
+	Node uint32
+	// Members ascend by node.
+	Members []Member
+}
+
+// Member is one node of the cluster.
+type Member struct {
+	Node    uint32
+	Address string
+	// Voter is false until a new member has caught up.
+	Voter bool
+	// Connected reports whether the member is this node, or has a connection to it.
+	Connected bool
+}
+
+// Status returns the node's current status without blocking.
+func (n *Node) Status() Status {
+	published := n.published.Load()
+	status := Status{Status: published.status, Node: n.config.Node}
+	for _, m := range published.membership.GetMembers() {
+		status.Members = append(status.Members, Member{m.Node, n.peers.resolveAddress(m.Node, published.membership), m.Voter, n.peers.isConnected(m.Node)})
+	}
+	return status
+}
+
+// AddMember adds node as a learner, or updates a member's address. The node may
+// be started before or after, with an empty data directory. It becomes a voter
+// by itself once it has caught up.
+func (n *Node) AddMember(ctx context.Context, node uint32, address string) error {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	}
+	return n.changeMembership(ctx, func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, error) {
+		member := core.FindMember(current, node)
+		if member.GetAddress() == address {
+			return nil, nil
+		}
+		return &rpc.RaftMemberChange{Member: &rpc.RaftMember{Node: node, Address: address, Voter: member.GetVoter()}}, nil
+	})
+}
+
+// RemoveMember removes node, if it is a member. It refuses if the remaining
+// voters that are connected would not be a majority.
+func (n *Node) RemoveMember(ctx context.Context, node uint32) error {
+	return n.changeMembership(ctx, func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, error) {
+		if core.FindMember(current, node) == nil {
+			return nil, nil
+		}
+		voterCount, connectedCount := 0, 0
+		for _, member := range current.Members {
+			if member.Voter && member.Node != node {
+				voterCount++
+				if n.peers.isConnected(member.Node) {
+					connectedCount++
+				}
+			}
+		}
+		if connectedCount <= voterCount/2 {
+			return nil, fmt.Errorf("%w: without node %d, %d of %d voters are connected, which is not a majority",
+				ErrInvalidChange, node, connectedCount, voterCount)
+		}
+		return &rpc.RaftMemberChange{Member: &rpc.RaftMember{Node: node}, Remove: true}, nil
+	})
+}
+
+// changePlanner returns the change to make, or nil if none is needed.
+type changePlanner func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, error)
+
+// changeMembership retries, because a leader silently discards a change while
+// another is in progress.
+func (n *Node) changeMembership(ctx context.Context, plan changePlanner) error {
+	const attemptCount, attemptTimeout = 5, 3 * time.Second
+	for range attemptCount {
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		err := n.attemptChange(attemptCtx, plan)
+		cancel()
+		isRetryable := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, core.ErrMembershipChanged) || errors.Is(err, ErrOutcomeUnknown)
+		if !isRetryable || ctx.Err() != nil {
+			return err
+		}
+	}
+	return ErrOutcomeUnknown
+}
+
+func (n *Node) attemptChange(ctx context.Context, plan changePlanner) error {
+	if err := n.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	current := n.published.Load().membership
+	change, err := plan(current)
+	if change == nil {
+		return err
+	}
+	change.BaseIndex = current.Index
+	r := newRequest(nil)
+	n.postEvent(func() {
+		id, err := n.loop.core.ProposeChange(change)
+		n.loop.trackProposal(r, id, err)
+	})
+	_, err = n.awaitRequest(ctx, r)
+	return err
+}

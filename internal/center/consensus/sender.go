@@ -1,0 +1,189 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/center/consensus/core"
+	"fogsum.example/fogsum/internal/pki"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/transport"
+)
+
+const (
+	sendQueueLength    = 4096
+	reopenDelay        = 20 * time.Millisecond
+	snapshotRetryDelay = 500 * time.Millisecond
+)
+
+// sender keeps a Deliver stream open to one peer.
+type sender struct {
+	node                *Node
+	peer                uint32
+	address, ownAddress string
+	connection          *grpc.ClientConn
+	messages            chan core.Message
+	running             context.Context
+	stop                context.CancelFunc
+	// cancelSnapshot belongs to the event loop, and may be nil.
+	cancelSnapshot context.CancelFunc
+}
+
+func newSender(n *Node, peer uint32, address, ownAddress string) (*sender, error) {
+	connection, err := transport.Dial(n.config.Host, n.config.TLS, address, pki.Identity{Role: pki.RoleCenter, Node: peer})
+	if err != nil {
+		return nil, err
+	}
+	s := &sender{
+		node: n, peer: peer, address: address, ownAddress: ownAddress,
+		connection: connection, messages: make(chan core.Message, sendQueueLength),
+	}
+	s.running, s.stop = context.WithCancel(n.database.health)
+	return s, nil
+}
+
+func (s *sender) enqueue(m core.Message) bool {
+	select {
+	case s.messages <- m:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *sender) run() {
+	defer func() { _ = s.connection.Close() }() // Only a second Close fails.
+	for isFirst := true; ; isFirst = false {
+		opened, err := s.runStream()
+		if s.running.Err() != nil {
+			return
+		}
+		if opened || isFirst {
+			s.node.logger.Info("no connection to a center node", "peer", s.peer, "address", s.address, "error", err)
+		}
+		droppedCount := len(s.messages)
+		for range droppedCount {
+			<-s.messages
+		}
+		if opened || droppedCount > 0 {
+			s.node.postEvent(func() { s.node.loop.core.ReportUnreachable(s.peer) })
+		}
+		time.Sleep(reopenDelay)
+	}
+}
+
+// runStream sends messages until the stream fails. gRPC refuses a new stream at
+// once while its own reconnection is backing off.
+func (s *sender) runStream() (opened bool, err error) {
+	ctx, cancel := context.WithCancelCause(s.running)
+	defer cancel(nil)
+	stream, err := rpc.NewRaftClient(s.connection).Deliver(ctx)
+	if err != nil {
+		return false, err
+	}
+	// Only a receive notices the failure of an idle stream.
+	go func() { cancel(stream.RecvMsg(&rpc.RaftReceipt{})) }()
+	batch := &rpc.RaftBatch{SenderAddress: s.ownAddress}
+	for {
+		// After io.EOF, the receive reports the cause.
+		if err := stream.Send(batch); err != nil && !errors.Is(err, io.EOF) {
+			return true, err
+		}
+		select {
+		case <-ctx.Done():
+			return true, context.Cause(ctx)
+		case first := <-s.messages:
+			if batch, err = s.encodeQueued(first); err != nil {
+				return true, err
+			}
+		}
+	}
+}
+
+// encodeQueued encodes m and the messages behind it as one batch.
+func (s *sender) encodeQueued(m core.Message) (*rpc.RaftBatch, error) {
+	batch := &rpc.RaftBatch{}
+	for size := 0; ; m = <-s.messages {
+		encoded, err := encodeMessage(m)
+		if err != nil {
+			return nil, err
+		}
+		batch.Messages = append(batch.Messages, encoded)
+		if size += encoded.SizeVT(); size >= core.MaxMessageBytes || len(s.messages) == 0 {
+			return batch, nil
+		}
+	}
+}
+
+func encodeMessage(m core.Message) (encoded *rpc.RaftMessage, err error) {
+	encoded = &rpc.RaftMessage{Cluster: m.Cluster, Poll: m.Poll, Reply: m.Reply}
+	if m.Raft != nil {
+		encoded.Raft, err = proto.Marshal(m.Raft)
+	}
+	return encoded, err
+}
+
+// startSnapshot cancels any transfer in progress, which an earlier term requested.
+func (s *sender) startSnapshot(m core.Message) {
+	if s.cancelSnapshot != nil {
+		s.cancelSnapshot()
+	}
+	ctx, cancel := context.WithCancel(s.running)
+	s.cancelSnapshot = cancel
+	s.node.peers.goroutines.Go(func() {
+		err := s.sendSnapshot(ctx, m)
+		if err != nil && ctx.Err() == nil {
+			s.node.logger.Warn("cannot send a snapshot", "peer", s.peer, "error", err)
+			select { // Each attempt reads the whole state machine.
+			case <-time.After(snapshotRetryDelay):
+			case <-ctx.Done():
+			}
+		}
+		s.node.postEvent(func() {
+			if ctx.Err() == nil || s.running.Err() != nil {
+				s.node.loop.core.ReportSnapshot(s.peer, err == nil)
+			}
+			cancel()
+		})
+	})
+}
+
+func (s *sender) sendSnapshot(ctx context.Context, m core.Message) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	encoded, err := encodeMessage(m)
+	if err != nil {
+		return err
+	}
+	stream, err := rpc.NewRaftClient(s.connection).InstallSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	if err = stream.Send(&rpc.RaftSnapshotChunk{Message: encoded}); err == nil {
+		err = s.node.database.writeStream(chunkWriter{stream})
+	}
+	if err == nil || errors.Is(err, io.EOF) {
+		_, err = stream.CloseAndRecv()
+	}
+	return err
+}
+
+type chunkWriter struct {
+	stream rpc.Raft_InstallSnapshotClient
+}
+
+func (w chunkWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, core.MaxMessageBytes) {
+		if err := w.stream.Send(&rpc.RaftSnapshotChunk{Data: bytes.Clone(chunk)}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}

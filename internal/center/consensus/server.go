@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/center/consensus/core"
+	"fogsum.example/fogsum/internal/pki"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/transport"
+)
+
+var errServerStopped = status.Error(codes.Unavailable, ErrStopped.Error())
+
+// Register adds the Raft service to a server from transport.NewServer. Its
+// streams end when Run returns.
+func (n *Node) Register(server *grpc.Server) { rpc.RegisterRaftServer(server, raftServer{node: n}) }
+
+type raftServer struct {
+	rpc.UnimplementedRaftServer
+	node *Node
+}
+
+// serve authenticates a center node, and runs receive until it returns or the
+// node stops. Only the return of a handler interrupts its pending receive.
+func (s raftServer) serve(stream grpc.ServerStream, receive func(peer uint32) error) error {
+	peer, err := transport.RequireRole(stream.Context(), pki.RoleCenter)
+	if err != nil {
+		return err
+	}
+	result := make(chan error, 1)
+	go func() { result <- receive(peer) }()
+	select {
+	case err := <-result:
+		if err != nil {
+			return err
+		}
+		return stream.SendMsg(&rpc.RaftReceipt{})
+	case <-s.node.stopped:
+		return errServerStopped
+	}
+}
+
+func (s raftServer) Deliver(stream rpc.Raft_DeliverServer) error {
+	return s.serve(stream, func(peer uint32) error {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		defer s.node.peers.addInbound(peer, batch.SenderAddress)()
+		for ; err == nil; batch, err = stream.Recv() {
+			if err := s.stepBatch(peer, batch); err != nil {
+				return err
+			}
+		}
+		return err
+	})
+}
+
+func (s raftServer) stepBatch(peer uint32, batch *rpc.RaftBatch) (err error) {
+	messages := make([]core.Message, len(batch.Messages))
+	for i, encoded := range batch.Messages {
+		if messages[i], err = s.decodeMessage(peer, encoded); err != nil {
+			return err
+		}
+	}
+	if !s.node.postEvent(func() {
+		for _, m := range messages {
+			s.node.loop.core.Step(m)
+		}
+	}) {
+		return errServerStopped
+	}
+	return nil
+}
+
+func (s raftServer) decodeMessage(peer uint32, encoded *rpc.RaftMessage) (core.Message, error) {
+	m := core.Message{From: peer, To: s.node.config.Node, Cluster: encoded.GetCluster(), Poll: encoded.GetPoll(), Reply: encoded.GetReply()}
+	if m.Poll == nil && m.Reply == nil {
+		m.Raft = &raftpb.Message{}
+		if err := proto.Unmarshal(encoded.GetRaft(), m.Raft); err != nil {
+			return m, status.Errorf(codes.InvalidArgument, "field raft: %v", err)
+		}
+	}
+	return m, nil
+}
+
+func (s raftServer) InstallSnapshot(stream rpc.Raft_InstallSnapshotServer) error {
+	return s.serve(stream, func(peer uint32) error {
+		if !s.node.receivingSnapshot.CompareAndSwap(false, true) {
+			return status.Error(codes.Unavailable, "another snapshot is being received")
+		}
+		defer s.node.receivingSnapshot.Store(false)
+		first, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		m, err := s.decodeMessage(peer, first.Message)
+		if err != nil {
+			return err
+		}
+		tables, checkpoint, err := s.node.database.stageStream(&chunkReader{stream: stream})
+		if err != nil {
+			s.node.logger.Warn("cannot receive a snapshot", "peer", peer, "error", err)
+			return err
+		}
+		m.Snapshot = &core.Snapshot{Checkpoint: checkpoint, Data: tables}
+		if !s.node.postEvent(func() { s.node.loop.stepSnapshot(m, tables) }) {
+			return errServerStopped
+		}
+		return nil
+	})
+}
+
+type chunkReader struct {
+	stream rpc.Raft_InstallSnapshotServer
+	unread []byte
+}
+
+func (r *chunkReader) Read(buffer []byte) (int, error) {
+	for len(r.unread) == 0 {
+		chunk, err := r.stream.Recv()
+		if err != nil {
+			return 0, err
+		}
+		r.unread = chunk.Data
+	}
+	n := copy(buffer, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}

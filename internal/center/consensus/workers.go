@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"fogsum.example/fogsum/internal/center/consensus/core"
+)
+
+// runLogWriter commits all writes that queue up during one fsync with the next.
+func (n *Node) runLogWriter(ctx context.Context) error {
+	return n.writes.consume(ctx, func(writes []core.Write) error {
+		for len(writes) > 0 {
+			if writes[0].Snapshot != nil {
+				if err := n.installSnapshot(writes[0]); err != nil {
+					return err
+				}
+			}
+			count := 1
+			for count < len(writes) && writes[count].Snapshot == nil {
+				count++
+			}
+			if err := n.writer.commitWrites(writes[:count]); err != nil {
+				return fmt.Errorf("write the log: %w", err)
+			}
+			n.postEvent(func() {
+				for range count {
+					n.loop.core.CompleteWrite()
+				}
+			})
+			writes = writes[count:]
+		}
+		return nil
+	})
+}
+
+// installSnapshot blocks the log writer while the applier, after its earlier
+// batches, replaces the log and the state machine.
+func (n *Node) installSnapshot(write core.Write) error {
+	checkpoint, installed := write.Snapshot.Checkpoint, make(chan struct{})
+	n.applies.push(func() error {
+		if err := write.Snapshot.Data.(*stagedTables).install(checkpoint, write.HardState); err != nil {
+			return fmt.Errorf("install snapshot %d: %w", checkpoint.Index, err)
+		}
+		if err := n.machine.Reload(n.Reader()); err != nil {
+			return fmt.Errorf("load snapshot %d: %w", checkpoint.Index, err)
+		}
+		n.machine.Committed(checkpoint.Index)
+		n.logger.Info("installed a snapshot", "index", checkpoint.Index)
+		close(installed)
+		return nil
+	})
+	select {
+	case <-installed:
+		n.writer.compactedIndex, n.writer.lastIndex = checkpoint.Index, checkpoint.Index
+		return nil
+	case <-n.stopped:
+		return ErrStopped
+	}
+}
+
+func (n *Node) runApplier(ctx context.Context) error {
+	return n.applies.consume(ctx, func(jobs []func() error) error {
+		for _, job := range jobs {
+			if err := job(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// applyBatch applies batch in one transaction. requests[i] is the local proposal
+// of batch.Commands[i], or nil.
+func (n *Node) applyBatch(batch core.Batch, requests []*request) error {
+	var results []any
+	err := n.database.updateState(batch.Checkpoint, pebble.NoSync, func(tx Transaction) (err error) {
+		results, err = ApplyCommands(n.machine, tx, batch.Commands)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	n.machine.Committed(batch.Checkpoint.Index)
+	n.postEvent(n.loop.core.CompleteBatch)
+	for i, r := range requests {
+		if r != nil {
+			r.resolve(results[i], batch.Commands[i].Err)
+		}
+	}
+	return nil
+}
+
+// ApplyCommands passes commands, other than membership changes, to machine, and
+// returns one result for each.
+func ApplyCommands(machine StateMachine, tx Transaction, commands []core.Command) (results []any, err error) {
+	results = make([]any, len(commands))
+	for i, command := range commands {
+		if command.Data == nil {
+			continue
+		}
+		if results[i], err = machine.Apply(tx, command.Index, command.Data); err != nil {
+			return nil, fmt.Errorf("apply log entry %d: %w", command.Index, err)
+		}
+	}
+	return results, nil
+}
