@@ -4,9 +4,12 @@ package keys
 
 import (
 	"crypto/ecdh"
+	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
 	"io"
+
+	"fogsum.example/fogsum/internal/curve"
 )
 
 // Size is the length in bytes of public keys, private keys and symmetric keys.
@@ -72,13 +75,20 @@ func (p *Private) Agree(peer Public) (Secret, error) {
 }
 
 // AgreeAll returns the secret shared with each of peers. It fails if any peer
-// has low order.
+// has low order. It is much faster than Agree on processors with AVX-512 IFMA.
 func (p *Private) AgreeAll(peers []Public) ([]Secret, error) {
-	secrets := make([]Secret, len(peers))
+	secrets, ok := curve.ComputeSharedSecrets[Secret]([Size]byte(p.Bytes()), peers)
+	if !ok {
+		secrets = make([]Secret, len(peers))
+	}
+	// A zero secret has not been computed, or else Agree returns its error.
+	var zero Secret
 	for index, peer := range peers {
-		var err error
-		if secrets[index], err = p.Agree(peer); err != nil {
-			return nil, err
+		if subtle.ConstantTimeCompare(secrets[index][:], zero[:]) == 1 {
+			var err error
+			if secrets[index], err = p.Agree(peer); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return secrets, nil

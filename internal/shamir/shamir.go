@@ -55,11 +55,15 @@ func ExtendShares[E any](group Group[E], shares []E, extraCount int) (secret E, 
 }
 
 // ComputeCoefficients returns the Lagrange coefficients at zero as integers:
-// denominator * f(0) is the sum of numerators[k] * shares[k].Value. The indexes
+// denominator * f(0) is the sum of numerators[k] * f(indexes[k]+1). The indexes
 // must be distinct. The denominator is positive.
-func ComputeCoefficients[E any](shares []Share[E]) (numerators []*big.Int, denominator *big.Int) {
-	weights := computeParityWeights(append(listCoordinates(shares), 0))
-	numerators, denominator = weights[:len(shares)], weights[len(shares)]
+func ComputeCoefficients(indexes []int) (numerators []*big.Int, denominator *big.Int) {
+	coordinates := make([]int, len(indexes)+1) // The last one is 0.
+	for position, index := range indexes {
+		coordinates[position] = index + 1
+	}
+	weights := computeParityWeights(coordinates)
+	numerators, denominator = weights[:len(indexes)], weights[len(indexes)]
 	for _, numerator := range numerators {
 		numerator.Neg(numerator)
 	}
@@ -67,7 +71,7 @@ func ComputeCoefficients[E any](shares []Share[E]) (numerators []*big.Int, denom
 }
 
 func listCoordinates[E any](shares []Share[E]) []int {
-	coordinates := make([]int, len(shares), len(shares)+1)
+	coordinates := make([]int, len(shares))
 	for position, share := range shares {
 		coordinates[position] = share.Index + 1
 	}

@@ -44,11 +44,11 @@ func TestSharingAndInterpolationMatchThePolynomial(t *testing.T) {
 			if secret != values[0] || !slices.Equal(extraShares, values[threshold+1:]) {
 				t.Fatalf("%d of %d: ExtendShares differs from the polynomial", threshold, size)
 			}
-			shares := drawShares(random, values, threshold)
-			numerators, denominator := ComputeCoefficients(shares)
+			indexes := random.Perm(size)[:threshold]
+			numerators, denominator := ComputeCoefficients(indexes)
 			var sum int64
-			for position, share := range shares {
-				sum = group.Add(sum, multiplyByInteger(group, share.Value, numerators[position]))
+			for position, index := range indexes {
+				sum = group.Add(sum, multiplyByInteger(group, values[index+1], numerators[position]))
 			}
 			if denominator.Sign() <= 0 || sum != multiplyByInteger(group, secret, denominator) {
 				t.Fatalf("%d of %d: coefficients do not interpolate the secret", threshold, size)

@@ -2,9 +2,11 @@ package elgamal
 
 import (
 	"fmt"
+	"slices"
 
 	"filippo.io/edwards25519"
 
+	"fogsum.example/fogsum/internal/curve"
 	"fogsum.example/fogsum/internal/scheme"
 )
 
@@ -21,13 +23,31 @@ func (a *aggregator) Add(report, offsets []byte) error {
 	if err := a.checkOffsets(offsets); err != nil {
 		return err
 	}
-	point, err := decodePoint(report)
+	point, err := curve.DecodePoint(report)
 	if err != nil {
 		return fmt.Errorf("report: %w", err)
 	}
 	a.ciphertext.Add(&a.ciphertext, &point)
 	a.addOffsets(offsets)
 	return nil
+}
+
+func (a *aggregator) AddAll(contributions []scheme.Contribution) (malformed []int) {
+	// The report stays nil, and so is malformed too, if its offsets are malformed.
+	reports := make([][]byte, len(contributions))
+	for index, contribution := range contributions {
+		if a.checkOffsets(contribution.Offsets) == nil {
+			reports[index] = contribution.Report
+		}
+	}
+	sum, malformed := curve.SumPoints(reports)
+	a.ciphertext.Add(&a.ciphertext, sum)
+	for index, contribution := range contributions {
+		if _, isMalformed := slices.BinarySearch(malformed, index); !isMalformed {
+			a.addOffsets(contribution.Offsets)
+		}
+	}
+	return malformed
 }
 
 func (a *aggregator) addOffsets(offsets []byte) {
@@ -51,7 +71,7 @@ func (a *aggregator) checkOffsets(offsets []byte) error {
 }
 
 func (a *aggregator) Bytes() []byte {
-	encoded := append(make([]byte, 0, pointSize+len(a.offsets)*scalarSize), a.ciphertext.Bytes()...)
+	encoded := append(make([]byte, 0, curve.PointSize+len(a.offsets)*scalarSize), a.ciphertext.Bytes()...)
 	for index := range a.offsets {
 		encoded = append(encoded, a.offsets[index].reduce().Bytes()...)
 	}
@@ -60,12 +80,12 @@ func (a *aggregator) Bytes() []byte {
 
 // decodeAggregate is the inverse of aggregator.Bytes.
 func (e *epoch) decodeAggregate(encoded []byte) (ciphertext edwards25519.Point, offsets []edwards25519.Scalar, err error) {
-	if err := scheme.CheckSize("aggregate", encoded, pointSize+e.Sizes().Offsets); err != nil {
+	if err := scheme.CheckSize("aggregate", encoded, curve.PointSize+e.Sizes().Offsets); err != nil {
 		return ciphertext, nil, err
 	}
-	if ciphertext, err = decodePoint(encoded[:pointSize]); err != nil {
+	if ciphertext, err = curve.DecodePoint(encoded[:curve.PointSize]); err != nil {
 		return ciphertext, nil, fmt.Errorf("aggregate: %w", err)
 	}
-	offsets, err = decodeScalars("aggregate", encoded[pointSize:], e.Params.OffsetCount())
+	offsets, err = decodeScalars("aggregate", encoded[curve.PointSize:], e.Params.OffsetCount())
 	return ciphertext, offsets, err
 }

@@ -5,6 +5,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"fogsum.example/fogsum/internal/curve"
 	"fogsum.example/fogsum/internal/scheme"
 	"fogsum.example/fogsum/internal/scheme/masking"
 	"fogsum.example/fogsum/internal/slotset"
@@ -20,7 +21,7 @@ type decrypter struct {
 // NewDecrypter builds the process-wide logarithm table on first use, so that no
 // total waits for it.
 func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, error) {
-	scale := reduceScalar(e.DeriveScale(secrets.Scale))
+	scale := curve.ReduceScalar(e.DeriveScale(secrets.Scale))
 	return &decrypter{
 		context:      e.Params.Context,
 		pads:         e.DeriveCenterPads(secrets.Meters),
@@ -34,7 +35,7 @@ func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []by
 	if err := d.pads.Visit(included, func(pad *masking.Pad) { padSum.add((*[scalarSize]byte)(pad)) }); err != nil {
 		return 0, err
 	}
-	point, err := decodePoint(unmasked)
+	point, err := curve.DecodePoint(unmasked)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", scheme.ErrUndecodable, err)
 	}

@@ -13,9 +13,11 @@ package elgamal
 import (
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"filippo.io/edwards25519"
 
+	"fogsum.example/fogsum/internal/curve"
 	"fogsum.example/fogsum/internal/scheme"
 	"fogsum.example/fogsum/internal/scheme/masking"
 	"fogsum.example/fogsum/internal/slotset"
@@ -23,6 +25,7 @@ import (
 
 type epoch struct {
 	masking.Deriver
+	caches [2]atomic.Pointer[intervalCache]
 }
 
 // NewEpoch returns the scheme for params.
@@ -30,12 +33,12 @@ func NewEpoch(params scheme.Params) (scheme.Epoch, error) {
 	if err := params.Validate(); err != nil {
 		return nil, err
 	}
-	reduce := func(material masking.Material) masking.Pad { return masking.Pad(reduceScalar(material).Bytes()) }
+	reduce := func(material masking.Material) masking.Pad { return masking.Pad(curve.ReduceScalar(material).Bytes()) }
 	return &epoch{Deriver: masking.Deriver{Params: &params, Reduce: reduce}}, nil
 }
 
 func (e *epoch) Sizes() scheme.Sizes {
-	return scheme.Sizes{Offsets: e.Params.OffsetCount() * scalarSize, Report: pointSize, Response: pointSize}
+	return scheme.Sizes{Offsets: e.Params.OffsetCount() * scalarSize, Report: curve.PointSize, Response: curve.PointSize}
 }
 
 // SetUpMeter returns the state s || e + k.
@@ -56,7 +59,7 @@ func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, 
 	for index := range offsetValues {
 		offsets = append(offsets, offsetValues[index].Bytes()...)
 	}
-	return slices.Concat(reduceScalar(e.DeriveScale(secrets.Scale)).Bytes(), key.Bytes()), offsets, nil
+	return slices.Concat(curve.ReduceScalar(e.DeriveScale(secrets.Scale)).Bytes(), key.Bytes()), offsets, nil
 }
 
 // Encrypt is deterministic.

@@ -3,8 +3,11 @@ package elgamal
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"sync/atomic"
 
 	"filippo.io/edwards25519"
+
+	"fogsum.example/fogsum/internal/curve"
 )
 
 const intervalPointLabel = "fogsum/v1/interval-point"
@@ -16,14 +19,39 @@ func hashToPoint(context [32]byte, interval uint32) *edwards25519.Point {
 	prefix = binary.BigEndian.AppendUint32(prefix, interval)
 	for counter := uint32(0); ; counter++ {
 		candidate := sha256.Sum256(binary.BigEndian.AppendUint32(prefix, counter))
-		point, err := decodePoint(candidate[:])
+		point, err := curve.DecodePoint(candidate[:])
 		if err == nil && point.MultByCofactor(&point).Equal(identity) == 0 {
 			return &point
 		}
 	}
 }
 
-// multiplyIntervalPoint returns secret*H in constant time.
+// tableUseCount is the number of multiplications by one H after which its table
+// is built. A lone meter makes at most two, so only the simulated meters that
+// share an epoch pay for a table. See journal/meter-encryption.md.
+const tableUseCount = 16
+
+// intervalCache holds the public precomputation for one interval.
+type intervalCache struct {
+	interval uint32
+	point    *edwards25519.Point
+	useCount atomic.Uint32
+	table    atomic.Pointer[curve.Table]
+}
+
+// multiplyIntervalPoint returns secret*H in a time that does not depend on secret.
 func (e *epoch) multiplyIntervalPoint(interval uint32, secret *edwards25519.Scalar) *edwards25519.Point {
-	return new(edwards25519.Point).ScalarMult(secret, hashToPoint(e.Params.Context, interval))
+	entry := &e.caches[interval%uint32(len(e.caches))]
+	cache := entry.Load()
+	if cache == nil || cache.interval != interval {
+		cache = &intervalCache{interval: interval, point: hashToPoint(e.Params.Context, interval)}
+		entry.Store(cache)
+	}
+	if table := cache.table.Load(); table != nil {
+		return table.Multiply(secret)
+	}
+	if cache.useCount.Add(1) == tableUseCount {
+		cache.table.Store(curve.NewTable(cache.point))
+	}
+	return new(edwards25519.Point).ScalarMult(secret, cache.point)
 }

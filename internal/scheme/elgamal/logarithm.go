@@ -12,7 +12,8 @@ import (
 	"sync"
 
 	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
+
+	"fogsum.example/fogsum/internal/curve"
 )
 
 const (
@@ -122,27 +123,9 @@ func multiplyBase(factor int64) *edwards25519.Point {
 // computeFingerprints returns the low 64 bits of each point's affine y coordinate.
 func computeFingerprints(points []edwards25519.Point) []uint64 {
 	fingerprints := make([]uint64, len(points))
-	for position, inverse := range invertDenominators(points) {
+	for position, inverse := range curve.InvertDenominators(points) {
 		_, y, _, _ := points[position].ExtendedCoordinates()
 		fingerprints[position] = binary.LittleEndian.Uint64(y.Multiply(y, &inverse).Bytes())
 	}
 	return fingerprints
-}
-
-// invertDenominators returns 1/Z for each point, with one field inversion.
-func invertDenominators(points []edwards25519.Point) []field.Element {
-	inverses := make([]field.Element, len(points))
-	product := new(field.Element).One()
-	for position := range points {
-		_, _, z, _ := points[position].ExtendedCoordinates()
-		inverses[position].Set(product)
-		product.Multiply(product, z)
-	}
-	product.Invert(product)
-	for position := len(points) - 1; position >= 0; position-- {
-		_, _, z, _ := points[position].ExtendedCoordinates()
-		inverses[position].Multiply(&inverses[position], product)
-		product.Multiply(product, z)
-	}
-	return inverses
 }

@@ -3,44 +3,25 @@ package elgamal
 import (
 	"encoding/binary"
 	"fmt"
-	"math/big"
 	"math/bits"
-	"slices"
 
 	"filippo.io/edwards25519"
 
+	"fogsum.example/fogsum/internal/curve"
 	"fogsum.example/fogsum/internal/scheme"
 )
 
 const scalarSize = 32
 
-var (
-	groupOrder, _ = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
-
-	// int64Bias is 2^63.
-	int64Bias = reduceScalar([64]byte{7: 0x80})
-)
-
-// reduceScalar reduces a little-endian integer modulo the group order.
-func reduceScalar(wide [64]byte) *edwards25519.Scalar {
-	// SetUniformBytes fails only if the length is not 64.
-	scalar, _ := new(edwards25519.Scalar).SetUniformBytes(wide[:])
-	return scalar
-}
+// int64Bias is 2^63.
+var int64Bias = curve.ReduceScalar([64]byte{7: 0x80})
 
 // convertInt64 returns value as a scalar, without branching on its sign.
 func convertInt64(value int64) *edwards25519.Scalar {
 	var wide [64]byte
 	binary.LittleEndian.PutUint64(wide[:], uint64(value)+1<<63)
-	scalar := reduceScalar(wide)
+	scalar := curve.ReduceScalar(wide)
 	return scalar.Subtract(scalar, int64Bias)
-}
-
-// convertInteger returns a public integer as a scalar.
-func convertInteger(value *big.Int) *edwards25519.Scalar {
-	var wide [64]byte
-	slices.Reverse(new(big.Int).Mod(value, groupOrder).FillBytes(wide[:scalarSize]))
-	return reduceScalar(wide)
 }
 
 func decodeScalars(name string, encoded []byte, count int) ([]edwards25519.Scalar, error) {
@@ -72,7 +53,7 @@ func (s *scalarSum) reduce() *edwards25519.Scalar {
 	for index, word := range s {
 		binary.LittleEndian.PutUint64(wide[8*index:], word)
 	}
-	return reduceScalar(wide)
+	return curve.ReduceScalar(wide)
 }
 
 // scalarGroup is the shamir.Group of scalars.

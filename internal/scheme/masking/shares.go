@@ -2,6 +2,7 @@ package masking
 
 import (
 	"fmt"
+	"math/big"
 	"slices"
 
 	"fogsum.example/fogsum/internal/scheme"
@@ -19,13 +20,21 @@ func ComputeOffsets[E any](group shamir.Group[E], padValues []E, threshold int) 
 	return mask, offsets
 }
 
-// SelectResponses returns the first params.Threshold responses.
-func SelectResponses(params *scheme.Params, responses []scheme.Response) ([]scheme.Response, error) {
+// ComputeCoefficients returns shamir.ComputeCoefficients for the holders of the
+// first params.Threshold responses.
+func ComputeCoefficients(params *scheme.Params, responses []scheme.Response) (numerators []*big.Int, denominator *big.Int, err error) {
 	if len(responses) < params.Threshold {
-		return nil, fmt.Errorf("%d responses are fewer than the threshold of %d", len(responses), params.Threshold)
+		return nil, nil, fmt.Errorf("%d responses are fewer than the threshold of %d", len(responses), params.Threshold)
 	}
-	responses = responses[:params.Threshold]
-	return responses, checkHolders(params, responses)
+	if err := checkHolders(params, responses[:params.Threshold]); err != nil {
+		return nil, nil, err
+	}
+	holders := make([]int, params.Threshold)
+	for position := range holders {
+		holders[position] = responses[position].Holder
+	}
+	numerators, denominator = shamir.ComputeCoefficients(holders)
+	return numerators, denominator, nil
 }
 
 // FindFaultyHolders implements the method of scheme.Epoch. decodeShare returns

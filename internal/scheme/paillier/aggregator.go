@@ -5,7 +5,6 @@ import (
 
 	"fogsum.example/fogsum/internal/scheme"
 	"fogsum.example/fogsum/internal/scheme/masking"
-	"fogsum.example/fogsum/internal/shamir"
 )
 
 // encodeReport encodes a report or an aggregate, which have the same layout.
@@ -57,6 +56,15 @@ func (a *aggregator) Add(report, offsets []byte) error {
 	return nil
 }
 
+func (a *aggregator) AddAll(contributions []scheme.Contribution) (malformed []int) {
+	for index, contribution := range contributions {
+		if a.Add(contribution.Report, contribution.Offsets) != nil {
+			malformed = append(malformed, index)
+		}
+	}
+	return malformed
+}
+
 func (a *aggregator) Bytes() []byte {
 	square := a.epoch.key.square
 	ciphertext := square.computeRadixPower(a.count + 1)
@@ -70,20 +78,18 @@ func (e *epoch) Unmask(_ uint32, aggregate []byte, responses []scheme.Response) 
 	if err != nil {
 		return nil, err
 	}
-	if responses, err = masking.SelectResponses(e.Params, responses); err != nil {
+	numerators, denominator, err := masking.ComputeCoefficients(e.Params, responses)
+	if err != nil {
 		return nil, err
 	}
-	shares := make([]shamir.Share[element], len(responses))
+	responses = responses[:len(numerators)]
+	var sum element
 	for position, response := range responses {
-		shares[position].Index = response.Holder
-		if shares[position].Value, err = e.decodeShare(response, offsets); err != nil {
+		share, err := e.decodeShare(response, offsets)
+		if err != nil {
 			return nil, fmt.Errorf("holder %d: %w", response.Holder, err)
 		}
-	}
-	numerators, denominator := shamir.ComputeCoefficients(shares)
-	var sum element
-	for position, share := range shares {
-		sum = sum.add(share.Value.multiply(convertInteger(numerators[position])))
+		sum = sum.add(share.multiply(convertInteger(numerators[position])))
 	}
 	mask := e.key.encodePlaintext(sum.multiply(convertInteger(denominator).invert()))
 	e.key.square.multiply(&ciphertext, &ciphertext, &e.key.square.radixSquared)

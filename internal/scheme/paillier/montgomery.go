@@ -47,7 +47,8 @@ func (r *residue) isLess(other *residue) bool {
 }
 
 type modulus struct {
-	value residue
+	value  residue
+	digits digitVector
 	// negatedInverse is -1/value modulo 2^64.
 	negatedInverse uint64
 	// radix and radixSquared are R and R^2 modulo value.
@@ -57,16 +58,26 @@ type modulus struct {
 // newModulus prepares an odd value below R.
 func newModulus(value *big.Int) *modulus {
 	radix := new(big.Int).Lsh(one, 64*limbCount)
-	return &modulus{
+	m := &modulus{
 		value:          *newResidue(value),
 		negatedInverse: -new(big.Int).ModInverse(value, new(big.Int).Lsh(one, 64)).Uint64(),
 		radix:          *newResidue(new(big.Int).Mod(radix, value)),
 		radixSquared:   *newResidue(new(big.Int).Exp(radix, two, value)),
 	}
+	m.digits.setResidue(&m.value, 0)
+	return m
 }
 
 // multiply sets product to a*b/R in constant time. The arguments may alias.
 func (m *modulus) multiply(product, a, b *residue) {
+	if hasVectorUnit {
+		m.multiplyVector(product, a, b)
+	} else {
+		m.multiplyGeneric(product, a, b)
+	}
+}
+
+func (m *modulus) multiplyGeneric(product, a, b *residue) {
 	var wide [2 * limbCount]uint64
 	var overflow uint64
 	for index, limb := range b {

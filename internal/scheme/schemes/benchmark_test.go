@@ -58,7 +58,14 @@ func benchmarkMeter(b *testing.B, r *round) {
 }
 
 func benchmarkFog(b *testing.B, r *round) {
-	benchmarkResult(b, "Add/460", r.aggregate, func() ([]byte, error) { return r.CombineReports(r.reports, r.included), nil })
+	benchmarkResult(b, "Add/460", r.aggregate, func() (_ []byte, err error) {
+		aggregator := r.NewAggregator()
+		for slot := range r.included.All() {
+			err = errors.Join(err, aggregator.Add(r.reports[slot], r.Meters[slot].Offsets))
+		}
+		return aggregator.Bytes(), err
+	})
+	benchmarkResult(b, "AddAll/460", r.aggregate, func() ([]byte, error) { return r.CombineReports(r.reports, r.included), nil })
 	random := rand.New(rand.NewPCG(3, 3))
 	for _, selection := range []struct {
 		name      string

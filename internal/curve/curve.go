@@ -1,0 +1,107 @@
+// Package curve adds batch and fixed-base operations to filippo.io/edwards25519.
+//
+// On processors with AVX-512 IFMA the batch operations process 16 points at
+// once. Elsewhere, and with the purego build tag, they call the library for each
+// point. Tests compare the two. See journal/vector-arithmetic.md.
+package curve
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/big"
+	"slices"
+
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+)
+
+// PointSize is the length in bytes of an encoded point.
+const PointSize = 32
+
+// ErrInvalidPoint is the error of DecodePoint.
+var ErrInvalidPoint = errors.New("value is not the canonical 32-byte encoding of a curve point")
+
+var groupOrder, _ = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+
+// curveD is the curve constant d = -121665/121666, and twiceD is 2*d.
+var (
+	curveD = new(field.Element).Multiply(new(field.Element).Negate(newElement(121665)), new(field.Element).Invert(newElement(121666)))
+	twiceD = new(field.Element).Add(curveD, curveD)
+)
+
+func newElement(value uint32) *field.Element {
+	return new(field.Element).Mult32(new(field.Element).One(), value)
+}
+
+// DecodePoint decodes a point as RFC 8032, section 5.1.3, specifies. The point
+// may have a component of low order.
+func DecodePoint(encoded []byte) (point edwards25519.Point, err error) {
+	if !isCanonicalPoint(encoded) {
+		return point, ErrInvalidPoint
+	}
+	if _, err := point.SetBytes(encoded); err != nil {
+		return point, ErrInvalidPoint
+	}
+	return point, nil
+}
+
+// isCanonicalPoint rejects the encodings that edwards25519.Point.SetBytes accepts
+// and RFC 8032 does not: y >= 2^255-19, and a sign bit on x = 0 (y = 1 or -1).
+func isCanonicalPoint(encoded []byte) bool {
+	const (
+		lowWordOfMinusOne = math.MaxUint64 - 19
+		signBit           = 1 << 63
+	)
+	if len(encoded) != PointSize {
+		return false
+	}
+	word0, word1, word2, word3 := splitWords(encoded)
+	if word1&word2&(word3|signBit) == math.MaxUint64 {
+		return word0 < lowWordOfMinusOne || word0 == lowWordOfMinusOne && word3&signBit == 0
+	}
+	return word0 != 1 || word1|word2 != 0 || word3 != signBit
+}
+
+func splitWords(encoded []byte) (word0, word1, word2, word3 uint64) {
+	order := binary.LittleEndian
+	return order.Uint64(encoded), order.Uint64(encoded[8:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:])
+}
+
+// ReduceScalar reduces a little-endian integer modulo the group order.
+func ReduceScalar(wide [64]byte) *edwards25519.Scalar {
+	// SetUniformBytes fails only if the length is not 64.
+	scalar, _ := new(edwards25519.Scalar).SetUniformBytes(wide[:])
+	return scalar
+}
+
+// ConvertInteger returns a public integer as a scalar.
+func ConvertInteger(value *big.Int) *edwards25519.Scalar {
+	var wide [64]byte
+	slices.Reverse(new(big.Int).Mod(value, groupOrder).FillBytes(wide[:32]))
+	return ReduceScalar(wide)
+}
+
+// InvertInteger returns the inverse of a public integer that is not a multiple
+// of the group order.
+func InvertInteger(value *big.Int) *edwards25519.Scalar {
+	return ConvertInteger(new(big.Int).ModInverse(value, groupOrder))
+}
+
+// InvertDenominators returns 1/Z for each point, with one field inversion.
+func InvertDenominators(points []edwards25519.Point) []field.Element {
+	inverses := make([]field.Element, len(points))
+	product := new(field.Element).One()
+	for position := range points {
+		_, _, z, _ := points[position].ExtendedCoordinates()
+		inverses[position].Set(product)
+		product.Multiply(product, z)
+	}
+	product.Invert(product)
+	for position := len(points) - 1; position >= 0; position-- {
+		_, _, z, _ := points[position].ExtendedCoordinates()
+		inverses[position].Multiply(&inverses[position], product)
+		product.Multiply(product, z)
+	}
+	return inverses
+}
