@@ -11,6 +11,8 @@
 package elgamal
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -41,7 +43,7 @@ func (e *epoch) Sizes() scheme.Sizes {
 	return scheme.Sizes{Offsets: e.Params.OffsetCount() * scalarSize, Report: curve.PointSize, Response: curve.PointSize}
 }
 
-// SetUpMeter returns the state s || e + k.
+// SetUpMeter returns the state e + k || s*G.
 func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, err error) {
 	pads, err := e.DeriveMeterPads(secrets)
 	if err != nil {
@@ -59,7 +61,8 @@ func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, 
 	for index := range offsetValues {
 		offsets = append(offsets, offsetValues[index].Bytes()...)
 	}
-	return slices.Concat(curve.ReduceScalar(e.DeriveScale(secrets.Scale)).Bytes(), key.Bytes()), offsets, nil
+	scalePoint := new(edwards25519.Point).ScalarBaseMult(curve.ReduceScalar(e.DeriveScale(secrets.Scale)))
+	return slices.Concat(key.Bytes(), encodeAffine(scalePoint)), offsets, nil
 }
 
 // Encrypt is deterministic.
@@ -67,12 +70,15 @@ func (e *epoch) Encrypt(_ io.Reader, state []byte, interval uint32, wh int64) ([
 	if err := scheme.CheckReading(wh); err != nil {
 		return nil, err
 	}
-	secrets, err := decodeScalars("meter state", state, 2)
-	if err != nil {
+	if err := scheme.CheckSize("meter state", state, scalarSize+affineSize); err != nil {
 		return nil, err
 	}
-	scale, key := &secrets[0], &secrets[1]
-	ciphertext := new(edwards25519.Point).ScalarBaseMult(scale.Multiply(scale, convertInt64(wh)))
+	key, keyErr := new(edwards25519.Scalar).SetCanonicalBytes(state[:scalarSize])
+	scalePoint, pointErr := decodeAffine(state[scalarSize:])
+	if err := errors.Join(keyErr, pointErr); err != nil {
+		return nil, fmt.Errorf("meter state: %w", err)
+	}
+	ciphertext := multiplyByReading(scalePoint, wh)
 	return ciphertext.Add(ciphertext, e.multiplyIntervalPoint(interval, key)).Bytes(), nil
 }
 
