@@ -1,0 +1,90 @@
+package checker
+
+import (
+	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/sim/scenario"
+)
+
+// The reasons for withholding that a fault can justify.
+const (
+	reasonDataLost    = "data_lost"
+	reasonUndecodable = "undecodable"
+)
+
+// ackHorizonIntervals bounds how many intervals ahead a view may ack. The loss
+// of its disks puts that many future intervals in doubt.
+const ackHorizonIntervals = 4
+
+// verdict is a result, judged with the faults of the run.
+type verdict struct {
+	*record.Result
+	enrolledCount int
+	closeMs       int64
+	eligible      bool
+	onTime        bool
+	// faultedReplica is set if a replica had an outage between close and deadline.
+	faultedReplica bool
+	violation      *record.Violation
+}
+
+// judgeFreshness checks one total against the freshness promise. A late
+// eligible total always lowers on_time_fraction, and is also a violation if the
+// center and the share holders were available.
+func judgeFreshness(r *run, history *faultHistory, neighborhood *record.Neighborhood, result *record.Result) verdict {
+	topology := &r.topology
+	closeMs := topology.IntervalCloseMs[result.Interval]
+	window := period{closeMs, closeMs + topology.DeadlineMs}
+	replicas := history.listReplicas(neighborhood, closeMs)
+	observedMs := getTime(result.ObservedMs)
+	readyInTime := getTime(result.ReadyMs) <= closeMs+(topology.CutoffMs+topology.DeadlineMs)/2
+	v := verdict{
+		Result: result, enrolledCount: neighborhood.MeterCount, closeMs: closeMs,
+		eligible:       readyInTime && history.hasMajority(replicas, window),
+		onTime:         result.Status == record.StatusPublished && observedMs <= window.endMs,
+		faultedReplica: history.countNodes(replicas, func(o outage) bool { return o.overlaps(window) }) > 0,
+	}
+	// A total that becomes ready between the midpoint and the deadline may be
+	// withheld, or published after the deadline.
+	hasDeadline := readyInTime || getTime(result.ReadyMs) > window.endMs
+	switch {
+	case result.Status == record.StatusWithheld && !isWithholdingJustified(r, history, neighborhood, result, readyInTime):
+		v.violation = new(newViolation(result, WronglyWithheld, "withheld as %q although %d of %d meters sent a reading",
+			result.Reason, result.SentCount, neighborhood.MeterCount))
+	case observedMs <= window.endMs:
+	case result.Status == record.StatusPending:
+		finalWindow := period{max(closeMs, r.usage.EndMs-topology.DeadlineMs), never}
+		if (hasDeadline && history.canPublish(neighborhood, window)) || history.canPublish(neighborhood, finalWindow) {
+			v.violation = new(newViolation(result, NeverSettled, "no outcome by the end of the run, although replicas, center and holders were available"))
+		}
+	case hasDeadline && history.canPublish(neighborhood, window):
+		v.violation = new(newViolation(result, LateOutcome, "%s %d ms after the close, expected at most %d ms",
+			result.Status, observedMs-closeMs, topology.DeadlineMs))
+	}
+	return v
+}
+
+func isWithholdingJustified(r *run, history *faultHistory, neighborhood *record.Neighborhood, result *record.Result, readyInTime bool) bool {
+	closeTimes := r.topology.IntervalCloseMs
+	unsettled := period{closeTimes[result.Interval], *result.ObservedMs}
+	switch result.Reason {
+	case reasonDataLost:
+		leased := period{0, unsettled.endMs}
+		if result.Interval >= ackHorizonIntervals {
+			leased.startMs = closeTimes[result.Interval-ackHorizonIntervals]
+		}
+		return history.mayHaveLostData(history.listReplicas(neighborhood, unsettled.startMs), leased)
+	case reasonUndecodable:
+		return len(history.listMeterFaults(neighborhood, unsettled, scenario.CorruptReports)) > 0
+	}
+	if !readyInTime {
+		return true
+	}
+	// A meter that went dark after a lost transmission has sent, yet it is a dropout.
+	darkCount := 0
+	for _, fault := range history.listMeterFaults(neighborhood, unsettled, scenario.MetersDark, scenario.MetersReboot) {
+		if fault.StartMs > unsettled.startMs {
+			darkCount += fault.MeterCount
+		}
+	}
+	return max(result.AckedCount, result.SentCount-darkCount) < countRequired(neighborhood.MeterCount)
+}

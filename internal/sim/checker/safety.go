@@ -1,0 +1,236 @@
+package checker
+
+import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"fogsum.example/fogsum/internal/sim/record"
+)
+
+// The privacy floor, restated so that the check is independent of the roster code.
+const (
+	minIncludedMeters = 5
+	maxMissingDivisor = 10
+)
+
+// never is the time of an event that did not happen.
+const never = math.MaxInt64
+
+// reading is the compact form of record.Reading: a fleet has millions.
+type reading struct {
+	taken                    bool
+	wh, firstSentMs, ackedMs int64
+}
+
+type neighborhoodState struct {
+	record.Neighborhood
+	meterIndexes map[string]int32
+	meterIDs     []string
+	totals       []totalState
+}
+
+type totalState struct {
+	result record.Result
+	// readings is indexed by, and included holds, values of meterIndexes.
+	readings []reading
+	included []int32
+}
+
+func countRequired(enrolledCount int) int {
+	return max(minIncludedMeters, enrolledCount-enrolledCount/maxMissingDivisor)
+}
+
+func getTime(milliseconds *int64) int64 {
+	if milliseconds == nil {
+		return never
+	}
+	return *milliseconds
+}
+
+// checkSafety streams one record's readings and outcomes, and checks the
+// promises that hold under every fault.
+func checkSafety(directory string, topology *record.Topology) ([]record.Result, error) {
+	indexes, err := indexNeighborhoods(topology)
+	if err != nil {
+		return nil, err
+	}
+	states := make([]neighborhoodState, len(topology.Neighborhoods))
+	for index, neighborhood := range topology.Neighborhoods {
+		totals := make([]totalState, len(topology.IntervalCloseMs))
+		for interval := range totals {
+			totals[interval].result = record.Result{Neighborhood: neighborhood.ID, Interval: interval, Status: record.StatusPending}
+		}
+		states[index] = neighborhoodState{Neighborhood: neighborhood, meterIndexes: map[string]int32{}, totals: totals}
+	}
+	findState := func(id string, interval int) (*neighborhoodState, error) {
+		index, known := indexes[id]
+		if !known || interval < 0 || interval >= len(topology.IntervalCloseMs) {
+			return nil, fmt.Errorf("neighborhood %q, interval %d is not in %s", id, interval, record.TopologyFile)
+		}
+		return &states[index], nil
+	}
+	if err := record.ReadLines(filepath.Join(directory, record.MetersFile), func(line *record.Reading) error {
+		state, err := findState(line.Neighborhood, line.Interval)
+		if err != nil {
+			return err
+		}
+		return state.addReading(line)
+	}); err != nil {
+		return nil, err
+	}
+	if err := record.ReadLines(filepath.Join(directory, record.TotalsFile), func(line *record.Total) error {
+		state, err := findState(line.Neighborhood, line.Interval)
+		if err != nil {
+			return err
+		}
+		return state.addObservation(line)
+	}); err != nil {
+		return nil, err
+	}
+	var results []record.Result
+	for _, state := range states {
+		for interval := range state.totals {
+			total := &state.totals[interval]
+			total.measureArrivals(state.MeterCount, topology.IntervalCloseMs[interval]+topology.CutoffMs)
+			results = append(results, total.result)
+		}
+	}
+	return results, nil
+}
+
+func (n *neighborhoodState) internMeter(id string) int32 {
+	index, known := n.meterIndexes[id]
+	if !known {
+		index = int32(len(n.meterIDs))
+		n.meterIndexes[id] = index
+		n.meterIDs = append(n.meterIDs, id)
+	}
+	return index
+}
+
+func (n *neighborhoodState) addReading(line *record.Reading) error {
+	total, index := &n.totals[line.Interval], int(n.internMeter(line.Meter))
+	if missing := index + 1 - len(total.readings); missing > 0 {
+		total.readings = append(total.readings, make([]reading, missing)...)
+	}
+	if total.readings[index].taken {
+		return fmt.Errorf("meter %q has a second reading for interval %d", line.Meter, line.Interval)
+	}
+	total.readings[index] = reading{true, line.Wh, getTime(line.FirstSentMs), getTime(line.AckedMs)}
+	return nil
+}
+
+func (n *neighborhoodState) addObservation(line *record.Total) error {
+	total := &n.totals[line.Interval]
+	result := &total.result
+	switch {
+	case !slices.Contains([]string{record.StatusPublished, record.StatusWithheld, record.StatusPending}, line.Status):
+		return fmt.Errorf("status is %q, expected published or withheld", line.Status)
+	case line.Status == record.StatusPublished && line.TotalWh == nil:
+		return fmt.Errorf("total_wh is missing although status is %s", line.Status)
+	}
+	included := make([]int32, len(line.Included))
+	for position, id := range line.Included {
+		included[position] = n.internMeter(id)
+	}
+	slices.Sort(included)
+	if line.Status == record.StatusPublished {
+		n.checkPublished(total, included, *line.TotalWh)
+	} else if line.TotalWh != nil && *line.TotalWh != 0 {
+		total.addViolation(BelowPrivacyFloor, "a %s outcome discloses a total of %d Wh", line.Status, *line.TotalWh)
+	}
+	switch {
+	case result.ObservedMs == nil && line.Status == record.StatusPending:
+	case result.ObservedMs == nil:
+		result.Status, result.Reason, result.TotalWh = line.Status, line.Reason, line.TotalWh
+		result.IncludedCount, result.ObservedMs, total.included = len(included), new(line.ObservedMs), included
+	case line.Status != result.Status || line.Reason != result.Reason:
+		total.addViolation(ChangedOutcome, "status changed from %s %q to %s %q", result.Status, result.Reason, line.Status, line.Reason)
+	case line.Status == record.StatusPublished && *line.TotalWh != *result.TotalWh:
+		total.addViolation(ChangedOutcome, "total changed from %d Wh to %d Wh", *result.TotalWh, *line.TotalWh)
+	case !slices.Equal(included, total.included):
+		total.addViolation(ChangedOutcome, "the list of included meters changed")
+	default:
+		*result.ObservedMs = min(*result.ObservedMs, line.ObservedMs)
+	}
+	return nil
+}
+
+// checkPublished checks one observation of a published total. included is sorted.
+func (n *neighborhoodState) checkPublished(total *totalState, included []int32, totalWh int64) {
+	var expectedWh int64
+	distinctCount := 0
+	for position, index := range included {
+		switch {
+		case position > 0 && included[position-1] == index:
+			total.addViolation(DuplicateMeter, "meter %q is included more than once", n.meterIDs[index])
+		case int(index) >= len(total.readings) || !total.readings[index].taken || total.readings[index].firstSentMs == never:
+			total.addViolation(UnsentReading, "meter %q is included but sent no reading", n.meterIDs[index])
+		default:
+			expectedWh += total.readings[index].wh
+			distinctCount++
+		}
+	}
+	if totalWh != expectedWh {
+		total.addViolation(WrongTotal, "total is %d Wh, but the included readings sum to %d Wh", totalWh, expectedWh)
+	}
+	if required := countRequired(n.MeterCount); distinctCount < required {
+		total.addViolation(BelowPrivacyFloor, "%d of %d meters are included, expected at least %d", distinctCount, n.MeterCount, required)
+	}
+	for index, r := range total.readings {
+		if r.taken && r.ackedMs != never {
+			if _, found := slices.BinarySearch(included, int32(index)); !found {
+				total.addViolation(AckedReadingMissing, "meter %q was acked at %d but is not included", n.meterIDs[index], r.ackedMs)
+			}
+		}
+	}
+}
+
+// addViolation keeps the first violation of each kind for a total.
+func (t *totalState) addViolation(kind, format string, arguments ...any) {
+	if !slices.ContainsFunc(t.result.Violations, func(v record.Violation) bool { return v.Kind == kind }) {
+		t.result.Violations = append(t.result.Violations, newViolation(&t.result, kind, format, arguments...))
+	}
+}
+
+func newViolation(result *record.Result, kind, format string, arguments ...any) record.Violation {
+	return record.Violation{Kind: kind, Neighborhood: result.Neighborhood, Interval: result.Interval, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+// measureArrivals counts transmissions and acks, and finds when the total was ready.
+func (t *totalState) measureArrivals(enrolledCount int, cutoffMs int64) {
+	var sendTimes []int64
+	t.result.AckHistogram = map[int64]int{}
+	for _, r := range t.readings {
+		if !r.taken || r.firstSentMs == never {
+			continue
+		}
+		sendTimes = append(sendTimes, r.firstSentMs)
+		if r.ackedMs != never {
+			t.result.AckedCount++
+			t.result.AckHistogram[roundUpLatency(r.ackedMs-r.firstSentMs)]++
+		}
+	}
+	t.result.SentCount = len(sendTimes)
+	required := countRequired(enrolledCount)
+	if len(sendTimes) < required {
+		return
+	}
+	slices.Sort(sendTimes)
+	readyMs := max(cutoffMs, sendTimes[required-1])
+	if len(sendTimes) >= enrolledCount {
+		readyMs = min(readyMs, sendTimes[enrolledCount-1])
+	}
+	t.result.ReadyMs = &readyMs
+}
+
+// roundUpLatency rounds up to two significant digits.
+func roundUpLatency(milliseconds int64) int64 {
+	unit := int64(1)
+	for milliseconds/unit >= 100 {
+		unit *= 10
+	}
+	return (milliseconds + unit - 1) / unit * unit
+}

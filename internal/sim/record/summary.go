@@ -1,0 +1,109 @@
+package record
+
+// Usage holds what one host measured besides readings and outcomes.
+type Usage struct {
+	// CPU times run from the first close to the last outcome.
+	FogCPUS               float64 `json:"fog_cpu_s"`
+	CenterCPUS            float64 `json:"center_cpu_s"`
+	SimulatorCPUS         float64 `json:"simulator_cpu_s"`
+	FogPeakRSSBytes       int64   `json:"fog_peak_rss_bytes"`
+	CenterPeakRSSBytes    int64   `json:"center_peak_rss_bytes"`
+	SimulatorPeakRSSBytes int64   `json:"simulator_peak_rss_bytes"`
+	// Byte counts are UDP payload on the meter link, both ways, retries included.
+	ReportBytes   int64 `json:"report_bytes"`
+	RecoveryBytes int64 `json:"recovery_bytes"`
+	SetupBytes    int64 `json:"setup_bytes"`
+	// ProbeBytes is the part of RecoveryBytes that tests the meter link.
+	ProbeBytes int64   `json:"probe_bytes"`
+	SetupS     float64 `json:"setup_s"`
+	EndMs      int64   `json:"end_ms"`
+	// UnreadCenters lists the live center nodes that did not answer the final read.
+	UnreadCenters []int `json:"unread_centers,omitempty"`
+	// UnexpectedExits describes each node exit that no fault explains.
+	UnexpectedExits []string `json:"unexpected_exits,omitempty"`
+}
+
+// Merge adds the usage of another host.
+func (u *Usage) Merge(other Usage) {
+	u.FogCPUS += other.FogCPUS
+	u.CenterCPUS += other.CenterCPUS
+	u.SimulatorCPUS += other.SimulatorCPUS
+	u.FogPeakRSSBytes = max(u.FogPeakRSSBytes, other.FogPeakRSSBytes)
+	u.CenterPeakRSSBytes = max(u.CenterPeakRSSBytes, other.CenterPeakRSSBytes)
+	u.SimulatorPeakRSSBytes += other.SimulatorPeakRSSBytes
+	u.ReportBytes += other.ReportBytes
+	u.RecoveryBytes += other.RecoveryBytes
+	u.SetupBytes += other.SetupBytes
+	u.ProbeBytes += other.ProbeBytes
+	u.SetupS = max(u.SetupS, other.SetupS)
+	u.EndMs = max(u.EndMs, other.EndMs)
+	u.UnexpectedExits = append(u.UnexpectedExits, other.UnexpectedExits...)
+	u.UnreadCenters = append(u.UnreadCenters, other.UnreadCenters...)
+}
+
+// Violation is one broken promise.
+type Violation struct {
+	Kind         string `json:"kind"`
+	Neighborhood string `json:"neighborhood,omitempty"`
+	Interval     int    `json:"interval"`
+	Detail       string `json:"detail"`
+}
+
+// Result condenses the readings and outcomes of one total. It does not depend
+// on faults, so results can be merged and judged again with more faults.
+type Result struct {
+	Neighborhood  string `json:"neighborhood"`
+	Interval      int    `json:"interval"`
+	Status        string `json:"status"`
+	Reason        string `json:"reason,omitempty"`
+	TotalWh       *int64 `json:"total_wh"`
+	IncludedCount int    `json:"included_count"`
+	SentCount     int    `json:"sent_count"`
+	AckedCount    int    `json:"acked_count"`
+	// ReadyMs is nil if too few meters ever sent, and ObservedMs if pending.
+	ReadyMs    *int64 `json:"ready_ms"`
+	ObservedMs *int64 `json:"observed_ms"`
+	// AckHistogram counts acks by latency in ms, rounded up to 2 significant digits.
+	AckHistogram map[int64]int `json:"ack_histogram"`
+	Violations   []Violation   `json:"violations,omitempty"`
+}
+
+// Figures summarizes a set of totals. Latencies cover the eligible ones.
+type Figures struct {
+	Published int `json:"published"`
+	Withheld  int `json:"withheld"`
+	Pending   int `json:"pending"`
+	Eligible  int `json:"eligible"`
+	// IncludedFraction is included over enrolled meters in published totals.
+	IncludedFraction float64 `json:"included_fraction"`
+	OnTimeFraction   float64 `json:"on_time_fraction"`
+	PublishP50Ms     int64   `json:"publish_p50_ms"`
+	PublishP99Ms     int64   `json:"publish_p99_ms"`
+	PublishMaxMs     int64   `json:"publish_max_ms"`
+	AddedP50Ms       int64   `json:"added_p50_ms"`
+	AddedP99Ms       int64   `json:"added_p99_ms"`
+	AddedMaxMs       int64   `json:"added_max_ms"`
+	AckP50Ms         int64   `json:"ack_p50_ms"`
+	AckP99Ms         int64   `json:"ack_p99_ms"`
+	ReportsAcked     int     `json:"reports_acked"`
+}
+
+// Summary is the content of SummaryFile.
+type Summary struct {
+	Scheme     string `json:"scheme"`
+	Violations int    `json:"violations"`
+	Meters     int    `json:"meters"`
+	// UncheckedNeighborhoods counts those whose host's record was not given.
+	UncheckedNeighborhoods int `json:"unchecked_neighborhoods"`
+	Figures
+	WithheldReasons map[string]int `json:"withheld_reasons"`
+	Usage
+	FogCPUUsPerReport      float64 `json:"fog_cpu_us_per_report"`
+	SimulatorBytesPerMeter int64   `json:"simulator_bytes_per_meter"`
+	// FaultedReplica covers the totals with a fault on a fog replica between
+	// their close and their deadline.
+	FaultedReplica Figures   `json:"faulted_replica"`
+	Intervals      []Figures `json:"intervals"`
+	// FirstViolations holds at most 100 of the violations.
+	FirstViolations []Violation `json:"first_violations,omitempty"`
+}

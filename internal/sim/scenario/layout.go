@@ -1,0 +1,64 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+)
+
+// Neighborhood is one placed neighborhood.
+type Neighborhood struct {
+	Number int
+	ID     string
+	// FirstMeter is the fleet-wide index of the neighborhood's first meter.
+	FirstMeter int
+	MeterCount int
+	// Fog lists the replicas, the primary first.
+	Fog []int
+}
+
+// ListNeighborhoods returns the neighborhoods by number. Do not modify them.
+func (s *Scenario) ListNeighborhoods() []Neighborhood { return s.layout }
+
+// CountMeters returns the size of the fleet.
+func (s *Scenario) CountMeters() int {
+	last := s.layout[len(s.layout)-1]
+	return last.FirstMeter + last.MeterCount
+}
+
+// GetMeterID returns the ID of the meter at index within neighborhood.
+func (s *Scenario) GetMeterID(neighborhood *Neighborhood, index int) string {
+	if s.fileReadings != nil {
+		return s.fileReadings.meterIDs[neighborhood.FirstMeter+index]
+	}
+	return fmt.Sprintf("%s-m%d", neighborhood.ID, index)
+}
+
+func (s *Scenario) placeNeighborhoods() {
+	cumulativeWeights := make([]float64, s.FogNodes)
+	totalWeight := 0.0
+	for node := range cumulativeWeights {
+		totalWeight += math.Pow(float64(node+1), -s.PlacementSkew)
+		cumulativeWeights[node] = totalWeight
+	}
+	firstMeter := 0
+	for _, group := range s.Neighborhoods {
+		for range group.Count {
+			number := len(s.layout)
+			primary := number
+			if s.PlacementSkew > 0 {
+				primary, _ = slices.BinarySearch(cumulativeWeights, totalWeight*s.drawUniform(purposePlacement, number, 0))
+			}
+			replicas := make([]int, s.Replicas)
+			for index := range replicas {
+				replicas[index] = (primary + index) % s.FogNodes
+			}
+			s.layout = append(s.layout, Neighborhood{
+				Number: number, ID: "n" + strconv.Itoa(number),
+				FirstMeter: firstMeter, MeterCount: group.Meters, Fog: replicas,
+			})
+			firstMeter += group.Meters
+		}
+	}
+}

@@ -1,0 +1,142 @@
+// Package scenario reads and validates simulation scenarios, and derives from
+// their seed every draw that a run needs. Each draw is a pure function of the
+// seed and its coordinates, so all hosts of a run agree without communication.
+package scenario
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/deployment"
+)
+
+// Scenario is the content of a scenario file, which docs/simulator.md describes.
+type Scenario struct {
+	Seed int64 `yaml:"seed"`
+	// Scheme is empty for the default scheme.
+	Scheme        string              `yaml:"scheme"`
+	Neighborhoods []NeighborhoodGroup `yaml:"neighborhoods"`
+	FogNodes      int                 `yaml:"fog_nodes"`
+	// SpareFogNodes follow FogNodes, and serve nothing until a replace_fog fault.
+	SpareFogNodes int               `yaml:"spare_fog_nodes"`
+	Replicas      int               `yaml:"replicas"`
+	CenterNodes   int               `yaml:"center_nodes"`
+	PlacementSkew float64           `yaml:"placement_skew"`
+	Intervals     int               `yaml:"intervals"`
+	Timing        deployment.Timing `yaml:"timing"`
+	Arrivals      Arrivals          `yaml:"arrivals"`
+	Radio         Radio             `yaml:"radio"`
+	ClockSkew     time.Duration     `yaml:"clock_skew"`
+	NodeClockSkew time.Duration     `yaml:"node_clock_skew"`
+	Readings      Readings          `yaml:"readings"`
+	// After Prepare, Faults also holds the repetitions and the random faults.
+	Faults       []Fault       `yaml:"faults"`
+	RandomFaults *RandomFaults `yaml:"random_faults"`
+	Expect       Expectation   `yaml:"expect"`
+
+	layout       []Neighborhood
+	fileReadings *fileReadings
+}
+
+// NeighborhoodGroup stands for Count neighborhoods of equal size.
+type NeighborhoodGroup struct {
+	Count  int `yaml:"count"`
+	Meters int `yaml:"meters"`
+}
+
+// Arrivals describes when meters make their first attempt after a close.
+type Arrivals struct {
+	Burst             time.Duration `yaml:"burst"`
+	StragglerFraction float64       `yaml:"straggler_fraction"`
+	StragglerMax      time.Duration `yaml:"straggler_max"`
+	DropoutFraction   float64       `yaml:"dropout_fraction"`
+}
+
+// Radio applies to each datagram on the meter link, in each direction.
+type Radio struct {
+	Loss      float64       `yaml:"loss"`
+	Duplicate float64       `yaml:"duplicate"`
+	Delay     time.Duration `yaml:"delay"`
+	// Jitter is the upper bound of a uniform addition to Delay.
+	Jitter time.Duration `yaml:"jitter"`
+	// BandwidthKbps caps the UDP payload, both ways together, of the meters that
+	// have one primary fog node. It applies after key setup; 0 is unlimited.
+	BandwidthKbps float64 `yaml:"bandwidth_kbps"`
+}
+
+// Readings selects uniform readings, a file or, if empty, household profiles.
+type Readings struct {
+	MinWh *int64 `yaml:"min_wh"`
+	MaxWh *int64 `yaml:"max_wh"`
+	File  string `yaml:"file"`
+}
+
+// Expectation lists outcomes that a run must give in addition to the promises.
+type Expectation struct {
+	Published *int `yaml:"published"`
+	Withheld  *int `yaml:"withheld"`
+	Pending   *int `yaml:"pending"`
+	// Reasons counts the withheld totals by reason.
+	Reasons             map[string]int `yaml:"reasons"`
+	MinIncludedFraction float64        `yaml:"min_included_fraction"`
+}
+
+const (
+	defaultBurst        = 30 * time.Second
+	defaultStragglerMax = 90 * time.Second
+)
+
+// NewDefault returns a scenario that has the default of every optional key.
+func NewDefault() *Scenario {
+	return &Scenario{
+		Replicas:    3,
+		CenterNodes: 3,
+		Timing:      deployment.DefaultTiming(),
+		Arrivals:    Arrivals{Burst: defaultBurst, StragglerMax: defaultStragglerMax},
+	}
+}
+
+// Load reads and prepares the scenario file at path.
+func Load(path string) (*Scenario, error) {
+	s := NewDefault()
+	if err := config.ReadYAML(path, s); err != nil {
+		return nil, err
+	}
+	if s.Readings.File != "" && !filepath.IsAbs(s.Readings.File) {
+		s.Readings.File = filepath.Join(filepath.Dir(path), s.Readings.File)
+	}
+	if err := s.Prepare(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+// Prepare validates the scenario, loads its readings file, places the
+// neighborhoods and expands the faults. Call it once, before any other method.
+func (s *Scenario) Prepare() (err error) {
+	if s.Readings.File != "" {
+		if s.fileReadings, err = loadFileReadings(s.Readings.File); err != nil {
+			return fmt.Errorf("readings.file: %w", err)
+		}
+		if s.Intervals == 0 {
+			s.Intervals = len(s.fileReadings.times)
+		}
+	}
+	if err := s.validate(); err != nil {
+		return err
+	}
+	s.placeNeighborhoods()
+	if err := s.validateReadingsFile(); err != nil {
+		return err
+	}
+	if err := s.validateFaults(); err != nil {
+		return err
+	}
+	s.expandFaults()
+	return nil
+}
+
+// CountFogProcesses returns the number of fog nodes, spares included.
+func (s *Scenario) CountFogProcesses() int { return s.FogNodes + s.SpareFogNodes }
