@@ -6,8 +6,10 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -23,13 +25,14 @@ const (
 	snapshotRetryDelay = 500 * time.Millisecond
 )
 
-// sender keeps a Deliver stream open to one peer.
+// sender keeps two Deliver streams open to one peer: one for log entries, and one
+// for all other messages, so that a large entry does not delay a heartbeat.
 type sender struct {
 	node                *Node
 	peer                uint32
 	address, ownAddress string
 	connection          *grpc.ClientConn
-	messages            chan core.Message
+	entries, control    chan core.Message
 	running             context.Context
 	stop                context.CancelFunc
 	// cancelSnapshot belongs to the event loop, and may be nil.
@@ -43,15 +46,20 @@ func newSender(n *Node, peer uint32, address, ownAddress string) (*sender, error
 	}
 	s := &sender{
 		node: n, peer: peer, address: address, ownAddress: ownAddress,
-		connection: connection, messages: make(chan core.Message, sendQueueLength),
+		connection: connection,
+		entries:    make(chan core.Message, sendQueueLength), control: make(chan core.Message, sendQueueLength),
 	}
 	s.running, s.stop = context.WithCancel(n.database.health)
 	return s, nil
 }
 
 func (s *sender) enqueue(m core.Message) bool {
+	messages := s.control
+	if m.Raft.GetType() == raftpb.MsgApp || m.Raft.GetType() == raftpb.MsgProp {
+		messages = s.entries
+	}
 	select {
-	case s.messages <- m:
+	case messages <- m:
 		return true
 	default:
 		return false
@@ -59,18 +67,25 @@ func (s *sender) enqueue(m core.Message) bool {
 }
 
 func (s *sender) run() {
-	defer func() { _ = s.connection.Close() }() // Only a second Close fails.
+	var group sync.WaitGroup
+	group.Go(func() { s.runQueue(s.entries) })
+	s.runQueue(s.control)
+	group.Wait()
+	_ = s.connection.Close() // Only a second Close fails.
+}
+
+func (s *sender) runQueue(messages chan core.Message) {
 	for isFirst := true; ; isFirst = false {
-		opened, err := s.runStream()
+		opened, err := s.runStream(messages)
 		if s.running.Err() != nil {
 			return
 		}
-		if opened || isFirst {
+		if messages == s.control && (opened || isFirst) {
 			s.node.logger.Info("no connection to a center node", "peer", s.peer, "address", s.address, "error", err)
 		}
-		droppedCount := len(s.messages)
+		droppedCount := len(messages)
 		for range droppedCount {
-			<-s.messages
+			<-messages
 		}
 		if opened || droppedCount > 0 {
 			s.node.postEvent(func() { s.node.loop.core.ReportUnreachable(s.peer) })
@@ -81,7 +96,7 @@ func (s *sender) run() {
 
 // runStream sends messages until the stream fails. gRPC refuses a new stream at
 // once while its own reconnection is backing off.
-func (s *sender) runStream() (opened bool, err error) {
+func (s *sender) runStream(messages chan core.Message) (opened bool, err error) {
 	ctx, cancel := context.WithCancelCause(s.running)
 	defer cancel(nil)
 	stream, err := rpc.NewRaftClient(s.connection).Deliver(ctx)
@@ -99,8 +114,8 @@ func (s *sender) runStream() (opened bool, err error) {
 		select {
 		case <-ctx.Done():
 			return true, context.Cause(ctx)
-		case first := <-s.messages:
-			if batch, err = s.encodeQueued(first); err != nil {
+		case first := <-messages:
+			if batch, err = encodeQueued(first, messages); err != nil {
 				return true, err
 			}
 		}
@@ -108,15 +123,15 @@ func (s *sender) runStream() (opened bool, err error) {
 }
 
 // encodeQueued encodes m and the messages behind it as one batch.
-func (s *sender) encodeQueued(m core.Message) (*rpc.RaftBatch, error) {
+func encodeQueued(m core.Message, messages chan core.Message) (*rpc.RaftBatch, error) {
 	batch := &rpc.RaftBatch{}
-	for size := 0; ; m = <-s.messages {
+	for size := 0; ; m = <-messages {
 		encoded, err := encodeMessage(m)
 		if err != nil {
 			return nil, err
 		}
 		batch.Messages = append(batch.Messages, encoded)
-		if size += encoded.SizeVT(); size >= core.MaxMessageBytes || len(s.messages) == 0 {
+		if size += encoded.SizeVT(); size >= core.MaxMessageBytes || len(messages) == 0 {
 			return batch, nil
 		}
 	}

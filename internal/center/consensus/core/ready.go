@@ -40,11 +40,31 @@ func (c *Core) processReady() {
 			case raft.LocalApplyThread:
 				c.requestBatch(m)
 			default:
+				c.trimProbe(m)
 				c.send(Message{To: toNode(m.GetTo()), Raft: m})
 			}
 		}
 		c.observeLeader()
 	}
+}
+
+// trimProbe removes the entries from a large probe. The library repeats a probe
+// after every heartbeat response, which saturates a link that needs longer than
+// a heartbeat to carry it. The entries follow once the probe has succeeded.
+func (c *Core) trimProbe(m *raftpb.Message) {
+	const maxProbeBytes = 16 << 10
+	size := 0
+	for _, entry := range m.GetEntries() {
+		size += measureEntry(entry)
+	}
+	if m.GetType() != raftpb.MsgApp || size <= maxProbeBytes {
+		return
+	}
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == m.GetTo() && progress.State == tracker.StateProbe {
+			m.Entries = nil
+		}
+	})
 }
 
 // requestWrite omits a write that changes only the commit index. The next one
