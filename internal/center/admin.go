@@ -1,0 +1,177 @@
+package center
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/api"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/pki"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/transport"
+)
+
+const (
+	// maxChangeSize bounds one atomic change: about twice the fleet's rosters.
+	maxChangeSize = 256 << 20
+	// streamChunkSize is the size in bytes at which a streamed response is split.
+	streamChunkSize = 1 << 20
+)
+
+// adminServer serves operators.
+type adminServer struct {
+	rpc.UnimplementedAdminServer
+	*node
+}
+
+// serveOperator checks the caller's role, brings the local ledger up to date and
+// calls handle. It returns a gRPC status.
+func (s *adminServer) serveOperator(ctx context.Context, handle func() error) error {
+	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
+		return err
+	}
+	if err := s.checkReady(); err != nil {
+		return s.convertError(err)
+	}
+	if err := s.raft.ReadBarrier(ctx); err != nil {
+		return s.convertError(err)
+	}
+	return s.convertError(handle())
+}
+
+func (s *adminServer) Apply(ctx context.Context, change *rpc.ApplyRequest) (*rpc.ApplyResponse, error) {
+	response := &rpc.ApplyResponse{}
+	return response, s.serveOperator(ctx, func() error { return s.applyChange(ctx, change, response) })
+}
+
+func (s *adminServer) ApplyStream(stream grpc.ClientStreamingServer[rpc.ApplyRequest, rpc.ApplyResponse]) error {
+	return s.serveOperator(stream.Context(), func() error {
+		change, response := &rpc.ApplyRequest{}, &rpc.ApplyResponse{}
+		for size := 0; ; {
+			part, err := stream.Recv()
+			if errors.Is(err, io.EOF) {
+				break
+			}
+			if err != nil {
+				return err
+			}
+			if size += part.SizeVT(); size > maxChangeSize {
+				return ledger.Rejectf("change exceeds %d bytes: split it by neighborhood", maxChangeSize)
+			}
+			proto.Merge(change, part)
+		}
+		if err := s.applyChange(stream.Context(), change, response); err != nil {
+			return err
+		}
+		return stream.SendAndClose(response)
+	})
+}
+
+func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest, response *rpc.ApplyResponse) error {
+	for _, token := range change.Tokens {
+		if err := api.ValidateScopes(token.Scopes); err != nil {
+			return ledger.Rejectf("token %q: %v", token.Name, err)
+		}
+	}
+	logger := s.logger.With("fog_node_count", len(change.FogNodes), "neighborhood_count", len(change.Neighborhoods),
+		"lost_fog_nodes", change.LostFogNodes, "removed_fog_nodes", change.RemovedFogNodes,
+		"token_count", len(change.Tokens), "revoked_token_names", change.RevokedTokenNames)
+	uploadID := uint64(s.now().Add(rand.N(time.Hour)).UnixNano())
+	rosterCount, err := s.service.ApplyChange(ctx, s.proposeCommand, change, uploadID)
+	if err != nil {
+		return err
+	}
+	response.NewRosterCount = uint32(rosterCount)
+	logger.Info("applied an operator's change", "new_roster_count", rosterCount)
+	return nil
+}
+
+func (s *adminServer) ListFogNodes(ctx context.Context, _ *rpc.ListFogNodesRequest) (*rpc.ListFogNodesResponse, error) {
+	response := &rpc.ListFogNodesResponse{}
+	return response, s.serveOperator(ctx, func() error {
+		response.Nodes = s.service.ListFogNodes()
+		return nil
+	})
+}
+
+func (s *adminServer) ListNeighborhoods(ctx context.Context, _ *rpc.ListNeighborhoodsRequest) (*rpc.ListNeighborhoodsResponse, error) {
+	response := &rpc.ListNeighborhoodsResponse{}
+	return response, s.serveOperator(ctx, func() (err error) {
+		response.Neighborhoods, err = s.service.ListNeighborhoods(s.now())
+		return err
+	})
+}
+
+func (s *adminServer) ListRosters(request *rpc.ListRostersRequest, stream grpc.ServerStreamingServer[rpc.ListRostersResponse]) error {
+	return s.serveOperator(stream.Context(), func() error {
+		rosters, err := s.service.ListRosters(request.NeighborhoodIds)
+		for err == nil && len(rosters) > 0 {
+			response := &rpc.ListRostersResponse{}
+			for size := 0; size < streamChunkSize && len(rosters) > 0; rosters = rosters[1:] {
+				encoded, err := rosters[0].MarshalBinary()
+				if err != nil {
+					return err
+				}
+				response.Rosters, size = append(response.Rosters, encoded), size+len(encoded)
+			}
+			err = stream.Send(response)
+		}
+		return err
+	})
+}
+
+func (s *adminServer) ListTokens(ctx context.Context, _ *rpc.ListTokensRequest) (*rpc.ListTokensResponse, error) {
+	response := &rpc.ListTokensResponse{}
+	return response, s.serveOperator(ctx, func() error {
+		response.Tokens = s.getState().Tokens
+		return nil
+	})
+}
+
+func (s *adminServer) AddCenterNode(ctx context.Context, request *rpc.AddCenterNodeRequest) (*rpc.AddCenterNodeResponse, error) {
+	return &rpc.AddCenterNodeResponse{}, s.serveOperator(ctx, func() error {
+		if _, _, err := config.SplitAddress(request.RpcAddress); err != nil {
+			return ledger.Rejectf("rpc_address: %v", err)
+		}
+		return s.raft.AddMember(ctx, request.Node, request.RpcAddress)
+	})
+}
+
+func (s *adminServer) RemoveCenterNode(ctx context.Context, request *rpc.RemoveCenterNodeRequest) (*rpc.RemoveCenterNodeResponse, error) {
+	return &rpc.RemoveCenterNodeResponse{}, s.serveOperator(ctx, func() error { return s.raft.RemoveMember(ctx, request.Node) })
+}
+
+func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusRequest) (*rpc.GetStatusResponse, error) {
+	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	raftStatus := s.raft.Status()
+	response, err := s.service.GetStatus(s.raft.Reader(), request.FindingLimit, s.now())
+	if err != nil {
+		return nil, s.convertError(err)
+	}
+	response.Node, response.Ready = s.config.Node, isReady(raftStatus)
+	response.Term, response.AppliedIndex = raftStatus.Term, raftStatus.Applied
+	if raftStatus.HasLeader {
+		response.Leader = &raftStatus.Leader
+	}
+	for _, member := range raftStatus.Members {
+		response.CenterNodes = append(response.CenterNodes, &rpc.CenterNode{Node: member.Node, RpcAddress: member.Address, Voter: member.Voter, Connected: member.Connected})
+	}
+	return response, nil
+}
+
+func (s *adminServer) Explain(ctx context.Context, request *rpc.ExplainRequest) (response *rpc.ExplainResponse, err error) {
+	err = s.serveOperator(ctx, func() (err error) {
+		response, err = s.service.Explain(s.raft.Reader(), request.NeighborhoodId, request.Interval, s.now())
+		return err
+	})
+	return response, err
+}

@@ -1,0 +1,73 @@
+package center
+
+import (
+	"context"
+	"time"
+
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+const (
+	keyPreparationPeriod = 200 * time.Millisecond
+	clockReportPeriod    = 2 * time.Second
+	clockReportTimeout   = 10 * time.Second
+)
+
+// runPeriodically calls run once in each period until ctx is done, and returns nil.
+func runPeriodically(ctx context.Context, period time.Duration, run func(context.Context)) error {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			run(ctx)
+		}
+	}
+}
+
+// prepareKeys caches the keys of every roster, because any fog node may turn to
+// this center node at the cutoff. It uses half of the key workers, so that a
+// request for keys that are not yet cached finds a free one.
+func (n *node) prepareKeys(ctx context.Context) {
+	revision := n.getState().Metadata.DirectoryRevision
+	if revision == n.preparedRevision {
+		return
+	}
+	n.preparedRevision = revision
+	n.service.EvictKeys()
+	start, rosters := time.Now(), n.service.ListUnpreparedRosters()
+	newWorkerPool((countWorkers()-1)/2).runEach(len(rosters), func(index int) {
+		if ctx.Err() != nil {
+			return
+		}
+		if err := n.service.PrepareKeys(rosters[index]); err != nil {
+			n.logger.Error("key precomputation failed", "error", err)
+		}
+	})
+	if len(rosters) > 0 && ctx.Err() == nil {
+		n.logger.Info("precomputed meter keys", "epoch_count", len(rosters), "duration", time.Since(start))
+	}
+}
+
+// reportClock proposes this node's clock for as long as that expires intervals.
+func (n *node) reportClock(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, clockReportTimeout)
+	defer cancel()
+	for n.checkReady() == nil && n.getState().NeedsClockReport(n.config.Node, n.config.Deployment.Timing, n.now()) {
+		report := &ledgerpb.ReportClock{Node: n.config.Node}
+		for _, member := range n.raft.Status().Members {
+			report.Members = append(report.Members, member.Node)
+		}
+		result, err := n.proposeCommand(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ReportClock{ReportClock: report}})
+		if err != nil {
+			n.logger.Debug("clock report failed", "error", err)
+			return
+		}
+		if result.Count == 0 {
+			return
+		}
+		n.logger.Warn("withheld expired intervals", "interval_count", result.Count)
+	}
+}

@@ -1,0 +1,58 @@
+package center
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/api/export"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+// backupWriter sends what is written to it as the chunks of a backup.
+type backupWriter struct {
+	stream grpc.ServerStreamingServer[rpc.BackupResponse]
+}
+
+func (w backupWriter) Write(data []byte) (writtenCount int, err error) {
+	for chunk := range slices.Chunk(data, streamChunkSize) {
+		if err := w.stream.Send(&rpc.BackupResponse{Chunk: slices.Clone(chunk)}); err != nil {
+			return writtenCount, err
+		}
+		writtenCount += len(chunk)
+	}
+	return writtenCount, nil
+}
+
+func (s *adminServer) Backup(_ *rpc.BackupRequest, stream grpc.ServerStreamingServer[rpc.BackupResponse]) error {
+	return s.serveOperator(stream.Context(), func() error { return s.raft.Backup(stream.Context(), backupWriter{stream}) })
+}
+
+func (s *adminServer) ImportOutcomes(ctx context.Context, request *rpc.ImportOutcomesRequest) (*rpc.ImportOutcomesResponse, error) {
+	response := &rpc.ImportOutcomesResponse{}
+	return response, s.serveOperator(ctx, func() error {
+		var exported []service.ExportedOutcome
+		for index, line := range request.Outcomes {
+			var total client.Total
+			if err := json.Unmarshal(line, &total); err != nil {
+				return ledger.Rejectf("outcomes[%d]: %v", index, err)
+			}
+			if total.Status == client.StatusPending {
+				continue
+			}
+			verified, err := export.VerifyTotal(s.config.Deployment, &total)
+			if err != nil {
+				return ledger.Rejectf("outcomes[%d]: neighborhood %q, interval %d: %v", index, total.Neighborhood, total.Interval, err)
+			}
+			exported = append(exported, service.ExportedOutcome{NeighborhoodID: total.Neighborhood, Outcome: verified, IncludedIDs: total.Included})
+		}
+		count, err := s.service.ImportOutcomes(ctx, s.proposeCommand, s.raft.Reader(), exported)
+		response.NewOutcomeCount = uint32(count)
+		return err
+	})
+}

@@ -1,0 +1,117 @@
+// Package center runs one node of the control center. It is the I/O shell around
+// package service (requests), package ledger (state) and package consensus (Raft).
+package center
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"fogsum.example/fogsum/internal/api"
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/host"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/telemetry"
+	"fogsum.example/fogsum/internal/transport"
+)
+
+func newConsensusConfig(c *config.Center, h host.Host, logger *slog.Logger) consensus.Config {
+	return consensus.Config{Node: c.Node, Directory: c.DataDirectory, Peers: c.Peers, TLS: c.TLS, Host: h, Logger: logger}
+}
+
+func newService(c *config.Center) *service.Service {
+	return service.New(service.Config{
+		Deployment:     c.Deployment,
+		Secrets:        c.Secrets,
+		ForEach:        newWorkerPool(countWorkers()).runEach,
+		KeyWorkerCount: countWorkers(),
+	})
+}
+
+// Bootstrap initializes the data directory of a founding node. Run never does, so
+// a node that has lost its disk cannot start a second, empty center.
+func Bootstrap(c *config.Center, h host.Host) error {
+	return consensus.Bootstrap(newConsensusConfig(c, h, nil))
+}
+
+// Restore initializes the data directory of one node of a new center from a backup.
+// The other nodes start empty. The remaining parameters and the result are those
+// of ledger.Restore.
+func Restore(c *config.Center, h host.Host, backup io.Reader, change *rpc.ApplyRequest, stopped time.Time) (result *ledger.Result, err error) {
+	err = consensus.Restore(newConsensusConfig(c, h, nil), backup, func(tx consensus.Transaction, _ uint64) (err error) {
+		result, err = newService(c).Restore(tx, change, stopped, h.Now())
+		return err
+	})
+	return result, err
+}
+
+// BackUpOffline writes a backup from the data directory of a stopped node.
+func BackUpOffline(c *config.Center, h host.Host, output io.Writer) error {
+	return consensus.BackupOffline(newConsensusConfig(c, h, nil), output)
+}
+
+// Run serves until ctx is done, and then returns nil, or until a part of the node fails.
+func Run(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger) error {
+	credentials, err := c.TLS.Load()
+	if err != nil {
+		return err
+	}
+	registry, err := telemetry.NewRegistry(c.TLS)
+	if err != nil {
+		return err
+	}
+	rpcServer, err := transport.NewServer(c.TLS, grpc.WaitForHandlers(true))
+	if err != nil {
+		return err
+	}
+	rpcListener, err := net.Listen("tcp", c.RPCListen)
+	if err != nil {
+		return fmt.Errorf("rpc_listen: %w", err)
+	}
+	defer rpcListener.Close()
+	apiListener, err := net.Listen("tcp", c.APIListen)
+	if err != nil {
+		return fmt.Errorf("api_listen: %w", err)
+	}
+	defer apiListener.Close()
+
+	n := &node{config: c, now: h.Now, logger: logger, service: newService(c)}
+	if n.raft, err = consensus.Open(newConsensusConfig(c, h, logger), n.service.Ledger()); err != nil {
+		return err
+	}
+	n.metrics = registerMetrics(registry, n)
+	n.raft.Register(rpcServer)
+	rpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
+	rpc.RegisterAdminServer(rpcServer, &adminServer{node: n})
+	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address", apiListener.Addr().String())
+
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return rpcServer.Serve(rpcListener) })
+	group.Go(func() error {
+		defer rpcServer.Stop()
+		return n.raft.Run(groupCtx)
+	})
+	group.Go(func() error {
+		return api.Serve(groupCtx, apiListener, api.Config{
+			Store: &apiStore{node: n}, Signer: n.service.Signer(), TLS: credentials.NewHTTPSConfig(),
+			Now: h.Now, Logger: logger, Registry: registry,
+		})
+	})
+	group.Go(func() error { return telemetry.Serve(groupCtx, c.MetricsListen, registry, n.checkReady) })
+	group.Go(func() error { return runPeriodically(groupCtx, keyPreparationPeriod, n.prepareKeys) })
+	group.Go(func() error { return runPeriodically(groupCtx, clockReportPeriod, n.reportClock) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	logger.Info("center node stopped", "node", c.Node)
+	return nil
+}

@@ -1,0 +1,91 @@
+package centertest
+
+import (
+	"context"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/scheme/schemetest"
+)
+
+// Center is a single center node whose log commits at once to a memory store.
+type Center struct {
+	*service.Service
+	FogClient
+	Store *consensus.MemoryStore
+	Now   time.Time
+	// Log holds every entry applied so far.
+	Log [][]byte
+}
+
+// NewCenter returns a center that has loaded store, with its clock at the start of
+// FirstInterval.
+func NewCenter(store *consensus.MemoryStore) *Center {
+	fleet := NewFleet()
+	c := &Center{
+		Service: service.New(service.Config{Deployment: fleet.Deployment, Secrets: fleet.Secrets}),
+		Store:   store, Now: fleet.Deployment.Timing.StartTime(FirstInterval),
+	}
+	c.FogClient = FogClient{Fleet: fleet, Exchange: c.serveExchange, Incarnations: make(map[uint32]uint64)}
+	return schemetest.Must(c, c.Ledger().Reload(store))
+}
+
+// NewProvisionedCenter returns a center with the registered fog nodes 0 to 5, and a
+// neighborhood for each of specs. Neighborhood k has the replicas k, k+1 and k+2.
+func NewProvisionedCenter(specs ...roster.Spec) *Center {
+	c := NewCenter(consensus.NewMemoryStore())
+	change := &rpc.ApplyRequest{FogNodes: NewFogNodes(6)}
+	for _, spec := range specs {
+		number := spec.Neighborhood
+		change.Neighborhoods = append(change.Neighborhoods, NewNeighborhood(number, number, number+1, number+2))
+		change.Rosters = append(change.Rosters, c.SignRoster(spec))
+	}
+	schemetest.Must(c.CommitChange(change))
+	c.RegisterNodes(0, 1, 2, 3, 4, 5)
+	return c
+}
+
+// SetClock sets Now to offset after the close of interval.
+func (c *Center) SetClock(interval uint32, offset time.Duration) {
+	c.Now = c.Deployment.Timing.CloseTime(interval).Add(offset)
+}
+
+// GetGroup returns the current group of a neighborhood.
+func (c *Center) GetGroup(neighborhood uint32) *ledger.Group {
+	return c.Ledger().GetState().GetGroup(neighborhood)
+}
+
+// CommitEntry applies a log entry, and panics if that would stop a real node.
+func (c *Center) CommitEntry(entry []byte) any {
+	c.Log = append(c.Log, entry)
+	applied := schemetest.Must(c.Ledger().Apply(c.Store, uint64(len(c.Log)), entry))
+	c.Ledger().Committed(uint64(len(c.Log)))
+	return applied
+}
+
+// ProposeCommand is a service.ProposeFunc.
+func (c *Center) ProposeCommand(_ context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
+	return ledger.UnwrapResult(c.CommitEntry(ledger.EncodeCommand(command, c.Now)))
+}
+
+// CommitChange applies an operator's change, and returns the number of new rosters.
+func (c *Center) CommitChange(change *rpc.ApplyRequest) (int, error) {
+	return c.ApplyChange(context.Background(), c.ProposeCommand, change, uint64(c.Now.UnixNano()))
+}
+
+func (c *Center) serveExchange(node uint32, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
+	entry, err := c.Prepare(c.Store, node, request, c.Now)
+	if err != nil {
+		return nil, err
+	}
+	var applied any
+	if entry != nil {
+		applied = c.CommitEntry(entry)
+	}
+	return c.Respond(c.Store, node, request, applied)
+}

@@ -1,0 +1,98 @@
+package centertest
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/slotset"
+)
+
+// FogClient sends the requests of all fog nodes. Its methods panic if an exchange
+// fails as a whole.
+type FogClient struct {
+	*Fleet
+	Exchange     func(node uint32, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error)
+	Incarnations map[uint32]uint64
+}
+
+// NewOperation wraps kind, such as an *rpc.Freeze, in an operation.
+func NewOperation(neighborhood uint32, kind proto.Message) *rpc.Operation {
+	operation := &rpc.Operation{Neighborhood: neighborhood}
+	fields := operation.ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		if field := fields.Get(index); field.Message() == kind.ProtoReflect().Descriptor() {
+			operation.ProtoReflect().Set(field, protoreflect.ValueOfMessage(kind.ProtoReflect()))
+		}
+	}
+	return operation
+}
+
+// RequireOK returns result, and panics unless it succeeded.
+func RequireOK(result *rpc.Result) *rpc.Result {
+	if result.Code != rpc.Code_CODE_OK {
+		panic(fmt.Sprintf("operation failed with %s: %s", result.Code, result.Detail))
+	}
+	return result
+}
+
+// RegisterNodes starts or restarts nodes.
+func (c *FogClient) RegisterNodes(nodes ...uint32) {
+	for _, node := range nodes {
+		c.Incarnations[node] = schemetest.Must(c.Exchange(node, &rpc.ExchangeRequest{})).Incarnation
+	}
+}
+
+// NewRequest returns a request of node with one operation.
+func (c *FogClient) NewRequest(node, neighborhood uint32, kind proto.Message) *rpc.ExchangeRequest {
+	return &rpc.ExchangeRequest{Incarnation: c.Incarnations[node], Operations: []*rpc.Operation{NewOperation(neighborhood, kind)}}
+}
+
+// RunOperation sends one operation of node, and returns its result.
+func (c *FogClient) RunOperation(node, neighborhood uint32, kind proto.Message) *rpc.Result {
+	return schemetest.Must(c.Exchange(node, c.NewRequest(node, neighborhood, kind))).Results[0]
+}
+
+// ListMembers returns nodes at their current incarnations.
+func (c *FogClient) ListMembers(nodes ...uint32) []*rpc.Member {
+	var members []*rpc.Member
+	for _, node := range nodes {
+		members = append(members, &rpc.Member{Node: node, Incarnation: c.Incarnations[node]})
+	}
+	return members
+}
+
+// StartView begins and activates a view of nodes with intact disks.
+func (c *FogClient) StartView(neighborhood uint32, nodes ...uint32) {
+	state := c.RunOperation(nodes[0], neighborhood, &rpc.GetState{}).State
+	previous := state.View.GetNumber()
+	markers := []*rpc.DiskMarkers{{Node: nodes[0], Views: []uint64{state.LastActiveView.GetNumber()}}}
+	RequireOK(c.RunOperation(nodes[0], neighborhood, &rpc.BeginView{PreviousView: previous, Members: c.ListMembers(nodes...)}))
+	RequireOK(c.RunOperation(nodes[0], neighborhood, &rpc.ActivateView{View: previous + 1, Markers: markers}))
+}
+
+// BuildInterval returns the operations with which leader publishes the readings
+// of included.
+func (c *FogClient) BuildInterval(leader, neighborhood, interval uint32, included slotset.Set) (*rpc.Freeze, *rpc.Publish) {
+	result := RequireOK(c.RunOperation(leader, neighborhood, &rpc.GetConfig{}))
+	freeze, publish := &rpc.Freeze{View: result.State.View.GetNumber(), Interval: interval, Included: included}, &rpc.Publish{Interval: interval}
+	var inForce *rpc.EpochConfig
+	for _, epoch := range result.Config.Epochs {
+		if r := schemetest.Must(roster.Parse(epoch.Roster)); r.FirstInterval <= interval {
+			inForce, freeze.Epoch = epoch, uint32(r.Epoch)
+		}
+	}
+	freeze.Aggregate, publish.Unmasked = c.RunInterval(inForce, interval, included)
+	return freeze, publish
+}
+
+// PublishInterval sends the operations of BuildInterval.
+func (c *FogClient) PublishInterval(leader, neighborhood, interval uint32, included slotset.Set) {
+	freeze, publish := c.BuildInterval(leader, neighborhood, interval, included)
+	RequireOK(c.RunOperation(leader, neighborhood, freeze))
+	RequireOK(c.RunOperation(leader, neighborhood, publish))
+}

@@ -1,0 +1,304 @@
+package ledger_test
+
+// Each testdata/*.txt file holds scripts, separated by "== title" lines. A script
+// starts at the beginning of interval 100, with the registered fog nodes 0 to 5 and
+// one neighborhood: replicas 0, 1 and 2, and 20 meters from interval 100. Slot s
+// reads s+1 Wh.
+//
+// A line is "command key=value ...", optionally followed by "=> expected output".
+// Without that, the expected output is "ok". A trailing "..." matches any text.
+// Fog operations default to the current view and its leader.
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/schemetest"
+)
+
+const scriptMeterCount = 20
+
+func TestScripts(t *testing.T) {
+	paths := schemetest.Must(filepath.Glob("testdata/*.txt"))
+	if len(paths) == 0 {
+		t.Fatal("testdata has no script")
+	}
+	for _, path := range paths {
+		for _, text := range strings.Split("\n"+string(schemetest.Must(os.ReadFile(path))), "\n== ")[1:] {
+			title, body, _ := strings.Cut(text, "\n")
+			t.Run(filepath.Base(path)+"/"+title, func(t *testing.T) {
+				t.Parallel()
+				runScript(t, body)
+			})
+		}
+	}
+}
+
+func runScript(t *testing.T, body string) {
+	s := &script{Center: centertest.NewProvisionedCenter(centertest.NewSpec(0, scriptMeterCount))}
+	for line := range strings.Lines(body) {
+		command, expected, hasExpected := strings.Cut(strings.TrimSpace(line), " => ")
+		fields := strings.Fields(command)
+		if len(fields) == 0 || fields[0] == "#" {
+			continue
+		}
+		if !hasExpected {
+			expected = "ok"
+		}
+		s.arguments = make(map[string]string)
+		for _, field := range fields[1:] {
+			key, value, _ := strings.Cut(field, "=")
+			s.arguments[key] = value
+		}
+		actual := s.runCommand(fields[0])
+		if prefix, isPrefix := strings.CutSuffix(expected, "..."); actual != expected && (!isPrefix || !strings.HasPrefix(actual, prefix)) {
+			t.Fatalf("%s\n  actual: %s\nexpected: %s", command, actual, expected)
+		}
+		if len(s.arguments) > 0 {
+			t.Fatalf("%s: unknown arguments %v", command, s.arguments)
+		}
+		checkReload(t, s.Center)
+	}
+}
+
+// checkReload fails unless a restarted node would have the state of c.
+func checkReload(t *testing.T, c *centertest.Center) {
+	t.Helper()
+	if diff := cmp.Diff(dumpState(c), dumpState(centertest.NewCenter(c.Store))); diff != "" {
+		t.Fatalf("the reloaded state differs (-memory +reloaded):\n%s", diff)
+	}
+}
+
+func dumpState(c *centertest.Center) []string {
+	state := c.Ledger().GetState()
+	lines := []string{fmt.Sprint(state.CountOutcomes(), state.Metadata.NodeCounter, state.Metadata.Clocks, state.Tokens)}
+	for node, record := range state.FogNodes() {
+		lines = append(lines, fmt.Sprint(record, len(state.ListAssignedGroups(node))))
+	}
+	for _, group := range state.Groups() {
+		lines = append(lines, group.String())
+		for _, r := range group.Rosters {
+			lines = append(lines, fmt.Sprint(r.Header))
+		}
+	}
+	return lines
+}
+
+type script struct {
+	*centertest.Center
+	// arguments holds those of the current line that have not been read.
+	arguments map[string]string
+	backup    *consensus.MemoryStore
+	exported  []service.ExportedOutcome
+}
+
+func (s *script) takeText(key, defaultValue string) string {
+	value, found := s.arguments[key]
+	if !found {
+		return defaultValue
+	}
+	delete(s.arguments, key)
+	return value
+}
+
+func (s *script) takeNumber(key string, defaultValue uint32) uint32 {
+	return s.takeList(key, fmt.Sprint(defaultValue))[0]
+}
+
+func (s *script) takeList(key, defaultValue string) (list []uint32) {
+	for text := range strings.FieldsFuncSeq(s.takeText(key, defaultValue), func(r rune) bool { return r == ',' || r == ':' }) {
+		list = append(list, uint32(schemetest.Must(strconv.ParseUint(text, 10, 32))))
+	}
+	return list
+}
+
+// takeTime reads "close=INTERVAL offset=DURATION".
+func (s *script) takeTime() time.Time {
+	return s.Deployment.Timing.CloseTime(s.takeNumber("close", 0)).Add(schemetest.Must(time.ParseDuration(s.takeText("offset", "0s"))))
+}
+
+func (s *script) runCommand(name string) string {
+	switch name {
+	case "clock":
+		s.Now = s.takeTime()
+	case "restart":
+		s.RegisterNodes(s.takeList("nodes", "")...)
+	case "state":
+		return formatState(s.GetGroup(0).State)
+	case "participants":
+		return fmt.Sprint(s.GetGroup(0).ListParticipants())
+	case "epochs":
+		var epochs []uint16
+		for _, r := range s.GetGroup(0).Rosters {
+			epochs = append(epochs, r.Epoch)
+		}
+		return fmt.Sprint(epochs)
+	case "outcome":
+		return s.formatOutcome(s.takeNumber("interval", 0))
+	case "report-clock":
+		report := &ledgerpb.ReportClock{Node: s.takeNumber("center", 0), Members: []uint32{0, 1, 2}}
+		if !s.Ledger().GetState().NeedsClockReport(report.Node, s.Deployment.Timing, s.Now) {
+			return "not needed"
+		}
+		command := &ledgerpb.Command{Kind: &ledgerpb.Command_ReportClock{ReportClock: report}}
+		return fmt.Sprintf("expired %d", schemetest.Must(s.ProposeCommand(context.Background(), command)).Count)
+	case "backup":
+		s.backup = s.Store.Clone()
+	case "restore":
+		return s.restoreBackup()
+	case "export":
+		s.exportOutcomes()
+	case "import":
+		count, err := s.ImportOutcomes(context.Background(), s.ProposeCommand, s.Store, s.exported)
+		return formatResult(err, fmt.Sprintf("imported %d", count))
+	case "replicas", "declare-lost", "remove", "amend", "rotate":
+		_, err := s.CommitChange(s.buildChange(name))
+		return formatResult(err, "ok")
+	default:
+		return s.runFogOperation(name)
+	}
+	return "ok"
+}
+
+func formatResult(err error, success string) string {
+	if err != nil {
+		return "rejected: " + err.Error()
+	}
+	return success
+}
+
+func (s *script) restoreBackup() string {
+	restored := centertest.NewCenter(s.backup.Clone())
+	restored.Now, restored.Incarnations = s.Now, s.Incarnations
+	result, err := restored.Restore(restored.Store, &rpc.ApplyRequest{}, s.takeTime(), s.Now)
+	if err != nil {
+		return formatResult(err, "")
+	}
+	s.Center = restored
+	return fmt.Sprintf("held %d", result.Count)
+}
+
+func (s *script) exportOutcomes() {
+	for _, settled := range schemetest.Must(ledger.ReadFeed(s.Store, 0, 1000)) {
+		exported := service.ExportedOutcome{NeighborhoodID: "n0", Outcome: settled}
+		if settled.Status == outcome.Published {
+			exported.IncludedIDs = schemetest.Must(s.ListIncluded(s.Store, 0, settled.Interval))
+		}
+		s.exported = append(s.exported, exported)
+	}
+}
+
+func (s *script) buildChange(name string) *rpc.ApplyRequest {
+	latest := s.GetGroup(0).GetLatestRoster()
+	switch name {
+	case "replicas":
+		return &rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, s.takeList("nodes", "")...)}}
+	case "declare-lost":
+		return &rpc.ApplyRequest{LostFogNodes: s.takeList("nodes", "")}
+	case "remove":
+		return &rpc.ApplyRequest{RemovedFogNodes: s.takeList("nodes", "")}
+	case "amend":
+		amendment := roster.Amendment{Interval: s.takeNumber("from", 0), Remove: []string{s.takeText("remove", "")}}
+		return &rpc.ApplyRequest{Rosters: [][]byte{s.SignAmendment(latest, amendment)}}
+	default:
+		spec := centertest.NewSpec(0, int(s.takeNumber("meters", scriptMeterCount)))
+		spec.Epoch, spec.Version, spec.Scheme = latest.Epoch+1, latest.Version+1, schemetest.Must(scheme.ParseID(s.takeText("scheme", "elgamal")))
+		spec.FirstInterval, spec.ExpiryInterval = s.takeNumber("from", 0), s.takeNumber("expiry", spec.ExpiryInterval)
+		return &rpc.ApplyRequest{Rosters: [][]byte{s.SignRoster(spec)}}
+	}
+}
+
+func (s *script) runFogOperation(name string) string {
+	current := s.GetGroup(0).State.View
+	var caller uint32
+	if len(current.GetMembers()) > 0 {
+		caller = current.Members[0].Node
+	}
+	kind := s.buildOperation(name, caller, schemetest.Must(strconv.ParseUint(s.takeText("view", fmt.Sprint(current.GetNumber())), 10, 64)))
+	if begin, isBegin := kind.(*rpc.BeginView); isBegin {
+		caller = begin.Members[0].Node
+	}
+	caller = s.takeNumber("by", caller)
+	response := schemetest.Must(s.Exchange(caller, s.NewRequest(caller, 0, kind)))
+	if response.StaleIncarnation {
+		return "stale_incarnation"
+	}
+	result := response.Results[0]
+	if frozen := result.Frozen; len(frozen.GetIncluded()) > 0 {
+		return fmt.Sprintf("frozen %x, roster version %d", frozen.Included, frozen.RosterVersion)
+	}
+	return strings.ToLower(strings.TrimPrefix(result.Code.String(), "CODE_"))
+}
+
+func (s *script) buildOperation(name string, leader uint32, view uint64) proto.Message {
+	interval, horizon, epoch := s.takeNumber("interval", 0), s.takeNumber("horizon", 0), s.takeNumber("epoch", 1)
+	slots := schemetest.NewSlotRange(0, int(s.takeNumber("slots", scriptMeterCount)))
+	switch name {
+	case "begin":
+		return &rpc.BeginView{PreviousView: view, Members: s.ListMembers(s.takeList("members", "")...)}
+	case "activate":
+		activate := &rpc.ActivateView{View: view, AckHorizon: horizon}
+		// The argument is markers=NODE:VIEW,NODE:VIEW.
+		for list := s.takeList("markers", ""); len(list) > 0; list = list[2:] {
+			activate.Markers = append(activate.Markers, &rpc.DiskMarkers{Node: list[0], Views: []uint64{uint64(list[1])}})
+		}
+		return activate
+	case "extend":
+		return &rpc.ExtendHorizon{View: view, AckHorizon: horizon}
+	case "freeze":
+		return &rpc.Freeze{View: view, Interval: interval, Epoch: epoch, Included: slots, Aggregate: []byte("opaque"), AckHorizon: horizon}
+	case "withhold":
+		return &rpc.Withhold{View: view, Interval: interval, Epoch: epoch, Reported: slots, AckHorizon: horizon}
+	case "get-frozen":
+		return &rpc.GetFrozen{Interval: interval}
+	case "publish":
+		_, publish := s.BuildInterval(leader, 0, interval, slots)
+		publish.Conclusive = s.takeText("conclusive", "") == "true"
+		return publish
+	default:
+		panic("unknown script command " + name)
+	}
+}
+
+func (s *script) formatOutcome(interval uint32) string {
+	explained := schemetest.Must(s.Explain(s.Store, "n0", interval, s.Now))
+	if record := schemetest.Must(ledger.ReadRecord(s.Store, 0, interval)); record != nil {
+		schemetest.Must(record, record.Verify(s.Deployment, "n0"))
+	}
+	if explained.Reason != "" {
+		return explained.Status + " " + explained.Reason
+	}
+	return fmt.Sprintf("%s %d Wh, %d of %d", explained.Status, explained.TotalWh, explained.ReportedCount, explained.EnrolledCount)
+}
+
+func formatState(state *rpc.GroupState) string {
+	text := fmt.Sprintf("view=%d active=%d horizon=%d settled_before=%d", state.View.GetNumber(), state.LastActiveView.GetNumber(), state.AckHorizon, state.SettledBefore)
+	if len(state.Settled) > 0 {
+		text += fmt.Sprint(" settled=", state.Settled)
+	}
+	if len(state.Frozen) > 0 {
+		text += fmt.Sprint(" frozen=", state.Frozen)
+	}
+	for _, doubt := range state.Doubts {
+		text += fmt.Sprintf(" doubt=%d:%d", doubt.View.Number, doubt.AckHorizon)
+	}
+	return text
+}

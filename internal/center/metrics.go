@@ -1,0 +1,95 @@
+package center
+
+import (
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+const metricPrefix = "fogsum_center_"
+
+// metrics counts the requests of fog nodes. The other metrics are computed from
+// the node's status at each scrape.
+type metrics struct {
+	operations       *prometheus.CounterVec
+	exchangeErrors   *prometheus.CounterVec
+	exchangeDuration prometheus.Histogram
+}
+
+func registerMetrics(registry *prometheus.Registry, n *node) *metrics {
+	registry.MustRegister(prometheus.CollectorFunc(n.collectMetrics))
+	factory := promauto.With(registry)
+	return &metrics{
+		operations: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "operations_total", Help: "Operations of fog nodes that this node answered.",
+		}, []string{"operation", "code"}),
+		exchangeErrors: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "exchange_errors_total", Help: "Requests of fog nodes that failed, by gRPC code.",
+		}, []string{"code"}),
+		exchangeDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "exchange_duration_seconds", Help: "Duration of the successful requests of fog nodes, except polls.",
+		}),
+	}
+}
+
+func (m *metrics) observeExchange(request *rpc.ExchangeRequest, response *rpc.ExchangeResponse, duration time.Duration) {
+	if len(response.Results) > 0 {
+		m.exchangeDuration.Observe(duration.Seconds())
+	}
+	for index, result := range response.Results {
+		name, operation := "unknown", request.Operations[index].ProtoReflect()
+		if field := operation.WhichOneof(operation.Descriptor().Oneofs().Get(0)); field != nil {
+			name = string(field.Name())
+		}
+		m.operations.WithLabelValues(name, strings.ToLower(strings.TrimPrefix(result.Code.String(), "CODE_"))).Inc()
+	}
+}
+
+func (n *node) collectMetrics(output chan<- prometheus.Metric) {
+	emitMetric := func(valueType prometheus.ValueType, name, help string, value uint64, labels prometheus.Labels) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), valueType, float64(value))
+	}
+	emitGauge := func(name, help string, value uint64) { emitMetric(prometheus.GaugeValue, name, help, value, nil) }
+
+	raftStatus := n.raft.Status()
+	var connectedCount uint64
+	for _, member := range raftStatus.Members {
+		connectedCount += convertBool(member.Connected)
+	}
+	emitGauge("ready", "1 if this node has caught up and knows a leader.", convertBool(isReady(raftStatus)))
+	emitGauge("is_leader", "1 if this node is the Raft leader.", convertBool(raftStatus.IsLeader))
+	emitGauge("raft_term", "The current Raft term.", raftStatus.Term)
+	emitGauge("raft_applied_index", "The index of the last applied log entry.", raftStatus.Applied)
+	emitGauge("members", "Center nodes in the cluster.", uint64(len(raftStatus.Members)))
+	emitGauge("connected_members", "Center nodes connected to this one, itself included.", connectedCount)
+
+	status, err := n.service.GetStatus(n.raft.Reader(), 0, n.now())
+	if err != nil {
+		n.logger.Error("ledger metrics are unavailable", "error", err)
+		return
+	}
+	emitGauge("fog_nodes", "Fog nodes in the ledger.", uint64(status.FogNodeCount))
+	emitGauge("neighborhoods", "Neighborhoods in the ledger.", uint64(status.NeighborhoodCount))
+	emitGauge("active_groups", "Replica groups with an active view.", uint64(status.ActiveGroupCount))
+	emitGauge("complete_groups", "Replica groups whose active view has all replicas.", uint64(status.CompleteGroupCount))
+	emitGauge("unprepared_epochs", "Epochs whose meter keys this node has yet to precompute.", uint64(status.UnpreparedEpochCount))
+	emitGauge("overdue_intervals", "Intervals past their deadline without an outcome.", status.OverdueCount)
+	emitGauge("silent_meters", "Meters that missed each of the last four intervals.", uint64(status.SilentMeterCount))
+	for name, count := range map[string]uint64{"published": status.PublishedCount, "withheld": status.WithheldCount} {
+		emitMetric(prometheus.CounterValue, "outcomes_total", "Outcomes in the ledger.", count, prometheus.Labels{"status": name})
+	}
+	for kind, count := range status.FindingCounts {
+		emitMetric(prometheus.GaugeValue, "findings", "Neighborhoods with a finding of fogsum status.", uint64(count), prometheus.Labels{"kind": kind})
+	}
+}
+
+func convertBool(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,78 @@
+package center
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+)
+
+// maxApplyLag is the number of unapplied log entries above which a node sends its
+// callers to another. It exceeds the entries of one interval of the fleet.
+const maxApplyLag = 20_000
+
+var errNotReady = errors.New("this center node has no leader, or is catching up")
+
+// node is the state that the servers of a running center node share.
+type node struct {
+	config  *config.Center
+	now     func() time.Time
+	logger  *slog.Logger
+	service *service.Service
+	raft    *consensus.Node
+	metrics *metrics
+	// preparedRevision is the directory revision whose keys prepareKeys has cached.
+	preparedRevision uint64
+}
+
+func (n *node) getState() *ledger.State { return n.service.Ledger().GetState() }
+
+func isReady(s consensus.Status) bool {
+	return s.HasLeader && !s.Gated && s.CaughtUp && s.Committed <= s.Applied+maxApplyLag
+}
+
+func (n *node) checkReady() error {
+	if !isReady(n.raft.Status()) {
+		return errNotReady
+	}
+	return nil
+}
+
+// proposeCommand is the node's service.ProposeFunc.
+func (n *node) proposeCommand(ctx context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
+	applied, err := n.raft.Propose(ctx, ledger.EncodeCommand(command, n.now()))
+	if err != nil {
+		return nil, err
+	}
+	return ledger.UnwrapResult(applied)
+}
+
+// convertError returns the gRPC status of err. Unavailable tells the caller to
+// repeat the request, preferably on another node.
+func (n *node) convertError(err error) error {
+	_, isStatus := status.FromError(err)
+	switch rejection := ledger.AsRejection(err); {
+	case isStatus:
+		return err
+	case rejection != nil && !rejection.IsTransient:
+		return status.Error(codes.InvalidArgument, err.Error())
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return status.FromContextError(err).Err()
+	case rejection != nil, errors.Is(err, errNotReady), consensus.IsUnavailable(err):
+		return status.Error(codes.Unavailable, err.Error())
+	case errors.Is(err, consensus.ErrInvalidChange), errors.Is(err, consensus.ErrTooLarge):
+		return status.Error(codes.InvalidArgument, err.Error())
+	default:
+		n.logger.Error("request failed", "error", err)
+		return status.Error(codes.Internal, err.Error())
+	}
+}

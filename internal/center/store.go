@@ -1,0 +1,87 @@
+package center
+
+import (
+	"context"
+	"crypto/subtle"
+	"sync/atomic"
+
+	"fogsum.example/fogsum/internal/api"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+// apiStore implements api.Store.
+type apiStore struct {
+	*node
+	directory atomic.Pointer[directory]
+}
+
+// directory caches the result of ListNeighborhoods.
+type directory struct {
+	revision      uint64
+	neighborhoods []api.Neighborhood
+}
+
+func (s *apiStore) Barrier(ctx context.Context) error { return s.raft.ReadBarrier(ctx) }
+
+func (s *apiStore) ListNeighborhoods() []api.Neighborhood {
+	state := s.getState()
+	if cached := s.directory.Load(); cached != nil && cached.revision == state.Metadata.DirectoryRevision {
+		return cached.neighborhoods
+	}
+	current := &directory{revision: state.Metadata.DirectoryRevision}
+	for number, group := range state.Groups() {
+		current.neighborhoods = append(current.neighborhoods, api.Neighborhood{
+			Number: number, ID: group.Id, Feeder: group.Feeder, FirstInterval: group.FirstInterval, Replicas: group.State.Replicas,
+		})
+	}
+	s.directory.Store(current)
+	return current.neighborhoods
+}
+
+func (s *apiStore) ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error {
+	return ledger.ScanOutcomes(s.raft.Reader(), neighborhoods, from, to, visit)
+}
+
+func (s *apiStore) DescribePending(neighborhood, interval uint32) (outcome.Reason, uint32) {
+	return s.service.DescribePending(neighborhood, interval, s.now())
+}
+
+func (s *apiStore) ListIncluded(neighborhood, interval uint32) ([]string, error) {
+	return s.service.ListIncluded(s.raft.Reader(), neighborhood, interval)
+}
+
+func (s *apiStore) GetFeedHead() api.FeedHead {
+	state := s.getState()
+	return api.FeedHead{History: state.Metadata.History, Sequence: state.CountOutcomes(), LatestInterval: state.Metadata.LatestInterval}
+}
+
+func (s *apiStore) ReadFeed(after uint64, limit int) ([]outcome.Outcome, error) {
+	return ledger.ReadFeed(s.raft.Reader(), after, limit)
+}
+
+func (s *apiStore) WaitForFeed(ctx context.Context, after uint64) error {
+	for {
+		state, superseded := s.service.Ledger().WatchState()
+		if state.CountOutcomes() > after {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-superseded:
+		}
+	}
+}
+
+func (s *apiStore) FindToken(hash []byte) *rpc.Token {
+	for _, token := range s.getState().Tokens {
+		if subtle.ConstantTimeCompare(token.Hash, hash) == 1 {
+			return token
+		}
+	}
+	return nil
+}
+
+func (s *apiStore) ListFogNodes() []*rpc.FogNodeStatus { return s.service.ListFogNodes() }
