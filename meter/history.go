@@ -54,19 +54,16 @@ type Reading struct {
 // no effect. Record refuses a reading with ErrOutOfRange, ErrConflict,
 // ErrDuration, ErrFuture or ErrEvicted, and never alters one.
 func (m *Meter) Record(now Time, reading Reading, out *Output) error {
-	if m.stopErr != nil {
-		return m.stopErr
+	if err := m.CheckReading(reading); err != nil {
+		return err
 	}
-	if err := m.validateReading(now, reading); err != nil {
+	if _, isRecorded := m.findReading(reading.Interval); isRecorded {
+		return nil
+	}
+	if err := m.checkNotFuture(now, reading.Interval); err != nil {
 		return err
 	}
 	pageKey := kindReadings.makeKey(uint64(reading.Interval / readingsPerPage))
-	if earlierWh, found := m.findReading(reading.Interval); found && earlierWh == reading.Wh {
-		return nil
-	} else if found {
-		// Errors reach logs, so they never contain a valid reading.
-		return fmt.Errorf("%w: interval %d has another value", ErrConflict, reading.Interval)
-	}
 	entry := binary.BigEndian.AppendUint32([]byte{byte(reading.Interval % readingsPerPage)}, uint32(reading.Wh))
 	page := Entry{Key: pageKey, Value: slices.Concat(m.storage.Get(pageKey), entry)}
 	if err := m.addPendingReport(now, reading, page); err != nil {
@@ -79,7 +76,12 @@ func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 	return m.Tick(now, out)
 }
 
-func (m *Meter) validateReading(now Time, reading Reading) error {
+// CheckReading returns the error with which Record would refuse reading once its
+// interval has closed. It changes nothing.
+func (m *Meter) CheckReading(reading Reading) error {
+	if m.stopErr != nil {
+		return m.stopErr
+	}
 	length := m.deployment.Timing.Interval
 	if reading.Wh < -MaxReadingWh || reading.Wh > MaxReadingWh {
 		return fmt.Errorf("%w: %d Wh, expected %d to %d", ErrOutOfRange, reading.Wh, -MaxReadingWh, MaxReadingWh)
@@ -87,15 +89,22 @@ func (m *Meter) validateReading(now Time, reading Reading) error {
 	if tolerance := length / durationToleranceDivisor; reading.Duration < length-tolerance || reading.Duration > length+tolerance {
 		return fmt.Errorf("%w: duration is %s, expected %s to %s", ErrDuration, reading.Duration, length-tolerance, length+tolerance)
 	}
-	return m.checkIntervalBounds(now, reading.Interval, m.firstRetainedReading)
+	if earlierWh, isRecorded := m.findReading(reading.Interval); isRecorded && earlierWh != reading.Wh {
+		// Errors reach logs, so they never contain a valid reading.
+		return fmt.Errorf("%w: interval %d has another value", ErrConflict, reading.Interval)
+	}
+	return checkRetained(reading.Interval, m.firstRetainedReading)
 }
 
-// checkIntervalBounds refuses an interval that is evicted or far in the future.
-func (m *Meter) checkIntervalBounds(now Time, interval, firstRetained uint32) error {
-	timing := m.deployment.Timing
+func checkRetained(interval, firstRetained uint32) error {
 	if interval < firstRetained {
 		return fmt.Errorf("%w: interval is %d, expected at least %d", ErrEvicted, interval, firstRetained)
 	}
+	return nil
+}
+
+func (m *Meter) checkNotFuture(now Time, interval uint32) error {
+	timing := m.deployment.Timing
 	if limit := timing.IntervalAt(now.Wall.Add(max(timing.Interval, minFutureTolerance))); interval >= limit {
 		return fmt.Errorf("%w: interval is %d, expected less than %d", ErrFuture, interval, limit)
 	}

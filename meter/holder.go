@@ -77,7 +77,7 @@ func (m *Meter) checkShareRequest(now Time, e *epoch, request *wire.ShareRequest
 	if !e.isHolder() || !e.coversInterval(request.Interval) {
 		return setHash, errNotHolder
 	}
-	if err := m.checkIntervalBounds(now, request.Interval, m.holder.firstRetained); err != nil {
+	if err := errors.Join(checkRetained(request.Interval, m.holder.firstRetained), m.checkNotFuture(now, request.Interval)); err != nil {
 		return setHash, err
 	}
 	if setHash, err = m.verifyIncludedSet(e, request.Interval, request.Included); err != nil {

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/internal/meterinput"
+	"fogsum.example/fogsum/meter"
+)
+
+func init() {
+	command := &cobra.Command{Use: "meter", Short: "Run a standalone meter and manage its key"}
+	command.PersistentFlags().String("state", "", "directory that holds the meter's key and state; never copy or restore it")
+	cobra.CheckErr(command.MarkPersistentFlagRequired("state"))
+	command.AddCommand(newMeterKeygenCommand(), newMeterPublicKeyCommand(), newMeterRunCommand(), newMeterRetireCommand())
+	rootCommand.AddCommand(command)
+}
+
+// runWithMeterStorage returns a RunE that calls run with the storage in --state.
+func runWithMeterStorage(run func(*cobra.Command, meter.Storage) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, _ []string) error {
+		directory := command.Flag("state").Value.String()
+		storage, err := meter.OpenFileStorage(directory)
+		if err != nil {
+			return err
+		}
+		if err = run(command, storage); errors.Is(err, meter.ErrNoKey) {
+			err = fmt.Errorf("state directory %s: %w; create one with 'fogsum meter keygen'", directory, err)
+		}
+		return errors.Join(err, storage.Close())
+	}
+}
+
+func printMeterPublicKey(command *cobra.Command, storage meter.Storage) error {
+	key, err := meter.LoadPublicKey(storage)
+	if err == nil {
+		_, err = fmt.Fprintln(command.OutOrStdout(), key)
+	}
+	return err
+}
+
+func newMeterKeygenCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "keygen",
+		Short: "Generate the meter's key and print its public half",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := os.MkdirAll(command.Flag("state").Value.String(), 0o700); err != nil {
+				return err
+			}
+			return runWithMeterStorage(func(command *cobra.Command, storage meter.Storage) error {
+				if _, err := meter.GenerateKey(storage, nil); err != nil {
+					return err
+				}
+				return printMeterPublicKey(command, storage)
+			})(command, arguments)
+		},
+	}
+}
+
+func newMeterPublicKeyCommand() *cobra.Command {
+	return &cobra.Command{Use: "public-key", Short: "Print the meter's public key", Args: cobra.NoArgs, RunE: runWithMeterStorage(printMeterPublicKey)}
+}
+
+func newMeterRetireCommand() *cobra.Command {
+	var confirmation string
+	command := &cobra.Command{
+		Use:   "retire",
+		Short: "Erase the meter's key and state, unacked readings included",
+		Args:  cobra.NoArgs,
+		RunE: runWithMeterStorage(func(_ *cobra.Command, storage meter.Storage) error {
+			key, err := meter.LoadPublicKey(storage)
+			if err != nil {
+				return err
+			}
+			if confirmation != key.String() {
+				return fmt.Errorf("--public-key is %q, but this meter's key is %s; nothing was erased", confirmation, key)
+			}
+			return meter.EraseState(storage)
+		}),
+	}
+	command.Flags().StringVar(&confirmation, "public-key", "", "the meter's public key, as confirmation")
+	cobra.CheckErr(command.MarkFlagRequired("public-key"))
+	return command
+}
+
+func newMeterRunCommand() *cobra.Command {
+	var process meterinput.Process
+	var deploymentPath, routePath, listenAddress, timeZone string
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Report readings and answer share requests",
+		Long: `Report readings and answer share requests, until interrupted.
+
+Standard input takes one line per closed interval: interval_start,wh[,duration_s],
+for example 2027-01-08T10:15:00Z,412. With --readings, the rows of a CSV file
+(columns interval_start and wh or kwh) are recorded as their intervals close.
+Events are printed as JSON lines.`,
+		Args: cobra.NoArgs,
+		RunE: runWithMeterStorage(func(command *cobra.Command, storage meter.Storage) (err error) {
+			config := &process.Config
+			config.Storage, process.Input, process.Output = storage, command.InOrStdin(), command.OutOrStdout()
+			if config.Deployment, err = meter.LoadDeployment(deploymentPath); err != nil {
+				return err
+			}
+			if routePath != "" {
+				if config.Route, err = os.ReadFile(routePath); err != nil {
+					return fmt.Errorf("--route: %w", err)
+				}
+			}
+			if cutoff := config.Deployment.Timing.Cutoff; !command.Flags().Changed("spread") {
+				config.ReportSpread = cutoff * 2 / 3
+			} else if config.ReportSpread < 0 || config.ReportSpread > cutoff {
+				return fmt.Errorf("--spread is %s, expected 0 to the cutoff (%s)", config.ReportSpread, cutoff)
+			}
+			if process.Location, err = time.LoadLocation(timeZone); err != nil {
+				return fmt.Errorf("--time-zone: %w", err)
+			}
+			address, err := net.ResolveUDPAddr("udp", listenAddress)
+			if err == nil {
+				process.Socket, err = net.ListenUDP("udp", address)
+			}
+			if err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
+			return errors.Join(process.Run(command.Context()), process.Socket.Close())
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&deploymentPath, "deployment", "", "the deployment file")
+	flags.StringVar(&routePath, "route", "", "the neighborhood's signed route; needed at the first start")
+	flags.StringVar(&process.ReadingsPath, "readings", "", "CSV file of readings (default: lines on standard input)")
+	flags.StringVar(&timeZone, "time-zone", "UTC", "time zone of the file's times that have no UTC offset")
+	flags.StringVar(&listenAddress, "listen", ":0", "local UDP address")
+	flags.DurationVar(&process.Config.ReportSpread, "spread", 0, "send each report at a random time within this period after the close (default: 2/3 of the cutoff)")
+	flags.BoolVar(&process.ExitWhenDone, "exit-when-done", false, "exit once every reading is settled; the meter then answers no more share requests")
+	cobra.CheckErr(command.MarkFlagRequired("deployment"))
+	return command
+}

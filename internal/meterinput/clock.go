@@ -1,0 +1,59 @@
+package meterinput
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/meter"
+)
+
+const (
+	// minStep is above the error of reading the two clocks one after the other.
+	minStep      = time.Millisecond
+	maxStepCount = 1024
+)
+
+// clockMonitor logs the steps of the wall clock against the monotonic clock. A
+// source that delimits its intervals by that wall clock measured too short an
+// interval if the clock stepped forward through it.
+type clockMonitor struct {
+	// reference is the last sample that revealed a step, or the first sample.
+	// Steps below minStep accumulate against it.
+	reference meter.Time
+	steps     []clockStep
+}
+
+// clockStep is a range of wall time that the clock skipped or repeated.
+type clockStep struct {
+	from, to time.Time
+}
+
+func (c *clockMonitor) addSample(now meter.Time) {
+	expected := c.reference.Wall.Add(now.Monotonic - c.reference.Monotonic)
+	if !c.reference.Wall.IsZero() {
+		if now.Wall.Sub(expected).Abs() < minStep {
+			return
+		}
+		c.steps = append(c.steps, clockStep{from: expected, to: now.Wall})
+	}
+	c.reference = now
+	if len(c.steps) > maxStepCount {
+		// Treat all time spanned by the two oldest steps as skipped, so that a
+		// flood of small steps cannot hide a large one.
+		bounds := []time.Time{c.steps[0].from, c.steps[0].to, c.steps[1].from, c.steps[1].to}
+		merged := clockStep{from: slices.MinFunc(bounds, time.Time.Compare), to: slices.MaxFunc(bounds, time.Time.Compare)}
+		c.steps = slices.Replace(c.steps, 0, 2, merged)
+	}
+}
+
+// measureDuration returns the monotonic time that the wall clock spends between
+// start and end, if it has no steps but the logged ones.
+func (c *clockMonitor) measureDuration(start, end time.Time) time.Duration {
+	length := end.Sub(start)
+	clampOffset := func(instant time.Time) time.Duration { return min(max(instant.Sub(start), 0), length) }
+	duration := length
+	for _, step := range c.steps {
+		duration -= clampOffset(step.to) - clampOffset(step.from)
+	}
+	return duration
+}
