@@ -160,8 +160,8 @@ type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new incarnation, if the request registered the node.
 	Incarnation uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Set only by a committed write: the request's incarnation is not the node's
-	// current one, so nothing was applied and the node must register again.
+	// The request's incarnation is not the node's current one, so nothing was
+	// applied and the node must register again.
 	StaleIncarnation bool `protobuf:"varint,2,opt,name=stale_incarnation,json=staleIncarnation,proto3" json:"stale_incarnation,omitempty"`
 	// Present if newer than the request's assignment_version.
 	Assignment *Assignment `protobuf:"bytes,3,opt,name=assignment,proto3" json:"assignment,omitempty"`

@@ -35,8 +35,11 @@ func (s *Service) Respond(reader consensus.Reader, node uint32, request *rpc.Exc
 	if record == nil {
 		return nil, ledger.NewUnknownNodeError(node)
 	}
-	if written.StaleIncarnation {
-		return written, nil
+	// Reads report it too: a follower never writes, and while its incarnation is
+	// stale no view can include it. Incarnations only increase, so a lagging state
+	// cannot report it wrongly.
+	if written.StaleIncarnation || request.Incarnation != 0 && request.Incarnation < record.Incarnation {
+		return &rpc.ExchangeResponse{StaleIncarnation: true}, nil
 	}
 
 	response := &rpc.ExchangeResponse{Incarnation: written.Incarnation, Results: make([]*rpc.Result, len(request.Operations))}
