@@ -84,7 +84,7 @@ func (l *leader) advanceRecoveries() {
 		holders, round := r.StartRound(n.now)
 		for _, holder := range holders {
 			r.lastRound = round
-			if to, found := l.selectPath(r.getMeter(holder), round); found {
+			for _, to := range l.listPaths(r, holder, round) {
 				l.askHolder(r, holder, to)
 			}
 		}
@@ -104,18 +104,30 @@ func (r *activeRecovery) findHolder(meter meterID) int {
 	return slices.Index(r.roster.Committee, int(meter.slot))
 }
 
-// selectPath returns the path of the meter's last report for the first round.
-// Later rounds rotate through the gateways, and try the source of its last poll.
-func (l *leader) selectPath(meter meterID, round int) (to path, found bool) {
-	to, found = l.findPath(meter)
-	replicas := l.state.Replicas
-	if polled, hasPolled := l.polledPaths[meter]; hasPolled && (!found || round%2 == 1) {
-		to, found = polled, true
+// listPaths returns the path of the holder's last report for the first round.
+// Later rounds rotate through the gateways, and also try the source of its last
+// poll and its addresses in other epochs: once a new epoch is in force, a holder
+// sends nothing that would update its address in the old one.
+func (l *leader) listPaths(r *activeRecovery, holder, round int) (paths []path) {
+	if to, found := l.findPath(r.getMeter(holder)); found && round == 0 {
+		return []path{to}
 	}
-	if round > 0 {
-		to.gateway = replicas[(max(slices.Index(replicas, to.gateway), 0)+round)%len(replicas)]
+	replicas, key := l.state.Replicas, r.roster.Members[r.roster.Committee[holder]].Key
+	addPath := func(to path, found bool) {
+		if found && !slices.ContainsFunc(paths, func(other path) bool { return other.address == to.address }) {
+			to.gateway = replicas[(max(slices.Index(replicas, to.gateway), 0)+round)%len(replicas)]
+			paths = append(paths, to)
+		}
 	}
-	return to, found
+	for _, e := range l.config.epochs {
+		if slot := slices.IndexFunc(e.roster.Members, func(member roster.Member) bool { return member.Key == key }); slot >= 0 {
+			meter := meterID{epoch: e.roster.Epoch, slot: uint16(slot)}
+			polled, hasPolled := l.polledPaths[meter]
+			addPath(l.findPath(meter))
+			addPath(polled, hasPolled)
+		}
+	}
+	return paths
 }
 
 func (l *leader) askHolder(r *activeRecovery, holder int, to path) {
