@@ -1,0 +1,90 @@
+package meter_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"fogsum.example/fogsum/internal/centerlink"
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/wire"
+)
+
+const vectorsPath = "../docs/vectors/protocol.json"
+
+var updateVectors = flag.Bool("update", false, "rewrite "+vectorsPath)
+
+type object = map[string]any
+
+// recordTranscripts runs key setup and one interval of 70 meters, of which three
+// are dark and one has been removed. It returns the traffic of one holder and of
+// one other meter.
+func recordTranscripts(t *testing.T) object {
+	n := newNetwork(t)
+	n.jitter = 0
+	g := n.addGroup(scheme.ElGamal, n.addDevices(70))
+	g.amendRoster(roster.Amendment{Interval: firstInterval, Remove: []string{"m69"}})
+	r := g.getLatestRoster()
+	absentSlots := []int{30, 31, 55, 69}
+	holderSlot := slices.Min(r.Committee)
+	otherSlot := 0
+	for slices.Contains(r.Committee, otherSlot) || slices.Contains(absentSlots, otherSlot) {
+		otherSlot++
+	}
+	datagrams := map[*device][]object{}
+	n.observe = func(d *device, header wire.Header, datagram []byte) {
+		datagrams[d] = append(datagrams[d], object{"type": header.Type.String(), "udp_payload": deployment.Hex(datagram)})
+	}
+	var included slotset.Set
+	for slot, d := range n.devices {
+		if !slices.Contains(absentSlots, slot) {
+			included.Add(slot)
+			d.startMeter()
+		}
+	}
+	n.runInterval(firstInterval)
+	g.checkTotal(firstInterval, 66)
+
+	context, secrets := r.ComputeContext(n.deployment.ID), g.deriveCenterSecrets(r)
+	setHash := centerlink.HashIncludedSet(context, r.MemberKeys(), included)
+	var meters []object
+	for _, slot := range []int{otherSlot, holderSlot} {
+		d := n.devices[slot]
+		authorizationKey := centerlink.DeriveAuthorizationKey(secrets.Meters[slot], context)
+		meters = append(meters, object{
+			"private_key": deployment.Hex(d.secret.Bytes()), "public_key": d.key,
+			"slot": slot, "committee_index": slices.Index(r.Committee, slot), "reading_wh": d.makeReading(firstInterval).Wh,
+			"link_key": deployment.Hex(g.getLinkKey(d, 0)[:]), "center_secret": deployment.Hex(secrets.Meters[slot][:]),
+			"authorization_key": deployment.Hex(authorizationKey[:]), "transcript": datagrams[d],
+		})
+	}
+	return object{
+		"deployment": object{
+			"id": n.deployment.ID, "authority_key": n.deployment.AuthorityKey, "interval_s": n.timing.Interval.Seconds(),
+			"center_signing_key": n.deployment.CenterSigningKey, "center_agreement_key": n.deployment.CenterAgreementKey,
+		},
+		"epoch": object{
+			"route": deployment.Hex(g.route), "neighborhood": r.Neighborhood, "epoch": r.Epoch, "roster_version": r.Version,
+			"scheme": r.Scheme.String(), "context": deployment.Hex(context[:]), "scale_seed": deployment.Hex(secrets.Scale[:]),
+		},
+		"interval": object{"number": firstInterval, "absent_slots": absentSlots, "set_hash": deployment.Hex(setHash[:])},
+		"meters":   meters,
+	}
+}
+
+func TestProtocolVectorsAreCurrent(t *testing.T) {
+	actual := append(requireValue(json.MarshalIndent(recordTranscripts(t), "", "  ")), '\n')
+	if *updateVectors {
+		requireNoError(os.WriteFile(vectorsPath, actual, 0o644))
+	}
+	if diff := cmp.Diff(string(requireValue(os.ReadFile(vectorsPath))), string(actual)); diff != "" {
+		t.Errorf("the meter link differs from %s, on which firmware depends (-committed +actual):\n%s", vectorsPath, diff)
+	}
+}
