@@ -1,0 +1,82 @@
+// Package demo is the built-in scenario of `fogsum demo`, with its narration.
+package demo
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/sim/scenario"
+)
+
+// phases describes the intervals of one cycle of NewScenario's faults.
+var phases = []string{
+	"calm: every meter reports",
+	"storm: 8% of the meters go dark",
+	"crash: fog node 1 is killed in the middle of the burst",
+	"dropout: 20% of n2 goes dark, which is over the 10% limit",
+}
+
+// endlessCycleCount makes the endless demo last about 22 hours.
+const endlessCycleCount = 2500
+
+// NewScenario returns one cycle of the phases or, if isEndless, a larger fleet
+// that repeats them.
+func NewScenario(isEndless bool) (*scenario.Scenario, error) {
+	s := scenario.NewDefault()
+	s.Seed, s.FogNodes, s.Neighborhoods = 1, 4, []scenario.NeighborhoodGroup{{Count: 4, Meters: 250}}
+	cycleCount := 1
+	if isEndless {
+		cycleCount, s.FogNodes, s.Neighborhoods = endlessCycleCount, 8, []scenario.NeighborhoodGroup{{Count: 24, Meters: 100}}
+	}
+	s.Intervals = cycleCount * len(phases)
+	s.Timing = deployment.Timing{Interval: 8 * time.Second, Cutoff: 3500 * time.Millisecond, Deadline: 7500 * time.Millisecond}
+	s.Arrivals.Burst = 1500 * time.Millisecond
+	s.Radio = scenario.Radio{Loss: 0.01, Duplicate: 0.01, Delay: 10 * time.Millisecond, Jitter: 30 * time.Millisecond}
+	const beforeClose = -200 * time.Millisecond
+	s.Faults = []scenario.Fault{
+		{Interval: 1, At: beforeClose, For: &s.Timing.Interval, Action: scenario.MetersDark, Fraction: new(0.08)},
+		{Interval: 2, At: s.Arrivals.Burst / 2, For: new(4 * time.Second), Action: scenario.Kill, NodeSet: scenario.NodeSet{Fog: []int{1}}},
+		{Interval: 3, At: beforeClose, For: &s.Timing.Interval, Action: scenario.MetersDark, Fraction: new(0.2), Neighborhoods: []int{2}},
+	}
+	for index := range s.Faults {
+		s.Faults[index].Repeat, s.Faults[index].Every = cycleCount, time.Duration(len(phases))*s.Timing.Interval
+	}
+	return s, s.Prepare()
+}
+
+// NewNarrator returns a function that prints each outcome, beside the sum of the
+// readings that only the simulated meters know.
+func NewNarrator(s *scenario.Scenario, output io.Writer) func(record.Total) {
+	meterIndexes, meterCounts := map[string]int{}, map[string]int{}
+	for _, n := range s.ListNeighborhoods() {
+		meterCounts[n.ID] = n.MeterCount
+		for index := range n.MeterCount {
+			meterIndexes[s.GetMeterID(&n, index)] = n.FirstMeter + index
+		}
+	}
+	lastInterval := -1
+	return func(total record.Total) {
+		if total.Interval != lastInterval {
+			lastInterval = total.Interval
+			fmt.Fprintf(output, "\nInterval %d, %s\n", total.Interval, phases[total.Interval%len(phases)])
+		}
+		if total.Status != record.StatusPublished {
+			fmt.Fprintf(output, "  %-3s %s (%s)\n", total.Neighborhood, total.Status, total.Reason)
+			return
+		}
+		var expectedWh int64
+		for _, id := range total.Included {
+			wh, _ := s.DrawReading(meterIndexes[id], total.Interval)
+			expectedWh += wh
+		}
+		verdict := "verified"
+		if expectedWh != *total.TotalWh {
+			verdict = fmt.Sprintf("WRONG: the readings sum to %d Wh", expectedWh)
+		}
+		fmt.Fprintf(output, "  %-3s published %7d Wh from %d of %d meters, %s\n",
+			total.Neighborhood, *total.TotalWh, len(total.Included), meterCounts[total.Neighborhood], verdict)
+	}
+}

@@ -1,0 +1,124 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/sim/scenario"
+	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/meter"
+)
+
+// activeFault is one fault on one meter.
+type activeFault struct {
+	*scenario.Fault
+	awaitsAck bool
+}
+
+// listTargets returns the meters of n that the fault at faultIndex hits, and
+// the committee indexes of the holders among them.
+func (f *Fleet) listTargets(n *neighborhood, faultIndex int) (targets []*simulatedMeter, holders []int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	committee := make([]*simulatedMeter, len(n.committee))
+	for holder, slot := range n.committee {
+		committee[holder] = n.rosterSlots[slot]
+	}
+	candidates := n.current
+	if f.Scenario.Faults[faultIndex].Action == scenario.WrongHolders {
+		candidates = committee
+	}
+	for _, index := range f.Scenario.DrawTargets(faultIndex, n.Number, len(candidates)) {
+		targets = append(targets, candidates[index])
+		if holder := slices.Index(committee, candidates[index]); holder >= 0 {
+			holders = append(holders, holder)
+		}
+	}
+	return targets, holders
+}
+
+// ListTargetIDs returns the IDs of the meters that a fault hits in a neighborhood.
+func (f *Fleet) ListTargetIDs(faultIndex, number int) (ids []string) {
+	targets, _ := f.listTargets(f.neighborhoods[uint32(number)], faultIndex)
+	for _, m := range targets {
+		ids = append(ids, m.id)
+	}
+	return ids
+}
+
+// StartFault applies the meter fault at faultIndex to this host's meters. It
+// returns its effects, without their times, and the function that ends it.
+func (f *Fleet) StartFault(faultIndex int) (effects []record.MeterFault, heal func()) {
+	fault := &f.Scenario.Faults[faultIndex]
+	var allTargets []*simulatedMeter
+	for _, number := range f.Scenario.ListTargetNeighborhoods(fault) {
+		if n := f.neighborhoods[uint32(number)]; n != nil {
+			targets, holders := f.listTargets(n, faultIndex)
+			allTargets = append(allTargets, targets...)
+			effects = append(effects, record.MeterFault{Action: fault.Action, Neighborhood: n.ID, MeterCount: len(targets), Holders: holders})
+		}
+	}
+	postToMeters(allTargets, func(m *simulatedMeter) { m.faults = append(m.faults, &activeFault{fault, fault.AfterAck}) })
+	return effects, func() {
+		postToMeters(allTargets, func(m *simulatedMeter) {
+			m.faults = slices.DeleteFunc(m.faults, func(active *activeFault) bool { return active.Fault == fault })
+			if fault.Action == scenario.MetersReboot && m.machine != nil {
+				m.bootMeter()
+			}
+		})
+	}
+}
+
+func (m *simulatedMeter) isDark() bool {
+	return m.shard.fleet.readClock() < m.silentUntil || slices.ContainsFunc(m.faults, func(fault *activeFault) bool {
+		return !fault.awaitsAck && (fault.Action == scenario.MetersDark || fault.Action == scenario.MetersReboot)
+	})
+}
+
+// applyTransmitFaults returns the bytes that the meter sends, and how many times.
+func (m *simulatedMeter) applyTransmitFaults(datagram meter.Datagram) (data []byte, copyCount int) {
+	data, copyCount = datagram.Data, 1
+	for _, fault := range m.faults {
+		copyCount = max(copyCount, fault.Copies)
+		header, _, _ := wire.Split(data) // the meter has just encoded it
+		if fault.Action == scenario.CorruptReports && header.Type == wire.TypeReport ||
+			fault.Action == scenario.WrongHolders && header.Type == wire.TypeShareResponse {
+			damaged, err := m.damagePayload(datagram.Data)
+			if err != nil {
+				m.shard.fleet.Fail(fmt.Errorf("%s on meter %s: %w", fault.Action, m.id, err))
+				return nil, 0
+			}
+			data = damaged
+		}
+	}
+	return data, copyCount
+}
+
+// damagePayload flips a bit of a ciphertext or a share before the datagram is
+// authenticated, as a fault in the meter's memory would.
+func (m *simulatedMeter) damagePayload(datagram []byte) ([]byte, error) {
+	key, err := keys.NewPrivate(m.keySeed[:])
+	if err != nil {
+		return nil, err
+	}
+	route, err := roster.ParseRoute(m.route)
+	if err != nil {
+		return nil, err
+	}
+	for _, replica := range route.Replicas {
+		secret, err := key.Agree(replica.Key)
+		if err != nil {
+			return nil, err
+		}
+		if linkKey := wire.DeriveLinkKey(secret, m.shard.fleet.Deployment.ID, key.Public(), replica.Key); wire.Verify(datagram, &linkKey) {
+			const intervalSize, damagedIndex = 4, 8
+			untagged := slices.Clone(wire.StripTag(datagram))
+			untagged[wire.HeaderSize+intervalSize+damagedIndex] ^= 1
+			return wire.AppendTag(untagged, &linkKey), nil
+		}
+	}
+	return nil, fmt.Errorf("the destination is not among the %d initial replicas", len(route.Replicas))
+}

@@ -1,0 +1,222 @@
+// Package fleet runs millions of real meter state machines in one process.
+//
+// Each meter has its own key and storage. Meters share only public
+// precomputation, and the socket and event loop of their shard. All state of a
+// meter belongs to its shard's goroutine; other goroutines post commands to it.
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"maps"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/sim/scenario"
+	"fogsum.example/fogsum/meter"
+)
+
+// maxMetersPerShard bounds the share requests that reach one socket at a
+// cutoff to about 2,000, which fit its receive buffer.
+const maxMetersPerShard = 16_000
+
+// Config holds the parameters of New.
+type Config struct {
+	Scenario   *scenario.Scenario
+	Deployment *deployment.Deployment
+	// Neighborhoods is this host's share of the scenario's, a contiguous range.
+	Neighborhoods []scenario.Neighborhood
+	// FirstInterval is the deployment's number of the scenario's interval 0.
+	FirstInterval uint32
+	// ClockOffset is the initial difference between simulated and real time.
+	ClockOffset   time.Duration
+	ListenAddress netip.Addr
+	Readings      *record.Writer[record.Reading]
+	// Fail receives an error of a meter or a socket, which invalidates the run.
+	Fail func(error)
+}
+
+// Fleet is the meters of one host.
+type Fleet struct {
+	Config
+	neighborhoods map[uint32]*neighborhood
+	shards        []*shard
+	meterCount    int
+	origin        time.Time
+	// clockStep is the sum of all forward steps, in nanoseconds.
+	clockStep atomic.Int64
+	stop      context.CancelFunc
+	running   sync.WaitGroup
+
+	setUpCount, ackedCount atomic.Int64
+}
+
+type neighborhood struct {
+	*scenario.Neighborhood
+	cache *meter.Cache
+	mesh  *mesh
+	// slots maps an epoch to its meters by slot, and epoch 0 to all meters by
+	// sync ID. It is replaced and never modified.
+	slots atomic.Pointer[map[uint16][]*simulatedMeter]
+
+	mutex  sync.Mutex
+	meters []*simulatedMeter
+	// rosterSlots and committee are those of the latest roster, and current
+	// lists its meters that are not leaving.
+	rosterSlots, current []*simulatedMeter
+	committee            []int
+}
+
+// New opens the sockets and starts the event loops of a fleet without meters.
+func New(config Config) (*Fleet, error) {
+	ctx, stop := context.WithCancel(context.Background())
+	f := &Fleet{Config: config, neighborhoods: map[uint32]*neighborhood{}, origin: time.Now(), stop: stop}
+	meshes := make([]mesh, config.Scenario.FogNodes)
+	for index := range config.Neighborhoods {
+		n := &neighborhood{Neighborhood: &config.Neighborhoods[index], cache: meter.NewCache()}
+		n.mesh = &meshes[n.Fog[0]]
+		n.slots.Store(&map[uint16][]*simulatedMeter{})
+		f.neighborhoods[uint32(n.Number)] = n
+		f.meterCount += n.MeterCount
+	}
+	const minMetersPerShard = 100
+	for range max(min(runtime.GOMAXPROCS(0), f.meterCount/minMetersPerShard), f.meterCount/maxMetersPerShard+1) {
+		s, err := newShard(f)
+		if err != nil {
+			f.Close()
+			return nil, err
+		}
+		f.shards = append(f.shards, s)
+		f.running.Go(func() { s.runLoop(ctx) })
+		f.running.Go(s.readSocket)
+	}
+	return f, nil
+}
+
+// AddMeters installs meters in a neighborhood. Each generates its own key, and
+// stays switched off until a roster given to Enroll lists it.
+func (f *Fleet) AddMeters(number int, ids []string) ([]roster.Member, error) {
+	members := make([]roster.Member, len(ids))
+	for index, id := range ids {
+		m := f.addMeter(f.neighborhoods[uint32(number)], id)
+		rand.Read(m.keySeed[:])
+		key, err := meter.GenerateKey(&m.storage, bytes.NewReader(m.keySeed[:]))
+		if err != nil {
+			return nil, err
+		}
+		members[index] = roster.Member{ID: id, Key: key}
+	}
+	return members, nil
+}
+
+func (f *Fleet) addMeter(n *neighborhood, id string) *simulatedMeter {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	m := &simulatedMeter{id: id, neighborhood: n, syncID: uint16(len(n.meters)), wakeup: never}
+	// A meter that joins later repeats the draws of an initial one.
+	m.drawIndex = n.FirstMeter + len(n.meters)%n.MeterCount
+	localIndex := int64(m.drawIndex - f.Neighborhoods[0].FirstMeter)
+	m.shard = f.shards[localIndex*int64(len(f.shards))/int64(f.meterCount)]
+	n.meters = append(n.meters, m)
+	return m
+}
+
+// Enroll tells the simulator, not the meters, about a roster that the center has
+// accepted. New members get route and begin their key setup over the network.
+func (f *Fleet) Enroll(r *roster.Roster, route []byte) {
+	n := f.neighborhoods[r.Neighborhood]
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	metersByID := make(map[string]*simulatedMeter, len(n.meters))
+	for _, m := range n.meters {
+		metersByID[m.id] = m
+	}
+	members := make(map[*simulatedMeter]*roster.Member, len(r.Members))
+	n.rosterSlots, n.current, n.committee = nil, nil, r.Committee
+	for slot, member := range r.Members {
+		m := metersByID[member.ID]
+		members[m], n.rosterSlots = &r.Members[slot], append(n.rosterSlots, m)
+		if member.Until == 0 {
+			n.current = append(n.current, m)
+		}
+	}
+	slots := maps.Clone(*n.slots.Load())
+	slots[0], slots[r.Epoch] = n.meters, n.rosterSlots
+	n.slots.Store(&slots)
+	postToMeters(n.rosterSlots, func(m *simulatedMeter) {
+		m.untilInterval = members[m].Until
+		if m.route == nil {
+			m.route, m.fromInterval = route, members[m].From
+			m.shard.queueStart(m)
+		}
+	})
+}
+
+// postToMeters runs action for each meter on its shard's goroutine.
+func postToMeters(meters []*simulatedMeter, action func(*simulatedMeter)) {
+	byShard := map[*shard][]*simulatedMeter{}
+	for _, m := range meters {
+		byShard[m.shard] = append(byShard[m.shard], m)
+	}
+	for s, shardMeters := range byShard {
+		s.postCommand(func() {
+			for _, m := range shardMeters {
+				action(m)
+			}
+		})
+	}
+}
+
+// CountSetUp returns the number of meters that have finished key setup.
+func (f *Fleet) CountSetUp() int { return int(f.setUpCount.Load()) }
+
+// CountMeters returns the initial number of meters.
+func (f *Fleet) CountMeters() int { return f.meterCount }
+
+// CountAcked returns the number of acked readings.
+func (f *Fleet) CountAcked() int { return int(f.ackedCount.Load()) }
+
+// readClock returns the simulated monotonic time.
+func (f *Fleet) readClock() time.Duration {
+	return time.Since(f.origin) + time.Duration(f.clockStep.Load())
+}
+
+// convertToWall returns the unskewed simulated wall time at a monotonic time.
+func (f *Fleet) convertToWall(monotonic time.Duration) time.Time {
+	return f.origin.Round(0).Add(f.ClockOffset + monotonic)
+}
+
+// getCloseTime returns the monotonic time at which a scenario's interval closes.
+func (f *Fleet) getCloseTime(interval int) time.Duration {
+	return f.Deployment.Timing.CloseTime(f.FirstInterval + uint32(interval)).Sub(f.convertToWall(0))
+}
+
+// StartReadings steps both clocks of every meter forward, so that simulated time
+// is real time plus clockOffset, and has the meters take the scenario's readings.
+func (f *Fleet) StartReadings(clockOffset time.Duration) {
+	f.clockStep.Store(int64(clockOffset - f.ClockOffset))
+	for _, s := range f.shards {
+		s.postCommand(func() {
+			s.isBandwidthCapped = f.Scenario.Radio.BandwidthKbps > 0
+			s.scheduleInterval(0)
+		})
+	}
+}
+
+// Close stops the meters, records their unacked readings, and returns the
+// traffic on the meter link. It may be called more than once.
+func (f *Fleet) Close() (traffic record.Usage) {
+	f.stop()
+	f.running.Wait()
+	for _, s := range f.shards {
+		traffic.Merge(s.traffic)
+	}
+	return traffic
+}

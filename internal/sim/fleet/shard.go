@@ -1,0 +1,221 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/net/ipv4"
+
+	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/meter"
+)
+
+const (
+	batchSize        = 64
+	socketBufferSize = 4 << 20
+	recordBatchSize  = 512
+	// timerResolution is the shortest sleep. Events that fall within it share
+	// one wake-up and one system call.
+	timerResolution = time.Millisecond
+)
+
+// shard is one socket and one event loop, which drive a range of meters.
+type shard struct {
+	fleet  *Fleet
+	socket *ipv4.PacketConn
+
+	// The socket's reader only appends to inbox, so that the kernel's buffer
+	// drains even while the loop computes.
+	mutex    sync.Mutex
+	inbox    [][]byte
+	commands []func()
+	notified chan struct{}
+
+	meters            []*simulatedMeter
+	events            eventQueue
+	random            *rand.Rand
+	output            meter.Output
+	outbox            []ipv4.Message
+	finished          []record.Reading
+	traffic           record.Usage
+	isBandwidthCapped bool
+
+	// unstarted meters wait for their turn at key setup.
+	unstarted        []*simulatedMeter
+	settingUpCount   int
+	isStartScheduled bool
+}
+
+func openSocket(address netip.Addr) (*ipv4.PacketConn, error) {
+	socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+	if err != nil {
+		return nil, err
+	}
+	// A system with a lower limit drops more datagrams, which meters retry.
+	_ = socket.SetReadBuffer(socketBufferSize)
+	return ipv4.NewPacketConn(socket), nil
+}
+
+func newShard(f *Fleet) (*shard, error) {
+	socket, err := openSocket(f.ListenAddress)
+	random := rand.New(rand.NewPCG(uint64(f.Scenario.Seed), uint64(f.Neighborhoods[0].FirstMeter+len(f.shards))))
+	return &shard{fleet: f, socket: socket, notified: make(chan struct{}, 1), random: random}, err
+}
+
+func (s *shard) notifyLoop() {
+	select {
+	case s.notified <- struct{}{}:
+	default:
+	}
+}
+
+func (s *shard) postCommand(command func()) {
+	s.mutex.Lock()
+	s.commands = append(s.commands, command)
+	s.mutex.Unlock()
+	s.notifyLoop()
+}
+
+func (s *shard) readSocket() {
+	messages := make([]ipv4.Message, batchSize)
+	for index := range messages {
+		messages[index].Buffers = [][]byte{make([]byte, wire.MaxDatagramSize+1)}
+	}
+	for {
+		count, err := s.socket.ReadBatch(messages, 0)
+		if err != nil {
+			if !errors.Is(err, net.ErrClosed) {
+				s.fleet.Fail(fmt.Errorf("read meter socket: %w", err))
+			}
+			return
+		}
+		s.mutex.Lock()
+		for _, message := range messages[:count] {
+			s.inbox = append(s.inbox, bytes.Clone(message.Buffers[0][:message.N]))
+		}
+		s.mutex.Unlock()
+		s.notifyLoop()
+	}
+}
+
+func (s *shard) runLoop(ctx context.Context) {
+	defer s.socket.Close()
+	timer := time.NewTimer(0)
+	for ctx.Err() == nil {
+		s.mutex.Lock()
+		inbox, commands := s.inbox, s.commands
+		s.inbox, s.commands = nil, nil
+		s.mutex.Unlock()
+		for _, command := range commands {
+			command()
+		}
+		for _, datagram := range inbox {
+			s.routeInbound(datagram)
+		}
+		sliceEnd := s.fleet.readClock() + timerResolution
+		for now := s.fleet.readClock(); s.events.getNextDue() <= now && now < sliceEnd; now = s.fleet.readClock() {
+			s.events.popEvent()()
+		}
+		sendBatch(s.socket, s.outbox)
+		clear(s.outbox)
+		s.outbox = s.outbox[:0]
+		if delay := s.events.getNextDue() - s.fleet.readClock(); delay > 0 {
+			timer.Reset(max(delay, timerResolution))
+			select {
+			case <-timer.C:
+			case <-s.notified:
+			case <-ctx.Done():
+			}
+		}
+	}
+	for _, m := range s.meters {
+		for len(m.readings) > 0 {
+			m.finishReading(0, false)
+		}
+	}
+	s.fleet.Readings.Write(s.finished...)
+}
+
+// sendBatch treats a datagram that the kernel refuses as lost.
+func sendBatch(socket *ipv4.PacketConn, messages []ipv4.Message) {
+	for len(messages) > 0 {
+		count, _ := socket.WriteBatch(messages, 0)
+		messages = messages[max(count, 1):]
+	}
+}
+
+// routeInbound finds the meter that a datagram's header names.
+func (s *shard) routeInbound(datagram []byte) {
+	header, _, err := wire.Split(datagram)
+	n := s.fleet.neighborhoods[header.Neighborhood]
+	if err != nil || n == nil {
+		return
+	}
+	if slots := (*n.slots.Load())[header.Epoch]; int(header.Slot) < len(slots) && slots[header.Slot].shard == s {
+		m := slots[header.Slot]
+		s.transmitDatagram(n.mesh, datagram, func() { m.receiveDatagram(datagram) })
+	}
+}
+
+func (s *shard) recordReading(reading record.Reading) {
+	if s.finished = append(s.finished, reading); len(s.finished) == recordBatchSize {
+		s.fleet.Readings.Write(s.finished...)
+		s.finished = s.finished[:0]
+	}
+}
+
+// scheduleInterval has each meter take its reading when the interval closes on
+// the fastest clock.
+func (s *shard) scheduleInterval(interval int) {
+	if interval == s.fleet.Scenario.Intervals {
+		return
+	}
+	closeTime := s.fleet.getCloseTime(interval)
+	s.events.pushEvent(closeTime-s.fleet.Scenario.ClockSkew, func() {
+		for _, m := range s.meters {
+			m.takeReading(interval, closeTime)
+		}
+		s.scheduleInterval(interval + 1)
+	})
+}
+
+func (s *shard) queueStart(m *simulatedMeter) {
+	s.meters, s.unstarted = append(s.meters, m), append(s.unstarted, m)
+	s.scheduleStart()
+}
+
+// scheduleStart paces key setup. Real meters compute in parallel, but a shard's
+// take turns, and too many at once would time out on each other's account. The
+// window holds enough meters to keep the processor busy during the radio's delay.
+func (s *shard) scheduleStart() {
+	const minWindow, transitsPerSetup, setupCPUTime = 16, 12, 2 * time.Millisecond
+	radio := s.fleet.Scenario.Radio
+	period := setupCPUTime * time.Duration(max(1, len(s.fleet.shards)/runtime.GOMAXPROCS(0)))
+	window := minWindow + int((radio.Delay+radio.Jitter/2+
+		time.Duration(radio.Loss*float64(s.fleet.Deployment.Timing.RadioTimeout())))*transitsPerSetup/period)
+	if s.isStartScheduled || len(s.unstarted) == 0 || s.settingUpCount >= window {
+		return
+	}
+	s.isStartScheduled = true
+	s.events.pushEvent(s.fleet.readClock()+period, func() {
+		// A restored meter is set up at once, and does not count.
+		const startsPerPeriod = 2
+		for limit := s.settingUpCount + startsPerPeriod; s.settingUpCount < limit && len(s.unstarted) > 0; {
+			m := s.unstarted[0]
+			s.unstarted = s.unstarted[1:]
+			s.settingUpCount++
+			m.bootMeter()
+		}
+		s.isStartScheduled = false
+		s.scheduleStart()
+	})
+}

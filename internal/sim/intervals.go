@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"fogsum.example/fogsum/internal/sim/coordination"
+	"fogsum.example/fogsum/internal/sim/launcher"
+	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/sim/simnode"
+)
+
+const (
+	// lostHostTimeout bounds the wait for other hosts after the latest end of a run.
+	lostHostTimeout     = 2 * time.Minute
+	shutdownGracePeriod = 10 * time.Second
+)
+
+// runIntervals runs the measured intervals, and stops the meters and nodes.
+func (r *run) runIntervals(ctx context.Context) (usage record.Usage, err error) {
+	r.faults.updateConditions(func() { r.faults.clockOffset = r.getClockOffset() })
+	lastEvent := r.faults.scheduleFaults(ctx, r.firstClose, false)
+	if lastClose := r.getCloseTime(r.Scenario.Intervals - 1); lastClose.After(lastEvent) {
+		lastEvent = lastClose
+	}
+	latestEnd := lastEvent.Add(2 * r.Scenario.Timing.Deadline)
+	if err := r.writeTopology(); err != nil {
+		return usage, err
+	}
+	r.printProgress("key setup is complete; interval 0 closes at %s (Unix ms %d)", r.firstClose.Format(time.TimeOnly), r.firstClose.UnixMilli())
+	if r.SamplePeriod > 0 {
+		samples, createErr := record.NewWriter[record.Sample](r.OutputDirectory, record.SamplesFile, false)
+		if createErr != nil {
+			return usage, createErr
+		}
+		defer func() { err = errors.Join(err, samples.Close()) }()
+		defer runPeriodically(ctx, r.SamplePeriod, func() { samples.Write(r.launcher.TakeSamples()...) })()
+	}
+	if len(r.neighborhoods) > 0 {
+		usage, err = r.runMeterHost(ctx, latestEnd)
+	} else {
+		usage, err = r.runNodeHost(ctx, latestEnd)
+	}
+	if err = errors.Join(err, r.faults.close(), context.Cause(ctx)); err != nil {
+		return usage, err
+	}
+	usage.UnexpectedExits = r.launcher.MeasureUsage().UnexpectedExits
+	r.launcher.Close(shutdownGracePeriod)
+	return usage, nil
+}
+
+func (r *run) runNodeHost(ctx context.Context, latestEnd time.Time) (record.Usage, error) {
+	// The coordinator may exit as soon as Finished opens, so wait for it from now on.
+	finished := make(chan error, 1)
+	go func() { finished <- r.waitForOtherHosts(ctx, coordination.Finished, latestEnd) }()
+	usage, err := r.measureUsage(ctx, func() error { return r.waitForOtherHosts(ctx, coordination.Settled, latestEnd) })
+	if err != nil {
+		return usage, err
+	}
+	return usage, <-finished
+}
+
+func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage record.Usage, err error) {
+	o, err := newObserver(r)
+	if err != nil {
+		return usage, err
+	}
+	r.fleet.StartReadings(r.getClockOffset())
+	r.printProgress("to query the cluster: %s", FormatTotalsCommand(r.DataDirectory))
+	stopObserver := runInBackground(ctx, o.observeOutcomes)
+	defer stopObserver()
+	if r.ServeAPI != nil {
+		defer runInBackground(ctx, func(ctx context.Context) {
+			if err := r.ServeAPI(ctx, o.client, r.plan.Token); err != nil && ctx.Err() == nil {
+				r.fail(err)
+			}
+		})()
+	}
+	usage, err = r.measureUsage(ctx, func() error {
+		defer runPeriodically(ctx, progressPeriod, func() { r.printIntervalProgress(o) })()
+		select {
+		case <-o.complete:
+		case <-time.After(time.Until(latestEnd)):
+		case <-ctx.Done():
+		}
+		return r.waitForOtherHosts(ctx, coordination.Settled, latestEnd)
+	})
+	stopObserver()
+	if err = errors.Join(err, r.faults.close(), context.Cause(ctx)); err != nil {
+		return usage, err
+	}
+	r.printIntervalProgress(o)
+	o.readAllCenters(ctx, r.faults.listLiveCenters())
+	usage.Merge(r.fleet.Close())
+	usage.SetupS, usage.UnreadCenters = r.setupDuration.Seconds(), o.unreadCenters
+	return usage, errors.Join(o.writer.Close(), r.readings.Close(), r.waitForOtherHosts(ctx, coordination.Finished, latestEnd))
+}
+
+// waitForOtherHosts is waitAtBarrier, except that the loss of a meter host does
+// not cost the other hosts their records.
+func (r *run) waitForOtherHosts(ctx context.Context, kind coordination.Kind, latestEnd time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, latestEnd.Add(lostHostTimeout))
+	defer cancel()
+	_, err := r.waitAtBarrier(ctx, kind)
+	if errors.Is(err, context.DeadlineExceeded) {
+		r.printProgress("a meter host has not %s; continuing without it", kind)
+		return nil
+	}
+	return err
+}
+
+// measureUsage measures, and profiles if asked, from the first close until wait returns.
+func (r *run) measureUsage(ctx context.Context, wait func() error) (usage record.Usage, err error) {
+	sleepUntil(ctx, r.firstClose.Add(-r.Scenario.ClockSkew))
+	if r.Profile {
+		pathPrefix := filepath.Join(r.getLogDirectory(), "simulator")
+		profile, startErr := simnode.StartProfile(pathPrefix)
+		if startErr != nil {
+			return usage, startErr
+		}
+		r.faults.updateConditions(func() { r.faults.isProfiling = true })
+		defer func() {
+			r.faults.updateConditions(func() { r.faults.isProfiling = false })
+			err = errors.Join(err, simnode.StopProfile(profile, pathPrefix))
+		}()
+	}
+	nodesBefore, ownBefore := r.launcher.MeasureUsage(), launcher.ReadProcessUsage(os.Getpid())
+	err = wait()
+	usage = r.launcher.MeasureUsage()
+	usage.FogCPUS -= nodesBefore.FogCPUS
+	usage.CenterCPUS -= nodesBefore.CenterCPUS
+	if own := launcher.ReadProcessUsage(os.Getpid()); len(r.neighborhoods) > 0 {
+		usage.SimulatorCPUS, usage.SimulatorPeakRSSBytes, usage.EndMs = own.CPUS-ownBefore.CPUS, own.PeakRSSBytes, time.Now().UnixMilli()
+	}
+	return usage, err
+}
+
+func (r *run) printIntervalProgress(o *observer) {
+	interval := min(int(time.Since(r.firstClose)/r.Scenario.Timing.Interval), r.Scenario.Intervals-1)
+	publishedCount, withheldCount := o.countOutcomes()
+	r.printProgress("interval %d %+.0fs: %d readings acked; %d published and %d withheld of %d totals", interval,
+		time.Since(r.getCloseTime(interval)).Seconds(), r.fleet.CountAcked(), publishedCount, withheldCount, len(r.neighborhoods)*r.Scenario.Intervals)
+}

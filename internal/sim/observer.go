@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/sim/record"
+)
+
+const (
+	// maxQuerySize bounds the neighborhoods in one query, and so the URL's length.
+	maxQuerySize = 200
+	queryTimeout = 5 * time.Second
+	// catchUpTimeout is how long a live center node may refuse the final read.
+	catchUpTimeout = 15 * time.Second
+)
+
+type totalKey struct {
+	neighborhood string
+	interval     uint32
+}
+
+// sighting is an outcome as it first appeared in a feed, without its included list.
+type sighting struct {
+	client.Total
+	observedMs int64
+	center     int
+}
+
+// observer is a client of the public API, and writes what it reads to the record.
+// It follows the feed of every center node, so that a fault on one does not
+// delay an observation, and fetches the large included lists separately.
+type observer struct {
+	run             *run
+	client          *client.Client
+	writer          *record.Writer[record.Total]
+	neighborhoodIDs map[string]bool
+	// notified has capacity 1, and complete is closed when all outcomes are recorded.
+	notified, complete chan struct{}
+
+	mutex         sync.Mutex
+	seen          map[totalKey]bool
+	unrecorded    []sighting
+	statusCounts  map[string]int
+	unreadCenters []int
+}
+
+func newObserver(r *run) (o *observer, err error) {
+	o = &observer{
+		run: r, neighborhoodIDs: map[string]bool{}, seen: map[totalKey]bool{}, statusCounts: map[string]int{},
+		notified: make(chan struct{}, 1), complete: make(chan struct{}),
+	}
+	for _, n := range r.neighborhoods {
+		o.neighborhoodIDs[n.ID] = true
+	}
+	if o.client, err = client.New(client.Config{URLs: r.operator.config.APIURLs, Token: r.plan.Token, CAFile: r.operator.config.TLS.CA}); err != nil {
+		return nil, err
+	}
+	r.addCleanup(o.client.Close)
+	if o.writer, err = record.NewWriter[record.Total](r.recordDirectory, record.TotalsFile, r.Compress); err != nil {
+		return nil, err
+	}
+	r.addCleanup(func() { o.writer.Close() })
+	return o, nil
+}
+
+// observeOutcomes records each outcome as it first appears, until ctx is done.
+func (o *observer) observeOutcomes(ctx context.Context) {
+	var feeds sync.WaitGroup
+	defer feeds.Wait()
+	for center := range o.run.Scenario.CenterNodes {
+		feeds.Go(func() { o.followFeed(ctx, center) })
+	}
+	for remainingCount := len(o.neighborhoodIDs) * o.run.Scenario.Intervals; remainingCount > 0; {
+		select {
+		case <-o.notified:
+		case <-ctx.Done():
+			return
+		}
+		byInterval := map[uint32][]sighting{}
+		o.mutex.Lock()
+		for _, s := range o.unrecorded {
+			byInterval[s.Interval] = append(byInterval[s.Interval], s)
+		}
+		remainingCount, o.unrecorded = remainingCount-len(o.unrecorded), nil
+		o.mutex.Unlock()
+		for _, interval := range slices.Sorted(maps.Keys(byInterval)) {
+			for sightings := range slices.Chunk(byInterval[interval], maxQuerySize) {
+				o.recordSightings(ctx, sightings)
+			}
+		}
+	}
+	close(o.complete)
+}
+
+func (o *observer) followFeed(ctx context.Context, center int) {
+	firstInterval := o.run.plan.FirstInterval
+	for batch, err := range o.client.SelectNode(center).FollowFeed(ctx, client.FeedOptions{}) {
+		if err != nil {
+			if ctx.Err() == nil {
+				o.run.fail(fmt.Errorf("feed of center node %d: %w", center, err))
+			}
+			return
+		}
+		observedMs := time.Now().UnixMilli()
+		o.mutex.Lock()
+		for _, total := range batch.Totals {
+			key := totalKey{total.Neighborhood, total.Interval}
+			if o.neighborhoodIDs[key.neighborhood] && key.interval-firstInterval < uint32(o.run.Scenario.Intervals) && !o.seen[key] {
+				o.seen[key], o.unrecorded = true, append(o.unrecorded, sighting{total, observedMs, center})
+			}
+		}
+		o.mutex.Unlock()
+		select {
+		case o.notified <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// recordSightings fetches the included lists of outcomes of one interval.
+func (o *observer) recordSightings(ctx context.Context, sightings []sighting) {
+	missing := map[string]sighting{}
+	for _, s := range sightings {
+		missing[s.Neighborhood] = s
+	}
+	first := sightings[0]
+	for center := first.center; len(missing) > 0; center++ {
+		if center > first.center && !sleepUntil(ctx, time.Now().Add(pollPeriod)) {
+			return
+		}
+		queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
+		query := client.Query{Neighborhoods: slices.Sorted(maps.Keys(missing)), From: first.Start, To: first.End, Included: true}
+		for total, err := range o.client.SelectNode(center%o.run.Scenario.CenterNodes).ListTotals(queryContext, query) {
+			if s, isMissing := missing[total.Neighborhood]; err == nil && isMissing {
+				delete(missing, total.Neighborhood)
+				o.recordFirstObservation(s, total)
+			}
+		}
+		cancel()
+	}
+}
+
+func (o *observer) recordFirstObservation(s sighting, fetched client.Total) {
+	// If the two reads differ, both are recorded, for the checker to reject.
+	isSame := fetched.Signature == s.Signature
+	if isSame {
+		s.Included = fetched.Included
+	}
+	line := o.convertTotal(s.Total, s.observedMs)
+	o.writer.Write(line)
+	if !isSame {
+		o.writer.Write(o.convertTotal(fetched, time.Now().UnixMilli()))
+	}
+	o.mutex.Lock()
+	o.statusCounts[line.Status]++
+	o.mutex.Unlock()
+	if o.run.OnOutcome != nil {
+		o.run.OnOutcome(line)
+	}
+}
+
+func (o *observer) convertTotal(total client.Total, observedMs int64) record.Total {
+	if total.Included == nil {
+		total.Included = []string{}
+	}
+	return record.Total{
+		Neighborhood: total.Neighborhood, Interval: int(total.Interval - o.run.plan.FirstInterval), ObservedMs: observedMs,
+		Status: total.Status, TotalWh: total.TotalWh, Included: total.Included, Reason: total.Reason,
+	}
+}
+
+func (o *observer) countOutcomes() (publishedCount, withheldCount int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.statusCounts[record.StatusPublished], o.statusCounts[record.StatusWithheld]
+}
+
+// readAllCenters reads every outcome again from each of centers. Call it after
+// observeOutcomes has returned.
+func (o *observer) readAllCenters(ctx context.Context, centers []int) {
+	var reads sync.WaitGroup
+	for _, center := range centers {
+		reads.Go(func() {
+			for ids := range slices.Chunk(slices.Sorted(maps.Keys(o.neighborhoodIDs)), maxQuerySize) {
+				start := time.Now()
+				err := o.readCenter(ctx, center, ids)
+				for err != nil && time.Since(start) < catchUpTimeout && sleepUntil(ctx, time.Now().Add(pollPeriod)) {
+					err = o.readCenter(ctx, center, ids)
+				}
+				if err != nil {
+					o.run.printProgress("center node %d did not answer the final read: %v", center, cmp.Or(context.Cause(ctx), err))
+					o.mutex.Lock()
+					defer o.mutex.Unlock()
+					o.unreadCenters = append(o.unreadCenters, center)
+					return
+				}
+			}
+		})
+	}
+	reads.Wait()
+}
+
+func (o *observer) readCenter(ctx context.Context, center int, neighborhoodIDs []string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idleTimer := time.AfterFunc(catchUpTimeout, cancel)
+	defer idleTimer.Stop()
+	timing, firstInterval := o.run.Scenario.Timing, o.run.plan.FirstInterval
+	for total, err := range o.client.SelectNode(center).ListTotals(ctx, client.Query{
+		Neighborhoods: neighborhoodIDs, Included: true,
+		From: timing.StartTime(firstInterval), To: timing.StartTime(firstInterval + uint32(o.run.Scenario.Intervals)),
+	}) {
+		if err != nil {
+			return err
+		}
+		idleTimer.Reset(catchUpTimeout)
+		if total.Status != client.StatusPending || o.seen[totalKey{total.Neighborhood, total.Interval}] {
+			line := o.convertTotal(total, time.Now().UnixMilli())
+			line.Center = &center
+			o.writer.Write(line)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,220 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fogsum.example/fogsum/internal/api"
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/host"
+	"fogsum.example/fogsum/internal/pki"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/transport"
+)
+
+const (
+	neighborhoodsPerFeeder = 6
+	adminAttemptTimeout    = 20 * time.Second
+	statusTimeout          = 5 * time.Second
+)
+
+// operator plays the utility's operator and the enrollment authority, through
+// the center's admin service.
+type operator struct {
+	run     *run
+	config  *config.Operator
+	centers []rpc.AdminClient
+
+	// changeMutex serializes the changes that follow setup.
+	changeMutex sync.Mutex
+	// rosters holds the latest of each of this host's neighborhoods, by number.
+	rosters map[int]*roster.Roster
+}
+
+func newOperator(r *run) (*operator, error) {
+	operatorConfig, err := config.LoadOperator(r.cluster.OperatorConfigPath())
+	if err != nil {
+		return nil, err
+	}
+	o := &operator{run: r, config: operatorConfig, rosters: map[int]*roster.Roster{}}
+	for _, center := range r.plan.Centers {
+		connection, err := transport.Dial(host.System(), operatorConfig.TLS, center.RPCAddress, pki.Identity{Role: pki.RoleCenter, Node: center.Node})
+		if err != nil {
+			return nil, err
+		}
+		r.addCleanup(func() { connection.Close() })
+		o.centers = append(o.centers, rpc.NewAdminClient(connection))
+	}
+	return o, nil
+}
+
+// callAnyCenter repeats call on each center node in turn while they are unavailable.
+func (o *operator) callAnyCenter(ctx context.Context, call func(context.Context, rpc.AdminClient) error) error {
+	for attempt, start := 0, time.Now(); ; attempt++ {
+		attemptContext, cancel := context.WithTimeout(ctx, adminAttemptTimeout)
+		err := call(attemptContext, o.centers[attempt%len(o.centers)])
+		cancel()
+		if code := status.Code(err); (code != codes.Unavailable && code != codes.DeadlineExceeded) ||
+			time.Since(start) > stallTimeout || !sleepUntil(ctx, time.Now().Add(pollPeriod/2)) {
+			return err
+		}
+	}
+}
+
+func (o *operator) applyChange(ctx context.Context, request *rpc.ApplyRequest) error {
+	return o.callAnyCenter(ctx, func(ctx context.Context, center rpc.AdminClient) error {
+		_, err := center.Apply(ctx, request)
+		return err
+	})
+}
+
+func (o *operator) listNeighborhoods(ctx context.Context) (neighborhoods []*rpc.NeighborhoodStatus, err error) {
+	err = o.callAnyCenter(ctx, func(ctx context.Context, center rpc.AdminClient) error {
+		response, err := center.ListNeighborhoods(ctx, &rpc.ListNeighborhoodsRequest{})
+		neighborhoods = response.GetNeighborhoods()
+		return err
+	})
+	return neighborhoods, err
+}
+
+// fetchRoutes returns the signed routes, and the first interval that a roster may change.
+func (o *operator) fetchRoutes(ctx context.Context) (routes map[uint32][]byte, earliestChange uint32, err error) {
+	neighborhoods, err := o.listNeighborhoods(ctx)
+	routes = map[uint32][]byte{}
+	for _, n := range neighborhoods {
+		routes[n.GetNeighborhood().GetNumber()] = n.GetRoute()
+		earliestChange = max(earliestChange, n.GetEarliestChange())
+	}
+	return routes, earliestChange, err
+}
+
+// placeNeighborhoods registers all fog nodes and neighborhoods, and the API token.
+func (o *operator) placeNeighborhoods(ctx context.Context) error {
+	request := &rpc.ApplyRequest{Tokens: []*rpc.Token{{Name: "simulator", Hash: api.HashToken(o.run.plan.Token), Scopes: api.ListScopes()}}}
+	for _, fog := range o.run.plan.Fogs {
+		key, err := o.run.cluster.LoadFogPublicKey(fog.Node)
+		if err != nil {
+			return err
+		}
+		request.FogNodes = append(request.FogNodes, &rpc.FogNode{
+			Node: fog.Node, Name: fmt.Sprintf("fog-%d", fog.Node), FailureDomain: fmt.Sprintf("substation-%d", fog.Node),
+			MeterAddress: fog.MeterAddress.String(), RpcAddress: fog.RPCAddress, Key: key[:],
+		})
+	}
+	for _, n := range o.run.Scenario.ListNeighborhoods() {
+		placed := &rpc.Neighborhood{Number: uint32(n.Number), Id: n.ID, Feeder: fmt.Sprintf("f%d", n.Number/neighborhoodsPerFeeder)}
+		for _, node := range n.Fog {
+			placed.Replicas = append(placed.Replicas, uint32(node))
+		}
+		request.Neighborhoods = append(request.Neighborhoods, placed)
+	}
+	if err := o.applyChange(ctx, request); err != nil {
+		return fmt.Errorf("register fog nodes and neighborhoods: %w", err)
+	}
+	return nil
+}
+
+// replaceFogNodes puts newNodes[i] in place of oldNodes[i] in each of this
+// host's neighborhoods that does not have it already.
+func (o *operator) replaceFogNodes(ctx context.Context, oldNodes, newNodes []int) error {
+	o.changeMutex.Lock()
+	defer o.changeMutex.Unlock()
+	neighborhoods, err := o.listNeighborhoods(ctx)
+	if err != nil {
+		return err
+	}
+	request := &rpc.ApplyRequest{}
+	for _, listed := range neighborhoods {
+		n := listed.GetNeighborhood()
+		for index, oldNode := range oldNodes {
+			if position := slices.Index(n.Replicas, uint32(oldNode)); position >= 0 && !slices.Contains(n.Replicas, uint32(newNodes[index])) {
+				n.Replicas[position] = uint32(newNodes[index])
+			}
+		}
+		if o.rosters[int(n.Number)] != nil {
+			request.Neighborhoods = append(request.Neighborhoods, n)
+		}
+	}
+	return o.applyChange(ctx, request)
+}
+
+// checkServing returns nil if every center node is ready, and every fog node has
+// registered and is in the views of all its groups.
+func (o *operator) checkServing(ctx context.Context, needsMeterKeys bool) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if o.run.saved != nil {
+		incarnations, err := o.listIncarnations(ctx)
+		if err != nil {
+			return err
+		}
+		for node, incarnation := range incarnations {
+			if incarnation <= o.run.saved.Incarnations[node] {
+				return fmt.Errorf("fog node %d has not registered", node)
+			}
+		}
+	}
+	groupCount := uint32(len(o.run.Scenario.ListNeighborhoods()))
+	for node, center := range o.centers {
+		switch response, err := center.GetStatus(ctx, &rpc.GetStatusRequest{}); {
+		case err != nil:
+			return fmt.Errorf("center node %d does not answer: %s", node, status.Code(err))
+		case !response.Ready:
+			return fmt.Errorf("center node %d is not ready", node)
+		case response.CompleteGroupCount < groupCount:
+			return fmt.Errorf("%d of %d replica groups are complete", response.CompleteGroupCount, groupCount)
+		case needsMeterKeys && response.UnpreparedEpochCount > 0:
+			return fmt.Errorf("center node %d has yet to derive the keys of %d neighborhoods", node, response.UnpreparedEpochCount)
+		}
+	}
+	return nil
+}
+
+func (o *operator) listIncarnations(ctx context.Context) ([]uint64, error) {
+	incarnations := make([]uint64, len(o.run.plan.Fogs))
+	return incarnations, o.callAnyCenter(ctx, func(ctx context.Context, center rpc.AdminClient) error {
+		response, err := center.ListFogNodes(ctx, &rpc.ListFogNodesRequest{})
+		for _, node := range response.GetNodes() {
+			incarnations[node.GetNode().GetNode()] = node.GetIncarnation()
+		}
+		return err
+	})
+}
+
+// findLeader returns the center node that a majority names as leader. Without
+// such a majority, it returns the node that most of them name.
+func (o *operator) findLeader(ctx context.Context) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	votes := make(chan int, len(o.centers))
+	for _, center := range o.centers {
+		go func() {
+			for isActive := true; isActive; isActive = sleepUntil(ctx, time.Now().Add(pollPeriod/4)) {
+				if response, err := center.GetStatus(ctx, &rpc.GetStatusRequest{}); err == nil && response.Leader != nil {
+					votes <- int(response.GetLeader())
+					return
+				}
+			}
+		}()
+	}
+	voteCounts := make([]int, len(o.centers))
+	for ctx.Err() == nil && 2*slices.Max(voteCounts) <= len(o.centers) {
+		select {
+		case node := <-votes:
+			voteCounts[node]++
+		case <-ctx.Done():
+		}
+	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return 0, context.Cause(ctx)
+	}
+	return slices.Index(voteCounts, slices.Max(voteCounts)), nil
+}

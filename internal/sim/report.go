@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/sim/checker"
+	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/sim/scenario"
+)
+
+func (r *run) writeTopology() error {
+	s := r.Scenario
+	topology := record.Topology{
+		FormatVersion: record.FormatVersion, Scheme: r.schemeID.String(), FirstInterval: r.plan.FirstInterval,
+		CutoffMs: s.Timing.Cutoff.Milliseconds(), DeadlineMs: s.Timing.Deadline.Milliseconds(),
+		CenterNodes: s.CenterNodes, NeighborhoodCount: len(s.ListNeighborhoods()), Neighborhoods: []record.Neighborhood{},
+	}
+	for interval := range s.Intervals {
+		topology.IntervalCloseMs = append(topology.IntervalCloseMs, r.getCloseTime(interval).UnixMilli())
+	}
+	for _, n := range r.neighborhoods {
+		committeeSize := min(n.MeterCount, roster.MaxCommitteeSize)
+		topology.Neighborhoods = append(topology.Neighborhoods, record.Neighborhood{
+			ID: n.ID, MeterCount: n.MeterCount, Fog: n.Fog, SpareHolders: committeeSize - roster.ComputeThreshold(committeeSize),
+		})
+	}
+	if err := record.WriteJSON(r.recordDirectory, record.TopologyFile, topology); err != nil || r.recordDirectory == r.OutputDirectory {
+		return err
+	}
+	topology.ResultsOnly = true
+	return record.WriteJSON(r.OutputDirectory, record.TopologyFile, topology)
+}
+
+// finishRecord checks the record as it is on disk, and adds the verdict to it.
+func (r *run) finishRecord(usage record.Usage) (*record.Summary, error) {
+	if err := record.WriteJSON(r.recordDirectory, record.UsageFile, usage); err != nil || len(r.neighborhoods) == 0 {
+		return nil, err
+	}
+	r.printProgress("checking the record in %s", r.recordDirectory)
+	report, err := checker.Check([]string{r.recordDirectory}, nil)
+	if err != nil {
+		return nil, err
+	}
+	if r.recordDirectory != r.OutputDirectory {
+		for _, name := range []string{record.UsageFile, record.FaultsFile, record.MeterFaultsFile} {
+			content, readErr := os.ReadFile(filepath.Join(r.recordDirectory, name))
+			err = errors.Join(err, readErr, os.WriteFile(filepath.Join(r.OutputDirectory, name), content, 0o644))
+		}
+	}
+	return &report.Summary, errors.Join(err,
+		record.WriteLines(r.OutputDirectory, record.ResultsFile, r.Compress, report.Results),
+		record.WriteJSON(r.OutputDirectory, record.SummaryFile, report.Summary))
+}
+
+// PrintSummary writes the main figures and the violations for a reader.
+func PrintSummary(output io.Writer, s *record.Summary) {
+	const megabyte = 1e6
+	fmt.Fprintf(output, "totals    %d published, %d withheld, %d pending (%d meters, %s)\n", s.Published, s.Withheld, s.Pending, s.Meters, s.Scheme)
+	fmt.Fprintf(output, "included  %.2f%% of enrolled meters; %d reports acked, p99 %d ms\n", 100*s.IncludedFraction, s.ReportsAcked, s.AckP99Ms)
+	fmt.Fprintf(output, "on time   %.2f%% of %d eligible totals\n", 100*s.OnTimeFraction, s.Eligible)
+	fmt.Fprintf(output, "latency   from close p50 %d, p99 %d, max %d ms; added p50 %d, p99 %d, max %d ms\n",
+		s.PublishP50Ms, s.PublishP99Ms, s.PublishMaxMs, s.AddedP50Ms, s.AddedP99Ms, s.AddedMaxMs)
+	fmt.Fprintf(output, "CPU       fog %.2f s (%.0f µs per report), center %.2f s, simulator %.2f s\n", s.FogCPUS, s.FogCPUUsPerReport, s.CenterCPUS, s.SimulatorCPUS)
+	fmt.Fprintf(output, "memory    largest fog node %.0f MB, largest center node %.0f MB, simulator %.0f MB\n",
+		float64(s.FogPeakRSSBytes)/megabyte, float64(s.CenterPeakRSSBytes)/megabyte, float64(s.SimulatorPeakRSSBytes)/megabyte)
+	fmt.Fprintf(output, "radio     reports %.2f MB, recovery %.2f MB, key setup %.2f MB in %.1f s\n",
+		float64(s.ReportBytes)/megabyte, float64(s.RecoveryBytes)/megabyte, float64(s.SetupBytes)/megabyte, s.SetupS)
+	if s.UncheckedNeighborhoods > 0 {
+		fmt.Fprintf(output, "partial   %d more neighborhoods are in the records of other hosts\n", s.UncheckedNeighborhoods)
+	}
+	for _, v := range s.FirstViolations {
+		if v.Neighborhood != "" {
+			v.Detail = fmt.Sprintf("%s, interval %d: %s", v.Neighborhood, v.Interval, v.Detail)
+		}
+		fmt.Fprintf(output, "VIOLATION %s: %s\n", v.Kind, v.Detail)
+	}
+	fmt.Fprintf(output, "verdict   %d violations\n", s.Violations)
+}
+
+// CheckSummary returns an error if a promise was broken or expected is not met.
+// The summary of part of a run is not compared with expected.
+func CheckSummary(s *record.Summary, expected scenario.Expectation) error {
+	if s.Violations > 0 {
+		return fmt.Errorf("the record has %d violations", s.Violations)
+	}
+	if s.UncheckedNeighborhoods > 0 {
+		return nil
+	}
+	var problems []error
+	compareCount := func(key string, actual int, expected *int) {
+		if expected != nil && actual != *expected {
+			problems = append(problems, fmt.Errorf("expect.%s is %d, but the run gave %d", key, *expected, actual))
+		}
+	}
+	compareCount("published", s.Published, expected.Published)
+	compareCount("withheld", s.Withheld, expected.Withheld)
+	compareCount("pending", s.Pending, expected.Pending)
+	for _, reason := range slices.Sorted(maps.Keys(expected.Reasons)) {
+		compareCount("reasons."+reason, s.WithheldReasons[reason], new(expected.Reasons[reason]))
+	}
+	if s.IncludedFraction < expected.MinIncludedFraction {
+		problems = append(problems, fmt.Errorf("expect.min_included_fraction is %g, but the run gave %g", expected.MinIncludedFraction, s.IncludedFraction))
+	}
+	return errors.Join(problems...)
+}

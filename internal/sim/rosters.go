@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/sim/scenario"
+)
+
+const (
+	// rosterValidity is the number of intervals for which rosters outlast the run.
+	rosterValidity = 1_000_000
+	maxApplySize   = 2 << 20
+)
+
+func (o *operator) signEpoch(spec roster.Spec) (*roster.Roster, error) {
+	spec.ExpiryInterval = spec.FirstInterval + uint32(o.run.Scenario.Intervals) + rosterValidity
+	r, err := roster.New(spec, rand.Reader)
+	if err != nil {
+		return nil, fmt.Errorf("roster of %s: %w", spec.NeighborhoodID, err)
+	}
+	return r, r.Sign(o.config.Deployment.ID, o.run.plan.AuthorityKey)
+}
+
+func (o *operator) applyRosters(ctx context.Context, rosters []*roster.Roster) error {
+	request := &rpc.ApplyRequest{}
+	for index, r := range rosters {
+		o.rosters[int(r.Neighborhood)] = r
+		if o.run.saved != nil && r.Version == 1 {
+			continue // the restored center has it
+		}
+		encoded, err := r.MarshalBinary()
+		if err != nil {
+			return err
+		}
+		request.Rosters = append(request.Rosters, encoded)
+		if request.SizeVT() >= maxApplySize || index == len(rosters)-1 {
+			if err := o.applyChange(ctx, request); err != nil {
+				return fmt.Errorf("apply rosters: %w", err)
+			}
+			request = &rpc.ApplyRequest{}
+		}
+	}
+	return nil
+}
+
+// changeRosters carries out a swap_meters or rotate_epoch action. Meters learn
+// of it over the network, as in production.
+func (o *operator) changeRosters(ctx context.Context, faultIndex int) error {
+	o.changeMutex.Lock()
+	defer o.changeMutex.Unlock()
+	routes, earliestChange, err := o.fetchRoutes(ctx)
+	if err != nil {
+		return err
+	}
+	// An interval may close before the center has the rosters.
+	interval := max(earliestChange, o.run.plan.FirstInterval) + 1
+	fault := &o.run.Scenario.Faults[faultIndex]
+	var rosters []*roster.Roster
+	for _, number := range o.run.Scenario.ListTargetNeighborhoods(fault) {
+		previous := o.rosters[number]
+		if previous == nil {
+			continue // another host's
+		}
+		var next *roster.Roster
+		if fault.Action == scenario.SwapMeters {
+			next, err = o.signSwap(previous, faultIndex, max(interval, previous.FirstInterval+1))
+		} else {
+			next, err = o.signRotation(previous, fault.Scheme, max(interval, previous.FirstInterval+1))
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", previous.NeighborhoodID, err)
+		}
+		rosters = append(rosters, next)
+	}
+	if err := o.applyRosters(ctx, rosters); err != nil {
+		return err
+	}
+	for _, r := range rosters {
+		o.run.fleet.Enroll(r, routes[r.Neighborhood])
+	}
+	o.run.printProgress("%s takes effect with interval %d", fault.Action, interval-o.run.plan.FirstInterval)
+	return nil
+}
+
+func (o *operator) signSwap(previous *roster.Roster, faultIndex int, interval uint32) (*roster.Roster, error) {
+	number := int(previous.Neighborhood)
+	leavingIDs := o.run.fleet.ListTargetIDs(faultIndex, number)
+	joiningIDs := make([]string, len(leavingIDs))
+	for index := range joiningIDs {
+		joiningIDs[index] = fmt.Sprintf("%s-v%d-m%d", previous.NeighborhoodID, previous.Version+1, index)
+	}
+	joining, err := o.run.fleet.AddMeters(number, joiningIDs)
+	if err != nil {
+		return nil, err
+	}
+	next, err := previous.Amend(roster.Amendment{Interval: interval, Add: joining, Remove: leavingIDs})
+	if err != nil {
+		return nil, err
+	}
+	return next, next.Sign(o.config.Deployment.ID, o.run.plan.AuthorityKey)
+}
+
+func (o *operator) signRotation(previous *roster.Roster, schemeName string, interval uint32) (*roster.Roster, error) {
+	schemeID, err := scheme.ParseID(cmp.Or(schemeName, previous.Scheme.String()))
+	if err != nil {
+		return nil, err
+	}
+	return o.signEpoch(roster.Spec{
+		Neighborhood: previous.Neighborhood, NeighborhoodID: previous.NeighborhoodID,
+		Epoch: previous.Epoch + 1, Version: previous.Version + 1, Scheme: schemeID, FirstInterval: interval,
+		Members: slices.DeleteFunc(slices.Clone(previous.Members), func(member roster.Member) bool { return member.Until != 0 }),
+	})
+}

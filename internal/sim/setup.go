@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/sim/coordination"
+	"fogsum.example/fogsum/internal/sim/fleet"
+	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/sim/scenario"
+)
+
+const (
+	progressPeriod = 5 * time.Second
+	pollPeriod     = 200 * time.Millisecond
+	// stallTimeout ends a setup step that makes no progress although no fault is active.
+	stallTimeout = 2 * time.Minute
+)
+
+// runPeriodically calls action every period, until ctx is done or stop is called.
+func runPeriodically(ctx context.Context, period time.Duration, action func()) (stop func()) {
+	return runInBackground(ctx, func(ctx context.Context) {
+		for sleepUntil(ctx, time.Now().Add(period)) {
+			action()
+		}
+	})
+}
+
+// runInBackground starts task. stop cancels its context and waits for it.
+func runInBackground(ctx context.Context, task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { task(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// setUp starts the cluster and the meters, and returns when every host has
+// finished key setup.
+func (r *run) setUp(ctx context.Context) error {
+	isRejoining, err := r.joinRun(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.startNodes(ctx, !isRejoining && r.saved == nil); err != nil {
+		return err
+	}
+	if r.faults, err = newInjector(r); err != nil {
+		return err
+	}
+	r.addCleanup(func() { _ = r.faults.close() }) // runIntervals reports the error of a complete run
+	if _, err := r.waitAtBarrier(ctx, coordination.Started); err != nil {
+		return err
+	}
+	var routes map[uint32][]byte
+	if len(r.neighborhoods) > 0 {
+		if routes, err = r.enrollMeters(ctx); err != nil {
+			return err
+		}
+	}
+	setupStart, err := r.waitAtBarrier(ctx, coordination.Enrolled)
+	if err != nil {
+		return err
+	}
+	r.setupFaultsEnd = r.faults.scheduleFaults(ctx, setupStart, true)
+	if len(r.neighborhoods) > 0 {
+		if err := r.setUpMeters(ctx, routes); err != nil {
+			return err
+		}
+	}
+	r.setupDuration = time.Since(r.startTime)
+	readyTime, err := r.waitAtBarrier(ctx, coordination.Ready)
+	if err == nil {
+		r.setStart(readyTime)
+	}
+	return err
+}
+
+// enrollMeters creates this host's meters and their rosters, waits until the
+// cluster serves them, and returns the signed routes.
+func (r *run) enrollMeters(ctx context.Context) (routes map[uint32][]byte, err error) {
+	if r.operator, err = newOperator(r); err != nil {
+		return nil, err
+	}
+	if err := r.createFleet(); err != nil {
+		return nil, err
+	}
+	if r.isCoordinator() && r.saved == nil {
+		if err := r.operator.placeNeighborhoods(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := r.waitAtBarrier(ctx, coordination.Placed); err != nil {
+		return nil, err
+	}
+	createRoster := r.createMeters
+	if r.saved != nil {
+		createRoster = r.restoreMeters
+	}
+	rosters := make([]*roster.Roster, len(r.neighborhoods))
+	if err := r.forEachNeighborhood(ctx, func(index int, n *scenario.Neighborhood) (err error) {
+		rosters[index], err = createRoster(n)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if err := r.operator.applyRosters(ctx, rosters); err != nil {
+		return nil, err
+	}
+	r.printProgress("enrolled %d meters in %d neighborhoods, with scheme %s", r.fleet.CountMeters(), len(rosters), r.schemeID)
+	if err := r.waitUntil(ctx, func() error { return r.operator.checkServing(ctx, false) }); err != nil {
+		return nil, err
+	}
+	routes, _, err = r.operator.fetchRoutes(ctx)
+	return routes, err
+}
+
+func (r *run) createFleet() error {
+	listenAddress, err := resolveHost(cmp.Or(r.Hosts.Listen, r.Hosts.Self))
+	if err != nil {
+		return err
+	}
+	if r.readings, err = record.NewWriter[record.Reading](r.recordDirectory, record.MetersFile, r.Compress); err != nil {
+		return err
+	}
+	r.addCleanup(func() { r.readings.Close() })
+	r.fleet, err = fleet.New(fleet.Config{
+		Scenario: r.Scenario, Deployment: r.operator.config.Deployment, Neighborhoods: r.neighborhoods,
+		FirstInterval: r.plan.FirstInterval, ClockOffset: r.plan.SetupClockOffset,
+		ListenAddress: listenAddress, Readings: r.readings, Fail: r.fail,
+	})
+	if err == nil {
+		r.addCleanup(func() { r.fleet.Close() })
+	}
+	return err
+}
+
+// forEachNeighborhood calls action for this host's neighborhoods, on all cores.
+func (r *run) forEachNeighborhood(ctx context.Context, action func(index int, n *scenario.Neighborhood) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range r.neighborhoods {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return action(index, &r.neighborhoods[index])
+		})
+	}
+	return group.Wait()
+}
+
+func (r *run) createMeters(n *scenario.Neighborhood) (*roster.Roster, error) {
+	ids := make([]string, n.MeterCount)
+	for index := range ids {
+		ids[index] = r.Scenario.GetMeterID(n, index)
+	}
+	members, err := r.fleet.AddMeters(n.Number, ids)
+	if err != nil {
+		return nil, err
+	}
+	return r.operator.signEpoch(roster.Spec{
+		Neighborhood: uint32(n.Number), NeighborhoodID: n.ID, Epoch: 1, Version: 1,
+		Scheme: r.schemeID, FirstInterval: r.plan.FirstInterval, Members: members,
+	})
+}
+
+func (r *run) setUpMeters(ctx context.Context, routes map[uint32][]byte) error {
+	for _, n := range r.neighborhoods {
+		r.fleet.Enroll(r.operator.rosters[n.Number], routes[uint32(n.Number)])
+	}
+	return r.waitUntil(ctx, func() error {
+		if count := r.fleet.CountSetUp(); count < r.fleet.CountMeters() {
+			return fmt.Errorf("%d of %d meters have finished key setup", count, r.fleet.CountMeters())
+		}
+		if time.Now().Before(r.setupFaultsEnd) {
+			return fmt.Errorf("the faults during setup last until %s", r.setupFaultsEnd.Format(time.TimeOnly))
+		}
+		return r.operator.checkServing(ctx, true)
+	})
+}
+
+// waitUntil polls check until it returns nil, and shows its errors as progress.
+func (r *run) waitUntil(ctx context.Context, check func() error) error {
+	var lastState string
+	lastChange, lastPrint := time.Now(), time.Now()
+	for {
+		checkStart := time.Now()
+		err := check()
+		switch {
+		case err == nil:
+			return nil
+		case err.Error() != lastState || time.Now().Before(r.setupFaultsEnd):
+			lastState, lastChange = err.Error(), time.Now()
+		case time.Since(lastChange) > stallTimeout:
+			return fmt.Errorf("no progress for %s: %w; the nodes' logs are in %s", stallTimeout, err, r.getLogDirectory())
+		}
+		if time.Since(r.startTime) > maxSetupDuration/2 {
+			return fmt.Errorf("setup has taken over %s: %w", maxSetupDuration/2, err)
+		}
+		if time.Since(lastPrint) >= progressPeriod {
+			lastPrint = time.Now()
+			r.printProgress("%v", err)
+		}
+		if !sleepUntil(ctx, time.Now().Add(pollPeriod+time.Since(checkStart))) {
+			return context.Cause(ctx)
+		}
+	}
+}
