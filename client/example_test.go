@@ -13,7 +13,7 @@ func ExampleClient_FollowFeed() {
 	c, err := client.New(client.Config{
 		URLs:   []string{"https://center-0.example:8443", "https://center-1.example:8443"},
 		Token:  os.Getenv("FOGSUM_TOKEN"),
-		CAFile: "ca.crt",
+		CAFile: "ca.pem",
 	})
 	if err != nil {
 		log.Fatal(err)

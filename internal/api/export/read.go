@@ -143,12 +143,20 @@ func checkUniqueKeys(object []byte) error {
 
 func readParquet(file *os.File, visit totalVisitor) (err error) {
 	defer func() {
-		// parquet.NewGenericReader reports a malformed file or schema by panicking.
+		// Package parquet panics on an incompatible schema.
 		if failure := recover(); failure != nil {
 			err = fmt.Errorf("%s: not a Parquet export of totals: %v", file.Name(), failure)
 		}
 	}()
-	reader := parquet.NewGenericReader[client.Total](file)
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	opened, err := parquet.OpenFile(file, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil {
+		return fmt.Errorf("%s: not a Parquet export of totals: %w", file.Name(), err)
+	}
+	reader := parquet.NewGenericReader[client.Total](opened)
 	defer reader.Close()
 	for rowNumber := 1; ; {
 		totals := make([]client.Total, 256)
