@@ -20,6 +20,8 @@ import (
 	"fogsum.example/fogsum/internal/config"
 	"fogsum.example/fogsum/internal/host"
 	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/schemes"
 	"fogsum.example/fogsum/internal/telemetry"
 	"fogsum.example/fogsum/internal/transport"
 )
@@ -28,12 +30,13 @@ func newConsensusConfig(c *config.Center, h host.Host, logger *slog.Logger) cons
 	return consensus.Config{Node: c.Node, Directory: c.DataDirectory, Peers: c.Peers, TLS: c.TLS, Host: h, Logger: logger}
 }
 
-func newService(c *config.Center) *service.Service {
+func newService(c *config.Center, newEpoch func(scheme.Params) (scheme.Epoch, error)) *service.Service {
 	return service.New(service.Config{
 		Deployment:     c.Deployment,
 		Secrets:        c.Secrets,
 		ForEach:        newWorkerPool(countWorkers()).runEach,
 		KeyWorkerCount: countWorkers(),
+		NewEpoch:       newEpoch,
 	})
 }
 
@@ -48,7 +51,7 @@ func Bootstrap(c *config.Center, h host.Host) error {
 // of ledger.Restore.
 func Restore(c *config.Center, h host.Host, backup io.Reader, change *rpc.ApplyRequest, stopped time.Time) (result *ledger.Result, err error) {
 	err = consensus.Restore(newConsensusConfig(c, h, nil), backup, func(tx consensus.Transaction, _ uint64) (err error) {
-		result, err = newService(c).Restore(tx, change, stopped, h.Now())
+		result, err = newService(c, schemes.NewEpoch).Restore(tx, change, stopped, h.Now())
 		return err
 	})
 	return result, err
@@ -61,6 +64,10 @@ func BackUpOffline(c *config.Center, h host.Host, output io.Writer) error {
 
 // Run serves until ctx is done, and then returns nil, or until a part of the node fails.
 func Run(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger) error {
+	return runService(ctx, c, h, logger, newService(c, schemes.NewEpoch))
+}
+
+func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger, s *service.Service) error {
 	credentials, err := c.TLS.Load()
 	if err != nil {
 		return err
@@ -84,7 +91,7 @@ func Run(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger
 	}
 	defer apiListener.Close()
 
-	n := &node{config: c, now: h.Now, logger: logger, service: newService(c)}
+	n := &node{config: c, now: h.Now, logger: logger, service: s}
 	if n.raft, err = consensus.Open(newConsensusConfig(c, h, logger), n.service.Ledger()); err != nil {
 		return err
 	}

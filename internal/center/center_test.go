@@ -1,0 +1,195 @@
+package center
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/api/export"
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/pki"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/scheme/schemetest"
+)
+
+// newPublishingCluster returns a running center that has published interval 100 of
+// neighborhood n0, with 9 of its 10 meters.
+func newPublishingCluster(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.bootstrap()
+	c.applyChange(
+		&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(centertest.NewSpec(0, 10))}},
+		&rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(4), Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, 0, 1, 2)}},
+	)
+	c.RegisterNodes(0, 1, 2, 3)
+	c.StartView(0, 0, 1, 2)
+	c.publishAtCutoff(100)
+	return c
+}
+
+func (c *cluster) publishAtCutoff(interval uint32) {
+	c.setClock(interval, c.Deployment.Timing.Cutoff)
+	c.PublishInterval(0, 0, interval, schemetest.NewSlotRange(1, 10))
+}
+
+func (c *cluster) newQuery(end uint32) client.Query {
+	return client.Query{From: c.Deployment.Timing.StartTime(100), To: c.Deployment.Timing.StartTime(end), Included: true}
+}
+
+// listTotals returns the totals from interval 100 up to end, as node serves them.
+func (c *cluster) listTotals(node int, end uint32) (totals []client.Total) {
+	schemetest.Must(retryUnavailable(c.tb, func() (*rpc.ListTokensResponse, error) {
+		return c.admins[node].ListTokens(c.tb.Context(), &rpc.ListTokensRequest{})
+	}))
+	for total, err := range c.newAPIClient(node).ListTotals(c.tb.Context(), c.newQuery(end)) {
+		totals = append(totals, schemetest.Must(total, err))
+	}
+	return totals
+}
+
+func (c *cluster) eraseDisks(nodes ...int) {
+	for _, node := range nodes {
+		schemetest.Must(node, os.RemoveAll(c.configs[node].DataDirectory))
+	}
+}
+
+func TestEveryNodeServesTheSignedTotal(t *testing.T) {
+	c := newPublishingCluster(t)
+	expected := c.listTotals(0, 102)
+	if len(expected) != 2 || *expected[0].TotalWh != 54 || len(expected[0].Included) != 9 || expected[1].Reason != "open" {
+		t.Fatalf("totals are %+v, expected 54 Wh of 9 meters and an open interval", expected)
+	}
+	if _, err := export.VerifyTotal(c.Deployment, &expected[0]); err != nil {
+		t.Error(err)
+	}
+
+	c.stops[1]()
+	c.eraseDisks(1)
+	c.startNodes(1)
+	for node := range clusterSize {
+		if diff := cmp.Diff(expected, c.listTotals(node, 102)); diff != "" {
+			t.Errorf("node %d (-expected +actual):\n%s", node, diff)
+		}
+		c.waitForStatus(node, func(s *rpc.GetStatusResponse) bool {
+			return s.Ready && s.CompleteGroupCount == 1 && s.UnpreparedEpochCount == 0 && len(s.CenterNodes) == clusterSize
+		})
+	}
+
+	response := schemetest.Must(http.Get("http://" + c.configs[0].MetricsListen + "/metrics"))
+	defer response.Body.Close()
+	page := string(schemetest.Must(io.ReadAll(response.Body)))
+	for _, line := range []string{`outcomes_total{status="published"} 1`, `findings{kind="near_dropout_limit"} 1`, `findings{kind="overdue"} 0`, `operations_total{code="ok",operation="`} {
+		if !strings.Contains(page, metricPrefix+line) {
+			t.Errorf("metrics lack %s", line)
+		}
+	}
+}
+
+func TestNodeWithoutQuorumIsUnavailable(t *testing.T) {
+	c := newPublishingCluster(t)
+	leader := int(*c.waitForStatus(0, (*rpc.GetStatusResponse).GetReady).Leader)
+	c.stops[leader]()
+	c.publishAtCutoff(101)
+
+	c.stops[(leader+1)%clusterSize]()
+	survivor := (leader + 2) % clusterSize
+	c.waitForStatus(survivor, func(s *rpc.GetStatusResponse) bool { return !s.Ready && s.Leader == nil })
+	fog := rpc.NewCenterClient(c.dialNode(uint32(survivor), pki.Identity{Role: pki.RoleFog}))
+	if _, err := fog.Exchange(t.Context(), &rpc.ExchangeRequest{Incarnation: c.Incarnations[0]}); status.Code(err) != codes.Unavailable {
+		t.Errorf("poll returned %v, expected Unavailable", err)
+	}
+}
+
+func TestEveryMethodRequiresItsRole(t *testing.T) {
+	c := newPublishingCluster(t)
+	for _, role := range []pki.Role{pki.RoleFog, pki.RoleCenter, pki.RoleOperator} {
+		connection := c.dialNode(0, pki.Identity{Role: role, Node: 1})
+		for requiredRole, service := range map[pki.Role]grpc.ServiceDesc{pki.RoleFog: rpc.Center_ServiceDesc, pki.RoleOperator: rpc.Admin_ServiceDesc} {
+			if role == requiredRole {
+				continue
+			}
+			var methods []string
+			for _, method := range service.Methods {
+				methods = append(methods, method.MethodName)
+			}
+			for _, stream := range service.Streams {
+				methods = append(methods, stream.StreamName)
+			}
+			for _, method := range methods {
+				// An empty message is a valid encoding of every request.
+				err := connection.Invoke(t.Context(), "/"+service.ServiceName+"/"+method, &rpc.GetState{}, &rpc.GetState{})
+				if status.Code(err) != codes.PermissionDenied {
+					t.Errorf("%s with role %s returned %v, expected PermissionDenied", method, role, err)
+				}
+			}
+		}
+	}
+	if result := c.RunOperation(3, 0, &rpc.GetConfig{}); result.Code != rpc.Code_CODE_NOT_ASSIGNED {
+		t.Errorf("the certificate of fog node 3 got %s in another node's group", result.Code)
+	}
+	_, err := c.admins[0].Apply(t.Context(), &rpc.ApplyRequest{Tokens: []*rpc.Token{{Name: "t", Hash: make([]byte, 32), Scopes: []string{"root"}}}})
+	if status.Code(err) != codes.InvalidArgument {
+		t.Errorf("a token with an unknown scope returned %v, expected InvalidArgument", err)
+	}
+}
+
+func TestRunningNodesExpireIntervals(t *testing.T) {
+	c := newPublishingCluster(t)
+	c.setClock(775, 2*time.Minute)
+	c.waitForStatus(0, func(s *rpc.GetStatusResponse) bool { return s.WithheldCount == 3 })
+	if totals := c.listTotals(2, 105); totals[3].Reason != "expired" || totals[4].Status != client.StatusPending {
+		t.Errorf("totals are %+v, expected interval 103 expired and 104 pending", totals)
+	}
+}
+
+func TestRestoreYieldsNoDifferentTotal(t *testing.T) {
+	c := newPublishingCluster(t)
+	var backup, exported bytes.Buffer
+	for stream := schemetest.Must(c.admins[1].Backup(t.Context(), &rpc.BackupRequest{})); ; {
+		response, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		backup.Write(schemetest.Must(response, err).Chunk)
+	}
+	c.publishAtCutoff(101)
+	expected := c.listTotals(0, 102)
+	schemetest.Must(0, c.newAPIClient(0).ExportTotals(t.Context(), c.newQuery(103), "jsonl", &exported))
+
+	c.stopNodes()
+	c.eraseDisks(0, 1, 2)
+	schemetest.Must(Restore(c.configs[2], c.newHost(), &backup, &rpc.ApplyRequest{}, c.newHost().Now()))
+	c.startNodes(0, 1, 2)
+	c.RegisterNodes(0, 1, 2)
+	c.StartView(0, 0, 1, 2)
+	c.PublishInterval(0, 0, 101, schemetest.NewSlotRange(0, 10))
+	c.publishAtCutoff(102)
+	if totals := c.listTotals(0, 103); totals[1].Reason != "restore_hold" || totals[2].Status != client.StatusPublished {
+		t.Fatalf("totals are %+v, expected interval 101 held and 102 published", totals)
+	}
+
+	importLines := func(text []byte) (*rpc.ImportOutcomesResponse, error) {
+		return c.admins[0].ImportOutcomes(t.Context(), &rpc.ImportOutcomesRequest{Outcomes: slices.Collect(bytes.Lines(text))})
+	}
+	if _, err := importLines(bytes.ReplaceAll(exported.Bytes(), []byte(`"total_wh":54`), []byte(`"total_wh":55`))); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("importing an altered total returned %v, expected InvalidArgument", err)
+	}
+	if count := schemetest.Must(importLines(exported.Bytes())).NewOutcomeCount; count != 1 {
+		t.Errorf("imported %d outcomes, expected 1", count)
+	}
+	if diff := cmp.Diff(expected, c.listTotals(1, 102)); diff != "" {
+		t.Errorf("totals after the import (-expected +actual):\n%s", diff)
+	}
+}

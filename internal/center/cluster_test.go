@@ -1,0 +1,177 @@
+package center
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/api"
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/host"
+	"fogsum.example/fogsum/internal/pki"
+	"fogsum.example/fogsum/internal/pki/pkitest"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/transport"
+)
+
+const clusterSize = 3
+
+// cluster is a center of real nodes in this process, on loopback and with a clock
+// that the test sets.
+type cluster struct {
+	centertest.FogClient
+	tb       testing.TB
+	ca       *pki.CA
+	token    string
+	configs  []*config.Center
+	stops    [clusterSize]func()
+	admins   []rpc.AdminClient
+	unixNano atomic.Int64
+	newEpoch func(scheme.Params) (scheme.Epoch, error)
+}
+
+func newCluster(tb testing.TB) *cluster {
+	c := &cluster{tb: tb, ca: pkitest.NewCA(tb), token: api.GenerateToken()}
+	c.FogClient = centertest.FogClient{Fleet: centertest.NewFleet(), Exchange: c.newRotatingExchange(), Incarnations: make(map[uint32]uint64)}
+	c.setClock(centertest.FirstInterval-1, 0)
+	// The listeners stay open until all are chosen, so that the addresses differ.
+	var addresses []string
+	for range 3 * clusterSize {
+		listener := schemetest.Must(net.Listen("tcp", "127.0.0.1:0"))
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	peers := make(map[uint32]string)
+	for node := range uint32(clusterSize) {
+		peers[node] = addresses[3*node]
+		c.configs = append(c.configs, &config.Center{
+			Node: node, Deployment: c.Deployment, Secrets: c.Secrets, Peers: peers, DataDirectory: tb.TempDir(),
+			TLS:       pkitest.IssueFiles(tb, c.ca, pki.Identity{Role: pki.RoleCenter, Node: node}),
+			RPCListen: peers[node], APIListen: addresses[3*node+1], MetricsListen: addresses[3*node+2],
+		})
+		c.admins = append(c.admins, rpc.NewAdminClient(c.dialNode(node, pki.Identity{Role: pki.RoleOperator})))
+	}
+	tb.Cleanup(c.stopNodes)
+	return c
+}
+
+func (c *cluster) setClock(interval uint32, offset time.Duration) {
+	c.unixNano.Store(c.Deployment.Timing.CloseTime(interval).Add(offset).UnixNano())
+}
+
+func (c *cluster) newHost() host.Host {
+	h := host.System()
+	h.Now = func() time.Time { return time.Unix(0, c.unixNano.Load()) }
+	return h
+}
+
+// bootstrap founds and starts the center, and gives it the token of newAPIClient.
+func (c *cluster) bootstrap() {
+	for _, nodeConfig := range c.configs {
+		schemetest.Must(nodeConfig, Bootstrap(nodeConfig, c.newHost()))
+	}
+	c.startNodes(0, 1, 2)
+	c.applyChange(&rpc.ApplyRequest{Tokens: []*rpc.Token{{Name: "test", Hash: api.HashToken(c.token), Scopes: api.ListScopes()}}})
+}
+
+func (c *cluster) startNodes(nodes ...int) {
+	for _, node := range nodes {
+		ctx, cancel := context.WithCancel(context.Background())
+		done, nodeConfig := make(chan error), *c.configs[node]
+		go func() {
+			done <- runService(ctx, &nodeConfig, c.newHost(), slog.New(slog.DiscardHandler), newService(&nodeConfig, c.newEpoch))
+		}()
+		c.stops[node] = func() {
+			cancel()
+			if err := <-done; err != nil {
+				c.tb.Errorf("center node %d: %v", node, err)
+			}
+			c.stops[node] = nil
+		}
+	}
+}
+
+func (c *cluster) stopNodes() {
+	for _, stop := range c.stops {
+		if stop != nil {
+			stop()
+		}
+	}
+}
+
+func (c *cluster) dialNode(node uint32, caller pki.Identity) *grpc.ClientConn {
+	files := pkitest.IssueFiles(c.tb, c.ca, caller)
+	connection := schemetest.Must(transport.Dial(host.System(), files, c.configs[node].RPCListen, pki.Identity{Role: pki.RoleCenter, Node: node}))
+	c.tb.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+// newRotatingExchange sends each request to the next center node, so that no node
+// sees two consecutive steps of an interval.
+func (c *cluster) newRotatingExchange() func(uint32, *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
+	clients, centerNode := make(map[[2]uint32]rpc.CenterClient), uint32(0)
+	return func(fogNode uint32, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
+		return retryUnavailable(c.tb, func() (*rpc.ExchangeResponse, error) {
+			centerNode = (centerNode + 1) % clusterSize
+			key := [2]uint32{fogNode, centerNode}
+			if clients[key] == nil {
+				clients[key] = rpc.NewCenterClient(c.dialNode(centerNode, pki.Identity{Role: pki.RoleFog, Node: fogNode}))
+			}
+			return clients[key].Exchange(c.tb.Context(), request)
+		})
+	}
+}
+
+// applyChange sends parts as one atomic change.
+func (c *cluster) applyChange(parts ...*rpc.ApplyRequest) {
+	schemetest.Must(retryUnavailable(c.tb, func() (*rpc.ApplyResponse, error) {
+		stream, err := c.admins[0].ApplyStream(c.tb.Context())
+		if err != nil {
+			return nil, err
+		}
+		for _, part := range parts {
+			_ = stream.Send(part) // CloseAndRecv returns the cause of a failure.
+		}
+		return stream.CloseAndRecv()
+	}))
+}
+
+func (c *cluster) newAPIClient(node int) *client.Client {
+	apiClient := schemetest.Must(client.New(client.Config{URLs: []string{"https://" + c.configs[node].APIListen}, Token: c.token, CAFile: c.configs[node].TLS.CA}))
+	c.tb.Cleanup(apiClient.Close)
+	return apiClient
+}
+
+// waitForStatus returns the first status of node that satisfies condition.
+func (c *cluster) waitForStatus(node int, condition func(*rpc.GetStatusResponse) bool) *rpc.GetStatusResponse {
+	return schemetest.Must(retryUnavailable(c.tb, func() (*rpc.GetStatusResponse, error) {
+		response, err := c.admins[node].GetStatus(c.tb.Context(), &rpc.GetStatusRequest{})
+		if err == nil && !condition(response) {
+			err = status.Errorf(codes.Unavailable, "center node %d has the unexpected status %v", node, response)
+		}
+		return response, err
+	}))
+}
+
+func retryUnavailable[T any](tb testing.TB, call func() (T, error)) (T, error) {
+	timeout := time.Minute
+	if _, isBenchmark := tb.(*testing.B); isBenchmark {
+		timeout = 10 * time.Minute
+	}
+	for deadline := time.Now().Add(timeout); ; time.Sleep(20 * time.Millisecond) {
+		if result, err := call(); status.Code(err) != codes.Unavailable || time.Now().After(deadline) {
+			return result, err
+		}
+	}
+}
