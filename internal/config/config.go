@@ -53,12 +53,21 @@ type Operator struct {
 
 // LoadDeployment reads and validates a deployment file.
 func LoadDeployment(path string) (*deployment.Deployment, error) {
+	content, err := readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return ParseDeployment(path, content)
+}
+
+// ParseDeployment is LoadDeployment for content, which errors call name.
+func ParseDeployment(name string, content []byte) (*deployment.Deployment, error) {
 	var d deployment.Deployment
-	if err := ReadYAML(path, &d); err != nil {
+	if err := decodeYAML(name, content, &d); err != nil {
 		return nil, err
 	}
 	if err := d.Validate(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return &d, nil
 }

@@ -22,6 +22,21 @@ func ReadYAML(path string, destination any) error {
 	if err != nil {
 		return err
 	}
+	return decodeYAML(path, content, destination)
+}
+
+// EncodeYAML encodes a value of one of the program's own file types.
+func EncodeYAML(value any) []byte {
+	var buffer bytes.Buffer
+	encoder := yaml.NewEncoder(&buffer)
+	encoder.SetIndent(2)
+	if err := errors.Join(encoder.Encode(value), encoder.Close()); err != nil {
+		panic(fmt.Sprintf("config: encode %T: %v", value, err))
+	}
+	return buffer.Bytes()
+}
+
+func decodeYAML(path string, content []byte, destination any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
 	switch err := decoder.Decode(destination); {

@@ -61,6 +61,8 @@ func ParseCA(pair KeyPair) (*CA, error) {
 	if !parsed.Leaf.IsCA {
 		return nil, fmt.Errorf("certificate %q is not a certificate authority", parsed.Leaf.Subject.CommonName)
 	}
+	// Certificate is published, so it must not keep a key from a combined file.
+	pair.Certificate = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: parsed.Leaf.Raw})
 	return &CA{KeyPair: pair, certificate: parsed.Leaf, key: parsed.PrivateKey}, nil
 }
 

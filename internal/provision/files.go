@@ -1,9 +1,9 @@
 package provision
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 
+	"fogsum.example/fogsum/internal/config"
 	"fogsum.example/fogsum/internal/pki"
 )
 
@@ -22,22 +23,49 @@ type file struct {
 	mode    fs.FileMode
 }
 
-func publicFile(name string, content []byte) file { return file{name, content, 0o644} }
+func newPublicFile(name string, content []byte) file { return file{name, content, 0o644} }
 
-func secretFile(name string, content []byte) file { return file{name, content, 0o600} }
+func newSecretFile(name string, content []byte) file { return file{name, content, 0o600} }
 
-func newIssuerFile(name string, ca *pki.CA) file {
-	return secretFile(name, slices.Concat(ca.Certificate, ca.Key))
+func newIssuerFile(ca *pki.CA) file {
+	return newSecretFile(issuerName, slices.Concat(ca.Certificate, ca.Key))
 }
 
-// writeFiles atomically and durably replaces each of files in directory.
+// writeFiles calls WriteFile for each of files in directory.
 func writeFiles(directory string, files ...file) error {
 	for _, f := range files {
-		if err := renameio.WriteFile(filepath.Join(directory, f.name), f.content, f.mode, renameio.WithTempDir(directory)); err != nil {
+		if err := WriteFile(filepath.Join(directory, f.name), f.content, f.mode); err != nil {
 			return err
 		}
 	}
-	return SyncDirectory(directory)
+	return nil
+}
+
+// WriteFile atomically and durably creates or replaces the file at path.
+func WriteFile(path string, content []byte, mode fs.FileMode) error {
+	return StreamFile(path, mode, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+}
+
+// StreamFile is WriteFile for the content that write produces.
+func StreamFile(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s exists and is not a regular file", path)
+	}
+	pending, err := renameio.NewPendingFile(path, renameio.WithPermissions(mode), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	defer pending.Cleanup() //nolint:errcheck // It only removes the temporary file after another error.
+	if err := write(pending); err != nil {
+		return err
+	}
+	if err := pending.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
 }
 
 // CreateAtomically creates the directory path, which must be absent or empty,
@@ -80,12 +108,27 @@ func SyncDirectory(path string) error {
 	return directory.Sync()
 }
 
-func encodeYAML(value any) []byte {
-	var buffer bytes.Buffer
-	encoder := yaml.NewEncoder(&buffer)
-	encoder.SetIndent(2)
-	if err := errors.Join(encoder.Encode(value), encoder.Close()); err != nil {
-		panic(fmt.Sprintf("provision: encode %T: %v", value, err))
+func readVersionedFile(path string, destination any, formatVersion *int) error {
+	err := config.ReadYAML(path, destination)
+	if err == nil && *formatVersion != config.FormatVersion {
+		err = fmt.Errorf("%s: format_version is %d, expected %d", path, *formatVersion, config.FormatVersion)
 	}
-	return buffer.Bytes()
+	return err
+}
+
+// replaceYAMLValues replaces the values of top-level keys in the file at path,
+// and keeps the operator's other edits and comments.
+func replaceYAMLValues(path string, valueByKey map[string]any) error {
+	var document yaml.Node
+	if err := config.ReadYAML(path, &document); err != nil {
+		return err
+	}
+	for pair := range slices.Chunk(document.Content[0].Content, 2) {
+		if value, ok := valueByKey[pair[0].Value]; ok && len(pair) == 2 {
+			if err := pair[1].Encode(value); err != nil {
+				return err
+			}
+		}
+	}
+	return WriteFile(path, config.EncodeYAML(&document), 0o644)
 }

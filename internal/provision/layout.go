@@ -17,6 +17,7 @@ const (
 	centersName       = "centers.yaml"
 	issuerName        = "ca-secrets.pem"
 	centerSecretsName = "center-secrets.pem"
+	retiredName       = "retired"
 )
 
 // Files in an identity's subdirectory only.
@@ -26,6 +27,7 @@ const (
 	keyName         = "key.pem"
 	secretsName     = "secrets.pem"
 	dataName        = "data"
+	substationName  = "substation.yaml"
 )
 
 // DeploymentPath returns the path of the public deployment file.

@@ -20,7 +20,8 @@ func (d *Directory) AddFog(node FogNode) error {
 		NodeFile:    newNodeFile(node.Node, node.RPCAddress, node.MetricsAddress),
 		MeterListen: node.MeterAddress.String(),
 		Centers:     d.listCenterAddresses(),
-	}, secretFile(secretsName, config.EncodeSecret(config.SecretFog, key.Bytes())))
+	}, newSecretFile(secretsName, config.EncodeSecret(config.SecretFog, key.Bytes())),
+		newPublicFile(substationName, config.EncodeYAML(substationFile{config.FormatVersion, node})))
 }
 
 // LoadFogPublicKey returns the key under which the center registers a fog node.
@@ -47,7 +48,7 @@ func (d *Directory) createCenter(node CenterNode) error {
 		NodeFile:  newNodeFile(node.Node, node.RPCAddress, node.MetricsAddress),
 		APIListen: node.APIAddress,
 		Peers:     d.mapPeers(),
-	}, secretFile(secretsName, d.Secrets.Encode()))
+	}, newSecretFile(secretsName, d.Secrets.Encode()))
 }
 
 func (d *Directory) createIdentity(identity pki.Identity, hosts []string, configFile any, extraFiles ...file) error {
@@ -57,11 +58,11 @@ func (d *Directory) createIdentity(identity pki.Identity, hosts []string, config
 	}
 	return CreateAtomically(d.IdentityPath(identity), func(temporaryPath string) error {
 		return writeFiles(temporaryPath, append(extraFiles,
-			publicFile(deploymentName, encodeYAML(d.Deployment)),
-			publicFile(caName, d.trustedCAs),
-			publicFile(certificateName, pair.Certificate),
-			secretFile(keyName, pair.Key),
-			publicFile(configName, encodeYAML(configFile)))...)
+			newPublicFile(deploymentName, config.EncodeYAML(d.Deployment)),
+			newPublicFile(caName, d.trustedCAs),
+			newPublicFile(certificateName, pair.Certificate),
+			newSecretFile(keyName, pair.Key),
+			newPublicFile(configName, config.EncodeYAML(configFile)))...)
 	})
 }
 

@@ -27,9 +27,19 @@ const writerCount = 64
 // FogNode holds the addresses of a fog node. It listens on the same addresses
 // at which others reach it. An empty MetricsAddress disables metrics.
 type FogNode struct {
-	Node                       uint32
-	MeterAddress               netip.AddrPort
-	RPCAddress, MetricsAddress string
+	Node uint32 `yaml:"node"`
+	// Name is that of the substation.
+	Name           string         `yaml:"name"`
+	FailureDomain  string         `yaml:"failure_domain"`
+	MeterAddress   netip.AddrPort `yaml:"meter_address"`
+	RPCAddress     string         `yaml:"rpc_address"`
+	MetricsAddress string         `yaml:"metrics_address"`
+}
+
+// substationFile is the stored form of a FogNode.
+type substationFile struct {
+	FormatVersion int `yaml:"format_version"`
+	FogNode       `yaml:",inline"`
 }
 
 // CenterNode holds the addresses of a center node, as FogNode does.
@@ -95,28 +105,21 @@ func Open(path string) (d *Directory, err error) {
 		return nil, err
 	}
 	var file centersFile
-	if err = config.ReadYAML(filepath.Join(d.Path, centersName), &file); err != nil {
+	if err = readVersionedFile(filepath.Join(d.Path, centersName), &file, &file.FormatVersion); err != nil {
 		return nil, err
-	}
-	if file.FormatVersion != config.FormatVersion {
-		return nil, fmt.Errorf("%s: format_version is %d, expected %d", centersName, file.FormatVersion, config.FormatVersion)
 	}
 	d.Centers = file.Centers
 	if d.trustedCAs, err = os.ReadFile(d.CAPath()); err != nil {
 		return nil, err
 	}
-	if d.ca, err = d.loadCA(issuerName); err != nil {
-		return nil, err
-	}
-	return d, nil
-}
-
-func (d *Directory) loadCA(name string) (*pki.CA, error) {
-	content, err := os.ReadFile(filepath.Join(d.Path, name))
+	issuer, err := os.ReadFile(filepath.Join(d.Path, issuerName))
 	if err != nil {
 		return nil, err
 	}
-	return pki.ParseCA(pki.KeyPair{Certificate: content, Key: content})
+	if d.ca, err = pki.ParseCA(pki.KeyPair{Certificate: issuer, Key: issuer}); err != nil {
+		return nil, fmt.Errorf("%s: %w", issuerName, err)
+	}
+	return d, nil
 }
 
 func generateDirectory(spec Spec) (d *Directory, err error) {
@@ -151,11 +154,11 @@ func (d *Directory) writeInitialFiles(fogs []FogNode) error {
 	group.SetLimit(writerCount)
 	group.Go(func() error {
 		return writeFiles(d.Path,
-			publicFile(deploymentName, encodeYAML(d.Deployment)),
-			publicFile(caName, d.trustedCAs),
+			newPublicFile(deploymentName, config.EncodeYAML(d.Deployment)),
+			newPublicFile(caName, d.trustedCAs),
 			d.newCentersFile(),
-			newIssuerFile(issuerName, d.ca),
-			secretFile(centerSecretsName, d.Secrets.Encode()))
+			newIssuerFile(d.ca),
+			newSecretFile(centerSecretsName, d.Secrets.Encode()))
 	})
 	group.Go(func() error { return d.AddOperator(0) })
 	for _, center := range d.Centers {
@@ -168,5 +171,5 @@ func (d *Directory) writeInitialFiles(fogs []FogNode) error {
 }
 
 func (d *Directory) newCentersFile() file {
-	return publicFile(centersName, encodeYAML(centersFile{config.FormatVersion, d.Centers}))
+	return newPublicFile(centersName, config.EncodeYAML(centersFile{config.FormatVersion, d.Centers}))
 }

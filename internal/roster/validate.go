@@ -55,14 +55,14 @@ func ValidateID(id string) error {
 
 // ValidateKey rejects a public key of low order.
 func ValidateKey(key keys.Public) error {
-	if lowOrderKeys[normalizeKey(key)] {
+	if lowOrderKeys[NormalizeKey(key)] {
 		return fmt.Errorf("public key %s has low order", key)
 	}
 	return nil
 }
 
-// normalizeKey clears bit 255, which X25519 ignores.
-func normalizeKey(key keys.Public) keys.Public {
+// NormalizeKey clears bit 255, which X25519 ignores.
+func NormalizeKey(key keys.Public) keys.Public {
 	key[keys.Size-1] &= 0x7f
 	return key
 }
@@ -127,7 +127,7 @@ func (r *Roster) validateMembers() error {
 		if otherSlot, isDuplicate := slotByID[member.ID]; isDuplicate {
 			return fmt.Errorf("duplicate meter ID %q in slots %d and %d", member.ID, otherSlot, slot)
 		}
-		key := normalizeKey(member.Key)
+		key := NormalizeKey(member.Key)
 		if otherSlot, isDuplicate := slotByKey[key]; isDuplicate {
 			return fmt.Errorf("duplicate public key %s for meters %q and %q", member.Key, r.Members[otherSlot].ID, member.ID)
 		}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/table"
+)
+
+func init() { rootCommand.AddCommand(newExplainCommand()) }
+
+func newExplainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "explain NEIGHBORHOOD INTERVAL",
+		Short: "Say why a total is pending or withheld, and what to do about it",
+		Long: `Say why a total is pending or withheld, and what to do about it.
+
+INTERVAL is a time within it (UTC unless it has an offset), its number, or
+"latest" for the last one that has closed.`,
+		Args: cobra.ExactArgs(2),
+	}
+	printsJSON := command.Flags().Bool("json", false, "print JSON")
+	return addOperatorFlags(command, func(call operatorCall) error {
+		interval, err := parseInterval(call.arguments[1], call.client.Deployment.Timing)
+		if err != nil {
+			return err
+		}
+		explanation, err := call.client.Explain(call.Context(), call.arguments[0], interval)
+		if err != nil {
+			return err
+		}
+		if *printsJSON {
+			return call.printJSON(explanation)
+		}
+		call.client.WriteExplanation(call.OutOrStdout(), interval, explanation)
+		return nil
+	})
+}
+
+func parseInterval(text string, timing deployment.Timing) (uint32, error) {
+	if text == "latest" {
+		return timing.IntervalAt(time.Now()) - 1, nil
+	}
+	if number, err := strconv.ParseUint(text, 10, 32); err == nil {
+		return uint32(number), nil
+	}
+	instant, err := table.ParseTime(text, time.UTC)
+	if err != nil {
+		return 0, fmt.Errorf("INTERVAL is %w, an interval number, or latest", err)
+	}
+	return timing.IntervalAt(instant), nil
+}

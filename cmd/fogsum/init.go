@@ -1,0 +1,87 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/internal/admin"
+	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/enrollment"
+	"fogsum.example/fogsum/internal/inventory"
+	"fogsum.example/fogsum/internal/provision"
+)
+
+func init() { rootCommand.AddCommand(newInitCommand()) }
+
+type initFlags struct {
+	*proposalFlags
+	metersPath, substationsPath, authorityKeyPath string
+	centerAddresses                               []string
+	centerCount                                   int
+	timing                                        deployment.Timing
+}
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init DIRECTORY",
+		Short: "Create a deployment from a CSV file of meters",
+		Long: `Create a deployment: keys, certificates, a directory for each node, and a proposal
+of the first rosters for the enrollment authority.`,
+		Args: cobra.ExactArgs(1),
+	}
+	f := &initFlags{proposalFlags: addProposalFlags(command), timing: deployment.DefaultTiming()}
+	f.addMeterFlags()
+	f.addEpochFlags()
+	flags := command.Flags()
+	flags.StringVar(&f.metersPath, "meters", "", "CSV `file` with the columns meter, public_key, neighborhood, feeder and substation")
+	flags.StringVar(&f.substationsPath, "substations", "", "CSV `file` with the columns substation, ip_address and failure_domain (default: the meters file)")
+	flags.StringVar(&f.authorityKeyPath, "authority-key", "", "the enrollment authority's public key `file`")
+	flags.StringSliceVar(&f.centerAddresses, "centers", nil, "HOST or HOST:PORT of each center node (default: this machine, for a trial)")
+	flags.IntVar(&f.centerCount, "center-count", provision.DefaultCenterCount, "number of center nodes")
+	flags.DurationVar(&f.timing.Interval, "interval", f.timing.Interval, "length of an interval")
+	flags.DurationVar(&f.timing.Cutoff, "cutoff", f.timing.Cutoff, "time after the close at which missing meters are left out")
+	flags.DurationVar(&f.timing.Deadline, "deadline", f.timing.Deadline, "time after the close by which an outcome is due")
+	cobra.CheckErr(command.MarkFlagRequired("meters"))
+	cobra.CheckErr(command.MarkFlagRequired("authority-key"))
+	command.RunE = func(_ *cobra.Command, arguments []string) error { return f.createDeployment(arguments[0]) }
+	return command
+}
+
+func (f *initFlags) createDeployment(path string) error {
+	if err := f.timing.Validate(); err != nil {
+		return err
+	}
+	options, err := f.buildOptions(f.timing)
+	if err != nil {
+		return err
+	}
+	spec := provision.Spec{Timing: f.timing}
+	if spec.AuthorityKey, err = authority.ReadPublicKey(f.authorityKeyPath); err != nil {
+		return err
+	}
+	if spec.Centers, err = provision.NewCenterNodes(f.centerCount, f.centerAddresses); err != nil {
+		return fmt.Errorf("--centers and --center-count: %w", err)
+	}
+	if spec.Fogs, err = inventory.ReadSubstations(cmp.Or(f.substationsPath, f.metersPath)); err != nil {
+		return err
+	}
+	meters, err := inventory.ReadChanges(f.metersPath, f.keysPath)
+	if err != nil {
+		return err
+	}
+	plan, err := enrollment.CreateDeployment(path, spec, meters, options)
+	if err != nil {
+		return err
+	}
+	admin.WriteWarnings(f.command.ErrOrStderr(), plan.Warnings)
+	fmt.Fprintf(f.command.OutOrStdout(), "Created %s: %d meters, %d neighborhoods, %d fog nodes, %d center nodes.\n"+
+		"Have the authority sign %s, and apply the result before %s.\n",
+		path, len(meters.Changes), len(plan.Proposal.Rosters), len(spec.Fogs), len(spec.Centers),
+		filepath.Join(path, enrollment.InitialProposalName), f.timing.StartTime(options.EffectiveInterval).Format(time.RFC3339))
+	return nil
+}

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/internal/admin"
+	"fogsum.example/fogsum/internal/inventory"
+	"fogsum.example/fogsum/internal/pki"
+	"fogsum.example/fogsum/internal/provision"
+)
+
+func init() {
+	rootCommand.AddCommand(newParentCommand("node", "List, add, replace, drain and restart fog and center nodes",
+		addOperatorFlags(&cobra.Command{Use: "list", Short: "List the nodes and their state", Args: cobra.NoArgs},
+			func(call operatorCall) error { return call.client.WriteNodes(call.Context(), call.OutOrStdout()) }),
+		addDirectoryFlags(&cobra.Command{Use: "targets", Short: "Print the nodes' metrics addresses for Prometheus's file_sd_configs", Args: cobra.NoArgs},
+			func(call operatorCall, directory *provision.Directory) error {
+				return admin.WriteScrapeTargets(call.OutOrStdout(), directory)
+			}),
+		newNodeAddCommand(), newNodeReplaceCommand(), newNodeDrainCommand(), newNodeDeclareLostCommand(), newNodeRestartCommand()))
+}
+
+func parseNode(name string, roles ...pki.Role) (pki.Identity, error) {
+	identity, err := pki.ParseIdentity(name)
+	if err != nil || !slices.Contains(roles, identity.Role) {
+		return identity, fmt.Errorf("node is %q, expected a name from fogsum node list with a role in %q", name, roles)
+	}
+	return identity, nil
+}
+
+func newNodeAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "add {SUBSTATIONS.csv | --center ADDRESS}", Short: "Create and register fog nodes or a center node", Args: cobra.MaximumNArgs(1),
+	}
+	centerAddress := command.Flags().String("center", "", "HOST or HOST:PORT of a new center node")
+	return addDirectoryFlags(command, func(call operatorCall, directory *provision.Directory) error {
+		if (*centerAddress == "") == (len(call.arguments) == 0) {
+			return errors.New("pass either a CSV file of substations or --center")
+		}
+		if *centerAddress != "" {
+			return call.client.AddCenterNode(call.Context(), directory, *centerAddress, call.OutOrStdout())
+		}
+		nodes, err := inventory.ReadSubstations(call.arguments[0])
+		if err != nil {
+			return err
+		}
+		return call.client.AddFogNodes(call.Context(), directory, nodes, call.OutOrStdout())
+	})
+}
+
+func newNodeReplaceCommand() *cobra.Command {
+	return addDirectoryFlags(&cobra.Command{
+		Use: "replace NODE ADDRESS", Short: "Create and register the successor of a node", Args: cobra.ExactArgs(2),
+	}, func(call operatorCall, directory *provision.Directory) error {
+		identity, err := parseNode(call.arguments[0], pki.RoleFog, pki.RoleCenter)
+		if err != nil {
+			return err
+		}
+		replaceNode := call.client.ReplaceFogNode
+		if identity.Role == pki.RoleCenter {
+			replaceNode = call.client.ReplaceCenterNode
+		}
+		err = replaceNode(call.Context(), directory, identity.Node, call.arguments[1], call.OutOrStdout())
+		return call.confirmf(err, "Once it runs, finish with: fogsum node drain %s", identity)
+	})
+}
+
+func newNodeDrainCommand() *cobra.Command {
+	return addDirectoryFlags(&cobra.Command{
+		Use: "drain NODE", Short: "Move a node's work to its successor or to other nodes, and remove it", Args: cobra.ExactArgs(1),
+	}, func(call operatorCall, directory *provision.Directory) error {
+		identity, err := parseNode(call.arguments[0], pki.RoleFog, pki.RoleCenter)
+		if err != nil {
+			return err
+		}
+		if identity.Role == pki.RoleCenter {
+			err = call.client.DrainCenterNode(call.Context(), directory, identity.Node)
+		} else {
+			err = call.client.DrainFogNode(call.Context(), directory, identity.Node, call.OutOrStdout())
+		}
+		return call.confirmf(err, "Removed %s. Stop it, and erase its disk.", identity)
+	})
+}
+
+func newNodeDeclareLostCommand() *cobra.Command {
+	command := &cobra.Command{Use: "declare-lost FOG_NODE", Short: "Declare that a fog node's disk will never return", Args: cobra.ExactArgs(1)}
+	askConfirmation := addConfirmation(command)
+	return addOperatorFlags(command, func(call operatorCall) error {
+		identity, err := parseNode(call.arguments[0], pki.RoleFog)
+		if err != nil {
+			return err
+		}
+		if err := askConfirmation(fmt.Sprintf("Totals that wait for the disk of %s will be withheld permanently.", identity)); err != nil {
+			return err
+		}
+		return call.confirmf(call.client.DeclareLost(call.Context(), identity.Node), "Declared %s lost. Replace or drain it next.", identity)
+	})
+}
+
+func newNodeRestartCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "restart [NODE...]",
+		Short:   "Restart all or some nodes in turn, each once the others serve",
+		Example: `  fogsum node restart --command 'ssh "$FOGSUM_HOST" sudo systemctl restart "fogsum-$FOGSUM_ROLE"'`,
+	}
+	var restart admin.RollingRestart
+	command.Flags().StringVar(&restart.Command, "command", "", "shell command that restarts $FOGSUM_NODE, which has $FOGSUM_ROLE, on $FOGSUM_HOST")
+	command.Flags().IntVar(&restart.MaxBatchSize, "batch", 32, "most fog nodes to restart at once")
+	cobra.CheckErr(command.MarkFlagRequired("command"))
+	return addOperatorFlags(command, func(call operatorCall) error {
+		restart.Output = call.OutOrStdout()
+		for _, name := range call.arguments {
+			identity, err := parseNode(name, pki.RoleFog, pki.RoleCenter)
+			if err != nil {
+				return err
+			}
+			restart.Nodes = append(restart.Nodes, identity)
+		}
+		return call.client.RestartNodes(call.Context(), restart)
+	})
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/internal/admin"
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/provision"
+)
+
+// configVariable holds the default of an operator command's --config.
+const configVariable = "FOGSUM_CONFIG"
+
+// operatorCall is one run of an operator command.
+type operatorCall struct {
+	*cobra.Command
+	arguments  []string
+	client     *admin.Client
+	configPath string
+}
+
+// addOperatorFlags gives command the flags that locate the center, and makes it
+// call run.
+func addOperatorFlags(command *cobra.Command, run func(operatorCall) error) *cobra.Command {
+	configPath := command.Flags().String("config", os.Getenv(configVariable), "operator configuration `file`; $"+configVariable+" sets the default")
+	timeout := command.Flags().Duration("timeout", time.Minute, "longest wait for the center, or for nodes to reach a state")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *configPath == "" {
+			return fmt.Errorf("pass --config DEPLOYMENT/operator-0/config.yaml, or set %s", configVariable)
+		}
+		if *timeout <= 0 {
+			return fmt.Errorf("--timeout is %s, expected a positive duration", *timeout)
+		}
+		operator, err := config.LoadOperator(*configPath)
+		if err != nil {
+			return err
+		}
+		client := admin.NewClient(operator, *timeout)
+		defer client.Close()
+		return run(operatorCall{command, arguments, client, *configPath})
+	}
+	return command
+}
+
+// addDirectoryFlags is addOperatorFlags for a command that also needs the
+// deployment directory, which is the parent of the operator's own directory.
+func addDirectoryFlags(command *cobra.Command, run func(operatorCall, *provision.Directory) error) *cobra.Command {
+	return addOperatorFlags(command, func(call operatorCall) error {
+		directory, err := provision.Open(filepath.Join(filepath.Dir(call.configPath), ".."))
+		if err != nil {
+			return err
+		}
+		return run(call, directory)
+	})
+}
+
+// confirmf prints a line if err is nil, and returns err.
+func (c operatorCall) confirmf(err error, format string, arguments ...any) error {
+	if err == nil {
+		fmt.Fprintln(c.OutOrStdout(), fmt.Sprintf(format, arguments...))
+	}
+	return err
+}
+
+// newParentCommand returns a command that only groups children, and fails for an
+// unknown one.
+func newParentCommand(name, description string, children ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(children...)
+	return command
+}
+
+// addConfirmation gives command a --yes flag. The result fails unless that flag
+// is set or the user answers the question with yes.
+func addConfirmation(command *cobra.Command) func(question string) error {
+	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	return func(question string) error {
+		if *isConfirmed {
+			return nil
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "%s Type yes to continue: ", question)
+		var answer string
+		if _, err := fmt.Fscanln(command.InOrStdin(), &answer); err != nil || !strings.EqualFold(answer, "yes") {
+			return errors.New("not confirmed, so nothing was changed; pass --yes in a script")
+		}
+		return nil
+	}
+}
+
+// addValidityFlag gives command a --valid-days flag, and returns its reader.
+func addValidityFlag(command *cobra.Command, defaultValidity time.Duration) func() (time.Duration, error) {
+	const day, maxDayCount = 24 * time.Hour, 3650
+	dayCount := command.Flags().Int("valid-days", int(defaultValidity/day), "`days` until expiry")
+	return func() (time.Duration, error) {
+		if *dayCount < 1 || *dayCount > maxDayCount {
+			return 0, fmt.Errorf("--valid-days is %d, expected 1 to %d", *dayCount, maxDayCount)
+		}
+		return time.Duration(*dayCount) * day, nil
+	}
+}

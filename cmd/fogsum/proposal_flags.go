@@ -1,0 +1,86 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/enrollment"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/table"
+)
+
+const year = 365 * 24 * time.Hour
+
+// proposalFlags are the flags of the commands that propose rosters.
+type proposalFlags struct {
+	command                                       *cobra.Command
+	from, schemeName, keysPath                    string
+	replicaCount, minIncluded, maxMissingPermille int
+	getValidity                                   func() (time.Duration, error)
+}
+
+func addProposalFlags(command *cobra.Command) *proposalFlags {
+	f := &proposalFlags{command: command, replicaCount: 3, getValidity: addValidityFlag(command, year)}
+	command.Flags().StringVar(&f.from, "from", "", "when the rosters take effect: a `time` (UTC unless it has an offset) or a delay such as 48h")
+	cobra.CheckErr(command.MarkFlagRequired("from"))
+	return f
+}
+
+// addMeterFlags adds the flags for reading a meters file.
+func (f *proposalFlags) addMeterFlags() {
+	flags := f.command.Flags()
+	flags.StringVar(&f.keysPath, "keys", "", "CSV `file` with the columns meter and public_key, for rows that have no key")
+	flags.IntVar(&f.replicaCount, "replicas", f.replicaCount, "fog nodes for each new neighborhood: 3 or 5")
+}
+
+// addEpochFlags adds the flags for what is fixed within an epoch.
+func (f *proposalFlags) addEpochFlags() {
+	flags := f.command.Flags()
+	flags.StringVar(&f.schemeName, "scheme", "", fmt.Sprintf("elgamal or paillier (default: unchanged, at first %s)", scheme.Default))
+	flags.IntVar(&f.minIncluded, "min-included", 0, "fewest meters in a total, 5 or more (default: unchanged, at first 5)")
+	flags.IntVar(&f.maxMissingPermille, "max-missing-permille", 0, "most missing meters per 1,000, up to 100 (default: unchanged, at first 100)")
+}
+
+func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollment.Options, err error) {
+	validity, err := f.getValidity()
+	if err != nil {
+		return options, err
+	}
+	from, err := table.ParseTime(f.from, time.UTC)
+	if delay, delayErr := time.ParseDuration(f.from); delayErr == nil {
+		from = time.Now().Add(delay)
+	} else if err != nil {
+		return options, fmt.Errorf("--from is %w, or a delay such as 48h", err)
+	}
+	// No later change can precede this one, so a mistyped year would block them all.
+	if delay := time.Until(from); delay < -timing.Interval || delay > enrollment.MaxLead {
+		return options, fmt.Errorf("--from is %s, expected a time within the next %d days", from.Format(time.RFC3339), enrollment.MaxLead/(24*time.Hour))
+	}
+	options.ReplicaCount = f.replicaCount
+	options.EffectiveInterval = timing.IntervalAt(from.Add(timing.Interval - 1))
+	options.ExpiryInterval = timing.IntervalAt(timing.StartTime(options.EffectiveInterval).Add(validity))
+	if f.command.Flags().Changed("min-included") {
+		options.MinIncluded = &f.minIncluded
+	}
+	if f.command.Flags().Changed("max-missing-permille") {
+		options.MaxMissingPermille = &f.maxMissingPermille
+	}
+	if f.schemeName != "" {
+		id, err := scheme.ParseID(f.schemeName)
+		if err != nil {
+			return options, fmt.Errorf("--scheme: %w", err)
+		}
+		options.Scheme = &id
+	}
+	return options, checkReplicaCount(f.replicaCount)
+}
+
+func checkReplicaCount(count int) error {
+	if count != 3 && count != 5 {
+		return fmt.Errorf("--replicas is %d, expected 3 or 5", count)
+	}
+	return nil
+}

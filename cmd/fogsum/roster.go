@@ -1,0 +1,128 @@
+package main
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/internal/admin"
+	"fogsum.example/fogsum/internal/enrollment"
+	"fogsum.example/fogsum/internal/inventory"
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+func init() {
+	rootCommand.AddCommand(newParentCommand("roster", "Propose and apply changes of meters, epochs and expiry",
+		newRosterChangeCommand(), newRosterRotateCommand(), newRosterRenewCommand(), newRosterApplyCommand(), newRosterShowCommand()))
+}
+
+type planFunc func(operatorCall, *enrollment.Fleet, enrollment.Options) (*enrollment.Plan, error)
+
+// addPlanner makes command write the proposal that buildPlan returns.
+func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
+	flags := addProposalFlags(command)
+	outputPath := command.Flags().StringP("output", "o", "", "`file` for the proposal")
+	cobra.CheckErr(command.MarkFlagRequired("output"))
+	addOperatorFlags(command, func(call operatorCall) error {
+		timing := call.client.Deployment.Timing
+		options, err := flags.buildOptions(timing)
+		if err != nil {
+			return err
+		}
+		if err := enrollment.CheckLead(timing, options.EffectiveInterval, time.Now()); err != nil {
+			return err
+		}
+		fleet, err := enrollment.FetchFleet(call.Context(), call.client)
+		if err != nil {
+			return err
+		}
+		plan, err := buildPlan(call, fleet, options)
+		if err != nil || len(plan.Proposal.Rosters) == 0 {
+			return call.confirmf(err, "No roster needs a change, so no proposal was written.")
+		}
+		admin.WriteWarnings(call.ErrOrStderr(), plan.Warnings)
+		digest, err := enrollment.WriteFile(*outputPath, plan.Proposal)
+		return call.confirmf(err, "Proposal %x\nWrote %s (rosters: %d), which takes effect at %s.\nHave the authority sign it, and apply the result before %s.",
+			digest, *outputPath, len(plan.Proposal.Rosters), timing.StartTime(options.EffectiveInterval).Format(time.RFC3339),
+			enrollment.ComputeApplyDeadline(timing, options.EffectiveInterval).Format(time.RFC3339))
+	})
+	return flags
+}
+
+func newRosterChangeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "change CHANGES.csv",
+		Short: "Propose to add, retire, swap and move meters",
+		Long: `Propose to add, retire, swap and move meters. Each row has the columns action and
+meter, and also:
+
+  add     public_key and neighborhood; for a new neighborhood, feeder and substation
+  retire  nothing more
+  swap    public_key, and replaces (the old meter)
+  move    neighborhood (the new one)`,
+		Args: cobra.ExactArgs(1),
+	}
+	var flags *proposalFlags
+	flags = addPlanner(command, func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
+		changes, err := inventory.ReadChanges(call.arguments[0], flags.keysPath)
+		if err != nil {
+			return nil, err
+		}
+		return enrollment.PlanChanges(fleet, changes, options)
+	})
+	flags.addMeterFlags()
+	return command
+}
+
+func newRosterRotateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "rotate {NEIGHBORHOOD... | --all}", Short: "Propose new epochs: new committees and masks, and optionally another scheme or limits"}
+	selectsAll := command.Flags().Bool("all", false, "rotate every neighborhood")
+	addPlanner(command, func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
+		ids := call.arguments
+		if *selectsAll == (len(ids) > 0) {
+			return nil, errors.New("pass either neighborhoods or --all")
+		}
+		if *selectsAll {
+			for _, r := range fleet.Rosters {
+				ids = append(ids, r.NeighborhoodID)
+			}
+		}
+		return enrollment.PlanRenewal(fleet, ids, 0, options)
+	}).addEpochFlags()
+	return command
+}
+
+func newRosterRenewCommand() *cobra.Command {
+	command := &cobra.Command{Use: "renew", Short: "Propose the next roster wherever one nears expiry or its committee is thin", Args: cobra.NoArgs}
+	dayCount := command.Flags().Uint16("within-days", 60, "renew the rosters that expire within this many `days`")
+	addPlanner(command, func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
+		ids, err := enrollment.ListThinCommittees(call.Context(), call.client)
+		if err != nil {
+			return nil, err
+		}
+		return enrollment.PlanRenewal(fleet, ids, fleet.Deployment.Timing.IntervalAt(time.Now().AddDate(0, 0, int(*dayCount))), options)
+	})
+	return command
+}
+
+func newRosterApplyCommand() *cobra.Command {
+	return addOperatorFlags(&cobra.Command{
+		Use: "apply SIGNED", Short: "Apply the rosters that the authority has signed, all or none", Args: cobra.ExactArgs(1),
+	}, func(call operatorCall) error {
+		signed := &rpc.SignedRosters{}
+		if _, err := enrollment.ReadFile(call.arguments[0], signed); err != nil {
+			return err
+		}
+		newCount, err := enrollment.Apply(call.Context(), call.client, signed)
+		return call.confirmf(err, "Rosters applied: %d, already present: %d.", newCount, len(signed.Rosters)-newCount)
+	})
+}
+
+func newRosterShowCommand() *cobra.Command {
+	return addOperatorFlags(&cobra.Command{
+		Use: "show NEIGHBORHOOD", Short: "List the meters of a neighborhood's latest roster", Args: cobra.ExactArgs(1),
+	}, func(call operatorCall) error {
+		return call.client.WriteRoster(call.Context(), call.OutOrStdout(), call.arguments[0])
+	})
+}

@@ -1,0 +1,41 @@
+package roster
+
+// MinLead is the number of intervals from the open one to the first that a new
+// roster may change. Meters encrypt that far ahead without checking their epoch.
+const MinLead = 3
+
+// ListRemainingMembers returns the members that no amendment has removed.
+func (r *Roster) ListRemainingMembers() []Member {
+	members := make([]Member, 0, len(r.Members))
+	for _, member := range r.Members {
+		if member.Until == 0 {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// FindLastChange returns the last interval at which the membership changes.
+func (r *Roster) FindLastChange() uint32 {
+	last := r.FirstInterval
+	for _, member := range r.Members {
+		last = max(last, member.From, member.Until)
+	}
+	return last
+}
+
+// CountRemainingHolders returns the number of holders that no amendment has removed.
+func (r *Roster) CountRemainingHolders() (count int) {
+	for _, slot := range r.Committee {
+		if r.Members[slot].Until == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// IsCommitteeThin reports whether holderCount working holders leave less than
+// two thirds of the committee's margin over the threshold: 56 or fewer of 64.
+func (h *Header) IsCommitteeThin(holderCount int) bool {
+	return 3*(holderCount-h.Threshold) < 2*(h.CommitteeSize-h.Threshold)
+}
