@@ -9,6 +9,7 @@ import (
 
 const (
 	keyPreparationPeriod = 200 * time.Millisecond
+	keyEvictionPeriod    = time.Minute
 	clockReportPeriod    = 2 * time.Second
 	clockReportTimeout   = 10 * time.Second
 )
@@ -28,17 +29,16 @@ func runPeriodically(ctx context.Context, period time.Duration, run func(context
 }
 
 // prepareKeys caches the keys of every roster, because any fog node may turn to
-// this center node at the cutoff. It uses half of the key workers, so that a
-// request for keys that are not yet cached finds a free one.
+// this center node at the cutoff. It uses half of the workers, so that
+// requests find free ones.
 func (n *node) prepareKeys(ctx context.Context) {
 	revision := n.getState().Metadata.DirectoryRevision
 	if revision == n.preparedRevision {
 		return
 	}
 	n.preparedRevision = revision
-	n.service.EvictKeys()
 	start, rosters := time.Now(), n.service.ListUnpreparedRosters()
-	newWorkerPool((countWorkers()-1)/2).runEach(len(rosters), func(index int) {
+	newWorkerPool((countWorkers()+1)/2).runEach(len(rosters), func(index int) {
 		if ctx.Err() != nil {
 			return
 		}
@@ -50,6 +50,8 @@ func (n *node) prepareKeys(ctx context.Context) {
 		n.logger.Info("precomputed meter keys", "epoch_count", len(rosters), "duration", time.Since(start))
 	}
 }
+
+func (n *node) evictKeys(context.Context) { n.service.EvictKeys() }
 
 // reportClock proposes this node's clock for as long as that expires intervals.
 func (n *node) reportClock(ctx context.Context) {

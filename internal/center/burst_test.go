@@ -60,7 +60,9 @@ func BenchmarkBurst(b *testing.B) {
 				start := time.Now()
 				r.provisionFleet()
 				setupDuration := time.Since(start)
+				term := r.waitForStatus(0, (*rpc.GetStatusResponse).GetReady).Term
 				r.measureIntervals(b)
+				b.ReportMetric(float64(r.waitForStatus(0, (*rpc.GetStatusResponse).GetReady).Term-term), "elections")
 				b.ReportMetric(setupDuration.Seconds(), "setup-s")
 			})
 		}

@@ -20,8 +20,6 @@ import (
 	"fogsum.example/fogsum/internal/config"
 	"fogsum.example/fogsum/internal/host"
 	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/scheme/schemes"
 	"fogsum.example/fogsum/internal/telemetry"
 	"fogsum.example/fogsum/internal/transport"
 )
@@ -30,14 +28,8 @@ func newConsensusConfig(c *config.Center, h host.Host, logger *slog.Logger) cons
 	return consensus.Config{Node: c.Node, Directory: c.DataDirectory, Peers: c.Peers, TLS: c.TLS, Host: h, Logger: logger}
 }
 
-func newService(c *config.Center, newEpoch func(scheme.Params) (scheme.Epoch, error)) *service.Service {
-	return service.New(service.Config{
-		Deployment:     c.Deployment,
-		Secrets:        c.Secrets,
-		ForEach:        newWorkerPool(countWorkers()).runEach,
-		KeyWorkerCount: countWorkers(),
-		NewEpoch:       newEpoch,
-	})
+func newService(c *config.Center) *service.Service {
+	return service.New(service.Config{Deployment: c.Deployment, Secrets: c.Secrets, ForEach: newWorkerPool(countWorkers()).runEach})
 }
 
 // Bootstrap initializes the data directory of a founding node. Run never does, so
@@ -51,7 +43,7 @@ func Bootstrap(c *config.Center, h host.Host) error {
 // of ledger.Restore.
 func Restore(c *config.Center, h host.Host, backup io.Reader, change *rpc.ApplyRequest, stopped time.Time) (result *ledger.Result, err error) {
 	err = consensus.Restore(newConsensusConfig(c, h, nil), backup, func(tx consensus.Transaction, _ uint64) (err error) {
-		result, err = newService(c, schemes.NewEpoch).Restore(tx, change, stopped, h.Now())
+		result, err = newService(c).Restore(tx, change, stopped, h.Now())
 		return err
 	})
 	return result, err
@@ -64,7 +56,7 @@ func BackUpOffline(c *config.Center, h host.Host, output io.Writer) error {
 
 // Run serves until ctx is done, and then returns nil, or until a part of the node fails.
 func Run(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger) error {
-	return runService(ctx, c, h, logger, newService(c, schemes.NewEpoch))
+	return runService(ctx, c, h, logger, newService(c))
 }
 
 func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger, s *service.Service) error {
@@ -115,6 +107,7 @@ func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog
 	})
 	group.Go(func() error { return telemetry.Serve(groupCtx, c.MetricsListen, registry, n.checkReady) })
 	group.Go(func() error { return runPeriodically(groupCtx, keyPreparationPeriod, n.prepareKeys) })
+	group.Go(func() error { return runPeriodically(groupCtx, keyEvictionPeriod, n.evictKeys) })
 	group.Go(func() error { return runPeriodically(groupCtx, clockReportPeriod, n.reportClock) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

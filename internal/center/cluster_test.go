@@ -15,6 +15,7 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/api"
 	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/config"
 	"fogsum.example/fogsum/internal/host"
 	"fogsum.example/fogsum/internal/pki"
@@ -38,11 +39,13 @@ type cluster struct {
 	stops    [clusterSize]func()
 	admins   []rpc.AdminClient
 	unixNano atomic.Int64
+	// The nodes share workers, because they share the processors.
+	workers  workerPool
 	newEpoch func(scheme.Params) (scheme.Epoch, error)
 }
 
 func newCluster(tb testing.TB) *cluster {
-	c := &cluster{tb: tb, ca: pkitest.NewCA(tb), token: api.GenerateToken()}
+	c := &cluster{tb: tb, ca: pkitest.NewCA(tb), token: api.GenerateToken(), workers: newWorkerPool(countWorkers())}
 	c.FogClient = centertest.FogClient{Fleet: centertest.NewFleet(), Exchange: c.newRotatingExchange(), Incarnations: make(map[uint32]uint64)}
 	c.setClock(centertest.FirstInterval-1, 0)
 	// The listeners stay open until all are chosen, so that the addresses differ.
@@ -89,9 +92,8 @@ func (c *cluster) startNodes(nodes ...int) {
 	for _, node := range nodes {
 		ctx, cancel := context.WithCancel(context.Background())
 		done, nodeConfig := make(chan error), *c.configs[node]
-		go func() {
-			done <- runService(ctx, &nodeConfig, c.newHost(), slog.New(slog.DiscardHandler), newService(&nodeConfig, c.newEpoch))
-		}()
+		s := service.New(service.Config{Deployment: c.Deployment, Secrets: c.Secrets, ForEach: c.workers.runEach, NewEpoch: c.newEpoch})
+		go func() { done <- runService(ctx, &nodeConfig, c.newHost(), slog.New(slog.DiscardHandler), s) }()
 		c.stops[node] = func() {
 			cancel()
 			if err := <-done; err != nil {

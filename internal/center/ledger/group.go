@@ -61,6 +61,12 @@ func (g *Group) FindRoster(interval uint32) *roster.Roster {
 	return nil
 }
 
+// ListUnsettledRosters returns the elements of Rosters from the epoch of the oldest
+// unsettled interval on.
+func (g *Group) ListUnsettledRosters() []*roster.Roster {
+	return g.Rosters[max(slices.Index(g.Rosters, g.FindRoster(g.State.SettledBefore)), 0):]
+}
+
 // FindEpoch returns the element of Rosters for epoch, or nil.
 func (g *Group) FindEpoch(epoch uint32) *roster.Roster {
 	for _, candidate := range g.Rosters {
@@ -159,7 +165,7 @@ func (g *Group) advanceWatermark(minimum uint32) {
 // epochs before the last fully settled one.
 func (g *Group) dropObsolete() {
 	g.State.Doubts = slices.DeleteFunc(g.State.Doubts, func(doubt *rpc.Doubt) bool { return !g.hasUndecided(doubt.AckHorizon) })
-	for len(g.Rosters) > 2 && g.Rosters[2].FirstInterval <= g.State.SettledBefore {
+	for len(g.Rosters) > len(g.ListUnsettledRosters())+1 {
 		epoch := uint32(g.Rosters[0].Epoch)
 		g.Rosters = slices.Delete(g.Rosters, 0, 1)
 		g.RosterVersions = slices.DeleteFunc(g.RosterVersions, func(version *ledgerpb.RosterVersion) bool { return version.Epoch == epoch })

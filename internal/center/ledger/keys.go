@@ -9,16 +9,17 @@ import (
 // The first byte of each key. Numbers in keys are big-endian. The measurements
 // behind the layout are in journal/ledger-layout.md.
 const (
-	prefixMetadata  = 0x10 // ledgerpb.Metadata
-	prefixTokens    = 0x11 // rpc.ListTokensResponse
-	prefixFogNode   = 0x12 // node: ledgerpb.FogNode
-	prefixGroup     = 0x13 // neighborhood: ledgerpb.Group
+	// Uploads come first, so that no seek for an absent key ends in a block of 1 MiB.
+	prefixUpload    = 0x10 // upload ID, index: a staged part of a change
+	prefixMetadata  = 0x11 // ledgerpb.Metadata
+	prefixTokens    = 0x12 // rpc.ListTokensResponse
+	prefixFogNode   = 0x13 // node: ledgerpb.FogNode
 	prefixFrozen    = 0x14 // neighborhood, interval: rpc.Frozen
+	prefixGroup     = 0x15 // neighborhood: ledgerpb.Group
 	prefixRoster    = 0x20 // neighborhood, epoch: the epoch's latest signed roster
 	prefixSignature = 0x21 // neighborhood, version: the signature of that roster
 	prefixOutcome   = 0x30 // block, neighborhood, interval within the block: outcome record
-	prefixFeed      = 0x31 // sequence of the last entry: (neighborhood, interval) entries
-	prefixUpload    = 0x40 // upload ID, index: a staged part of a change
+	prefixFeed      = 0x31 // sequence of the last entry: neighborhood and interval of each
 )
 
 // outcomeBlockLength is the number of consecutive intervals whose outcomes are

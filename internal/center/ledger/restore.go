@@ -49,12 +49,14 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	u.Metadata.NodeCounter = max(u.Metadata.NodeCounter, u.Metadata.History)
 	for _, record := range u.clone().FogNodes() {
 		record = record.CloneVT()
+		isLost := record.Incarnation < record.LostBefore
+		// No process has this incarnation, so every node learns that its own is stale.
+		record.Incarnation, record.AssignmentVersion = u.issueNodeCounter(), u.issueNodeCounter()
 		// Members of the substitute view have incarnation 0, so only a node that is
 		// still lost may keep a LostBefore.
-		if record.LostBefore <= record.Incarnation {
-			record.LostBefore = 0
+		if record.LostBefore = 0; isLost {
+			record.LostBefore = record.Incarnation + 1
 		}
-		record.Incarnation, record.AssignmentVersion = 0, u.issueNodeCounter()
 		u.storeFogNode(record)
 	}
 

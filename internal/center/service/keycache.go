@@ -31,8 +31,6 @@ type epochID struct {
 type keyCache struct {
 	mutex   sync.Mutex
 	entries map[epochID]*keyCacheEntry
-	// workers is a semaphore of Config.KeyWorkerCount.
-	workers chan struct{}
 }
 
 type keyCacheEntry struct {
@@ -67,8 +65,6 @@ func (s *Service) getKeys(r *roster.Roster) (*epochKeys, error) {
 	if cached.coversRoster(r) {
 		return cached, nil
 	}
-	s.keys.workers <- struct{}{}
-	defer func() { <-s.keys.workers }()
 	computed, err := s.computeKeys(r, cached)
 	if err != nil {
 		return nil, fmt.Errorf("keys of neighborhood %q, epoch %d: %w", r.NeighborhoodID, r.Epoch, err)
@@ -110,9 +106,8 @@ func (s *Service) computeKeys(r *roster.Roster, previous *epochKeys) (*epochKeys
 func (s *Service) ListUnpreparedRosters() []*roster.Roster {
 	var unprepared []*roster.Roster
 	for _, group := range s.ledger.GetState().Groups() {
-		for index, r := range group.Rosters {
-			isSettled := index+1 < len(group.Rosters) && group.Rosters[index+1].FirstInterval <= group.State.SettledBefore
-			if !isSettled && !s.keys.getEntry(r).keys.Load().coversRoster(r) {
+		for _, r := range group.ListUnsettledRosters() {
+			if !s.keys.getEntry(r).keys.Load().coversRoster(r) {
 				unprepared = append(unprepared, r)
 			}
 		}
@@ -122,17 +117,19 @@ func (s *Service) ListUnpreparedRosters() []*roster.Roster {
 
 // PrepareKeys caches the keys of r, so that no request has to wait for them.
 func (s *Service) PrepareKeys(r *roster.Roster) error {
-	_, err := s.getKeys(r)
-	return err
+	return s.runEach(1, func(int) error {
+		_, err := s.getKeys(r)
+		return err
+	})
 }
 
-// EvictKeys drops the keys of the epochs that the ledger no longer serves.
+// EvictKeys drops the keys of the epochs that have no unsettled interval.
 func (s *Service) EvictKeys() {
 	s.keys.mutex.Lock()
 	defer s.keys.mutex.Unlock()
 	state := s.ledger.GetState()
 	maps.DeleteFunc(s.keys.entries, func(id epochID, _ *keyCacheEntry) bool {
 		group := state.GetGroup(id.neighborhood)
-		return group == nil || group.FindEpoch(uint32(id.epoch)) == nil
+		return group == nil || !slices.ContainsFunc(group.ListUnsettledRosters(), func(r *roster.Roster) bool { return r.Epoch == id.epoch })
 	})
 }

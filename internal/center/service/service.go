@@ -26,9 +26,6 @@ type Config struct {
 	// ForEach calls run for each index below count, possibly in parallel, and
 	// returns when all calls have. The default is a loop.
 	ForEach func(count int, run func(index int))
-	// KeyWorkerCount bounds the epochs whose key agreements run at once, so that a
-	// fleet's simultaneous requests leave CPU time for Raft. The default is 1.
-	KeyWorkerCount int
 	// NewEpoch instantiates a scheme. The default is schemes.NewEpoch.
 	NewEpoch func(scheme.Params) (scheme.Epoch, error)
 }
@@ -59,10 +56,7 @@ func New(c Config) *Service {
 		c.NewEpoch = schemes.NewEpoch
 	}
 	signer := outcome.Signer{Deployment: c.Deployment, Key: c.Secrets.Signing}
-	return &Service{config: c, signer: signer, ledger: ledger.New(signer), keys: keyCache{
-		entries: make(map[epochID]*keyCacheEntry),
-		workers: make(chan struct{}, max(c.KeyWorkerCount, 1)),
-	}}
+	return &Service{config: c, signer: signer, ledger: ledger.New(signer), keys: keyCache{entries: make(map[epochID]*keyCacheEntry)}}
 }
 
 // Ledger returns the state machine to which the node's log is applied.
