@@ -9,9 +9,8 @@ import (
 	"slices"
 	"testing"
 
-	"filippo.io/edwards25519"
-
 	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/masking"
 	"fogsum.example/fogsum/internal/scheme/schemetest"
 	"fogsum.example/fogsum/internal/slotset"
 )
@@ -54,28 +53,19 @@ func (r *round) corruptResponses(responses []scheme.Response, positions ...int) 
 	return responses
 }
 
-// transformPlaintext homomorphically maps the plaintext m of the unmasked
-// aggregate to factor*m + shift, as anyone can without a key.
-func (r *round) transformPlaintext(factor, shift int64) []byte {
-	if r.Params.Scheme == scheme.Paillier {
-		modulus := new(big.Int).SetBytes(r.Params.PaillierKey)
-		square := new(big.Int).Mul(modulus, modulus)
-		result := new(big.Int).Exp(new(big.Int).SetBytes(r.unmasked), big.NewInt(factor), square)
-		result.Mul(result, new(big.Int).Exp(modulus.Add(modulus, big.NewInt(1)), big.NewInt(shift), square))
-		return result.Mod(result, square).FillBytes(make([]byte, len(r.unmasked)))
-	}
-	point := schemetest.Must(new(edwards25519.Point).SetBytes(r.unmasked))
-	return point.VarTimeDoubleScalarBaseMult(schemetest.NewScalar(factor), point, schemetest.NewScalar(shift)).Bytes()
-}
-
 func TestTransformedCiphertextIsUndecodable(t *testing.T) {
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
 		r := newRound(t, id, 12, 11)
-		if total, err := r.Decrypt(testInterval, r.included, r.transformPlaintext(1, 0), 0); err != nil || total != r.total {
-			t.Fatalf("identity transformation: total = %d, %v, expected %d", total, err, r.total)
+		decryptTransformed := func(factor int64, shift *big.Int) (int64, error) {
+			return r.Decrypt(testInterval, r.included, schemetest.TransformPlaintext(&r.Params, r.unmasked, big.NewInt(factor), shift), 0)
+		}
+		// Control: with the secret scale, the same transformation alters the total.
+		scale := masking.Deriver{Params: &r.Params}.DeriveScale(r.Center.Scale)
+		if total, err := decryptTransformed(1, schemetest.ScaleReading(id, scale, 5)); err != nil || total != r.total+5 {
+			t.Fatalf("shift at the true scale: total = %d, %v, expected %d", total, err, r.total+5)
 		}
 		for _, change := range [][2]int64{{1, 1}, {1, -1}, {1, 1000}, {2, 0}, {-1, 0}, {0, 0}, {0, r.total}, {2, -r.total}} {
-			total, err := r.Decrypt(testInterval, r.included, r.transformPlaintext(change[0], change[1]), 0)
+			total, err := decryptTransformed(change[0], big.NewInt(change[1]))
 			if !errors.Is(err, scheme.ErrUndecodable) {
 				t.Errorf("%d*m + %d: total = %d, %v, expected ErrUndecodable", change[0], change[1], total, err)
 			}

@@ -4,13 +4,10 @@ package schemetest
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
-
-	"filippo.io/edwards25519"
 
 	"fogsum.example/fogsum/internal/keys"
 	"fogsum.example/fogsum/internal/scheme"
@@ -52,17 +49,6 @@ func NewSlotRange(first, end int) (set slotset.Set) {
 		set.Add(slot)
 	}
 	return set
-}
-
-// NewScalar returns value as a curve scalar.
-func NewScalar(value int64) *edwards25519.Scalar {
-	var encoded [32]byte
-	binary.LittleEndian.PutUint64(encoded[:], uint64(max(value, -value)))
-	scalar := Must(edwards25519.NewScalar().SetCanonicalBytes(encoded[:]))
-	if value < 0 {
-		scalar.Negate(scalar)
-	}
-	return scalar
 }
 
 // Meter is one meter after key setup. HolderState is nil outside the committee.

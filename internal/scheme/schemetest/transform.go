@@ -1,0 +1,36 @@
+package schemetest
+
+import (
+	"math/big"
+	"slices"
+
+	"fogsum.example/fogsum/internal/curve"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/masking"
+)
+
+// TransformPlaintext homomorphically maps the plaintext m of an unmasked
+// aggregate to factor*m + shift, as anyone can without a key.
+func TransformPlaintext(params *scheme.Params, unmasked []byte, factor, shift *big.Int) []byte {
+	if params.Scheme == scheme.Paillier {
+		modulus := new(big.Int).SetBytes(params.PaillierKey)
+		square := new(big.Int).Mul(modulus, modulus)
+		result := new(big.Int).Exp(new(big.Int).SetBytes(unmasked), factor, square)
+		result.Mul(result, new(big.Int).Exp(modulus.Add(modulus, big.NewInt(1)), shift, square))
+		return result.Mod(result, square).FillBytes(make([]byte, len(unmasked)))
+	}
+	point := Must(curve.DecodePoint(unmasked))
+	return point.VarTimeDoubleScalarBaseMult(curve.ConvertInteger(factor), &point, curve.ConvertInteger(shift)).Bytes()
+}
+
+// ScaleReading returns the shift for TransformPlaintext that adds wh to a total
+// whose scale has the given key material.
+func ScaleReading(id scheme.ID, scale masking.Material, wh int64) *big.Int {
+	shift := big.NewInt(wh)
+	if id == scheme.Paillier {
+		order := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 127), big.NewInt(1))
+		return shift.Mul(shift, new(big.Int).SetBytes(scale[:16])).Mod(shift, order)
+	}
+	slices.Reverse(scale[:])
+	return shift.Mul(shift, new(big.Int).SetBytes(scale[:]))
+}
