@@ -43,6 +43,7 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"derive-once", "meter", "e.getID(), «e.slot == noSlot»", "true"},
 	{"derive-once", "meter", "«checkSlotsUnchanged(held, candidate, peers)»", "nil"},
 	{"derive-once", "meter", "e.members.Keys, «m.storage.Get(key)»", "nil"},
+	{"derive-once", "meter", "«held.encoded[:keys.Size*held.header.MemberCount]»", "nil"},
 	{"roster-signature", "meter", "«signed.Verify(m.deployment)»", "nil"},
 	{"expiry-at-use", "internal/roster", "«interval < h.ExpiryInterval»", "true"},
 	{"committee-hash", "internal/roster", "«hashCommittee(committee) != h.CommitteeHash»", "false"},
