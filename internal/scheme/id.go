@@ -15,7 +15,7 @@ const (
 )
 
 // Default is the scheme of a roster for which none is requested.
-const Default = Paillier
+const Default = ElGamal
 
 // String returns the name that ParseID accepts.
 func (id ID) String() string {
