@@ -25,6 +25,8 @@ type collection struct {
 
 	// served is the time since the close.
 	served time.Duration
+	// sinceOutage is the part of served that follows the last outage.
+	sinceOutage time.Duration
 	// sinceReport is the time since the last new report in which meters were free
 	// to send their backlog.
 	sinceReport time.Duration
@@ -92,10 +94,20 @@ func (g *group) updateCollections(elapsed time.Duration) {
 		return
 	}
 	inService := g.isInService()
+	if g.outageDuration += elapsed; inService {
+		g.outageDuration = 0
+	}
 	for _, c := range g.collections {
+		age := max(n.getAge(c.interval), 0)
 		if inService {
-			c.addService(n, min(elapsed, max(n.getAge(c.interval), 0)))
+			c.addService(n, min(elapsed, age))
+		} else if g.outageDuration > n.tuning.failureTimeout {
+			// An outage may have dropped any meter's one attempt, so short periods of
+			// service between outages must not add up to a window.
+			c.sinceBacklog, c.sinceOutage = 0, 0
 		}
+		// Service that preceded the close, under a clock that was ahead, does not count.
+		c.served, c.sinceBacklog = min(c.served, age), min(c.sinceBacklog, age)
 		reportCount, frozen := g.getReports(c).Count(), g.isFrozen(c.interval)
 		if !frozen && reportCount < c.requiredCount {
 			n.activity.belowFloor = true
@@ -108,24 +120,41 @@ func (g *group) updateCollections(elapsed time.Duration) {
 	}
 }
 
-// isInService reports whether a meter that sends its report now gets it stored:
-// there is a live leader, and a majority of the replicas hear meters.
+// isInService reports whether a meter that sends its report now gets an ack.
+// Storing the report is not enough: a meter sends no older report until then.
 func (g *group) isInService() bool {
 	n := g.node
-	if g.state.View == nil || !n.isRunning(g.state.View.Members[0]) || n.isStoreFull() {
+	if !g.isViewActive() || !n.isRunning(g.state.View.Members[0]) || n.isStoreFull() || n.isCenterUnreachable() {
 		return false
 	}
-	return g.hasMajority(func(node uint32) bool {
-		if node == n.Node {
-			return !n.isLinkDown()
+	return (g.leader != nil || n.findPeer(g.adoptedLeader).canLead()) && g.hasMajority(n.isServingMeters)
+}
+
+// isServingMeters reports whether node can receive and store reports.
+func (n *Node) isServingMeters(node uint32) bool {
+	if node == n.Node {
+		return !n.isLinkDown() && !n.isDiskStalled()
+	}
+	p := n.findPeer(node)
+	return p.isReachable() && !p.heartbeat.MeterLinkDown && !p.heartbeat.DiskStalled
+}
+
+// getRetryCycle returns the time that a meter at its longest backoff needs to get
+// past the replicas that are not serving.
+func (g *group) getRetryCycle() time.Duration {
+	n := g.node
+	cycle := n.timing.MaxBackoff() + n.timing.RadioTimeout()
+	for _, node := range g.state.Replicas {
+		if !n.isServingMeters(node) {
+			cycle += n.timing.MaxBackoff()
 		}
-		p := n.findPeer(node)
-		return p.isReachable() && !p.heartbeat.MeterLinkDown
-	})
+	}
+	return cycle
 }
 
 func (c *collection) addService(n *Node, elapsed time.Duration) {
 	c.served += elapsed
+	c.sinceOutage += elapsed
 	c.sinceBacklog += elapsed
 	// Around each close, meters suspend their backlog for the current report.
 	radioTimeout, phase := n.timing.RadioTimeout(), n.getAge(n.openInterval-1)
@@ -178,5 +207,5 @@ func (g *group) isAbandoned(c *collection) bool {
 	case n.getAge(c.interval) > n.timing.Deadline:
 		return g.isInService() && c.sinceBacklog >= window
 	}
-	return g.isInService() && c.served >= window*requiredServicePercent/100
+	return g.isInService() && c.served >= window*requiredServicePercent/100 && c.sinceOutage >= g.getRetryCycle()
 }

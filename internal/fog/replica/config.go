@@ -22,7 +22,8 @@ type neighborhoodConfig struct {
 	epochs     []*epoch
 	syncServer *rostersync.Server
 	// located holds the leaving meters whose next neighborhood has been looked up.
-	located map[keys.Public]bool
+	located       map[keys.Public]bool
+	deferredSyncs map[keys.Public]deferredSync
 }
 
 type epoch struct {
@@ -109,7 +110,7 @@ func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig
 	if err != nil {
 		return nil, err
 	}
-	config := &neighborhoodConfig{version: encoded.Version, route: route, located: map[keys.Public]bool{}}
+	config := &neighborhoodConfig{version: encoded.Version, route: route, located: map[keys.Public]bool{}, deferredSyncs: map[keys.Public]deferredSync{}}
 	var served []rostersync.Epoch
 	for _, encodedEpoch := range encoded.Epochs {
 		parsed, err := roster.Parse(encodedEpoch.Roster)

@@ -105,6 +105,8 @@ func (g *group) serveRoster(source netip.AddrPort, header wire.Header, body []by
 	if isLeaving && !g.config.located[member.Key] {
 		locate := &rpc.LocateMeter{MeterKey: slices.Clone(member.Key[:])}
 		g.request(operationKey{kind: operationLocateMeter, interval: uint32(slot)}, &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: locate}})
+		// The meter's retry goes to another replica, which would defer it again.
+		g.config.deferredSyncs[member.Key] = deferredSync{source: source, header: header, body: slices.Clone(body)}
 		return Unavailable
 	}
 	reply, err := g.config.syncServer.Respond(member.Key, body)
@@ -116,9 +118,22 @@ func (g *group) serveRoster(source netip.AddrPort, header wire.Header, body []by
 	return Accepted
 }
 
+// deferredSync is an authenticated sync request that waits for LocateMeter.
+type deferredSync struct {
+	source netip.AddrPort
+	header wire.Header
+	body   []byte
+}
+
 func (g *group) applyForward(meterKey, route []byte) {
-	if g.config.located[keys.Public(meterKey)] = true; len(route) > 0 {
-		g.config.syncServer.SetForward(keys.Public(meterKey), route)
+	key := keys.Public(meterKey)
+	if g.config.located[key] = true; len(route) > 0 {
+		g.config.syncServer.SetForward(key, route)
+	}
+	if request, found := g.config.deferredSyncs[key]; found {
+		delete(g.config.deferredSyncs, key)
+		e, slot := g.config.findMeter(key)
+		g.serveRoster(request.source, request.header, request.body, e, slot)
 	}
 }
 

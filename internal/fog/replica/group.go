@@ -38,6 +38,8 @@ type group struct {
 	election election
 	// collections holds the closed, unsettled intervals in ascending order.
 	collections []*collection
+	// outageDuration is the time for which isInService has been false.
+	outageDuration time.Duration
 
 	dirty      bool
 	awaitsDisk bool
