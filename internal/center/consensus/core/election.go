@@ -13,7 +13,7 @@ const (
 	heartbeatTicks = 2
 	// leaderTimeoutTicks without a message make a follower grant pre-votes.
 	leaderTimeoutTicks = 16
-	// electionJitterTicks bounds the further delay before it campaigns.
+	// electionJitterTicks bounds the random part of the delay after a failed election.
 	electionJitterTicks = 6
 	checkQuorumTicks    = 20
 	// staggerTicks separates the campaigns of nodes that lose a leader together.
@@ -80,8 +80,10 @@ func (c *Core) startCampaign() {
 }
 
 func (c *Core) forgetLeader() {
+	leader := c.election.leader
 	c.stepLibrary(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 	c.observeLeader()
+	c.expediteElection(leader)
 }
 
 // raiseTerm makes the node a follower in term, if that is above its own. A
@@ -132,7 +134,6 @@ func (c *Core) abortRequests() {
 func (c *Core) ReportDisconnect(peer uint32) {
 	if peer != c.node && c.election.leader == toRaftID(peer) {
 		c.forgetLeader()
-		c.expediteElection(toRaftID(peer))
 	}
 }
 

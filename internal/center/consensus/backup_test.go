@@ -1,0 +1,145 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func (c *testCluster) takeBackup(n *testNode) []byte {
+	c.t.Helper()
+	var backup bytes.Buffer
+	c.retryWhileUnavailable(func(ctx context.Context) error { return n.Backup(ctx, &backup) })
+	return backup.Bytes()
+}
+
+func makeSmallBackup(t testing.TB) []byte {
+	c := startCluster(t, 1)
+	defer c.stopNodes(c.nodes...)
+	c.writeKeys(c.nodes[0], 0, 3)
+	return c.takeBackup(c.nodes[0])
+}
+
+func TestRestoreStartsSeparateCluster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.writeKeys(c.nodes[0], 0, 600) // More than one frame.
+	backup := c.takeBackup(c.nodes[1])
+	c.writeKeys(c.nodes[0], 600, 610)
+	lastIndex := c.nodes[0].Status().Applied
+	c.stopNodes(c.nodes...)
+
+	c.nodes[0].config.Host.FS, c.nodes[1].config.Host.FS = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	requireNoError(t, Restore(c.nodes[0].config, bytes.NewReader(backup), func(tx Transaction, index uint64) error {
+		if count := countKeys(t, tx); count != 600 || index <= lastIndex {
+			t.Errorf("mark sees %d keys at index %d, expected 600 above index %d", count, index, lastIndex)
+		}
+		return tx.Set([]byte("restored"), nil)
+	}))
+	c.nodes[0].config.Host.FS = c.nodes[0].copyDisk()
+	c.startNodes(c.nodes...)
+	requireUnavailable(t, c.nodes...) // Node 2 belongs to the old cluster.
+
+	c.stopNodes(c.nodes[2])
+	if err := Restore(c.nodes[2].config, bytes.NewReader(backup), nil); !errors.Is(err, ErrNotEmpty) {
+		t.Errorf("Restore over a member returned %v, expected ErrNotEmpty", err)
+	}
+	c.nodes[2].config.Host.FS = vfs.NewCrashableMem()
+	c.startNodes(c.nodes[2])
+	c.requireKeys(600)
+	if _, found, err := c.nodes[2].Reader().Get([]byte("restored")); !found {
+		t.Errorf("node 2 lacks the mark, error %v", err)
+	}
+	c.writeKeys(c.nodes[2], 600, 601)
+}
+
+func TestFailedRestoreCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	backup := makeSmallBackup(t)
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	if err := Restore(n.config, bytes.NewReader(backup[:len(backup)-1]), nil); !errors.Is(err, ErrInvalidBackup) {
+		t.Errorf("Restore of a truncated backup returned %v", err)
+	}
+	if state := inspectDisk(t, n.config, n.config.Host.FS); state != [2]int{} {
+		t.Errorf("a truncated backup left applied index and key count %v", state)
+	}
+	markErr := errors.New("mark failed")
+	if err := Restore(n.config, bytes.NewReader(backup), func(Transaction, uint64) error { return markErr }); !errors.Is(err, markErr) {
+		t.Errorf("Restore returned %v, expected the error of mark", err)
+	}
+	if err := n.start(); !errors.Is(err, errIncompleteRestore) {
+		t.Errorf("Open of an unmarked restore returned %v", err)
+	}
+	requireNoError(t, Restore(n.config, bytes.NewReader(backup), nil))
+	c.startNodes(n)
+	c.requireKeys(3)
+}
+
+func TestBackupIgnoresConcurrentWrites(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	n := c.nodes[0]
+	c.writeKeys(n, 0, 1200)
+	source, destination := io.Pipe()
+	go func() { destination.CloseWithError(n.Backup(t.Context(), destination)) }()
+	start := make([]byte, 1000)
+	_, err := io.ReadFull(source, start)
+	requireNoError(t, err)
+	c.writeKeys(n, 1200, 1210)
+	if summary, err := VerifyBackup(io.MultiReader(bytes.NewReader(start), source)); err != nil || summary.RecordCount != 1200 {
+		t.Errorf("VerifyBackup returned %+v and %v, expected 1200 records", summary, err)
+	}
+
+	c.stopNodes(n)
+	var offline bytes.Buffer
+	requireNoError(t, BackupOffline(n.config, &offline))
+	if summary, err := VerifyBackup(&offline); err != nil || summary.RecordCount != 1210 {
+		t.Errorf("VerifyBackup returned %+v and %v, expected 1210 records", summary, err)
+	}
+}
+
+func TestEveryDamageToBackupIsDetected(t *testing.T) {
+	t.Parallel()
+	backup := makeSmallBackup(t)
+	for offset := range backup {
+		flipped := bytes.Clone(backup)
+		flipped[offset] ^= 1 << (offset % 8)
+		for name, damaged := range map[string][]byte{
+			"flipped": flipped, "truncated": backup[:offset], "extended": slices.Insert(bytes.Clone(backup), offset+1, 0),
+		} {
+			if _, err := VerifyBackup(bytes.NewReader(damaged)); !errors.Is(err, ErrInvalidBackup) {
+				t.Fatalf("%s at offset %d: error %v, expected ErrInvalidBackup", name, offset, err)
+			}
+		}
+	}
+}
+
+// FuzzReadStream frames its inputs, so that they pass the checksums.
+func FuzzReadStream(f *testing.F) {
+	f.Add([]byte{0x08, 1, 0x1a, 0}, []byte("\x01a\x01x\x01b\x00"))
+	f.Fuzz(func(t *testing.T, checkpoint, records []byte) {
+		stream := bytes.NewBuffer(append([]byte(streamMagic), streamVersion))
+		w := frameWriter{destination: stream, frame: make([]byte, frameHeaderBytes)}
+		for _, payload := range [][]byte{checkpoint, records, nil} {
+			w.frame = append(w.frame, payload...)
+			requireNoError(t, w.flushFrame())
+		}
+		previous := ""
+		_, err := readStream(stream, func(key, _ []byte) error {
+			if string(key) <= previous || key[0] < MinKeyPrefix {
+				t.Errorf("accepted key %x after %x", key, previous)
+			}
+			previous = string(key)
+			return nil
+		})
+		if err != nil && !errors.Is(err, ErrInvalidBackup) {
+			t.Errorf("error %v, expected ErrInvalidBackup", err)
+		}
+	})
+}

@@ -1,0 +1,209 @@
+package memnode
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fogsum.example/fogsum/internal/center/consensus/core"
+)
+
+// startCluster returns a live cluster, and its nodes with the leader first.
+func startCluster(t *testing.T, seed uint64, size int, disableGate bool) (*cluster, []int) {
+	t.Helper()
+	c := newCluster(seed, size, 0, disableGate)
+	c.requireLiveness(t)
+	order := make([]int, size)
+	for i := range order {
+		order[i] = (c.findLeader() + i) % size
+	}
+	return c, order
+}
+
+func (c *cluster) requireLiveness(t *testing.T) {
+	t.Helper()
+	if c.checkLiveness(); c.violation != nil {
+		t.Fatal(c.violation)
+	}
+}
+
+// isolateNodes blocks messages between side and the other nodes.
+func (c *cluster) isolateNodes(side ...int) {
+	c.isBlocked = func(m core.Message) bool {
+		return slices.Contains(side, int(m.From)) != slices.Contains(side, int(m.To))
+	}
+}
+
+// exerciseNodes reads and writes through nodes for several election timeouts.
+func (c *cluster) exerciseNodes(nodes ...int) {
+	for range 200 {
+		for _, i := range nodes {
+			c.startRead(c.nodes[i], func() {})
+			c.proposeCommand(c.nodes[i])
+		}
+		c.runTick()
+	}
+}
+
+// compareWithPlainLibrary requires that scenario loses a committed entry without
+// the gate, and none with it.
+func compareWithPlainLibrary(t *testing.T, size int, scenario func(c *cluster, order []int)) {
+	t.Helper()
+	plain, order := startCluster(t, 1, size, true)
+	if scenario(plain, order); plain.violation == nil {
+		t.Error("the plain library lost no entry")
+	}
+	t.Logf("without the gate: %v", plain.violation)
+	gated, order := startCluster(t, 1, size, false)
+	scenario(gated, order)
+	gated.isBlocked = nil
+	gated.requireLiveness(t)
+}
+
+func TestRollbackOfBareMajorityMember(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for rollbackCount := 1; rollbackCount <= size/2; rollbackCount++ {
+			for _, isEmpty := range []bool{false, true} {
+				t.Run(fmt.Sprintf("nodes=%d,rollbacks=%d,empty=%t", size, rollbackCount, isEmpty), func(t *testing.T) {
+					compareWithPlainLibrary(t, size, func(c *cluster, order []int) {
+						rollBackAfterCommit(c, order, rollbackCount, isEmpty)
+					})
+				})
+			}
+		}
+	}
+}
+
+// rollBackAfterCommit commits on a bare majority, rolls back part of it, and
+// isolates the rest of it.
+func rollBackAfterCommit(c *cluster, order []int, rollbackCount int, isEmpty bool) {
+	majority := order[:len(order)/2+1]
+	holderCount := len(majority) - rollbackCount
+	disks := map[int]*Disk{}
+	for _, i := range majority[holderCount:] {
+		if disks[i] = c.disks[i].Clone(); isEmpty {
+			disks[i] = NewDisk()
+		}
+	}
+	c.isolateNodes(majority...)
+	c.proposeCommand(c.nodes[order[0]])
+	c.runTicks(2)
+	c.isolateNodes(majority[:holderCount]...)
+	for _, i := range majority[holderCount:] {
+		c.restartNode(i, disks[i])
+	}
+	c.exerciseNodes(order[holderCount:]...)
+}
+
+// A leader holds an acknowledgment whose sender has lost its disk and polled the
+// other three nodes. Only the fence stops the leader from completing its quorum.
+func TestAcknowledgmentOutlivesItsDisk(t *testing.T) {
+	compareWithPlainLibrary(t, 5, func(c *cluster, order []int) {
+		leader, restarted, third := order[0], order[1], order[2]
+		oldDisk := c.disks[restarted].Clone()
+		c.isolateNodes(leader, restarted)
+		c.proposeCommand(c.nodes[leader])
+		c.runTicks(1)
+		c.isBlocked = func(m core.Message) bool { return m.Raft != nil || int(m.To) == leader }
+		c.restartNode(restarted, oldDisk)
+		c.runTicks(2)
+		c.isBlocked = func(m core.Message) bool {
+			return int(m.From+m.To) != leader+third || int(m.To) != leader && int(m.To) != third
+		}
+		c.runTicks(4)
+		c.isolateNodes(leader, third)
+		c.exerciseNodes(restarted, order[3], order[4])
+	})
+}
+
+// The floor is an uncommitted entry, whose only copy is then lost.
+func TestUnreachableFloorIsLowered(t *testing.T) {
+	c, order := startCluster(t, 1, 3, false)
+	c.isBlocked = func(m core.Message) bool { return m.Raft != nil }
+	c.proposeCommand(c.nodes[order[0]])
+	c.runTicks(1)
+	for _, i := range order[1:] {
+		c.restartNode(i, c.disks[i])
+	}
+	c.runTicks(10)
+	if !c.nodes[order[1]].GetStatus().Gated {
+		t.Fatal("the gate opened behind the floor")
+	}
+	c.restartNode(order[0], NewDisk())
+	c.inflight, c.isBlocked = nil, nil
+	c.requireLiveness(t)
+}
+
+func TestFiveNodesSurviveRestartWhileOneIsDown(t *testing.T) {
+	c, order := startCluster(t, 1, 5, false)
+	c.killNode(order[1])
+	c.restartNode(order[0], NewDisk())
+	c.requireLiveness(t)
+}
+
+func TestFalseDisconnectCausesNoElection(t *testing.T) {
+	c, order := startCluster(t, 1, 3, false)
+	term := c.nodes[order[0]].GetStatus().Term
+	c.isBlocked = func(m core.Message) bool { return int(m.From) == order[0] && int(m.To) == order[1] }
+	c.nodes[order[1]].ReportDisconnect(uint32(order[0]))
+	c.runTicks(200)
+	c.isBlocked = nil
+	c.requireLiveness(t)
+	if status := c.nodes[order[0]].GetStatus(); !status.IsLeader || status.Term != term {
+		t.Errorf("the leader of term %d now has status %+v", term, status)
+	}
+}
+
+func TestLargeEntryIsNotRepeatedAsProbe(t *testing.T) {
+	c, order := startCluster(t, 1, 3, false)
+	copyCount := 0
+	c.isBlocked = func(m core.Message) bool {
+		isAppend := int(m.To) == order[1] && m.Raft.GetType() == raftpb.MsgApp
+		if isAppend && len(m.Raft.GetEntries()) > 0 {
+			copyCount++
+		}
+		return isAppend
+	}
+	c.nodes[order[0]].core.ReportUnreachable(uint32(order[1]))
+	if err := c.nodes[order[0]].Propose(make([]byte, 1<<20), func(any, error) {}); err != nil {
+		t.Fatal(err)
+	}
+	if c.runTicks(40); copyCount > 1 {
+		t.Errorf("the leader sent %d copies of the entry to a follower that acknowledged none", copyCount)
+	}
+	c.isBlocked = nil
+	c.requireLiveness(t)
+}
+
+// The limits are in simulated ticks, so they do not depend on the machine.
+func TestUnavailabilityIsShort(t *testing.T) {
+	for _, fault := range []struct {
+		name                  string
+		inject                func(c *cluster, order []int)
+		medianTicks, maxTicks int
+	}{
+		{"killed leader", func(c *cluster, order []int) { c.killNode(order[0]) }, 3, 4},
+		{"silent leader", func(c *cluster, order []int) { c.nodes[order[0]] = nil }, 22, 30},
+		{"restarted follower", func(c *cluster, order []int) { c.restartNode(order[1], c.disks[order[1]]); c.runTick() }, 3, 6},
+	} {
+		for _, size := range []int{3, 5} {
+			var durations []int
+			for seed := range uint64(100) {
+				c, order := startCluster(t, seed, size, false)
+				fault.inject(c, order)
+				previous := c.acknowledgedIndex
+				durations = append(durations, c.runUntil(200, func() bool {
+					c.proposeCommand(c.nodes[order[2]])
+					return c.acknowledgedIndex > previous
+				}))
+			}
+			slices.Sort(durations)
+			t.Logf("%s of %d: median %d ticks, maximum %d", fault.name, size, durations[50], durations[99])
+			if durations[0] < 0 || durations[50] > fault.medianTicks || durations[99] > fault.maxTicks {
+				t.Errorf("%s of %d: expected a median of at most %d ticks and a maximum of %d", fault.name, size, fault.medianTicks, fault.maxTicks)
+			}
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/go-cmp/cmp"
+
+	"fogsum.example/fogsum/internal/rpc"
+)
+
+// runRandomOperations returns the results of a fixed sequence of operations.
+func runRandomOperations(tx Transaction) (results []string) {
+	random := rand.New(rand.NewPCG(1, 2))
+	drawKey := func() []byte {
+		prefixes := []byte{MinKeyPrefix - 1, MinKeyPrefix, 0x80, MaxKeyPrefix, MaxKeyPrefix + 1}
+		if random.IntN(10) == 0 {
+			return nil
+		}
+		return []byte{prefixes[random.IntN(len(prefixes))], byte(random.IntN(4))}
+	}
+	for i := range 500 {
+		value, found, err := tx.Get(drawKey())
+		results = append(results, fmt.Sprint(value, found, err, tx.Set(drawKey(), make([]byte, i%3)), tx.Delete(drawKey())))
+		err = tx.Scan(drawKey(), drawKey(), func(key, value []byte) bool {
+			results = append(results, fmt.Sprint(key, value, tx.Set(drawKey(), []byte{byte(i)})))
+			return random.IntN(5) > 0
+		})
+		results = append(results, fmt.Sprint(err))
+	}
+	return results
+}
+
+func TestMemoryStoreMatchesPebble(t *testing.T) {
+	d, err := openDatabase(newCluster(t, 1).nodes[0].config)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(d.updateState(&rpc.RaftCheckpoint{}, pebble.NoSync, func(tx Transaction) error {
+		if difference := cmp.Diff(runRandomOperations(tx), runRandomOperations(NewMemoryStore())); difference != "" {
+			t.Error(difference)
+		}
+		return nil
+	}), d.close()))
+}
+
+func TestUnknownStorageFormatIsRefused(t *testing.T) {
+	n := newCluster(t, 1).nodes[0]
+	d, err := openDatabase(n.config)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(d.pebble.Set(formatKey, []byte("fogsum center 2"), pebble.Sync), d.close()))
+	if err := n.start(); err == nil || !strings.Contains(err.Error(), "fogsum center 2") {
+		t.Errorf("Open returned %v, expected an error that names the format", err)
+	}
+}
