@@ -58,7 +58,7 @@ func (r *run) openDirectories() (err error) {
 	}
 	// A node host that is stopped keeps its disks, so that it can rejoin.
 	if !r.KeepData && !r.isDistributed {
-		r.addCleanup(func() { os.RemoveAll(r.cluster.Path) })
+		r.addCleanup(func() { _ = os.RemoveAll(r.cluster.Path) })
 	}
 	return nil
 }
@@ -81,7 +81,7 @@ func (r *run) lockDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
-	r.addCleanup(func() { lock.Close() })
+	r.addCleanup(func() { _ = lock.Close() })
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return fmt.Errorf("another simulation is using %s: %w", directory, err)
 	}

@@ -95,7 +95,11 @@ func (r *run) startCoordinator(ctx context.Context, address string) error {
 	if !r.isDistributed {
 		return nil
 	}
-	stop, err := coordinator.Serve(address, r.Hosts.Secret)
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	stop, err := coordinator.Serve(listener, r.Hosts.Secret)
 	if err == nil {
 		r.addCleanup(stop)
 	}

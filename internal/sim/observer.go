@@ -66,7 +66,7 @@ func newObserver(r *run) (o *observer, err error) {
 	if o.writer, err = record.NewWriter[record.Total](r.recordDirectory, record.TotalsFile, r.Compress); err != nil {
 		return nil, err
 	}
-	r.addCleanup(func() { o.writer.Close() })
+	r.addCleanup(func() { _ = o.writer.Close() })
 	return o, nil
 }
 

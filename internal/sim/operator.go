@@ -50,7 +50,7 @@ func newOperator(r *run) (*operator, error) {
 		if err != nil {
 			return nil, err
 		}
-		r.addCleanup(func() { connection.Close() })
+		r.addCleanup(func() { _ = connection.Close() })
 		o.centers = append(o.centers, rpc.NewAdminClient(connection))
 	}
 	return o, nil

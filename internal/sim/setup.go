@@ -132,7 +132,7 @@ func (r *run) createFleet() error {
 	if r.readings, err = record.NewWriter[record.Reading](r.recordDirectory, record.MetersFile, r.Compress); err != nil {
 		return err
 	}
-	r.addCleanup(func() { r.readings.Close() })
+	r.addCleanup(func() { _ = r.readings.Close() })
 	r.fleet, err = fleet.New(fleet.Config{
 		Scenario: r.Scenario, Deployment: r.operator.config.Deployment, Neighborhoods: r.neighborhoods,
 		FirstInterval: r.plan.FirstInterval, ClockOffset: r.plan.SetupClockOffset,

@@ -34,7 +34,7 @@ const (
 
 func newTLSConfig(secret string) (*tls.Config, error) {
 	if len(secret) < minSecretLength {
-		return nil, fmt.Errorf("the hosts' shared secret has %d characters, expected at least %d", len(secret), minSecretLength)
+		return nil, fmt.Errorf("the hosts' shared secret ($FOGSUM_SIM_SECRET) has %d characters, expected at least %d", len(secret), minSecretLength)
 	}
 	seed := sha256.Sum256([]byte("fogsum/v1/simulation-hosts\x00" + secret))
 	key := ed25519.NewKeyFromSeed(seed[:])
@@ -62,25 +62,21 @@ func newTLSConfig(secret string) (*tls.Config, error) {
 	}, err
 }
 
-// Serve answers the other hosts at address until stop is called.
-func (c *Coordinator) Serve(address, secret string) (stop func(), err error) {
+// Serve answers the other hosts on listener until stop is called.
+func (c *Coordinator) Serve(listener net.Listener, secret string) (stop func(), err error) {
 	tlsConfig, err := newTLSConfig(secret)
 	if err != nil {
-		return nil, err
-	}
-	listener, err := tls.Listen("tcp", address, tlsConfig)
-	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, listener.Close())
 	}
 	routes := http.NewServeMux()
 	routes.Handle("POST "+requestPath, http.MaxBytesHandler(http.HandlerFunc(c.serveRequest), maxRequestSize))
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: connectTimeout, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)}
-	go func() { _ = server.Serve(listener) }() // returns after stop
+	go func() { _ = server.Serve(tls.NewListener(listener, tlsConfig)) }() // returns after stop
 	return func() {
 		ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 		defer cancel()
 		if server.Shutdown(ctx) != nil {
-			server.Close()
+			_ = server.Close()
 		}
 	}, nil
 }

@@ -85,6 +85,6 @@ func probePort(port uint16) error {
 // Release ends the reservation.
 func (r *PortReservation) Release() {
 	for _, lock := range r.locks {
-		lock.Close()
+		_ = lock.Close()
 	}
 }

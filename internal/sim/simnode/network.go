@@ -95,7 +95,7 @@ func (l *link) flushAfterHeal() {
 func (l *link) flushUnsent() {
 	if len(l.unsent) > 0 {
 		if _, err := l.Conn.Write(l.unsent); err != nil {
-			l.Conn.Close() // later bytes must not follow a gap
+			_ = l.Conn.Close() // later bytes must not follow a gap
 		}
 		l.unsent = nil
 	}
@@ -108,7 +108,7 @@ func (l *link) Close() error {
 	}
 	go func() {
 		l.environment.waitForLink(l.address, nil, canSend)
-		l.Conn.Close()
+		_ = l.Conn.Close()
 	}()
 	return l.SetDeadline(time.Now()) // unblocks Read
 }

@@ -1,0 +1,76 @@
+package scenarios
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/sim/scenario"
+)
+
+const (
+	// maxFailoverDelayMs bounds the added latency when one fog node fails at peak.
+	maxFailoverDelayMs = 3000
+	// maxMemoryGrowthBytes is what the garbage collector may need under overload.
+	// The junk that a node receives in the overload scenario is twice as much.
+	maxMemoryGrowthBytes = 16 << 20
+)
+
+func listScenarios(t *testing.T, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(pattern)
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("no scenario matches %s: %v", pattern, err)
+	}
+	return paths
+}
+
+func TestEveryScenarioIsValidAndHasAnExpectation(t *testing.T) {
+	for _, path := range append(listScenarios(t, "*.yaml"), listScenarios(t, "*/*.yaml")...) {
+		if s, err := scenario.Load(path); err != nil {
+			t.Error(err)
+		} else if s.Expect.Published == nil && s.Expect.Pending == nil {
+			t.Errorf("%s has neither expect.published nor expect.pending", path)
+		}
+	}
+}
+
+// TestFaults relies on the exit code, which covers the promises and the
+// scenario's own expectation.
+func TestFaults(t *testing.T) {
+	markClusterTest(t)
+	for _, path := range listScenarios(t, "faults/*.yaml") {
+		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
+		for _, schemeName := range []string{"elgamal", "paillier"} {
+			t.Run(name+"/"+schemeName, func(t *testing.T) {
+				t.Parallel()
+				directory := createOutputDirectory(t)
+				startScenario(t, path, directory, "--scheme", schemeName, "--sample-period", "4s").expectExitCode(t, 0)
+				summary := readSummary(t, directory)
+				if summary.Scheme != schemeName || len(summary.UnreadCenters) > 0 {
+					t.Errorf("%s: scheme is %s, and the final read failed on center nodes %v", directory, summary.Scheme, summary.UnreadCenters)
+				}
+				if strings.HasPrefix(name, "fog-") && (summary.Eligible != summary.Published || summary.AddedMaxMs > maxFailoverDelayMs) {
+					t.Errorf("%s: figures are %+v, expected every total at most %d ms after it was ready", directory, summary.Figures, maxFailoverDelayMs)
+				}
+				if name == "overload" {
+					checkMemoryIsFlat(t, directory, summary.FogPeakRSSBytes)
+				}
+			})
+		}
+	}
+}
+
+func checkMemoryIsFlat(t *testing.T, directory string, peakBytes int64) {
+	t.Helper()
+	samples, err := record.ReadAllLines[record.Sample](filepath.Join(directory, record.SamplesFile))
+	if err != nil || len(samples) == 0 {
+		t.Fatalf("%d samples: %v", len(samples), err)
+	}
+	for _, sample := range samples {
+		if sample.Tier == scenario.TierFog && peakBytes-sample.RSSBytes > maxMemoryGrowthBytes {
+			t.Errorf("%s: fog memory went from %d to %d bytes", directory, sample.RSSBytes, peakBytes)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package scenarios
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/sim/record"
+
+	// A change to any part of the system must invalidate go test's cached result.
+	_ "fogsum.example/fogsum/internal/sim"
+)
+
+// parallelRunCount may exceed the number of cores, because a run mostly waits.
+const parallelRunCount = 14
+
+var binaryPath string
+
+func TestMain(m *testing.M) {
+	if err := runTests(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runTests(m *testing.M) error {
+	if err := flag.Set("test.parallel", strconv.Itoa(parallelRunCount)); err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "fogsum-scenarios-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	binaryPath = filepath.Join(directory, "fogsum")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "../cmd/fogsum").CombinedOutput(); err != nil {
+		return fmt.Errorf("build fogsum: %w\n%s", err, output)
+	}
+	if code := m.Run(); code != 0 {
+		return fmt.Errorf("tests ended with status %d", code)
+	}
+	return nil
+}
+
+func markClusterTest(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("runs a real cluster")
+	}
+	t.Parallel()
+}
+
+// process is a running fogsum command.
+type process struct {
+	command *exec.Cmd
+	exited  chan struct{}
+	mutex   sync.Mutex
+	output  strings.Builder
+}
+
+func (p *process) Write(data []byte) (int, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.output.Write(data)
+}
+
+func (p *process) getOutput() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.output.String()
+}
+
+func startFogsum(t *testing.T, arguments ...string) *process {
+	t.Helper()
+	p := &process{command: exec.CommandContext(t.Context(), binaryPath, arguments...), exited: make(chan struct{})}
+	p.command.Stdout, p.command.Stderr = p, p
+	p.command.Env = append(os.Environ(), "FOGSUM_SIM_SECRET=secret of "+t.Name())
+	if err := p.command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		_ = p.command.Wait() // ProcessState has the result
+		close(p.exited)
+	}()
+	t.Cleanup(func() { <-p.exited })
+	return p
+}
+
+// setupSlots bounds the concurrent key setups, which are CPU-bound and would
+// delay the totals of the other runs.
+var setupSlots = make(chan struct{}, 2)
+
+// startSimulation is startFogsum, and returns when the output contains readyText.
+func startSimulation(t *testing.T, readyText string, arguments ...string) *process {
+	t.Helper()
+	setupSlots <- struct{}{}
+	defer func() { <-setupSlots }()
+	p := startFogsum(t, arguments...)
+	p.waitForOutput(t, readyText)
+	return p
+}
+
+func startScenario(t *testing.T, path, outputDirectory string, flags ...string) *process {
+	t.Helper()
+	return startSimulation(t, "key setup is complete", append([]string{"sim", "run", path, "--output", outputDirectory}, flags...)...)
+}
+
+func (p *process) waitForOutput(t *testing.T, text string) {
+	t.Helper()
+	for hasExited := false; !strings.Contains(p.getOutput(), text); {
+		if hasExited {
+			t.Fatalf("%v exited without printing %q:\n%s", p.command.Args[1:], text, p.getOutput())
+		}
+		select {
+		case <-p.exited:
+			hasExited = true
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
+
+func (p *process) expectExitCode(t *testing.T, expected int) {
+	t.Helper()
+	<-p.exited
+	if code := p.command.ProcessState.ExitCode(); code != expected {
+		t.Fatalf("%v exited with %d, expected %d:\n%s", p.command.Args[1:], code, expected, p.getOutput())
+	}
+}
+
+// createOutputDirectory is t.TempDir, except that a failed test keeps the logs.
+func createOutputDirectory(t *testing.T) string {
+	t.Helper()
+	directory, err := os.MkdirTemp("", "fogsum-run-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if !t.Failed() {
+			_ = os.RemoveAll(directory)
+		}
+	})
+	return directory
+}
+
+func readSummary(t *testing.T, directory string) (summary record.Summary) {
+	t.Helper()
+	if err := record.ReadJSON(directory, record.SummaryFile, &summary); err != nil {
+		t.Fatal(err)
+	}
+	return summary
+}
+
+// writeScenario writes a scenario of 2 intervals, 4 neighborhoods of 40 meters and
+// 4 fog nodes, with additional keys.
+func writeScenario(t *testing.T, additionalYAML string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "scenario.yaml")
+	if err := os.WriteFile(path, []byte(`
+neighborhoods: [{count: 4, meters: 40}]
+fog_nodes: 4
+intervals: 2
+timing: {interval: 5s, cutoff: 3s, deadline: 9s}
+arrivals: {burst: 1s}
+`+additionalYAML), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
