@@ -23,15 +23,14 @@ center, run "fogsum center bootstrap" first.`,
 	}, func(command *cobra.Command, c *config.Center, _ []string) error {
 		return center.Run(command.Context(), c, host.System(), slog.Default())
 	})
-	command.AddCommand(newCenterBootstrapCommand())
+	command.AddCommand(newCenterBootstrapCommand(), newCenterRestoreCommand(), newCenterBackupCommand())
 	rootCommand.AddCommand(command)
 }
 
 // addCenterConfig gives command a --config flag, and makes it call run with the
 // loaded configuration.
 func addCenterConfig(command *cobra.Command, run func(command *cobra.Command, c *config.Center, arguments []string) error) *cobra.Command {
-	path := command.Flags().String("config", "", "the node's configuration `file`")
-	cobra.CheckErr(command.MarkFlagRequired("config"))
+	path := command.Flags().String("config", "/etc/fogsum/center.yaml", "configuration `file`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		c, err := config.LoadCenter(*path)
 		if err != nil {

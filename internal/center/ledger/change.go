@@ -100,7 +100,6 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	switch {
 	case group == nil:
 		group = &Group{Group: &ledgerpb.Group{Number: neighborhood.Number, Id: neighborhood.Id, State: &rpc.GroupState{}}}
-		raiseGroupCounters(group, u.Metadata.History)
 	case group.Id != neighborhood.Id:
 		return Rejectf("neighborhood %d has the id %q, which cannot change to %q", group.Number, group.Id, neighborhood.Id)
 	case group.Feeder == neighborhood.Feeder && slices.Equal(group.State.Replicas, neighborhood.Replicas):
@@ -113,6 +112,10 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 		group.State.Replicas = neighborhood.Replicas
 		group.RouteVersion++
 		group.ConfigVersion++
+	}
+	if u.Metadata.History > 0 && u.GetGroup(group.Number) == nil {
+		// The previous center may have used this number after the backup.
+		fenceGroup(group, u.Metadata.History)
 	}
 	u.Metadata.DirectoryRevision++
 	u.storeGroup(group)

@@ -11,11 +11,6 @@ import (
 	"fogsum.example/fogsum/internal/rpc/ledgerpb"
 )
 
-// MinRosterLead is the number of intervals from the open one to the first that a
-// roster may change. Meters encrypt up to one interval after their last contact
-// without checking their epoch, and need another interval to fetch a roster.
-const MinRosterLead = 3
-
 // Group is the record of one neighborhood and its replica group.
 type Group struct {
 	*ledgerpb.Group
@@ -131,7 +126,7 @@ func (g *Group) FindEarliestChange(timing deployment.Timing, now time.Time) uint
 	if len(g.Rosters) == 0 {
 		return timing.IntervalAt(now)
 	}
-	return max(timing.IntervalAt(now)+MinRosterLead, g.findFirstUnusedInterval())
+	return max(timing.IntervalAt(now)+roster.MinLead, g.findFirstUnusedInterval())
 }
 
 // findFirstUnusedInterval returns the interval after the last one that may have

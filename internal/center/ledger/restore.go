@@ -74,8 +74,12 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	for _, group := range u.clone().Groups() {
 		group = group.clone()
 		u.holdIntervals(group, heldBefore)
-		u.substituteView(group, stopped)
-		raiseGroupCounters(group, u.Metadata.History)
+		fenceGroup(group, u.Metadata.History)
+		// The substitute for the unknown last active view keeps the backup's number,
+		// as the lower bound that isDiskIntact uses.
+		state := group.State
+		state.LastActiveView = &rpc.View{Number: state.LastActiveView.GetNumber(), Members: state.View.Members}
+		state.AckHorizon = max(state.AckHorizon, u.findMaxHorizon(stopped.Add(u.getSkewTolerance())))
 		u.storeGroup(group)
 	}
 	return nil
@@ -96,23 +100,17 @@ func (u *update) holdIntervals(group *Group, end uint32) {
 	group.advanceWatermark(end)
 }
 
-// substituteView fences every view of the previous center, and replaces the last
-// active view with one that stands for whichever was active at stopped.
-func (u *update) substituteView(group *Group, stopped time.Time) {
+// fenceGroup moves the counters of group above those of the previous center. Its
+// view becomes one that never activates, of every node that may have been a member.
+func fenceGroup(group *Group, history uint64) {
 	state := group.State
-	var members []*rpc.Member
+	view := &rpc.View{Number: max(state.View.GetNumber()+1, history)}
 	for _, node := range group.ListParticipants() {
 		if slices.Contains(state.Replicas, node) || findMember(state.View, node) != nil || findMember(state.LastActiveView, node) != nil {
-			members = append(members, &rpc.Member{Node: node})
+			view.Members = append(view.Members, &rpc.Member{Node: node})
 		}
 	}
-	state.View = &rpc.View{Number: max(state.View.GetNumber()+1, u.Metadata.History), Members: members}
-	state.LastActiveView = &rpc.View{Number: state.LastActiveView.GetNumber(), Members: members}
-	state.AckHorizon = max(state.AckHorizon, u.findMaxHorizon(stopped.Add(u.getSkewTolerance())))
-}
-
-func raiseGroupCounters(group *Group, history uint64) {
-	group.State.Revision = max(group.State.Revision, history)
+	state.View, state.Revision = view, max(state.Revision, history)
 	group.ConfigVersion = max(group.ConfigVersion, history)
 	group.RouteVersion = max(group.RouteVersion, uint32(history>>historyShift))
 }

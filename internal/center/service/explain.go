@@ -14,19 +14,21 @@ import (
 	"fogsum.example/fogsum/internal/slotset"
 )
 
+const repairRemedy = "Repair the missing meters, and retire those that will not return (fogsum roster change)."
+
 // remedies says what an operator can do about each reason.
 var remedies = map[outcome.Reason]string{
 	outcome.ReasonTooFewMeters: "The outcome is final. Repair the missing meters, or merge the neighborhood with another.",
-	outcome.ReasonDropout:      "The outcome is final. Repair the missing meters, and retire those that will not return.",
+	outcome.ReasonDropout:      "The outcome is final. " + repairRemedy,
 	outcome.ReasonUndecodable:  "The outcome is final. If it recurs, check the logs of the leading fog node and any recent change of meter firmware.",
 	outcome.ReasonDataLost:     "The outcome is final. Later intervals are not affected.",
 	outcome.ReasonExpired:      "The outcome is final. If the roster has expired, apply a new one.",
 	outcome.ReasonCollecting:   "If the deadline has passed, check the meter link of the fog nodes: without it they wait instead of withholding.",
 	outcome.ReasonRecovering:   "If the deadline has passed, check the meter link of the fog nodes, and the meters of the committee.",
 	outcome.ReasonNoActiveView: "Start a majority of the replicas, and check that they reach each other and the center.",
-	outcome.ReasonInDoubt:      "Start the absent fog nodes with their disks. If a disk is destroyed, declare its node lost, which withholds the intervals in doubt.",
-	outcome.ReasonNoRoster:     "Have the enrollment authority sign a roster, and apply it.",
-	outcome.ReasonRestoreHold:  "Import the signed outcomes from an export of the previous center. Without one the intervals stay pending.",
+	outcome.ReasonInDoubt:      "Start the absent fog nodes with their disks. If a disk is destroyed, run fogsum node declare-lost, which withholds the intervals in doubt.",
+	outcome.ReasonNoRoster:     "Propose a roster (fogsum roster renew), have the enrollment authority sign it, and apply it.",
+	outcome.ReasonRestoreHold:  "Import the signed outcomes from an export of the previous center (fogsum backup import). Without one the intervals stay pending.",
 }
 
 // DescribePending returns why an interval without an outcome is pending, and its

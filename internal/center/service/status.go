@@ -26,16 +26,16 @@ const (
 // findingRemedies has an entry for each rpc.Finding.Kind.
 var findingRemedies = map[string]string{
 	"no_active_view":     remedies[outcome.ReasonNoActiveView],
-	"degraded_group":     "Start or reconnect the absent replicas, or replace them.",
+	"degraded_group":     "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
 	"in_doubt":           remedies[outcome.ReasonInDoubt],
 	"overdue":            "Run fogsum explain for the oldest interval.",
 	"restore_hold":       remedies[outcome.ReasonRestoreHold],
-	"near_dropout_limit": "Repair the missing meters, and retire those that will not return.",
+	"near_dropout_limit": repairRemedy,
 	"silent_meters":      "Repair or retire the meters: each counts towards the dropout limit.",
-	"faulty_holders":     "Replace the meters, and begin a new epoch to renew the committee.",
+	"faulty_holders":     "Replace the meters, and draw a new committee (fogsum roster rotate).",
 	"no_roster":          remedies[outcome.ReasonNoRoster],
 	"roster_expiring":    remedies[outcome.ReasonNoRoster],
-	"thin_committee":     "Retire the silent holders, and begin a new epoch to renew the committee.",
+	"thin_committee":     "Retire the silent holders, and draw a new committee (fogsum roster rotate).",
 }
 
 // statusBuilder accumulates a status over the groups of one ledger state.
@@ -191,8 +191,7 @@ func (b *statusBuilder) checkRoster(group *ledger.Group, silent slotset.Set) {
 			unavailableCount++
 		}
 	}
-	// With a third of the spare holders gone (7 of 21), a storm becomes a risk.
-	if unavailableCount > 0 && 3*unavailableCount >= r.CommitteeSize-r.Threshold {
+	if r.IsCommitteeThin(r.CommitteeSize - unavailableCount) {
 		b.addFinding("thin_committee", group, nil, "%d of %d share holders are retired or silent, and a total needs %d.", unavailableCount, r.CommitteeSize, r.Threshold)
 	}
 }

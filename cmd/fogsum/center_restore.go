@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/internal/center"
+	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/enrollment"
+	"fogsum.example/fogsum/internal/host"
+	"fogsum.example/fogsum/internal/provision"
+	"fogsum.example/fogsum/internal/table"
+)
+
+func newCenterRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore BACKUP",
+		Short: "Initialize one center node's empty data directory from a backup",
+		Long: `Initialize one center node's empty data directory from a backup.
+
+Stop every center node, run this on exactly one, and start all of them: the others
+with empty data directories.
+
+The previous center may have settled intervals after the backup. Those up to
+--stopped-at stay pending, with the reason restore_hold, until "fogsum backup import"
+supplies their signed outcomes. They are never computed again.`,
+		Args: cobra.ExactArgs(1),
+	}
+	stoppedText := command.Flags().String("stopped-at", "", "a `time` (UTC unless stated) after which the previous center had no quorum; too early a time can change a total (default now)")
+	rosterPaths := command.Flags().StringArray("rosters", nil, "a signed rosters `file` that was applied after the backup; repeat in the original order")
+	return addCenterConfig(command, func(command *cobra.Command, c *config.Center, arguments []string) (err error) {
+		stopped := time.Now()
+		if *stoppedText != "" {
+			if stopped, err = table.ParseTime(*stoppedText, time.UTC); err != nil {
+				return fmt.Errorf("--stopped-at: %w", err)
+			}
+		}
+		change, err := enrollment.ReadSignedFiles(*rosterPaths)
+		if err != nil {
+			return err
+		}
+		backup, err := os.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		result, err := center.Restore(c, host.System(), backup, change, stopped)
+		if err != nil {
+			return fmt.Errorf("restore %s: %w", arguments[0], err)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Restored center node %d.\nOutcomes: %d\nIntervals held until imported: %d\n", c.Node, result.State.CountOutcomes(), result.Count)
+		return nil
+	})
+}
+
+func newCenterBackupCommand() *cobra.Command {
+	return addCenterConfig(&cobra.Command{
+		Use:   "backup-offline FILE",
+		Short: "Write a backup from the data directory of a stopped center node",
+		Long: `Write a backup from the data directory of a stopped center node, which may lack
+the latest outcomes. Use it when the center has lost its quorum permanently.
+For a running center, use "fogsum backup create".`,
+		Args: cobra.ExactArgs(1),
+	}, func(_ *cobra.Command, c *config.Center, arguments []string) error {
+		return provision.StreamFile(arguments[0], 0o600, func(output io.Writer) error { return center.BackUpOffline(c, host.System(), output) })
+	})
+}

@@ -1,0 +1,102 @@
+package service_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/scheme/schemetest"
+)
+
+func checkFindings(t *testing.T, c *centertest.Center, expected ...string) {
+	t.Helper()
+	var actual []string
+	status := schemetest.Must(c.GetStatus(c.Store, 10, c.Now))
+	for _, finding := range status.Findings {
+		actual = append(actual, fmt.Sprint(finding.Kind, ": ", finding.Detail, " ", finding.MeterIds))
+		if finding.Remedy == "" || status.FindingCounts[finding.Kind] != 1 {
+			t.Errorf("finding %s has the remedy %q and the count %d", finding.Kind, finding.Remedy, status.FindingCounts[finding.Kind])
+		}
+	}
+	if diff := cmp.Diff(expected, actual); diff != "" {
+		t.Errorf("findings (-expected +actual):\n%s", diff)
+	}
+}
+
+func TestStatusFollowsTheReplicaGroup(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10))
+	checkFindings(t, c, "no_active_view: No view has begun. The replicas are fog nodes 0 (fog0), 1 (fog1), 2 (fog2). []")
+	c.StartView(0, 0, 1, 2)
+	centertest.RequireOK(c.RunOperation(0, 0, &rpc.ExtendHorizon{View: 1, AckHorizon: 100}))
+	checkFindings(t, c)
+	c.RegisterNodes(1, 2)
+	checkFindings(t, c, "no_active_view: Fog node 1 (fog1) has restarted since view 1 began. The replicas are fog nodes 0 (fog0), 1 (fog1), 2 (fog2). []")
+	c.StartView(0, 2, 1)
+	c.SetClock(102, 119*time.Second)
+	checkFindings(t, c,
+		"in_doubt: Intervals up to 100 wait for fog node 0 (fog0). []",
+		"degraded_group: The active view lacks fog node 0 (fog0). []",
+		"overdue: Intervals pending past their deadline: 2. The oldest starts at 1970-01-02T01:00:00Z, with the reason in_doubt. []")
+
+	var counts [][4]uint32
+	for _, node := range c.ListFogNodes()[:4] {
+		counts = append(counts, [4]uint32{node.ReplicaCount, node.ParticipantCount, node.MemberCount, node.LeaderCount})
+	}
+	if expected := [][4]uint32{{1, 1, 0, 0}, {1, 1, 1, 0}, {1, 1, 1, 1}, {}}; !slices.Equal(counts, expected) {
+		t.Errorf("fog node counts are %v, expected %v", counts, expected)
+	}
+	if status := schemetest.Must(c.GetStatus(c.Store, 0, c.Now)); len(status.Findings) > 0 || status.OverdueCount != 2 || status.ActiveGroupCount != 1 || status.CompleteGroupCount != 0 {
+		t.Errorf("status without findings is %v", status)
+	}
+}
+
+func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
+	c := newServingCenter(30)
+	freeze, publish := c.BuildInterval(0, 0, 100, schemetest.NewSlotRange(2, 30))
+	publish.FaultyHolders = []uint32{7, 7, 999}
+	centertest.RequireOK(c.RunOperation(0, 0, freeze))
+	centertest.RequireOK(c.RunOperation(0, 0, publish))
+	r := c.GetGroup(0).GetLatestRoster()
+	faulty := fmt.Sprintf("faulty_holders: Share holders that sent wrong responses: 1. [%s]", r.Members[r.Committee[7]].ID)
+	checkFindings(t, c, faulty)
+
+	withholdInterval := func(interval uint32) {
+		c.SetClock(interval, 2*time.Minute)
+		centertest.RequireOK(c.RunOperation(0, 0, &rpc.Withhold{View: 1, Interval: interval, Epoch: 1, Reported: schemetest.NewSlotRange(5, 30)}))
+	}
+	withholdInterval(101)
+	withholdInterval(102)
+	const counts = "25 of 30 enrolled meters reported, and a total needs 27."
+	checkFindings(t, c, "near_dropout_limit: At 1970-01-02T01:30:00Z, "+counts+" []", faulty)
+	withholdInterval(103)
+	checkFindings(t, c, "near_dropout_limit: At 1970-01-02T01:45:00Z, "+counts+" []", faulty,
+		"silent_meters: Meters that missed each of the last 4 intervals: 2. [n0-m0 n0-m1]")
+	withholdInterval(104)
+	checkFindings(t, c, "near_dropout_limit: At 1970-01-02T02:00:00Z, "+counts+" []",
+		"silent_meters: Meters that missed each of the last 4 intervals: 5. [n0-m0 n0-m1 n0-m2 n0-m3 n0-m4]",
+		"thin_committee: 5 of 30 share holders are retired or silent, and a total needs 21. []")
+
+	explained := schemetest.Must(c.Explain(c.Store, "n0", 104, c.Now))
+	if explained.Reason != "dropout" || len(explained.MissingMeterIds) != 5 || explained.Remedy == "" {
+		t.Errorf("explanation is %v, expected a dropout of 5 meters with a remedy", explained)
+	}
+	if _, err := c.Explain(c.Store, "n9", 104, c.Now); err == nil || err.Error() != `neighborhood "n9" does not exist` {
+		t.Errorf("an unknown neighborhood returned %v", err)
+	}
+}
+
+func TestStatusWarnsThirtyDaysBeforeARosterExpires(t *testing.T) {
+	c := newServingCenter(10)
+	expiry := c.GetGroup(0).GetLatestRoster().ExpiryInterval
+	for remainingCount, expected := range map[uint32][2]uint32{30*96 + 1: {0, 0}, 30 * 96: {1, 0}, 1: {1, 0}, 0: {0, 1}} {
+		counts := schemetest.Must(c.GetStatus(c.Store, 0, c.Deployment.Timing.StartTime(expiry-remainingCount))).FindingCounts
+		if actual := [2]uint32{counts["roster_expiring"], counts["no_roster"]}; actual != expected {
+			t.Errorf("%d intervals before the expiry, roster_expiring and no_roster are %v, expected %v", remainingCount, actual, expected)
+		}
+	}
+}
