@@ -41,7 +41,9 @@ const (
 type Reading struct {
 	// Interval counts intervals since the Unix epoch.
 	Interval uint32
-	// Wh is import minus export.
+	// Wh is import minus export. No energy may count in two readings: use one
+	// accumulator that is reset at each close. Otherwise a clock that is stepped
+	// back makes two totals differ by one home only.
 	Wh int64
 	// Duration is the time over which Wh accumulated, measured on a monotonic
 	// timer that time synchronization cannot influence and that runs through

@@ -1,10 +1,14 @@
 package meter
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"fogsum.example/fogsum/internal/deployment"
 	"fogsum.example/fogsum/internal/keys"
@@ -63,6 +67,23 @@ func (m *Meter) loadKey() (err error) {
 		return describeCorruption(kindPrivateKey, 0, err)
 	}
 	m.publicKey = m.key.Public()
+	return nil
+}
+
+// makeDeploymentRecord returns the record that binds the key to a deployment. It
+// is stored with the first route. No signature covers the interval length, and a
+// shorter one would let the meter report the energy of a single second.
+func (m *Meter) makeDeploymentRecord() Entry {
+	d := m.deployment
+	hash := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Concat(d.ID, d.AuthorityKey), uint64(d.Timing.Interval)))
+	return Entry{Key: kindDeployment.makeKey(0), Value: hash[:]}
+}
+
+func (m *Meter) checkDeployment() error {
+	expected := m.makeDeploymentRecord()
+	if stored := m.storage.Get(expected.Key); stored != nil && !bytes.Equal(stored, expected.Value) {
+		return errors.New("the deployment's id, authority_key or timing.interval differs from the one with which this meter first started")
+	}
 	return nil
 }
 

@@ -116,7 +116,9 @@ func New(config Config) (*Meter, error) {
 		return nil, fmt.Errorf("read jitter seed: %w", err)
 	}
 	m.jitter.Seed(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))
-	for _, load := range []func() error{m.loadKey, m.loadNeighborhoods, m.loadEpochs, m.loadHistory, m.loadPendingReports, m.loadAnswers} {
+	for _, load := range []func() error{
+		m.loadKey, m.checkDeployment, m.loadNeighborhoods, m.loadEpochs, m.loadHistory, m.loadPendingReports, m.loadAnswers,
+	} {
 		if err := load(); err != nil {
 			return nil, err
 		}

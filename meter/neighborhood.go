@@ -73,7 +73,7 @@ func (m *Meter) storeRoute(route *verifiedRoute) (*neighborhood, error) {
 	if n != nil && route.Version <= n.route.Version {
 		return n, nil
 	}
-	changes := []Entry{{Key: kindRoute.makeKey(uint64(route.Neighborhood)), Value: route.encoded}}
+	changes := []Entry{{Key: kindRoute.makeKey(uint64(route.Neighborhood)), Value: route.encoded}, m.makeDeploymentRecord()}
 	if n != nil {
 		n.setRoute(route)
 		return n, m.commitChanges(changes...)

@@ -37,7 +37,10 @@ const (
 	kindHolderSecret  // holders: the state for scheme.Epoch.Respond
 	kindOffsets       // the per-epoch share offsets, if the scheme has any
 	kindOffsetsUnsent // present until a fog node has stored the offsets
-	kindLimit
+	kindLimit         // the end of the per-epoch kinds
+
+	// ID 0: see makeDeploymentRecord.
+	kindDeployment
 )
 
 // stateVersion is the version of the records above.

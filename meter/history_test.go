@@ -1,0 +1,132 @@
+package meter_test
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/meter"
+)
+
+func sumStoredBytes(storage meter.Storage) (size int) {
+	for _, key := range storage.List(0, math.MaxUint64) {
+		size += 8 + len(storage.Get(key))
+	}
+	return size
+}
+
+func TestRecordChecksBothSidesOfEachLimit(t *testing.T) {
+	const length = 15 * time.Minute
+	for name, test := range map[string]struct {
+		reading  meter.Reading
+		expected error
+	}{
+		"largest":           {meter.Reading{Interval: firstInterval, Wh: meter.MaxReadingWh, Duration: length}, nil},
+		"smallest":          {meter.Reading{Interval: firstInterval, Wh: -meter.MaxReadingWh, Duration: length}, nil},
+		"too large":         {meter.Reading{Interval: firstInterval, Wh: meter.MaxReadingWh + 1, Duration: length}, meter.ErrOutOfRange},
+		"too small":         {meter.Reading{Interval: firstInterval, Wh: -meter.MaxReadingWh - 1, Duration: length}, meter.ErrOutOfRange},
+		"shortest":          {meter.Reading{Interval: firstInterval, Duration: length * 9 / 10}, nil},
+		"longest":           {meter.Reading{Interval: firstInterval, Duration: length * 11 / 10}, nil},
+		"too short":         {meter.Reading{Interval: firstInterval, Duration: length*9/10 - 1}, meter.ErrDuration},
+		"too long":          {meter.Reading{Interval: firstInterval, Duration: length*11/10 + 1}, meter.ErrDuration},
+		"not begun":         {meter.Reading{Interval: firstInterval + 1, Duration: length}, meter.ErrFuture},
+		"maximum of uint32": {meter.Reading{Interval: math.MaxUint32, Duration: length}, meter.ErrFuture},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			g := n.startGroup(scheme.ElGamal, 5)
+			err := n.devices[0].recordReading(test.reading)
+			n.runFor(time.Minute)
+			if !errors.Is(err, test.expected) || (len(g.reports) == 1) != (test.expected == nil) {
+				t.Errorf("error is %v with %d reports, expected error %v", err, len(g.reports), test.expected)
+			}
+		})
+	}
+}
+
+func TestAnIntervalIsReportedOnce(t *testing.T) {
+	n := newNetwork(t)
+	n.startGroup(scheme.Paillier, 5)
+	n.runInterval(firstInterval)
+	d := n.devices[0]
+	d.startMeter()
+	n.observe = func(_ *device, header wire.Header, _ []byte) {
+		if header.Type == wire.TypeReport {
+			t.Error("an acked interval was reported again")
+		}
+	}
+	reading := d.makeReading(firstInterval)
+	if err := d.recordReading(reading); err != nil {
+		t.Errorf("the same reading gave error %v, expected nil", err)
+	}
+	reading.Wh++
+	if err := d.recordReading(reading); !errors.Is(err, meter.ErrConflict) {
+		t.Errorf("another reading gave error %v, expected ErrConflict", err)
+	}
+	n.runFor(n.timing.Interval)
+}
+
+func TestEvictionBoundsStateAndNeverReopensAnInterval(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 5)
+	oldRoster := g.getLatestRoster()
+	g.rotateEpoch(scheme.ElGamal, firstInterval+3, n.devices)
+	d, everyone := n.devices[0], makeSet(5)
+	storedBytes := map[uint32]int{}
+	const last = firstInterval + deployment.RetainedIntervals + 128
+	for interval := uint32(firstInterval); interval <= last; interval++ {
+		n.runInterval(interval)
+		g.collectResponses(g.findRoster(interval), interval, everyone, 1)
+		storedBytes[interval] = sumStoredBytes(d.storage)
+	}
+	if storedBytes[last] != storedBytes[last-64] {
+		t.Errorf("state grew from %d to %d bytes in 64 intervals", storedBytes[last-64], storedBytes[last])
+	}
+	const oldestRetained = last - deployment.RetainedIntervals + 1
+	if err := d.recordReading(d.makeReading(oldestRetained)); err != nil || g.askHolder(g.getLatestRoster(), 0, oldestRetained, everyone) == nil {
+		t.Errorf("the oldest retained interval is refused (Record error: %v)", err)
+	}
+
+	d.skew = n.timing.CloseTime(firstInterval + 10).Sub(n.getWallTime())
+	d.startMeter()
+	if err := d.recordReading(d.makeReading(firstInterval + 10)); !errors.Is(err, meter.ErrEvicted) {
+		t.Errorf("an evicted interval gave error %v, expected ErrEvicted", err)
+	}
+	if g.askHolder(g.getLatestRoster(), 0, firstInterval+10, everyone) != nil || g.askHolder(oldRoster, 0, firstInterval, everyone) != nil {
+		t.Error("the holder answered for an evicted interval")
+	}
+}
+
+func TestClockJumpEvictsNothing(t *testing.T) {
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 5)
+	d := n.devices[0]
+	d.isDark = true
+	n.runInterval(firstInterval)
+	d.skew = 5000 * n.timing.Interval
+	d.checkError(d.recordReading(d.makeReading(firstInterval + 5000)))
+	d.skew, d.isDark = 0, false
+	n.runInterval(firstInterval + 1)
+	g.checkTotal(firstInterval, 5)
+	g.checkTotal(firstInterval+1, 5)
+}
+
+func TestUndeliveredReadingsAreDroppedWhenEvicted(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.startGroup(scheme.ElGamal, 1)
+	d := n.devices[0]
+	d.isDark = true
+	for offset := range uint32(deployment.RetainedIntervals + 64) {
+		n.runInterval(firstInterval + offset)
+	}
+	d.startMeter()
+	if droppedCount := len(d.listEvents(meter.EventDropped)); droppedCount != 64 || d.PendingCount() != deployment.RetainedIntervals {
+		t.Errorf("%d readings are dropped and %d pending, expected 64 and %d", droppedCount, d.PendingCount(), deployment.RetainedIntervals)
+	}
+}
