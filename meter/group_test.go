@@ -30,6 +30,8 @@ type group struct {
 	rosters      []*roster.Roster
 	server       *rostersync.Server
 
+	// alterBody, if set, replaces each body before it is authenticated.
+	alterBody func(d *device, body []byte) []byte
 	// status, if set, is the reply to every report.
 	status    wire.Status
 	offsets   map[messageID][]byte // by epoch
@@ -175,6 +177,9 @@ func (g *group) makeDatagram(d *device, node uint32, header wire.Header, body []
 }
 
 func (g *group) sendDatagram(d *device, node uint32, header wire.Header, body []byte) {
+	if g.alterBody != nil {
+		body = g.alterBody(d, body)
+	}
 	datagram := g.makeDatagram(d, node, header, body)
 	g.network.transmitDatagram(d, datagram, func() { d.receiveDatagram(datagram) })
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-	"time"
 
 	"fogsum.example/fogsum/internal/roster"
 	"fogsum.example/fogsum/internal/scheme"

@@ -74,8 +74,8 @@ func (m *Meter) installRoster(n *neighborhood, candidate *candidateRoster, secti
 	held := n.findEpochByNumber(candidate.header.Epoch)
 	next := epoch{neighborhood: n, slot: noSlot}
 	if held != nil {
-		if err := checkSlotsUnchanged(held, candidate, peers); err != nil {
-			return err
+		if held.slot != noSlot && (!candidate.IsMember() || candidate.Slot != held.slot) {
+			return fmt.Errorf("amendment takes slot %d from the meter", held.slot)
 		}
 		next = *held
 	}
@@ -94,20 +94,7 @@ func (m *Meter) installRoster(n *neighborhood, candidate *candidateRoster, secti
 		n.epochs = append(n.epochs, held)
 	}
 	*held, n.rosterVersion = next, next.header.Version
-	return nil
-}
-
-// checkSlotsUnchanged refuses an amendment that reassigns a slot, because the
-// epoch's secrets were derived for the old assignment.
-func checkSlotsUnchanged(held *epoch, candidate *candidateRoster, peers *verifiedPeers) error {
-	if held.slot != noSlot && (!candidate.IsMember() || candidate.Slot != held.slot) {
-		return fmt.Errorf("amendment takes slot %d from the meter", held.slot)
-	}
-	if held.isHolder() {
-		if previous, next := held.members.Keys, peers.members.Keys; len(next) < len(previous) || !slices.Equal(previous, next[:len(previous)]) {
-			return errors.New("amendment changes the key of an existing slot")
-		}
-	}
+	m.hasEmittedSetUp = false
 	return nil
 }
 

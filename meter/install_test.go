@@ -43,7 +43,7 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 			slices.Reverse(r.Committee)
 			return r
 		},
-		"changes the key of an existing slot": func(g *group, _ roster.Spec) *roster.Roster {
+		"members do not match": func(g *group, _ roster.Spec) *roster.Roster {
 			r := requireValue(g.getLatestRoster().Amend(roster.Amendment{Interval: firstInterval + 1}))
 			for slot := range makeSet(len(r.Members), r.Committee...).All() {
 				r.Members[slot].Key = g.fogKeys[0].Public()

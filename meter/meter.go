@@ -92,9 +92,9 @@ type Meter struct {
 
 	holder holderState
 
-	droppedCount uint64
-	wasSetUp     bool
-	wakeup       time.Duration
+	droppedCount    uint64
+	hasEmittedSetUp bool
+	wakeup          time.Duration
 	// stopErr is returned by every call once the meter has stopped.
 	stopErr error
 }
@@ -174,11 +174,10 @@ func (m *Meter) Tick(now Time, out *Output) error {
 	m.sendReports(now, out)
 	m.sendPoll(now, out)
 
-	isSetUp := m.IsSetUp()
-	if isSetUp && !m.wasSetUp {
+	if !m.hasEmittedSetUp && m.IsSetUp() {
+		m.hasEmittedSetUp = true
 		out.addEvent(EventSetUp, 0, nil)
 	}
-	m.wasSetUp = isSetUp
 	return nil
 }
 

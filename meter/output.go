@@ -57,7 +57,7 @@ const (
 	// EventDropped means that the meter has stopped trying to deliver the
 	// reading: it was not enrolled for the interval, or the reading was evicted.
 	EventDropped
-	// EventSetUp means that IsSetUp has become true.
+	// EventSetUp means that IsSetUp is true, after a start or a new roster.
 	EventSetUp
 	// EventAnswered means that the meter, as a share holder, has used its one
 	// answer for the interval.

@@ -201,8 +201,8 @@ func (m *Meter) handleSection(now Time, n *neighborhood, section []byte, out *Ou
 		s.manifestHorizon = m.getContactHorizon(now)
 	case rostersync.SectionEnrollment:
 		s.candidate, err = m.verifyEnrollment(now, n, section)
-		if errors.Is(err, errRosterExpired) {
-			// A later epoch in the manifest may be valid.
+		if errors.Is(err, errRosterExpired) && len(s.manifest.Epochs) > 1 {
+			// Only the latest epoch can be renewed, so do not wait for this one.
 			out.addEvent(EventRefused, 0, err)
 			s.manifest.Epochs, err = s.manifest.Epochs[1:], nil
 		} else if err == nil {
@@ -229,6 +229,7 @@ func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
 	case s.candidate.needsMembers() && !hasMembers:
 		s.download = rostersync.NewDownload(rostersync.SectionMembers, version, nil)
 	case hasMembers && held.header.MembersRoot != s.candidate.header.MembersRoot:
+		// Keeping the known keys also makes an amendment that changes one fail.
 		s.download = rostersync.NewDownload(rostersync.SectionMembers, version, held.encoded[:keys.Size*held.header.MemberCount])
 	default:
 		return m.installCandidate(now, n, held.encoded, out)

@@ -1,0 +1,110 @@
+package meter_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/meterinput"
+	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/meter"
+)
+
+func listenOnLoopback() *net.UDPConn {
+	return requireValue(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+}
+
+// startSocketGroup enrolls one device from an hour ago by the real clock, and
+// serves it on a loopback socket. It returns a function that runs the device's
+// process to completion.
+func startSocketGroup(t *testing.T) (runProcess func(readingsPath, input string) (events string, err error)) {
+	n := newNetwork(t)
+	d := n.addDevices(1)[0]
+	g := n.addGroup(scheme.ElGamal, n.devices)
+	g.rosters = nil
+	g.rotateEpoch(scheme.ElGamal, n.timing.IntervalAt(time.Now())-4, n.devices)
+	server := listenOnLoopback()
+	route := roster.Route{Neighborhood: g.number, Version: 1, Replicas: []roster.Endpoint{
+		{Address: server.LocalAddr().(*net.UDPAddr).AddrPort(), Key: g.fogKeys[0].Public()},
+	}}
+	requireNoError(route.Sign(n.deployment.ID, n.signingKey))
+	var serving sync.WaitGroup
+	t.Cleanup(func() { requireNoError(server.Close()); serving.Wait() })
+	serving.Go(func() {
+		for buffer := make([]byte, 2048); ; {
+			size, source, err := server.ReadFromUDPAddrPort(buffer)
+			if err != nil {
+				return
+			}
+			if header, reply := g.makeReply(d, 0, buffer[:size]); reply != nil {
+				requireValue(server.WriteToUDPAddrPort(g.makeDatagram(d, 0, header, reply), source))
+			}
+		}
+	})
+	return func(readingsPath, input string) (string, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var output strings.Builder
+		process := meterinput.Process{
+			Config: meter.Config{Deployment: n.deployment, Route: requireValue(route.MarshalBinary()), Storage: d.storage},
+			Socket: listenOnLoopback(), ReadingsPath: readingsPath, Location: time.UTC,
+			Input: strings.NewReader(input), Output: &output, ExitWhenDone: true,
+		}
+		// With this deadline no reading is backlog, which would wait for its window.
+		n.deployment.Timing.Deadline = 2 * time.Hour
+		err := process.Run(ctx)
+		requireNoError(process.Socket.Close())
+		return output.String(), err
+	}
+}
+
+// listRecentStarts returns the start times of the last three closed intervals.
+func listRecentStarts() (starts [3]any) {
+	now := time.Now().UTC().Truncate(15 * time.Minute)
+	for index := range starts {
+		starts[index] = now.Add(time.Duration(index-3) * 15 * time.Minute).Format(time.RFC3339)
+	}
+	return starts
+}
+
+func TestProcessReportsValidLinesAndRefusesTheOthers(t *testing.T) {
+	runProcess, starts := startSocketGroup(t), listRecentStarts()
+	events, err := runProcess("", fmt.Sprintf("interval_start,wh\n%[1]s,54321\n%[1]s,54322\n%[2]s,8388609\n%[2]s,1,2.5\n\n%[3]s,-7,900\r\nx\n", starts[:]...))
+	if err == nil || strings.Count(events, `"acked"`) != 2 || strings.Contains(events, "5432") {
+		t.Errorf("error is %v, expected a refusal, two acks and no reading in:\n%s", err, events)
+	}
+	for _, expected := range []string{"line 3: reading conflicts", "line 4: reading is out of range", "line 5: reading does not cover", "line 8: 1 comma-separated"} {
+		if !strings.Contains(events, expected) {
+			t.Errorf("expected %q in:\n%s", expected, events)
+		}
+	}
+	for expected, input := range map[string]string{"header is": "interval_start,kWh\n", "longer than": strings.Repeat("1", 1<<20)} {
+		if _, err := runProcess("", input); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func TestProcessRecordsNothingFromAConflictingFile(t *testing.T) {
+	runProcess, starts, path := startSocketGroup(t), listRecentStarts(), filepath.Join(t.TempDir(), "readings.csv")
+	for _, step := range []struct {
+		rows, expectedError string
+		expectedAckCount    int
+	}{
+		{"%[2]s,5\n", "<nil>", 1},
+		{"%[1]s,4\n%[2]s,6\n", "row 3: reading conflicts", 0},
+		{"%[1]s,3\n%[2]s,5\n%[3]s,7\n", "<nil>", 2},
+	} {
+		requireNoError(os.WriteFile(path, fmt.Appendf(nil, "interval_start,wh\n"+step.rows, starts[:]...), 0o600))
+		if events, err := runProcess(path, ""); !strings.Contains(fmt.Sprint(err), step.expectedError) || strings.Count(events, `"acked"`) != step.expectedAckCount {
+			t.Fatalf("error is %v, expected %s and %d acks in:\n%s", err, step.expectedError, step.expectedAckCount, events)
+		}
+	}
+}

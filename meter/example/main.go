@@ -1,0 +1,71 @@
+// Command example is a meter built on package meter. It reports a constant load.
+//
+//	go run ./meter/example STATE_DIRECTORY                    # prints the public key to enroll
+//	go run ./meter/example STATE_DIRECTORY DEPLOYMENT ROUTE   # reports until interrupted
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"os"
+	"time"
+
+	"fogsum.example/fogsum/meter"
+)
+
+const loadWatts = 1800
+
+func main() {
+	if len(os.Args) != 2 && len(os.Args) != 4 {
+		log.Fatal("usage: example STATE_DIRECTORY [DEPLOYMENT ROUTE]")
+	}
+	exitOnError(os.MkdirAll(os.Args[1], 0o700))
+	storage, err := meter.OpenFileStorage(os.Args[1])
+	exitOnError(err)
+	publicKey, err := meter.LoadPublicKey(storage)
+	if errors.Is(err, meter.ErrNoKey) {
+		publicKey, err = meter.GenerateKey(storage, nil)
+	}
+	exitOnError(err)
+	if len(os.Args) == 2 {
+		fmt.Println(publicKey)
+		return
+	}
+
+	deployment, err := meter.LoadDeployment(os.Args[2])
+	exitOnError(err)
+	route, err := os.ReadFile(os.Args[3])
+	exitOnError(err)
+	socket, err := net.ListenUDP("udp", nil)
+	exitOnError(err)
+	config := meter.Config{Deployment: deployment, Route: route, Storage: storage, ReportSpread: deployment.Timing.Cutoff * 2 / 3}
+	client, err := meter.NewClient(config, socket, func(event meter.Event) { log.Printf("%+v", event) })
+	exitOnError(err)
+	go recordReadings(client, deployment.Timing)
+	exitOnError(client.Run(context.Background()))
+}
+
+// recordReadings stands in for the metrology: at each close, it records the
+// energy since the previous one.
+func recordReadings(client *meter.Client, timing meter.Timing) {
+	for start := time.Now(); ; {
+		interval := timing.IntervalAt(start)
+		time.Sleep(time.Until(timing.CloseTime(interval)))
+		end := time.Now()
+		duration := end.Sub(start) // on the monotonic clock
+		start = end
+		// The meter refuses the first, partial interval with ErrDuration.
+		if err := client.Record(meter.Reading{Interval: interval, Wh: int64(loadWatts * duration.Hours()), Duration: duration}); err != nil {
+			log.Printf("interval %d: %v", interval, err)
+		}
+	}
+}
+
+func exitOnError(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
