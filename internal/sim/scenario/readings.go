@@ -93,6 +93,9 @@ func loadFileReadings(path string) (*fileReadings, error) {
 		readings.values[key] = wh
 		return nil
 	})
+	if err == nil && len(readings.values) == 0 {
+		err = fmt.Errorf("%s has no reading below its header", path)
+	}
 	readings.times = slices.Sorted(maps.Keys(times))
 	return readings, err
 }
