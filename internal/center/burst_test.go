@@ -135,10 +135,11 @@ func (r *burst) runOnLedGroups(node uint32, kinds ...proto.Message) {
 
 func (r *burst) measureIntervals(b *testing.B) {
 	random, included := rand.New(rand.NewPCG(1, 2)), schemetest.NewSlotRange(0, burstIncludedCount)
-	apiClient, interval := r.newAPIClient(0), uint32(centertest.FirstInterval)
+	apiClient := r.newAPIClient(0)
+	info := schemetest.Must(apiClient.GetInfo(b.Context()))
+	interval, cursor := r.Deployment.Timing.IntervalAt(info.Now), info.FeedCursor
 	var latencies []time.Duration
 	var cpuTime time.Duration
-	var cursor string
 	for b.Loop() {
 		b.StopTimer()
 		readings, expectedWh := make([]int64, burstMeterCount), int64(0)

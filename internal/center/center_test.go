@@ -2,6 +2,7 @@ package center
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -143,6 +144,83 @@ func TestEveryMethodRequiresItsRole(t *testing.T) {
 	if status.Code(err) != codes.InvalidArgument {
 		t.Errorf("a token with an unknown scope returned %v, expected InvalidArgument", err)
 	}
+}
+
+func TestOverloadIsBoundedAndStillPublishes(t *testing.T) {
+	c := newPublishingCluster(t)
+	c.setClock(101, 0)
+	freeze, publish := c.BuildInterval(0, 0, 101, schemetest.NewSlotRange(0, 10))
+	centertest.RequireOK(c.RunOperation(0, 0, freeze))
+	c.listTotals(0, 102)
+	apiClient := c.newAPIClient(0)
+	cursor := schemetest.Must(apiClient.GetInfo(t.Context())).FeedCursor
+
+	for range cap(c.workers) {
+		c.workers <- struct{}{}
+	}
+	fog, errs := rpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog})), make(chan error, maxExchangesPerFogNode+1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	for range cap(errs) {
+		go func() {
+			_, err := fog.Exchange(ctx, c.NewRequest(0, 0, publish))
+			errs <- err
+		}()
+	}
+	if err := <-errs; status.Code(err) != codes.Unavailable {
+		t.Errorf("the request over the limit returned %v, expected Unavailable", err)
+	}
+	cancel()
+	for range maxExchangesPerFogNode {
+		<-errs
+	}
+	centertest.RequireOK(c.RunOperation(1, 0, &rpc.GetState{}))
+	for range cap(c.workers) {
+		<-c.workers
+	}
+
+	ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var totals []client.Total
+	for batch, err := range apiClient.FollowFeed(ctx, client.FeedOptions{Cursor: cursor}) {
+		totals = schemetest.Must(batch, err).Totals
+		break
+	}
+	if len(totals) != 1 || *totals[0].TotalWh != 55 {
+		t.Errorf("the cancelled requests published %+v, expected 55 Wh once", totals)
+	}
+}
+
+func TestOperatorReadsWhatItApplied(t *testing.T) {
+	c := newPublishingCluster(t)
+	c.waitForStatus(1, (*rpc.GetStatusResponse).GetReady)
+	admin, ctx := c.admins[1], t.Context()
+	rosters := schemetest.Must(schemetest.Must(admin.ListRosters(ctx, &rpc.ListRostersRequest{})).Recv()).Rosters
+	if !cmp.Equal(rosters, [][]byte{c.SignRoster(centertest.NewSpec(0, 10))}) {
+		t.Error("ListRosters does not return the applied roster")
+	}
+	if listed := schemetest.Must(admin.ListNeighborhoods(ctx, &rpc.ListNeighborhoodsRequest{})).Neighborhoods[0]; listed.EnrolledCount != 10 || listed.EarliestChange != 104 {
+		t.Errorf("neighborhood is %v, expected 10 meters and earliest_change 104", listed)
+	}
+	if explained := schemetest.Must(admin.Explain(ctx, &rpc.ExplainRequest{NeighborhoodId: "n0", Interval: 100})); !slices.Equal(explained.MissingMeterIds, []string{"n0-m0"}) {
+		t.Errorf("explanation is %v, expected the missing meter n0-m0", explained)
+	}
+}
+
+func TestRemovedCenterNodeRejoinsWithAnEmptyDisk(t *testing.T) {
+	c := newPublishingCluster(t)
+	schemetest.Must(retryUnavailable(t, func() (*rpc.RemoveCenterNodeResponse, error) {
+		return c.admins[0].RemoveCenterNode(t.Context(), &rpc.RemoveCenterNodeRequest{Node: 2})
+	}))
+	c.stops[2]()
+	c.eraseDisks(2)
+	c.publishAtCutoff(101)
+	schemetest.Must(retryUnavailable(t, func() (*rpc.AddCenterNodeResponse, error) {
+		return c.admins[0].AddCenterNode(t.Context(), &rpc.AddCenterNodeRequest{Node: 2, RpcAddress: c.configs[2].RPCListen})
+	}))
+	c.startNodes(2)
+	c.waitForStatus(2, func(s *rpc.GetStatusResponse) bool {
+		return len(s.CenterNodes) == clusterSize && s.CenterNodes[2].Voter && s.PublishedCount == 2
+	})
 }
 
 func TestRunningNodesExpireIntervals(t *testing.T) {

@@ -2,8 +2,11 @@ package center
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/internal/pki"
@@ -11,10 +14,19 @@ import (
 	"fogsum.example/fogsum/internal/transport"
 )
 
+const (
+	// maxExchangesPerFogNode bounds the memory and the share of the workers that a
+	// faulty fog node can take. A correct one has at most 4 requests in progress.
+	maxExchangesPerFogNode = 8
+	proposalTimeout        = 10 * time.Second
+)
+
 // exchangeServer serves fog nodes.
 type exchangeServer struct {
 	rpc.UnimplementedCenterServer
 	*node
+	// requestCounts maps a fog node to its requests in progress, as an *atomic.Int32.
+	requestCounts sync.Map
 }
 
 func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
@@ -34,6 +46,12 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 }
 
 func (s *exchangeServer) serveExchange(ctx context.Context, fogNode uint32, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
+	entry, _ := s.requestCounts.LoadOrStore(fogNode, new(atomic.Int32))
+	requestCount := entry.(*atomic.Int32)
+	defer requestCount.Add(-1)
+	if requestCount.Add(1) > maxExchangesPerFogNode {
+		return nil, status.Errorf(codes.Unavailable, "fog node %d already has %d requests in progress", fogNode, maxExchangesPerFogNode)
+	}
 	if err := s.checkReady(); err != nil {
 		return nil, err
 	}
@@ -42,13 +60,17 @@ func (s *exchangeServer) serveExchange(ctx context.Context, fogNode uint32, requ
 			return nil, err
 		}
 	}
-	entry, err := s.service.Prepare(s.raft.Reader(), fogNode, request, s.now())
+	command, err := s.service.Prepare(s.raft.Reader(), fogNode, request, s.now())
 	if err != nil {
 		return nil, err
 	}
 	var applied any
-	if entry != nil {
-		if applied, err = s.raft.Propose(ctx, entry); err != nil {
+	if command != nil {
+		// The decryptions are committed even if the caller has timed out meanwhile.
+		// Otherwise an overloaded node would repeat them forever.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proposalTimeout)
+		defer cancel()
+		if applied, err = s.raft.Propose(ctx, command); err != nil {
 			return nil, err
 		}
 	}

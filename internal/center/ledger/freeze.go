@@ -125,7 +125,7 @@ func (u *update) settleFrozen(group *Group, request *ledgerpb.Settle) *rpc.Resul
 	case request.DecryptionFailed:
 		return Failf(rpc.Code_CODE_UNDECODABLE, "unmasked does not decrypt to a total of the frozen set of interval %d", request.Interval)
 	case len(request.Record) == 0:
-		return Failf(rpc.Code_CODE_TOO_EARLY, "this center node had not applied the freeze of interval %d", request.Interval)
+		return Failf(rpc.Code_CODE_TOO_EARLY, "interval %d was not decrypted: repeat the operation", request.Interval)
 	}
 	if _, err := parseRecord(group.Number, request.Interval, request.Record); err != nil {
 		return Failf(rpc.Code_CODE_INVALID, "%v", err)

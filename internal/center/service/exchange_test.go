@@ -101,6 +101,17 @@ func TestLaggingNodeDoesNotMisreportAPublish(t *testing.T) {
 	}
 }
 
+func TestRequestDecryptsEachIntervalOnce(t *testing.T) {
+	c := newServingCenter(10)
+	freeze, _ := c.BuildInterval(0, 0, 100, schemetest.NewSlotRange(0, 10))
+	centertest.RequireOK(c.RunOperation(0, 0, freeze))
+	request := c.NewRequest(0, 0, &rpc.Publish{Interval: 100})
+	request.Operations = slices.Repeat(request.Operations, 2)
+	if results := schemetest.Must(c.Exchange(0, request)).Results; results[0].Code != rpc.Code_CODE_UNDECODABLE || results[1].Code != rpc.Code_CODE_TOO_EARLY {
+		t.Errorf("results are %v, expected one failed decryption", results)
+	}
+}
+
 func TestPollCarriesEachNewAssignmentWithoutALogEntry(t *testing.T) {
 	c := newServingCenter(20)
 	held := &rpc.Assignment{}

@@ -55,7 +55,7 @@ func (s *Service) Prepare(reader consensus.Reader, node uint32, request *rpc.Exc
 		}
 		write := convertWrite(operation)
 		exchange.Writes = append(exchange.Writes, write)
-		if group := state.GetAssignedGroup(node, write.Neighborhood); group != nil && write.GetSettle() != nil {
+		if group := state.GetAssignedGroup(node, write.Neighborhood); group != nil && isFirstSettle(exchange.Writes, write) {
 			decryptions = append(decryptions, func() error {
 				return s.decryptFrozen(reader, group, operation.GetPublish(), now, write.GetSettle())
 			})
@@ -68,6 +68,18 @@ func (s *Service) Prepare(reader consensus.Reader, node uint32, request *rpc.Exc
 		return nil, err
 	}
 	return ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}, now), nil
+}
+
+// isFirstSettle reports whether write is the first Settle of its interval in writes.
+// Only that one is decrypted, because a failed decryption searches the whole range
+// of totals.
+func isFirstSettle(writes []*ledgerpb.Write, write *ledgerpb.Write) bool {
+	for _, other := range writes {
+		if other.Neighborhood == write.Neighborhood && other.GetSettle() != nil && other.GetSettle().Interval == write.GetSettle().GetInterval() {
+			return other == write
+		}
+	}
+	return false
 }
 
 func isRead(operation *rpc.Operation) bool {
