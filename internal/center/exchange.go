@@ -41,6 +41,7 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 		s.metrics.exchangeErrors.WithLabelValues(status.Code(err).String()).Inc()
 		return nil, err
 	}
+	response.NowUnixMs = s.now().UnixMilli()
 	s.metrics.observeExchange(request, response, time.Since(start))
 	return response, nil
 }

@@ -166,7 +166,9 @@ type ExchangeResponse struct {
 	// Present if newer than the request's assignment_version.
 	Assignment *Assignment `protobuf:"bytes,3,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// One for each operation, in order.
-	Results       []*Result `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*Result `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
+	// The responding center node's wall clock.
+	NowUnixMs     int64 `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *ExchangeResponse) GetResults() []*Result {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *ExchangeResponse) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
 }
 
 // Assignment lists each neighborhood in which a node participates: as a replica,
@@ -1817,14 +1826,15 @@ const file_center_proto_rawDesc = "" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x14.fogsum.v1.OperationR\n" +
-	"operations\"\xc5\x01\n" +
+	"operations\"\xe5\x01\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
 	"\n" +
 	"assignment\x18\x03 \x01(\v2\x15.fogsum.v1.AssignmentR\n" +
 	"assignment\x12+\n" +
-	"\aresults\x18\x04 \x03(\v2\x11.fogsum.v1.ResultR\aresults\"\x97\x01\n" +
+	"\aresults\x18\x04 \x03(\v2\x11.fogsum.v1.ResultR\aresults\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\"\x97\x01\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +

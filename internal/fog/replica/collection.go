@@ -98,7 +98,7 @@ func (g *group) updateCollections(elapsed time.Duration) {
 		g.outageDuration = 0
 	}
 	for _, c := range g.collections {
-		age := max(n.getAge(c.interval), 0)
+		age := max(n.getAge(c.interval)-n.center.clockLead, 0)
 		if inService {
 			c.addService(n, min(elapsed, age))
 		} else if g.outageDuration > n.tuning.failureTimeout {

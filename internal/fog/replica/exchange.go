@@ -46,6 +46,9 @@ type centerClient struct {
 	failureCount int
 	// waitingSince is the start of the present wait for a response.
 	waitingSince time.Duration
+	// clockLead is how far this node's wall clock was ahead of the center's at the
+	// last response, beyond ordinary skew. It is not negative.
+	clockLead time.Duration
 }
 
 func (c *centerClient) isWaiting() bool { return len(c.inFlight) > 0 || c.failureCount > 0 }
@@ -136,6 +139,13 @@ func (n *Node) HandleExchange(id uint64, response *rpc.ExchangeResponse) {
 		return
 	}
 	c.failureCount, c.retryAt, c.waitingSince, c.pollAt = 0, 0, n.now, n.now+n.tuning.centerPoll
+	if response.NowUnixMs != 0 {
+		c.clockLead = max(n.wall.Sub(time.UnixMilli(response.NowUnixMs))-n.timing.Cutoff/4, 0)
+	}
+	if c.clockLead > 0 {
+		// The cause may be one slow response, so measure again soon.
+		c.pollAt = min(c.pollAt, n.now+n.tuning.stallTimeout)
+	}
 	if n.incarnation == 0 {
 		n.incarnation = response.Incarnation
 		n.Logger.Info("registered", "incarnation", n.incarnation)

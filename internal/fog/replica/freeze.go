@@ -33,7 +33,9 @@ func (l *leader) settleIntervals() {
 		if !l.isViewActive() || l.isInDoubt(c.interval) {
 			continue
 		}
-		if reportCount := c.included.Count(); c.sealed || c.isComplete(l.node, reportCount) || reportCount < c.requiredCount && l.isAbandoned(c) {
+		// A refused withholding is repeated only while it remains justified.
+		reportCount := c.included.Count()
+		if meetsFloor := reportCount >= c.requiredCount; meetsFloor && (c.sealed || c.isComplete(l.node, reportCount)) || !meetsFloor && l.isAbandoned(c) {
 			l.proposeFreeze(c)
 		}
 	}
