@@ -67,7 +67,8 @@ func PrintSummary(output io.Writer, s *record.Summary) {
 	fmt.Fprintf(output, "on time   %.2f%% of %d eligible totals\n", 100*s.OnTimeFraction, s.Eligible)
 	fmt.Fprintf(output, "latency   from close p50 %d, p99 %d, max %d ms; added p50 %d, p99 %d, max %d ms\n",
 		s.PublishP50Ms, s.PublishP99Ms, s.PublishMaxMs, s.AddedP50Ms, s.AddedP99Ms, s.AddedMaxMs)
-	fmt.Fprintf(output, "CPU       fog %.2f s (%.0f µs per report), center %.2f s, simulator %.2f s\n", s.FogCPUS, s.FogCPUUsPerReport, s.CenterCPUS, s.SimulatorCPUS)
+	fmt.Fprintf(output, "CPU       fog %.2f s (%.0f µs per report), center %.2f s, simulator %.2f s (at most %d ms behind)\n",
+		s.FogCPUS, s.FogCPUUsPerReport, s.CenterCPUS, s.SimulatorCPUS, s.SimulatorLagMaxMs)
 	fmt.Fprintf(output, "memory    largest fog node %.0f MB, largest center node %.0f MB, simulator %.0f MB\n",
 		float64(s.FogPeakRSSBytes)/megabyte, float64(s.CenterPeakRSSBytes)/megabyte, float64(s.SimulatorPeakRSSBytes)/megabyte)
 	fmt.Fprintf(output, "radio     reports %.2f MB, recovery %.2f MB, key setup %.2f MB in %.1f s\n",

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"net/netip"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,10 @@ import (
 // maxMetersPerShard bounds the share requests that reach one socket at a
 // cutoff to about 2,000, which fit its receive buffer.
 const maxMetersPerShard = 16_000
+
+// A large fleet's heap is nearly all long-lived, so the garbage collector's
+// default headroom of 100% would double the memory per meter.
+const largeFleetSize, largeFleetGCPercent = 50_000, 40
 
 // Config holds the parameters of New.
 type Config struct {
@@ -85,6 +90,9 @@ func New(config Config) (*Fleet, error) {
 		n.slots.Store(&map[uint16][]*simulatedMeter{})
 		f.neighborhoods[uint32(n.Number)] = n
 		f.meterCount += n.MeterCount
+	}
+	if f.meterCount >= largeFleetSize {
+		debug.SetGCPercent(largeFleetGCPercent)
 	}
 	const minMetersPerShard = 100
 	for range max(min(runtime.GOMAXPROCS(0), f.meterCount/minMetersPerShard), f.meterCount/maxMetersPerShard+1) {
@@ -211,12 +219,12 @@ func (f *Fleet) StartReadings(clockOffset time.Duration) {
 }
 
 // Close stops the meters, records their unacked readings, and returns the
-// traffic on the meter link. It may be called more than once.
-func (f *Fleet) Close() (traffic record.Usage) {
+// simulator's lag and the bytes on the meter link. It may be called more than once.
+func (f *Fleet) Close() (usage record.Usage) {
 	f.stop()
 	f.running.Wait()
 	for _, s := range f.shards {
-		traffic.Merge(s.traffic)
+		usage.Merge(s.usage)
 	}
-	return traffic
+	return usage
 }

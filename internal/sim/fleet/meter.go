@@ -75,7 +75,9 @@ func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Durati
 		return
 	}
 	m.readings = append(m.readings, openReading{interval: interval, wh: wh})
-	m.shard.events.pushEvent(localCloseTime+f.Scenario.DrawArrival(m.drawIndex, scenarioInterval), func() {
+	arrival := localCloseTime + f.Scenario.DrawArrival(m.drawIndex, scenarioInterval)
+	m.shard.events.pushEvent(arrival, func() {
+		m.shard.usage.SimulatorLagMaxMs = max(m.shard.usage.SimulatorLagMaxMs, (f.readClock() - arrival).Milliseconds())
 		m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
 			return machine.Record(now, meter.Reading{Interval: interval, Wh: wh, Duration: timing.Interval}, output)
 		})

@@ -57,19 +57,19 @@ func (s *shard) countTraffic(datagram []byte) {
 	size := int64(len(datagram))
 	switch header.Type {
 	case wire.TypeReport:
-		s.traffic.ReportBytes += size
+		s.usage.ReportBytes += size
 	case wire.TypeAck:
 		if ack, _ := wire.ParseAck(wire.StripTag(datagram)[wire.HeaderSize:]); ack.Status == wire.StatusOffsetsStored {
-			s.traffic.SetupBytes += size
+			s.usage.SetupBytes += size
 		} else {
-			s.traffic.ReportBytes += size
+			s.usage.ReportBytes += size
 		}
 	case wire.TypeShareRequest, wire.TypeShareResponse, wire.TypePoll:
-		s.traffic.RecoveryBytes += size
+		s.usage.RecoveryBytes += size
 	case wire.TypeProbe, wire.TypeProbeReply:
-		s.traffic.RecoveryBytes += size
-		s.traffic.ProbeBytes += size
+		s.usage.RecoveryBytes += size
+		s.usage.ProbeBytes += size
 	default:
-		s.traffic.SetupBytes += size
+		s.usage.SetupBytes += size
 	}
 }

@@ -25,8 +25,8 @@ func transmitReports(t *testing.T, radio scenario.Radio, count int) (deliveryTim
 		for range count {
 			s.transmitDatagram(&channel, report, func() {})
 		}
-		if s.traffic.ReportBytes != int64(100*count) {
-			t.Errorf("counted %d bytes, expected %d", s.traffic.ReportBytes, 100*count)
+		if s.usage.ReportBytes != int64(100*count) {
+			t.Errorf("counted %d bytes, expected %d", s.usage.ReportBytes, 100*count)
 		}
 		for ; len(s.events) > 0; s.events.popEvent() {
 			deliveryTimes = append(deliveryTimes, s.events.getNextDue())

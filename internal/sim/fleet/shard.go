@@ -46,7 +46,7 @@ type shard struct {
 	output            meter.Output
 	outbox            []ipv4.Message
 	finished          []record.Reading
-	traffic           record.Usage
+	usage             record.Usage
 	isBandwidthCapped bool
 
 	// unstarted meters wait for their turn at key setup.
@@ -200,8 +200,9 @@ func (s *shard) scheduleStart() {
 	const minWindow, transitsPerSetup, setupCPUTime = 16, 12, 2 * time.Millisecond
 	radio := s.fleet.Scenario.Radio
 	period := setupCPUTime * time.Duration(max(1, len(s.fleet.shards)/runtime.GOMAXPROCS(0)))
-	window := minWindow + int((radio.Delay+radio.Jitter/2+
-		time.Duration(radio.Loss*float64(s.fleet.Deployment.Timing.RadioTimeout())))*transitsPerSetup/period)
+	timeout := s.fleet.Deployment.Timing.RadioTimeout()
+	meanTransit, fogDelay := radio.Delay+radio.Jitter/2+time.Duration(radio.Loss*float64(timeout)), timeout/10
+	window := minWindow + int((transitsPerSetup*meanTransit+fogDelay)/period)
 	if s.isStartScheduled || len(s.unstarted) == 0 || s.settingUpCount >= window {
 		return
 	}

@@ -9,6 +9,9 @@ type Usage struct {
 	FogPeakRSSBytes       int64   `json:"fog_peak_rss_bytes"`
 	CenterPeakRSSBytes    int64   `json:"center_peak_rss_bytes"`
 	SimulatorPeakRSSBytes int64   `json:"simulator_peak_rss_bytes"`
+	// SimulatorLagMaxMs is the longest delay of a first attempt behind its
+	// schedule. If it is large, the run offered less load than the scenario states.
+	SimulatorLagMaxMs int64 `json:"simulator_lag_max_ms"`
 	// Byte counts are UDP payload on the meter link, both ways, retries included.
 	ReportBytes   int64 `json:"report_bytes"`
 	RecoveryBytes int64 `json:"recovery_bytes"`
@@ -31,6 +34,7 @@ func (u *Usage) Merge(other Usage) {
 	u.FogPeakRSSBytes = max(u.FogPeakRSSBytes, other.FogPeakRSSBytes)
 	u.CenterPeakRSSBytes = max(u.CenterPeakRSSBytes, other.CenterPeakRSSBytes)
 	u.SimulatorPeakRSSBytes += other.SimulatorPeakRSSBytes
+	u.SimulatorLagMaxMs = max(u.SimulatorLagMaxMs, other.SimulatorLagMaxMs)
 	u.ReportBytes += other.ReportBytes
 	u.RecoveryBytes += other.RecoveryBytes
 	u.SetupBytes += other.SetupBytes
