@@ -13,7 +13,7 @@ import (
 const (
 	// SpareHolderCount is the number of holders beyond the threshold that the
 	// first round asks, so that a few lost datagrams cost no second round trip.
-	SpareHolderCount = 6
+	SpareHolderCount = 12
 	// maxFaultyHolders is the number of wrong responses that never block a total.
 	maxFaultyHolders = 2
 	// undelayedRoundCount is the number of rounds before the backoff grows.
