@@ -133,19 +133,14 @@ func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
 		for range len(s.events) {
 			(<-s.events)(node)
 		}
-		receivedCount, drained := s.socket.receive(node.HandleDatagram)
+		maxDelay := s.socket.receive(node.HandleDatagram)
 		output := node.Step()
 		s.dispatch(ctx, &output)
 
-		// While datagrams keep arriving, the socket is polled: a wake-up costs more
-		// than a report does. Otherwise the next datagram wakes the loop.
 		delay := output.WakeAt - time.Since(start)
-		switch {
-		case !drained:
-			delay = 0
-		case receivedCount > 0 && output.ReceiveDelay > 0:
-			delay = min(delay, output.ReceiveDelay)
-		default:
+		if output.DatagramsCanWait {
+			delay = min(delay, maxDelay)
+		} else {
 			s.socket.watch()
 		}
 		timer.Reset(delay)

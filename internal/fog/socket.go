@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
@@ -16,8 +17,10 @@ import (
 const (
 	socketBufferSize = 8 << 20
 	batchSize        = 64
-	// maxBatchesPerStep keeps a flood from starving timers, peers and the disk.
-	maxBatchesPerStep = 32
+	// maxDatagramsPerStep keeps a flood from starving timers, peers and the disk.
+	maxDatagramsPerStep = 2048
+	// kernelDatagramSize is the buffer space that a datagram takes at most.
+	kernelDatagramSize = 2304
 )
 
 // meterSocket is the meter link. All methods belong to the event loop.
@@ -28,6 +31,11 @@ type meterSocket struct {
 	outgoing []ipv4.Message
 	// isDropped is host.Host.DropDatagram.
 	isDropped func(outbound bool) bool
+
+	// pollCapacity is the number of datagrams that fill a quarter of the buffer.
+	pollCapacity int
+	pollDelay    time.Duration
+	lastReceive  time.Time
 
 	// After watch, readable delivers one value once a datagram is waiting.
 	// watching is true until the event loop has received that value.
@@ -56,6 +64,10 @@ func listenForMeters(address string, isDropped func(outbound bool) bool) (*meter
 		conn: conn, batches: ipv4.NewPacketConn(conn), isDropped: isDropped,
 		watchRequests: make(chan struct{}, 1), readable: make(chan struct{}, 1),
 	}
+	_ = raw.Control(func(descriptor uintptr) {
+		bufferSize, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF)
+		s.pollCapacity = bufferSize / kernelDatagramSize / 4
+	})
 	for range batchSize {
 		// One byte more than the limit reveals an oversized datagram.
 		s.incoming = append(s.incoming, ipv4.Message{Buffers: [][]byte{make([]byte, wire.MaxDatagramSize+1)}})
@@ -85,15 +97,21 @@ func (s *meterSocket) watch() {
 	}
 }
 
-// receive passes the waiting datagrams to handle, without blocking.
-func (s *meterSocket) receive(handle func(netip.AddrPort, []byte)) (receivedCount int, drained bool) {
+// receive passes the waiting datagrams to handle, without blocking. It returns the
+// time in which, at the present rate, pollCapacity datagrams arrive.
+func (s *meterSocket) receive(handle func(netip.AddrPort, []byte)) time.Duration {
 	if s.watching {
-		return 0, true
+		return s.pollDelay
 	}
-	for range maxBatchesPerStep {
+	receivedCount := 0
+	for isFull := true; isFull; {
+		if receivedCount >= maxDatagramsPerStep {
+			s.updatePollDelay(receivedCount)
+			return 0
+		}
 		count, err := s.batches.ReadBatch(s.incoming, unix.MSG_DONTWAIT)
 		if err != nil {
-			return receivedCount, true
+			break
 		}
 		for _, message := range s.incoming[:count] {
 			if source, ok := message.Addr.(*net.UDPAddr); ok && (s.isDropped == nil || !s.isDropped(false)) {
@@ -101,11 +119,19 @@ func (s *meterSocket) receive(handle func(netip.AddrPort, []byte)) (receivedCoun
 				handle(netip.AddrPortFrom(address.Addr().Unmap(), address.Port()), message.Buffers[0][:message.N])
 			}
 		}
-		if receivedCount += count; count < batchSize {
-			return receivedCount, true
-		}
+		receivedCount, isFull = receivedCount+count, count == batchSize
 	}
-	return receivedCount, false
+	return s.updatePollDelay(receivedCount)
+}
+
+// updatePollDelay follows a rising rate at once, and a falling rate gradually.
+func (s *meterSocket) updatePollDelay(receivedCount int) time.Duration {
+	elapsed := min(time.Since(s.lastReceive), time.Second)
+	s.lastReceive, s.pollDelay = time.Now(), min(s.pollDelay+elapsed, time.Second)
+	if receivedCount > s.pollCapacity/2 {
+		s.pollDelay = min(s.pollDelay, elapsed*time.Duration(s.pollCapacity)/time.Duration(receivedCount))
+	}
+	return s.pollDelay
 }
 
 // send drops a datagram that the socket refuses, as the radio might have.

@@ -8,6 +8,7 @@ type disk struct {
 	syncedCount    uint64
 	startedAt      time.Duration
 	writeRequested bool
+	hasJustSynced  bool
 	// appendedSize is the number of bytes appended since the last snapshot, and
 	// snapshotSize is the size of that snapshot.
 	appendedSize int
@@ -59,7 +60,7 @@ func (n *Node) isCompactionDue() bool {
 
 // HandleSynced records that the last Write is durable.
 func (n *Node) HandleSynced() {
-	n.disk.syncedCount = n.disk.issuedCount
+	n.disk.syncedCount, n.disk.hasJustSynced = n.disk.issuedCount, true
 	groups := n.awaitingDisk
 	n.awaitingDisk = make([]*group, 0, len(groups))
 	for _, g := range groups {

@@ -64,7 +64,7 @@ func (g *group) handleAppend(p *peer, message *rpc.Append) {
 	if message.Merged {
 		g.addMarker(message.View)
 	}
-	g.node.scheduleFlush(g.node.tuning.linger)
+	g.node.scheduleFlush()
 	write := g.node.getCoveringWrite()
 	if last := len(f.unconfirmed) - 1; last >= 0 && f.unconfirmed[last].write == write {
 		f.unconfirmed = f.unconfirmed[:last]

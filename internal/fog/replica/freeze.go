@@ -37,6 +37,8 @@ func (l *leader) settleIntervals() {
 		reportCount := c.included.Count()
 		if meetsFloor := reportCount >= c.requiredCount; meetsFloor && (c.sealed || c.isComplete(l.node, reportCount)) || !meetsFloor && l.isAbandoned(c) {
 			l.proposeFreeze(c)
+		} else if c.enrolledCount-reportCount <= unbatchedReportCount || l.node.getAge(c.interval) >= l.node.timing.Cutoff {
+			l.node.activity.awaitsDatagram = true
 		}
 	}
 }

@@ -53,6 +53,8 @@ func (g *group) findPath(meter meterID) (p path, found bool) {
 // to datagram.
 func (n *Node) HandleDatagram(source netip.AddrPort, datagram []byte) {
 	n.stats.Datagrams[n.routeDatagram(source, datagram)]++
+	n.batching.hasTraffic = true
+	n.scheduleFlush()
 }
 
 func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition {
@@ -148,6 +150,9 @@ func (g *group) relayUplink(from path, header wire.Header, untagged []byte) Disp
 	}
 	encoded := from.encode()
 	g.send(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Uplink{Uplink: &rpc.Relay{Address: encoded[:], Datagram: slices.Clone(untagged)}}})
+	if header.Type == wire.TypeShareResponse {
+		p.expedite()
+	}
 	return Relayed
 }
 
@@ -172,7 +177,9 @@ func (l *leader) handleRelayedUplink(p *peer, relay *rpc.Relay) {
 func (g *group) handleDownlink(relay *rpc.Relay) {
 	g.election.relayedAt = never
 	if to, header, body, ok := g.parseRelay(relay); ok && (header.Type == wire.TypeAck || header.Type == wire.TypeShareRequest) {
-		to.gateway = g.node.Node
+		if to.gateway = g.node.Node; header.Type == wire.TypeShareRequest {
+			g.node.batching.relaysSharesUntil = g.node.now + g.node.timing.RadioTimeout()
+		}
 		g.sendToMeter(meterID{epoch: header.Epoch, slot: header.Slot}, to, header.Type, body)
 	}
 }
@@ -187,6 +194,9 @@ func (g *group) sendToMeter(meter meterID, to path, datagramType wire.Type, body
 			encoded := to.encode()
 			relay := &rpc.Relay{Address: encoded[:], Datagram: append(wire.AppendHeader(nil, header), body...)}
 			g.send(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Downlink{Downlink: relay}})
+			if datagramType == wire.TypeShareRequest {
+				p.expedite()
+			}
 			return
 		}
 	}

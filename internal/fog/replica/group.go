@@ -157,7 +157,7 @@ func (g *group) addMarker(view uint64) {
 		return marker < g.state.View.GetNumber() && marker != g.state.LastActiveView.GetNumber() &&
 			!slices.ContainsFunc(g.state.Doubts, func(doubt *rpc.Doubt) bool { return doubt.View.GetNumber() == marker })
 	})
-	g.node.scheduleFlush(0)
+	g.node.batching.flushAt = g.node.now
 }
 
 func (g *group) isViewActive() bool {
@@ -190,10 +190,18 @@ func (g *group) hasMajority(isCounted func(node uint32) bool) bool {
 	return 2*count > len(g.state.Replicas)
 }
 
+// send queues message for p. What only an ack waits for is sent with the next cycle.
 func (g *group) send(p *peer, message *rpc.GroupMessage) {
-	if p.isReachable() {
-		message.Neighborhood = g.neighborhood
-		p.outbox = append(p.outbox, message)
+	if !p.isReachable() {
+		return
+	}
+	message.Neighborhood = g.neighborhood
+	p.outbox = append(p.outbox, message)
+	switch message.Kind.(type) {
+	case *rpc.GroupMessage_Sync, *rpc.GroupMessage_SyncReply, *rpc.GroupMessage_Reject:
+		p.expedite()
+	case *rpc.GroupMessage_Downlink:
+		g.node.scheduleFlush()
 	}
 }
 

@@ -211,6 +211,7 @@ func (l *leader) merge() {
 		}
 		s.catchUpSequence, s.catchUpPosition = s.sequence, l.position
 		s.reply = &rpc.SyncReply{}
+		s.peer.expedite()
 	}
 }
 
@@ -258,7 +259,7 @@ func (l *leader) storeRecord(record store.Record) (isNew bool, err error) {
 func (l *leader) beginBatch() {
 	if len(l.batch) == 0 {
 		l.node.unflushed = append(l.node.unflushed, l.group)
-		l.node.scheduleFlush(l.node.tuning.linger)
+		l.node.scheduleFlush()
 	}
 }
 

@@ -55,9 +55,9 @@ type Output struct {
 	Write *store.Write
 	// WakeAt is the monotonic time of the next Step, if nothing arrives sooner.
 	WakeAt time.Duration
-	// ReceiveDelay is the time for which arriving datagrams may be left in the
-	// socket, to be handled as one batch.
-	ReceiveDelay time.Duration
+	// DatagramsCanWait means that datagrams may be left in the socket until WakeAt,
+	// to be handled as one batch.
+	DatagramsCanWait bool
 }
 
 // Node is the state of one fog node. It is not safe for concurrent use.
@@ -75,7 +75,6 @@ type Node struct {
 	openInterval uint32
 	lastTick     time.Duration
 	tickAt       time.Duration
-	flushAt      time.Duration
 
 	// incarnation is 0 until the center has registered the node.
 	incarnation       uint64
@@ -88,9 +87,10 @@ type Node struct {
 	unflushed    []*group
 	awaitingDisk []*group
 
-	center centerClient
-	disk   disk
-	link   linkMonitor
+	batching batching
+	center   centerClient
+	disk     disk
+	link     linkMonitor
 	// activity is recomputed by every tick.
 	activity activity
 	// datagramBuffer is the unused end of the array behind output.Datagrams.
@@ -103,7 +103,8 @@ type activity struct {
 	busy bool
 	// belowFloor means that a closed interval has too few reports to publish.
 	belowFloor bool
-	recovering bool
+	// awaitsDatagram means that the next datagram may complete a total.
+	awaitsDatagram bool
 }
 
 // New returns an unregistered node. All of state must be durable.
@@ -113,7 +114,7 @@ func New(config Config, state *store.State) *Node {
 	}
 	timing := config.Deployment.Timing
 	return &Node{
-		Config: config, timing: timing, tuning: newTuning(timing), state: state, flushAt: never,
+		Config: config, timing: timing, tuning: newTuning(timing), state: state, batching: batching{flushAt: never},
 		disk: disk{snapshotSize: state.Size()},
 	}
 }
@@ -145,27 +146,26 @@ func (n *Node) discountSuspension(duration time.Duration) {
 
 // Step runs everything that is due, and returns the resulting work.
 func (n *Node) Step() Output {
-	if n.now >= n.tickAt {
+	// A tick that is nearly due shares the wake-up of a flush.
+	if n.now >= n.tickAt || n.isFlushDue() && n.now-n.lastTick > n.tuning.heartbeat/2 {
 		n.tick()
 	}
-	for index := 0; index < len(n.dirtyGroups); index++ {
-		n.dirtyGroups[index].dirty = false
-		n.dirtyGroups[index].advance(0)
+	for _, g := range n.dirtyGroups {
+		g.dirty = false
+		g.advance(0)
 	}
 	n.dirtyGroups = n.dirtyGroups[:0]
-	if n.now >= n.flushAt || n.state.ChangeSize() >= flushSize {
+	if n.isFlushDue() {
 		n.flush()
 	}
 	n.emitWrite()
-	wakeAt := min(n.emitExchanges(), n.emitEnvelopes(), n.tickAt, n.flushAt)
+	wakeAt := min(n.emitExchanges(), n.emitEnvelopes(), n.tickAt, n.batching.flushAt)
 	if n.deriveLinkKeys() {
 		wakeAt = n.now
 	}
 	output := n.output
 	output.WakeAt = wakeAt
-	if !n.activity.recovering {
-		output.ReceiveDelay = n.tuning.receiveDelay
-	}
+	output.DatagramsCanWait = n.canDatagramsWait()
 	n.output = Output{WakeAt: wakeAt}
 	return output
 }
@@ -195,17 +195,4 @@ func (n *Node) isDue(at time.Duration) bool {
 		n.scheduleTick(at)
 	}
 	return n.now >= at
-}
-
-func (n *Node) scheduleFlush(delay time.Duration) { n.flushAt = min(n.flushAt, n.now+delay) }
-
-// flush sends the records that were batched to the followers and to the disk.
-func (n *Node) flush() {
-	for _, g := range n.unflushed {
-		if g.leader != nil {
-			g.leader.replicateBatch()
-		}
-	}
-	n.unflushed, n.flushAt = n.unflushed[:0], never
-	n.disk.writeRequested = true
 }

@@ -28,6 +28,9 @@ type peer struct {
 
 func (p *peer) getIncarnation() uint64 { return p.heartbeat.GetIncarnation() }
 
+// expedite makes the next Step send an envelope to the peer.
+func (p *peer) expedite() { p.sendAt = 0 }
+
 // isReachable is false for a nil peer.
 func (p *peer) isReachable() bool { return p != nil && p.reachable }
 
@@ -54,7 +57,7 @@ func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 		n.setReachable(p, false)
 		p.joinAt, p.failureCount, p.sendAt = 0, 0, 0
 	} else if n.now >= p.expiresAt {
-		p.sendAt = 0
+		p.expedite()
 	}
 	if !slices.Equal(envelope.Reachable, p.heartbeat.GetReachable()) || envelope.CenterUnreachable != p.heartbeat.GetCenterUnreachable() {
 		n.scheduleTick(n.now)
@@ -122,7 +125,7 @@ func (n *Node) delayJoin(p *peer) {
 // announceStatus makes the next Step send a heartbeat to every peer.
 func (n *Node) announceStatus() {
 	for _, p := range n.peers {
-		p.sendAt = 0
+		p.expedite()
 	}
 }
 
@@ -133,10 +136,16 @@ func (n *Node) emitEnvelopes() time.Duration {
 	if n.activity.busy {
 		period = n.tuning.heartbeat
 	}
-	nextAt := never
+	// A heartbeat that is nearly due shares this wake-up.
+	nextAt, dueBefore, cycleEnded := never, n.now+period/10, n.endCycle()
+	if cycleEnded {
+		dueBefore += n.tuning.linger
+	} else if n.batching.flushAt == never && !n.batching.awaitsEnvelopes {
+		dueBefore += period / 3
+	}
 	for _, p := range n.peers {
-		// A heartbeat that is nearly due shares this wake-up.
-		for len(p.outbox) > 0 || p.sendAt < n.now+period/2 || p.sendAt > n.now+period {
+		isDue := p.sendAt < dueBefore || p.sendAt > n.now+period || cycleEnded && len(p.outbox) > 0
+		for ; isDue; isDue = len(p.outbox) > 0 {
 			envelope := n.newHeartbeat(p, period)
 			count := 0
 			for size := 0; count < len(p.outbox) && size < maxEnvelopeSize; count++ {

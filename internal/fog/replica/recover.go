@@ -76,7 +76,7 @@ func (l *leader) advanceRecoveries() {
 				continue
 			}
 		}
-		n.activity.recovering = true
+		n.activity.awaitsDatagram = true
 		if attempt := r.NextAttempt(n.getAge(r.frozen.Interval) >= n.timing.WithholdDelay()); attempt != nil {
 			l.submitAttempt(r, attempt)
 			continue

@@ -34,6 +34,9 @@ const (
 	maxFrozenLookups  = 16
 	maxCachedOutcomes = 128
 
+	// unbatchedReportCount is the number of last reports of an interval that are
+	// handled as they arrive, so that batching does not delay the seal.
+	unbatchedReportCount = 8
 	// linkKeyBatchSize is the number of key agreements between two Steps.
 	linkKeyBatchSize = 64
 	// escalatedProbeCount is the number of meters probed after an unanswered probe.
@@ -56,10 +59,9 @@ type tuning struct {
 	progressTimeout time.Duration
 	// linger is the time for which records are batched. It delays acks, and never
 	// a total: a freeze does not wait for replication.
-	linger       time.Duration
-	receiveDelay time.Duration
-	centerPoll   time.Duration
-	centerRetry  time.Duration
+	linger      time.Duration
+	centerPoll  time.Duration
+	centerRetry time.Duration
 }
 
 // GetFailureTimeout returns the silence after which a node counts as failed.
@@ -69,7 +71,7 @@ func GetFailureTimeout(timing deployment.Timing) time.Duration {
 
 func newTuning(timing deployment.Timing) tuning {
 	failureTimeout := GetFailureTimeout(timing)
-	heartbeat := min(failureTimeout/4, timing.Cutoff/20)
+	heartbeat := min(failureTimeout/3, timing.Cutoff/20)
 	return tuning{
 		failureTimeout:  failureTimeout,
 		heartbeat:       heartbeat,
@@ -77,8 +79,7 @@ func newTuning(timing deployment.Timing) tuning {
 		idleTick:        max(heartbeat, timing.Interval/900),
 		stallTimeout:    2 * failureTimeout,
 		progressTimeout: max(timing.Cutoff/3, 3*failureTimeout),
-		linger:          timing.Cutoff / 200,
-		receiveDelay:    timing.Cutoff / 1000,
+		linger:          min(timing.Cutoff/180, heartbeat*3/4),
 		centerPoll:      max(timing.Interval/30, heartbeat),
 		centerRetry:     failureTimeout / 16,
 	}
