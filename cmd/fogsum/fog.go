@@ -21,6 +21,7 @@ func init() {
 			if err != nil {
 				return err
 			}
+			fog.TuneRuntime()
 			return fog.Run(command.Context(), fogConfig, host.System(), slog.Default())
 		},
 	}

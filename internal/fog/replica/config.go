@@ -36,6 +36,8 @@ type epoch struct {
 	derivedCount int
 }
 
+func (c *neighborhoodConfig) getLatestEpoch() *epoch { return c.epochs[len(c.epochs)-1] }
+
 // findEpoch returns the epoch with the given number, or nil.
 func (c *neighborhoodConfig) findEpoch(number uint16) *epoch {
 	for _, e := range c.epochs {
@@ -92,6 +94,7 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 		}
 	}
 	g.config = config
+	g.records.Reserve(len(config.getLatestEpoch().roster.Members))
 	g.node.link.keysPending = true
 	for _, c := range g.collections {
 		c.setEpoch(config.findEpochInForce(c.interval))

@@ -66,6 +66,11 @@ func (g *group) monitorLeader() {
 	if g.state.View == nil && n.Node != g.state.Replicas[0] {
 		delay += n.tuning.stallTimeout
 	}
+	// When a whole group restarts, a view without the slowest replica would be in doubt.
+	isAbsent := func(node uint32) bool { return node != n.Node && !n.findPeer(node).isReachable() }
+	if !slices.ContainsFunc(g.participants, g.isUpToDate) && slices.ContainsFunc(g.participants, isAbsent) {
+		delay += n.tuning.stallTimeout
+	}
 	if n.isDue(e.suspectedAt + delay) {
 		g.proposeTakeover()
 	}

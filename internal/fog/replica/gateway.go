@@ -103,7 +103,7 @@ func (g *group) serveRoster(source netip.AddrPort, header wire.Header, body []by
 	member := &e.roster.Members[slot]
 	// A meter that leaves without a next neighborhood erases its key, so it must
 	// not get an answer before the center has said whether it has one.
-	isLeaving := member.Until != 0 || e != g.config.epochs[len(g.config.epochs)-1]
+	isLeaving := member.Until != 0 || e != g.config.getLatestEpoch()
 	if isLeaving && !g.config.located[member.Key] {
 		locate := &rpc.LocateMeter{MeterKey: slices.Clone(member.Key[:])}
 		g.request(operationKey{kind: operationLocateMeter, interval: uint32(slot)}, &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: locate}})

@@ -130,7 +130,7 @@ func (l *leader) acceptRecord(key store.TableKey, ack pendingAck, value []byte) 
 // getAckLimit returns the capacity of a queue of acks. A meter whose ack does not
 // fit sends its report again.
 func (l *leader) getAckLimit() int {
-	return 64 + 2*len(l.config.epochs[len(l.config.epochs)-1].roster.Members)
+	return 64 + 2*len(l.config.getLatestEpoch().roster.Members)
 }
 
 // releaseAcks sends the acks whose records every member has fsynced.

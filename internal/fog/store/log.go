@@ -63,7 +63,12 @@ func (l *Log) load() (*State, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	content, err := io.ReadAll(file)
+	info, err := file.Stat()
+	var content []byte
+	if err == nil {
+		content = make([]byte, info.Size())
+		_, err = io.ReadFull(file, content)
+	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}

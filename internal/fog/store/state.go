@@ -37,6 +37,8 @@ type Group struct {
 	neighborhood uint32
 	tables       map[TableKey]*Table
 	markers      []uint64
+	// slotCount is the number of slots for which a new table has capacity.
+	slotCount int
 }
 
 // Group returns the records of neighborhood, which may be none.
@@ -141,6 +143,9 @@ func (g *Group) appendMarkers(dst []byte) []byte {
 	return g.appendEntry(dst, record)
 }
 
+// Reserve sizes new tables for slotCount slots, which saves growing them.
+func (g *Group) Reserve(slotCount int) { g.slotCount = slotCount }
+
 // Table returns the table with key, or nil.
 func (g *Group) Table(key TableKey) *Table { return g.tables[key] }
 
@@ -152,7 +157,7 @@ func (g *Group) TableKeys() []TableKey {
 func (g *Group) insert(record Record) (changed bool, err error) {
 	table := g.tables[record.TableKey]
 	if table == nil {
-		table = &Table{valueSize: len(record.Value)}
+		table = &Table{valueSize: len(record.Value), values: make([]byte, 0, g.slotCount*len(record.Value))}
 		g.tables[record.TableKey] = table
 	}
 	previousCount := table.count

@@ -166,6 +166,7 @@ func runNode(ctx context.Context, parameters Parameters, h host.Host, logger *sl
 			return err
 		}
 		replaceHosts(parameters.ListenHost, &c.MeterListen, &c.RPCListen, &c.MetricsListen)
+		fog.TuneRuntime()
 		return fog.Run(ctx, c, h, logger)
 	}
 	c, err := config.LoadCenter(parameters.ConfigPath)
