@@ -97,7 +97,7 @@ func newRosterRenewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "renew", Short: "Propose the next roster wherever one nears expiry or its committee is thin", Args: cobra.NoArgs}
 	dayCount := command.Flags().Uint16("within-days", 60, "renew the rosters that expire within this many `days`")
 	addPlanner(command, func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
-		ids, err := enrollment.ListThinCommittees(call.Context(), call.client)
+		ids, err := enrollment.ListThinCommittees(call.Context(), call.client, fleet)
 		if err != nil {
 			return nil, err
 		}

@@ -46,6 +46,8 @@ func (c *change) buildRoster(proposal *rpc.RosterProposal, random io.Reader) (*r
 		for _, member := range c.removed {
 			amendment.Remove = append(amendment.Remove, member.ID)
 		}
+		// A retired holder may keep its key, and so counts as colluding. A committee
+		// is thin long before their number reaches the collusion bound: at 7, not 22.
 		next, err := c.previous.Amend(amendment)
 		if err != nil || !next.IsCommitteeThin(next.CountRemainingHolders()) {
 			return next, err

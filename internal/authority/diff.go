@@ -16,7 +16,7 @@ func (r *Review) WriteDiff(output io.Writer, listsMeters bool) error {
 	writer := bufio.NewWriter(output)
 	for _, c := range r.changes {
 		next := c.next
-		kind := fmt.Sprintf("amends epoch %d", next.Epoch)
+		kind := fmt.Sprintf("amends epoch %d (%d of %d share holders remain)", next.Epoch, next.CountRemainingHolders(), next.CommitteeSize)
 		if c.epochReason != "" {
 			kind = fmt.Sprintf("starts epoch %d (%s)", next.Epoch, c.epochReason)
 		}

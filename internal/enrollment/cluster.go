@@ -88,12 +88,18 @@ func CheckLead(timing deployment.Timing, effectiveInterval uint32, now time.Time
 }
 
 // ListThinCommittees returns the IDs of the neighborhoods whose committee the
-// center reports as thin, because its holders are retired or silent.
-func ListThinCommittees(ctx context.Context, client *admin.Client) (ids []string, err error) {
+// center reports as thin, except where a new one would have the same holders.
+func ListThinCommittees(ctx context.Context, client *admin.Client, fleet *Fleet) (ids []string, err error) {
 	status, err := client.FetchStatus(ctx, math.MaxUint32)
+	isThin := map[string]bool{}
 	for _, finding := range status.GetFindings() {
 		if finding.Kind == "thin_committee" {
-			ids = append(ids, finding.NeighborhoodId)
+			isThin[finding.NeighborhoodId] = true
+		}
+	}
+	for _, r := range fleet.Rosters {
+		if isThin[r.NeighborhoodID] && r.CountRemainingHolders() < r.MemberCount {
+			ids = append(ids, r.NeighborhoodID)
 		}
 	}
 	return ids, err

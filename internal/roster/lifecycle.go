@@ -34,8 +34,9 @@ func (r *Roster) CountRemainingHolders() (count int) {
 	return count
 }
 
-// IsCommitteeThin reports whether holderCount working holders leave less than
-// two thirds of the committee's margin over the threshold: 56 or fewer of 64.
+// IsCommitteeThin reports whether, with holderCount working holders, a third of
+// the committee's margin over the threshold is gone: at 57 or fewer of 64.
 func (h *Header) IsCommitteeThin(holderCount int) bool {
-	return 3*(holderCount-h.Threshold) < 2*(h.CommitteeSize-h.Threshold)
+	lostCount := h.CommitteeSize - holderCount
+	return lostCount > 0 && 3*lostCount >= h.CommitteeSize-h.Threshold
 }

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 )
 
@@ -27,6 +28,13 @@ const (
 	// MaxRowSize bounds the length in bytes of a row.
 	MaxRowSize = 64 << 10
 )
+
+var carriageReturnMapper = runes.Map(func(character rune) rune {
+	if character == '\r' {
+		return '\n'
+	}
+	return character
+})
 
 // Column describes a column. Headers match Name and Aliases regardless of
 // letter case, spaces and punctuation. Other columns of a file are ignored.
@@ -74,13 +82,18 @@ func Read(name string, input io.Reader, columns []Column, visit func(Row) error)
 		return describeReadError(name, 1+bytes.Count(sample, []byte("\n")), err)
 	}
 	file := &source{name: name, sample: bytes.Clone(sample), decimalMarks: map[string]rune{}, dateOrders: map[string]dateOrder{}}
+	var lines io.Reader = text
+	if !bytes.Contains(sample, []byte("\n")) {
+		// Excel's "CSV (Macintosh)" ends each row with a carriage return alone.
+		file.sample, lines = carriageReturnMapper.Bytes(sample), transform.NewReader(text, carriageReturnMapper)
+	}
 	if err == nil {
-		file.sample = file.sample[:bytes.LastIndexByte(sample, '\n')+1] // Omit the partial row.
+		file.sample = file.sample[:bytes.LastIndexByte(file.sample, '\n')+1] // Omit the partial row.
 	}
 	if file.header, err = findHeader(file.sample, columns); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	return file.readRows(text, visit)
+	return file.readRows(lines, visit)
 }
 
 func (s *source) readRows(text io.Reader, visit func(Row) error) error {

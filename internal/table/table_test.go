@@ -49,6 +49,7 @@ func TestLayouts(t *testing.T) {
 		"\ufeffMeter ID;VALUE;;\r\n007;x;;\r\n;;;\r\n\r\nMüller;y;;\r\n",
 		"sep=|\n12\" export\n\nmeter\nvalue|other|meter\nx|1|007\ny|2|Müller\n",
 		"\"meter\", \"value\"\n 007 , \"x\"\nmeter,value\nMüller\u00a0,y\n",
+		"meter,value\r007,x\rMüller,y\r",
 		utf16,
 	} {
 		checkFiles(t, parse, map[string]string{text: expected})

@@ -1,0 +1,32 @@
+# promtool test rules alerts_test.yml
+# The cluster is healthy for two hours. Then everything fails, and the leader last.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'fogsum_center_is_leader{instance="leader"}', values: 1x200 0x20}
+      - {series: 'fogsum_center_is_leader{instance="follower"}', values: 0x220}
+      - {series: 'fogsum_center_findings{instance="follower",kind="overdue"}', values: 9x220}
+      - {series: 'fogsum_center_findings{instance="leader",kind="overdue"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="no_active_view"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="in_doubt"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="no_roster"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="degraded_group"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="near_dropout_limit"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="roster_expiring"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="thin_committee"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="faulty_holders"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="restore_hold"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_outcomes_total{instance="leader",status="withheld"}', values: 7x120 8+1x100}
+      - {series: 'up{job="fogsum"}', values: 1x120 0x100}
+      - {series: 'fogsum_center_ready', values: 1x120 0x100}
+      - {series: 'fogsum_fog_center_unreachable', values: 0x120 1x100}
+      - {series: 'fogsum_fog_disk_stalled', values: 0x120 1x100}
+      - {series: 'fogsum_fog_meter_link_down', values: 0x120 1x100}
+      - {series: 'process_start_time_seconds{job="fogsum"}', values: 0x100 1x19 2+1x100}
+      - {series: 'fogsum_certificate_expiry_timestamp_seconds', values: 5192000x220}
+    promql_expr_test:
+      - {eval_time: 119m, expr: ALERTS, exp_samples: []}
+      # Every rule but FogsumCenterHasNoLeader.
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 18}]}
+      - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
