@@ -1,7 +1,9 @@
 package meter_test
 
 import (
+	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -130,5 +132,28 @@ func BenchmarkInterval(b *testing.B) {
 			b.ReportMetric(float64(reportTime.Microseconds())/float64(b.N), "µs/report")
 			b.ReportMetric(float64(answerTime.Microseconds())/float64(b.N), "µs/answer")
 		})
+	}
+}
+
+// BenchmarkHolderSetup reports the virtual time that the slowest of 16 holders
+// needs for key setup, with 0.2 to 1 s of delay each way.
+func BenchmarkHolderSetup(b *testing.B) {
+	for _, meterCount := range []int{500, 2000, 8000} {
+		for _, loss := range []float64{0.02, 0.15} {
+			b.Run(fmt.Sprintf("meters=%d/loss=%v", meterCount, loss), func(b *testing.B) {
+				for b.Loop() {
+					n := newNetwork(b)
+					n.loss = loss
+					slots := n.addGroup(scheme.ElGamal, n.addDevices(meterCount)).getLatestRoster().Committee[:16]
+					for _, slot := range slots {
+						n.devices[slot].startMeter()
+					}
+					for slices.ContainsFunc(slots, func(slot int) bool { return !n.devices[slot].IsSetUp() }) {
+						n.runFor(time.Second)
+					}
+					b.ReportMetric(n.elapsed.Seconds(), "virtual-s")
+				}
+			})
+		}
 	}
 }

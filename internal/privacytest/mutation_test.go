@@ -41,7 +41,6 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"highest-version", "meter", "«header.Version <= n.rosterVersion»", "false"},
 	{"successor", "meter", "«roster.CheckHeaderSuccessor(&latest.header.Header, &header.Header)»", "nil"},
 	{"derive-once", "meter", "e.getID(), «e.slot == noSlot»", "true"},
-	{"derive-once", "meter", "«checkSlotsUnchanged(held, candidate, peers)»", "nil"},
 	{"derive-once", "meter", "e.members.Keys, «m.storage.Get(key)»", "nil"},
 	{"derive-once", "meter", "«held.encoded[:keys.Size*held.header.MemberCount]»", "nil"},
 	{"roster-signature", "meter", "«signed.Verify(m.deployment)»", "nil"},

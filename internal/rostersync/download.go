@@ -2,6 +2,7 @@ package rostersync
 
 import (
 	"fmt"
+	"slices"
 
 	"fogsum.example/fogsum/internal/keys"
 	"fogsum.example/fogsum/internal/slotset"
@@ -10,7 +11,18 @@ import (
 // maxWindow is the largest number of requests in flight. The window opens by one
 // with each reply and closes to one after a timeout, so an unreachable or
 // congested fog node costs one small datagram per retry.
-const maxWindow = 4
+const maxWindow = 8
+
+// lossThreshold is the number of replies that may overtake a request before it
+// counts as lost. Other replies keep restarting the caller's timer, so without
+// this each loss would occupy the window until the end of the section.
+const lossThreshold = 5 * maxWindow / 2
+
+type request struct {
+	chunk int
+	// receivedCount is that of the download when the request was sent.
+	receivedCount int
+}
 
 // Download reassembles one section. The caller owns the retry timer.
 type Download struct {
@@ -24,7 +36,8 @@ type Download struct {
 	received slotset.Set
 
 	chunkCount, receivedCount, nextChunk int
-	window, inFlightCount                int
+	window                               int
+	inFlight                             []request // oldest first
 }
 
 // NewDownload starts the download of a section, of which the caller already
@@ -38,22 +51,25 @@ func (d *Download) Section() Section { return d.section }
 
 // HasRequest reports whether AppendRequest may be called.
 func (d *Download) HasRequest() bool {
-	for d.received.Contains(d.nextChunk) {
+	for d.received.Contains(d.nextChunk) || d.findRequest(d.nextChunk) >= 0 {
 		d.nextChunk++
 	}
-	return d.nextChunk < d.chunkCount && d.inFlightCount < d.window
+	return d.nextChunk < d.chunkCount && len(d.inFlight) < d.window
+}
+
+func (d *Download) findRequest(chunk int) int {
+	return slices.IndexFunc(d.inFlight, func(r request) bool { return r.chunk == chunk })
 }
 
 // AppendRequest appends the body of the request for the next missing chunk.
 func (d *Download) AppendRequest(dst []byte, meter keys.Public) []byte {
 	address := chunkAddress{section: d.section, id: d.id, offset: uint32(d.prefixSize + d.nextChunk*ChunkSize)}
-	d.nextChunk++
-	d.inFlightCount++
+	d.inFlight = append(d.inFlight, request{chunk: d.nextChunk, receivedCount: d.receivedCount})
 	return address.append(append(dst, meter[:]...))
 }
 
 // HandleTimeout treats the requests in flight as lost.
-func (d *Download) HandleTimeout() { d.nextChunk, d.inFlightCount, d.window = 0, 0, 1 }
+func (d *Download) HandleTimeout() { d.nextChunk, d.inFlight, d.window = 0, nil, 1 }
 
 // HandleReply stores the chunk in a reply body, and reports whether it was new.
 // Duplicates and replies to other downloads are not errors.
@@ -78,8 +94,18 @@ func (d *Download) HandleReply(body []byte) (isNew bool, err error) {
 	copy(d.data[min(int(address.offset), sectionSize):], chunk)
 	d.received.Add(index)
 	d.receivedCount++
-	d.inFlightCount, d.window = max(d.inFlightCount-1, 0), min(d.window+1, maxWindow)
+	d.advanceWindow(index)
 	return true, nil
+}
+
+func (d *Download) advanceWindow(receivedChunk int) {
+	d.window = min(d.window+1, maxWindow)
+	if index := d.findRequest(receivedChunk); index >= 0 {
+		d.inFlight = slices.Delete(d.inFlight, index, index+1)
+	}
+	for len(d.inFlight) > 0 && d.receivedCount-d.inFlight[0].receivedCount > lossThreshold {
+		d.nextChunk, d.inFlight = min(d.nextChunk, d.inFlight[0].chunk), d.inFlight[1:]
+	}
 }
 
 // GetResult returns the section once every chunk has arrived. It is empty if
