@@ -8,6 +8,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +25,10 @@ import (
 	"fogsum.example/fogsum/internal/telemetry"
 	"fogsum.example/fogsum/internal/transport"
 )
+
+// gcPercent replaces Go's default of 100, because most of the heap is long-lived
+// rosters and keys. See journal/ledger-layout.md for its gain and cost.
+const gcPercent = 50
 
 func newConsensusConfig(c *config.Center, h host.Host, logger *slog.Logger) consensus.Config {
 	return consensus.Config{Node: c.Node, Directory: c.DataDirectory, Peers: c.Peers, TLS: c.TLS, Host: h, Logger: logger}
@@ -56,6 +62,9 @@ func BackUpOffline(c *config.Center, h host.Host, output io.Writer) error {
 
 // Run serves until ctx is done, and then returns nil, or until a part of the node fails.
 func Run(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	return runService(ctx, c, h, logger, newService(c))
 }
 
