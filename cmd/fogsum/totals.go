@@ -32,8 +32,8 @@ func newTotalsCommand() *cobra.Command {
 		Long: `Query or export the totals of a running cluster: by default, the latest closed
 interval of every neighborhood. --period or --group-by sums the published totals,
 and lists what each sum lacks.`,
-		Example: `  fogsum totals --config operator.yaml
-  fogsum totals --config operator.yaml --from 2027-01-01 --to 2027-02-01 --output january.parquet
+		Example: `  fogsum totals --config operator-0/config.yaml
+  fogsum totals --config operator-0/config.yaml --from 2027-01-01 --to 2027-02-01 --output january.parquet
   fogsum totals --url https://center-0:8443 --ca ca.pem --group-by feeder --period day --time-zone Europe/Zurich`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.exportTotals(command) },
@@ -76,10 +76,15 @@ func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
 	if query.Included {
 		defaultFormat, permissions = "jsonl", 0o600 // The lists show which homes are dark.
 	}
-	format := cmp.Or(f.format, export.InferFormatName(f.outputPath), defaultFormat)
-	write := func(output io.Writer) error { return exportRows(command.Context(), query, format, output) }
+	format := cmp.Or(f.format, export.InferFormatName(f.outputPath))
+	write := func(output io.Writer) error {
+		return exportRows(command.Context(), query, cmp.Or(format, defaultFormat), output)
+	}
 	if f.outputPath == "" || f.outputPath == "-" {
 		return write(command.OutOrStdout())
+	}
+	if format == "" {
+		return fmt.Errorf("--output is %s, whose extension names no format: pass --format with one of %s", f.outputPath, strings.Join(export.ListFormatNames(), ", "))
 	}
 	return writeExportFile(f.outputPath, permissions, write)
 }

@@ -2,6 +2,7 @@ package export
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -60,8 +61,15 @@ var rollupColumns = []column[client.Rollup]{
 	{"pending_count", cellNumber, false, func(b []byte, r *client.Rollup) []byte { return appendInteger(b, &r.PendingCount) }},
 	{"included_count", cellNumber, false, func(b []byte, r *client.Rollup) []byte { return appendInteger(b, &r.IncludedCount) }},
 	{"enrolled_count", cellNumber, false, func(b []byte, r *client.Rollup) []byte { return appendInteger(b, &r.EnrolledCount) }},
-	{"missing", cellText, false, appendGaps},
+	{"missing", cellText, true, func(b []byte, r *client.Rollup) []byte { return appendGaps(b, r.Missing, len(r.Missing)) }},
 }
+
+// maxGapsInTable keeps a row of the table short. The other formats list every gap.
+const maxGapsInTable = 2
+
+var rollupTableColumns = slices.Concat(rollupColumns, []column[client.Rollup]{
+	{"missing", cellText, false, func(b []byte, r *client.Rollup) []byte { return appendGaps(b, r.Missing, maxGapsInTable) }},
+})
 
 func appendInteger[Integer int | int64 | uint32](dst []byte, value *Integer) []byte {
 	if value == nil {
@@ -77,10 +85,13 @@ func appendTime(dst []byte, instant time.Time) []byte {
 	return instant.AppendFormat(dst, time.RFC3339Nano)
 }
 
-func appendGaps(dst []byte, rollup *client.Rollup) []byte {
-	for index, gap := range rollup.Missing {
+func appendGaps(dst []byte, gaps []client.Gap, limit int) []byte {
+	for index, gap := range gaps {
 		if index > 0 {
 			dst = append(dst, "; "...)
+		}
+		if index == limit {
+			return fmt.Appendf(dst, "and %d more", len(gaps)-limit)
 		}
 		dst = fmt.Appendf(dst, "%s %s/%s %s (%s)", gap.Neighborhood, appendTime(nil, gap.Start), appendTime(nil, gap.End), gap.Status, gap.Reason)
 	}

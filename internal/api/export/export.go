@@ -39,7 +39,7 @@ var formats = []Format{
 	{
 		Name: "table", Extension: ".txt", ContentType: "text/plain; charset=utf-8",
 		NewTotalWriter:  func(w io.Writer, _ []byte) Writer[client.Total] { return newTableWriter(w, totalColumns) },
-		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] { return newTableWriter(w, rollupColumns) },
+		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] { return newTableWriter(w, rollupTableColumns) },
 	},
 	{
 		Name: "csv", Extension: ".csv", ContentType: "text/csv; charset=utf-8",

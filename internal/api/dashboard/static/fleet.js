@@ -2,12 +2,12 @@
 
 import { listLatencies } from "./distributions.js";
 import { createElement, getElement, linkGroup, renderCellGrid, updateChildren } from "./dom.js";
-import { formatCount, formatDuration, formatPercent, formatPower } from "./format.js";
+import { formatCount, formatDuration, formatLoad, formatPercent } from "./format.js";
 import {
   classifyTotal,
   computeDropoutPercent,
+  computeLoad,
   computePercent,
-  computePower,
   DROPOUT_LIMIT_PERCENT,
   describeTotal,
   NEAR_LIMIT_PERCENT,
@@ -43,7 +43,7 @@ export function renderSummary(info, totals) {
   const figures = [
     [
       "Net load",
-      formatPower(computePower(info, published.length > 0 ? sumField("total_wh") : null)),
+      formatLoad(info, computeLoad(info, published.length > 0 ? sumField("total_wh") : null)),
       missingCount > 0
         ? `lacks ${formatCount(missingCount)} of ${formatCount(totals.length)} totals`
         : "mean over the interval",
@@ -93,7 +93,7 @@ export function renderFleetGrid(info, totals, selected) {
   /** @type {(total: Total) => import("./dom.js").Cell} */
   const createCell = (total) => ({
     label: total.neighborhood,
-    detail: total.status === "published" ? formatPower(computePower(info, total.total_wh)) : total.status,
+    detail: total.status === "published" ? formatLoad(info, computeLoad(info, total.total_wh)) : total.status,
     block: total.feeder,
     className:
       classifyTotal(info, total) +

@@ -34,15 +34,27 @@ function formatMeasurement(value, units) {
 }
 
 /**
- * @param {number | null} watts
+ * Only a simulation has intervals under a minute. Its readings stand for longer
+ * ones, so their mean power would mean nothing.
+ * @param {Info} info
+ * @returns {"W" | "Wh"}
+ */
+export function getLoadUnit(info) {
+  return info.interval_ms < 60_000 ? "Wh" : "W";
+}
+
+/**
+ * @param {Info} info
+ * @param {number | null} load
  * @returns {string}
  */
-export function formatPower(watts) {
-  return formatMeasurement(watts, [
-    [1e9, 1e9, "GW"],
-    [1e6, 1e6, "MW"],
-    [1e3, 1e3, "kW"],
-    [0, 1, "W"],
+export function formatLoad(info, load) {
+  const unit = getLoadUnit(info);
+  return formatMeasurement(load, [
+    [1e9, 1e9, `G${unit}`],
+    [1e6, 1e6, `M${unit}`],
+    [1e3, 1e3, `k${unit}`],
+    [0, 1, unit],
   ]);
 }
 

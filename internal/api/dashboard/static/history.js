@@ -3,11 +3,11 @@
 import { fetchRows, sendRequest } from "./api.js";
 import { createAxis, getColor, renderChart } from "./chart.js";
 import { createElement, getElement, linkGroup, updateChildren } from "./dom.js";
-import { formatCount, formatInterval, formatPercent, formatPower } from "./format.js";
+import { formatCount, formatInterval, formatLoad, formatPercent } from "./format.js";
 import {
   computeDropoutPercent,
+  computeLoad,
   computePercent,
-  computePower,
   DROPOUT_LIMIT_PERCENT,
   describeTotal,
   parseInterval,
@@ -17,7 +17,7 @@ import {
  * One interval of a curve.
  * @typedef {object} Step
  * @property {number} interval
- * @property {number | null} power of the published totals
+ * @property {number | null} load of the published totals
  * @property {Total["status"]} status published only if every total is
  * @property {number | null} dropoutPercent
  * @property {string} description
@@ -51,7 +51,7 @@ export async function fetchHistory(info, group, range) {
 function convertTotal(info, total) {
   return {
     interval: parseInterval(info, total.interval_start),
-    power: computePower(info, total.total_wh),
+    load: computeLoad(info, total.total_wh),
     status: total.status,
     dropoutPercent: computeDropoutPercent(total),
     description: describeTotal(info, total),
@@ -60,15 +60,15 @@ function convertTotal(info, total) {
 
 /** @type {(info: Info, rollup: Rollup) => Step} */
 function convertRollup(info, rollup) {
-  const power = computePower(info, rollup.published_wh);
+  const load = computeLoad(info, rollup.published_wh);
   const gapStatus = rollup.withheld_count > 0 ? "withheld" : "pending";
   const gaps = `Lacks ${formatCount(rollup.withheld_count)} withheld and ${formatCount(rollup.pending_count)} pending of`;
   return {
     interval: parseInterval(info, rollup.period_start),
-    power,
+    load,
     status: rollup.complete ? "published" : gapStatus,
     dropoutPercent: computePercent(rollup.enrolled_count - rollup.included_count, rollup.enrolled_count),
-    description: `${formatPower(power)}\n${rollup.complete ? "Sum of all" : gaps} ${formatCount(rollup.expected_count)} totals`,
+    description: `${formatLoad(info, load)}\n${rollup.complete ? "Sum of all" : gaps} ${formatCount(rollup.expected_count)} totals`,
   };
 }
 
@@ -123,8 +123,8 @@ export function renderHistory(info, group, steps, selectInterval) {
     ...interactions,
     data: [
       times,
-      listPoints((step) => step.power),
-      listPoints((step) => (step.status === "published" ? step.power : null)),
+      listPoints((step) => step.load),
+      listPoints((step) => (step.status === "published" ? step.load : null)),
     ],
     series: [
       { stroke: accent, width: 1, dash: [3, 3] },
@@ -132,7 +132,7 @@ export function renderHistory(info, group, steps, selectInterval) {
     ],
     scales: { y: { range: (_, minimum, maximum) => [Math.min(0, 1.1 * minimum), Math.max(1, 1.1 * maximum)] } },
     xAxis: { ...xAxis, ...createAxis(() => ""), size: 0 },
-    yAxis: createAxis(formatPower),
+    yAxis: createAxis((load) => formatLoad(info, load)),
     drawBackground: (plot) => drawGaps(plot, steps, intervalSeconds),
   });
   renderChart(getElement("missing-chart"), {
@@ -151,7 +151,7 @@ export function renderHistory(info, group, steps, selectInterval) {
       },
     ],
   });
-  const gapCount = steps.filter((step) => step.power === null).length;
+  const gapCount = steps.filter((step) => step.load === null).length;
   const partialCount = steps.filter((step) => step.status !== "published").length - gapCount;
   getElement("history-note").textContent =
     `Of ${steps.length} intervals, ${gapCount} without a total (shaded) and ${partialCount} with a partial sum (dashed). Click one to see the fleet at that time.`;
@@ -182,13 +182,13 @@ function drawGaps(plot, steps, intervalSeconds) {
   const { ctx: context, bbox: box } = plot;
   const colors = { withheld: getColor("withheld"), pending: getColor("overdue") };
   context.save();
-  for (const { interval, power, status } of steps) {
+  for (const { interval, load, status } of steps) {
     if (status === "published") continue;
     const [left, right] = [interval, interval + 1].map((edge) =>
       Math.round(plot.valToPos(edge * intervalSeconds, "x", true)),
     );
-    const height = power === null ? box.height : 4 * devicePixelRatio;
-    context.fillStyle = colors[status] + (power === null ? "33" : "");
+    const height = load === null ? box.height : 4 * devicePixelRatio;
+    context.fillStyle = colors[status] + (load === null ? "33" : "");
     context.fillRect(left, box.top + box.height - height, Math.max(1, right - left), height);
   }
   context.restore();

@@ -1,6 +1,6 @@
 // Quantities that are derived from totals.
 
-import { formatCount, formatPercent, formatPower } from "./format.js";
+import { formatCount, formatLoad, formatPercent, getLoadUnit } from "./format.js";
 
 /** No roster permits more missing meters than this. */
 export const DROPOUT_LIMIT_PERCENT = 10;
@@ -18,10 +18,10 @@ export function parseInterval(info, start) {
 /**
  * @param {Info} info
  * @param {number | null} wattHours the energy of one interval
- * @returns {number | null} the mean power in watts
+ * @returns {number | null} the load, in the unit of getLoadUnit
  */
-export function computePower(info, wattHours) {
-  return wattHours === null ? null : (wattHours * 3_600_000) / info.interval_ms;
+export function computeLoad(info, wattHours) {
+  return wattHours === null || getLoadUnit(info) === "Wh" ? wattHours : (wattHours * 3_600_000) / info.interval_ms;
 }
 
 /**
@@ -62,7 +62,7 @@ export function classifyTotal(info, total) {
 export function describeTotal(info, total) {
   const result =
     total.status === "published"
-      ? `${formatPower(computePower(info, total.total_wh))} (${formatCount(total.total_wh)} Wh)`
+      ? `${formatLoad(info, computeLoad(info, total.total_wh))} (${formatCount(total.total_wh)} Wh)`
       : `${total.status === "withheld" ? "Withheld" : "Pending"}. ${info.reasons[total.reason]}`;
   const dropout = computeDropoutPercent(total);
   if (dropout === null) return result;
