@@ -25,7 +25,7 @@ type apiFlags struct {
 
 func (f *apiFlags) register(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&f.configPath, "config", "", "operator configuration, which provides --url and --ca")
+	flags.StringVar(&f.configPath, "config", "", "operator configuration, which provides --url and --ca (default without --url: $"+configVariable+")")
 	flags.StringSliceVar(&f.urls, "url", nil, "URLs of the center nodes, as in https://center-0:8443")
 	flags.StringVar(&f.caPath, "ca", "", "certificate of the deployment's certificate authority (default: the system's roots)")
 	flags.StringVar(&f.tokenPath, "token-file", "", "file that holds the API token (default: $"+tokenVariable+")")
@@ -33,6 +33,9 @@ func (f *apiFlags) register(command *cobra.Command) {
 
 func (f *apiFlags) newClient() (c *client.Client, token string, err error) {
 	clientConfig := client.Config{URLs: f.urls, CAFile: f.caPath}
+	if len(f.urls) == 0 {
+		f.configPath = cmp.Or(f.configPath, os.Getenv(configVariable))
+	}
 	if f.configPath != "" {
 		operator, err := config.LoadOperator(f.configPath)
 		if err != nil {
@@ -61,7 +64,7 @@ func (f *apiFlags) readToken() (string, error) {
 		}
 		source, text = f.tokenPath, string(content)
 	} else if text == "" {
-		return "", fmt.Errorf("no API token is given: set %s or pass --token-file", tokenVariable)
+		return "", fmt.Errorf("no API token is given: set %s or pass --token-file; `fogsum token create NAME` prints a new one", tokenVariable)
 	}
 	words := strings.Fields(strings.TrimPrefix(text, "\ufeff"))
 	if len(words) != 1 {

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/api/export"
+	"fogsum.example/fogsum/internal/provision"
 	"fogsum.example/fogsum/internal/table"
 )
 
@@ -86,7 +86,7 @@ func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
 	if format == "" {
 		return fmt.Errorf("--output is %s, whose extension names no format: pass --format with one of %s", f.outputPath, strings.Join(export.ListFormatNames(), ", "))
 	}
-	return writeExportFile(f.outputPath, permissions, write)
+	return provision.StreamFile(f.outputPath, permissions, write)
 }
 
 func (f *totalsFlags) parseTime(flagName, text string) (instant time.Time, err error) {
@@ -101,20 +101,4 @@ func (f *totalsFlags) parseTime(flagName, text string) (instant time.Time, err e
 		err = fmt.Errorf("%s: %w", flagName, err)
 	}
 	return instant, err
-}
-
-// writeExportFile replaces the file at path only if write succeeds.
-func writeExportFile(path string, permissions os.FileMode, write func(io.Writer) error) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("--output is %s, which exists and is not a regular file", path)
-	}
-	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(permissions))
-	if err != nil {
-		return fmt.Errorf("--output: %w", err)
-	}
-	defer func() { _ = file.Cleanup() }()
-	if err := write(file); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
 }
