@@ -1,0 +1,67 @@
+package simtest
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed      = flag.Uint64("seed", 0, "first seed of TestSeeds")
+	seedCount      = flag.Uint64("seeds", 200, "number of seeds of TestSeeds")
+	isTraceEnabled = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
+	stopProperty   = flag.String("stop-at", "", "stop TestSeeds at the first violation of this property")
+)
+
+func TestMain(m *testing.M) {
+	// The live heap is a few megabytes, so the default collects almost continuously.
+	debug.SetGCPercent(1000)
+	m.Run()
+}
+
+func TestSeeds(t *testing.T) {
+	var traceOutput io.Writer
+	if *isTraceEnabled {
+		traceOutput, *seedCount = os.Stdout, 1
+	}
+	var mutex sync.Mutex
+	counts := map[string]int{}
+	workers, ctx := errgroup.WithContext(t.Context())
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+		workers.Go(func() error {
+			result := Run(DrawPlan(seed), traceOutput)
+			mutex.Lock()
+			defer mutex.Unlock()
+			counts["seeds"]++
+			for name, count := range result.Counts {
+				counts[name] += count
+			}
+			if result.Violation != nil {
+				t.Errorf("seed %d: %v", seed, result.Violation)
+				if result.Violation.Property == Property(*stopProperty) {
+					return result.Violation
+				}
+			}
+			return nil
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return
+	}
+	var summary strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(&summary, "\n%12d %s", counts[name], name)
+	}
+	t.Log(summary.String())
+}
