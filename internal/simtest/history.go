@@ -127,14 +127,15 @@ func (s *simulation) observeGroup(group *ledger.Group) {
 	if state.Revision < previous.Revision {
 		s.failf(Finality, "the revision of neighborhood %d fell from %d to %d", number, previous.Revision, state.Revision)
 	}
-	if state.View.GetNumber() > previous.View.GetNumber() {
-		h.begunAt[number] = s.now
-	}
 	if state.LastActiveView.GetNumber() > previous.LastActiveView.GetNumber() {
-		s.tracef("commit: neighborhood %d activates %v with doubts %v", number, state.View, state.Doubts)
+		s.tracef("commit: neighborhood %d activates %v with doubts %v", number, state.LastActiveView, state.Doubts)
 		s.counts["views_activated"]++
 		s.counts["doubts_raised"] += max(len(state.Doubts)-len(previous.Doubts), 0)
-		h.activeViews[number] = append(h.activeViews[number], &activeView{View: state.View, begunAt: h.begunAt[number]})
+		h.activeViews[number] = append(h.activeViews[number], &activeView{View: state.LastActiveView, begunAt: h.begunAt[number]})
+	}
+	// One entry can activate a view and then begin the next.
+	if state.View.GetNumber() > previous.View.GetNumber() {
+		h.begunAt[number] = s.now
 	}
 	if views := h.activeViews[number]; len(views) > 0 {
 		views[len(views)-1].ackHorizon = state.AckHorizon

@@ -22,6 +22,8 @@ type collection struct {
 	epoch         *epoch
 	enrolledCount int
 	requiredCount int
+	// reportCount is the number of stored reports at the last update.
+	reportCount int
 
 	// served is the time since the close.
 	served time.Duration
@@ -109,6 +111,12 @@ func (g *group) updateCollections(elapsed time.Duration) {
 		// Service that preceded the close, under a clock that was ahead, does not count.
 		c.served, c.sinceBacklog = min(c.served, age), min(c.sinceBacklog, age)
 		reportCount, frozen := g.getReports(c).Count(), g.isFrozen(c.interval)
+		if g.leader == nil && reportCount > c.reportCount {
+			// A follower sees the backlog advance only through replication.
+			c.sinceReport = 0
+			g.recordBacklogProgress(c.interval)
+		}
+		c.reportCount = reportCount
 		if !frozen && reportCount < c.requiredCount {
 			n.activity.belowFloor = true
 		}
