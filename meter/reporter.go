@@ -217,6 +217,7 @@ func (m *Meter) handleAck(now Time, e *epoch, ack wire.Ack, out *Output) error {
 	case wire.StatusTooLate:
 		return m.settleReport(index, EventTooLate, nil, out, n.makeContactRecord())
 	case wire.StatusWrongEpoch:
+		n.confirmedThrough = 0
 		m.ensureSync(n)
 		return m.settleReport(index, EventDropped, errWrongEpoch, out)
 	case wire.StatusNeedOffsets:
@@ -248,8 +249,8 @@ func (m *Meter) handleOffsetsStored(e *epoch) error {
 func (m *Meter) loadPendingReports() error {
 	for _, id := range listIDs(m.storage, kindReport) {
 		report, value := pendingReport{interval: uint32(id)}, m.storage.Get(kindReport.makeKey(id))
-		if _, found := m.findReading(report.interval); !found || len(value) < reportPrefixSize {
-			return describeCorruption(kindReport, id, errors.New("report is truncated or has no reading"))
+		if _, found := m.findReading(report.interval); !found || len(value) < reportPrefixSize || id != uint64(report.interval) {
+			return describeCorruption(kindReport, id, errors.New("report is malformed or has no reading"))
 		}
 		if epochID := binary.BigEndian.Uint64(value); epochID != 0 {
 			if report.epoch = m.findEpochByID(epochID); report.epoch == nil {

@@ -117,7 +117,7 @@ func (m *Meter) observeGeneration(now Time, n *neighborhood, generation uint8) {
 	case generation == s.manifest.Generation:
 		s.manifestHorizon = m.getContactHorizon(now)
 		n.confirmFromManifest()
-	case s.candidate == nil:
+	case !s.download.HasReceivedChunk():
 		m.restartSync(n)
 	}
 }
@@ -223,6 +223,17 @@ func (m *Meter) handleSection(now Time, n *neighborhood, section []byte, out *Ou
 func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
 	s := n.sync
 	held, version := n.findEpochByNumber(s.candidate.header.Epoch), s.candidate.header.Version
+	// During the delay below, acks confirm the old epoch up to the first interval
+	// in the unsigned manifest.
+	first := s.candidate.header.FirstInterval
+	if listed := s.manifest.Epochs[0].FirstInterval; listed != first {
+		return fmt.Errorf("manifest has first interval %d, but roster version %d has %d", listed, version, first)
+	}
+	// Spread the neighborhood's key setup over half of the time that is left.
+	timing := m.deployment.Timing
+	spread := min(timing.StartTime(first).Sub(now.Wall)/2, maxPacingIntervals*timing.Interval)
+	s.timer = setupTimer{retryTimer: retryTimer{due: now.Monotonic + m.drawJitter(spread)}}
+
 	switch hasMembers := held != nil && held.members != nil; {
 	case !s.candidate.needsMembers() && (held == nil || hasMembers):
 		s.download = rostersync.NewDownload(rostersync.SectionCommittee, version, nil)
@@ -279,18 +290,14 @@ func (n *neighborhood) needsRoster(entry rostersync.ManifestEntry) bool {
 }
 
 func (m *Meter) startNextDownload(now Time, n *neighborhood) error {
-	s, timing := n.sync, m.deployment.Timing
+	s := n.sync
 	for len(s.manifest.Epochs) > 0 && !n.needsRoster(s.manifest.Epochs[0]) {
 		s.manifest.Epochs = s.manifest.Epochs[1:]
 	}
 	n.confirmFromManifest()
 	switch {
 	case len(s.manifest.Epochs) > 0:
-		entry := s.manifest.Epochs[0]
-		s.download = rostersync.NewDownload(rostersync.SectionEnrollment, entry.Version, nil)
-		// Spread the neighborhood's key setup over half of the time that is left.
-		spread := min(timing.StartTime(entry.FirstInterval).Sub(now.Wall)/2, maxPacingIntervals*timing.Interval)
-		s.timer = setupTimer{retryTimer: retryTimer{due: now.Monotonic + m.drawJitter(spread)}}
+		s.download = rostersync.NewDownload(rostersync.SectionEnrollment, s.manifest.Epochs[0].Version, nil)
 	case s.manifest.RouteVersion > n.route.Version:
 		s.download = m.newDownloadWithNonce(rostersync.SectionRoute)
 	case s.manifest.HasForward && len(n.epochs) > 0 && !m.hasOpenEnrollment():

@@ -35,7 +35,7 @@ func TestReadFileAcceptsEquivalentSpellings(t *testing.T) {
 	expected := []meter.Reading{{Interval: first, Wh: 1001, Duration: timing.Interval}, {Interval: first + 2, Wh: -35, Duration: timing.Interval}}
 	for _, text := range []string{
 		"interval_start,wh\n2027-01-18T10:30:00Z,-35\n2027-01-18T10:15:00Z,\n2027-01-18T10:00:00Z,1001\n2027-01-18T10:00:00Z,1001\n",
-		"Export\r\n\r\nkWh;Interval Start;Meter;Duration (s)\r\n1,001;18.01.2027 11:00;a;900\r\n-0,035;18.01.2027 11:30;a;\r\n",
+		"Export\r\n\r\nkWh;Interval Start;Meter;Duration (s)\r\n1,001;18.01.2027 11:00;a;900\r\n-0,035;18.01.2027 11:30;a;900\r\n",
 	} {
 		if readings, err := readText(t, text); err != nil || !slices.Equal(readings, expected) {
 			t.Errorf("%q gave %v and error %v, expected %v", text, readings, err, expected)
@@ -53,6 +53,8 @@ func TestReadFileNamesTheInvalidRow(t *testing.T) {
 		"row 2: duration_s is -1":    "interval_start,wh,duration_s\n2027-01-18T10:00:00Z,1,-1\n",
 		"row 3: reading conflicts":   "interval_start,wh\n2027-01-18T10:00:00Z,1\n2027-01-18T11:00:00+01:00,2\n",
 		`row 3: meter is "b"`:        "meter,interval_start,wh\na,2027-01-18T10:00:00Z,1\nb,2027-01-18T10:15:00Z,2\n",
+		"has no readings":            "interval_start,wh\n",
+		`row 2: duration_s is ""`:    "interval_start,wh,duration_s\n2027-01-18T10:00:00Z,1,\n",
 		"exactly one of the columns": "interval_start,energy\n2027-01-18T10:00:00Z,1\n",
 	} {
 		if _, err := readText(t, text); !strings.Contains(fmt.Sprint(err), expected) {

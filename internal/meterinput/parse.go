@@ -35,7 +35,7 @@ type FileReading struct {
 
 // ReadFile returns the readings in the CSV file at path, in ascending order of
 // interval. A time without a UTC offset is in location. A row with an empty
-// value is skipped, and a row without duration_s covers its whole interval.
+// value is skipped, and without a duration_s column each row covers its whole interval.
 func ReadFile(path string, timing meter.Timing, location *time.Location) ([]FileReading, error) {
 	readings := map[uint32]FileReading{}
 	var meterID string
@@ -62,6 +62,9 @@ func ReadFile(path string, timing meter.Timing, location *time.Location) ([]File
 	if err != nil {
 		return nil, err
 	}
+	if len(readings) == 0 {
+		return nil, fmt.Errorf("%s has no readings", path)
+	}
 	return slices.SortedFunc(maps.Values(readings), func(a, b FileReading) int { return cmp.Compare(a.Interval, b.Interval) }), nil
 }
 
@@ -77,7 +80,7 @@ func parseRow(row table.Row, timing meter.Timing, location *time.Location) (read
 		return reading, err
 	}
 	reading.Duration = timing.Interval
-	if row.Text("duration_s") == "" {
+	if !row.Has("duration_s") {
 		return reading, nil
 	}
 	seconds, err := row.ParseNumber("duration_s")

@@ -49,6 +49,9 @@ func NewDownload(section Section, id uint16, prefix []byte) *Download {
 // Section returns the section being downloaded.
 func (d *Download) Section() Section { return d.section }
 
+// HasReceivedChunk reports whether any chunk has arrived.
+func (d *Download) HasReceivedChunk() bool { return d.receivedCount > 0 }
+
 // HasRequest reports whether AppendRequest may be called.
 func (d *Download) HasRequest() bool {
 	for d.received.Contains(d.nextChunk) || d.findRequest(d.nextChunk) >= 0 {
