@@ -675,8 +675,11 @@ type NeighborhoodStatus struct {
 	EnrolledCount uint32 `protobuf:"varint,6,opt,name=enrolled_count,json=enrolledCount,proto3" json:"enrolled_count,omitempty"`
 	// The lowest interval that a roster applied now may change.
 	EarliestChange uint32 `protobuf:"varint,7,opt,name=earliest_change,json=earliestChange,proto3" json:"earliest_change,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For each replica, the interval in which it became one, or 0 for an initial
+	// replica. Meters may not yet know a recent one.
+	ReplicaSince  []uint32 `protobuf:"varint,8,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NeighborhoodStatus) Reset() {
@@ -756,6 +759,13 @@ func (x *NeighborhoodStatus) GetEarliestChange() uint32 {
 		return x.EarliestChange
 	}
 	return 0
+}
+
+func (x *NeighborhoodStatus) GetReplicaSince() []uint32 {
+	if x != nil {
+		return x.ReplicaSince
+	}
+	return nil
 }
 
 type ListRostersRequest struct {
@@ -1871,7 +1881,7 @@ const file_admin_proto_rawDesc = "" +
 	"\fleader_count\x18\b \x01(\rR\vleaderCount\"\x1a\n" +
 	"\x18ListNeighborhoodsRequest\"`\n" +
 	"\x19ListNeighborhoodsResponse\x12C\n" +
-	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xa1\x02\n" +
+	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xc6\x02\n" +
 	"\x12NeighborhoodStatus\x12;\n" +
 	"\fneighborhood\x18\x01 \x01(\v2\x17.fogsum.v1.NeighborhoodR\fneighborhood\x12+\n" +
 	"\x05state\x18\x02 \x01(\v2\x15.fogsum.v1.GroupStateR\x05state\x12\x14\n" +
@@ -1879,7 +1889,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x04 \x01(\rR\rrosterVersion\x12\x14\n" +
 	"\x05route\x18\x05 \x01(\fR\x05route\x12%\n" +
 	"\x0eenrolled_count\x18\x06 \x01(\rR\renrolledCount\x12'\n" +
-	"\x0fearliest_change\x18\a \x01(\rR\x0eearliestChange\"?\n" +
+	"\x0fearliest_change\x18\a \x01(\rR\x0eearliestChange\x12#\n" +
+	"\rreplica_since\x18\b \x03(\rR\freplicaSince\"?\n" +
 	"\x12ListRostersRequest\x12)\n" +
 	"\x10neighborhood_ids\x18\x01 \x03(\tR\x0fneighborhoodIds\"/\n" +
 	"\x13ListRostersResponse\x12\x18\n" +

@@ -109,7 +109,7 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	}
 	group.Feeder = neighborhood.Feeder
 	if !slices.Equal(group.State.Replicas, neighborhood.Replicas) {
-		group.State.Replicas = neighborhood.Replicas
+		group.setReplicas(neighborhood.Replicas, u.timing.IntervalAt(u.now))
 		group.RouteVersion++
 		group.ConfigVersion++
 	}

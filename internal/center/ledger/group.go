@@ -38,6 +38,26 @@ func (g *Group) ListParticipants() []uint32 {
 	return slices.Compact(nodes)
 }
 
+// ListReplicaSince returns, for each replica, the interval in which it became one,
+// or 0 for an initial replica.
+func (g *Group) ListReplicaSince() []uint32 {
+	intervals := make([]uint32, len(g.State.Replicas))
+	copy(intervals, g.ReplicaSince)
+	return intervals
+}
+
+func (g *Group) setReplicas(replicas []uint32, interval uint32) {
+	if previous := g.ListReplicaSince(); len(previous) > 0 {
+		g.ReplicaSince = slices.Repeat([]uint32{interval}, len(replicas))
+		for index, node := range replicas {
+			if previousIndex := slices.Index(g.State.Replicas, node); previousIndex >= 0 {
+				g.ReplicaSince[index] = previous[previousIndex]
+			}
+		}
+	}
+	g.State.Replicas = replicas
+}
+
 func (g *Group) isViewActive() bool {
 	return g.State.View != nil && g.State.View.Number == g.State.LastActiveView.GetNumber()
 }

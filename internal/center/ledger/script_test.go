@@ -123,6 +123,10 @@ func (s *script) takeNumber(key string, defaultValue uint32) uint32 {
 	return s.takeList(key, fmt.Sprint(defaultValue))[0]
 }
 
+func (s *script) takeCounter(key string, defaultValue uint64) uint64 {
+	return schemetest.Must(strconv.ParseUint(s.takeText(key, fmt.Sprint(defaultValue)), 10, 64))
+}
+
 func (s *script) takeList(key, defaultValue string) (list []uint32) {
 	for text := range strings.FieldsFuncSeq(s.takeText(key, defaultValue), func(r rune) bool { return r == ',' || r == ':' }) {
 		list = append(list, uint32(schemetest.Must(strconv.ParseUint(text, 10, 32))))
@@ -232,12 +236,14 @@ func (s *script) runFogOperation(name string) string {
 	if len(current.GetMembers()) > 0 {
 		caller = current.Members[0].Node
 	}
-	kind := s.buildOperation(name, caller, schemetest.Must(strconv.ParseUint(s.takeText("view", fmt.Sprint(current.GetNumber())), 10, 64)))
+	kind := s.buildOperation(name, caller, s.takeCounter("view", current.GetNumber()))
 	if begin, isBegin := kind.(*rpc.BeginView); isBegin {
 		caller = begin.Members[0].Node
 	}
 	caller = s.takeNumber("by", caller)
-	response := schemetest.Must(s.Exchange(caller, s.NewRequest(caller, 0, kind)))
+	request := s.NewRequest(caller, 0, kind)
+	request.Incarnation = s.takeCounter("incarnation", request.Incarnation)
+	response := schemetest.Must(s.Exchange(caller, request))
 	if response.StaleIncarnation {
 		return "stale_incarnation"
 	}

@@ -65,7 +65,7 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 	for number, group := range state.Groups() {
 		status := &rpc.NeighborhoodStatus{
 			Neighborhood: &rpc.Neighborhood{Number: number, Id: group.Id, Feeder: group.Feeder, Replicas: group.State.Replicas},
-			State:        group.State, EarliestChange: group.FindEarliestChange(timing, now),
+			State:        group.State, EarliestChange: group.FindEarliestChange(timing, now), ReplicaSince: group.ListReplicaSince(),
 		}
 		if latest := group.GetLatestRoster(); latest != nil {
 			interval := max(timing.IntervalAt(now), group.Rosters[0].FirstInterval)

@@ -100,3 +100,18 @@ func TestStatusWarnsThirtyDaysBeforeARosterExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaKeepsTheIntervalOfItsAddition(t *testing.T) {
+	c := newServingCenter(10)
+	for index, step := range []struct{ replicas, expected []uint32 }{
+		{[]uint32{0, 1, 2}, []uint32{0, 0, 0}},
+		{[]uint32{3, 1, 2}, []uint32{102, 0, 0}},
+		{[]uint32{2, 0, 3}, []uint32{0, 103, 102}},
+	} {
+		c.SetClock(uint32(100+index), 0)
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, step.replicas...)}}))
+		if actual := schemetest.Must(c.ListNeighborhoods(c.Now))[0].ReplicaSince; !slices.Equal(actual, step.expected) {
+			t.Errorf("replica_since of %v is %v, expected %v", step.replicas, actual, step.expected)
+		}
+	}
+}

@@ -926,8 +926,10 @@ type Group struct {
 	LostBefore uint32 `protobuf:"varint,10,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	// The number of intervals below held_before that have no outcome, because of
 	// a restore.
-	HeldCount     uint32 `protobuf:"varint,11,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
-	HeldBefore    uint32 `protobuf:"varint,12,opt,name=held_before,json=heldBefore,proto3" json:"held_before,omitempty"`
+	HeldCount  uint32 `protobuf:"varint,11,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	HeldBefore uint32 `protobuf:"varint,12,opt,name=held_before,json=heldBefore,proto3" json:"held_before,omitempty"`
+	// As in NeighborhoodStatus, or empty if the replicas have never changed.
+	ReplicaSince  []uint32 `protobuf:"varint,13,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,6 +1046,13 @@ func (x *Group) GetHeldBefore() uint32 {
 		return x.HeldBefore
 	}
 	return 0
+}
+
+func (x *Group) GetReplicaSince() []uint32 {
+	if x != nil {
+		return x.ReplicaSince
+	}
+	return nil
 }
 
 type RosterVersion struct {
@@ -1277,7 +1286,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12registered_unix_ms\x18\x03 \x01(\x03R\x10registeredUnixMs\x12\x1f\n" +
 	"\vlost_before\x18\x04 \x01(\x04R\n" +
 	"lostBefore\x12-\n" +
-	"\x12assignment_version\x18\x05 \x01(\x04R\x11assignmentVersion\"\xb6\x03\n" +
+	"\x12assignment_version\x18\x05 \x01(\x04R\x11assignmentVersion\"\xdb\x03\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1294,7 +1303,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"held_count\x18\v \x01(\rR\theldCount\x12\x1f\n" +
 	"\vheld_before\x18\f \x01(\rR\n" +
-	"heldBefore\"f\n" +
+	"heldBefore\x12#\n" +
+	"\rreplica_since\x18\r \x03(\rR\freplicaSince\"f\n" +
 	"\rRosterVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
