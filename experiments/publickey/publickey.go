@@ -13,9 +13,6 @@ import (
 	"fogsum.example/fogsum/internal/scheme"
 )
 
-// CiphertextSize is the length in bytes of a report.
-const CiphertextSize = 2 * curve.PointSize
-
 // DrawScalar returns a private key or an encryption nonce.
 func DrawScalar(random io.Reader) (*edwards25519.Scalar, error) {
 	var wide [64]byte
@@ -24,35 +21,34 @@ func DrawScalar(random io.Reader) (*edwards25519.Scalar, error) {
 }
 
 // DerivePublicKey returns Y, with the table that makes encryption fastest.
-func DerivePublicKey(privateKey *edwards25519.Scalar) *curve.Table {
-	return curve.NewTable(new(edwards25519.Point).ScalarBaseMult(privateKey))
+func DerivePublicKey(privateKey *edwards25519.Scalar) curve.Table {
+	return curve.NewTable(new(edwards25519.Point).ScalarBaseMult(privateKey), 32)
 }
 
 // Encrypt encrypts a report of the elgamal scheme.
-func Encrypt(random io.Reader, publicKey *curve.Table, masked []byte) ([]byte, error) {
+func Encrypt(random io.Reader, publicKey curve.Table, masked []byte) ([]byte, error) {
 	nonce, nonceErr := DrawScalar(random)
 	point, pointErr := curve.DecodePoint(masked)
 	if err := errors.Join(nonceErr, pointErr); err != nil {
 		return nil, err
 	}
-	point.Add(&point, publicKey.Multiply(nonce))
+	point.Add(&point, publicKey.Multiply(new(edwards25519.Point), nonce))
 	return append(new(edwards25519.Point).ScalarBaseMult(nonce).Bytes(), point.Bytes()...), nil
 }
 
 // Combine returns the sum of the first components, and the aggregate of the second.
-func Combine(epoch scheme.Epoch, contributions []scheme.Contribution) (nonceSum *edwards25519.Point, aggregate []byte, err error) {
-	nonces, rest := make([][]byte, len(contributions)), make([]scheme.Contribution, len(contributions))
-	for index, contribution := range contributions {
-		if err := scheme.CheckSize("report", contribution.Report, CiphertextSize); err != nil {
+func Combine(epoch scheme.Epoch, reports, offsets [][]byte) (nonceSum *edwards25519.Point, aggregate []byte, err error) {
+	nonceSum = edwards25519.NewIdentityPoint()
+	aggregator := epoch.NewAggregator()
+	for slot, report := range reports {
+		nonce, err := curve.DecodePoint(report[:min(len(report), curve.PointSize)])
+		if err != nil {
 			return nil, nil, err
 		}
-		nonces[index], contribution.Report = contribution.Report[:curve.PointSize], contribution.Report[curve.PointSize:]
-		rest[index] = contribution
-	}
-	aggregator := epoch.NewAggregator()
-	nonceSum, invalid := curve.SumPoints(nonces)
-	if len(invalid)+len(aggregator.AddAll(rest)) > 0 {
-		return nil, nil, curve.ErrInvalidPoint
+		if err := aggregator.Add(report[curve.PointSize:], offsets[slot]); err != nil {
+			return nil, nil, err
+		}
+		nonceSum.Add(nonceSum, &nonce)
 	}
 	return nonceSum, aggregator.Bytes(), nil
 }

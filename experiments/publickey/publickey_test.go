@@ -18,10 +18,10 @@ const testInterval, testReadingWh = 7, -321
 
 type fixture struct {
 	*schemetest.Neighborhood
-	privateKey    *edwards25519.Scalar
-	publicKey     *curve.Table
-	maskedReports [][]byte
-	contributions []scheme.Contribution
+	privateKey       *edwards25519.Scalar
+	publicKey        curve.Table
+	maskedReports    [][]byte
+	reports, offsets [][]byte
 }
 
 func newFixture(tb testing.TB, meterCount int) *fixture {
@@ -30,13 +30,13 @@ func newFixture(tb testing.TB, meterCount int) *fixture {
 	f.maskedReports = f.EncryptReadings(testInterval, slices.Repeat([]int64{testReadingWh}, meterCount))
 	for slot, masked := range f.maskedReports {
 		report := schemetest.Must(Encrypt(rand.Reader, f.publicKey, masked))
-		f.contributions = append(f.contributions, scheme.Contribution{Report: report, Offsets: f.Meters[slot].Offsets})
+		f.reports, f.offsets = append(f.reports, report), append(f.offsets, f.Meters[slot].Offsets)
 	}
 	return f
 }
 
 func (f *fixture) checkTotal(tb testing.TB) {
-	nonceSum, aggregate, err := Combine(f.Epoch, f.contributions)
+	nonceSum, aggregate, err := Combine(f.Epoch, f.reports, f.offsets)
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -67,7 +67,7 @@ func BenchmarkCiphertextSizes(b *testing.B) {
 		return schemetest.Must(schemetest.Must(schemes.NewEpoch(f.Params)).Encrypt(nil, f.Meters[0].State, testInterval, testReadingWh))
 	}
 	run("Encrypt/32B", func() { f.maskedReports[0] = encryptAlone() })
-	run("Encrypt/64B", func() { f.contributions[0].Report = schemetest.Must(Encrypt(rand.Reader, f.publicKey, encryptAlone())) })
+	run("Encrypt/64B", func() { f.reports[0] = schemetest.Must(Encrypt(rand.Reader, f.publicKey, encryptAlone())) })
 	run("Combine500/32B", func() { f.CombineReports(f.maskedReports, included) })
-	run("Combine500/64B", func() { _, _, _ = Combine(f.Epoch, f.contributions) })
+	run("Combine500/64B", func() { _, _, _ = Combine(f.Epoch, f.reports, f.offsets) })
 }

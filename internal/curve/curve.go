@@ -1,8 +1,5 @@
-// Package curve adds batch and fixed-base operations to filippo.io/edwards25519.
-//
-// On processors with AVX-512 IFMA the batch operations process 16 points at
-// once. Elsewhere, and with the purego build tag, they call the library for each
-// point. Tests compare the two. See journal/vector-arithmetic.md.
+// Package curve adds strict point decoding, batch inversion and fixed-base tables
+// for arbitrary points to filippo.io/edwards25519.
 package curve
 
 import (
@@ -24,11 +21,8 @@ var ErrInvalidPoint = errors.New("value is not the canonical 32-byte encoding of
 
 var groupOrder, _ = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 
-// curveD is the curve constant d = -121665/121666, and twiceD is 2*d.
-var (
-	curveD = new(field.Element).Multiply(new(field.Element).Negate(newElement(121665)), new(field.Element).Invert(newElement(121666)))
-	twiceD = new(field.Element).Add(curveD, curveD)
-)
+// twiceD is twice the curve constant d = -121665/121666.
+var twiceD = new(field.Element).Multiply(new(field.Element).Negate(newElement(2*121665)), new(field.Element).Invert(newElement(121666)))
 
 func newElement(value uint32) *field.Element {
 	return new(field.Element).Mult32(new(field.Element).One(), value)
@@ -56,16 +50,18 @@ func isCanonicalPoint(encoded []byte) bool {
 	if len(encoded) != PointSize {
 		return false
 	}
-	word0, word1, word2, word3 := splitWords(encoded)
-	if word1&word2&(word3|signBit) == math.MaxUint64 {
-		return word0 < lowWordOfMinusOne || word0 == lowWordOfMinusOne && word3&signBit == 0
+	words := splitWords(encoded)
+	if words[1]&words[2]&(words[3]|signBit) == math.MaxUint64 {
+		return words[0] < lowWordOfMinusOne || words[0] == lowWordOfMinusOne && words[3]&signBit == 0
 	}
-	return word0 != 1 || word1|word2 != 0 || word3 != signBit
+	return words != [4]uint64{1, 0, 0, signBit}
 }
 
-func splitWords(encoded []byte) (word0, word1, word2, word3 uint64) {
-	order := binary.LittleEndian
-	return order.Uint64(encoded), order.Uint64(encoded[8:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:])
+func splitWords(encoded []byte) (words [4]uint64) {
+	for index := range words {
+		words[index] = binary.LittleEndian.Uint64(encoded[8*index:])
+	}
+	return words
 }
 
 // ReduceScalar reduces a little-endian integer modulo the group order.
@@ -90,18 +86,26 @@ func InvertInteger(value *big.Int) *edwards25519.Scalar {
 
 // InvertDenominators returns 1/Z for each point, with one field inversion.
 func InvertDenominators(points []edwards25519.Point) []field.Element {
-	inverses := make([]field.Element, len(points))
+	denominators := make([]field.Element, len(points))
+	for index := range points {
+		_, _, z, _ := points[index].ExtendedCoordinates()
+		denominators[index].Set(z)
+	}
+	InvertElements(denominators)
+	return denominators
+}
+
+// InvertElements inverts nonzero elements in place, with one field inversion.
+func InvertElements(elements []field.Element) {
+	prefixes := make([]field.Element, len(elements))
 	product := new(field.Element).One()
-	for position := range points {
-		_, _, z, _ := points[position].ExtendedCoordinates()
-		inverses[position].Set(product)
-		product.Multiply(product, z)
+	for index := range elements {
+		prefixes[index].Set(product)
+		product.Multiply(product, &elements[index])
 	}
 	product.Invert(product)
-	for position := len(points) - 1; position >= 0; position-- {
-		_, _, z, _ := points[position].ExtendedCoordinates()
-		inverses[position].Multiply(&inverses[position], product)
-		product.Multiply(product, z)
+	for index, element := range slices.Backward(elements) {
+		elements[index].Multiply(&prefixes[index], product)
+		product.Multiply(product, &element)
 	}
-	return inverses
 }

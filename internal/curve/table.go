@@ -2,105 +2,142 @@ package curve
 
 import (
 	"crypto/subtle"
+	"encoding/binary"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 )
 
 const (
-	tableRows    = 32
+	// A scalar has digitCount signed digits in base 16, from -8 to 7.
+	digitCount   = 64
 	tableColumns = 8
 )
 
-// Table holds 30 KiB of public multiples of one point. Entry [row][column] is
-// (column+1) * 256^row times the point.
-type Table [tableRows][tableColumns]tableEntry
+// Table holds public multiples of one point, in rows of 768 bytes. The library
+// has such a table for the generator only. With d digits per row, entry
+// [row][column] is (column+1) * 16^(row*d) times the point.
+type Table []tableRow
 
-// tableEntry is an affine point as y+x, y-x and 2*d*x*y.
-type tableEntry struct{ sum, difference, product field.Element }
+// tableRow holds affine points as y+x, y-x and 2*d*x*y.
+type tableRow struct{ sums, differences, products packedElements }
 
-// NewTable returns the table of base. It costs about three scalar multiplications.
-func NewTable(base *edwards25519.Point) *Table {
-	points := make([]edwards25519.Point, tableRows*tableColumns)
-	power := *base
-	for row := range tableRows {
-		multiples := points[row*tableColumns:][:tableColumns]
-		multiples[0] = power
-		for column := 1; column < tableColumns; column++ {
-			multiples[column].Add(&multiples[column-1], &power)
+// packedElements holds one encoded field element for each column.
+type packedElements [tableColumns][4]uint64
+
+// NewTable returns the table of base. rowCount must divide 64. Multiply needs 64
+// additions and 256/rowCount - 4 doublings.
+func NewTable(base *edwards25519.Point, rowCount int) Table {
+	points := make([]edwards25519.Point, rowCount*tableColumns)
+	points[0] = *base
+	for index := 1; index < len(points); index++ {
+		point := points[index].Set(&points[index-1])
+		if column := index % tableColumns; column > 0 {
+			point.Add(point, &points[index-column])
+			continue
 		}
-		power.MultByCofactor(power.Double(power.Double(&multiples[tableColumns-1])))
+		for range 4*digitCount/rowCount - 3 {
+			point.Double(point)
+		}
 	}
-	table := new(Table)
+	table := make(Table, rowCount)
 	for index, inverse := range InvertDenominators(points) {
 		x, y, _, t := points[index].ExtendedCoordinates()
-		entry := &table[index/tableColumns][index%tableColumns]
-		entry.sum.Multiply(entry.sum.Add(y, x), &inverse)
-		entry.difference.Multiply(entry.difference.Subtract(y, x), &inverse)
-		entry.product.Multiply(t.Multiply(t, twiceD), &inverse)
+		row, column := &table[index/tableColumns], index%tableColumns
+		var value field.Element
+		row.sums[column] = splitWords(value.Multiply(value.Add(y, x), &inverse).Bytes())
+		row.differences[column] = splitWords(value.Multiply(value.Subtract(y, x), &inverse).Bytes())
+		row.products[column] = splitWords(value.Multiply(value.Multiply(t, twiceD), &inverse).Bytes())
 	}
 	return table
 }
 
-// Multiply returns secret times the table's point, in constant time.
-func (table *Table) Multiply(secret *edwards25519.Scalar) *edwards25519.Point {
-	// secret is the sum of 256^row * (digits[0][row] + 16*digits[1][row]), with
-	// digits from -8 to 7. It is below 2^253, so no carry remains.
-	var digits [2][tableRows]int8
+// Multiply sets product to secret times the table's point, in constant time.
+func (table Table) Multiply(product *edwards25519.Point, secret *edwards25519.Scalar) *edwards25519.Point {
+	// The scalar is below 2^253, so no carry remains.
+	var digits [digitCount]int8
 	var carry int8
-	for row, octet := range secret.Bytes() {
-		for half, nibble := range [2]byte{octet & 15, octet >> 4} {
-			value := int8(nibble) + carry
-			carry = (value + 8) >> 4
-			digits[half][row] = value - carry<<4
+	encoded := secret.Bytes()
+	for index := range digits {
+		value := int8(encoded[index/2]>>(index%2*4)&15) + carry
+		carry = (value + 8) >> 4
+		digits[index] = value - carry<<4
+	}
+	var sum extendedPoint
+	sum.y.One()
+	sum.z.One()
+	digitsPerRow := digitCount / len(table)
+	for position := digitsPerRow - 1; position >= 0; position-- {
+		for row := range table {
+			sum.addMultiple(&table[row], digits[row*digitsPerRow+position])
+		}
+		for doubling := 0; doubling < 4 && position > 0; doubling++ {
+			sum.doublePoint()
 		}
 	}
-	product := table.sumRows(&digits[1])
-	return product.Add(product.MultByCofactor(product.Double(product)), table.sumRows(&digits[0]))
-}
-
-// sumRows uses the addition formula of RFC 8032, section 5.1.4, with Z2 = 1.
-func (table *Table) sumRows(digits *[tableRows]int8) *edwards25519.Point {
-	var x, y, z, t, a, b, c, d, e, f, g, h field.Element
-	y.One()
-	z.One()
-	for row, digit := range digits {
-		entry := table.selectEntry(row, digit)
-		a.Multiply(a.Subtract(&y, &x), &entry.difference)
-		b.Multiply(b.Add(&y, &x), &entry.sum)
-		c.Multiply(&t, &entry.product)
-		d.Add(&z, &z)
-		x.Multiply(e.Subtract(&b, &a), f.Subtract(&d, &c))
-		y.Multiply(g.Add(&d, &c), h.Add(&b, &a))
-		z.Multiply(&f, &g)
-		t.Multiply(&e, &h)
+	if _, err := product.SetExtendedCoordinates(&sum.x, &sum.y, &sum.z, &sum.t); err != nil {
+		panic(err) // Only a corrupt table gives a point that is not on the curve.
 	}
-	return newPoint(&x, &y, &z, &t)
+	return product
 }
 
-// selectEntry returns digit times the row's point, and reads the whole row.
-func (table *Table) selectEntry(row int, digit int8) (entry tableEntry) {
+// extendedPoint uses the complete formulas of RFC 8032, section 5.1.4, with the
+// same variable names. The library does not export addition of an affine point.
+type extendedPoint struct{ x, y, z, t field.Element }
+
+// addMultiple adds digit times the row's point, and reads the whole row.
+func (p *extendedPoint) addMultiple(row *tableRow, digit int8) {
 	sign := digit >> 7
 	magnitude, isNegative := byte((digit^sign)-sign), int(sign&1)
-	entry.sum.One()
-	entry.difference.One()
-	for column := range tableColumns {
-		candidate, isMatch := &table[row][column], subtle.ConstantTimeByteEq(magnitude, byte(column+1))
-		entry.sum.Select(&candidate.sum, &entry.sum, isMatch)
-		entry.difference.Select(&candidate.difference, &entry.difference, isMatch)
-		entry.product.Select(&candidate.product, &entry.product, isMatch)
+	var masks [tableColumns]uint64
+	for column := range masks {
+		masks[column] = -uint64(subtle.ConstantTimeByteEq(magnitude, byte(column+1)))
 	}
-	entry.sum.Swap(&entry.difference, isNegative)
-	entry.product.Select(new(field.Element).Negate(&entry.product), &entry.product, isNegative)
-	return entry
+	isIdentity := uint64(subtle.ConstantTimeByteEq(magnitude, 0))
+	var a, b, c, d, e, f, g, h field.Element
+	row.differences.selectElement(&a, &masks, isIdentity)
+	row.sums.selectElement(&b, &masks, isIdentity)
+	row.products.selectElement(&c, &masks, 0)
+
+	// Negating the point swaps a and b, and negates c, which swaps f and g.
+	a.Swap(&b, isNegative)
+	a.Multiply(&a, e.Subtract(&p.y, &p.x))
+	b.Multiply(&b, h.Add(&p.y, &p.x))
+	c.Multiply(&c, &p.t)
+	d.Add(&p.z, &p.z)
+	f.Subtract(&d, &c).Swap(g.Add(&d, &c), isNegative)
+	p.setProducts(e.Subtract(&b, &a), &f, &g, h.Add(&b, &a))
 }
 
-// newPoint converts computed coordinates. The library's check that they are on
-// the curve can fail only through a defect in this package or the processor.
-func newPoint(x, y, z, t *field.Element) *edwards25519.Point {
-	point, err := new(edwards25519.Point).SetExtendedCoordinates(x, y, z, t)
-	if err != nil {
-		panic(err)
+func (p *extendedPoint) doublePoint() {
+	var a, b, c, e, f, g, h field.Element
+	a.Square(&p.x)
+	b.Square(&p.y)
+	c.Square(&p.z)
+	e.Square(e.Add(&p.x, &p.y))
+	h.Add(&a, &b)
+	g.Subtract(&a, &b)
+	p.setProducts(e.Subtract(&h, &e), f.Add(c.Add(&c, &c), &g), &g, &h)
+}
+
+func (p *extendedPoint) setProducts(e, f, g, h *field.Element) {
+	p.x.Multiply(e, f)
+	p.y.Multiply(g, h)
+	p.z.Multiply(f, g)
+	p.t.Multiply(e, h)
+}
+
+// selectElement sets result to the column whose mask is set, or to word0.
+func (elements *packedElements) selectElement(result *field.Element, masks *[tableColumns]uint64, word0 uint64) {
+	var word1, word2, word3 uint64
+	for column, mask := range masks {
+		words := &elements[column]
+		word0, word1, word2, word3 = word0|words[0]&mask, word1|words[1]&mask, word2|words[2]&mask, word3|words[3]&mask
 	}
-	return point
+	var encoded [32]byte
+	binary.LittleEndian.PutUint64(encoded[0:], word0)
+	binary.LittleEndian.PutUint64(encoded[8:], word1)
+	binary.LittleEndian.PutUint64(encoded[16:], word2)
+	binary.LittleEndian.PutUint64(encoded[24:], word3)
+	_, _ = result.SetBytes(encoded[:]) // It fails only if the length is not 32.
 }

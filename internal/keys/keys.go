@@ -3,13 +3,12 @@
 package keys
 
 import (
-	"crypto/ecdh"
-	"crypto/subtle"
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"io"
 
-	"fogsum.example/fogsum/internal/curve"
+	"github.com/cloudflare/circl/dh/x25519"
 )
 
 // Size is the length in bytes of public keys, private keys and symmetric keys.
@@ -34,7 +33,7 @@ type Tag [TagSize]byte
 
 // Private is an X25519 private key.
 type Private struct {
-	key *ecdh.PrivateKey
+	secret, public x25519.Key
 }
 
 // Generate returns a private key read from random.
@@ -48,47 +47,35 @@ func Generate(random io.Reader) (*Private, error) {
 
 // NewPrivate returns the private key whose encoding is data.
 func NewPrivate(data []byte) (*Private, error) {
-	key, err := ecdh.X25519().NewPrivateKey(data)
-	if err != nil {
-		return nil, fmt.Errorf("private key of %d bytes: %w", len(data), err)
+	if len(data) != Size {
+		return nil, fmt.Errorf("private key has %d bytes, expected %d", len(data), Size)
 	}
-	return &Private{key: key}, nil
+	key := &Private{secret: x25519.Key(data)}
+	x25519.KeyGen(&key.public, &key.secret)
+	return key, nil
 }
 
 // Bytes returns the encoding that NewPrivate accepts.
-func (p *Private) Bytes() []byte { return p.key.Bytes() }
+func (p *Private) Bytes() []byte { return bytes.Clone(p.secret[:]) }
 
 // Public returns the public half of the key.
-func (p *Private) Public() Public { return Public(p.key.PublicKey().Bytes()) }
+func (p *Private) Public() Public { return Public(p.public) }
 
 // Agree returns the secret shared with peer. It fails if peer has low order.
 func (p *Private) Agree(peer Public) (Secret, error) {
-	peerKey, err := ecdh.X25519().NewPublicKey(peer[:])
-	if err != nil {
-		return Secret{}, fmt.Errorf("public key %s: %w", peer, err)
-	}
-	secret, err := p.key.ECDH(peerKey)
-	if err != nil {
-		return Secret{}, fmt.Errorf("public key %s: %w", peer, err)
+	var secret x25519.Key
+	if !x25519.Shared(&secret, &p.secret, (*x25519.Key)(&peer)) {
+		return Secret{}, fmt.Errorf("public key %s has low order", peer)
 	}
 	return Secret(secret), nil
 }
 
-// AgreeAll returns the secret shared with each of peers. It fails if any peer
-// has low order. It is much faster than Agree on processors with AVX-512 IFMA.
-func (p *Private) AgreeAll(peers []Public) ([]Secret, error) {
-	secrets, ok := curve.ComputeSharedSecrets[Secret]([Size]byte(p.Bytes()), peers)
-	if !ok {
-		secrets = make([]Secret, len(peers))
-	}
-	// A zero secret has not been computed, or else Agree returns its error.
-	var zero Secret
+// AgreeAll calls Agree for each of peers.
+func (p *Private) AgreeAll(peers []Public) (secrets []Secret, err error) {
+	secrets = make([]Secret, len(peers))
 	for index, peer := range peers {
-		if subtle.ConstantTimeCompare(secrets[index][:], zero[:]) == 1 {
-			var err error
-			if secrets[index], err = p.Agree(peer); err != nil {
-				return nil, err
-			}
+		if secrets[index], err = p.Agree(peer); err != nil {
+			return nil, err
 		}
 	}
 	return secrets, nil

@@ -2,14 +2,16 @@ package keys
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 var lowOrderKeys = []string{
@@ -67,21 +69,43 @@ func TestSymmetricPrimitivesMatchStandardLibrary(t *testing.T) {
 	}
 }
 
-func TestAgreeAllMatchesAgree(t *testing.T) {
+func TestKeyAgreementMatchesStandardLibrary(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{2})
-	for peerCount := range 70 {
-		key, peers := drawKeys(t, random, peerCount)
-		peers = append(peers, Public(bytes.Repeat([]byte{0xff}, Size)), Public{9}, key.Public())
-		secrets, err := key.AgreeAll(peers[:peerCount+peerCount%4])
-		if err != nil || len(secrets) != peerCount+peerCount%4 {
-			t.Fatalf("AgreeAll returned %d secrets, error %v", len(secrets), err)
+	_, peers := drawKeys(t, random, 60)
+	peers = append(peers, Public(bytes.Repeat([]byte{0xff}, Size)), Public{9})
+	var tables PeerTables
+	for callCount := range 20 {
+		encoded := drawBytes(random, Size)
+		if callCount >= 18 {
+			encoded = bytes.Repeat([]byte{byte(18 - callCount)}, Size)
 		}
-		for index, secret := range secrets {
-			if expected, err := key.Agree(peers[index]); err != nil || secret != expected {
-				t.Fatalf("secret %d of %d differs from Agree, error %v", index, len(secrets), err)
+		key, _ := NewPrivate(encoded)
+		standardKey, _ := ecdh.X25519().NewPrivateKey(encoded)
+		secrets, err := tables.AgreeAll(key, peers)
+		if err != nil || key.Public() != Public(standardKey.PublicKey().Bytes()) {
+			t.Fatalf("public key differs from crypto/ecdh, or AgreeAll returned %v", err)
+		}
+		for index, peer := range peers {
+			standardPeer, _ := ecdh.X25519().NewPublicKey(peer[:])
+			if expected, _ := standardKey.ECDH(standardPeer); !bytes.Equal(secrets[index][:], expected) {
+				t.Fatalf("call %d: secret %d differs from crypto/ecdh", callCount, index)
 			}
 		}
 	}
+}
+
+func TestTablesExistOnlyWhileTheyAreReused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tables PeerTables
+		peers := []Public{{9}}
+		if tables.getTables(peers) != nil || tables.getTables(peers) == nil {
+			t.Error("expected tables from the second call on")
+		}
+		time.Sleep(2 * tableIdleTimeout)
+		if tables.getTables(peers) != nil || tables.getTables([]Public{{10}}) != nil {
+			t.Error("expected no tables after the idle timeout, or for other peers")
+		}
+	})
 }
 
 func TestLowOrderKeysAreRefused(t *testing.T) {
@@ -92,7 +116,10 @@ func TestLowOrderKeysAreRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, agreeErr := key.Agree(peer)
-		_, agreeAllErr := key.AgreeAll(slices.Insert(slices.Clone(peers), 3*index, peer))
+		var tables PeerTables
+		withPeer := slices.Insert(slices.Clone(peers), 3*index, peer)
+		tables.getTables(withPeer)
+		_, agreeAllErr := tables.AgreeAll(key, withPeer)
 		for _, err := range []error{peer.Validate(), agreeErr, agreeAllErr} {
 			if err == nil || !strings.Contains(err.Error(), text) {
 				t.Errorf("error = %v, expected one that names %s", err, text)
@@ -128,16 +155,17 @@ func BenchmarkSymmetric(b *testing.B) {
 	}
 }
 
-func BenchmarkAgreeAll(b *testing.B) {
-	for _, peerCount := range []int{1, 3, 64, 500} {
-		b.Run(fmt.Sprint(peerCount), func(b *testing.B) {
-			key, peers := drawKeys(b, rand.NewChaCha8([32]byte{4}), peerCount)
-			expected, _ := key.Agree(peers[0])
-			for b.Loop() {
-				if secrets, err := key.AgreeAll(peers); err != nil || secrets[0] != expected {
-					b.Fatalf("AgreeAll differs from Agree, error %v", err)
-				}
-			}
-		})
-	}
+func BenchmarkAgree(b *testing.B) {
+	key, _ := drawKeys(b, rand.NewChaCha8([32]byte{4}), 0)
+	standardKey, _ := ecdh.X25519().NewPrivateKey(key.Bytes())
+	b.Run("Agree", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = key.Agree(key.Public())
+		}
+	})
+	b.Run("crypto_ecdh", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = standardKey.ECDH(standardKey.PublicKey())
+		}
+	})
 }

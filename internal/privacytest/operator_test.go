@@ -33,8 +33,10 @@ type epoch struct {
 	colluderStates map[int][]byte
 }
 
+type contribution struct{ Report, Offsets []byte }
+
 // reportSet holds the contributions for one interval, by slot.
-type reportSet map[int]scheme.Contribution
+type reportSet map[int]contribution
 
 func (w *world) signRoster(r *roster.Roster, signingKey ed25519.PrivateKey) *epoch {
 	w.requireNoError(r.Sign(w.deployment.ID, signingKey))
@@ -132,13 +134,13 @@ func (e *epoch) collectReports(interval uint32) reportSet {
 		if secrets := e.getColluderSecrets(slot); secrets.Key != nil {
 			state, offsets, err := e.scheme.SetUpMeter(secrets)
 			e.requireNoError(err)
-			reports[slot] = scheme.Contribution{Report: schemetest.Must(e.scheme.Encrypt(e.random, state, interval, 0)), Offsets: offsets}
+			reports[slot] = contribution{Report: schemetest.Must(e.scheme.Encrypt(e.random, state, interval, 0)), Offsets: offsets}
 			continue
 		}
 		d := e.getDevice(slot)
 		e.recordReading(d, interval)
 		if report, err := wire.ParseReport(d.takeMessage(wire.TypeReport, e.roster.Neighborhood)); err == nil && report.Interval == interval {
-			reports[slot] = scheme.Contribution{Report: report.Payload, Offsets: d.offsets[e.makeHeader(wire.TypeOffsets)]}
+			reports[slot] = contribution{Report: report.Payload, Offsets: d.offsets[e.makeHeader(wire.TypeOffsets)]}
 		}
 	}
 	return reports

@@ -195,7 +195,7 @@ func grantDifferentScale(w *world) (*int64, int64) {
 		w.t.Fatalf("cannot unmask with %d reports and %d responses", len(reports), len(responses))
 	}
 
-	material := masking.Deriver{Params: &e.params}.DeriveScale(victimSeed)
+	material := (&masking.Deriver{Params: &e.params}).DeriveScale(victimSeed)
 	for guess := range int64(32) {
 		shift := schemetest.ScaleReading(w.schemeID, material, -guess)
 		if e.decryptUnmasked(targetInterval, everyone, schemetest.TransformPlaintext(&e.params, unmasked, big.NewInt(1), shift)) != nil {

@@ -110,19 +110,11 @@ type Epoch interface {
 	NewDecrypter(secrets CenterSecrets) (Decrypter, error)
 }
 
-// Contribution is one meter's report and per-epoch offsets.
-type Contribution struct {
-	Report, Offsets []byte
-}
-
 // Aggregator combines the reports of one interval without decrypting them.
 type Aggregator interface {
 	// Add combines one meter's report and per-epoch offsets. After an error,
 	// which means that either is malformed, the aggregator is unchanged.
 	Add(report, offsets []byte) error
-	// AddAll is like calling Add for each contribution, but can be ten times
-	// faster. It skips the malformed ones, and returns their indexes in order.
-	AddAll(contributions []Contribution) (malformed []int)
 	// Bytes encodes the combined ciphertext and the summed share offsets, which
 	// is all that Unmask needs. Add may be called again afterwards.
 	Bytes() []byte

@@ -2,7 +2,6 @@ package elgamal
 
 import (
 	"fmt"
-	"slices"
 
 	"filippo.io/edwards25519"
 
@@ -28,32 +27,10 @@ func (a *aggregator) Add(report, offsets []byte) error {
 		return fmt.Errorf("report: %w", err)
 	}
 	a.ciphertext.Add(&a.ciphertext, &point)
-	a.addOffsets(offsets)
-	return nil
-}
-
-func (a *aggregator) AddAll(contributions []scheme.Contribution) (malformed []int) {
-	// The report stays nil, and so is malformed too, if its offsets are malformed.
-	reports := make([][]byte, len(contributions))
-	for index, contribution := range contributions {
-		if a.checkOffsets(contribution.Offsets) == nil {
-			reports[index] = contribution.Report
-		}
-	}
-	sum, malformed := curve.SumPoints(reports)
-	a.ciphertext.Add(&a.ciphertext, sum)
-	for index, contribution := range contributions {
-		if _, isMalformed := slices.BinarySearch(malformed, index); !isMalformed {
-			a.addOffsets(contribution.Offsets)
-		}
-	}
-	return malformed
-}
-
-func (a *aggregator) addOffsets(offsets []byte) {
 	for index := range a.offsets {
 		a.offsets[index].add((*[scalarSize]byte)(offsets[index*scalarSize:]))
 	}
+	return nil
 }
 
 // checkOffsets returns an error unless offsets consists of canonical scalars.

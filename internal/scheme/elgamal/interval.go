@@ -31,6 +31,9 @@ func hashToPoint(context [32]byte, interval uint32) *edwards25519.Point {
 // share an epoch pay for a table. See journal/meter-encryption.md.
 const tableUseCount = 16
 
+// tableRows gives a table of 24 KiB.
+const tableRows = 32
+
 // intervalCache holds the public precomputation for one interval.
 type intervalCache struct {
 	interval uint32
@@ -48,10 +51,10 @@ func (e *epoch) multiplyIntervalPoint(interval uint32, secret *edwards25519.Scal
 		entry.Store(cache)
 	}
 	if table := cache.table.Load(); table != nil {
-		return table.Multiply(secret)
+		return table.Multiply(new(edwards25519.Point), secret)
 	}
 	if cache.useCount.Add(1) == tableUseCount {
-		cache.table.Store(curve.NewTable(cache.point))
+		cache.table.Store(new(curve.NewTable(cache.point, tableRows)))
 	}
 	return new(edwards25519.Point).ScalarMult(secret, cache.point)
 }

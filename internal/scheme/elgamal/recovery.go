@@ -22,18 +22,24 @@ func (e *epoch) Unmask(interval uint32, aggregate []byte, responses []scheme.Res
 		return nil, err
 	}
 	responses = responses[:len(numerators)]
-	encodings := make([][]byte, len(responses))
+	scalars, points := make([]*edwards25519.Scalar, len(responses)), make([]*edwards25519.Point, len(responses))
 	offsetSum := edwards25519.NewScalar()
 	for position, response := range responses {
-		encodings[position] = response.Value
-		if index := response.Holder - e.Params.Threshold; index >= 0 {
-			offsetSum.MultiplyAdd(curve.ConvertInteger(numerators[position]), &offsets[index], offsetSum)
+		numerator := numerators[position]
+		point, err := curve.DecodePoint(response.Value)
+		if err != nil {
+			return nil, fmt.Errorf("response of holder %d: %w", response.Holder, err)
 		}
+		if index := response.Holder - e.Params.Threshold; index >= 0 {
+			offsetSum.MultiplyAdd(curve.ConvertInteger(numerator), &offsets[index], offsetSum)
+		}
+		// Negating the point keeps the scalar short.
+		if numerator.Sign() < 0 {
+			point.Negate(&point)
+		}
+		scalars[position], points[position] = curve.ConvertInteger(numerator.Abs(numerator)), &point
 	}
-	responseSum, invalid := curve.CombinePoints(numerators, encodings)
-	if len(invalid) > 0 {
-		return nil, fmt.Errorf("response of holder %d: %w", responses[invalid[0]].Holder, curve.ErrInvalidPoint)
-	}
+	responseSum := edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, points)
 
 	inverse := curve.InvertInteger(denominator)
 	offsetSum.Negate(offsetSum.Multiply(offsetSum, inverse))

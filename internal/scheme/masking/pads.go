@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"fogsum.example/fogsum/internal/keys"
 	"fogsum.example/fogsum/internal/scheme"
@@ -46,16 +47,19 @@ type Deriver struct {
 	Params *scheme.Params
 	// Reduce converts key material to the scheme's form of a pad.
 	Reduce func(Material) Pad
+
+	committeeTables, memberTables keys.PeerTables
+	holderCount                   atomic.Uint32
 }
 
 // DeriveScale returns the key material of the scale on readings.
-func (d Deriver) DeriveScale(seed scheme.ScaleSeed) (material Material) {
+func (d *Deriver) DeriveScale(seed scheme.ScaleSeed) (material Material) {
 	keys.Secret(d.computeBinding(seed)).DeriveInto(material[:], scaleLabel, nil)
 	return material
 }
 
 // DeriveCenterPad returns the pad of the center and the meter in slot.
-func (d Deriver) DeriveCenterPad(secret keys.Secret, slot int) Pad {
+func (d *Deriver) DeriveCenterPad(secret keys.Secret, slot int) Pad {
 	info := append(make([]byte, 0, 34), d.Params.Context[:]...)
 	var material Material
 	secret.DeriveInto(material[:], centerPadLabel, binary.BigEndian.AppendUint16(info, uint16(slot)))
@@ -66,7 +70,7 @@ func (d Deriver) DeriveCenterPad(secret keys.Secret, slot int) Pad {
 type CenterPads []Pad
 
 // DeriveCenterPads returns the pads for the center's secrets, by slot.
-func (d Deriver) DeriveCenterPads(secrets []keys.Secret) CenterPads {
+func (d *Deriver) DeriveCenterPads(secrets []keys.Secret) CenterPads {
 	pads := make(CenterPads, len(secrets))
 	for slot, secret := range secrets {
 		pads[slot] = d.DeriveCenterPad(secret, slot)
@@ -87,8 +91,8 @@ func (p CenterPads) Visit(included slotset.Set, visit func(*Pad)) error {
 }
 
 // DeriveMeterPads returns a meter's pad with each holder, by committee index.
-func (d Deriver) DeriveMeterPads(secrets scheme.MeterSecrets) ([]Pad, error) {
-	shared, err := secrets.Key.AgreeAll(d.Params.Committee)
+func (d *Deriver) DeriveMeterPads(secrets scheme.MeterSecrets) ([]Pad, error) {
+	shared, err := d.committeeTables.AgreeAll(secrets.Key, d.Params.Committee)
 	if err != nil {
 		return nil, fmt.Errorf("key agreement with the committee: %w", err)
 	}
@@ -102,7 +106,7 @@ func (d Deriver) DeriveMeterPads(secrets scheme.MeterSecrets) ([]Pad, error) {
 
 // SetUpHolder implements the method of scheme.Epoch. The state is a fingerprint
 // of the format version, epoch, seed and holder, then one pad for each slot.
-func (d Deriver) SetUpHolder(secrets scheme.MeterSecrets, holder int, members []keys.Public, previousState []byte) ([]byte, error) {
+func (d *Deriver) SetUpHolder(secrets scheme.MeterSecrets, holder int, members []keys.Public, previousState []byte) ([]byte, error) {
 	if holder < 0 || holder >= len(d.Params.Committee) || d.Params.Committee[holder] != secrets.Key.Public() {
 		return nil, fmt.Errorf("key %s does not have committee index %d", secrets.Key.Public(), holder)
 	}
@@ -121,7 +125,10 @@ func (d Deriver) SetUpHolder(secrets scheme.MeterSecrets, holder int, members []
 	if knownCount > len(members) {
 		return nil, fmt.Errorf("previous holder state has %d slots, but there are %d members", knownCount, len(members))
 	}
-	shared, err := secrets.Key.AgreeAll(members[knownCount:])
+	shared, err := d.memberTables.AgreeAll(secrets.Key, members[knownCount:])
+	if d.holderCount.Add(1)%uint32(len(d.Params.Committee)) == 0 {
+		d.memberTables.Release()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("key agreement with the members: %w", err)
 	}
@@ -158,11 +165,11 @@ func countPads(state []byte) (int, error) {
 	return padBytes / PadSize, nil
 }
 
-func (d Deriver) computeBinding(seed scheme.ScaleSeed) [32]byte {
+func (d *Deriver) computeBinding(seed scheme.ScaleSeed) [32]byte {
 	return sha256.Sum256(slices.Concat([]byte(bindingLabel+"\x00"), d.Params.Context[:], seed[:]))
 }
 
-func (d Deriver) derivePad(secret keys.Secret, binding [32]byte, slot int, meterKey keys.Public, holder int) Pad {
+func (d *Deriver) derivePad(secret keys.Secret, binding [32]byte, slot int, meterKey keys.Public, holder int) Pad {
 	info := append(make([]byte, 0, 100), binding[:]...)
 	info = append(binary.BigEndian.AppendUint16(info, uint16(slot)), meterKey[:]...)
 	info = append(binary.BigEndian.AppendUint16(info, uint16(holder)), d.Params.Committee[holder][:]...)

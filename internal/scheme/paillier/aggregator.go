@@ -8,73 +8,56 @@ import (
 )
 
 // encodeReport encodes a report or an aggregate, which have the same layout.
-func encodeReport(ciphertext *residue, offsets []element) []byte {
+func encodeReport(c *ciphertext, offsets []element) []byte {
 	encoded := make([]byte, 0, ciphertextSize+len(offsets)*elementSize)
-	return appendElements(ciphertext.appendBytes(encoded), offsets...)
+	return appendElements(c.appendBytes(encoded), offsets...)
 }
 
 // decodeReport validates a report or an aggregate, sets ciphertext, and returns
 // the encoded offsets.
-func (e *epoch) decodeReport(name string, encoded []byte, ciphertext *residue) (offsets []byte, err error) {
+func (e *epoch) decodeReport(name string, encoded []byte, c *ciphertext) (offsets []byte, err error) {
 	if err := scheme.CheckSize(name, encoded, e.Sizes().Report); err != nil {
 		return nil, err
 	}
-	if err := e.key.decodeCiphertext(ciphertext, encoded[:ciphertextSize]); err != nil {
+	if err := e.key.decodeCiphertext(c, encoded[:ciphertextSize]); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	offsets = encoded[ciphertextSize:]
 	return offsets, checkElements(name, offsets, e.Params.OffsetCount())
 }
 
-// aggregator multiplies ciphertexts without converting them to Montgomery form.
-// Each multiplication therefore divides by R, and Bytes multiplies by R^count.
 type aggregator struct {
 	epoch   *epoch
-	product residue
-	count   uint
+	product *product
 	offsets []element
+	// decoded is reused between calls of Add.
+	decoded ciphertext
 }
 
 func (e *epoch) NewAggregator() scheme.Aggregator {
-	return &aggregator{epoch: e, product: residue{1}, offsets: make([]element, e.Params.OffsetCount())}
+	return &aggregator{epoch: e, product: e.key.newProduct(), offsets: make([]element, e.Params.OffsetCount())}
 }
 
 func (a *aggregator) Add(report, offsets []byte) error {
 	if err := scheme.CheckSize("offsets payload", offsets, 0); err != nil {
 		return err
 	}
-	var ciphertext residue
-	offsets, err := a.epoch.decodeReport("report", report, &ciphertext)
+	offsets, err := a.epoch.decodeReport("report", report, &a.decoded)
 	if err != nil {
 		return err
 	}
-	a.epoch.key.square.multiply(&a.product, &a.product, &ciphertext)
-	a.count++
+	a.product.multiplyBy(&a.decoded)
 	for index, sum := range a.offsets {
 		a.offsets[index] = sum.add(reduceBytes(offsets[index*elementSize:]))
 	}
 	return nil
 }
 
-func (a *aggregator) AddAll(contributions []scheme.Contribution) (malformed []int) {
-	for index, contribution := range contributions {
-		if a.Add(contribution.Report, contribution.Offsets) != nil {
-			malformed = append(malformed, index)
-		}
-	}
-	return malformed
-}
-
-func (a *aggregator) Bytes() []byte {
-	square := a.epoch.key.square
-	ciphertext := square.computeRadixPower(a.count + 1)
-	square.multiply(ciphertext, ciphertext, &a.product)
-	return encodeReport(ciphertext, a.offsets)
-}
+func (a *aggregator) Bytes() []byte { return encodeReport(a.product.reduceProduct(), a.offsets) }
 
 func (e *epoch) Unmask(_ uint32, aggregate []byte, responses []scheme.Response) ([]byte, error) {
-	var ciphertext residue
-	offsets, err := e.decodeReport("aggregate", aggregate, &ciphertext)
+	var masked ciphertext
+	offsets, err := e.decodeReport("aggregate", aggregate, &masked)
 	if err != nil {
 		return nil, err
 	}
@@ -91,14 +74,12 @@ func (e *epoch) Unmask(_ uint32, aggregate []byte, responses []scheme.Response) 
 		}
 		sum = sum.add(share.multiply(convertInteger(numerators[position])))
 	}
-	mask := e.key.encodePlaintext(sum.multiply(convertInteger(denominator).invert()))
-	e.key.square.multiply(&ciphertext, &ciphertext, &e.key.square.radixSquared)
-	e.key.square.multiply(&ciphertext, &ciphertext, mask)
-	return ciphertext.appendBytes(nil), nil
+	mask := sum.multiply(convertInteger(denominator).invert())
+	return e.key.addPlaintext(&masked, mask.toInteger()).appendBytes(nil), nil
 }
 
 func (e *epoch) FindFaultyHolders(_ uint32, aggregate []byte, responses []scheme.Response) ([]int, error) {
-	offsets, err := e.decodeReport("aggregate", aggregate, new(residue))
+	offsets, err := e.decodeReport("aggregate", aggregate, new(ciphertext))
 	if err != nil {
 		return nil, err
 	}

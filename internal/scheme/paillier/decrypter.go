@@ -9,6 +9,7 @@ import (
 )
 
 type decrypter struct {
+	publicKey    *publicKey
 	key          *privateKey
 	pads         masking.CenterPads
 	inverseScale element
@@ -20,7 +21,7 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 		return nil, err
 	}
 	scale := e.DeriveScale(secrets.Scale)
-	return &decrypter{key: key, pads: e.DeriveCenterPads(secrets.Meters), inverseScale: reduceBytes(scale[:]).invert()}, nil
+	return &decrypter{publicKey: e.key, key: key, pads: e.DeriveCenterPads(secrets.Meters), inverseScale: reduceBytes(scale[:]).invert()}, nil
 }
 
 // Decrypt returns the same error for every well-formed ciphertext that is out of
@@ -30,10 +31,11 @@ func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []by
 	if err := d.pads.Visit(included, func(pad *masking.Pad) { padSum = padSum.add(evaluatePad(pad, interval)) }); err != nil {
 		return 0, err
 	}
-	if err := scheme.CheckSize("ciphertext", unmasked, ciphertextSize); err != nil {
+	var decoded ciphertext
+	if err := d.publicKey.decodeCiphertext(&decoded, unmasked); err != nil {
 		return 0, fmt.Errorf("%w: %w", scheme.ErrUndecodable, err)
 	}
-	plaintext, ok := d.key.decrypt(unmasked)
+	plaintext, ok := d.key.decrypt(d.publicKey.joinCiphertext(&decoded))
 	bound := int64(included.Count()) * scheme.MaxReadingWh
 	shifted := plaintext.subtract(padSum).multiply(d.inverseScale).add(convertInt64(bound))
 	if !ok || shifted.high != 0 || shifted.low > uint64(2*bound) {

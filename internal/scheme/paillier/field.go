@@ -70,6 +70,8 @@ func appendElements(encoded []byte, elements ...element) []byte {
 	return encoded
 }
 
+func (a element) toInteger() *big.Int { return new(big.Int).SetBytes(appendElements(nil, a)) }
+
 func (a element) add(b element) element {
 	low, carry := bits.Add64(a.low, b.low, 0)
 	return reduceWords(a.high+b.high+carry, low)

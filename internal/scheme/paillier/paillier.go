@@ -72,11 +72,11 @@ func (e *epoch) Encrypt(random io.Reader, state []byte, interval uint32, wh int6
 		padValues[index] = evaluatePad((*masking.Pad)(state[elementSize+index*masking.PadSize:]), interval)
 	}
 	mask, offsets := masking.ComputeOffsets(fieldGroup{}, padValues[1:], e.Params.Threshold)
-	ciphertext, err := e.key.encrypt(random, reduceBytes(state).multiply(convertInt64(wh)).add(padValues[0]).add(mask))
+	encrypted, err := e.key.encrypt(random, reduceBytes(state).multiply(convertInt64(wh)).add(padValues[0]).add(mask))
 	if err != nil {
 		return nil, err
 	}
-	return encodeReport(ciphertext, offsets), nil
+	return encodeReport(encrypted, offsets), nil
 }
 
 func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]byte, error) {

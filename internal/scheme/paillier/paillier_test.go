@@ -46,10 +46,6 @@ func (k testKey) decryptTextbook(ciphertext *big.Int) *big.Int {
 	return plaintext.Mod(plaintext, k.n)
 }
 
-func (a element) toInteger() *big.Int { return new(big.Int).SetBytes(appendElements(nil, a)) }
-
-func (r *residue) toInteger() *big.Int { return new(big.Int).SetBytes(r.appendBytes(nil)) }
-
 func drawEdgeWord(random *rand.ChaCha8) uint64 {
 	choices := []uint64{0, 1, math.MaxInt64, 1 << 63, math.MaxUint64 - 1, math.MaxUint64, math.MaxUint64, random.Uint64()}
 	return choices[random.Uint64()%uint64(len(choices))]
@@ -77,28 +73,19 @@ func TestFieldMatchesBigIntegers(t *testing.T) {
 	}
 }
 
-func TestMontgomeryMultiplicationMatchesBigIntegers(t *testing.T) {
-	random, radix := rand.NewChaCha8([32]byte{3}), new(big.Int).Lsh(one, 4096)
-	for _, value := range []*big.Int{getTestKey().square, new(big.Int).Sub(radix, one), new(big.Int).SetBit(big.NewInt(1), 4094, 1)} {
-		m, radixInverse := newModulus(value), new(big.Int).ModInverse(radix, value)
-		operands := []*residue{{}, {1}, newResidue(new(big.Int).Sub(value, one))}
-		for range 15 {
-			var limbs residue
-			for index := range limbs {
-				limbs[index] = drawEdgeWord(random)
+func TestLazyProductMatchesBigIntegers(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{3})
+	for _, encoded := range [][]byte{getTestKey().public.encoded, bytes.Repeat([]byte{0xff}, modulusSize)} {
+		key := must(loadPublicKey(encoded))
+		lazy, expected := key.newProduct(), big.NewInt(1)
+		for range 300 {
+			factor := []*big.Int{one, two, new(big.Int).Sub(key.square, one), must(cryptorand.Int(random, key.square))}[random.Uint64()%4]
+			if new(big.Int).ModInverse(factor, key.n) == nil {
+				continue
 			}
-			operands = append(operands, newResidue(new(big.Int).Mod(limbs.toInteger(), value)), newResidue(must(cryptorand.Int(random, value))))
-		}
-		for _, a := range operands {
-			for _, b := range operands {
-				expected := new(big.Int).Mul(a.toInteger(), b.toInteger())
-				expected.Mul(expected, radixInverse).Mod(expected, value)
-				selected, generic := *a, *b
-				m.multiply(&selected, &selected, b)
-				m.multiplyGeneric(&generic, a, &generic)
-				if selected != *newResidue(expected) || generic != selected {
-					t.Fatalf("wrong product of %x and %x", a.toInteger(), b.toInteger())
-				}
+			expected.Mul(expected, factor).Mod(expected, key.square)
+			if key.joinCiphertext(lazy.multiplyBy(key.splitCiphertext(factor)).reduceProduct()).Cmp(expected) != 0 || lazy.unit.BitLen() > foldBits+2 {
+				t.Fatalf("product is wrong or has grown to %d bits after the factor %x", lazy.unit.BitLen(), factor)
 			}
 		}
 	}
@@ -108,7 +95,7 @@ func TestCiphertextsInteroperateWithTextbookPaillier(t *testing.T) {
 	key, random := getTestKey(), rand.NewChaCha8([32]byte{4})
 	for _, plaintext := range []element{{}, {0, 1}, convertInt64(-1)} {
 		first, second := must(key.public.encrypt(random, plaintext)), must(key.public.encrypt(random, plaintext))
-		if decrypted := key.decryptTextbook(first.toInteger()); *first == *second || decrypted.Cmp(plaintext.toInteger()) != 0 {
+		if decrypted := key.decryptTextbook(key.public.joinCiphertext(first)); first.unit.Cmp(&second.unit) == 0 || decrypted.Cmp(plaintext.toInteger()) != 0 {
 			t.Errorf("ciphertext of %x is deterministic, or decrypts to %x", plaintext, decrypted)
 		}
 	}
@@ -116,13 +103,13 @@ func TestCiphertextsInteroperateWithTextbookPaillier(t *testing.T) {
 	// The last plaintext is P+1, which is small modulo one prime only.
 	prime := new(big.Int).SetBytes(key.private.factors[0].exponent)
 	for _, plaintext := range []*big.Int{two, fieldOrder, new(big.Int).Sub(limit, one), limit, prime.Add(prime, two)} {
-		decrypted, ok := key.private.decrypt(newResidue(key.encryptTextbook(random, plaintext)).appendBytes(nil))
+		decrypted, ok := key.private.decrypt(key.encryptTextbook(random, plaintext))
 		if ok != (plaintext.Cmp(limit) < 0) || ok && decrypted != convertInteger(plaintext) {
 			t.Errorf("plaintext %x decrypts to %x, %t", plaintext, decrypted, ok)
 		}
 	}
 	for _, value := range []*big.Int{new(big.Int), key.n, key.square} {
-		if _, ok := key.private.decrypt(newResidue(value).appendBytes(nil)); ok {
+		if _, ok := key.private.decrypt(value); ok {
 			t.Errorf("decrypt accepted the non-unit %x", value)
 		}
 	}
@@ -139,7 +126,7 @@ func TestCombUsesEveryExponentBit(t *testing.T) {
 		}
 	}
 	expected := new(big.Int).Exp(key.public.deriveBase(), exponent, key.square)
-	if *must(key.public.encrypt(bytes.NewReader(digits), element{})) != *newResidue(expected) || exponent.BitLen() < 1024 {
+	if key.public.joinCiphertext(must(key.public.encrypt(bytes.NewReader(digits), element{}))).Cmp(expected) != 0 || exponent.BitLen() < 1020 {
 		t.Errorf("ciphertext is not the base to the power of the %d-bit exponent", exponent.BitLen())
 	}
 }
@@ -170,20 +157,21 @@ func BenchmarkPaillier(b *testing.B) {
 			}
 		})
 	}
-	integer, limbs := key.encryptTextbook(random, two), must(key.public.encrypt(random, element{0, 2}))
+	integer, pair := key.encryptTextbook(random, two), must(key.public.encrypt(random, element{0, 2}))
 	decryptInteger := func() *big.Int { return key.decryptTextbook(integer) }
-	decryptLimbs := func() *big.Int { return key.decryptTextbook(limbs.toInteger()) }
+	decryptPair := func() *big.Int { return key.decryptTextbook(key.public.joinCiphertext(pair)) }
 	run("Encrypt/textbook", func() { integer = key.encryptTextbook(random, two) }, decryptInteger)
-	run("Encrypt/tuned", func() { limbs = must(key.public.encrypt(random, element{0, 2})) }, decryptLimbs)
+	run("Encrypt/tuned", func() { pair = must(key.public.encrypt(random, element{0, 2})) }, decryptPair)
 
-	factor, square := key.encryptTextbook(random, new(big.Int)), key.public.square
-	var product, quotient big.Int
-	var montgomeryFactor residue
-	square.multiply(&montgomeryFactor, newResidue(factor), &square.radixSquared)
-	run("Combine/math_big", func() { quotient.QuoRem(product.Mul(integer, factor), key.square, integer) }, decryptInteger)
-	run("Combine/tuned", func() { square.multiply(limbs, limbs, &montgomeryFactor) }, decryptLimbs)
+	factor := key.encryptTextbook(random, new(big.Int))
+	var wide, quotient big.Int
+	lazy, splitFactor := key.public.newProduct().multiplyBy(pair), key.public.splitCiphertext(factor)
+	run("Combine/math_big", func() { quotient.QuoRem(wide.Mul(integer, factor), key.square, integer) }, decryptInteger)
+	run("Combine/tuned", func() { lazy.multiplyBy(splitFactor) }, func() *big.Int {
+		return key.decryptTextbook(key.public.joinCiphertext(lazy.reduceProduct()))
+	})
 
 	var decrypted element
 	run("Decrypt/textbook", func() { decryptInteger() }, decryptInteger)
-	run("Decrypt/tuned", func() { decrypted, _ = key.private.decrypt(limbs.appendBytes(nil)) }, func() *big.Int { return decrypted.toInteger() })
+	run("Decrypt/tuned", func() { decrypted, _ = key.private.decrypt(key.public.joinCiphertext(pair)) }, func() *big.Int { return decrypted.toInteger() })
 }

@@ -124,10 +124,10 @@ func newPrimeFactor(prime, cofactor *big.Int) (*primeFactor, error) {
 	return factor, errors.Join(errs[:]...)
 }
 
-// decrypt returns the plaintext m modulo P, from ciphertext^(P-1) = 1 - m*Q*P
+// decrypt returns the plaintext m modulo P, from value^(P-1) = 1 - m*Q*P
 // modulo P^2.
-func (f *primeFactor) decrypt(ciphertext *bigmod.Nat) []byte {
-	power := bigmod.NewNat().Exp(bigmod.NewNat().Mod(ciphertext, f.square), f.exponent, f.square)
+func (f *primeFactor) decrypt(value *bigmod.Nat) []byte {
+	power := bigmod.NewNat().Exp(bigmod.NewNat().Mod(value, f.square), f.exponent, f.square)
 	quotient := bigmod.NewNat().Mod(power.SubOne(f.square), f.auxiliary).Mul(f.primeInverse, f.auxiliary)
 	return bigmod.NewNat().Mod(quotient, f.prime).Mul(f.cofactorInverse, f.prime).Bytes(f.prime)
 }
@@ -135,8 +135,8 @@ func (f *primeFactor) decrypt(ciphertext *bigmod.Nat) []byte {
 // decrypt returns the plaintext modulo the field order. ok is false if the
 // plaintext exceeds plaintextSize bytes. A smaller one is below both primes, so
 // by the Chinese remainder theorem it equals both of its residues.
-func (k *privateKey) decrypt(ciphertext []byte) (plaintext element, ok bool) {
-	value, err := bigmod.NewNat().SetBytes(ciphertext, k.square)
+func (k *privateKey) decrypt(textbookForm *big.Int) (plaintext element, ok bool) {
+	value, err := bigmod.NewNat().SetBytes(textbookForm.Bytes(), k.square)
 	if err != nil {
 		return element{}, false
 	}

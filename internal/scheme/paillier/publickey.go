@@ -2,18 +2,18 @@ package paillier
 
 // Encryption is the variant of Damgård, Jurik and Nielsen: (1 + m*N) * b^r
 // modulo N^2, for a fixed N-th residue b and a random r of half the length of N.
-// b^r is computed with a Lim-Lee comb, whose table lookups are constant-time.
+// b^r is computed with a Lim-Lee comb.
+//
+// It runs in variable time. That can reveal r and m, but m is already hidden by
+// the mask and by the center's pad, which are computed in constant time.
 
 import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/subtle"
-	"errors"
 	"fmt"
 	"io"
 	"math/big"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -27,11 +27,11 @@ const (
 
 	baseLabel = "fogsum/v1/paillier-base"
 
-	// The exponent has combTables * combTeeth * combRounds = 1,040 bits, and the
-	// tables take 128 KiB.
+	// The exponent has combTables * combTeeth * combRounds = 1,024 bits, and the
+	// tables hold 1 MiB of ciphertexts.
 	combTables = 8
-	combTeeth  = 5
-	combRounds = 26
+	combTeeth  = 8
+	combRounds = 16
 )
 
 var (
@@ -43,13 +43,13 @@ var (
 	cachedPublicKey atomic.Pointer[publicKey]
 )
 
-type combTable [1 << combTeeth]residue
+type combTable [1 << combTeeth]*ciphertext
 
 type publicKey struct {
-	encoded []byte
-	square  *modulus
-	// montgomeryModulus is N*R modulo N^2.
-	montgomeryModulus residue
+	encoded   []byte
+	n, square *big.Int
+	// foldFactors holds 2^(foldBits + index*chunkBits) modulo N^2.
+	foldFactors [foldCount]*big.Int
 	// getTables builds the tables on first use, because only meters need them.
 	getTables func() *[combTables]combTable
 }
@@ -65,8 +65,11 @@ func loadPublicKey(encoded []byte) (*publicKey, error) {
 	if n.BitLen() != 8*modulusSize || n.Bit(0) == 0 {
 		return nil, fmt.Errorf("paillier modulus is not an odd integer of %d bits", 8*modulusSize)
 	}
-	key := &publicKey{encoded: bytes.Clone(encoded), square: newModulus(new(big.Int).Mul(n, n))}
-	key.square.multiply(&key.montgomeryModulus, newResidue(n), &key.square.radixSquared)
+	key := &publicKey{encoded: bytes.Clone(encoded), n: n, square: new(big.Int).Mul(n, n)}
+	for index := range key.foldFactors {
+		power := new(big.Int).Lsh(one, uint(foldBits+index*chunkBits))
+		key.foldFactors[index] = power.Mod(power, key.square)
+	}
 	key.getTables = sync.OnceValue(key.buildTables)
 	cachedPublicKey.Store(key)
 	return key, nil
@@ -74,50 +77,34 @@ func loadPublicKey(encoded []byte) (*publicKey, error) {
 
 // deriveBase returns b = (-y^2)^N modulo N^2, where y is a hash of N.
 func (k *publicKey) deriveBase() *big.Int {
-	n := new(big.Int).SetBytes(k.encoded)
 	base := new(big.Int).SetBytes(keys.Secret(sha256.Sum256(k.encoded)).DeriveBytes(baseLabel, nil, modulusSize+32))
-	base.Mul(base, base).Neg(base).Mod(base, n)
-	return base.Exp(base, n, new(big.Int).Mul(n, n))
+	base.Mul(base, base).Neg(base).Mod(base, k.n)
+	return base.Exp(base, k.n, k.square)
 }
 
-// buildTables returns tables in Montgomery form. Entry d of table t is the
-// product of b^(2^((t*combTeeth + tooth) * combRounds)) over the set bits of d.
+// buildTables returns the comb's tables. Entry d of table t is the product of
+// b^(2^((t*combTeeth + tooth) * combRounds)) over the set bits of d.
 func (k *publicKey) buildTables() *[combTables]combTable {
-	power := newResidue(k.deriveBase())
-	k.square.multiply(power, power, &k.square.radixSquared)
+	power, identity := k.newProduct().multiplyBy(k.splitCiphertext(k.deriveBase())), k.newProduct().reduceProduct()
 	tables := new([combTables]combTable)
 	for index := range tables {
 		table := &tables[index]
-		table[0] = k.square.radix
+		table[0] = identity
 		for tooth := range combTeeth {
+			factor := power.reduceProduct()
 			for digit := range 1 << tooth {
-				k.square.multiply(&table[1<<tooth|digit], &table[digit], power)
+				table[1<<tooth|digit] = k.newProduct().multiplyBy(table[digit]).multiplyBy(factor).reduceProduct()
 			}
 			for range combRounds {
-				k.square.multiply(power, power, power)
+				power.squareProduct()
 			}
 		}
 	}
 	return tables
 }
 
-// selectEntry sets entry to table[digit], with memory accesses independent of digit.
-func (table *combTable) selectEntry(entry *residue, digit byte) {
-	*entry = residue{}
-	for first := 0; first < len(table); first += 4 {
-		var masks [4]uint64
-		for index := range masks {
-			masks[index] = -uint64(subtle.ConstantTimeByteEq(byte(first+index), digit))
-		}
-		rows := (*[4]residue)(table[first:])
-		for limb := range entry {
-			entry[limb] |= rows[0][limb]&masks[0] | rows[1][limb]&masks[1] | rows[2][limb]&masks[2] | rows[3][limb]&masks[3]
-		}
-	}
-}
-
 // encrypt uses crypto/rand if random is nil.
-func (k *publicKey) encrypt(random io.Reader, plaintext element) (*residue, error) {
+func (k *publicKey) encrypt(random io.Reader, plaintext element) (*ciphertext, error) {
 	if random == nil {
 		random = rand.Reader
 	}
@@ -125,40 +112,12 @@ func (k *publicKey) encrypt(random io.Reader, plaintext element) (*residue, erro
 	if _, err := io.ReadFull(random, digits); err != nil {
 		return nil, fmt.Errorf("read encryption randomness: %w", err)
 	}
-	tables := k.getTables()
-	power := k.square.radix
-	var entry residue
+	tables, power := k.getTables(), k.newProduct()
 	for round := range combRounds {
-		k.square.multiply(&power, &power, &power)
+		power.squareProduct()
 		for index := range tables {
-			tables[index].selectEntry(&entry, digits[round*combTables+index]%(1<<combTeeth))
-			k.square.multiply(&power, &power, &entry)
+			power.multiplyBy(tables[index][digits[round*combTables+index]])
 		}
 	}
-	k.square.multiply(&power, &power, k.encodePlaintext(plaintext))
-	return &power, nil
-}
-
-// encodePlaintext returns 1 + plaintext*N, the encryption without randomness.
-func (k *publicKey) encodePlaintext(plaintext element) *residue {
-	result := &residue{plaintext.low, plaintext.high}
-	k.square.multiply(result, result, &k.montgomeryModulus)
-	carry := uint64(1)
-	for index := range result {
-		result[index], carry = bits.Add64(result[index], 0, carry)
-	}
-	return result
-}
-
-// decodeCiphertext checks the range only. A value that shares a factor with N is
-// not a ciphertext either, and makes the aggregate undecodable.
-func (k *publicKey) decodeCiphertext(ciphertext *residue, encoded []byte) error {
-	if err := scheme.CheckSize("ciphertext", encoded, ciphertextSize); err != nil {
-		return err
-	}
-	ciphertext.setBytes(encoded)
-	if !ciphertext.isLess(&k.square.value) || *ciphertext == (residue{}) {
-		return errors.New("ciphertext is outside the range 1 to N^2-1")
-	}
-	return nil
+	return k.addPlaintext(power.reduceProduct(), plaintext.toInteger()), nil
 }

@@ -36,36 +36,34 @@ func benchmarkResult(b *testing.B, name string, expected []byte, operation func(
 
 func benchmarkMeter(b *testing.B, r *round) {
 	meter := r.Meters[0]
-	benchmarkResult(b, "SetUpMeter", meter.State, func() ([]byte, error) {
-		state, _, err := r.SetUpMeter(meter.Secrets)
-		return state, err
-	})
-	benchmarkResult(b, "SetUpHolder", meter.HolderState, func() ([]byte, error) {
-		return r.SetUpHolder(meter.Secrets, 0, r.Members, nil)
-	})
 	encrypt := func(epoch scheme.Epoch) ([]byte, error) {
 		return epoch.Encrypt(rand.NewChaCha8([32]byte{}), meter.State, testInterval, 1234)
 	}
-	report := schemetest.Must(encrypt(r.Epoch))
-	benchmarkResult(b, "Encrypt/lone", report, func() ([]byte, error) { return encrypt(schemetest.Must(schemes.NewEpoch(r.Params))) })
-	benchmarkResult(b, "Encrypt/shared", report, func() ([]byte, error) { return encrypt(r.Epoch) })
-	benchmarkResult(b, "Respond/lone", r.responses[0].Value, func() ([]byte, error) {
-		return schemetest.Must(schemes.NewEpoch(r.Params)).Respond(meter.HolderState, testInterval, r.included)
-	})
-	benchmarkResult(b, "Respond/shared", r.responses[0].Value, func() ([]byte, error) {
-		return r.Respond(meter.HolderState, testInterval, r.included)
-	})
+	for _, step := range []struct {
+		name      string
+		expected  []byte
+		operation func(scheme.Epoch) ([]byte, error)
+	}{
+		{"SetUpMeter", meter.State, func(epoch scheme.Epoch) ([]byte, error) {
+			state, _, err := epoch.SetUpMeter(meter.Secrets)
+			return state, err
+		}},
+		{"SetUpHolder", meter.HolderState, func(epoch scheme.Epoch) ([]byte, error) { return epoch.SetUpHolder(meter.Secrets, 0, r.Members, nil) }},
+		{"Encrypt", schemetest.Must(encrypt(r.Epoch)), encrypt},
+		{"Respond", r.responses[0].Value, func(epoch scheme.Epoch) ([]byte, error) {
+			return epoch.Respond(meter.HolderState, testInterval, r.included)
+		}},
+	} {
+		// A lone meter has no tables, and simulated meters share an epoch's.
+		benchmarkResult(b, step.name+"/lone", step.expected, func() ([]byte, error) {
+			return step.operation(schemetest.Must(schemes.NewEpoch(r.Params)))
+		})
+		benchmarkResult(b, step.name+"/shared", step.expected, func() ([]byte, error) { return step.operation(r.Epoch) })
+	}
 }
 
 func benchmarkFog(b *testing.B, r *round) {
-	benchmarkResult(b, "Add/460", r.aggregate, func() (_ []byte, err error) {
-		aggregator := r.NewAggregator()
-		for slot := range r.included.All() {
-			err = errors.Join(err, aggregator.Add(r.reports[slot], r.Meters[slot].Offsets))
-		}
-		return aggregator.Bytes(), err
-	})
-	benchmarkResult(b, "AddAll/460", r.aggregate, func() ([]byte, error) { return r.CombineReports(r.reports, r.included), nil })
+	benchmarkResult(b, "Add/460", r.aggregate, func() ([]byte, error) { return r.CombineReports(r.reports, r.included), nil })
 	random := rand.New(rand.NewPCG(3, 3))
 	for _, selection := range []struct {
 		name      string

@@ -128,12 +128,6 @@ func TestMalformedReportLeavesAggregatorUnchanged(t *testing.T) {
 			if err := aggregator.Add(payloads[0], payloads[1]); err == nil || !bytes.Equal(aggregator.Bytes(), expected) {
 				t.Errorf("%s: Add returned %v, expected an error and no change", name, err)
 			}
-			batch := slices.Repeat([]scheme.Contribution{{Report: payloads[0], Offsets: payloads[1]}}, 4)
-			batch[2] = scheme.Contribution{Report: report, Offsets: offsets}
-			batched := n.NewAggregator()
-			if malformed := batched.AddAll(batch); !slices.Equal(malformed, []int{0, 1, 3}) || !bytes.Equal(batched.Bytes(), expected) {
-				t.Errorf("%s: AddAll skipped %v, expected the aggregate of contribution 2 alone", name, malformed)
-			}
 		}
 	})
 }

@@ -60,7 +60,7 @@ func TestTransformedCiphertextIsUndecodable(t *testing.T) {
 			return r.Decrypt(testInterval, r.included, schemetest.TransformPlaintext(&r.Params, r.unmasked, big.NewInt(factor), shift), 0)
 		}
 		// Control: with the secret scale, the same transformation alters the total.
-		scale := masking.Deriver{Params: &r.Params}.DeriveScale(r.Center.Scale)
+		scale := (&masking.Deriver{Params: &r.Params}).DeriveScale(r.Center.Scale)
 		if total, err := decryptTransformed(1, schemetest.ScaleReading(id, scale, 5)); err != nil || total != r.total+5 {
 			t.Fatalf("shift at the true scale: total = %d, %v, expected %d", total, err, r.total+5)
 		}

@@ -125,13 +125,11 @@ func (n *Neighborhood) EncryptReadings(interval uint32, readings []int64) [][]by
 
 // CombineReports returns the aggregate of the included reports.
 func (n *Neighborhood) CombineReports(reports [][]byte, included slotset.Set) []byte {
-	contributions := make([]scheme.Contribution, 0, len(reports))
-	for slot := range included.All() {
-		contributions = append(contributions, scheme.Contribution{Report: reports[slot], Offsets: n.Meters[slot].Offsets})
-	}
 	aggregator := n.NewAggregator()
-	if malformed := aggregator.AddAll(contributions); len(malformed) > 0 {
-		n.tb.Fatalf("contributions %v are malformed", malformed)
+	for slot := range included.All() {
+		if err := aggregator.Add(reports[slot], n.Meters[slot].Offsets); err != nil {
+			n.tb.Fatalf("Add for slot %d: %v", slot, err)
+		}
 	}
 	return aggregator.Bytes()
 }

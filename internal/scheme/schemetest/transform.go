@@ -15,9 +15,13 @@ func TransformPlaintext(params *scheme.Params, unmasked []byte, factor, shift *b
 	if params.Scheme == scheme.Paillier {
 		modulus := new(big.Int).SetBytes(params.PaillierKey)
 		square := new(big.Int).Mul(modulus, modulus)
-		result := new(big.Int).Exp(new(big.Int).SetBytes(unmasked), factor, square)
-		result.Mul(result, new(big.Int).Exp(modulus.Add(modulus, big.NewInt(1)), shift, square))
-		return result.Mod(result, square).FillBytes(make([]byte, len(unmasked)))
+		// The ciphertext is unit * (1+N)^exponent, and unit^factor = low + high*N.
+		size := len(unmasked) / 2
+		unit, exponent := new(big.Int).SetBytes(unmasked[:size]), new(big.Int).SetBytes(unmasked[size:])
+		high, low := new(big.Int).QuoRem(unit.Exp(unit, factor, square), modulus, new(big.Int))
+		high.Mul(high, new(big.Int).ModInverse(low, modulus))
+		exponent.Mul(exponent, factor).Add(exponent, high).Add(exponent, shift).Mod(exponent, modulus)
+		return slices.Concat(low.FillBytes(make([]byte, size)), exponent.FillBytes(make([]byte, size)))
 	}
 	point := Must(curve.DecodePoint(unmasked))
 	return point.VarTimeDoubleScalarBaseMult(curve.ConvertInteger(factor), &point, curve.ConvertInteger(shift)).Bytes()
