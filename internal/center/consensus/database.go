@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	blockCacheBytes = 128 << 20
-	memTableBytes   = 64 << 20
+	memTableBytes = 32 << 20
+	// Pebble deducts the current and one recycled memtable from the block cache.
+	blockCacheBytes = 128<<20 + 2*memTableBytes
 )
 
 var (
