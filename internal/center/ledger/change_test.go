@@ -171,7 +171,11 @@ func TestRestoreReplaysLaterRosters(t *testing.T) {
 	if _, err := c.CommitChange(change); err == nil {
 		t.Fatal("the running center accepted a retroactive change")
 	}
+	change.FogNodes, change.Neighborhoods = centertest.NewFogNodes(8), append(change.Neighborhoods, centertest.NewNeighborhood(0, 7))
 	result := schemetest.Must(c.Restore(c.Store, change, c.Now, c.Now))
+	if replicas := c.GetGroup(0).State.Replicas; len(replicas) != 3 || result.State.GetFogNode(7) != nil {
+		t.Errorf("replicas are %v and fog node 7 is %v, expected the backup's placement", replicas, result.State.GetFogNode(7))
+	}
 	if version := c.GetGroup(0).GetLatestRoster().Version; version != 2 || result.Count != 20 {
 		t.Errorf("roster version is %d and %d intervals are held, expected 2 and 10 in each neighborhood", version, result.Count)
 	}

@@ -23,9 +23,9 @@ import (
 const historyShift = 20
 
 // Restore turns the backup in tx into the initial state of a new center. The
-// previous center committed nothing after stopped. change repeats the changes made
-// after the backup, and its rosters are verified. Result.Count is the number of
-// intervals held.
+// previous center committed nothing after stopped. change has the verified rosters
+// that were applied after the backup, with their neighborhoods and fog nodes.
+// Result.Count is the number of intervals held.
 func (l *Ledger) Restore(tx consensus.Transaction, change *rpc.ApplyRequest, stopped, now time.Time) (*Result, error) {
 	if err := l.Reload(tx); err != nil {
 		return nil, err
@@ -61,7 +61,7 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	}
 
 	// The previous center accepted these rosters at some time after the backup.
-	err := u.applyChange(change, func(group *Group) uint32 {
+	err := u.applyChange(u.selectMissing(change), func(group *Group) uint32 {
 		if len(group.Rosters) == 0 {
 			return 0
 		}
@@ -83,6 +83,26 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 		u.storeGroup(group)
 	}
 	return nil
+}
+
+// selectMissing returns the rosters of change, and the definitions that they need
+// and s lacks. change may predate the backup, so it replaces no definition.
+func (s *State) selectMissing(change *rpc.ApplyRequest) *rpc.ApplyRequest {
+	missing, isReplica := &rpc.ApplyRequest{Rosters: change.Rosters}, make(map[uint32]bool)
+	for _, neighborhood := range change.Neighborhoods {
+		if s.GetGroup(neighborhood.Number) == nil {
+			missing.Neighborhoods = append(missing.Neighborhoods, neighborhood)
+			for _, node := range neighborhood.Replicas {
+				isReplica[node] = true
+			}
+		}
+	}
+	for _, definition := range change.FogNodes {
+		if isReplica[definition.Node] && s.GetFogNode(definition.Node) == nil {
+			missing.FogNodes = append(missing.FogNodes, definition)
+		}
+	}
+	return missing
 }
 
 func (u *update) holdIntervals(group *Group, end uint32) {
