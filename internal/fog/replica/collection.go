@@ -135,7 +135,11 @@ func (g *group) isInService() bool {
 	if !g.isViewActive() || !n.isRunning(g.state.View.Members[0]) || n.isStoreFull() || n.isCenterUnreachable() {
 		return false
 	}
-	return (g.leader != nil || n.findPeer(g.adoptedLeader).canLead()) && g.hasMajority(n.isServingMeters)
+	// A leader can look healthy and still drop reports, as when its clock is behind.
+	if g.leader == nil && (!n.findPeer(g.adoptedLeader).canLead() || n.now-g.election.relayedAt > n.tuning.stallTimeout) {
+		return false
+	}
+	return g.hasMajority(n.isServingMeters)
 }
 
 // isServingMeters reports whether node can receive and store reports.
