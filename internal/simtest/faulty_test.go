@@ -103,11 +103,14 @@ func (f *faultyFog) transformCiphertext(data []byte, factor, addend int64) {
 		copy(data, new(edwards25519.Point).VarTimeDoubleScalarBaseMult(newScalar(factor), point, newScalar(addend)).Bytes())
 		return
 	}
-	n, encoded := new(big.Int).SetBytes(f.deployment.CenterPaillierKey), data[:2*len(f.deployment.CenterPaillierKey)]
-	modulus := new(big.Int).Mul(n, n)
-	product := new(big.Int).Exp(new(big.Int).SetBytes(encoded), big.NewInt(factor), modulus)
-	product.Mul(product, new(big.Int).Exp(new(big.Int).Add(n, big.NewInt(1)), big.NewInt(addend), modulus))
-	product.Mod(product, modulus).FillBytes(encoded)
+	// The encoding is unit || exponent, for the ciphertext unit * (1+N)^exponent.
+	n, size := new(big.Int).SetBytes(f.deployment.CenterPaillierKey), len(f.deployment.CenterPaillierKey)
+	unit, exponent := new(big.Int).SetBytes(data[:size]), new(big.Int).SetBytes(data[size:2*size])
+	carry, _ := new(big.Int).QuoRem(new(big.Int).Exp(unit, big.NewInt(factor), new(big.Int).Mul(n, n)), n, unit)
+	carry.Mul(carry, new(big.Int).ModInverse(unit, n))
+	exponent.Mul(exponent, big.NewInt(factor)).Add(exponent, carry).Add(exponent, big.NewInt(addend))
+	unit.FillBytes(data[:size])
+	exponent.Mod(exponent, n).FillBytes(data[size : 2*size])
 }
 
 func TestFaultyFogNodeNeverGetsAWrongTotalPublished(t *testing.T) {
@@ -116,7 +119,11 @@ func TestFaultyFogNodeNeverGetsAWrongTotalPublished(t *testing.T) {
 		// factor and addend apply to the unmasked ciphertext.
 		factor, addend int64
 	}{
-		"control: recomputes the same ciphertexts": {func(f *faultyFog, r *rpc.Freeze) { r.Aggregate = f.aggregateSlots(9, 8, 7, 6, 5, 4, 3, 2, 1, 0) }, 1, 0},
+		"control: the alterations cancel": {func(f *faultyFog, r *rpc.Freeze) {
+			r.Aggregate = f.aggregateSlots(9, 8, 7, 6, 5, 4, 3, 2, 1, 0)
+			f.transformCiphertext(r.Aggregate, -1, 0)
+			f.transformCiphertext(r.Aggregate, -1, 7)
+		}, 1, -7},
 
 		"drops a report":              {func(f *faultyFog, r *rpc.Freeze) { r.Aggregate = f.aggregateSlots(0, 1, 2, 3, 4, 5, 6, 7, 8) }, 1, 0},
 		"duplicates a report":         {func(f *faultyFog, r *rpc.Freeze) { r.Aggregate = f.aggregateSlots(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 9) }, 1, 0},

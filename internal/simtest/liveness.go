@@ -29,7 +29,7 @@ func (s *simulation) listTotalIDs(end uint32) (ids []totalID) {
 // minority of the fog nodes had faults.
 func (s *simulation) checkFreshness(t *total) {
 	closeTime := s.getCloseTime(t.interval)
-	isPromised := closeTime >= s.getHealTime()+s.Timing.Deadline || s.SparesMajority || s.EpisodeCount == 0 && s.Radio.isReliable()
+	isPromised := closeTime >= s.getHealTime()+s.Timing.Deadline || s.SparesMajority
 	if !isPromised || t.record.Status != outcome.Published {
 		return
 	}

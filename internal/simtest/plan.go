@@ -47,8 +47,6 @@ type Link struct {
 	LatePercent int
 }
 
-func (l Link) isReliable() bool { return l.LossPercent == 0 && l.LatePercent == 0 }
-
 // Timer events dominate the cost of a run, so most runs use short intervals.
 var (
 	mediumTiming = deployment.Timing{Interval: 30 * time.Second, Cutoff: 6 * time.Second, Deadline: 16 * time.Second}
