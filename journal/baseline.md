@@ -5,6 +5,8 @@ against it.
 
 Each figure is one run on a 32-core AMD EPYC VM. Other builds and tests were running (load average 20 to 50 during the
 stand-in), so CPU times are inflated. For a comparison, build this commit and alternate it with the new one.
+The commit has AVX-512 assembly for X25519 and Paillier, which was removed later, so on such a processor its
+cryptography is faster than that of its successors.
 
 | | Smoke | Stand-in | Swiss homes | Solar homes |
 | --- | --- | --- | --- | --- |
