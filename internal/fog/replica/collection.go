@@ -120,9 +120,10 @@ func (g *group) updateCollections(elapsed time.Duration) {
 		if !frozen && reportCount < c.requiredCount {
 			n.activity.belowFloor = true
 		}
-		if g.isInDoubt(c.interval) {
+		isStalled := n.getAge(c.interval) > n.timing.Deadline && (!inService || g.isAbandoned(c))
+		if g.isInDoubt(c.interval) || !frozen && !isStalled && !c.isComplete(n, reportCount) {
 			c.dueAt = never
-		} else if frozen || n.getAge(c.interval) > n.timing.Deadline || g.leader == nil && c.isComplete(n, reportCount) {
+		} else {
 			c.dueAt = min(c.dueAt, n.now)
 		}
 	}
@@ -178,7 +179,7 @@ func (c *collection) addService(n *Node, elapsed time.Duration) {
 // recordBacklogProgress notes that a meter has sent its report for interval, and
 // so may be about to send older ones.
 func (g *group) recordBacklogProgress(interval uint32) {
-	if len(g.collections) == 0 || g.collections[0].dueAt == never && len(g.collections) == 1 || g.node.getAge(interval) <= g.node.timing.Deadline {
+	if g.node.getAge(interval) <= g.node.timing.Deadline {
 		return
 	}
 	for _, c := range g.collections {
@@ -202,8 +203,10 @@ func (c *collection) isComplete(n *Node, reportCount int) bool {
 	case n.getAge(c.interval) > timing.Deadline:
 		return c.sinceReport >= timing.MaxBackoff()
 	}
-	// After an outage the remaining meters get more time, as the deadline allows.
-	return c.served >= timing.Cutoff*requiredServicePercent/100 || n.hasReachedAge(c.interval, (timing.Cutoff+timing.Deadline)/2)
+	// After an outage the remaining meters get time for another attempt, as the
+	// deadline allows. A backoff is never longer than the retries before it.
+	return c.served >= timing.Cutoff*requiredServicePercent/100 || c.sinceOutage >= n.getAge(c.interval)/2 ||
+		n.hasReachedAge(c.interval, (timing.Cutoff+timing.Deadline)/2)
 }
 
 // isAbandoned reports whether the missing meters have had a full window in which

@@ -18,6 +18,8 @@ type election struct {
 	relayedAt       time.Duration
 	lastRelayedAt   time.Duration
 	leaderChangedAt time.Duration
+	// backlogSettledAt is the last time that more than the current interval settled.
+	backlogSettledAt time.Duration
 	// leaderChangeCount is the number of leaders since the last outcome.
 	leaderChangeCount int
 	failbackAt        time.Duration
@@ -112,7 +114,7 @@ func (g *group) isLeaderStuck() bool {
 	if dueAt == never {
 		return false
 	}
-	dueAt = max(dueAt, e.leaderChangedAt)
+	dueAt = max(dueAt, e.leaderChangedAt, e.backlogSettledAt)
 	if n.now-max(dueAt, g.stateReadAt) >= n.tuning.progressTimeout/4 {
 		g.refreshState()
 	}

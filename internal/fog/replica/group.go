@@ -103,6 +103,9 @@ func (g *group) applyState(state *rpc.GroupState) {
 	if state.SettledBefore > g.state.GetSettledBefore() {
 		g.election.leaderChangeCount = 0
 	}
+	if state.SettledBefore > g.state.GetSettledBefore() || len(state.Settled) > len(g.state.GetSettled())+1 {
+		g.election.backlogSettledAt = n.now
+	}
 	g.state = state
 	g.participants = slices.Clone(state.Replicas)
 	for _, view := range append(g.listViewsInDoubt(), state.View, state.LastActiveView) {
