@@ -26,7 +26,9 @@ func newNeighborhoodUpdateCommand() *cobra.Command {
 	substation := command.Flags().String("substation", "", "the substation whose fog node becomes the first replica")
 	replicaCount := command.Flags().Int("replicas", 0, "the new number of replicas: 3 or 5")
 	command.MarkFlagsOneRequired("feeder", "substation", "replicas")
+	isForced := addForceFlag(command)
 	return addOperatorFlags(command, func(call operatorCall) error {
+		call.client.ForcesPlacement = *isForced
 		if err := checkReplicaCount(*replicaCount); err != nil && command.Flags().Changed("replicas") {
 			return err
 		}

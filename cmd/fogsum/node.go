@@ -70,9 +70,12 @@ func newNodeReplaceCommand() *cobra.Command {
 }
 
 func newNodeDrainCommand() *cobra.Command {
-	return addDirectoryFlags(&cobra.Command{
+	command := &cobra.Command{
 		Use: "drain NODE", Short: "Move a node's work to its successor or to other nodes, and remove it", Args: cobra.ExactArgs(1),
-	}, func(call operatorCall, directory *provision.Directory) error {
+	}
+	isForced := addForceFlag(command)
+	return addDirectoryFlags(command, func(call operatorCall, directory *provision.Directory) error {
+		call.client.ForcesPlacement = *isForced
 		identity, err := parseNode(call.arguments[0], pki.RoleFog, pki.RoleCenter)
 		if err != nil {
 			return err

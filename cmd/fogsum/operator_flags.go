@@ -97,6 +97,13 @@ func addConfirmation(command *cobra.Command) func(question string) error {
 	}
 }
 
+// addForceFlag gives command the flag for admin.Client.ForcesPlacement. It is off
+// by default because meters could lose every fog node that they know; it is for a
+// group whose old replicas are all gone anyway. See journal/placement.md.
+func addForceFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("force", false, "proceed even if meters would know none of their replicas")
+}
+
 // addValidityFlag gives command a --valid-days flag, and returns its reader.
 func addValidityFlag(command *cobra.Command, defaultValidity time.Duration) func() (time.Duration, error) {
 	const day, maxDayCount = 24 * time.Hour, 3650

@@ -32,6 +32,8 @@ const (
 // concurrent use.
 type Client struct {
 	*config.Operator
+	// ForcesPlacement permits a change of replicas that meters cannot follow.
+	ForcesPlacement bool
 	// timeout bounds each wait for the center or for a condition.
 	timeout     time.Duration
 	connections map[string]*grpc.ClientConn

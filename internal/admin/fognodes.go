@@ -120,17 +120,17 @@ func (c *Client) fetchFogNode(ctx context.Context, node uint32) (Topology, *rpc.
 }
 
 // DrainFogNode moves the replicas of node to its replacement, or else to other
-// nodes. It removes node once no report can depend on its disk.
+// nodes. It removes node once those serve, and no report can depend on its disk.
 func (c *Client) DrainFogNode(ctx context.Context, directory *provision.Directory, node uint32, output io.Writer) error {
-	topology, err := c.FetchTopology(ctx)
+	before, err := c.FetchTopology(ctx)
 	if err != nil {
 		return err
 	}
-	if topology.findFogNode(node) != nil {
+	if before.findFogNode(node) != nil {
 		if err := c.waitUntil(ctx, func() (string, error) { return c.moveReplicas(ctx, node, output) }); err != nil {
 			return err
 		}
-		if err := c.waitUntil(ctx, func() (string, error) { return c.describeParticipation(ctx, node) }); err != nil {
+		if err := c.waitUntil(ctx, func() (string, error) { return c.describeHandover(ctx, node, before) }); err != nil {
 			return err
 		}
 		if err := c.Apply(ctx, &rpc.ApplyRequest{RemovedFogNodes: []uint32{node}}); err != nil {
@@ -149,7 +149,7 @@ func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer
 	if state := describeFogState(topology.findFogNode(replacement)); replacement != node && state != fogStateUp {
 		return fmt.Sprintf("the replacement %s is %s", newFogIdentity(replacement), state), nil
 	}
-	request := &rpc.ApplyRequest{}
+	var changed []*rpc.Neighborhood
 	var unplaced []Unplaced
 	for _, status := range topology.Neighborhoods {
 		n := status.Neighborhood
@@ -157,7 +157,7 @@ func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer
 		if index < 0 {
 			continue
 		}
-		request.Neighborhoods = append(request.Neighborhoods, n)
+		changed = append(changed, n)
 		if slices.Contains(n.Replicas, replacement) {
 			unplaced = append(unplaced, Unplaced{n, int(status.EnrolledCount), len(n.Replicas)})
 			n.Replicas = slices.Delete(n.Replicas, index, index+1)
@@ -169,21 +169,37 @@ func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer
 	if err != nil {
 		return "", err
 	}
-	if err := c.Apply(ctx, request); err != nil {
+	if err := c.applyPlacement(ctx, topology, changed); err != nil {
 		return "", err
 	}
 	WriteWarnings(output, warnings)
-	fmt.Fprintf(output, "Moved %d replicas off %s.\n", len(request.Neighborhoods), newFogIdentity(node))
+	fmt.Fprintf(output, "Moved %d replicas off %s.\n", len(changed), newFogIdentity(node))
 	return "", nil
 }
 
-func (c *Client) describeParticipation(ctx context.Context, node uint32) (obstacle string, err error) {
-	_, status, err := c.fetchFogNode(ctx, node)
-	if err != nil || status.ParticipantCount == 0 {
+// describeHandover says what keeps node from being removed, or returns "".
+func (c *Client) describeHandover(ctx context.Context, node uint32, before Topology) (obstacle string, err error) {
+	after, status, err := c.fetchFogNode(ctx, node)
+	if err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%d neighborhoods may still need reports from %s; see fogsum status, and if its disk will never return, run fogsum node declare-lost %[2]s",
-		status.ParticipantCount, newFogIdentity(node)), nil
+	if status.ParticipantCount > 0 {
+		return fmt.Sprintf("%d neighborhoods may still need reports from %s; see fogsum status, and if its disk will never return, run fogsum node declare-lost %[2]s",
+			status.ParticipantCount, newFogIdentity(node)), nil
+	}
+	previousReplicas := map[uint32][]uint32{}
+	for _, group := range before.Neighborhoods {
+		previousReplicas[group.Neighborhood.Number] = group.Neighborhood.Replicas
+	}
+	for _, group := range after.Neighborhoods {
+		previous := previousReplicas[group.Neighborhood.Number]
+		for _, replica := range group.Neighborhood.Replicas {
+			if slices.Contains(previous, node) && !slices.Contains(previous, replica) && !slices.Contains(listActiveMembers(group.State), replica) {
+				return fmt.Sprintf("%s does not serve neighborhood %q yet", newFogIdentity(replica), group.Neighborhood.Id), nil
+			}
+		}
+	}
+	return "", nil
 }
 
 // DeclareLost states that the disk of node will never return. Intervals that

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"fogsum.example/fogsum/internal/pki"
 	"fogsum.example/fogsum/internal/placement"
@@ -174,5 +175,37 @@ func (c *Client) UpdateNeighborhood(ctx context.Context, id, feeder, substation 
 	if warnings, err = topology.PlaceReplicas([]Unplaced{{n, int(topology.Neighborhoods[index].EnrolledCount), replicaCount}}); err != nil {
 		return nil, err
 	}
-	return warnings, c.Apply(ctx, &rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{n}})
+	return warnings, c.applyPlacement(ctx, topology, []*rpc.Neighborhood{n})
+}
+
+// routeDelay is the number of intervals in which meters learn a route: one to be
+// told of it in an ack, one to fetch it, and one to spare.
+const routeDelay = 3
+
+// applyPlacement stores neighborhoods, whose previous replicas are in topology.
+func (c *Client) applyPlacement(ctx context.Context, topology Topology, neighborhoods []*rpc.Neighborhood) error {
+	if id := topology.findUnroutable(neighborhoods, c.Deployment.Timing.IntervalAt(time.Now())); id != "" && !c.ForcesPlacement {
+		return fmt.Errorf("neighborhood %q would keep no replica that its meters know; wait %s after its previous change, or pass --force and give its meters a new route file",
+			id, routeDelay*c.Deployment.Timing.Interval)
+	}
+	return c.Apply(ctx, &rpc.ApplyRequest{Neighborhoods: neighborhoods})
+}
+
+// findUnroutable returns the ID of one of changed whose replicas are all too
+// recent for meters to know at interval, or "".
+func (t Topology) findUnroutable(changed []*rpc.Neighborhood, interval uint32) string {
+	knownReplicas := map[uint32][]uint32{}
+	for _, status := range t.Neighborhoods {
+		for index, since := range status.ReplicaSince {
+			if number := status.Neighborhood.Number; since+routeDelay <= interval {
+				knownReplicas[number] = append(knownReplicas[number], status.State.Replicas[index])
+			}
+		}
+	}
+	for _, n := range changed {
+		if !slices.ContainsFunc(n.Replicas, func(node uint32) bool { return slices.Contains(knownReplicas[n.Number], node) }) {
+			return n.Id
+		}
+	}
+	return ""
 }

@@ -117,7 +117,9 @@ func (a *Authority) Sign(review *Review) (*rpc.SignedRosters, error) {
 			return nil, err
 		}
 	}
-	result := &rpc.SignedRosters{FogNodes: review.proposal.FogNodes, Neighborhoods: review.proposal.Neighborhoods}
+	result := &rpc.SignedRosters{
+		FogNodes: review.proposal.FogNodes, Neighborhoods: review.proposal.Neighborhoods, EffectiveInterval: review.proposal.EffectiveInterval,
+	}
 	for _, proposed := range review.proposal.Rosters {
 		encoded, err := a.signed[proposed.Neighborhood].MarshalBinary()
 		if err != nil {

@@ -91,6 +91,17 @@ func TestUnappliedRosterIsSuperseded(t *testing.T) {
 	f.requireText(diff, "warning: neighborhood \"large\": the operator did not apply version 2")
 }
 
+func TestConcurrentProposalsCanBePlannedAgain(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.proposeChanges("add,a,ash,,f,s0"), f.proposeChanges("add,b,birch,,f,s0")
+	f.applyProposal(first)
+	// Both took the same neighborhood number, so the center refuses the second.
+	_, _, err := f.signProposal(second)
+	f.requireSuccess(err)
+	f.requireText(f.applyChanges("add,b,birch,,f,s0"), `neighborhood "birch": the operator has not applied its last roster`)
+	f.requireText(f.applyChanges("add,c,ash"), `neighborhood "ash": version 3`)
+}
+
 func TestInvalidProposalsAreRefused(t *testing.T) {
 	f := newFixture(t)
 	valid := f.proposeChanges("add,extra,small")
@@ -134,6 +145,8 @@ func TestInvalidRowsAreNamed(t *testing.T) {
 		"retire,small-1 retire,small-1": "row 3: meter \"small-1\" is already removed by row 2",
 		"swap,a,large,small-1":          `row 2: meter "small-1" is in neighborhood "small", not "large"`,
 		"move,small-1,small":            "is already in neighborhood",
+		"add,a,Small,,f,s0":             `row 2: neighborhood "Small" differs from "small" only in letter case`,
+		"add,a,new,,F,s0":               `row 2: feeder "F" differs from "f" only in letter case`,
 		"add,a,smal":                    `row 2: neighborhood "smal" does not exist`,
 		"add,a,new,,f,s9":               `row 2: substation "s9" has no fog node`,
 		"add,a,small,,g":                `is on feeder "f", not "g"`,

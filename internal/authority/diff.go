@@ -59,6 +59,9 @@ func (r *Review) WriteSummary(output io.Writer, now time.Time) {
 			fmt.Fprintln(output, "warning:", warning)
 		}
 	}
+	for _, id := range r.unappliedIDs {
+		fmt.Fprintf(output, "warning: neighborhood %q: the operator has not applied its last roster, so its meters may recur in this proposal\n", id)
+	}
 	if err := enrollment.CheckLead(r.deployment.Timing, r.proposal.EffectiveInterval, now); err != nil && !r.isFirst {
 		fmt.Fprintln(output, "warning: the center will refuse these rosters:", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"fogsum.example/fogsum/internal/config"
 	"fogsum.example/fogsum/internal/deployment"
@@ -23,6 +24,8 @@ type Review struct {
 	deployment *deployment.Deployment
 	isFirst    bool
 	changes    []*change
+	// unappliedIDs lists the other neighborhoods whose last signed roster the center lacked.
+	unappliedIDs []string
 }
 
 // Review reads and checks the proposal in the file at path. It changes nothing.
@@ -48,7 +51,16 @@ func (a *Authority) Review(path string) (review *Review, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkUniqueness(a.mergeRosters(review.changes)); err != nil {
+	// An unapplied roster must not reserve its meters for good.
+	rosters := a.mergeRosters(review.changes)
+	for number, r := range a.signed {
+		if rosters[number] == r && review.proposal.HeldVersions[number] < uint32(r.Version) {
+			review.unappliedIDs = append(review.unappliedIDs, r.NeighborhoodID)
+			delete(rosters, number)
+		}
+	}
+	slices.Sort(review.unappliedIDs)
+	if err := checkUniqueness(rosters); err != nil {
 		return nil, err
 	}
 	return review, nil
@@ -86,8 +98,8 @@ func (a *Authority) pairRosters(proposal *rpc.RosterProposal) ([]*change, error)
 		case proposed.BaseVersion > signedVersion:
 			return nil, fmt.Errorf("the operator holds version %d of neighborhood %.128q, but this archive ends at version %d; use the latest copy of the authority's directory",
 				proposed.BaseVersion, proposed.NeighborhoodId, signedVersion)
-		// The number of a neighborhood that was never applied may be used again.
-		case proposed.BaseVersion > 0 && previous.NeighborhoodID != proposed.NeighborhoodId:
+		// The number of an unapplied roster may belong to another neighborhood.
+		case previous != nil && proposed.BaseVersion == signedVersion && previous.NeighborhoodID != proposed.NeighborhoodId:
 			return nil, fmt.Errorf("neighborhood number %d is %q, not %.128q", proposed.Neighborhood, previous.NeighborhoodID, proposed.NeighborhoodId)
 		}
 		isProposed[proposed.Neighborhood] = true

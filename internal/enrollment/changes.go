@@ -1,8 +1,10 @@
 package enrollment
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"fogsum.example/fogsum/internal/inventory"
 	"fogsum.example/fogsum/internal/keys"
@@ -17,12 +19,29 @@ type meterEntry struct {
 	rowNumber int
 }
 
+// spellings maps the lower-case form of each known ID to the ID.
+type spellings map[string]string
+
+// addID rejects an ID that differs from a known one only in letter case, because
+// such a typing error would split a neighborhood or feeder in two.
+func (s spellings) addID(column, id string) error {
+	if known, ok := s[strings.ToLower(id)]; ok && known != id {
+		return fmt.Errorf("%s %q differs from %q only in letter case", column, id, known)
+	}
+	if err := roster.ValidateID(id); err != nil {
+		return fmt.Errorf("%s %w", column, err)
+	}
+	s[strings.ToLower(id)] = id
+	return nil
+}
+
 // changePlanner applies rows, in order, to the planner's working copy.
 type changePlanner struct {
 	*planner
-	meters     map[string]meterEntry
-	meterByKey map[keys.Public]string
-	fogByName  map[string]uint32
+	meters                                 map[string]meterEntry
+	meterByKey                             map[keys.Public]string
+	fogByName                              map[string]uint32
+	neighborhoodSpellings, feederSpellings spellings
 }
 
 // PlanChanges proposes the rosters that result from every row of file. If any
@@ -34,9 +53,11 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 	}
 	p := &changePlanner{
 		planner: newPlanner(fleet, options), fogByName: fleet.Topology.MapSubstations(),
+		neighborhoodSpellings: spellings{}, feederSpellings: spellings{},
 		meters: make(map[string]meterEntry, capacity), meterByKey: make(map[keys.Public]string, capacity),
 	}
 	for _, n := range p.neighborhoods {
+		p.neighborhoodSpellings[strings.ToLower(n.Id)], p.feederSpellings[strings.ToLower(n.Feeder)] = n.Id, n.Feeder
 		for _, member := range n.members {
 			p.meters[member.ID], p.meterByKey[member.Key] = meterEntry{neighborhood: n}, member.ID
 		}
@@ -121,8 +142,8 @@ func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighbor
 	case site.Substation != "" && !hasFogNode && (n == nil || n.isNew):
 		return nil, fmt.Errorf("substation %q has no fog node", site.Substation)
 	case n == nil:
-		if err := roster.ValidateID(site.Feeder); err != nil {
-			return nil, fmt.Errorf("feeder %w", err)
+		if err := cmp.Or(p.neighborhoodSpellings.addID("neighborhood", site.Neighborhood), p.feederSpellings.addID("feeder", site.Feeder)); err != nil {
+			return nil, err
 		}
 		n = &neighborhood{isNew: true, Neighborhood: &rpc.Neighborhood{
 			Number: p.nextNumber, Id: site.Neighborhood, Feeder: site.Feeder, Replicas: []uint32{primary},

@@ -33,7 +33,13 @@ func Apply(ctx context.Context, client *admin.Client, signed *rpc.SignedRosters)
 	if err != nil || len(request.Rosters) == 0 {
 		return 0, err
 	}
-	return len(request.Rosters), client.Apply(ctx, request)
+	if err := client.Apply(ctx, request); err != nil {
+		if leadErr := CheckLead(client.Deployment.Timing, signed.EffectiveInterval, time.Now()); leadErr != nil {
+			return 0, fmt.Errorf("%w\n%w; plan it again with a later --from", err, leadErr)
+		}
+		return 0, err
+	}
+	return len(request.Rosters), nil
 }
 
 // buildRequest omits what the center already holds, so that applying an old

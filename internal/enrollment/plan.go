@@ -100,7 +100,11 @@ func (p *planner) buildPlan() (*Plan, error) {
 	}
 	plan := &Plan{Proposal: &rpc.RosterProposal{
 		Deployment: config.EncodeYAML(p.Deployment), EffectiveInterval: p.EffectiveInterval, ExpiryInterval: p.ExpiryInterval,
+		HeldVersions: map[uint32]uint32{},
 	}}
+	for _, r := range p.Rosters {
+		plan.Proposal.HeldVersions[r.Neighborhood] = uint32(r.Version)
+	}
 	var planErrors inventory.ErrorList
 	var unplaced []admin.Unplaced
 	for _, n := range slices.SortedFunc(maps.Values(p.neighborhoods), func(a, b *neighborhood) int { return cmp.Compare(a.Number, b.Number) }) {

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode"
 	"unique"
+
+	"golang.org/x/text/unicode/norm"
 
 	"fogsum.example/fogsum/internal/keys"
 	"fogsum.example/fogsum/internal/roster"
@@ -90,18 +93,18 @@ func readKeys(path string) (map[string]keys.Public, error) {
 	return keyByMeter, readRows(path, []table.Column{meterColumn, {Name: "public_key"}}, func(row table.Row) error {
 		key, err := parseKey(row, keyByMeter)
 		if err == nil {
-			keyByMeter[strings.Clone(row.Text("meter"))] = key
+			keyByMeter[strings.Clone(getID(row, "meter"))] = key
 		}
-		return cmp.Or(checkID("meter", row.Text("meter")), err)
+		return cmp.Or(checkID("meter", getID(row, "meter")), err)
 	})
 }
 
 func parseChange(row table.Row, keyByMeter map[string]keys.Public) (change Change, err error) {
 	// A field that is not cloned or interned would keep its whole line in memory.
-	site := Site{row.Text("neighborhood"), row.Text("feeder"), row.Text("substation")}
+	site := Site{getID(row, "neighborhood"), getID(row, "feeder"), getID(row, "substation")}
 	change = Change{
 		RowNumber: row.Number, Action: ActionAdd, Site: unique.Make(site),
-		Meter: strings.Clone(row.Text("meter")), Replaces: strings.Clone(row.Text("replaces")),
+		Meter: strings.Clone(getID(row, "meter")), Replaces: strings.Clone(getID(row, "replaces")),
 	}
 	if row.Has("action") {
 		change.Action = Action(strings.Clone(strings.ToLower(row.Text("action"))))
@@ -130,20 +133,33 @@ func parseChange(row table.Row, keyByMeter map[string]keys.Public) (change Chang
 // parseKey returns the row's key or else its meter's entry in keyByMeter, and
 // fails if the two differ.
 func parseKey(row table.Row, keyByMeter map[string]keys.Public) (key keys.Public, err error) {
-	listedKey, isListed := keyByMeter[row.Text("meter")]
+	listedKey, isListed := keyByMeter[getID(row, "meter")]
 	text := row.Text("public_key")
 	if text == "" && isListed {
 		return listedKey, nil
 	} else if text == "" {
-		return key, fmt.Errorf("meter %q has no public_key", row.Text("meter"))
+		return key, fmt.Errorf("meter %q has no public_key", getID(row, "meter"))
 	}
 	if err := key.UnmarshalText([]byte(text)); err != nil {
 		return key, err
 	}
 	if isListed && key != listedKey {
-		return key, fmt.Errorf("meter %q has public_key %s here and %s in the keys file", row.Text("meter"), key, listedKey)
+		return key, fmt.Errorf("meter %q has public_key %s here and %s in the keys file", getID(row, "meter"), key, listedKey)
 	}
 	return key, roster.ValidateKey(key)
+}
+
+// getID returns the value of column in one form for all that look the same: with
+// composed accents and single ordinary spaces.
+func getID(row table.Row, column string) string {
+	id := norm.NFC.String(row.Text(column))
+	isSpace := func(character rune) bool {
+		return character == ' ' || character > unicode.MaxASCII && unicode.IsSpace(character)
+	}
+	if strings.ContainsFunc(id, isSpace) {
+		return strings.Join(strings.FieldsFunc(id, isSpace), " ")
+	}
+	return id
 }
 
 func checkID(column, id string) error {

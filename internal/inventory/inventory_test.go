@@ -27,7 +27,7 @@ func checkError(t *testing.T, input string, err error, expected string) {
 
 func TestReadChangesJoinsKeys(t *testing.T) {
 	file, err := ReadChanges(
-		writeCSV(t, "Work orders\n\nAction;Meter ID;Old meter;Neighbourhood;Public Key\nSwap;007;006;;\nADD;008;;Elm;KEY2\n"),
+		writeCSV(t, "Work orders\n\nAction;Meter ID;Old meter;Neighbourhood;Public Key\nSwap;007;006;;\nADD;008;;Alte\u00a0 Mu\u0308hle;KEY2\n"),
 		writeCSV(t, "meter,public_key\n007,KEY1\nmeter,public_key\n008,KEY2\n"))
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +36,7 @@ func TestReadChangesJoinsKeys(t *testing.T) {
 	if swap.Action != ActionSwap || swap.Meter != "007" || swap.Replaces != "006" || swap.Key[0] != 0x1a || swap.RowNumber != 4 {
 		t.Errorf("the first change is %+v", swap)
 	}
-	if add.Action != ActionAdd || add.Key[0] != 0x2b || add.Site.Value().Neighborhood != "Elm" {
+	if add.Action != ActionAdd || add.Key[0] != 0x2b || add.Site.Value().Neighborhood != "Alte Mühle" {
 		t.Errorf("the second change is %+v", add)
 	}
 }

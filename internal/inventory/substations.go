@@ -3,6 +3,7 @@ package inventory
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"fogsum.example/fogsum/internal/provision"
 	"fogsum.example/fogsum/internal/table"
@@ -51,9 +52,11 @@ func ReadSubstations(path string) ([]provision.FogNode, error) {
 
 func parseSubstation(row table.Row) (provision.FogNode, error) {
 	node, err := provision.NewFogNode(row.Text("ip_address"))
-	node.Name, node.FailureDomain = row.Text("substation"), row.Text("failure_domain")
+	node.Name, node.FailureDomain = getID(row, "substation"), getID(row, "failure_domain")
 	if !row.Has("failure_domain") {
 		node.FailureDomain = node.Name
 	}
+	// Two spellings of one domain would pass for independent domains.
+	node.FailureDomain = strings.ToLower(node.FailureDomain)
 	return node, cmp.Or(checkID("substation", node.Name), checkID("failure_domain", node.FailureDomain), err)
 }

@@ -26,7 +26,7 @@ echo -n "$stop_time" > stop-time
 sleep 18
 end_time=$(date -u -d "@$((EPOCHSECONDS / 6 * 6))" +%FT%TZ)
 for attempt in {1..60}; do
-  fogsum totals --config "$FOGSUM_CONFIG" --from "$(date -u -d '-10 minutes' +%FT%TZ)" --to "$end_time" --included --output final.jsonl
+  fogsum totals --from "$(date -u -d '-10 minutes' +%FT%TZ)" --to "$end_time" --included --output final.jsonl
   grep pending final.jsonl | grep -qv -e restore_hold -e no_roster || break
   sleep 1
 done
@@ -34,13 +34,10 @@ fogsum verify --deployment deployment/deployment.yaml final.jsonl
 fogsum roster apply rotation.signed
 revoked_token=$(fogsum token create revoked)
 fogsum token revoke revoked
-if FOGSUM_TOKEN=$revoked_token fogsum totals --config "$FOGSUM_CONFIG"; then exit 1; fi
+if FOGSUM_TOKEN=$revoked_token fogsum totals; then exit 1; fi
 `
 
 func TestManual(test *testing.T) {
-	if testing.Short() {
-		test.Skip("runs a cluster for about two minutes")
-	}
 	t := newTrial(test)
 	output := t.runScript(t.extractCommands() + epilogue)
 	t.Log(output)

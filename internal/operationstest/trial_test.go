@@ -37,6 +37,10 @@ type trial struct {
 
 func newTrial(t *testing.T) *trial {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("runs a cluster for up to two minutes")
+	}
+	t.Parallel()
 	programDirectory := t.TempDir()
 	if output, err := exec.Command("go", "build", "-o", programDirectory, repositoryRoot+"/cmd/fogsum").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
@@ -47,7 +51,7 @@ func newTrial(t *testing.T) *trial {
 	}
 	result := &trial{
 		T: t, directory: t.TempDir(), searchPath: programDirectory + ":" + scriptDirectory + ":" + os.Getenv("PATH"),
-		replacer: strings.NewReplacer("127.0.74.", fmt.Sprintf("127.%d.%d.", 100+rand.N(100), rand.N(256)), "--from 5m", "--from 15s"),
+		replacer: strings.NewReplacer("127.0.74.", fmt.Sprintf("127.%d.%d.", 100+rand.N(100), rand.N(256)), "--from 5m", "--from 20s"),
 	}
 	t.Cleanup(result.logNodesOnFailure)
 	return result

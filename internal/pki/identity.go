@@ -20,7 +20,7 @@ const (
 	RoleOperator Role = "operator"
 )
 
-// AnyNode, in an expected Identity, matches every node of the role.
+// AnyNode matches every node of the role in an expected Identity.
 const AnyNode uint32 = math.MaxUint32
 
 // serverNameSuffix is under a reserved top-level domain, so that an identity

@@ -37,6 +37,8 @@ type RosterProposal struct {
 	// The authority passes them on, and does not sign them.
 	FogNodes      []*FogNode      `protobuf:"bytes,5,rep,name=fog_nodes,json=fogNodes,proto3" json:"fog_nodes,omitempty"`
 	Neighborhoods []*Neighborhood `protobuf:"bytes,6,rep,name=neighborhoods,proto3" json:"neighborhoods,omitempty"`
+	// The roster version that the center held, by neighborhood number.
+	HeldVersions  map[uint32]uint32 `protobuf:"bytes,7,rep,name=held_versions,json=heldVersions,proto3" json:"held_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *RosterProposal) GetFogNodes() []*FogNode {
 func (x *RosterProposal) GetNeighborhoods() []*Neighborhood {
 	if x != nil {
 		return x.Neighborhoods
+	}
+	return nil
+}
+
+func (x *RosterProposal) GetHeldVersions() map[uint32]uint32 {
+	if x != nil {
+		return x.HeldVersions
 	}
 	return nil
 }
@@ -227,12 +236,13 @@ func (x *ProposedRoster) GetMeterKeys() []byte {
 
 // SignedRosters is the authority's answer to a RosterProposal.
 type SignedRosters struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rosters       []*SignedRoster        `protobuf:"bytes,1,rep,name=rosters,proto3" json:"rosters,omitempty"`
-	FogNodes      []*FogNode             `protobuf:"bytes,2,rep,name=fog_nodes,json=fogNodes,proto3" json:"fog_nodes,omitempty"`
-	Neighborhoods []*Neighborhood        `protobuf:"bytes,3,rep,name=neighborhoods,proto3" json:"neighborhoods,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Rosters           []*SignedRoster        `protobuf:"bytes,1,rep,name=rosters,proto3" json:"rosters,omitempty"`
+	FogNodes          []*FogNode             `protobuf:"bytes,2,rep,name=fog_nodes,json=fogNodes,proto3" json:"fog_nodes,omitempty"`
+	Neighborhoods     []*Neighborhood        `protobuf:"bytes,3,rep,name=neighborhoods,proto3" json:"neighborhoods,omitempty"`
+	EffectiveInterval uint32                 `protobuf:"varint,4,opt,name=effective_interval,json=effectiveInterval,proto3" json:"effective_interval,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SignedRosters) Reset() {
@@ -284,6 +294,13 @@ func (x *SignedRosters) GetNeighborhoods() []*Neighborhood {
 		return x.Neighborhoods
 	}
 	return nil
+}
+
+func (x *SignedRosters) GetEffectiveInterval() uint32 {
+	if x != nil {
+		return x.EffectiveInterval
+	}
+	return 0
 }
 
 type SignedRoster struct {
@@ -406,7 +423,7 @@ var File_enrollment_proto protoreflect.FileDescriptor
 
 const file_enrollment_proto_rawDesc = "" +
 	"\n" +
-	"\x10enrollment.proto\x12\tfogsum.v1\x1a\vadmin.proto\"\xad\x02\n" +
+	"\x10enrollment.proto\x12\tfogsum.v1\x1a\vadmin.proto\"\xc0\x03\n" +
 	"\x0eRosterProposal\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\fR\n" +
@@ -415,7 +432,11 @@ const file_enrollment_proto_rawDesc = "" +
 	"\x0fexpiry_interval\x18\x03 \x01(\rR\x0eexpiryInterval\x123\n" +
 	"\arosters\x18\x04 \x03(\v2\x19.fogsum.v1.ProposedRosterR\arosters\x12/\n" +
 	"\tfog_nodes\x18\x05 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
-	"\rneighborhoods\x18\x06 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\"\xc1\x02\n" +
+	"\rneighborhoods\x18\x06 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12P\n" +
+	"\rheld_versions\x18\a \x03(\v2+.fogsum.v1.RosterProposal.HeldVersionsEntryR\fheldVersions\x1a?\n" +
+	"\x11HeldVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc1\x02\n" +
 	"\x0eProposedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12!\n" +
@@ -426,11 +447,12 @@ const file_enrollment_proto_rawDesc = "" +
 	"\x14max_missing_permille\x18\a \x01(\rR\x12maxMissingPermille\x12\x1b\n" +
 	"\tmeter_ids\x18\b \x03(\tR\bmeterIds\x12\x1d\n" +
 	"\n" +
-	"meter_keys\x18\t \x01(\fR\tmeterKeys\"\xb2\x01\n" +
+	"meter_keys\x18\t \x01(\fR\tmeterKeys\"\xe1\x01\n" +
 	"\rSignedRosters\x121\n" +
 	"\arosters\x18\x01 \x03(\v2\x17.fogsum.v1.SignedRosterR\arosters\x12/\n" +
 	"\tfog_nodes\x18\x02 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
-	"\rneighborhoods\x18\x03 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\"I\n" +
+	"\rneighborhoods\x18\x03 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12-\n" +
+	"\x12effective_interval\x18\x04 \x01(\rR\x11effectiveInterval\"I\n" +
 	"\fSignedRoster\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\rR\vbaseVersion\"~\n" +
@@ -453,28 +475,30 @@ func file_enrollment_proto_rawDescGZIP() []byte {
 	return file_enrollment_proto_rawDescData
 }
 
-var file_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_enrollment_proto_goTypes = []any{
 	(*RosterProposal)(nil),   // 0: fogsum.v1.RosterProposal
 	(*ProposedRoster)(nil),   // 1: fogsum.v1.ProposedRoster
 	(*SignedRosters)(nil),    // 2: fogsum.v1.SignedRosters
 	(*SignedRoster)(nil),     // 3: fogsum.v1.SignedRoster
 	(*AuthorityArchive)(nil), // 4: fogsum.v1.AuthorityArchive
-	(*FogNode)(nil),          // 5: fogsum.v1.FogNode
-	(*Neighborhood)(nil),     // 6: fogsum.v1.Neighborhood
+	nil,                      // 5: fogsum.v1.RosterProposal.HeldVersionsEntry
+	(*FogNode)(nil),          // 6: fogsum.v1.FogNode
+	(*Neighborhood)(nil),     // 7: fogsum.v1.Neighborhood
 }
 var file_enrollment_proto_depIdxs = []int32{
 	1, // 0: fogsum.v1.RosterProposal.rosters:type_name -> fogsum.v1.ProposedRoster
-	5, // 1: fogsum.v1.RosterProposal.fog_nodes:type_name -> fogsum.v1.FogNode
-	6, // 2: fogsum.v1.RosterProposal.neighborhoods:type_name -> fogsum.v1.Neighborhood
-	3, // 3: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
-	5, // 4: fogsum.v1.SignedRosters.fog_nodes:type_name -> fogsum.v1.FogNode
-	6, // 5: fogsum.v1.SignedRosters.neighborhoods:type_name -> fogsum.v1.Neighborhood
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 1: fogsum.v1.RosterProposal.fog_nodes:type_name -> fogsum.v1.FogNode
+	7, // 2: fogsum.v1.RosterProposal.neighborhoods:type_name -> fogsum.v1.Neighborhood
+	5, // 3: fogsum.v1.RosterProposal.held_versions:type_name -> fogsum.v1.RosterProposal.HeldVersionsEntry
+	3, // 4: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
+	6, // 5: fogsum.v1.SignedRosters.fog_nodes:type_name -> fogsum.v1.FogNode
+	7, // 6: fogsum.v1.SignedRosters.neighborhoods:type_name -> fogsum.v1.Neighborhood
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_enrollment_proto_init() }
@@ -489,7 +513,7 @@ func file_enrollment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollment_proto_rawDesc), len(file_enrollment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,111 @@
+# shellcheck shell=bash
+# shellcheck disable=SC2016 # The restart commands expand their own variables.
+
+# expect_result STATUS PATTERN ARGUMENT... runs fogsum, and checks its exit status and output.
+expect_result() {
+  local status=0 output
+  output=$(fogsum "${@:3}" 2>&1 </dev/null) || status=$?
+  printf '$ fogsum %s\n%s\n' "${*:3}" "$output"
+  if ((status != $1)) || ! grep -q -- "$2" <<<"$output"; then
+    echo "exit status is $status, expected $1 and output that matches '$2'"
+    exit 1
+  fi
+}
+
+# wait_until_output PATTERN ARGUMENT...
+wait_until_output() {
+  for _ in {1..300}; do
+    if fogsum "${@:2}" 2>&1 | grep -- "$1"; then return; fi
+    sleep 0.2
+  done
+  expect_result 0 "$@"
+}
+
+sign_proposal() { fogsum authority sign authority "$1" --output "$2" --yes; }
+
+echo '# A bad row leaves nothing behind.'
+fogsum authority init authority
+fogsum-trial keygen m-{1..11} >keys.csv
+printf '%s\n' meter,neighborhood,feeder,substation m-{1..11}',../a b,f,s0' >meters.csv
+printf '%s\n' substation,ip_address s0,127.0.74.20 s1,127.0.74.21 s2,127.0.74.22 >substations.csv
+cat meters.csv - >bad.csv <<<m-3,other,f,s1
+init=(init deployment --keys keys.csv --substations substations.csv --authority-key authority/public-key.txt
+  --center-count 3 --centers=127.0.74.{10..12} --interval 4s --cutoff 1500ms --deadline 3500ms --from 0s)
+expect_result 1 'bad.csv row 13: meter "m-3" is also in row 4' "${init[@]}" --meters bad.csv
+[[ -z $(find . -name '*deployment*') ]]
+expect_result 0 Created "${init[@]}" --meters meters.csv
+export FOGSUM_CONFIG=deployment/operator-0/config.yaml
+expect_result 1 'no center node answers' status
+for node in center-{0..2}; do fogsum center bootstrap --config "deployment/$node/config.yaml"; done
+fogsum-trial start center-0
+wait_until_output 'NO QUORUM' status
+fogsum-trial start center-{1,2} fog-{0..2}
+
+echo '# The first rosters are signed too late.'
+expect_result 1 'not confirmed' authority sign authority deployment/initial.proposal --output late.signed
+sign_proposal deployment/initial.proposal late.signed
+sleep 9
+expect_result 1 'plan it again' roster apply late.signed
+fogsum node add substations.csv
+wait_until_output 'fog-0 *up' node list
+wait_until_output 'fog-1 *up' node list
+wait_until_output 'fog-2 *up' node list
+expect_result 1 'earliest possible time' roster change meters.csv --keys keys.csv --from 1s --output first.proposal
+fogsum roster change meters.csv --keys keys.csv --from 20s --output first.proposal
+expect_result 1 'expected "fogsum signed rosters' roster apply first.proposal
+sign_proposal first.proposal first.signed
+fogsum roster apply first.signed
+fogsum neighborhood routes routes
+fogsum-trial meters routes/..%2Fa%20b.route m-{1..11}
+fogsum status --wait
+
+echo "# No private key of the authority reaches the operator's files."
+if grep -rqF "$(sed -n 2p authority/private-key.pem)" deployment ./*.signed ./*.proposal; then exit 1; fi
+
+echo '# A rolling restart stops at a node that fails, and spares a degraded group.'
+expect_result 1 'restart command for fog-0' node restart fog-0 fog-1 --command false
+expect_result 1 'fog-0 has not restarted' node restart fog-0 fog-1 --timeout 4s --command 'fogsum-trial stop $FOGSUM_NODE'
+wait_until_output degraded_group status
+expect_result 1 'replica that does not serve' node restart fog-1 --timeout 4s --command 'touch restarted'
+[[ ! -e restarted ]]
+
+echo '# A dead node is replaced at its own address.'
+expect_result 1 'needs 3 replicas' node drain fog-0
+expect_result 0 'Registered fog-3' node replace fog-0 127.0.74.20
+expect_result 0 'Registered fog-3' node replace fog-0 127.0.74.20
+fogsum-trial start fog-3
+expect_result 0 'Removed fog-0' node drain fog-0
+expect_result 0 'fog-3 fog-1 fog-2  3' neighborhood list
+expect_result 0 'Removed fog-0' node drain fog-0
+expect_result 1 'no node fog-9' node drain fog-9
+wait_until_output 'Status: *published' explain '../a b' latest
+
+echo '# Totals in doubt are withheld once the absent disk is declared lost.'
+kill -KILL "$(<run/fog-1.pid)" "$(<run/fog-2.pid)" "$(<run/fog-3.pid)"
+fogsum-trial restart fog-1 fog-3
+FOGSUM_TOKEN=$(fogsum token create test)
+export FOGSUM_TOKEN
+wait_until_output in_doubt status
+expect_result 1 'not confirmed' node declare-lost fog-2
+fogsum node declare-lost fog-2 --yes
+wait_until_output 'withheld *data_lost' totals --from "$(date -u -d '-2 minutes' +%FT%TZ)"
+fogsum-trial start fog-2
+
+echo '# A restore repeats the rosters that were applied after its backup.'
+fogsum backup create center.backup
+printf '%s\n' action,meter retire,m-11 >retire.csv
+fogsum roster change retire.csv --from 1h --output retire.proposal
+sign_proposal retire.proposal unapplied.signed
+fogsum roster change retire.csv --from 30m --output retire.proposal
+sign_proposal retire.proposal retire.signed
+fogsum roster apply retire.signed
+expect_result 1 'was planned against version 2' roster apply unapplied.signed
+fogsum-trial stop center-{0..2}
+rm -r deployment/center-*/data
+fogsum center restore center.backup --config deployment/center-1/config.yaml --rosters first.signed --rosters retire.signed
+fogsum-trial start center-{0..2}
+fogsum status --wait
+expect_result 0 'Version 4' roster show '../a b'
+expect_result 0 'fog-3 fog-1 fog-2  3' neighborhood list
+wait_until_output 'Status: *published' explain '../a b' "$(date -u -d '8 seconds' +%FT%TZ)"
+fogsum-trial stop
