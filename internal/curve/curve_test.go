@@ -48,7 +48,7 @@ func TestDecodePointAcceptsOnlyCanonicalEncodings(t *testing.T) {
 	}
 }
 
-var rowCounts = []int{4, 8, 16, 32, 64}
+var rowCounts = []int{1, 4, 8, 16, 32, 64}
 
 func TestTableMatchesScalarMult(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{2})

@@ -6,6 +6,7 @@ import (
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 const (
@@ -63,81 +64,97 @@ func (table Table) Multiply(product *edwards25519.Point, secret *edwards25519.Sc
 		carry = (value + 8) >> 4
 		digits[index] = value - carry<<4
 	}
-	var sum extendedPoint
-	sum.y.One()
-	sum.z.One()
+	sum := extendedPoint{y: fp.Elt{1}, z: fp.Elt{1}}
 	digitsPerRow := digitCount / len(table)
 	for position := digitsPerRow - 1; position >= 0; position-- {
 		for row := range table {
 			sum.addMultiple(&table[row], digits[row*digitsPerRow+position])
 		}
-		for doubling := 0; doubling < 4 && position > 0; doubling++ {
-			sum.doublePoint()
+		if position > 0 {
+			sum.multiplyBySixteen()
 		}
 	}
-	if _, err := product.SetExtendedCoordinates(&sum.x, &sum.y, &sum.z, &sum.t); err != nil {
+	var coordinates [4]field.Element
+	for index, value := range [4]fp.Elt{sum.x, sum.y, sum.z, sum.t} {
+		fp.Modp(&value)
+		_, _ = coordinates[index].SetBytes(value[:]) // It fails only if the length is not 32.
+	}
+	if _, err := product.SetExtendedCoordinates(&coordinates[0], &coordinates[1], &coordinates[2], &coordinates[3]); err != nil {
 		panic(err) // Only a corrupt table gives a point that is not on the curve.
 	}
 	return product
 }
 
 // extendedPoint uses the complete formulas of RFC 8032, section 5.1.4, with the
-// same variable names. The library does not export addition of an affine point.
-type extendedPoint struct{ x, y, z, t field.Element }
+// same variable names. No library exports the addition of an affine point, and
+// CIRCL has the faster field. See journal/key-setup.md.
+type extendedPoint struct{ x, y, z, t fp.Elt }
 
 // addMultiple adds digit times the row's point, and reads the whole row.
 func (p *extendedPoint) addMultiple(row *tableRow, digit int8) {
 	sign := digit >> 7
-	magnitude, isNegative := byte((digit^sign)-sign), int(sign&1)
+	magnitude, isNegative := byte((digit^sign)-sign), uint(sign&1)
 	var masks [tableColumns]uint64
 	for column := range masks {
 		masks[column] = -uint64(subtle.ConstantTimeByteEq(magnitude, byte(column+1)))
 	}
 	isIdentity := uint64(subtle.ConstantTimeByteEq(magnitude, 0))
-	var a, b, c, d, e, f, g, h field.Element
+	var a, b, c, d, e, f, g, h fp.Elt
 	row.differences.selectElement(&a, &masks, isIdentity)
 	row.sums.selectElement(&b, &masks, isIdentity)
 	row.products.selectElement(&c, &masks, 0)
 
 	// Negating the point swaps a and b, and negates c, which swaps f and g.
-	a.Swap(&b, isNegative)
-	a.Multiply(&a, e.Subtract(&p.y, &p.x))
-	b.Multiply(&b, h.Add(&p.y, &p.x))
-	c.Multiply(&c, &p.t)
-	d.Add(&p.z, &p.z)
-	f.Subtract(&d, &c).Swap(g.Add(&d, &c), isNegative)
-	p.setProducts(e.Subtract(&b, &a), &f, &g, h.Add(&b, &a))
+	fp.Sub(&e, &p.y, &p.x)
+	fp.Add(&h, &p.y, &p.x)
+	fp.Add(&d, &p.z, &p.z)
+	fp.Cswap(&a, &b, isNegative)
+	fp.Mul(&c, &c, &p.t)
+	fp.Mul(&a, &a, &e)
+	fp.Mul(&b, &b, &h)
+	fp.Sub(&f, &d, &c)
+	fp.Add(&g, &d, &c)
+	fp.Sub(&e, &b, &a)
+	fp.Add(&h, &b, &a)
+	fp.Cswap(&f, &g, isNegative)
+	p.setProjective(&e, &f, &g, &h)
+	fp.Mul(&p.t, &e, &h)
 }
 
-func (p *extendedPoint) doublePoint() {
-	var a, b, c, e, f, g, h field.Element
-	a.Square(&p.x)
-	b.Square(&p.y)
-	c.Square(&p.z)
-	e.Square(e.Add(&p.x, &p.y))
-	h.Add(&a, &b)
-	g.Subtract(&a, &b)
-	p.setProducts(e.Subtract(&h, &e), f.Add(c.Add(&c, &c), &g), &g, &h)
+// multiplyBySixteen doubles four times. Doubling does not read t.
+func (p *extendedPoint) multiplyBySixteen() {
+	var a, b, c, e, f, g, h fp.Elt
+	for range 4 {
+		fp.Add(&e, &p.x, &p.y)
+		fp.Sqr(&a, &p.x)
+		fp.Sqr(&b, &p.y)
+		fp.Sqr(&c, &p.z)
+		fp.Sqr(&e, &e)
+		fp.Add(&h, &a, &b)
+		fp.Sub(&g, &a, &b)
+		fp.Add(&c, &c, &c)
+		fp.Sub(&e, &h, &e)
+		fp.Add(&f, &c, &g)
+		p.setProjective(&e, &f, &g, &h)
+	}
+	fp.Mul(&p.t, &e, &h)
 }
 
-func (p *extendedPoint) setProducts(e, f, g, h *field.Element) {
-	p.x.Multiply(e, f)
-	p.y.Multiply(g, h)
-	p.z.Multiply(f, g)
-	p.t.Multiply(e, h)
+func (p *extendedPoint) setProjective(e, f, g, h *fp.Elt) {
+	fp.Mul(&p.y, g, h)
+	fp.Mul(&p.x, e, f)
+	fp.Mul(&p.z, f, g)
 }
 
 // selectElement sets result to the column whose mask is set, or to word0.
-func (elements *packedElements) selectElement(result *field.Element, masks *[tableColumns]uint64, word0 uint64) {
+func (elements *packedElements) selectElement(result *fp.Elt, masks *[tableColumns]uint64, word0 uint64) {
 	var word1, word2, word3 uint64
 	for column, mask := range masks {
 		words := &elements[column]
 		word0, word1, word2, word3 = word0|words[0]&mask, word1|words[1]&mask, word2|words[2]&mask, word3|words[3]&mask
 	}
-	var encoded [32]byte
-	binary.LittleEndian.PutUint64(encoded[0:], word0)
-	binary.LittleEndian.PutUint64(encoded[8:], word1)
-	binary.LittleEndian.PutUint64(encoded[16:], word2)
-	binary.LittleEndian.PutUint64(encoded[24:], word3)
-	_, _ = result.SetBytes(encoded[:]) // It fails only if the length is not 32.
+	binary.LittleEndian.PutUint64(result[0:], word0)
+	binary.LittleEndian.PutUint64(result[8:], word1)
+	binary.LittleEndian.PutUint64(result[16:], word2)
+	binary.LittleEndian.PutUint64(result[24:], word3)
 }

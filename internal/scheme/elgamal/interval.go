@@ -26,9 +26,9 @@ func hashToPoint(context [32]byte, interval uint32) *edwards25519.Point {
 	}
 }
 
-// tableUseCount is the number of multiplications by one H after which its table
-// is built. A lone meter makes at most two, so only the simulated meters that
-// share an epoch pay for a table. See journal/meter-encryption.md.
+// tableUseCount is the number of multiplications by one H after which its full
+// table is built. A lone meter makes at most two, so only the simulated meters
+// that share an epoch pay for one. See journal/meter-encryption.md.
 const tableUseCount = 16
 
 // tableRows gives a table of 24 KiB.
@@ -56,5 +56,5 @@ func (e *epoch) multiplyIntervalPoint(interval uint32, secret *edwards25519.Scal
 	if cache.useCount.Add(1) == tableUseCount {
 		cache.table.Store(new(curve.NewTable(cache.point, tableRows)))
 	}
-	return new(edwards25519.Point).ScalarMult(secret, cache.point)
+	return curve.NewTable(cache.point, 1).Multiply(new(edwards25519.Point), secret)
 }
