@@ -26,7 +26,7 @@ committee as 64 slot numbers. Enrollment periods are sent only where they differ
 first in the section and are append-only, so after an amendment a holder resumes at its old length.
 
 The floor for this committee size is 436 × 2,048 + 64 × 16,000 + 500 × 672 B = 2.25 MB. The rest is headers, proofs and
-datagram overhead. The margin to 3 MB is 7%, so a radio that loses over about 3% each way exceeds it.
+datagram overhead. The margin to 3 MB is 7%, which retransmissions on a very lossy radio would use up.
 
 Keeping the old keys had a side effect. A test of the check that an amendment changes no existing key could not reach
 that check, because the Merkle root fails first. The check was removed.
