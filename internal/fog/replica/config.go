@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -80,6 +79,10 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 	if g.config != nil && encoded.Version <= g.config.version {
 		return
 	}
+	if len(encoded.Epochs) == 0 {
+		g.emptyConfigVersion = encoded.Version
+		return
+	}
 	config, err := g.node.parseConfig(encoded)
 	if err != nil {
 		g.logger.Error("invalid neighborhood config", "version", encoded.Version, "error", err)
@@ -106,9 +109,6 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 }
 
 func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig, error) {
-	if len(encoded.Epochs) == 0 {
-		return nil, errors.New("no roster")
-	}
 	route, err := roster.ParseRoute(encoded.Route)
 	if err != nil {
 		return nil, err

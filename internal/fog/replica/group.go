@@ -21,6 +21,8 @@ type group struct {
 	config              *neighborhoodConfig
 	latestConfigVersion uint64
 	state               *rpc.GroupState
+	// emptyConfigVersion is the last config version that had no roster yet.
+	emptyConfigVersion uint64
 	// stateReadAt is the time of the center's last answer for this group.
 	stateReadAt time.Duration
 	// participants lists the replicas, then the nodes that only a view names.
@@ -68,7 +70,7 @@ func (g *group) markDirty() {
 // advance does whatever the group's state calls for. elapsed is the time since
 // the previous tick, or 0 between ticks.
 func (g *group) advance(elapsed time.Duration) {
-	if g.closed {
+	if g.closed || g.emptyConfigVersion >= g.latestConfigVersion {
 		return
 	}
 	maps.DeleteFunc(g.requests, func(_ operationKey, retryAt time.Duration) bool { return retryAt <= g.node.now })
