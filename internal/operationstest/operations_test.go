@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/enrollment"
@@ -22,12 +21,11 @@ import (
 
 // epilogue runs after the manual's commands, with their variables.
 const epilogue = `
-echo -n "$stop_time" > stop-time
 sleep 18
 end_time=$(date -u -d "@$((EPOCHSECONDS / 6 * 6))" +%FT%TZ)
 for attempt in {1..60}; do
   fogsum totals --from "$(date -u -d '-10 minutes' +%FT%TZ)" --to "$end_time" --included --output final.jsonl
-  grep pending final.jsonl | grep -qv -e restore_hold -e no_roster || break
+  grep -q pending final.jsonl || break
   sleep 1
 done
 fogsum verify --deployment deployment/deployment.yaml final.jsonl
@@ -60,7 +58,7 @@ func TestManual(test *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.checkTotals(directory)
+	t.checkTotals()
 	t.checkAlertMetrics(directory)
 	t.runScript("fogsum-trial stop")
 }
@@ -105,19 +103,13 @@ func (t *trial) indexExport(name string) (totals map[totalKey]client.Total, last
 }
 
 // checkTotals requires an exact total for every interval of every neighborhood.
-func (t *trial) checkTotals(directory *provision.Directory) {
+func (t *trial) checkTotals() {
 	totals, lastInterval := t.indexExport("final.jsonl")
 	beforeRestore, _ := t.indexExport("outcomes.jsonl")
 	firstInterval, changeInterval := t.readEffectiveInterval("deployment/initial.proposal"), t.readEffectiveInterval("changes.proposal")
 	if rotationInterval := t.readEffectiveInterval("rotation.proposal"); lastInterval < rotationInterval {
 		t.Fatalf("the export ends at interval %d, before the rotation at %d", lastInterval, rotationInterval)
 	}
-	stopTime, err := time.Parse(time.RFC3339, string(t.readFile(filepath.Join(t.directory, "stop-time"))))
-	if err != nil {
-		t.Fatal(err)
-	}
-	timing := directory.Deployment.Timing
-	lastHeldInterval := timing.IntervalAt(stopTime.Add(timing.Cutoff/2)) - 1
 	unseenMeters := map[string]bool{"elm-41": true, "oak-13": true, "oak-3": true}
 	var totalCount, includedCount, enrolledCount int
 	for interval, meters := firstInterval, initialMeters; interval <= lastInterval; interval++ {
@@ -127,10 +119,6 @@ func (t *trial) checkTotals(directory *provision.Directory) {
 		for neighborhood, enrolled := range meters {
 			key := totalKey{neighborhood, interval}
 			total, earlierSignature := totals[key], beforeRestore[key].Signature
-			if total.Reason == "restore_hold" && interval == lastHeldInterval && earlierSignature == "" {
-				t.Logf("%v is held, as documented: this machine was too slow to stop the center in mid-interval", key)
-				continue
-			}
 			if earlierSignature != "" && total.Signature != earlierSignature {
 				t.Errorf("the restore changed the outcome of %v", key)
 			}
