@@ -81,12 +81,6 @@ func newLeader(g *group, view *rpc.View, previous *leader) *leader {
 		for index := range l.acks {
 			l.acks[index].position = l.position
 		}
-	} else {
-		// A follower does not see the meters' progress through their backlog, so its
-		// waiting time says nothing about whether older reports are still to come.
-		for _, c := range g.collections {
-			c.sinceBacklog, c.sinceReport = 0, 0
-		}
 	}
 	return l
 }
