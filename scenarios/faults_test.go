@@ -1,10 +1,13 @@
 package scenarios
 
 import (
+	"flag"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
+	"fogsum.example/fogsum/internal/scheme"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
@@ -16,6 +19,8 @@ const (
 	// The junk that a node receives in the overload scenario is twice as much.
 	maxMemoryGrowthBytes = 16 << 20
 )
+
+var allSchemes = flag.Bool("all-schemes", runtime.GOMAXPROCS(0) >= 8, "run the fault scenarios with every scheme")
 
 func listScenarios(t *testing.T, pattern string) []string {
 	t.Helper()
@@ -44,6 +49,9 @@ func TestFaults(t *testing.T) {
 		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
 		for _, schemeName := range []string{"elgamal", "paillier"} {
 			t.Run(name+"/"+schemeName, func(t *testing.T) {
+				if schemeName != scheme.Default.String() && !*allSchemes {
+					t.Skip("with under 8 cores, only -all-schemes runs this, because it doubles the time")
+				}
 				t.Parallel()
 				directory := createOutputDirectory(t)
 				startScenario(t, path, directory, "--scheme", schemeName, "--sample-period", "4s").expectExitCode(t, 0)

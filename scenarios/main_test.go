@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,8 +19,8 @@ import (
 	_ "fogsum.example/fogsum/internal/sim"
 )
 
-// parallelRunCount may exceed the number of cores, because a run mostly waits.
-const parallelRunCount = 14
+// A run mostly waits, and uses about a quarter of a core.
+const runsPerCore, maxParallelRuns = 2, 16
 
 var binaryPath string
 
@@ -31,7 +32,7 @@ func TestMain(m *testing.M) {
 }
 
 func runTests(m *testing.M) error {
-	if err := flag.Set("test.parallel", strconv.Itoa(parallelRunCount)); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runsPerCore*runtime.GOMAXPROCS(0), maxParallelRuns))); err != nil {
 		return err
 	}
 	directory, err := os.MkdirTemp("", "fogsum-scenarios-")
@@ -95,7 +96,7 @@ func startFogsum(t *testing.T, arguments ...string) *process {
 
 // setupSlots bounds the concurrent key setups, which are CPU-bound and would
 // delay the totals of the other runs.
-var setupSlots = make(chan struct{}, 2)
+var setupSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
 
 // startSimulation is startFogsum, and returns when the output contains readyText.
 func startSimulation(t *testing.T, readyText string, arguments ...string) *process {

@@ -4,3 +4,4 @@ neighborhoods: [{count: 24, meters: 500}]
 fog_nodes: 6
 intervals: 1
 arrivals: {burst: 30s, dropout_fraction: 0.01}
+expect: {pending: 0}
