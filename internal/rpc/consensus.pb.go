@@ -333,7 +333,7 @@ func (x *GateReply) GetMembership() *RaftMembership {
 
 type RaftSnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The MsgSnap, in the first chunk only.
+	// The MsgSnap, in the last chunk only.
 	Message       *RaftMessage `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
 	Data          []byte       `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields

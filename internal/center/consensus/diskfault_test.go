@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -221,5 +222,39 @@ func TestCorruptWriteAheadLogLosesNothing(t *testing.T) {
 		}
 		requireNoError(t, err)
 		c.requireKeys(100)
+	}
+}
+
+func TestSnapshotTransferOutlivesItsTerm(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	leader, slow, other := c.nodes[0], c.addNode(), c.addNode()
+	c.writeKeys(leader, 0, 10)
+	// The state exceeds gRPC's flow control window, so a slow receiver blocks the sender.
+	for _, key := range []string{"large1=", "large2="} {
+		_, err := leader.Propose(t.Context(), append([]byte(key), make([]byte, 3<<20)...))
+		requireNoError(t, err)
+	}
+	var tableCount atomic.Int32
+	unblocked, unblock := context.WithCancel(t.Context())
+	defer unblock()
+	injectFaults(slow, func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "staging") {
+			tableCount.Add(1)
+			<-unblocked.Done()
+		}
+		return nil
+	})
+	for _, n := range []*testNode{slow, other} {
+		requireNoError(t, leader.AddMember(t.Context(), n.config.Node, c.peers[n.config.Node]))
+	}
+	c.startNodes(slow)
+	waitUntil(t, "the transfer starts", func() bool { return tableCount.Load() > 0 })
+	c.startNodes(other) // Its gate starts a term.
+	waitUntil(t, "the other node is promoted", func() bool { return len(listVoters(leader)) == 2 })
+	unblock()
+	c.requireKeys(10)
+	if count := tableCount.Load(); count != 2 {
+		t.Errorf("the node staged %d tables, expected one for the state and one for its checkpoint", count)
 	}
 }

@@ -45,9 +45,10 @@ type Node struct {
 	stopped <-chan struct{}
 
 	// nextBarrier is shared by callers until the event loop starts it.
-	nextBarrier       atomic.Pointer[request]
-	published         atomic.Pointer[publishedStatus]
-	receivingSnapshot atomic.Bool
+	nextBarrier atomic.Pointer[request]
+	published   atomic.Pointer[publishedStatus]
+	// cancelSnapshot ends the latest incoming transfer.
+	cancelSnapshot atomic.Pointer[context.CancelFunc]
 }
 
 type publishedStatus struct {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,8 +36,8 @@ type sender struct {
 	entries, control    chan core.Message
 	running             context.Context
 	stop                context.CancelFunc
-	// cancelSnapshot belongs to the event loop, and may be nil.
-	cancelSnapshot context.CancelFunc
+	// snapshotRequest is the latest MsgSnap while a transfer is in progress.
+	snapshotRequest atomic.Pointer[core.Message]
 }
 
 func newSender(n *Node, peer uint32, address, ownAddress string) (*sender, error) {
@@ -145,49 +146,48 @@ func encodeMessage(m core.Message) (encoded *rpc.RaftMessage, err error) {
 	return encoded, err
 }
 
-// startSnapshot cancels any transfer in progress, which an earlier term requested.
+// startSnapshot lets a transfer in progress answer m. Each restart of any node
+// starts a term, so a long transfer that ended with its term might never finish.
 func (s *sender) startSnapshot(m core.Message) {
-	if s.cancelSnapshot != nil {
-		s.cancelSnapshot()
+	if s.snapshotRequest.Swap(&m) != nil {
+		return
 	}
-	ctx, cancel := context.WithCancel(s.running)
-	s.cancelSnapshot = cancel
 	s.node.peers.goroutines.Go(func() {
-		err := s.sendSnapshot(ctx, m)
-		if err != nil && ctx.Err() == nil {
+		err := s.sendSnapshot()
+		if err != nil && s.running.Err() == nil {
 			s.node.logger.Warn("cannot send a snapshot", "peer", s.peer, "error", err)
-			select { // Each attempt reads the whole state machine.
-			case <-time.After(snapshotRetryDelay):
-			case <-ctx.Done():
-			}
+			time.Sleep(snapshotRetryDelay) // Each attempt reads the whole state machine.
 		}
 		s.node.postEvent(func() {
-			if ctx.Err() == nil || s.running.Err() != nil {
-				s.node.loop.core.ReportSnapshot(s.peer, err == nil)
-			}
-			cancel()
+			s.snapshotRequest.Store(nil)
+			s.node.loop.core.ReportSnapshot(s.peer, err == nil)
 		})
 	})
 }
 
-func (s *sender) sendSnapshot(ctx context.Context, m core.Message) error {
-	ctx, cancel := context.WithCancel(ctx)
+func (s *sender) sendSnapshot() error {
+	ctx, cancel := context.WithCancel(s.running)
 	defer cancel()
-	encoded, err := encodeMessage(m)
-	if err != nil {
-		return err
-	}
 	stream, err := rpc.NewRaftClient(s.connection).InstallSnapshot(ctx)
 	if err != nil {
 		return err
 	}
-	if err = stream.Send(&rpc.RaftSnapshotChunk{Message: encoded}); err == nil {
-		err = s.node.database.writeStream(chunkWriter{stream})
-	}
-	if err == nil || errors.Is(err, io.EOF) {
+	// After io.EOF, the receive reports the cause.
+	if err = s.sendChunks(stream); err == nil || errors.Is(err, io.EOF) {
 		_, err = stream.CloseAndRecv()
 	}
 	return err
+}
+
+func (s *sender) sendChunks(stream rpc.Raft_InstallSnapshotClient) error {
+	if err := s.node.database.writeStream(chunkWriter{stream}); err != nil {
+		return err
+	}
+	encoded, err := encodeMessage(*s.snapshotRequest.Load())
+	if err != nil {
+		return err
+	}
+	return stream.Send(&rpc.RaftSnapshotChunk{Message: encoded})
 }
 
 type chunkWriter struct {

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"context"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -13,7 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/transport"
 )
 
-var errServerStopped = status.Error(codes.Unavailable, ErrStopped.Error())
+var errStreamEnded = status.Error(codes.Unavailable, "the center node has stopped, or has replaced this stream")
 
 // Register adds the Raft service to a server from transport.NewServer. Its
 // streams end when Run returns.
@@ -24,9 +26,9 @@ type raftServer struct {
 	node *Node
 }
 
-// serve authenticates a center node, and runs receive until it returns or the
-// node stops. Only the return of a handler interrupts its pending receive.
-func (s raftServer) serve(stream grpc.ServerStream, receive func(peer uint32) error) error {
+// serveStream authenticates a center node, and runs receive until it returns or
+// ctx ends. Only the return of a handler interrupts its pending receive.
+func serveStream(ctx context.Context, stream grpc.ServerStream, receive func(peer uint32) error) error {
 	peer, err := transport.RequireRole(stream.Context(), pki.RoleCenter)
 	if err != nil {
 		return err
@@ -39,13 +41,13 @@ func (s raftServer) serve(stream grpc.ServerStream, receive func(peer uint32) er
 			return err
 		}
 		return stream.SendMsg(&rpc.RaftReceipt{})
-	case <-s.node.stopped:
-		return errServerStopped
+	case <-ctx.Done():
+		return errStreamEnded
 	}
 }
 
 func (s raftServer) Deliver(stream rpc.Raft_DeliverServer) error {
-	return s.serve(stream, func(peer uint32) error {
+	return serveStream(s.node.database.health, stream, func(peer uint32) error {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
@@ -72,7 +74,7 @@ func (s raftServer) stepBatch(peer uint32, batch *rpc.RaftBatch) (err error) {
 			s.node.loop.core.Step(m)
 		}
 	}) {
-		return errServerStopped
+		return errStreamEnded
 	}
 	return nil
 }
@@ -88,36 +90,37 @@ func (s raftServer) decodeMessage(peer uint32, encoded *rpc.RaftMessage) (core.M
 	return m, nil
 }
 
+// InstallSnapshot ends any earlier transfer, whose sender is no longer the leader.
 func (s raftServer) InstallSnapshot(stream rpc.Raft_InstallSnapshotServer) error {
-	return s.serve(stream, func(peer uint32) error {
-		if !s.node.receivingSnapshot.CompareAndSwap(false, true) {
-			return status.Error(codes.Unavailable, "another snapshot is being received")
+	ctx, cancel := context.WithCancel(s.node.database.health)
+	defer cancel()
+	return serveStream(ctx, stream, func(peer uint32) error {
+		if cancelPrevious := s.node.cancelSnapshot.Swap(&cancel); cancelPrevious != nil {
+			(*cancelPrevious)()
 		}
-		defer s.node.receivingSnapshot.Store(false)
-		first, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		m, err := s.decodeMessage(peer, first.Message)
-		if err != nil {
-			return err
-		}
-		tables, checkpoint, err := s.node.database.stageStream(&chunkReader{stream: stream})
+		source := &chunkReader{stream: stream}
+		tables, checkpoint, err := s.node.database.stageStream(source)
 		if err != nil {
 			s.node.logger.Warn("cannot receive a snapshot", "peer", peer, "error", err)
 			return err
 		}
+		m, err := s.decodeMessage(peer, source.message)
+		if err != nil {
+			tables.discard()
+			return err
+		}
 		m.Snapshot = &core.Snapshot{Checkpoint: checkpoint, Data: tables}
 		if !s.node.postEvent(func() { s.node.loop.stepSnapshot(m, tables) }) {
-			return errServerStopped
+			return errStreamEnded
 		}
 		return nil
 	})
 }
 
 type chunkReader struct {
-	stream rpc.Raft_InstallSnapshotServer
-	unread []byte
+	stream  rpc.Raft_InstallSnapshotServer
+	unread  []byte
+	message *rpc.RaftMessage
 }
 
 func (r *chunkReader) Read(buffer []byte) (int, error) {
@@ -126,7 +129,7 @@ func (r *chunkReader) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		r.unread = chunk.Data
+		r.unread, r.message = chunk.Data, chunk.Message
 	}
 	n := copy(buffer, r.unread)
 	r.unread = r.unread[n:]
