@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,9 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	// encoding/json took over half of a range query's time: see journal/api-queries.md.
+	"github.com/go-json-experiment/json"
 )
 
 const (
@@ -61,7 +63,7 @@ func getJSON[T any](ctx context.Context, c *Client, r request, timeout time.Dura
 			return result, err
 		}
 		defer response.Body.Close()
-		err = json.NewDecoder(response.Body).Decode(&result)
+		err = json.UnmarshalRead(response.Body, &result)
 		return result, err
 	})
 }
@@ -135,7 +137,7 @@ func (c *Client) send(ctx context.Context, address string, header http.Header) (
 	}
 	defer response.Body.Close()
 	refusal := &Error{StatusCode: response.StatusCode}
-	if json.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(refusal) != nil || refusal.Code == "" {
+	if json.UnmarshalRead(io.LimitReader(response.Body, maxErrorSize), refusal) != nil || refusal.Code == "" {
 		refusal.Code, refusal.Message = "unexpected_response", "HTTP status "+response.Status
 	}
 	return nil, refusal

@@ -123,11 +123,11 @@ func sendPage[Row any](c *call, source rowSource[Row]) error {
 	return c.sendBody(jsonContentType, func(output io.Writer) error {
 		// The output is a bufio.Writer, so the last write reports any earlier error.
 		fmt.Fprint(output, `{"rows":[`)
-		encoder, separator := json.NewEncoder(output), ""
+		writer, separator := export.NewJSONLinesWriter[Row](output), ""
 		nextCursor, err := source(func(row *Row) error {
 			fmt.Fprint(output, separator)
 			separator = ","
-			return encoder.Encode(row)
+			return writer.Write(row)
 		})
 		if err == nil {
 			_, err = fmt.Fprintf(output, "],\"next_cursor\":%q}\n", nextCursor)

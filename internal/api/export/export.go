@@ -5,11 +5,13 @@
 package export
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"fogsum.example/fogsum/client"
 )
@@ -48,8 +50,8 @@ var formats = []Format{
 	},
 	{
 		Name: "jsonl", Extension: ".jsonl", ContentType: "application/jsonl", HoldsIncluded: true,
-		NewTotalWriter:  func(w io.Writer, _ []byte) Writer[client.Total] { return newJSONLinesWriter[client.Total](w) },
-		NewRollupWriter: newJSONLinesWriter[client.Rollup],
+		NewTotalWriter:  func(w io.Writer, _ []byte) Writer[client.Total] { return NewJSONLinesWriter[client.Total](w) },
+		NewRollupWriter: NewJSONLinesWriter[client.Rollup],
 	},
 	{
 		Name: "parquet", Extension: ".parquet", ContentType: "application/vnd.apache.parquet", HoldsIncluded: true,
@@ -96,12 +98,13 @@ func InferFormatName(path string) string {
 	return ""
 }
 
-type jsonLinesWriter[Row any] struct{ encoder *json.Encoder }
+type jsonLinesWriter[Row any] struct{ encoder *jsontext.Encoder }
 
-func newJSONLinesWriter[Row any](output io.Writer) Writer[Row] {
-	return jsonLinesWriter[Row]{json.NewEncoder(output)}
+// NewJSONLinesWriter returns a Writer that passes each row to output as one line.
+func NewJSONLinesWriter[Row any](output io.Writer) Writer[Row] {
+	return jsonLinesWriter[Row]{jsontext.NewEncoder(output, json.FormatNilSliceAsNull(true))}
 }
 
-func (w jsonLinesWriter[Row]) Write(row *Row) error { return w.encoder.Encode(row) }
+func (w jsonLinesWriter[Row]) Write(row *Row) error { return json.MarshalEncode(w.encoder, row) }
 
 func (jsonLinesWriter[Row]) Close() error { return nil }

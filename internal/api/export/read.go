@@ -3,16 +3,15 @@ package export
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/parquet-go/parquet-go"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -21,11 +20,8 @@ import (
 	"fogsum.example/fogsum/internal/table"
 )
 
-const (
-	// maxLineSize bounds a line of JSON, which may list 8,000 meter IDs.
-	maxLineSize  = 4 << 20
-	maxKeysInRow = 64
-)
+// maxLineSize bounds a line of JSON, which may list 8,000 meter IDs.
+const maxLineSize = 4 << 20
 
 // totalVisitor receives a row and its number in the file. It may retain total.
 type totalVisitor func(rowNumber int, total *client.Total) error
@@ -103,11 +99,9 @@ func readJSONLines(file *os.File, visit totalVisitor) error {
 			continue
 		}
 		var total client.Total
-		err := json.Unmarshal(scanner.Bytes(), &total)
-		if err == nil {
-			err = checkUniqueKeys(scanner.Bytes())
-		}
-		if err != nil {
+		// A key that occurs twice, in any letter case, is an error. Otherwise another
+		// reader could see a value that was not verified.
+		if err := json.Unmarshal(scanner.Bytes(), &total, json.MatchCaseInsensitiveNames(true)); err != nil {
 			return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err)
 		}
 		if err := visit(rowNumber, &total); err != nil {
@@ -118,27 +112,6 @@ func readJSONLines(file *os.File, visit totalVisitor) error {
 		return fmt.Errorf("%s: row %d is longer than %d bytes", file.Name(), rowNumber, maxLineSize)
 	}
 	return scanner.Err()
-}
-
-// checkUniqueKeys refuses an object of which another reader could see other values
-// than were verified. encoding/json keeps a key's last value, in any letter case.
-func checkUniqueKeys(object []byte) error {
-	decoder := json.NewDecoder(bytes.NewReader(object))
-	_, err := decoder.Token()
-	for keys := []string(nil); err == nil && decoder.More(); err = decoder.Decode(new(json.RawMessage)) {
-		token, tokenErr := decoder.Token()
-		key, _ := token.(string)
-		switch {
-		case tokenErr != nil:
-			return tokenErr
-		case slices.ContainsFunc(keys, func(earlier string) bool { return strings.EqualFold(earlier, key) }):
-			return fmt.Errorf("key %.100q occurs twice", key)
-		case len(keys) == maxKeysInRow:
-			return fmt.Errorf("object has over %d keys", maxKeysInRow)
-		}
-		keys = append(keys, key)
-	}
-	return err
 }
 
 func readParquet(file *os.File, visit totalVisitor) (err error) {

@@ -52,7 +52,7 @@ func TestVerifyRejectsAlteredRows(t *testing.T) {
 		{`"total_wh":0`, `"total_wh":null`, "total_wh is present only and always"},
 		{`"dropout","total_wh":null`, `"dropout","total_wh":0`, "total_wh is present only and always"},
 		{`"no_active_view","total_wh":null`, `"no_active_view","total_wh":5`, "status is pending, but"},
-		{`"total_wh":0`, `"total_wh":9,"TOTAL_WH":0`, "occurs twice"},
+		{`"total_wh":0`, `"total_wh":9,"TOTAL_WH":0`, `duplicate object member name "TOTAL_WH"`},
 		{`"n0"`, `"n2"`, "signature does not match"},
 		{`"dropout"`, `"expired"`, "signature does not match"},
 		{`"dropout"`, `"open"`, "does not apply to status withheld"},
@@ -64,7 +64,7 @@ func TestVerifyRejectsAlteredRows(t *testing.T) {
 		{`"meter-0-3"`, `"meter-0-19"`, "do not match included_hash"},
 		{`"signature":"`, `"signature":"00`, "signature has 130 characters"},
 		{firstLine, firstLine + "\n" + firstLine, "occurs in an earlier row too"},
-		{firstLine, firstLine[:50], "row 1: unexpected end"},
+		{firstLine, firstLine[:50], "row 1: jsontext: unexpected EOF"},
 		{firstLine, strings.Repeat(" ", 5<<20), "row 1 is longer than"},
 		{original, "", "no signature to verify"},
 	} {
