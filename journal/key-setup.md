@@ -44,4 +44,7 @@ Keeping all tables would take 36 GB for the fleet. They are built at the second 
 never builds any, and freed after the last holder or one idle second. Weak pointers were the first idea, but they would make
 the hit rate depend on how often the collector runs.
 
+In a real run with 30,000 meters and 15 fog nodes, setup and one interval cost all processes 176 CPU-seconds with the first tables, and 116
+with CIRCL's field (one run each, at different loads). Table multiplications are 65% of the simulator's profile, building tables 7%, and HKDF 5%.
+
 Rejected: computing each secret once for both of its parties. It would halve the work, but simulated meters would share secrets.

@@ -10,7 +10,7 @@ therefore falls to 2 colluders. `t = floor(2n/3) + 1` makes the tolerated dark a
 ## Sizes
 
 `go test -bench . ./experiments/committee`, for 500 meters with `elgamal`. Probabilities are exact, for a random committee.
-Recovery is at 8% dropout with 6 spare holders. Setup bytes are keys and offsets without framing, and setup CPU is the range of
+Recovery is at 8% dropout with 6 spare holders (the fog node [now asks 12](hedging.md)). Setup bytes are keys and offsets without framing, and setup CPU is the range of
 three runs for the whole neighborhood.
 
 | n / t | Too few holders, 10% dark | 15% dark | Bound reached, 10% collude | 20% collude | Recovery bytes | Setup MB | Setup CPU s |

@@ -103,7 +103,7 @@ type Epoch interface {
 	Unmask(interval uint32, aggregate []byte, responses []Response) ([]byte, error)
 	// FindFaultyHolders returns the committee indexes of the wrong responses,
 	// malformed ones included. It locates e wrong values among Threshold+2e
-	// responses, for e up to at least 2, and otherwise returns ErrInconsistent.
+	// responses, for e up to 3, and otherwise returns ErrInconsistent.
 	FindFaultyHolders(interval uint32, aggregate []byte, responses []Response) ([]int, error)
 
 	// NewDecrypter returns the center's side of the epoch.
@@ -124,5 +124,6 @@ type Aggregator interface {
 type Decrypter interface {
 	// Decrypt returns the sum of the readings of included, or ErrUndecodable.
 	// hintWh is an estimate of the total, and affects only the running time.
+	// Any other error means that the decrypter lacks an included slot.
 	Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error)
 }
