@@ -29,8 +29,8 @@ func runPeriodically(ctx context.Context, period time.Duration, run func(context
 }
 
 // prepareKeys caches the keys of every roster, because any fog node may turn to
-// this center node at the cutoff. It uses half of the workers, so that
-// requests find free ones.
+// this center node at the cutoff. It queues one roster at a time for each worker,
+// so that requests for other rosters alternate with it.
 func (n *node) prepareKeys(ctx context.Context) {
 	revision := n.getState().Metadata.DirectoryRevision
 	if revision == n.preparedRevision {
@@ -38,7 +38,7 @@ func (n *node) prepareKeys(ctx context.Context) {
 	}
 	n.preparedRevision = revision
 	start, rosters := time.Now(), n.service.ListUnpreparedRosters()
-	newWorkerPool((countWorkers()+1)/2).runEach(len(rosters), func(index int) {
+	newWorkerPool(countKeySetupWorkers()).runEach(len(rosters), func(index int) {
 		if ctx.Err() != nil {
 			return
 		}

@@ -35,7 +35,10 @@ func newConsensusConfig(c *config.Center, h host.Host, logger *slog.Logger) cons
 }
 
 func newService(c *config.Center) *service.Service {
-	return service.New(service.Config{Deployment: c.Deployment, Secrets: c.Secrets, ForEach: newWorkerPool(countWorkers()).runEach})
+	return service.New(service.Config{
+		Deployment: c.Deployment, Secrets: c.Secrets,
+		ForEach: newWorkerPool(countWorkers()).runEach, ForEachKeySetup: newWorkerPool(countKeySetupWorkers()).runEach,
+	})
 }
 
 // Bootstrap initializes the data directory of a founding node. Run never does, so

@@ -92,7 +92,10 @@ func (c *cluster) startNodes(nodes ...int) {
 	for _, node := range nodes {
 		ctx, cancel := context.WithCancel(context.Background())
 		done, nodeConfig := make(chan error), *c.configs[node]
-		s := service.New(service.Config{Deployment: c.Deployment, Secrets: c.Secrets, ForEach: c.workers.runEach, NewEpoch: c.newEpoch})
+		s := service.New(service.Config{
+			Deployment: c.Deployment, Secrets: c.Secrets, NewEpoch: c.newEpoch,
+			ForEach: c.workers.runEach, ForEachKeySetup: newWorkerPool(countKeySetupWorkers()).runEach,
+		})
 		go func() { done <- runService(ctx, &nodeConfig, c.newHost(), slog.New(slog.DiscardHandler), s) }()
 		c.stops[node] = func() {
 			cancel()

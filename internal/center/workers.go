@@ -14,6 +14,8 @@ const workerChunkLength = 256
 // processors on, it leaves a quarter of them to Raft and the network.
 func countWorkers() int { return runtime.GOMAXPROCS(0) - runtime.GOMAXPROCS(0)/4 }
 
+func countKeySetupWorkers() int { return (runtime.GOMAXPROCS(0) + 1) / 2 }
+
 // workerPool is a first-in, first-out semaphore for CPU-bound goroutines. Without
 // it, a heartbeat waits in the run queue behind the decryptions of the whole fleet:
 // see journal/decryption-placement.md.

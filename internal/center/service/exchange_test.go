@@ -15,6 +15,8 @@ import (
 	"fogsum.example/fogsum/internal/keys"
 	"fogsum.example/fogsum/internal/roster"
 	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/scheme/schemes"
 	"fogsum.example/fogsum/internal/scheme/schemetest"
 	"fogsum.example/fogsum/internal/transport"
 )
@@ -229,5 +231,32 @@ func TestKeysArePreparedForUnsettledEpochs(t *testing.T) {
 	prepareKeys()
 	if ids := schemetest.Must(c.ListIncluded(c.Store, 0, 104)); len(ids) != 21 || ids[20] != "new" {
 		t.Errorf("included meters are %v, expected the added one last", ids)
+	}
+}
+
+func TestGetConfigComputesKeysOutsideTheQueueOfTotals(t *testing.T) {
+	c := newServingCenter(10)
+	var isInKeySetup bool
+	var observed []bool
+	restarted := service.New(service.Config{
+		Deployment: c.Deployment, Secrets: c.Secrets,
+		ForEachKeySetup: func(count int, run func(int)) {
+			for index := range count {
+				isInKeySetup = true
+				run(index)
+				isInKeySetup = false
+			}
+		},
+		NewEpoch: func(params scheme.Params) (scheme.Epoch, error) {
+			observed = append(observed, isInKeySetup)
+			return schemes.NewEpoch(params)
+		},
+	})
+	schemetest.Must(restarted, restarted.Ledger().Reload(c.Store))
+	for range 2 {
+		schemetest.Must(restarted.Respond(c.Store, 0, c.NewRequest(0, 0, &rpc.GetConfig{}), nil))
+	}
+	if !slices.Equal(observed, []bool{true}) {
+		t.Errorf("isInKeySetup at each key computation is %v, expected [true]", observed)
 	}
 }

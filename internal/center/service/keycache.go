@@ -1,6 +1,7 @@
 package service
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,6 +48,10 @@ func (c *keyCache) getEntry(r *roster.Roster) *keyCacheEntry {
 		c.entries[id] = &keyCacheEntry{}
 	}
 	return c.entries[id]
+}
+
+func (c *keyCache) containsRoster(r *roster.Roster) bool {
+	return c.getEntry(r).keys.Load().coversRoster(r)
 }
 
 func (k *epochKeys) coversRoster(r *roster.Roster) bool {
@@ -107,7 +112,7 @@ func (s *Service) ListUnpreparedRosters() []*roster.Roster {
 	var unprepared []*roster.Roster
 	for _, group := range s.ledger.GetState().Groups() {
 		for _, r := range group.ListUnsettledRosters() {
-			if !s.keys.getEntry(r).keys.Load().coversRoster(r) {
+			if !s.keys.containsRoster(r) {
 				unprepared = append(unprepared, r)
 			}
 		}
@@ -115,12 +120,12 @@ func (s *Service) ListUnpreparedRosters() []*roster.Roster {
 	return unprepared
 }
 
-// PrepareKeys caches the keys of r, so that no request has to wait for them.
-func (s *Service) PrepareKeys(r *roster.Roster) error {
-	return s.runEach(1, func(int) error {
-		_, err := s.getKeys(r)
-		return err
-	})
+// PrepareKeys caches the keys of rosters, so that no later request waits for them.
+func (s *Service) PrepareKeys(rosters ...*roster.Roster) error {
+	rosters = slices.DeleteFunc(slices.Clone(rosters), s.keys.containsRoster)
+	errs := make([]error, len(rosters))
+	s.config.ForEachKeySetup(len(rosters), func(index int) { _, errs[index] = s.getKeys(rosters[index]) })
+	return errors.Join(errs...)
 }
 
 // EvictKeys drops the keys of the epochs that have no unsettled interval.

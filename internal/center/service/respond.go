@@ -48,6 +48,7 @@ func (s *Service) Respond(reader consensus.Reader, node uint32, request *rpc.Exc
 	}
 	writeResults, configBytes := written.Results, 0
 	var incomplete []int
+	var requestedRosters []*roster.Roster
 	for index, operation := range request.Operations {
 		var result *rpc.Result
 		if isRead(operation) {
@@ -58,7 +59,13 @@ func (s *Service) Respond(reader consensus.Reader, node uint32, request *rpc.Exc
 		response.Results[index] = result
 		if result.Code == rpc.Code_CODE_OK && hasPayload(operation) {
 			incomplete = append(incomplete, index)
+			if operation.GetGetConfig() != nil {
+				requestedRosters = append(requestedRosters, state.GetGroup(operation.Neighborhood).Rosters...)
+			}
 		}
+	}
+	if err := s.PrepareKeys(requestedRosters...); err != nil {
+		return nil, err
 	}
 	return response, s.runEach(len(incomplete), func(index int) error {
 		index = incomplete[index]

@@ -26,6 +26,10 @@ type Config struct {
 	// ForEach calls run for each index below count, possibly in parallel, and
 	// returns when all calls have. The default is a loop.
 	ForEach func(count int, run func(index int))
+	// ForEachKeySetup is ForEach for the key agreements that no total waits for.
+	// They take 100 core-seconds for the fleet, so they need their own queue. The
+	// default is ForEach.
+	ForEachKeySetup func(count int, run func(index int))
 	// NewEpoch instantiates a scheme. The default is schemes.NewEpoch.
 	NewEpoch func(scheme.Params) (scheme.Epoch, error)
 }
@@ -51,6 +55,9 @@ func New(c Config) *Service {
 				run(index)
 			}
 		}
+	}
+	if c.ForEachKeySetup == nil {
+		c.ForEachKeySetup = c.ForEach
 	}
 	if c.NewEpoch == nil {
 		c.NewEpoch = schemes.NewEpoch
