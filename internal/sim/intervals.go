@@ -115,20 +115,10 @@ func (r *run) waitForOtherHosts(ctx context.Context, kind coordination.Kind, lat
 // measureUsage measures, and profiles if asked, from the first close until wait returns.
 func (r *run) measureUsage(ctx context.Context, wait func() error) (usage record.Usage, err error) {
 	sleepUntil(ctx, r.firstClose.Add(-r.Scenario.ClockSkew))
-	if r.Profile {
-		pathPrefix := filepath.Join(r.getLogDirectory(), "simulator")
-		profile, startErr := simnode.StartProfile(pathPrefix)
-		if startErr != nil {
-			return usage, startErr
-		}
-		r.faults.updateConditions(func() { r.faults.isProfiling = true })
-		defer func() {
-			r.faults.updateConditions(func() { r.faults.isProfiling = false })
-			err = errors.Join(err, simnode.StopProfile(profile, pathPrefix))
-		}()
-	}
 	nodesBefore, ownBefore := r.launcher.MeasureUsage(), launcher.ReadProcessUsage(os.Getpid())
-	err = wait()
+	r.faults.updateConditions(func() { r.faults.isProfiling = r.Profile })
+	defer r.faults.updateConditions(func() { r.faults.isProfiling = false })
+	err = r.profileSimulator("simulator", wait)
 	usage = r.launcher.MeasureUsage()
 	usage.FogCPUS -= nodesBefore.FogCPUS
 	usage.CenterCPUS -= nodesBefore.CenterCPUS
@@ -143,4 +133,17 @@ func (r *run) printIntervalProgress(o *observer) {
 	publishedCount, withheldCount := o.countOutcomes()
 	r.printProgress("interval %d %+.0fs: %d readings acked; %d published and %d withheld of %d totals", interval,
 		time.Since(r.getCloseTime(interval)).Seconds(), r.fleet.CountAcked(), publishedCount, withheldCount, len(r.neighborhoods)*r.Scenario.Intervals)
+}
+
+// profileSimulator calls task and, if asked, profiles this process meanwhile.
+func (r *run) profileSimulator(name string, task func() error) error {
+	if !r.Profile {
+		return task()
+	}
+	pathPrefix := filepath.Join(r.getLogDirectory(), name)
+	profile, err := simnode.StartProfile(pathPrefix)
+	if err != nil {
+		return err
+	}
+	return errors.Join(task(), simnode.StopProfile(profile, pathPrefix))
 }

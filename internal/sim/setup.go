@@ -61,6 +61,10 @@ func (r *run) setUp(ctx context.Context) error {
 	if _, err := r.waitAtBarrier(ctx, coordination.Started); err != nil {
 		return err
 	}
+	return r.profileSimulator("simulator-setup", func() error { return r.runKeySetup(ctx) })
+}
+
+func (r *run) runKeySetup(ctx context.Context) (err error) {
 	var routes map[uint32][]byte
 	if len(r.neighborhoods) > 0 {
 		if routes, err = r.enrollMeters(ctx); err != nil {

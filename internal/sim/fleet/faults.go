@@ -23,11 +23,7 @@ type activeFault struct {
 func (f *Fleet) listTargets(n *neighborhood, faultIndex int) (targets []*simulatedMeter, holders []int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	committee := make([]*simulatedMeter, len(n.committee))
-	for holder, slot := range n.committee {
-		committee[holder] = n.rosterSlots[slot]
-	}
-	candidates := n.current
+	committee, candidates := n.listHolders(), n.current
 	if f.Scenario.Faults[faultIndex].Action == scenario.WrongHolders {
 		candidates = committee
 	}

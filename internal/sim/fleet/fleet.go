@@ -158,13 +158,23 @@ func (f *Fleet) Enroll(r *roster.Roster, route []byte) {
 	slots := maps.Clone(*n.slots.Load())
 	slots[0], slots[r.Epoch] = n.meters, n.rosterSlots
 	n.slots.Store(&slots)
-	postToMeters(n.rosterSlots, func(m *simulatedMeter) {
+	// Holders start first and together, so that the large tables that they share
+	// are built once and freed early.
+	postToMeters(append(n.listHolders(), n.rosterSlots...), func(m *simulatedMeter) {
 		m.untilInterval = members[m].Until
 		if m.route == nil {
 			m.route, m.fromInterval = route, members[m].From
 			m.shard.queueStart(m)
 		}
 	})
+}
+
+func (n *neighborhood) listHolders() []*simulatedMeter {
+	holders := make([]*simulatedMeter, len(n.committee))
+	for index, slot := range n.committee {
+		holders[index] = n.rosterSlots[slot]
+	}
+	return holders
 }
 
 // postToMeters runs action for each meter on its shard's goroutine.

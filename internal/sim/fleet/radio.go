@@ -21,7 +21,7 @@ type mesh struct {
 func (m *mesh) reserveAirtime(now, airtime time.Duration) (endTime time.Duration, ok bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.freeTime > now+maxQueueDelay {
+	if m.freeTime > now && m.freeTime+airtime > now+maxQueueDelay {
 		return 0, false
 	}
 	m.freeTime = max(m.freeTime, now) + airtime

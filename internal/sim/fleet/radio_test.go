@@ -47,7 +47,7 @@ func TestRadioLosesDuplicatesAndDelays(t *testing.T) {
 
 func TestMeshCarriesItsBandwidthAndDropsTheRest(t *testing.T) {
 	times := transmitReports(t, scenario.Radio{BandwidthKbps: 80}, 1000)
-	if len(times) != 101 || times[0] != 10*time.Millisecond || times[100] != 1010*time.Millisecond {
+	if len(times) != 100 || times[0] != 10*time.Millisecond || times[99] != time.Second {
 		t.Errorf("delivery times are %v, expected one every 10ms until the queue of %s is full", times, maxQueueDelay)
 	}
 }

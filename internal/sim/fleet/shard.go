@@ -209,8 +209,7 @@ func (s *shard) scheduleStart() {
 	s.isStartScheduled = true
 	s.events.pushEvent(s.fleet.readClock()+period, func() {
 		// A restored meter is set up at once, and does not count.
-		const startsPerPeriod = 2
-		for limit := s.settingUpCount + startsPerPeriod; s.settingUpCount < limit && len(s.unstarted) > 0; {
+		for limit := s.settingUpCount + 1; s.settingUpCount < limit && len(s.unstarted) > 0; {
 			m := s.unstarted[0]
 			s.unstarted = s.unstarted[1:]
 			s.settingUpCount++
