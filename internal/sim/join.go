@@ -106,8 +106,8 @@ func (r *run) startCoordinator(ctx context.Context, address string) error {
 	return err
 }
 
-// startNodes starts this host's fog and center nodes.
-func (r *run) startNodes(ctx context.Context, bootstrap bool) (err error) {
+// startCenters prepares all of this host's nodes, and starts the center nodes.
+func (r *run) startCenters(ctx context.Context, bootstrap bool) (err error) {
 	nodes := slices.DeleteFunc(listNodes(r.Scenario), func(node scenario.Node) bool { return r.Hosts.getNodeHost(node) != r.Hosts.Self })
 	configs := make([]launcher.NodeConfig, len(nodes))
 	for index, node := range nodes {
@@ -116,7 +116,7 @@ func (r *run) startNodes(ctx context.Context, bootstrap bool) (err error) {
 		}
 		configs[index].Parameters.Bootstrap = bootstrap
 	}
-	r.launcher, err = launcher.Start(launcher.Config{Command: r.NodeCommand, LogDirectory: r.getLogDirectory()}, configs)
+	r.launcher, err = launcher.New(launcher.Config{Command: r.NodeCommand, LogDirectory: r.getLogDirectory()}, configs)
 	if err != nil {
 		return err
 	}
@@ -128,8 +128,8 @@ func (r *run) startNodes(ctx context.Context, bootstrap bool) (err error) {
 		case <-ctx.Done():
 		}
 	}()
-	r.printProgress("started %d node processes; their logs are in %s", len(nodes), r.getLogDirectory())
-	return nil
+	r.printProgress("starting %d node processes; their logs are in %s", len(nodes), r.getLogDirectory())
+	return r.launcher.StartTier(scenario.TierCenter)
 }
 
 func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.NodeConfig, error) {

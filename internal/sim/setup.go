@@ -51,7 +51,7 @@ func (r *run) setUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.startNodes(ctx, !isRejoining && r.saved == nil); err != nil {
+	if err := r.startCenters(ctx, !isRejoining && r.saved == nil); err != nil {
 		return err
 	}
 	if r.faults, err = newInjector(r); err != nil {
@@ -64,20 +64,31 @@ func (r *run) setUp(ctx context.Context) error {
 	return r.profileSimulator("simulator-setup", func() error { return r.runKeySetup(ctx) })
 }
 
-func (r *run) runKeySetup(ctx context.Context) (err error) {
-	var routes map[uint32][]byte
+func (r *run) runKeySetup(ctx context.Context) error {
 	if len(r.neighborhoods) > 0 {
-		if routes, err = r.enrollMeters(ctx); err != nil {
+		if err := r.enrollMeters(ctx); err != nil {
 			return err
 		}
 	}
-	setupStart, err := r.waitAtBarrier(ctx, coordination.Enrolled)
+	if _, err := r.waitAtBarrier(ctx, coordination.Enrolled); err != nil {
+		return err
+	}
+	// A fog node that started earlier would learn of the rosters only at its next poll.
+	if err := r.launcher.StartTier(scenario.TierFog); err != nil {
+		return err
+	}
+	if r.isCoordinator() {
+		if err := r.waitUntil(ctx, func() error { return r.operator.checkServing(ctx, false) }); err != nil {
+			return err
+		}
+	}
+	setupStart, err := r.waitAtBarrier(ctx, coordination.Serving)
 	if err != nil {
 		return err
 	}
 	r.setupFaultsEnd = r.faults.scheduleFaults(ctx, setupStart, true)
 	if len(r.neighborhoods) > 0 {
-		if err := r.setUpMeters(ctx, routes); err != nil {
+		if err := r.setUpMeters(ctx); err != nil {
 			return err
 		}
 	}
@@ -89,22 +100,21 @@ func (r *run) runKeySetup(ctx context.Context) (err error) {
 	return err
 }
 
-// enrollMeters creates this host's meters and their rosters, waits until the
-// cluster serves them, and returns the signed routes.
-func (r *run) enrollMeters(ctx context.Context) (routes map[uint32][]byte, err error) {
+// enrollMeters creates this host's meters, and gives the center their rosters.
+func (r *run) enrollMeters(ctx context.Context) (err error) {
 	if r.operator, err = newOperator(r); err != nil {
-		return nil, err
+		return err
 	}
 	if err := r.createFleet(); err != nil {
-		return nil, err
+		return err
 	}
 	if r.isCoordinator() && r.saved == nil {
 		if err := r.operator.placeNeighborhoods(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if _, err := r.waitAtBarrier(ctx, coordination.Placed); err != nil {
-		return nil, err
+		return err
 	}
 	createRoster := r.createMeters
 	if r.saved != nil {
@@ -115,17 +125,13 @@ func (r *run) enrollMeters(ctx context.Context) (routes map[uint32][]byte, err e
 		rosters[index], err = createRoster(n)
 		return err
 	}); err != nil {
-		return nil, err
+		return err
 	}
 	if err := r.operator.applyRosters(ctx, rosters); err != nil {
-		return nil, err
+		return err
 	}
 	r.printProgress("enrolled %d meters in %d neighborhoods, with scheme %s", r.fleet.CountMeters(), len(rosters), r.schemeID)
-	if err := r.waitUntil(ctx, func() error { return r.operator.checkServing(ctx, false) }); err != nil {
-		return nil, err
-	}
-	routes, _, err = r.operator.fetchRoutes(ctx)
-	return routes, err
+	return nil
 }
 
 func (r *run) createFleet() error {
@@ -178,7 +184,12 @@ func (r *run) createMeters(n *scenario.Neighborhood) (*roster.Roster, error) {
 	})
 }
 
-func (r *run) setUpMeters(ctx context.Context, routes map[uint32][]byte) error {
+func (r *run) setUpMeters(ctx context.Context) error {
+	routes, _, err := r.operator.fetchRoutes(ctx)
+	if err != nil {
+		return err
+	}
+	r.printProgress("every replica group is serving; the meters begin key setup")
 	for _, n := range r.neighborhoods {
 		r.fleet.Enroll(r.operator.rosters[n.Number], routes[uint32(n.Number)])
 	}

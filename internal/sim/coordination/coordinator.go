@@ -21,6 +21,7 @@ const (
 	Started  Kind = "started"
 	Placed   Kind = "placed"
 	Enrolled Kind = "enrolled"
+	Serving  Kind = "serving"
 	Ready    Kind = "ready"
 	Settled  Kind = "settled"
 	Finished Kind = "finished"
@@ -90,7 +91,7 @@ type barrier struct {
 func NewCoordinator(config Config) *Coordinator {
 	c := &Coordinator{config: config, barriers: map[Kind]*barrier{}, leaders: map[int]func() (int, error){}}
 	c.aborted, c.abort = context.WithCancelCause(context.Background())
-	for _, kind := range []Kind{Started, Placed, Enrolled, Ready, Settled, Finished} {
+	for _, kind := range []Kind{Started, Placed, Enrolled, Serving, Ready, Settled, Finished} {
 		c.barriers[kind] = &barrier{absentHosts: slices.Clone(config.MeterHosts), opened: make(chan struct{})}
 	}
 	c.barriers[Started].absentHosts = slices.Clone(config.AllHosts)

@@ -41,8 +41,8 @@ type Launcher struct {
 	failures  chan error
 }
 
-// Start starts the nodes. After an error, none is running.
-func Start(config Config, nodes []NodeConfig) (*Launcher, error) {
+// New returns a Launcher whose nodes wait for StartTier.
+func New(config Config, nodes []NodeConfig) (*Launcher, error) {
 	if err := os.MkdirAll(config.LogDirectory, 0o755); err != nil {
 		return nil, err
 	}
@@ -50,12 +50,20 @@ func Start(config Config, nodes []NodeConfig) (*Launcher, error) {
 	for _, node := range nodes {
 		p := &Process{NodeConfig: node, config: config, failures: l.failures, killCount: 1}
 		l.processes, l.byNode[node.Node] = append(l.processes, p), p
-		if err := p.Restart(); err != nil {
-			l.Close(0)
-			return nil, err
-		}
 	}
 	return l, nil
+}
+
+// StartTier starts the nodes of one tier. Call it once for each.
+func (l *Launcher) StartTier(tier scenario.Tier) error {
+	for _, p := range l.processes {
+		if p.Node.Tier == tier {
+			if err := p.Restart(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // GetProcess returns the process of node, or nil if another host runs it.
