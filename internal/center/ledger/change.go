@@ -48,9 +48,12 @@ func applyEach[T any](values []T, apply func(T) error) error {
 	return nil
 }
 
-// assembleChange merges and deletes the staged parts of upload. It also deletes
-// the parts that abandoned or rejected uploads left behind.
+// assembleChange counts upload, and merges and deletes its staged parts. It also
+// deletes the parts that abandoned or rejected uploads left behind.
 func (u *update) assembleChange(upload *ledgerpb.Upload) (*rpc.ApplyRequest, error) {
+	if upload != nil && upload.ExpectedChangeCount != nil && *upload.ExpectedChangeCount != u.Metadata.ChangeCount {
+		return nil, &Rejection{Message: "another change was applied after this one was submitted", IsTransient: true}
+	}
 	var parts [][]byte
 	for index := range upload.GetIndex() {
 		key := makeUploadKey(upload.Id, index)
@@ -64,8 +67,12 @@ func (u *update) assembleChange(upload *ledgerpb.Upload) (*rpc.ApplyRequest, err
 		parts = append(parts, part)
 		u.deleteKey(key)
 	}
-	change := &rpc.ApplyRequest{}
-	if err := change.UnmarshalVT(slices.Concat(append(parts, upload.GetPart())...)); err != nil {
+	change, encoded := &rpc.ApplyRequest{}, slices.Concat(append(parts, upload.GetPart())...)
+	if hash := sha256.Sum256(encoded); !bytes.Equal(hash[:], u.Metadata.LastChangeHash) {
+		u.Metadata.LastChangeHash = hash[:]
+		u.Metadata.ChangeCount++
+	}
+	if err := change.UnmarshalVT(encoded); err != nil {
 		return nil, Rejectf("change is malformed: %v", err)
 	}
 	oldestID := uint64(max(u.now.Add(-uploadRetention).UnixNano(), 0))

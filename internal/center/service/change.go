@@ -16,6 +16,7 @@ const partSize = 1 << 20
 // ApplyChange verifies an operator's change and commits it atomically. It returns
 // the number of new rosters. uploadID is as ledgerpb.Upload describes.
 func (s *Service) ApplyChange(ctx context.Context, propose ProposeFunc, change *rpc.ApplyRequest, uploadID uint64) (int, error) {
+	upload := &ledgerpb.Upload{Id: uploadID, ExpectedChangeCount: new(s.ledger.GetState().Metadata.ChangeCount)}
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return 0, err
 	}
@@ -23,7 +24,6 @@ func (s *Service) ApplyChange(ctx context.Context, propose ProposeFunc, change *
 	if err != nil {
 		return 0, err
 	}
-	upload := &ledgerpb.Upload{Id: uploadID}
 	for ; len(encoded) > partSize; upload.Index++ {
 		upload.Part, encoded = encoded[:partSize], encoded[partSize:]
 		if _, err := propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: upload}}); err != nil {

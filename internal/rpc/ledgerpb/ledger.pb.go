@@ -452,9 +452,12 @@ type Upload struct {
 	Id    uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Index uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The concatenated parts are an encoded ApplyRequest.
-	Part          []byte `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Part []byte `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
+	// If set, the change applies only while Metadata.change_count has this value.
+	// A delayed copy of a retried change would otherwise undo a later change.
+	ExpectedChangeCount *uint64 `protobuf:"varint,4,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
@@ -506,6 +509,13 @@ func (x *Upload) GetPart() []byte {
 		return x.Part
 	}
 	return nil
+}
+
+func (x *Upload) GetExpectedChangeCount() uint64 {
+	if x != nil && x.ExpectedChangeCount != nil {
+		return *x.ExpectedChangeCount
+	}
+	return 0
 }
 
 // ReportClock records the command's time as the clock of one center node, and
@@ -680,10 +690,14 @@ type Metadata struct {
 	DirectoryRevision uint64   `protobuf:"varint,6,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
 	Clocks            []*Clock `protobuf:"bytes,7,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	// The last issued incarnation or assignment version, of any fog node.
-	NodeCounter   uint64 `protobuf:"varint,8,opt,name=node_counter,json=nodeCounter,proto3" json:"node_counter,omitempty"`
-	DeploymentId  []byte `protobuf:"bytes,9,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeCounter  uint64 `protobuf:"varint,8,opt,name=node_counter,json=nodeCounter,proto3" json:"node_counter,omitempty"`
+	DeploymentId []byte `protobuf:"bytes,9,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
+	// The number of operator changes applied, and the SHA-256 of the last one. A
+	// repetition of the last change is not counted.
+	ChangeCount    uint64 `protobuf:"varint,10,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	LastChangeHash []byte `protobuf:"bytes,11,opt,name=last_change_hash,json=lastChangeHash,proto3" json:"last_change_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -775,6 +789,20 @@ func (x *Metadata) GetNodeCounter() uint64 {
 func (x *Metadata) GetDeploymentId() []byte {
 	if x != nil {
 		return x.DeploymentId
+	}
+	return nil
+}
+
+func (x *Metadata) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *Metadata) GetLastChangeHash() []byte {
+	if x != nil {
+		return x.LastChangeHash
 	}
 	return nil
 }
@@ -1251,11 +1279,13 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06Settle\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12+\n" +
-	"\x11decryption_failed\x18\x03 \x01(\bR\x10decryptionFailed\"B\n" +
+	"\x11decryption_failed\x18\x03 \x01(\bR\x10decryptionFailed\"\x95\x01\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
-	"\x04part\x18\x03 \x01(\fR\x04part\";\n" +
+	"\x04part\x18\x03 \x01(\fR\x04part\x127\n" +
+	"\x15expected_change_count\x18\x04 \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01B\x18\n" +
+	"\x16_expected_change_count\";\n" +
 	"\vReportClock\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\"O\n" +
@@ -1264,7 +1294,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fImportedOutcome\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x16\n" +
-	"\x06record\x18\x03 \x01(\fR\x06record\"\xec\x02\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"\xb9\x03\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -1274,7 +1304,10 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12directory_revision\x18\x06 \x01(\x04R\x11directoryRevision\x12/\n" +
 	"\x06clocks\x18\a \x03(\v2\x17.fogsum.ledger.v1.ClockR\x06clocks\x12!\n" +
 	"\fnode_counter\x18\b \x01(\x04R\vnodeCounter\x12#\n" +
-	"\rdeployment_id\x18\t \x01(\fR\fdeploymentId\"4\n" +
+	"\rdeployment_id\x18\t \x01(\fR\fdeploymentId\x12!\n" +
+	"\fchange_count\x18\n" +
+	" \x01(\x04R\vchangeCount\x12(\n" +
+	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHash\"4\n" +
 	"\x05Clock\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xdd\x01\n" +
@@ -1401,6 +1434,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Write_Withhold)(nil),
 		(*Write_Settle)(nil),
 	}
+	file_ledgerpb_ledger_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -249,6 +249,10 @@ func (m *Upload) CloneVT() *Upload {
 		copy(tmpBytes, rhs)
 		r.Part = tmpBytes
 	}
+	if rhs := m.ExpectedChangeCount; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectedChangeCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -340,6 +344,7 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.LatestInterval = m.LatestInterval
 	r.DirectoryRevision = m.DirectoryRevision
 	r.NodeCounter = m.NodeCounter
+	r.ChangeCount = m.ChangeCount
 	if rhs := m.Clocks; rhs != nil {
 		tmpContainer := make([]*Clock, len(rhs))
 		for k, v := range rhs {
@@ -351,6 +356,11 @@ func (m *Metadata) CloneVT() *Metadata {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.DeploymentId = tmpBytes
+	}
+	if rhs := m.LastChangeHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LastChangeHash = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1015,6 +1025,11 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedChangeCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedChangeCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Part) > 0 {
 		i -= len(m.Part)
 		copy(dAtA[i:], m.Part)
@@ -1217,6 +1232,18 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LastChangeHash) > 0 {
+		i -= len(m.LastChangeHash)
+		copy(dAtA[i:], m.LastChangeHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastChangeHash)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.ChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.DeploymentId) > 0 {
 		i -= len(m.DeploymentId)
@@ -1948,6 +1975,9 @@ func (m *Upload) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExpectedChangeCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedChangeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2042,6 +2072,13 @@ func (m *Metadata) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeCounter))
 	}
 	l = len(m.DeploymentId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
+	}
+	l = len(m.LastChangeHash)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3246,6 +3283,26 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				m.Part = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedChangeCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedChangeCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3850,6 +3907,59 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 			m.DeploymentId = append(m.DeploymentId[:0], dAtA[iNdEx:postIndex]...)
 			if m.DeploymentId == nil {
 				m.DeploymentId = []byte{}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCount", wireType)
+			}
+			m.ChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastChangeHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastChangeHash = append(m.LastChangeHash[:0], dAtA[iNdEx:postIndex]...)
+			if m.LastChangeHash == nil {
+				m.LastChangeHash = []byte{}
 			}
 			iNdEx = postIndex
 		default:
