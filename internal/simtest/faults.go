@@ -80,16 +80,32 @@ func (s *simulation) injectFault(fault Fault, preferred *process) {
 		s.injectPartition(targets)
 		return
 	}
-	duration, isSimultaneous := s.drawFaultDuration(), drawChance(s.random, 50)
-	variants := []Fault{fault}
 	if fault == FogPowerLoss {
-		variants, isSimultaneous = []Fault{FogCrash, FogOldDisk, FogOldDisk, FogEmptyDisk}[:1+s.random.IntN(4)], false
+		s.injectPowerLoss(targets)
+		return
 	}
+	duration, isSimultaneous := s.drawFaultDuration(), drawChance(s.random, 50)
 	for _, target := range targets {
-		s.applyFault(drawElement(s.random, variants...), target, duration)
+		s.applyFault(fault, target, duration)
 		if !isSimultaneous {
 			duration = s.drawFaultDuration()
 		}
+	}
+}
+
+// injectPowerLoss often restarts the damaged disks first, so that they could decide
+// an interval before an undamaged one returns.
+func (s *simulation) injectPowerLoss(targets []*process) {
+	variants := drawElement(s.random, []Fault{FogCrash}, []Fault{FogCrash, FogOldDisk, FogOldDisk}, []Fault{FogCrash, FogOldDisk, FogEmptyDisk})
+	startsDamagedFirst := len(variants) > 1 && drawChance(s.random, 70)
+	for _, target := range targets {
+		variant, duration := drawElement(s.random, variants...), s.drawFaultDuration()
+		if startsDamagedFirst && variant == FogCrash {
+			duration = min(duration+2*s.Timing.Deadline, s.getHealTime()-s.now)
+		} else if startsDamagedFirst {
+			duration = min(duration, time.Second)
+		}
+		s.applyFault(variant, target, duration)
 	}
 }
 

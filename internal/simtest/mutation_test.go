@@ -39,7 +39,6 @@ var mutations = []mutation{
 		`func (g *group) handleAppend(p *peer, message *rpc.Append) {
 			if message.View < g.adoptedView && g.records.PutEncoded(message.Records) == nil {
 				confirm := &rpc.Confirm{View: message.View, Session: message.Session, Sequence: message.Sequence}
-				g.node.scheduleFlush(0)
 				g.send(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Confirm{Confirm: confirm}})
 				return
 			}`,

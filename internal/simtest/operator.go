@@ -38,8 +38,6 @@ type operator struct {
 	lastUploadID  uint64
 }
 
-func (s *simulation) scheduleOperatorChanges() { s.scheduleChanges(s.Changes) }
-
 // scheduleChanges applies changes one after another, until the faults heal.
 func (s *simulation) scheduleChanges(changes []Change) {
 	at := s.now + drawDuration(s.random, s.Timing.Interval*3/2)
@@ -164,8 +162,10 @@ func (s *simulation) recordChange(request *rpc.ApplyRequest) {
 func (s *simulation) submitChange(request *rpc.ApplyRequest, done func(rejection error)) {
 	isDone := false
 	handleResult := func(applied any, err error) {
-		if err == nil && !isDone {
-			_, rejection := ledger.UnwrapResult(applied)
+		if err != nil || isDone {
+			return
+		}
+		if _, rejection := ledger.UnwrapResult(applied); rejection == nil || !ledger.AsRejection(rejection).IsTransient {
 			isDone = true
 			s.scheduleAfter(0, func() { done(rejection) })
 		}

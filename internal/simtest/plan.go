@@ -123,6 +123,7 @@ func (p *Plan) drawEnvironment(random *rand.Rand) {
 func (p *Plan) concentrateOnViews(random *rand.Rand) {
 	p.Timing, p.Scheme, p.CenterCount = shortTiming, scheme.ElGamal, 3
 	p.MeterCounts = []int{drawElement(random, 20, 30)}
+	p.Radio.MaxDelay, p.MaxClockSkew = min(p.Radio.MaxDelay, p.Timing.RadioTimeout()/3), min(p.MaxClockSkew, p.Timing.Cutoff/20)
 	p.DropoutPercent, p.Radio.LossPercent = 3, random.IntN(12)
 	p.IntervalCount, p.EpisodeCount = 5, 2+random.IntN(5)
 	for len(p.Faults) == 0 {

@@ -4,6 +4,8 @@ package simtest
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,6 +106,16 @@ func TestFastFogClockAndAnOutageDoNotWithholdATotal(t *testing.T) {
 		for _, f := range s.fogs {
 			f.disconnectFrom(meterEndpoints, closeTime+s.Timing.Deadline)
 		}
+	})
+	requireAllPublished(t, s)
+}
+
+func TestDelayedCopyOfAChangeDoesNotUndoALaterChange(t *testing.T) {
+	s := newScriptedRun(shortTiming, 3)
+	s.FogCount, s.Changes = 4, []Change{ReplaceLostFog}
+	s.scheduleAt(2*s.Timing.Interval, func() {
+		firstEntry := s.history.entries[slices.Min(slices.Collect(maps.Keys(s.history.entries)))]
+		requireNoError(s.centers[0].raft.Propose(firstEntry, func(_ any, err error) { requireNoError(err) }))
 	})
 	requireAllPublished(t, s)
 }

@@ -106,7 +106,7 @@ func (s *simulation) runToEnd() (result Result) {
 	}()
 	s.tracef("plan %+v", s.Plan)
 	s.provisionCluster()
-	s.scheduleOperatorChanges()
+	s.scheduleChanges(s.Changes)
 	s.scheduleEpisodes()
 	s.scheduleReads()
 	s.runUntil(s.getHealTime())
