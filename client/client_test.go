@@ -137,7 +137,8 @@ func TestClientRequiresTrustedTLS(t *testing.T) {
 	}
 	config := apitest.StartCluster(t, 1, newState(1)).Config
 	config.CAFile = apitest.StartCluster(t, 1, newState(1)).Config.CAFile
-	if _, err := apitest.NewClient(t, config).ListNeighborhoods(t.Context()); err == nil || !strings.Contains(err.Error(), "certificate") {
+	ctx := newContext(t)
+	if _, err := readFirstBatch(ctx, apitest.NewClient(t, config), ""); err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), "certificate") {
 		t.Errorf("error with another deployment's CA is %v, expected a certificate error", err)
 	}
 }

@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	// encoding/json took over half of a range query's time: see journal/api-queries.md.
@@ -34,8 +36,13 @@ type request struct {
 	wait time.Duration
 }
 
+var errUntrusted = errors.New("no center node has a trusted certificate: check the CA certificate and the URLs")
+
 // isRetryable reports whether another node, or a later attempt, may succeed.
 func isRetryable(err error) bool {
+	if errors.Is(err, errUntrusted) {
+		return false
+	}
 	refusal, ok := errors.AsType[*Error](err)
 	return !ok || refusal.StatusCode == http.StatusTooManyRequests || refusal.StatusCode >= http.StatusInternalServerError
 }
@@ -118,6 +125,9 @@ func (c *Client) sendHedged(ctx context.Context, r request, header http.Header) 
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", c.urls[first.index], first.err))
 		}
+	}
+	if !slices.ContainsFunc(failures, func(err error) bool { return !errors.As(err, new(*tls.CertificateVerificationError)) }) {
+		failures = append(failures, errUntrusted)
 	}
 	return nil, errors.Join(failures...)
 }

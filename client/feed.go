@@ -33,8 +33,8 @@ type Batch struct {
 
 // FollowFeed iterates over every published and withheld total in commit order,
 // without a gap or a duplicate, and waits for new ones. It retries through any
-// outage. It ends with an error when ctx is done or the center refuses the
-// request, as it does (cursor_expired) after a restore from a backup.
+// outage. It ends with an error when ctx is done, no node has a trusted certificate,
+// or the center refuses the request, as it does (cursor_expired) after a restore.
 func (c *Client) FollowFeed(ctx context.Context, options FeedOptions) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		for cursor := options.Cursor; ; {
