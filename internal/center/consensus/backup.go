@@ -31,6 +31,9 @@ func (n *Node) Backup(ctx context.Context, destination io.Writer) error {
 // BackupOffline writes the state machine of a stopped node, which may lack the
 // latest commands. It is the last resort of a cluster that has lost its quorum.
 func BackupOffline(config Config, destination io.Writer) error {
+	if _, err := config.Host.FS.Stat(config.Directory); err != nil {
+		return err
+	}
 	d, err := openDatabase(config)
 	if err != nil {
 		return err

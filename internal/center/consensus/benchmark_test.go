@@ -11,21 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
 )
-
-// newDiskCluster returns stopped nodes with real disks and the default log size.
-func newDiskCluster(b *testing.B, nodeCount int) *testCluster {
-	directory := b.TempDir() // Removed after the nodes have stopped.
-	c := newCluster(b, nodeCount)
-	for _, n := range c.nodes {
-		n.config.Host.FS, n.config.Directory, n.config.RetainedLogBytes = vfs.Default, fmt.Sprint(directory, "/", n.config.Node), 0
-	}
-	return c
-}
 
 func reportDurations(b *testing.B, durations []time.Duration) {
 	slices.Sort(durations)
@@ -85,10 +74,7 @@ func BenchmarkSnapshot(b *testing.B) {
 	const recordCount, valueBytes, randomBytes = 1_000_000, 144, 104
 	var databases []*database
 	for _, n := range newDiskCluster(b, 2).nodes {
-		d, err := openDatabase(n.config)
-		requireNoError(b, err)
-		b.Cleanup(func() { requireNoError(b, d.close()) })
-		databases = append(databases, d)
+		databases = append(databases, openTestDatabase(b, n.config))
 	}
 	tables, value := &stagedTables{database: databases[0]}, make([]byte, valueBytes)
 	for i := range uint64(recordCount) {

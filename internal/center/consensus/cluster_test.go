@@ -84,6 +84,16 @@ func newCluster(t testing.TB, nodeCount int) *testCluster {
 	return c
 }
 
+// newDiskCluster returns stopped nodes with real disks and the default log size.
+func newDiskCluster(t testing.TB, nodeCount int) *testCluster {
+	directory := t.TempDir() // Removed after the nodes have stopped.
+	c := newCluster(t, nodeCount)
+	for _, n := range c.nodes {
+		n.config.Host.FS, n.config.Directory, n.config.RetainedLogBytes = vfs.Default, fmt.Sprint(directory, "/", n.config.Node), 0
+	}
+	return c
+}
+
 func startCluster(t testing.TB, nodeCount int) *testCluster {
 	c := newCluster(t, nodeCount)
 	c.bootstrapAndStart()

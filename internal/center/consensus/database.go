@@ -42,7 +42,7 @@ type database struct {
 	// users is read-locked during every use of pebble.
 	users     sync.RWMutex
 	closeOnce sync.Once
-	// stuck is closed if Pebble has abandoned a goroutine, and so cannot be closed.
+	// stuck is closed if a goroutine may never return from Pebble, which then cannot be closed.
 	stuck     chan struct{}
 	stuckOnce sync.Once
 }
@@ -59,7 +59,7 @@ func openDatabase(config Config) (*database, error) {
 		MemTableStopWritesThreshold: 4,
 		EventListener: &pebble.EventListener{
 			// Pebble would retry a failed flush forever, and stall all writes.
-			BackgroundError: func(err error) { d.fail(classifyError(err)) },
+			BackgroundError: func(err error) { d.abandon(classifyError(err)) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
 		},
 	}

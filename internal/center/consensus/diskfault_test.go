@@ -82,6 +82,31 @@ func TestFailedWriteIsNeverAcknowledged(t *testing.T) {
 	}
 }
 
+// Pebble itself retries a failed flush forever, and blocks whatever waits for it.
+func TestFullDiskDuringFlushStopsNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	var isFull atomic.Bool
+	disk := injectFaults(n, func(op errorfs.Op) error {
+		if isFull.Load() && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	c.bootstrapAndStart()
+	c.writeKeys(n, 0, 10)
+	isFull.Store(true)
+	flushErr := n.database.mutate(n.database.pebble.Flush)
+	if err := c.waitForExit(n); !errors.Is(err, syscall.ENOSPC) || !errors.Is(flushErr, syscall.ENOSPC) {
+		t.Errorf("Run returned %v and the flush %v, expected ENOSPC", err, flushErr)
+	}
+	n.config.Host.FS = crashDisk(disk, 0)
+	isFull.Store(false)
+	c.startNodes(n)
+	c.requireKeys(10)
+}
+
 // inspectDisk returns the applied index and the key count of a stopped node.
 func inspectDisk(t *testing.T, config Config, disk vfs.FS) [2]int {
 	t.Helper()

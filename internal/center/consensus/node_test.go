@@ -139,7 +139,8 @@ func TestRestartedNodeWaitsForAbsentPeer(t *testing.T) {
 
 func TestCommandSizeLimit(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
+	c := newDiskCluster(t, 3) // Under the race detector, MemFS needs 10 s for such a write.
+	c.bootstrapAndStart()
 	_, followers := c.waitForLeader()
 	command := append([]byte("large="), make([]byte, MaxCommandSize-6)...)
 	c.retryWhileUnavailable(func(ctx context.Context) error {

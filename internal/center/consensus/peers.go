@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync"
 
+	"google.golang.org/grpc/connectivity"
+
 	"fogsum.example/fogsum/internal/center/consensus/core"
 	"fogsum.example/fogsum/internal/rpc"
 )
@@ -46,8 +48,11 @@ func (p *peerSet) addInbound(node uint32, address string) (remove func()) {
 	p.advertised[node] = address
 	p.mutex.Unlock()
 	p.node.postEvent(func() {
-		if s := p.senders[node]; s != nil {
-			s.connection.ResetConnectBackoff() // The peer has evidently started.
+		// The peer has started, so skip the reconnection backoff. ResetConnectBackoff
+		// would too, but in gRPC 1.85 it iterates over a map without its lock.
+		if s := p.senders[node]; s != nil && s.connection.GetState() == connectivity.TransientFailure {
+			p.removeSender(node)
+			p.getSender(node)
 		}
 	})
 	return func() {
@@ -72,8 +77,7 @@ func (p *peerSet) updateMembership(membership *rpc.RaftMembership) {
 		// A sender outlives one change, to tell a node that its removal is committed.
 		isObsolete := core.FindMember(membership, node) == nil && core.FindMember(previous, node) == nil
 		if isObsolete || s.address != p.resolveAddress(node, membership) {
-			s.stop()
-			delete(p.senders, node)
+			p.removeSender(node)
 		}
 	}
 	for _, member := range membership.GetMembers() {
@@ -81,6 +85,11 @@ func (p *peerSet) updateMembership(membership *rpc.RaftMembership) {
 			p.getSender(member.Node)
 		}
 	}
+}
+
+func (p *peerSet) removeSender(node uint32) {
+	p.senders[node].stop()
+	delete(p.senders, node)
 }
 
 // getSender returns nil if node cannot be dialed.

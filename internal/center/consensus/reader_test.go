@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,9 +24,9 @@ func runRandomOperations(tx Transaction) (results []string) {
 	}
 	for i := range 500 {
 		value, found, err := tx.Get(drawKey())
-		results = append(results, fmt.Sprint(value, found, err, tx.Set(drawKey(), make([]byte, i%3)), tx.Delete(drawKey())))
+		results = append(results, fmt.Sprint(string(value), found, err, tx.Set(drawKey(), make([]byte, i%3)), tx.Delete(drawKey())))
 		err = tx.Scan(drawKey(), drawKey(), func(key, value []byte) bool {
-			results = append(results, fmt.Sprint(key, value, tx.Set(drawKey(), []byte{byte(i)})))
+			results = append(results, fmt.Sprintf("%x %x %v", key, value, tx.Set(drawKey(), []byte{byte(i)})))
 			return random.IntN(5) > 0
 		})
 		results = append(results, fmt.Sprint(err))
@@ -44,14 +43,4 @@ func TestMemoryStoreMatchesPebble(t *testing.T) {
 		}
 		return nil
 	}), d.close()))
-}
-
-func TestUnknownStorageFormatIsRefused(t *testing.T) {
-	n := newCluster(t, 1).nodes[0]
-	d, err := openDatabase(n.config)
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(d.pebble.Set(formatKey, []byte("fogsum center 2"), pebble.Sync), d.close()))
-	if err := n.start(); err == nil || !strings.Contains(err.Error(), "fogsum center 2") {
-		t.Errorf("Open returned %v, expected an error that names the format", err)
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -36,6 +37,7 @@ type sender struct {
 	entries, control    chan core.Message
 	running             context.Context
 	stop                context.CancelFunc
+	failureLog          rate.Sometimes
 	// snapshotRequest is the latest MsgSnap while a transfer is in progress.
 	snapshotRequest atomic.Pointer[core.Message]
 }
@@ -47,8 +49,8 @@ func newSender(n *Node, peer uint32, address, ownAddress string) (*sender, error
 	}
 	s := &sender{
 		node: n, peer: peer, address: address, ownAddress: ownAddress,
-		connection: connection,
-		entries:    make(chan core.Message, sendQueueLength), control: make(chan core.Message, sendQueueLength),
+		connection: connection, failureLog: rate.Sometimes{Interval: time.Minute},
+		entries: make(chan core.Message, sendQueueLength), control: make(chan core.Message, sendQueueLength),
 	}
 	s.running, s.stop = context.WithCancel(n.database.health)
 	return s, nil
@@ -76,14 +78,14 @@ func (s *sender) run() {
 }
 
 func (s *sender) runQueue(messages chan core.Message) {
-	for isFirst := true; ; isFirst = false {
+	for {
 		opened, err := s.runStream(messages)
 		if s.running.Err() != nil {
 			return
 		}
-		if messages == s.control && (opened || isFirst) {
+		s.failureLog.Do(func() {
 			s.node.logger.Info("no connection to a center node", "peer", s.peer, "address", s.address, "error", err)
-		}
+		})
 		droppedCount := len(messages)
 		for range droppedCount {
 			<-messages

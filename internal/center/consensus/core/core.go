@@ -65,6 +65,8 @@ type Core struct {
 	hardState      *raftpb.HardState
 	pendingWrites  []pendingWrite
 	pendingBatches []pendingBatch
+	// writeTicks have passed while waiting for pendingWrites[0].
+	writeTicks int
 	// offeredSnapshot is set while a MsgSnap is processed.
 	offeredSnapshot *Snapshot
 	lastProposal    uint64
@@ -124,6 +126,9 @@ func New(config Config, state State) (*Core, error) {
 
 // Tick advances the node's timers by TickInterval.
 func (c *Core) Tick() {
+	if len(c.pendingWrites) > 0 {
+		c.writeTicks++
+	}
 	c.tickGate()
 	c.tickElection()
 	c.observeLeader()
@@ -230,7 +235,7 @@ func (c *Core) GetStatus() Status {
 		Committed: c.hardState.GetCommit(),
 		Applied:   c.log.applied.GetIndex(),
 		Gated:     c.gate.phase != phaseOpen,
-		CaughtUp:  c.reads.caughtUp,
+		CaughtUp:  c.reads.caughtUp && !c.isDiskStalled(),
 	}
 	if status.HasLeader {
 		status.Leader = toNode(c.election.leader)

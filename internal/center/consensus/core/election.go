@@ -18,6 +18,8 @@ const (
 	checkQuorumTicks    = 20
 	// staggerTicks separates the campaigns of nodes that lose a leader together.
 	staggerTicks = 2
+	// diskTimeoutTicks without the completion of a pending write mark the disk as stalled.
+	diskTimeoutTicks = 100
 )
 
 type election struct {
@@ -51,6 +53,12 @@ func (c *Core) expediteElection(excluded uint64) {
 
 func (c *Core) tickElection() {
 	e := &c.election
+	if c.isLeader() && c.isDiskStalled() {
+		// Its heartbeats would continue, but a leader that applies nothing
+		// eventually refuses every proposal.
+		c.logger.Warn("resigning as leader, because a disk write has not completed", "timeout", diskTimeoutTicks*TickInterval)
+		c.enterTerm(e.term + 1)
+	}
 	if c.isLeader() {
 		c.raft.Tick()
 		return
@@ -93,12 +101,18 @@ func (c *Core) raiseTerm(term uint64) {
 		return
 	}
 	wasLeader := c.isLeader()
-	c.stepLibrary(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
-	c.observeLeader()
-	if wasLeader {
+	if c.enterTerm(term); wasLeader {
 		c.startCampaign()
 	}
 }
+
+// enterTerm relies on the library adopting the higher term of any message.
+func (c *Core) enterTerm(term uint64) {
+	c.stepLibrary(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	c.observeLeader()
+}
+
+func (c *Core) isDiskStalled() bool { return c.writeTicks >= diskTimeoutTicks }
 
 // observeLeader reacts to a change of the library's leader or term.
 func (c *Core) observeLeader() {

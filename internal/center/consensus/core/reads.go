@@ -55,7 +55,10 @@ func (c *Core) tickReads() {
 	if r.inflightTicks++; r.inflightTicks >= readRetryTicks {
 		r.inflight = false
 	}
-	if len(r.unapplied) > 0 && !c.hasLeader() && !c.IsElecting() {
+	if c.hasLeader() || c.IsElecting() {
+		return
+	}
+	if r.caughtUp = false; len(r.unapplied) > 0 {
 		c.abortReads()
 	}
 }

@@ -112,7 +112,7 @@ func (c *Core) deliverResponses(request *raftpb.Message) {
 func (c *Core) CompleteWrite() {
 	pending := c.pendingWrites[0]
 	c.pendingWrites[0] = pendingWrite{}
-	c.pendingWrites = c.pendingWrites[1:]
+	c.pendingWrites, c.writeTicks = c.pendingWrites[1:], 0
 	if err := c.log.recordWrite(pending.write); err != nil {
 		c.output.Err = err
 		return

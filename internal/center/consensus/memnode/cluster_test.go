@@ -28,6 +28,8 @@ type cluster struct {
 	isBlocked func(core.Message) bool
 	// Each message and each fsync is postponed with delayProbability at each chance.
 	lossProbability, delayProbability float64
+	// stalled is a node whose fsyncs do not complete, or nil.
+	stalled *Node
 
 	// digests maps the index of a command to the digest after the next command.
 	digests                      map[uint64]uint64
@@ -129,7 +131,7 @@ func (c *cluster) runTick() {
 	}
 	for range 8 {
 		for _, n := range running {
-			if c.flushNode(n); n.NeedsSync() && c.random.Float64() >= c.delayProbability {
+			if c.flushNode(n); n.NeedsSync() && n != c.stalled && c.random.Float64() >= c.delayProbability {
 				c.recordError(n.Sync())
 				c.flushNode(n)
 			}

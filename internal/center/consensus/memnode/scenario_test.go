@@ -156,6 +156,30 @@ func TestFalseDisconnectCausesNoElection(t *testing.T) {
 	}
 }
 
+func TestLeaderWithStalledDiskResigns(t *testing.T) {
+	c, order := startCluster(t, 1, 3, false)
+	c.stalled = c.nodes[order[0]]
+	c.exerciseNodes(order...)
+	if status := c.stalled.GetStatus(); status.IsLeader || status.CaughtUp || c.findLeader() < 0 {
+		t.Errorf("the stalled node has status %+v, and the leader is %d", status, c.findLeader())
+	}
+	c.stalled = nil
+	c.requireLiveness(t)
+}
+
+func TestReconnectedNodeIsNotCaughtUpWithoutEntries(t *testing.T) {
+	c, order := startCluster(t, 1, 3, false)
+	c.isolateNodes(order[1])
+	c.exerciseNodes(order[0])
+	c.isBlocked = func(m core.Message) bool { return m.NeedsSnapshot() || m.Raft.GetType() == raftpb.MsgApp }
+	c.runTicks(20)
+	if status := c.nodes[order[1]].GetStatus(); !status.HasLeader || status.CaughtUp {
+		t.Errorf("status is %+v, expected a leader and CaughtUp false", status)
+	}
+	c.isBlocked = nil
+	c.requireLiveness(t)
+}
+
 func TestLargeEntryIsNotRepeatedAsProbe(t *testing.T) {
 	c, order := startCluster(t, 1, 3, false)
 	copyCount := 0
