@@ -1,0 +1,86 @@
+// Command centerbench measures a center at fleet scale, without fog nodes or
+// meters. Each center node is a process that runs center.Run on a real disk, and
+// 1,200 clients freeze and publish ElGamal totals over mutual TLS. Every total is
+// checked on the HTTPS API. It needs Linux, and panics on any wrong answer.
+//
+//	go run ./internal/center/centerbench -neighborhoods 48000 -faults=false
+//	go run ./internal/center/centerbench -history 2976
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"time"
+
+	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/sim/launcher"
+)
+
+var (
+	neighborhoodCount = flag.Int("neighborhoods", 4800, "number of neighborhoods, of 500 meters each")
+	historyLength     = flag.Int("history", 0, "intervals of outcomes stored beforehand; 2976 is 31 days")
+	burstCount        = flag.Int("bursts", 5, "intervals to publish without a fault")
+	nodeCount         = flag.Int("nodes", 3, "number of center nodes, at least 3")
+	processorCount    = flag.Int("processors", 8, "GOMAXPROCS of each center node")
+	injectsFaults     = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
+	childConfigPath   = flag.String("run-node", "", "internal: run the center node with this configuration")
+)
+
+func main() {
+	flag.Parse()
+	if *childConfigPath != "" {
+		runNode(*childConfigPath)
+		return
+	}
+	if *nodeCount < 3 || *neighborhoodCount < 1 || *burstCount < 1 || *historyLength < 0 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	directory := schemetest.Must(os.MkdirTemp("", "centerbench"))
+	fmt.Println("node logs and data, which are kept after a failure:", directory)
+	runBenchmark(context.Background(), directory)
+	requireNoError(os.RemoveAll(directory))
+}
+
+func runBenchmark(ctx context.Context, directory string) {
+	reservation := schemetest.Must(launcher.ReservePorts(2**nodeCount, nil))
+	defer reservation.Release()
+	c := newCluster(directory, reservation.Ports)
+	defer c.killNodes()
+	f := newFleet(c)
+	c.bootstrapFirstNode(ctx)
+	printDuration("enroll the fleet", func() { f.enrollNeighborhoods(ctx) })
+	if *historyLength > 0 {
+		c.nodes[0].kill()
+		printDuration(fmt.Sprintf("store %d outcomes", *historyLength**neighborhoodCount), func() { f.storeHistory(ctx) })
+		c.startNode(ctx, c.nodes[0])
+	}
+	printDuration("add the other nodes", func() { c.addOtherNodes(ctx) })
+	printDuration("register fog nodes and activate views", func() { f.activateViews(ctx) })
+	for range *burstCount {
+		fmt.Println("burst:", f.runBurst(ctx, c.nodes[0], nil))
+	}
+	f.measureQueries(ctx, c.nodes[0])
+	c.measureBackup(ctx)
+	if *injectsFaults {
+		for range 3 {
+			f.measureLeaderFailure(ctx)
+		}
+		f.measureEmptyNode(ctx)
+		f.measureColdStart(ctx)
+	}
+	c.killNodes()
+	for _, n := range c.nodes {
+		fmt.Printf("node %d: peak RSS %d MB, disk %d MB\n", n.config.Node, n.peakResidentBytes/1e6, n.measureDiskBytes()/1e6)
+	}
+}
+
+func printDuration(label string, run func()) {
+	start := time.Now()
+	run()
+	fmt.Printf("%s: %v\n", label, time.Since(start).Round(time.Millisecond))
+}
+
+func requireNoError(err error) { schemetest.Must(0, err) }

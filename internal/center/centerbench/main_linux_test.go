@@ -1,0 +1,20 @@
+package main
+
+import (
+	"flag"
+	"testing"
+)
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); *childConfigPath != "" {
+		runNode(*childConfigPath)
+		return
+	}
+	m.Run()
+}
+
+// runBenchmark panics on a missing, repeated or wrong total.
+func TestSmallFleetIsPublishedThroughEveryFault(t *testing.T) {
+	*neighborhoodCount, *historyLength, *burstCount, *processorCount = 12, 8, 1, 2
+	runBenchmark(t.Context(), t.TempDir())
+}
