@@ -171,7 +171,9 @@ func TestOverloadIsBoundedAndStillPublishes(t *testing.T) {
 	}
 	cancel()
 	for range maxExchangesPerFogNode {
-		<-errs
+		if err := <-errs; status.Code(err) != codes.Canceled {
+			t.Errorf("a request within the limit returned %v, expected Canceled", err)
+		}
 	}
 	centertest.RequireOK(c.RunOperation(1, 0, &rpc.GetState{}))
 	for range cap(c.workers) {

@@ -3,6 +3,7 @@ package center
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -127,6 +128,11 @@ func (c *cluster) dialNode(node uint32, caller pki.Identity) *grpc.ClientConn {
 func (c *cluster) newRotatingExchange() func(uint32, *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
 	clients, centerNode := make(map[[2]uint32]rpc.CenterClient), uint32(0)
 	return func(fogNode uint32, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
+		if operations := request.Operations; len(operations) > 0 && (operations[0].GetGetState() != nil || operations[0].GetGetConfig() != nil) {
+			// These reads may be stale, and FogClient does not retry as a fog node does.
+			// An assignment version ahead of the node's makes it wait for a read barrier.
+			request.AssignmentVersion = math.MaxUint64
+		}
 		return retryUnavailable(c.tb, func() (*rpc.ExchangeResponse, error) {
 			centerNode = (centerNode + 1) % clusterSize
 			key := [2]uint32{fogNode, centerNode}
