@@ -23,6 +23,7 @@ import (
 	"fogsum.example/fogsum/internal/rpc"
 	"fogsum.example/fogsum/internal/telemetry"
 	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/udp"
 )
 
 const eventQueueLength = 64
@@ -40,7 +41,7 @@ type server struct {
 	// stopped is closed when that goroutine has returned.
 	stopped chan struct{}
 	writes  chan *store.Write
-	socket  *meterSocket
+	socket  meterSocket
 	centers *centerPool
 	senders map[uint32]*peerSender
 }
@@ -75,10 +76,11 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 		return err
 	}
 	defer s.centers.close()
-	if s.socket, err = listenForMeters(c.MeterListen, h.DropDatagram); err != nil {
+	s.socket.dropDatagram = h.DropDatagram
+	if s.socket.Socket, err = udp.Listen("udp", c.MeterListen); err != nil {
 		return fmt.Errorf("meter_listen: %w", err)
 	}
-	defer s.socket.close()
+	defer s.socket.Close()
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.RPCListen)
 	if err != nil {
 		return fmt.Errorf("rpc_listen: %w", err)
@@ -116,14 +118,14 @@ func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
 	start := time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var readable <-chan struct{}
 	for {
 		var event func(*replica.Node)
 		select {
 		case <-ctx.Done():
 			return
 		case event = <-s.events:
-		case <-s.socket.readable:
-			s.socket.watching = false
+		case <-readable:
 		case <-timer.C:
 		}
 		node.SetTime(s.host.Now(), time.Since(start))
@@ -133,15 +135,15 @@ func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
 		for range len(s.events) {
 			(<-s.events)(node)
 		}
-		maxDelay := s.socket.receive(node.HandleDatagram)
+		maxDelay := s.socket.deliverDatagrams(node)
 		output := node.Step()
 		s.dispatch(ctx, &output)
 
 		delay := output.WakeAt - time.Since(start)
 		if output.DatagramsCanWait {
-			delay = min(delay, maxDelay)
+			delay, readable = min(delay, maxDelay), nil
 		} else {
-			s.socket.watch()
+			readable = s.socket.Watch()
 		}
 		timer.Reset(delay)
 	}
@@ -160,7 +162,7 @@ func (s *server) dispatch(ctx context.Context, output *replica.Output) {
 	if output.Write != nil {
 		s.writes <- output.Write
 	}
-	s.socket.send(output.Datagrams)
+	s.socket.sendDatagrams(output.Datagrams)
 }
 
 func (s *server) runWriter(ctx context.Context, log *store.Log) error {

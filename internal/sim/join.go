@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -111,7 +110,7 @@ func (r *run) startCenters(ctx context.Context, bootstrap bool) (err error) {
 	nodes := slices.DeleteFunc(listNodes(r.Scenario), func(node scenario.Node) bool { return r.Hosts.getNodeHost(node) != r.Hosts.Self })
 	configs := make([]launcher.NodeConfig, len(nodes))
 	for index, node := range nodes {
-		if configs[index], err = r.buildNodeConfig(node, len(nodes)); err != nil {
+		if configs[index], err = r.buildNodeConfig(node); err != nil {
 			return err
 		}
 		configs[index].Parameters.Bootstrap = bootstrap
@@ -132,9 +131,9 @@ func (r *run) startCenters(ctx context.Context, bootstrap bool) (err error) {
 	return r.launcher.StartTier(scenario.TierCenter)
 }
 
-func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.NodeConfig, error) {
+func (r *run) buildNodeConfig(node scenario.Node) (launcher.NodeConfig, error) {
 	c := launcher.NodeConfig{
-		Node: node, MaxProcs: runtime.GOMAXPROCS(0),
+		Node:       node,
 		Parameters: simnode.Parameters{Tier: node.Tier, ListenHost: r.Hosts.Listen},
 		Conditions: simnode.Conditions{ClockOffset: r.getClockOffset() + r.Scenario.DrawNodeSkew(node)},
 	}
@@ -147,9 +146,7 @@ func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.
 	} else {
 		c.Parameters.ConfigPath = r.cluster.FogConfigPath(uint32(node.Index))
 		err = config.ReadYAML(c.Parameters.ConfigPath, &fogFile)
-		// A Go process has more threads than GOMAXPROCS, and a machine may be
-		// limited to 32,768 threads.
-		c.MaxProcs = cmp.Or(r.FogMaxProcs, min(c.MaxProcs, max(2, c.MaxProcs/localNodeCount)))
+		c.MaxProcs = r.FogMaxProcs
 	}
 	c.DataDirectory = filepath.Join(filepath.Dir(c.Parameters.ConfigPath), cmp.Or(centerFile.DataDirectory, fogFile.DataDirectory))
 	return c, err

@@ -98,7 +98,7 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 	}
 	g.config = config
 	g.records.Reserve(len(config.getLatestEpoch().roster.Members))
-	g.node.link.keysPending = true
+	g.node.linkKeysPending = true
 	for _, c := range g.collections {
 		c.setEpoch(config.findEpochInForce(c.interval))
 	}
@@ -139,46 +139,39 @@ func (n *Node) getLinkKey(e *epoch, slot int) *keys.Symmetric {
 	if e == nil || slot >= len(e.linkKeys) {
 		return nil
 	}
-	if e.linkKeys[slot] == (keys.Symmetric{}) && !n.deriveLinkKeyRange(e, slot, slot+1) {
-		return nil
+	if e.linkKeys[slot] == (keys.Symmetric{}) {
+		meterKey := e.roster.Members[slot].Key
+		secret, err := n.Key.Agree(meterKey)
+		if err != nil {
+			return nil
+		}
+		e.linkKeys[slot] = wire.DeriveLinkKey(secret, n.Deployment.ID, meterKey, n.Key.Public())
 	}
 	return &e.linkKeys[slot]
 }
 
-func (n *Node) deriveLinkKeyRange(e *epoch, firstSlot, endSlot int) (ok bool) {
-	meterKeys := make([]keys.Public, 0, endSlot-firstSlot)
-	for _, member := range e.roster.Members[firstSlot:endSlot] {
-		meterKeys = append(meterKeys, member.Key)
-	}
-	secrets, err := n.Key.AgreeAll(meterKeys)
-	if err != nil {
-		return false
-	}
-	fogKey := n.Key.Public()
-	for index, secret := range secrets {
-		e.linkKeys[firstSlot+index] = wire.DeriveLinkKey(secret, n.Deployment.ID, meterKeys[index], fogKey)
-	}
-	return true
-}
-
 // deriveLinkKeys derives one batch of link keys ahead of their first use, and
-// reports whether it found any.
+// reports whether it found any. It starts with the neighborhoods that this node
+// leads, and pauses while reports arrive.
 func (n *Node) deriveLinkKeys() bool {
-	if !n.link.keysPending {
+	if !n.linkKeysPending || n.activity.belowFloor && n.batching.flushAt != never {
 		return false
 	}
-	for _, g := range n.groups {
-		if g.config == nil {
-			continue
-		}
-		for _, e := range g.config.epochs {
-			if firstSlot := e.derivedCount; firstSlot < len(e.linkKeys) {
-				e.derivedCount = min(firstSlot+linkKeyBatchSize, len(e.linkKeys))
-				n.deriveLinkKeyRange(e, firstSlot, e.derivedCount)
+	for _, isLed := range []bool{true, false} {
+		for _, g := range n.groups {
+			if g.config != nil && (g.leader != nil) == isLed && slices.ContainsFunc(g.config.epochs, n.deriveLinkKeyBatch) {
 				return true
 			}
 		}
 	}
-	n.link.keysPending = false
+	n.linkKeysPending = false
 	return false
+}
+
+func (n *Node) deriveLinkKeyBatch(e *epoch) (derived bool) {
+	for end := min(e.derivedCount+linkKeyBatchSize, len(e.linkKeys)); e.derivedCount < end; e.derivedCount++ {
+		n.getLinkKey(e, e.derivedCount)
+		derived = true
+	}
+	return derived
 }

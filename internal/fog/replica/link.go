@@ -25,9 +25,6 @@ type linkMonitor struct {
 	lastGroup   *group
 	lastMeter   meterID
 	lastAddress netip.AddrPort
-
-	// keysPending means that some link key may not have been derived yet.
-	keysPending bool
 }
 
 func (n *Node) isLinkDown() bool { return n.link.silence > 3*n.timing.RadioTimeout() }

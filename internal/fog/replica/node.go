@@ -91,6 +91,8 @@ type Node struct {
 	center   centerClient
 	disk     disk
 	link     linkMonitor
+	// linkKeysPending means that some link key may not have been derived yet.
+	linkKeysPending bool
 	// activity is recomputed by every tick.
 	activity activity
 	// datagramBuffer is the unused end of the array behind output.Datagrams.

@@ -41,12 +41,10 @@ func (l *leader) beginRecovery(frozen *rpc.Frozen) {
 		return
 	}
 	included := slotset.Set(frozen.Included)
-	// Holders that have just reported go first. The order rotates with the
-	// interval, which spreads the holders' work.
+	// Holders that have just reported go first.
 	var reported, others []int
-	for offset := range e.roster.Committee {
-		holder := (offset + int(frozen.Interval%roster.MaxCommitteeSize)) % len(e.roster.Committee)
-		if slot := e.roster.Committee[holder]; included.Contains(slot) {
+	for holder, slot := range e.roster.Committee {
+		if included.Contains(slot) {
 			reported = append(reported, holder)
 		} else if e.roster.IsEnrolled(slot, frozen.Interval) {
 			others = append(others, holder)

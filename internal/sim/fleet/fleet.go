@@ -103,7 +103,6 @@ func New(config Config) (*Fleet, error) {
 		}
 		f.shards = append(f.shards, s)
 		f.running.Go(func() { s.runLoop(ctx) })
-		f.running.Go(s.readSocket)
 	}
 	return f, nil
 }

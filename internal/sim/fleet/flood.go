@@ -3,11 +3,9 @@ package fleet
 import (
 	"context"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 
-	"golang.org/x/net/ipv4"
 	"golang.org/x/time/rate"
 
 	"fogsum.example/fogsum/internal/wire"
@@ -31,10 +29,10 @@ func (f *Fleet) FloodNode(ctx context.Context, node int, address netip.AddrPort,
 	}
 	source := rand.NewChaCha8([32]byte{byte(node), byte(f.Scenario.Seed)})
 	random := rand.New(source)
-	messages := make([]ipv4.Message, min(batchSize, datagramsPerSecond))
-	limiter := rate.NewLimiter(rate.Limit(datagramsPerSecond), max(len(messages), datagramsPerSecond/50))
-	for limiter.WaitN(ctx, len(messages)) == nil {
-		for index := range messages {
+	batchSize := min(64, datagramsPerSecond)
+	limiter := rate.NewLimiter(rate.Limit(datagramsPerSecond), max(batchSize, datagramsPerSecond/50))
+	for limiter.WaitN(ctx, batchSize) == nil {
+		for range batchSize {
 			var junk []byte
 			length := random.IntN(wire.MaxDatagramSize + 200)
 			if len(served) > 0 && random.IntN(4) > 0 {
@@ -47,9 +45,9 @@ func (f *Fleet) FloodNode(ctx context.Context, node int, address netip.AddrPort,
 			}
 			body := make([]byte, length)
 			_, _ = source.Read(body) // never fails
-			messages[index] = ipv4.Message{Buffers: [][]byte{append(junk, body...)}, Addr: net.UDPAddrFromAddrPort(address)}
+			socket.Send(address, append(junk, body...))
 		}
-		sendBatch(socket, messages)
+		socket.Flush()
 	}
 	return nil
 }

@@ -3,11 +3,8 @@ package fleet
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 	"time"
-
-	"golang.org/x/net/ipv4"
 
 	"fogsum.example/fogsum/internal/keys"
 	"fogsum.example/fogsum/internal/sim/record"
@@ -134,7 +131,7 @@ func (m *simulatedMeter) sendDatagram(datagram meter.Datagram) {
 	s := m.shard
 	data, copyCount := m.applyTransmitFaults(datagram)
 	deliver := func() {
-		s.outbox = append(s.outbox, ipv4.Message{Buffers: [][]byte{data}, Addr: net.UDPAddrFromAddrPort(datagram.Address)})
+		s.socket.Send(datagram.Address, data)
 	}
 	for range copyCount {
 		s.transmitDatagram(m.neighborhood.mesh, data, deliver)

@@ -3,26 +3,20 @@ package fleet
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"runtime"
 	"sync"
 	"time"
 
-	"golang.org/x/net/ipv4"
-
 	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/udp"
 	"fogsum.example/fogsum/internal/wire"
 	"fogsum.example/fogsum/meter"
 )
 
 const (
-	batchSize        = 64
-	socketBufferSize = 4 << 20
-	recordBatchSize  = 512
+	recordBatchSize = 512
 	// timerResolution is the shortest sleep. Events that fall within it share
 	// one wake-up and one system call.
 	timerResolution = time.Millisecond
@@ -31,12 +25,9 @@ const (
 // shard is one socket and one event loop, which drive a range of meters.
 type shard struct {
 	fleet  *Fleet
-	socket *ipv4.PacketConn
+	socket *udp.Socket
 
-	// The socket's reader only appends to inbox, so that the kernel's buffer
-	// drains even while the loop computes.
 	mutex    sync.Mutex
-	inbox    [][]byte
 	commands []func()
 	notified chan struct{}
 
@@ -44,7 +35,6 @@ type shard struct {
 	events            eventQueue
 	random            *rand.Rand
 	output            meter.Output
-	outbox            []ipv4.Message
 	finished          []record.Reading
 	usage             record.Usage
 	isBandwidthCapped bool
@@ -55,14 +45,8 @@ type shard struct {
 	isStartScheduled bool
 }
 
-func openSocket(address netip.Addr) (*ipv4.PacketConn, error) {
-	socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
-	if err != nil {
-		return nil, err
-	}
-	// A system with a lower limit drops more datagrams, which meters retry.
-	_ = socket.SetReadBuffer(socketBufferSize)
-	return ipv4.NewPacketConn(socket), nil
+func openSocket(address netip.Addr) (*udp.Socket, error) {
+	return udp.Listen("udp4", netip.AddrPortFrom(address, 0).String())
 }
 
 func newShard(f *Fleet) (*shard, error) {
@@ -85,52 +69,35 @@ func (s *shard) postCommand(command func()) {
 	s.notifyLoop()
 }
 
-func (s *shard) readSocket() {
-	messages := make([]ipv4.Message, batchSize)
-	for index := range messages {
-		messages[index].Buffers = [][]byte{make([]byte, wire.MaxDatagramSize+1)}
-	}
-	for {
-		count, err := s.socket.ReadBatch(messages, 0)
-		if err != nil {
-			if !errors.Is(err, net.ErrClosed) {
-				s.fleet.Fail(fmt.Errorf("read meter socket: %w", err))
-			}
-			return
-		}
-		s.mutex.Lock()
-		for _, message := range messages[:count] {
-			s.inbox = append(s.inbox, bytes.Clone(message.Buffers[0][:message.N]))
-		}
-		s.mutex.Unlock()
-		s.notifyLoop()
-	}
-}
-
 func (s *shard) runLoop(ctx context.Context) {
 	defer s.socket.Close()
 	timer := time.NewTimer(0)
 	for ctx.Err() == nil {
 		s.mutex.Lock()
-		inbox, commands := s.inbox, s.commands
-		s.inbox, s.commands = nil, nil
+		commands := s.commands
+		s.commands = nil
 		s.mutex.Unlock()
 		for _, command := range commands {
 			command()
 		}
-		for _, datagram := range inbox {
-			s.routeInbound(datagram)
-		}
+		// Datagrams only become events here, so the kernel's buffer drains between
+		// slices of computation.
+		receivedCount, drained := s.socket.Receive(func(_ netip.AddrPort, datagram []byte) { s.routeInbound(bytes.Clone(datagram)) })
 		sliceEnd := s.fleet.readClock() + timerResolution
 		for now := s.fleet.readClock(); s.events.getNextDue() <= now && now < sliceEnd; now = s.fleet.readClock() {
 			s.events.popEvent()()
 		}
-		sendBatch(s.socket, s.outbox)
-		clear(s.outbox)
-		s.outbox = s.outbox[:0]
-		if delay := s.events.getNextDue() - s.fleet.readClock(); delay > 0 {
-			timer.Reset(max(delay, timerResolution))
+		s.socket.Flush()
+		if delay := s.events.getNextDue() - s.fleet.readClock(); delay > 0 && drained {
+			var readable <-chan struct{}
+			if receivedCount > 0 || delay <= 4*timerResolution {
+				delay = timerResolution
+			} else {
+				readable = s.socket.Watch()
+			}
+			timer.Reset(delay)
 			select {
+			case <-readable:
 			case <-timer.C:
 			case <-s.notified:
 			case <-ctx.Done():
@@ -143,14 +110,6 @@ func (s *shard) runLoop(ctx context.Context) {
 		}
 	}
 	s.fleet.Readings.Write(s.finished...)
-}
-
-// sendBatch treats a datagram that the kernel refuses as lost.
-func sendBatch(socket *ipv4.PacketConn, messages []ipv4.Message) {
-	for len(messages) > 0 {
-		count, _ := socket.WriteBatch(messages, 0)
-		messages = messages[max(count, 1):]
-	}
 }
 
 // routeInbound finds the meter that a datagram's header names.

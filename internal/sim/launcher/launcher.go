@@ -30,7 +30,7 @@ type NodeConfig struct {
 	Parameters    simnode.Parameters
 	Conditions    simnode.Conditions
 	DataDirectory string
-	// MaxProcs is the node's GOMAXPROCS.
+	// MaxProcs, unless 0, is the node's GOMAXPROCS.
 	MaxProcs int
 }
 

@@ -66,7 +66,9 @@ func (p *Process) startChild() error {
 	defer logFile.Close()
 	command := exec.Command(p.config.Command[0], p.config.Command[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
-	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.MaxProcs))
+	if p.MaxProcs != 0 {
+		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.MaxProcs))
+	}
 	control, err := command.StdinPipe()
 	if err != nil {
 		return err
