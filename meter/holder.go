@@ -128,10 +128,12 @@ func (m *Meter) sendPoll(now Time, out *Output) {
 		return
 	}
 	if e := m.findEpoch(holder.pollInterval); !isAnswered && e.isHolder() {
-		n := e.neighborhood
-		untagged := wire.Poll{Interval: holder.pollInterval}.Append(startDatagram(e.makeHeader(wire.TypePoll), 0))
-		out.Datagrams = append(out.Datagrams, m.finishDatagram(n, (int(n.leader)+int(n.pollCount))%len(n.route.Replicas), untagged))
-		n.pollCount++
+		m.emitPoll(e, out)
+	}
+	for _, n := range m.neighborhoods {
+		if e := n.findFormerHolderEpoch(holder.pollInterval); e != nil {
+			m.emitPoll(e, out)
+		}
 	}
 	// The next poll is for the first interval whose midpoint is still ahead.
 	midpoint := (timing.Cutoff + timing.Deadline) / 2
@@ -142,6 +144,28 @@ func (m *Meter) sendPoll(now Time, out *Output) {
 	holder.pollInterval = next
 	holder.pollDue = now.convertToMonotonic(timing.CloseTime(next).Add(midpoint)) + m.drawJitter(timing.RadioTimeout())
 	m.scheduleWakeup(holder.pollDue)
+}
+
+func (m *Meter) emitPoll(e *epoch, out *Output) {
+	n := e.neighborhood
+	untagged := wire.Poll{Interval: m.holder.pollInterval}.Append(startDatagram(e.makeHeader(wire.TypePoll), 0))
+	out.Datagrams = append(out.Datagrams, m.finishDatagram(n, (int(n.leader)+int(n.pollCount))%len(n.route.Replicas), untagged))
+	n.pollCount++
+}
+
+// findFormerHolderEpoch returns nil unless the meter has left n by interval, and
+// a pending total of n may still need its share. No report of the meter would
+// then tell n's fog nodes its address.
+func (n *neighborhood) findFormerHolderEpoch(interval uint32) (found *epoch) {
+	for _, e := range n.epochs {
+		switch end := e.getEnd(); {
+		case interval < end:
+			return nil
+		case e.isHolder() && interval-end < deployment.RetainedIntervals:
+			found = e
+		}
+	}
+	return found
 }
 
 func (m *Meter) isHolder() bool {

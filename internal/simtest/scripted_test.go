@@ -5,6 +5,7 @@ package simtest
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -118,4 +119,21 @@ func TestDelayedCopyOfAChangeDoesNotUndoALaterChange(t *testing.T) {
 		requireNoError(s.centers[0].raft.Propose(firstEntry, func(_ any, err error) { requireNoError(err) }))
 	})
 	requireAllPublished(t, s)
+}
+
+func TestFormerHoldersStayReachableForAPendingTotal(t *testing.T) {
+	s := newScriptedRun(shortTiming, 10)
+	s.MeterCounts, s.Changes = []int{6, 5}, []Change{MoveMeter, MoveMeter}
+	// The center is down from before both moves until after every meter has rebooted
+	// with a new address. The two that moved are then needed as holders.
+	s.scheduleFault(CenterCrash, 29*time.Second, s.getHealTime(), 0, 1, 2)
+	s.scheduleAt(s.getHealTime()-time.Second, func() {
+		for _, m := range s.meters {
+			m.address = netip.AddrPortFrom(m.address.Addr(), 100)
+			s.applyFault(MeterReboot, &m.process, time.Second)
+		}
+	})
+	if violation := s.runToEnd().Violation; violation != nil {
+		t.Fatal(violation)
+	}
 }
