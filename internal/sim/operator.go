@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fogsum.example/fogsum/internal/admin"
 	"fogsum.example/fogsum/internal/api"
 	"fogsum.example/fogsum/internal/config"
 	"fogsum.example/fogsum/internal/host"
@@ -22,15 +22,16 @@ import (
 
 const (
 	neighborhoodsPerFeeder = 6
-	adminAttemptTimeout    = 20 * time.Second
 	statusTimeout          = 5 * time.Second
 )
 
 // operator plays the utility's operator and the enrollment authority, through
 // the center's admin service.
 type operator struct {
-	run     *run
-	config  *config.Operator
+	run    *run
+	config *config.Operator
+	client *admin.Client
+	// centers reads the status of each node separately.
 	centers []rpc.AdminClient
 
 	// changeMutex serializes the changes that follow setup.
@@ -44,7 +45,8 @@ func newOperator(r *run) (*operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &operator{run: r, config: operatorConfig, rosters: map[int]*roster.Roster{}}
+	o := &operator{run: r, config: operatorConfig, client: admin.NewClient(operatorConfig, stallTimeout), rosters: map[int]*roster.Roster{}}
+	r.addCleanup(func() { _ = o.client.Close() })
 	for _, center := range r.plan.Centers {
 		connection, err := transport.Dial(host.System(), operatorConfig.TLS, center.RPCAddress, pki.Identity{Role: pki.RoleCenter, Node: center.Node})
 		if err != nil {
@@ -56,40 +58,11 @@ func newOperator(r *run) (*operator, error) {
 	return o, nil
 }
 
-// callAnyCenter repeats call on each center node in turn while they are unavailable.
-func (o *operator) callAnyCenter(ctx context.Context, call func(context.Context, rpc.AdminClient) error) error {
-	for attempt, start := 0, time.Now(); ; attempt++ {
-		attemptContext, cancel := context.WithTimeout(ctx, adminAttemptTimeout)
-		err := call(attemptContext, o.centers[attempt%len(o.centers)])
-		cancel()
-		if code := status.Code(err); (code != codes.Unavailable && code != codes.DeadlineExceeded) ||
-			time.Since(start) > stallTimeout || !sleepUntil(ctx, time.Now().Add(pollPeriod/2)) {
-			return err
-		}
-	}
-}
-
-func (o *operator) applyChange(ctx context.Context, request *rpc.ApplyRequest) error {
-	return o.callAnyCenter(ctx, func(ctx context.Context, center rpc.AdminClient) error {
-		_, err := center.Apply(ctx, request)
-		return err
-	})
-}
-
-func (o *operator) listNeighborhoods(ctx context.Context) (neighborhoods []*rpc.NeighborhoodStatus, err error) {
-	err = o.callAnyCenter(ctx, func(ctx context.Context, center rpc.AdminClient) error {
-		response, err := center.ListNeighborhoods(ctx, &rpc.ListNeighborhoodsRequest{})
-		neighborhoods = response.GetNeighborhoods()
-		return err
-	})
-	return neighborhoods, err
-}
-
 // fetchRoutes returns the signed routes, and the first interval that a roster may change.
 func (o *operator) fetchRoutes(ctx context.Context) (routes map[uint32][]byte, earliestChange uint32, err error) {
-	neighborhoods, err := o.listNeighborhoods(ctx)
+	topology, err := o.client.FetchTopology(ctx)
 	routes = map[uint32][]byte{}
-	for _, n := range neighborhoods {
+	for _, n := range topology.Neighborhoods {
 		routes[n.GetNeighborhood().GetNumber()] = n.GetRoute()
 		earliestChange = max(earliestChange, n.GetEarliestChange())
 	}
@@ -116,7 +89,7 @@ func (o *operator) placeNeighborhoods(ctx context.Context) error {
 		}
 		request.Neighborhoods = append(request.Neighborhoods, placed)
 	}
-	if err := o.applyChange(ctx, request); err != nil {
+	if err := o.client.Apply(ctx, request); err != nil {
 		return fmt.Errorf("register fog nodes and neighborhoods: %w", err)
 	}
 	return nil
@@ -127,12 +100,12 @@ func (o *operator) placeNeighborhoods(ctx context.Context) error {
 func (o *operator) replaceFogNodes(ctx context.Context, oldNodes, newNodes []int) error {
 	o.changeMutex.Lock()
 	defer o.changeMutex.Unlock()
-	neighborhoods, err := o.listNeighborhoods(ctx)
+	topology, err := o.client.FetchTopology(ctx)
 	if err != nil {
 		return err
 	}
 	request := &rpc.ApplyRequest{}
-	for _, listed := range neighborhoods {
+	for _, listed := range topology.Neighborhoods {
 		n := listed.GetNeighborhood()
 		for index, oldNode := range oldNodes {
 			if position := slices.Index(n.Replicas, uint32(oldNode)); position >= 0 && !slices.Contains(n.Replicas, uint32(newNodes[index])) {
@@ -143,7 +116,7 @@ func (o *operator) replaceFogNodes(ctx context.Context, oldNodes, newNodes []int
 			request.Neighborhoods = append(request.Neighborhoods, n)
 		}
 	}
-	return o.applyChange(ctx, request)
+	return o.client.Apply(ctx, request)
 }
 
 // checkServing returns nil if every center node is ready, and every fog node has
@@ -180,13 +153,11 @@ func (o *operator) checkServing(ctx context.Context, needsMeterKeys bool) error 
 
 func (o *operator) listIncarnations(ctx context.Context) ([]uint64, error) {
 	incarnations := make([]uint64, len(o.run.plan.Fogs))
-	return incarnations, o.callAnyCenter(ctx, func(ctx context.Context, center rpc.AdminClient) error {
-		response, err := center.ListFogNodes(ctx, &rpc.ListFogNodesRequest{})
-		for _, node := range response.GetNodes() {
-			incarnations[node.GetNode().GetNode()] = node.GetIncarnation()
-		}
-		return err
-	})
+	topology, err := o.client.FetchTopology(ctx)
+	for _, node := range topology.FogNodes {
+		incarnations[node.GetNode().GetNode()] = node.GetIncarnation()
+	}
+	return incarnations, err
 }
 
 // findLeader returns the center node that a majority names as leader. Without

@@ -41,7 +41,7 @@ func (o *operator) applyRosters(ctx context.Context, rosters []*roster.Roster) e
 		}
 		request.Rosters = append(request.Rosters, encoded)
 		if request.SizeVT() >= maxApplySize || index == len(rosters)-1 {
-			if err := o.applyChange(ctx, request); err != nil {
+			if err := o.client.Apply(ctx, request); err != nil {
 				return fmt.Errorf("apply rosters: %w", err)
 			}
 			request = &rpc.ApplyRequest{}
