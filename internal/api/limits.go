@@ -1,6 +1,6 @@
 package api
 
-// Queries share a process with publication. These limits keep them from delaying it:
+// Queries share a process with publication. These limits bound what they take from it:
 //
 //   - A request reads and encodes only while it holds one of its pool's workers,
 //     and each of the two pools has a quarter of the processors.

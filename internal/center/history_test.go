@@ -43,7 +43,7 @@ const (
 // BenchmarkHistory stores a month of the fleet's outcomes (14.3 million, 2 GB on each
 // of three nodes), restarts the nodes, and times queries over HTTPS. It checks every
 // row. It then times publication with and without concurrent exports.
-// Storing the month takes about 15 minutes, so run it with -timeout 0.
+// Storing the month takes 10 to 15 minutes, so run it with -timeout 0.
 func BenchmarkHistory(b *testing.B) {
 	r := &burst{cluster: newCluster(b), neighborhoodCount: historyNeighborhoodCount, meters: schemetest.NewNeighborhood(b, scheme.ElGamal, burstMeterCount, 64)}
 	r.newEpoch = func(scheme.Params) (scheme.Epoch, error) { return sharedEpoch{r.meters}, nil }
