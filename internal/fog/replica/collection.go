@@ -133,7 +133,8 @@ func (g *group) updateCollections(elapsed time.Duration) {
 // Storing the report is not enough: a meter sends no older report until then.
 func (g *group) isInService() bool {
 	n := g.node
-	if !g.isViewActive() || !n.isRunning(g.state.View.Members[0]) || n.isStoreFull() || n.isCenterUnreachable() {
+	if !g.isViewActive() || !n.isRunning(g.state.View.Members[0]) || n.isStoreFull() || n.isCenterUnreachable() ||
+		!g.isRosterKnown(n.openInterval-1) {
 		return false
 	}
 	// A leader can look healthy and still drop reports, as when its clock is behind.

@@ -70,9 +70,16 @@ func (c *neighborhoodConfig) findMeter(key keys.Public) (*epoch, int) {
 }
 
 // hasCurrentConfig reports whether the group has the config that the center last
-// announced. Without it, the group could misjudge who is enrolled.
+// announced.
 func (g *group) hasCurrentConfig() bool {
 	return g.config != nil && g.config.version >= g.latestConfigVersion
+}
+
+// isRosterKnown reports whether the group knows who is enrolled for interval. A
+// new roster takes effect only above the ack horizon, so the old one serves the
+// intervals below while the new one is fetched.
+func (g *group) isRosterKnown(interval uint32) bool {
+	return g.hasCurrentConfig() || interval <= g.configHorizon
 }
 
 func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
@@ -103,7 +110,7 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 		c.setEpoch(config.findEpochInForce(c.interval))
 	}
 	if g.leader != nil {
-		g.leader.acks = nil
+		g.leader.acks = slices.DeleteFunc(g.leader.acks, func(ack pendingAck) bool { return ack.interval > g.configHorizon })
 	}
 	g.deleteObsoleteRecords()
 }

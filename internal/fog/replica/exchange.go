@@ -37,11 +37,15 @@ type queuedOperation struct {
 // centerClient batches the operations of all groups. It never retries one: a
 // group asks again for as long as its state calls for the operation.
 type centerClient struct {
-	queue    []queuedOperation
-	inFlight map[uint64][]queuedOperation
-	lastID   uint64
-	pollAt   time.Duration
-	retryAt  time.Duration
+	queue []queuedOperation
+	// Configs can be slow to compute, so they travel in an exchange of their own.
+	// configID identifies the last such exchange.
+	configQueue []queuedOperation
+	configID    uint64
+	inFlight    map[uint64][]queuedOperation
+	lastID      uint64
+	pollAt      time.Duration
+	retryAt     time.Duration
 	// failureCount is the number of consecutive failed exchanges.
 	failureCount int
 	// waitingSince is the start of the present wait for a response.
@@ -51,7 +55,15 @@ type centerClient struct {
 	clockLead time.Duration
 }
 
-func (c *centerClient) isWaiting() bool { return len(c.inFlight) > 0 || c.failureCount > 0 }
+// countInFlight returns the number of exchanges in flight, other than for configs.
+func (c *centerClient) countInFlight() int {
+	if c.inFlight[c.configID] != nil {
+		return len(c.inFlight) - 1
+	}
+	return len(c.inFlight)
+}
+
+func (c *centerClient) isWaiting() bool { return c.countInFlight() > 0 || c.failureCount > 0 }
 
 func (n *Node) isCenterUnreachable() bool {
 	return n.center.isWaiting() && n.now-n.center.waitingSince > n.tuning.stallTimeout
@@ -68,7 +80,11 @@ func (g *group) request(key operationKey, operation *rpc.Operation) {
 	if g.canRequest(key) {
 		operation.Neighborhood = g.neighborhood
 		g.requests[key] = never
-		g.node.center.queue = append(g.node.center.queue, queuedOperation{group: g, key: key, operation: operation})
+		queue := &g.node.center.queue
+		if key.kind == operationGetConfig {
+			queue = &g.node.center.configQueue
+		}
+		*queue = append(*queue, queuedOperation{group: g, key: key, operation: operation})
 	}
 }
 
@@ -76,7 +92,11 @@ func (g *group) request(key operationKey, operation *rpc.Operation) {
 // next has something to send.
 func (n *Node) emitExchanges() time.Duration {
 	c := &n.center
-	for len(c.queue) > 0 || len(c.inFlight) == 0 {
+	if len(c.configQueue) > 0 && c.inFlight[c.configID] == nil && n.now >= c.retryAt {
+		c.configQueue = n.sendExchange(c.configQueue, maxConfigsPerExchange)
+		c.configID = c.lastID
+	}
+	for len(c.queue) > 0 || c.countInFlight() == 0 {
 		sendAt := c.retryAt
 		if len(c.queue) == 0 && c.failureCount == 0 && n.incarnation != 0 {
 			sendAt = c.pollAt
@@ -84,23 +104,21 @@ func (n *Node) emitExchanges() time.Duration {
 		if n.now < sendAt {
 			return sendAt
 		}
-		if len(c.inFlight) >= maxExchangesInFlight {
+		if c.countInFlight() >= maxExchangesInFlight {
 			break
 		}
-		n.sendExchange()
+		c.queue = n.sendExchange(c.queue, maxOperationsPerExchange)
 	}
 	return never
 }
 
-func (n *Node) sendExchange() {
+// sendExchange sends up to limit operations of queue, and returns the others.
+func (n *Node) sendExchange(queue []queuedOperation, limit int) []queuedOperation {
 	c := &n.center
 	request := &rpc.ExchangeRequest{Incarnation: n.incarnation, AssignmentVersion: n.assignmentVersion}
-	count := 0
-	for weight := 0; count < len(c.queue) && weight < maxExchangeWeight; count++ {
-		request.Operations = append(request.Operations, c.queue[count].operation)
-		if weight++; c.queue[count].key.kind == operationGetConfig {
-			weight += getConfigWeight
-		}
+	count := min(len(queue), limit)
+	for _, queued := range queue[:count] {
+		request.Operations = append(request.Operations, queued.operation)
 	}
 	if !c.isWaiting() {
 		c.waitingSince = n.now
@@ -109,8 +127,9 @@ func (n *Node) sendExchange() {
 		c.inFlight = map[uint64][]queuedOperation{}
 	}
 	c.lastID++
-	c.inFlight[c.lastID], c.queue = c.queue[:count:count], c.queue[count:]
+	c.inFlight[c.lastID] = queue[:count:count]
 	n.output.Exchanges = append(n.output.Exchanges, Exchange{ID: c.lastID, Request: request})
+	return queue[count:]
 }
 
 // HandleExchange processes the center's response to the Exchange with the given
@@ -236,5 +255,8 @@ func (g *group) handleResult(queued queuedOperation, result *rpc.Result) {
 		g.leader.applyFrozen(result.Frozen)
 	case result.Code == rpc.Code_CODE_UNDECODABLE:
 		g.leader.rejectAttempt(queued.operation.GetPublish())
+	}
+	if g.hasCurrentConfig() {
+		g.configHorizon = g.state.GetAckHorizon()
 	}
 }

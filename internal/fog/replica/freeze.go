@@ -30,7 +30,7 @@ func (l *leader) settleIntervals() {
 		}
 		l.aggregateReports(c)
 		// Before activation, and while in doubt, an acked report may be missing.
-		if !l.isViewActive() || l.isInDoubt(c.interval) {
+		if !l.isViewActive() || l.isInDoubt(c.interval) || !l.isRosterKnown(c.interval) {
 			continue
 		}
 		// A refused withholding is repeated only while it remains justified.

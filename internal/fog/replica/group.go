@@ -23,6 +23,8 @@ type group struct {
 	state               *rpc.GroupState
 	// emptyConfigVersion is the last config version that had no roster yet.
 	emptyConfigVersion uint64
+	// configHorizon is the highest ack horizon seen while config was current.
+	configHorizon uint32
 	// stateReadAt is the time of the center's last answer for this group.
 	stateReadAt time.Duration
 	// participants lists the replicas, then the nodes that only a view names.
@@ -74,8 +76,10 @@ func (g *group) advance(elapsed time.Duration) {
 		return
 	}
 	maps.DeleteFunc(g.requests, func(_ operationKey, retryAt time.Duration) bool { return retryAt <= g.node.now })
-	if !g.hasCurrentConfig() || g.state == nil {
+	if !g.hasCurrentConfig() {
 		g.request(operationKey{kind: operationGetConfig}, &rpc.Operation{Kind: &rpc.Operation_GetConfig{GetConfig: &rpc.GetConfig{}}})
+	}
+	if g.config == nil {
 		return
 	}
 	if g.state.View.GetNumber() < g.adoptedView || g.leader == nil && !g.isViewActive() && g.node.now-g.stateReadAt > g.node.tuning.failureTimeout {

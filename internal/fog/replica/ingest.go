@@ -29,9 +29,6 @@ type pendingAck struct {
 
 // handleUplink processes an authenticated datagram from a slot of a known epoch.
 func (l *leader) handleUplink(from path, header wire.Header, body []byte) Disposition {
-	if !l.hasCurrentConfig() {
-		return Unavailable
-	}
 	e, meter := l.config.findEpoch(header.Epoch), meterID{epoch: header.Epoch, slot: header.Slot}
 	switch header.Type {
 	case wire.TypeReport:
@@ -62,6 +59,8 @@ func (l *leader) handleReport(e *epoch, ack pendingAck, payload []byte) Disposit
 	switch {
 	case ack.interval > n.openInterval+1:
 		return OutOfRange
+	case !l.isRosterKnown(ack.interval):
+		return Unavailable
 	case l.config.findEpochInForce(ack.interval) != e || !e.roster.IsEnrolled(int(ack.meter.slot), ack.interval):
 		l.sendAck(ack, wire.StatusWrongEpoch)
 		return OutOfRange
@@ -135,7 +134,7 @@ func (l *leader) getAckLimit() int {
 
 // releaseAcks sends the acks whose records every member has fsynced.
 func (l *leader) releaseAcks() {
-	if len(l.acks) == 0 || !l.isViewActive() || !l.hasCurrentConfig() {
+	if len(l.acks) == 0 || !l.isViewActive() {
 		return
 	}
 	count := 0
@@ -143,6 +142,7 @@ func (l *leader) releaseAcks() {
 		switch ack := l.acks[count]; {
 		case ack.interval == 0:
 			l.sendAck(ack, wire.StatusOffsetsStored)
+		case !l.isRosterKnown(ack.interval):
 		case l.isSealed(ack.interval):
 			l.answerSealedAck(ack)
 		case ack.interval > l.state.AckHorizon:

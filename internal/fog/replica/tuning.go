@@ -24,10 +24,9 @@ const (
 	// minCompactionSize is the garbage that a log may hold regardless of its size.
 	minCompactionSize = 256 << 10
 
-	maxExchangesInFlight = 4
-	// An exchange carries operations up to this weight. Most operations weigh 1.
-	maxExchangeWeight = 256
-	getConfigWeight   = 64
+	maxExchangesInFlight     = 4
+	maxOperationsPerExchange = 256
+	maxConfigsPerExchange    = 6
 
 	// Per neighborhood: concurrent recoveries, and requests for old frozen sets.
 	maxRecoveries     = 4
