@@ -35,6 +35,8 @@ type collection struct {
 	// sinceBacklog is the time since a meter last sent an overdue report for this
 	// interval or a later one. Meters send their backlog newest first.
 	sinceBacklog time.Duration
+	// backlogWindow is the part of sinceBacklog in which meters were free to send backlog.
+	backlogWindow time.Duration
 	// dueAt is the time since which the leader has owed the outcome, or never.
 	dueAt time.Duration
 
@@ -169,11 +171,13 @@ func (g *group) getRetryCycle() time.Duration {
 func (c *collection) addService(n *Node, elapsed time.Duration) {
 	c.served += elapsed
 	c.sinceOutage += elapsed
+	c.backlogWindow = min(c.backlogWindow, c.sinceBacklog)
 	c.sinceBacklog += elapsed
 	// Around each close, meters suspend their backlog for the current report.
 	radioTimeout, phase := n.timing.RadioTimeout(), n.getAge(n.openInterval-1)
 	if phase > min(n.timing.Cutoff+2*radioTimeout, n.timing.Interval/2) && phase < n.timing.Interval-radioTimeout {
 		c.sinceReport += elapsed
+		c.backlogWindow += elapsed
 	}
 }
 
@@ -221,7 +225,7 @@ func (g *group) isAbandoned(c *collection) bool {
 	case c.requiredCount > c.enrolledCount:
 		return true
 	case n.getAge(c.interval) > n.timing.Deadline:
-		return g.isInService() && c.sinceBacklog >= window
+		return g.isInService() && c.sinceBacklog >= window && c.backlogWindow >= g.getRetryCycle()
 	}
 	return g.isInService() && c.served >= window*requiredServicePercent/100 && c.sinceOutage >= g.getRetryCycle()
 }
