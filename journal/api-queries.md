@@ -54,9 +54,9 @@ still exceed the target. The same month as CSV takes about 26 ms.
 `encoding/csv` needs a string for each cell, and scans 192 hexadecimal digits for quotes. It would add about 0.55 s to a
 fleet day, and it neither marks formulas nor quotes semicolons, so the CSV writer is our own.
 
-During an export of 460,800 rows the live heap grows by about 3 MB or less for the text formats. Parquet first took
+During an export of 460,800 rows the live heap grows by under 5 MB for the text formats. Parquet first took
 50 MB, which 32 concurrent exports would turn into 1.6 GB. Row groups of 16,384 rows in place of 65,536 gave 25 MB, and
-pages of 64 KiB then gave 10 MB. Snappy saved 3 MB more, but its file of that repetitive test data was five times larger.
+pages of 64 KiB then gave 10 to 11 MB. Snappy saved 3 MB more, but its file of that repetitive test data was five times larger.
 
 ## Publication under exports
 
