@@ -38,7 +38,7 @@ func TestLoadNamesTheInvalidKey(t *testing.T) {
 		{"fog", "", "", ""},
 		{"center", "", "", ""},
 		{"operator", "", "", ""},
-		{"fog", "meter_listen:", "meter_port:", "field meter_port not found"},
+		{"fog", "meter_listen:", "meter_port:", "unknown key meter_port"},
 		{"fog", "format_version: 1", "format_version: 2", "format_version is 2, expected 1"},
 		{"fog", "node: 0", "node: 1", "tls.certificate belongs to fog-0, expected fog-1"},
 		{"fog", "data_directory: data", "", "data_directory is missing"},

@@ -36,18 +36,6 @@ func EncodeYAML(value any) []byte {
 	return buffer.Bytes()
 }
 
-func decodeYAML(path string, content []byte, destination any) error {
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	switch err := decoder.Decode(destination); {
-	case errors.Is(err, io.EOF):
-		return fmt.Errorf("%s is empty", path)
-	case err != nil:
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
 func readFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {

@@ -40,7 +40,12 @@ func loadValidText(t *testing.T, scenarioText, readingsText string) *Scenario {
 }
 
 var invalidAdditions = map[string]string{
-	"radio: {los: 0.1}":                                                  "line 4: field los not found",
+	"radio: {los: 0.1}":                                                  "line 4: unknown key los",
+	"radio: {loss: 8%}":                                                  "line 4: found str `8%`, expected an unquoted number",
+	"timing: {interval: 900}":                                            "line 4: found int `900`, expected a duration",
+	"faults: [{action: kill, fog: 1}]":                                   "line 4: found int `1`, expected a list",
+	"faults: [{action: kill, fog: [0], interval: 0.5}]":                  "line 4: expected a whole number",
+	"---\nexpect: {published: 1}":                                        "expected one YAML document",
 	"radio: {loss: .nan}":                                                "radio.loss is NaN",
 	"replicas: 4":                                                        "replicas is",
 	"replicas: 5":                                                        "fog_nodes is 4",

@@ -1,0 +1,82 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"regexp"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// typeErrorRewrites replace the Go type names in the decoder's messages.
+var typeErrorRewrites = []struct {
+	pattern     *regexp.Regexp
+	replacement string
+}{
+	{regexp.MustCompile(`field (.*) not found in type .*`), "unknown key $1"},
+	{regexp.MustCompile("cannot unmarshal !!float `.inf` into u?int.*"), "expected a whole number without a decimal point"},
+	{regexp.MustCompile(`cannot unmarshal !!(.*) into u?int\d*$`), "found $1, expected an unquoted whole number in the key's range"},
+	{regexp.MustCompile(`cannot unmarshal !!(.*) into float64$`), "found $1, expected an unquoted number such as 0.08"},
+	{regexp.MustCompile(`cannot unmarshal !!(.*) into time.Duration$`), "found $1, expected a duration such as 90s or 1h30m"},
+	{regexp.MustCompile(`cannot unmarshal !!(.*) into \[\].*`), "found $1, expected a list"},
+}
+
+func decodeYAML(path string, content []byte, destination any) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	err := decoder.Decode(destination)
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s is empty", path)
+	}
+	if err == nil {
+		err = errors.Join(checkNoMoreDocuments(decoder), checkIntegers(content, reflect.TypeOf(destination).Elem()))
+	}
+	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {
+		for index := range typeError.Errors {
+			for _, rewrite := range typeErrorRewrites {
+				typeError.Errors[index] = rewrite.pattern.ReplaceAllString(typeError.Errors[index], rewrite.replacement)
+			}
+		}
+		err = errors.New(strings.Join(typeError.Errors, "\n  "))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func checkNoMoreDocuments(decoder *yaml.Decoder) error {
+	for {
+		var document any
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil || document != nil {
+			return errors.New("expected one YAML document; remove the --- line that starts another")
+		}
+	}
+}
+
+// checkIntegers fails if content has a number with a decimal point where fileType
+// has an integer, which the decoder truncates silently. It decodes content with
+// each such number replaced by infinity, which only a float accepts.
+func checkIntegers(content []byte, fileType reflect.Type) error {
+	var document yaml.Node
+	if err := yaml.Unmarshal(content, &document); err != nil {
+		return err
+	}
+	replaceDecimals(&document)
+	return document.Decode(reflect.New(fileType).Interface())
+}
+
+func replaceDecimals(node *yaml.Node) {
+	if node.Tag == "!!float" && strings.Contains(node.Value, ".") {
+		node.Value = ".inf"
+	}
+	for _, child := range node.Content {
+		replaceDecimals(child)
+	}
+}
