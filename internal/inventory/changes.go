@@ -77,6 +77,9 @@ func ReadChanges(path, keysPath string) (*ChangeFile, error) {
 	err = readRows(path, changeColumns, func(row table.Row) error {
 		change, err := parseChange(row, keyByMeter)
 		file.Changes = append(file.Changes, change)
+		if err != nil && !row.Has("action") && !row.Has("neighborhood") {
+			return fmt.Errorf("%w; without an action column, every row adds a meter", err)
+		}
 		return err
 	})
 	if err != nil {

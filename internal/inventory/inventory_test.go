@@ -82,3 +82,9 @@ func TestReadSubstations(t *testing.T) {
 		checkError(t, row, err, expected)
 	}
 }
+
+func TestReadChangesNamesAbsentActionColumn(t *testing.T) {
+	const input = "operation,meter\nretire,m\n"
+	_, err := ReadChanges(writeCSV(t, input), "")
+	checkError(t, input, err, "without an action column")
+}

@@ -3,6 +3,7 @@ package inventory
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"fogsum.example/fogsum/internal/provision"
@@ -22,7 +23,9 @@ func ReadSubstations(path string) ([]provision.FogNode, error) {
 	var nodes []provision.FogNode
 	var rowNumbers []int
 	indexByName, indexByAddress := map[string]int{}, map[string]int{}
+	var hasFailureDomains bool
 	err := readRows(path, substationColumns, func(row table.Row) error {
+		hasFailureDomains = row.Has("failure_domain")
 		node, err := parseSubstation(row)
 		if err != nil {
 			return err
@@ -46,6 +49,9 @@ func ReadSubstations(path string) ([]provision.FogNode, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if !hasFailureDomains {
+		slog.Warn("the file has no failure_domain column, so each substation is assumed to fail independently", "path", path)
 	}
 	return nodes, nil
 }

@@ -50,6 +50,7 @@ func TestReadFileNamesTheInvalidRow(t *testing.T) {
 		`row 2: kwh is "0.0005"`:     "interval_start,kwh\n2027-01-18T10:00:00Z,0.0005\n",
 		`row 2: kwh is "-8388.609"`:  "interval_start,kwh\n2027-01-18T10:00:00Z,-8388.609\n",
 		"row 2: interval_start is":   "interval_start,wh\n2027-01-18T10:01:00Z,1\n",
+		"row 2: duration_s is -2":    "interval_start,wh,Duration\n2027-01-18T10:00:00Z,1,-2\n",
 		"row 2: duration_s is -1":    "interval_start,wh,duration_s\n2027-01-18T10:00:00Z,1,-1\n",
 		"row 3: reading conflicts":   "interval_start,wh\n2027-01-18T10:00:00Z,1\n2027-01-18T11:00:00+01:00,2\n",
 		`row 3: meter is "b"`:        "meter,interval_start,wh\na,2027-01-18T10:00:00Z,1\nb,2027-01-18T10:15:00Z,2\n",

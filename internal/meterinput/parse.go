@@ -23,7 +23,7 @@ var fileColumns = []table.Column{
 	{Name: "interval_start"},
 	{Name: "wh", Optional: true},
 	{Name: "kwh", Optional: true},
-	{Name: "duration_s", Optional: true},
+	{Name: "duration_s", Aliases: []string{"duration", "duration_sec", "duration_seconds"}, Optional: true},
 	{Name: "meter", Optional: true},
 }
 
