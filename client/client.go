@@ -27,7 +27,7 @@ const (
 
 // Config holds the parameters of New.
 type Config struct {
-	// URLs lists the center nodes, as in "https://center-0.example:8443".
+	// URLs lists the center nodes, as in "https://center-0.example:7412".
 	URLs []string
 	// Token is a bearer token of the deployment.
 	Token string

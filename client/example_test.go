@@ -11,7 +11,7 @@ import (
 
 func ExampleClient_FollowFeed() {
 	c, err := client.New(client.Config{
-		URLs:   []string{"https://center-0.example:8443", "https://center-1.example:8443"},
+		URLs:   []string{"https://center-0.example:7412", "https://center-1.example:7412"},
 		Token:  os.Getenv("FOGSUM_TOKEN"),
 		CAFile: "ca.pem",
 	})

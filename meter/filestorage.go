@@ -53,13 +53,28 @@ func (s *FileStorage) lockAndLoad() error {
 	if err := s.directory.Sync(); err != nil {
 		return err
 	}
-	data, err := os.ReadFile(filepath.Join(s.directory.Name(), stateFileName))
+	return readStateFile(s.directory.Name(), &s.content)
+}
+
+// readStateFile leaves content empty if directory has no state file.
+func readStateFile(directory string, content *MemoryStorage) error {
+	data, err := os.ReadFile(filepath.Join(directory, stateFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return s.content.UnmarshalBinary(data)
+	return content.UnmarshalBinary(data)
+}
+
+// ReadPublicKey is LoadPublicKey for the FileStorage in directory. It takes no
+// lock, so it works while a meter runs.
+func ReadPublicKey(directory string) (PublicKey, error) {
+	var content MemoryStorage
+	if err := readStateFile(directory, &content); err != nil {
+		return PublicKey{}, fmt.Errorf("state directory %s: %w", directory, err)
+	}
+	return LoadPublicKey(&content)
 }
 
 // Get implements Storage.

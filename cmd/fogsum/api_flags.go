@@ -26,7 +26,7 @@ type apiFlags struct {
 func (f *apiFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.configPath, "config", "", "operator configuration, which provides --url and --ca (default without --url: $"+configVariable+")")
-	flags.StringSliceVar(&f.urls, "url", nil, "URLs of the center nodes, as in https://center-0:8443")
+	flags.StringSliceVar(&f.urls, "url", nil, "URLs of the center nodes, as in https://center-0:7412")
 	flags.StringVar(&f.caPath, "ca", "", "certificate of the deployment's certificate authority (default: the system's roots)")
 	flags.StringVar(&f.tokenPath, "token-file", "", "file that holds the API token (default: $"+tokenVariable+")")
 }

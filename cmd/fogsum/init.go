@@ -42,7 +42,7 @@ of the first rosters for the enrollment authority.`,
 	flags.StringVar(&f.substationsPath, "substations", "", "CSV `file` with the columns substation, ip_address and failure_domain (default: the meters file)")
 	flags.StringVar(&f.authorityKeyPath, "authority-key", "", "the enrollment authority's public key `file`")
 	flags.StringSliceVar(&f.centerAddresses, "centers", nil, "HOST or HOST:PORT of each center node (default: this machine, for a trial)")
-	flags.IntVar(&f.centerCount, "center-count", provision.DefaultCenterCount, "number of center nodes")
+	flags.IntVar(&f.centerCount, "center-count", 0, fmt.Sprintf("number of center nodes (default: that of --centers, or %d)", provision.DefaultCenterCount))
 	flags.DurationVar(&f.timing.Interval, "interval", f.timing.Interval, "length of an interval")
 	flags.DurationVar(&f.timing.Cutoff, "cutoff", f.timing.Cutoff, "time after the close at which missing meters are left out")
 	flags.DurationVar(&f.timing.Deadline, "deadline", f.timing.Deadline, "time after the close by which an outcome is due")
@@ -64,7 +64,8 @@ func (f *initFlags) createDeployment(path string) error {
 	if spec.AuthorityKey, err = authority.ReadPublicKey(f.authorityKeyPath); err != nil {
 		return err
 	}
-	if spec.Centers, err = provision.NewCenterNodes(f.centerCount, f.centerAddresses); err != nil {
+	centerCount := cmp.Or(f.centerCount, len(f.centerAddresses), provision.DefaultCenterCount)
+	if spec.Centers, err = provision.NewCenterNodes(centerCount, f.centerAddresses); err != nil {
 		return fmt.Errorf("--centers and --center-count: %w", err)
 	}
 	if spec.Fogs, err = inventory.ReadSubstations(cmp.Or(f.substationsPath, f.metersPath)); err != nil {

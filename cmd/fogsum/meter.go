@@ -14,10 +14,12 @@ import (
 )
 
 func init() {
-	command := &cobra.Command{Use: "meter", Short: "Run a standalone meter and manage its key"}
-	command.PersistentFlags().String("state", "", "directory that holds the meter's key and state; never copy or restore it")
-	cobra.CheckErr(command.MarkPersistentFlagRequired("state"))
-	command.AddCommand(newMeterKeygenCommand(), newMeterPublicKeyCommand(), newMeterRunCommand(), newMeterRetireCommand())
+	command := newParentCommand("meter", "Run a standalone meter and manage its key",
+		newMeterKeygenCommand(), newMeterPublicKeyCommand(), newMeterRunCommand(), newMeterRetireCommand())
+	for _, child := range command.Commands() {
+		child.Flags().String("state", "", "`directory` that holds the meter's key and state; never copy or restore it")
+		cobra.CheckErr(child.MarkFlagRequired("state"))
+	}
 	rootCommand.AddCommand(command)
 }
 
@@ -29,17 +31,13 @@ func runWithMeterStorage(run func(*cobra.Command, meter.Storage) error) func(*co
 		if err != nil {
 			return err
 		}
-		if err = run(command, storage); errors.Is(err, meter.ErrNoKey) {
-			err = fmt.Errorf("state directory %s: %w; create one with 'fogsum meter keygen'", directory, err)
-		}
-		return errors.Join(err, storage.Close())
+		return errors.Join(describeMeterError(directory, run(command, storage)), storage.Close())
 	}
 }
 
-func printMeterPublicKey(command *cobra.Command, storage meter.Storage) error {
-	key, err := meter.LoadPublicKey(storage)
-	if err == nil {
-		_, err = fmt.Fprintln(command.OutOrStdout(), key)
+func describeMeterError(directory string, err error) error {
+	if errors.Is(err, meter.ErrNoKey) {
+		return fmt.Errorf("state directory %s: %w; create one with 'fogsum meter keygen'", directory, err)
 	}
 	return err
 }
@@ -54,17 +52,30 @@ func newMeterKeygenCommand() *cobra.Command {
 				return err
 			}
 			return runWithMeterStorage(func(command *cobra.Command, storage meter.Storage) error {
-				if _, err := meter.GenerateKey(storage, nil); err != nil {
-					return err
+				key, err := meter.GenerateKey(storage, nil)
+				if err == nil {
+					_, err = fmt.Fprintln(command.OutOrStdout(), key)
 				}
-				return printMeterPublicKey(command, storage)
+				return err
 			})(command, arguments)
 		},
 	}
 }
 
 func newMeterPublicKeyCommand() *cobra.Command {
-	return &cobra.Command{Use: "public-key", Short: "Print the meter's public key", Args: cobra.NoArgs, RunE: runWithMeterStorage(printMeterPublicKey)}
+	return &cobra.Command{
+		Use:   "public-key",
+		Short: "Print the meter's public key",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory := command.Flag("state").Value.String()
+			key, err := meter.ReadPublicKey(directory)
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), key)
+			}
+			return describeMeterError(directory, err)
+		},
+	}
 }
 
 func newMeterRetireCommand() *cobra.Command {

@@ -23,6 +23,14 @@ func TestMeterKeyLifecycle(t *testing.T) {
 	if err != nil || new(meter.PublicKey).UnmarshalText([]byte(key)) != nil {
 		t.Fatalf("keygen printed %q with error %v, expected a public key", key, err)
 	}
+	lockedStorage, err := meter.OpenFileStorage(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	storedKey, err := runCommand("public-key")
+	if err = errors.Join(err, lockedStorage.Close()); err != nil || storedKey != key {
+		t.Errorf("with the directory locked, public-key printed %q with error %v, expected %q", storedKey, err, key)
+	}
 	for _, arguments := range [][]string{{"keygen"}, {"retire", "--public-key", "00"}} {
 		_, err := runCommand(arguments...)
 		if storedKey, _ := runCommand("public-key"); err == nil || storedKey != key {

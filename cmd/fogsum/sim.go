@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	command := &cobra.Command{Use: "sim", Short: "Run simulated meters and faults against a real cluster, and check the record"}
+	command := newParentCommand("sim", "Run simulated meters and faults against a real cluster, and check the record")
 	command.AddCommand(newSimRunCommand(), newSimCheckCommand(), &cobra.Command{
 		Use: "node", Short: "Run one node under the simulator's control", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

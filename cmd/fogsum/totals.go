@@ -34,7 +34,7 @@ interval of every neighborhood. --period or --group-by sums the published totals
 and lists what each sum lacks.`,
 		Example: `  fogsum totals --config operator-0/config.yaml
   fogsum totals --config operator-0/config.yaml --from 2027-01-01 --to 2027-02-01 --output january.parquet
-  fogsum totals --url https://center-0:8443 --ca ca.pem --group-by feeder --period day --time-zone Europe/Zurich`,
+  fogsum totals --url https://center-0:7412 --ca ca.pem --group-by feeder --period day --time-zone Europe/Zurich`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.exportTotals(command) },
 	}

@@ -109,6 +109,10 @@ func (s *Service) Explain(reader consensus.Reader, neighborhoodID string, interv
 		Status: record.Status.String(), Reason: record.Reason.String(), Remedy: remedies[record.Reason],
 		TotalWh: record.TotalWh, EnrolledCount: record.EnrolledCount, ReportedCount: record.ReportedCount, State: group.State,
 	}
+	if interval < group.FirstInterval {
+		response.Remedy = fmt.Sprintf("None: the neighborhood's first interval starts at %s.",
+			formatTime(s.config.Deployment.Timing.StartTime(group.FirstInterval)))
+	}
 	var r *roster.Roster
 	if hasReportedSlots(record) {
 		if r, err = group.ReadRoster(reader, record.Epoch, record.RosterVersion); err != nil {

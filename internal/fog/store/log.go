@@ -39,7 +39,7 @@ func Open(fileSystem vfs.FS, directory, owner string) (*Log, *State, error) {
 	}
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockName))
 	if err != nil {
-		return nil, nil, fmt.Errorf("lock data directory %s: %w", directory, err)
+		return nil, nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", directory, err)
 	}
 	log := &Log{fs: fileSystem, directory: directory, lock: lock}
 	log.header = fmt.Appendf(nil, "%s%d, %s", headerPrefix, formatVersion, owner)

@@ -23,6 +23,10 @@ wait_until_output() {
 
 sign_proposal() { fogsum authority sign authority "$1" --output "$2" --yes; }
 
+echo '# A mistyped command fails.'
+expect_result 1 'unknown command "keygn"' meter keygn
+expect_result 1 'unknown command "rn"' sim rn
+
 echo '# A bad row leaves nothing behind.'
 fogsum authority init authority
 fogsum-trial keygen m-{1..11} >keys.csv
@@ -79,6 +83,7 @@ expect_result 0 'fog-3 fog-1 fog-2  3' neighborhood list
 expect_result 0 'Removed fog-0' node drain fog-0
 expect_result 1 'no node fog-9' node drain fog-9
 wait_until_output 'Status: *published' explain '../a b' latest
+expect_result 0 'first interval starts at' explain '../a b' 2020-01-01
 
 echo '# Totals in doubt are withheld once the absent disk is declared lost.'
 kill -KILL "$(<run/fog-1.pid)" "$(<run/fog-2.pid)" "$(<run/fog-3.pid)"
