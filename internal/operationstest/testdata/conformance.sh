@@ -1,0 +1,71 @@
+# shellcheck shell=bash
+# Runs the Python meter of $CONFORMANCE_DIRECTORY beside six Go meters, for one
+# interval of each scheme. All seven are holders, and the threshold is five.
+# go-5 and go-6 exit before the Python meter reports, and no set can be frozen
+# without its report, so each total needs its share.
+first_interval=$((EPOCHSECONDS / 8 + 3))
+second_interval=$((first_interval + 4))
+
+format_start() { date -u -d "@$(($1 * 8))" +%FT%TZ; }
+
+# wait_until COMMAND... fails after 90 s.
+wait_until() {
+  local deadline=$((SECONDS + 90))
+  until "$@"; do
+    ((SECONDS < deadline)) || { echo "timeout: $*" && return 1; }
+    sleep 0.2
+  done
+}
+
+start_go_meter() {
+  GOMAXPROCS=2 fogsum meter run --state "meters/$1" --deployment deployment/deployment.yaml \
+    --route routes/elm.route --listen 127.0.0.1:0 --spread 100ms "${@:2}" >>"run/$1.log" 2>&1 &
+}
+
+export_final_total() {
+  fogsum totals --to "$(format_start $(($1 + 1)))" --included --output "$2" && ! grep -q pending "$2"
+}
+
+# run_interval INTERVAL PYTHON_READING_WH OUTPUT_FILE
+run_interval() {
+  printf 'interval_start,wh\n%s,1000\n' "$(format_start "$1")" >single.csv
+  start_go_meter go-5 --readings single.csv --exit-when-done
+  local first_pid=$!
+  start_go_meter go-6 --readings single.csv --exit-when-done
+  wait $first_pid $!
+  echo "$1 $2" >&3
+  wait_until export_final_total "$1" "$3"
+}
+
+fogsum authority init authority
+fogsum-trial keygen go-{1..6} >keys.csv
+exec 3> >(exec python3 -B "$CONFORMANCE_DIRECTORY/main.py" deployment/deployment.yaml routes/elm.route >run/python.log 2>&1)
+trap 'cat run/python.log' EXIT
+wait_until test -s run/python.log
+echo "python,$(<run/python.log)" >>keys.csv
+printf '%s\n' meter,neighborhood,feeder,substation {go-{1..6},python},elm,feeder-1,north >meters.csv
+printf '%s\n' substation,ip_address north,127.0.74.20 south,127.0.74.21 east,127.0.74.22 >substations.csv
+fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv \
+  --authority-key authority/public-key.txt --centers=127.0.74.{10..12} \
+  --interval 8s --cutoff 4s --deadline 7s --scheme elgamal --from "$(format_start $first_interval)"
+for node in center-{0..2}; do fogsum center bootstrap --config "deployment/$node/config.yaml"; done
+fogsum-trial start center-{0..2} fog-{0..2}
+export FOGSUM_CONFIG=deployment/operator-0/config.yaml
+fogsum authority sign authority deployment/initial.proposal --output initial.signed --yes
+fogsum roster apply initial.signed
+fogsum neighborhood routes routes
+FOGSUM_TOKEN=$(fogsum token create conformance --scopes totals,meters)
+export FOGSUM_TOKEN
+
+printf '%s\n' interval_start,wh "$(format_start $first_interval),1000" "$(format_start $second_interval),1000" >both.csv
+for name in go-{1..4}; do start_go_meter "$name" --readings both.csv; done
+echo start >&3
+wait_until grep -q set_up run/python.log
+
+# The Python meter has synced, so it must discover this epoch by itself.
+fogsum roster rotate elm --scheme paillier --from "$(format_start $second_interval)" --output rotation.proposal
+fogsum authority sign authority rotation.proposal --output rotation.signed --yes
+fogsum roster apply rotation.signed
+
+run_interval $first_interval -8388608 elgamal.jsonl
+run_interval $second_interval 123457 paillier.jsonl
