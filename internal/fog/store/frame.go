@@ -51,7 +51,7 @@ func splitFrames(file []byte) (payloads [][]byte, damaged bool) {
 	for offset := 0; offset < len(file); {
 		payload, valid := parseFrame(file[offset:])
 		if !valid {
-			offset++
+			offset += measureInvalidFrame(file[offset:])
 			continue
 		}
 		damaged = damaged || offset != validEnd
@@ -62,14 +62,29 @@ func splitFrames(file []byte) (payloads [][]byte, damaged bool) {
 	return payloads, damaged || !isInterruptedWrite(file, validEnd)
 }
 
+// measureInvalidFrame returns the number of bytes to skip at the start of data. A
+// payload of known length is never searched for frames: meters choose its bytes.
+func measureInvalidFrame(data []byte) int {
+	payloadSize, valid := parseFrameHeader(data)
+	if !valid {
+		return 1
+	}
+	return int(min(frameHeaderSize+payloadSize, int64(len(data))))
+}
+
 // isInterruptedWrite reports whether a crash explains the invalid frame at
 // offset: the file ends within it, or one of its sectors was never written.
 func isInterruptedWrite(file []byte, offset int) bool {
-	payloadSize, _ := parseFrameHeader(file[offset:])
+	payloadSize, hasValidHeader := parseFrameHeader(file[offset:])
 	if payloadSize > int64(len(file)-offset-frameHeaderSize) {
 		return true
 	}
-	for end := offset + frameHeaderSize + int(payloadSize); offset < end; {
+	end := offset + frameHeaderSize + int(payloadSize)
+	if hasValidHeader {
+		// A sector may hold only the header's leading zeros, which are correct.
+		offset = max(offset, (offset+frameHeaderSize)/sectorSize*sectorSize)
+	}
+	for offset < end {
 		sectorEnd := min(len(file), (offset/sectorSize+1)*sectorSize)
 		if len(bytes.TrimLeft(file[offset:sectorEnd], "\x00")) == 0 {
 			return true
