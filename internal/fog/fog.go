@@ -153,7 +153,10 @@ func (s *server) dispatch(ctx context.Context, output *replica.Output) {
 	for _, exchange := range output.Exchanges {
 		s.tasks.Go(func() {
 			response := s.centers.exchange(ctx, exchange.Request)
-			s.post(func(node *replica.Node) { node.HandleExchange(exchange.ID, response) })
+			s.post(func(node *replica.Node) {
+				node.HandleExchange(exchange.ID, response)
+				s.stopObsoleteSenders(node)
+			})
 		})
 	}
 	for _, envelope := range output.Envelopes {

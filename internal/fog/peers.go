@@ -63,6 +63,17 @@ func (s *server) sendEnvelope(ctx context.Context, envelope replica.Envelope) {
 	}
 }
 
+// stopObsoleteSenders closes the connections to nodes that are no longer peers.
+// gRPC would otherwise dial a removed node's address for as long as this one runs.
+func (s *server) stopObsoleteSenders(node *replica.Node) {
+	for peer, sender := range s.senders {
+		if !node.HasPeer(peer) {
+			sender.stop()
+			delete(s.senders, peer)
+		}
+	}
+}
+
 func (p *peerSender) run(ctx context.Context, conn *grpc.ClientConn) {
 	defer func() { _ = conn.Close() }()
 	for ctx.Err() == nil {

@@ -47,6 +47,10 @@ func (n *Node) findPeer(node uint32) *peer {
 	return n.peers[index]
 }
 
+// HasPeer reports whether node shares a neighborhood with this node. Only
+// HandleExchange changes the result.
+func (n *Node) HasPeer(node uint32) bool { return n.findPeer(node) != nil }
+
 // HandleEnvelope processes an envelope from the authenticated node sender.
 func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 	p := n.findPeer(sender)
