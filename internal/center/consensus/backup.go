@@ -25,7 +25,14 @@ func (n *Node) Backup(ctx context.Context, destination io.Writer) error {
 	if err := n.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	return n.database.writeStream(destination)
+	// An open iterator prevents Close, so a blocked destination must not hold it
+	// once the node has stopped.
+	reader, writer := io.Pipe()
+	defer context.AfterFunc(n.database.health, func() { writer.CloseWithError(ErrStopped) })()
+	go func() { writer.CloseWithError(n.database.writeStream(writer)) }()
+	_, err := io.CopyBuffer(destination, reader, make([]byte, 2*targetFrameBytes))
+	reader.CloseWithError(err)
+	return err
 }
 
 // BackupOffline writes the state machine of a stopped node, which may lack the

@@ -143,3 +143,23 @@ func FuzzReadStream(f *testing.F) {
 		}
 	})
 }
+
+func TestStalledBackupDoesNotPreventAStop(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.writeKeys(c.nodes[0], 0, 600)
+	n := c.nodes[0].Node
+	source, destination := io.Pipe()
+	defer func() { _ = source.Close() }()
+	backupResult, closeResult := make(chan error, 1), make(chan error, 1)
+	go func() { backupResult <- n.Backup(t.Context(), destination) }()
+	_, err := io.ReadFull(source, make([]byte, 1024))
+	requireNoError(t, err)
+
+	go func() { closeResult <- n.Close() }()
+	waitUntil(t, "the node has closed", func() bool { return len(closeResult) > 0 })
+	go func() { _, _ = io.Copy(io.Discard, source) }()
+	if err := <-backupResult; !errors.Is(err, ErrStopped) {
+		t.Errorf("Backup returned %v, expected ErrStopped", err)
+	}
+}
