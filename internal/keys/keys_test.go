@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-var lowOrderKeys = []string{
+var lowOrderEncodings = []string{
 	"0000000000000000000000000000000000000000000000000000000000000000",
 	"0100000000000000000000000000000000000000000000000000000000000000",
 	"e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
@@ -110,7 +110,7 @@ func TestTablesExistOnlyWhileTheyAreReused(t *testing.T) {
 
 func TestLowOrderKeysAreRefused(t *testing.T) {
 	key, peers := drawKeys(t, rand.NewChaCha8([32]byte{3}), 30)
-	for index, text := range lowOrderKeys {
+	for index, text := range lowOrderEncodings {
 		var peer Public
 		if err := peer.UnmarshalText([]byte(text)); err != nil {
 			t.Fatal(err)

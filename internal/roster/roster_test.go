@@ -130,15 +130,6 @@ func TestNewRejectsInvalidSpecs(t *testing.T) {
 	}
 }
 
-func TestKeyAgreementFailsForEachLowOrderKey(t *testing.T) {
-	private, err := keys.Generate(rand.NewChaCha8([32]byte{}))
-	requireNoError(t, err)
-	for key := range lowOrderKeys {
-		_, err := private.Agree(key)
-		expectError(t, err, "low order")
-	}
-}
-
 func TestVerifyRejectsOtherSignersAndDeployments(t *testing.T) {
 	r := buildRoster(t, buildSpec(10), 0)
 	requireNoError(t, r.Sign(testDeployment.ID, centerKey))

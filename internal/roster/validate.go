@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,30 +13,6 @@ import (
 
 // ErrChangeLimit means that a change needs a new epoch instead of an amendment.
 var ErrChangeLimit = errors.New("joins plus removals exceed 5% of the epoch's initial size")
-
-// lowOrderKeys holds the encodings, with bit 255 clear, of the X25519 public
-// keys for which key agreement fails. One such member would stop every holder.
-var lowOrderKeys = decodeKeySet(
-	"0000000000000000000000000000000000000000000000000000000000000000",
-	"0100000000000000000000000000000000000000000000000000000000000000",
-	"e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
-	"5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
-	"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-	"edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-	"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-)
-
-func decodeKeySet(encodings ...string) map[keys.Public]bool {
-	set := map[keys.Public]bool{}
-	for _, encoding := range encodings {
-		key, err := hex.DecodeString(encoding)
-		if err != nil {
-			panic(err)
-		}
-		set[keys.Public(key)] = true
-	}
-	return set
-}
 
 // ValidateID checks a meter or neighborhood ID: 1 to MaxIDLength bytes of
 // printable UTF-8, without leading or trailing space.
@@ -53,13 +28,9 @@ func ValidateID(id string) error {
 	return nil
 }
 
-// ValidateKey rejects a public key of low order.
-func ValidateKey(key keys.Public) error {
-	if lowOrderKeys[NormalizeKey(key)] {
-		return fmt.Errorf("public key %s has low order", key)
-	}
-	return nil
-}
+// ValidateKey is keys.Public.Validate without regard to bit 255. One member with a
+// key of low order would stop every holder.
+func ValidateKey(key keys.Public) error { return NormalizeKey(key).Validate() }
 
 // NormalizeKey clears bit 255, which X25519 ignores.
 func NormalizeKey(key keys.Public) keys.Public {
