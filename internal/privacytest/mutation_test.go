@@ -5,7 +5,6 @@ package privacytest
 // call that selects the original or the replacement by an environment variable.
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"fogsum.example/fogsum/internal/overlaytest"
 	"fogsum.example/fogsum/internal/scheme/schemetest"
 )
 
@@ -104,20 +104,7 @@ func mutateSources(t *testing.T) map[string]string {
 
 // buildMutatedTests returns the path of this package's test binary with the overlay.
 func buildMutatedTests(t *testing.T) string {
-	directory := t.TempDir()
-	writeFile := func(name string, content []byte) string {
-		path := filepath.Join(directory, name)
-		if err := os.WriteFile(path, content, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return path
-	}
-	replacements := map[string]string{}
-	for path, source := range mutateSources(t) {
-		replacements[path] = writeFile(fmt.Sprintf("%d.go", len(replacements)), []byte(source))
-	}
-	overlayPath := writeFile("overlay.json", schemetest.Must(json.Marshal(map[string]any{"Replace": replacements})))
-	binaryPath := filepath.Join(directory, "mutated.test")
+	overlayPath, binaryPath := overlaytest.WriteOverlay(t, mutateSources(t)), filepath.Join(t.TempDir(), "mutated.test")
 	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath).CombinedOutput(); err != nil {
 		t.Fatalf("build the mutated tests: %v\n%s", err, output)
 	}

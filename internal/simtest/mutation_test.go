@@ -1,7 +1,6 @@
 package simtest
 
 import (
-	"encoding/json"
 	"flag"
 	"os"
 	"os/exec"
@@ -10,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"fogsum.example/fogsum/internal/overlaytest"
 )
 
 var areMutationsEnabled = flag.Bool("mutations", false, "search the seeds for a violation under each mutation, which takes minutes")
@@ -121,12 +122,7 @@ func (m mutation) writeOverlay(t *testing.T) string {
 	if count := strings.Count(source, m.original); count != 1 {
 		t.Fatalf("%s contains %q %d times, expected once: update the mutation", m.path, m.original, count)
 	}
-	directory := t.TempDir()
-	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	requireNoError(os.WriteFile(mutatedPath, []byte(strings.Replace(source, m.original, m.replacement, 1)), 0o600))
-	overlay := map[string]map[string]string{"Replace": {sourcePath: mutatedPath}}
-	requireNoError(os.WriteFile(overlayPath, requireValue(json.Marshal(overlay)), 0o600))
-	return overlayPath
+	return overlaytest.WriteOverlay(t, map[string]string{sourcePath: strings.Replace(source, m.original, m.replacement, 1)})
 }
 
 func TestEachMutationIsDetected(t *testing.T) {
