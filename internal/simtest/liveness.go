@@ -25,11 +25,11 @@ func (s *simulation) listTotalIDs(end uint32) (ids []totalID) {
 }
 
 // checkFreshness applies the deadline to an interval that closed a deadline or
-// more after the faults healed, and to a total that was published while only a
+// more after the faults healed, and to a total that was published while at most a
 // minority of the fog nodes had faults.
 func (s *simulation) checkFreshness(t *total) {
 	closeTime := s.getCloseTime(t.interval)
-	isPromised := closeTime >= s.getHealTime()+s.Timing.Deadline || s.SparesMajority
+	isPromised := closeTime >= s.getHealTime()+s.Timing.Deadline || s.SparesMajority || s.EpisodeCount == 0 && !s.HasScriptedOutage
 	if !isPromised || t.record.Status != outcome.Published {
 		return
 	}

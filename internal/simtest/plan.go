@@ -36,6 +36,9 @@ type Plan struct {
 	// SparesMajority confines faults to a fixed minority of the fog nodes, so that
 	// the freshness promise applies throughout.
 	SparesMajority bool
+	// HasScriptedOutage exempts a plan without episodes from the deadline, until the
+	// faults that its test schedules have healed.
+	HasScriptedOutage bool
 	Changes        []Change
 }
 

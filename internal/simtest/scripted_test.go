@@ -54,6 +54,7 @@ func TestBacklogOfADayDrainsWithoutDelayingCurrentTotals(t *testing.T) {
 		t.Run(string(test.fault), func(t *testing.T) {
 			t.Parallel()
 			s := newScriptedRun(mediumTiming, 97)
+			s.HasScriptedOutage = true
 			s.scheduleFault(test.fault, s.getCloseTime(firstInterval)+s.Timing.Deadline, s.getHealTime(), test.indexes...)
 			requireAllPublished(t, s)
 		})
@@ -100,6 +101,7 @@ func TestFollowerRecoversFromADuplicateRegistration(t *testing.T) {
 
 func TestFastFogClockAndAnOutageDoNotWithholdATotal(t *testing.T) {
 	s := newScriptedRun(mediumTiming, 2)
+	s.HasScriptedOutage = true
 	closeTime := s.getCloseTime(firstInterval)
 	s.scheduleAt(3*time.Second, func() { s.fogs[0].stepClock(s.Timing.Interval) })
 	s.scheduleAt(s.getHealTime(), func() { s.fogs[0].stepClock(-s.Timing.Interval) })
