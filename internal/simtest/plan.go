@@ -39,7 +39,7 @@ type Plan struct {
 	// HasScriptedOutage exempts a plan without episodes from the deadline, until the
 	// faults that its test schedules have healed.
 	HasScriptedOutage bool
-	Changes        []Change
+	Changes           []Change
 }
 
 // Link describes a class of network links.

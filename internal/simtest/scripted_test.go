@@ -125,6 +125,7 @@ func TestDelayedCopyOfAChangeDoesNotUndoALaterChange(t *testing.T) {
 
 func TestFormerHoldersStayReachableForAPendingTotal(t *testing.T) {
 	s := newScriptedRun(shortTiming, 10)
+	s.HasScriptedOutage = true
 	s.MeterCounts, s.Changes = []int{6, 5}, []Change{MoveMeter, MoveMeter}
 	// The center is down from before both moves until after every meter has rebooted
 	// with a new address. The two that moved are then needed as holders.
