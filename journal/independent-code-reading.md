@@ -12,9 +12,9 @@ lose an acked report, leak a reading or publish a wrong total. It also checked e
 | `center`, `ledger`, `service` | btreemap's `Clone` | No published tree is cloned. A rejected command changes nothing. The view and freeze rules are those of the architecture page. |
 | `fog`, `replica`, `recovery`, `store`, `udp` | Pebble's `vfs`, the architecture page | Each path to an ack, session restarts, merges, markers, and the order of sync, rename and directory sync. |
 | `transport`, `pki` | gRPC 1.85: `SendMsg` | One sender per stream, no message changed after `Send`, streams cancelled, a role check in each handler. |
-| `curve`, `keys`, `scheme`, `shamir`, `centerlink` | CIRCL's `x25519.Shared`, and otherwise the arithmetic itself | The point formulas, digit ranges and table selection. Canonical decoding, and clearing the cofactor before a secret is applied. |
+| `curve`, `keys`, `scheme`, `shamir`, `centerlink` | edwards25519's decoding and multiplications, bigmod's `Nat`, CIRCL's `x25519.Shared` | The point formulas, digit ranges and table selection. Canonical decoding, and clearing the cofactor before a secret is applied. Variable-time calls get public values only, apart from Paillier encryption and key loading. Operands are reduced. |
 
-Constant time was judged from the Go source, and not measured. The sources of edwards25519 and bigmod were not read, and
+Constant time was judged from the Go source, and not measured. CIRCL's field code was not read, and
 neither were `meter`, `api`, `wire`, or the center's status and explain code.
 
 The race detector reported nothing in the tests of `center`, `consensus`, `transport` and `fog/...`. The fog shell had no test,
