@@ -51,12 +51,14 @@ func TestRetriesStartAtTheLeaderAndRotateWithBackoff(t *testing.T) {
 		if index == 0 {
 			continue
 		}
-		limit := n.timing.MaxBackoff()
-		if index <= 6 {
+		minimum, limit := n.timing.RadioTimeout(), n.timing.MaxBackoff()
+		if index == 1 {
+			minimum, limit = n.timing.FirstRetryDelay(), n.timing.RadioTimeout()*19/24
+		} else if index <= 6 {
 			limit = n.timing.RadioTimeout() * 9 / 8
 		}
-		if delay := current.elapsed - (*attempts)[index-1].elapsed; delay < n.timing.RadioTimeout() || delay > limit {
-			t.Errorf("attempt %d came after %s, expected %s to %s", index, delay, n.timing.RadioTimeout(), limit)
+		if delay := current.elapsed - (*attempts)[index-1].elapsed; delay < minimum || delay > limit {
+			t.Errorf("attempt %d came after %s, expected %s to %s", index, delay, minimum, limit)
 		}
 	}
 }
@@ -120,8 +122,16 @@ func TestBacklogDrainsNewestFirstOutsideCollectionTime(t *testing.T) {
 		}
 	}
 	acked := slices.DeleteFunc(d.listEvents(meter.EventAcked), func(interval uint32) bool { return interval == current })
-	if slices.Reverse(acked); len(acked) != 96 || !slices.IsSorted(acked) {
-		t.Errorf("in reverse order, the acked backlog is %v, expected 96 ascending intervals", acked)
+	// Only the two oldest readings were encrypted while dark. The others wait
+	// for a sync, so the retry of those two may come first.
+	var expected []uint32
+	for interval := uint32(current - 1); interval >= firstInterval; interval-- {
+		expected = append(expected, interval)
+	}
+	if !slices.ContainsFunc([]int{94, 95, 96}, func(end int) bool {
+		return slices.Equal(acked, slices.Concat(expected[94:end], expected[:94], expected[end:]))
+	}) {
+		t.Errorf("the acked backlog is %v, expected 96 intervals, the newest encrypted one first", acked)
 	}
 }
 

@@ -48,6 +48,9 @@ func (m *Meter) drawJitter(limit time.Duration) time.Duration {
 // drawBackoff returns the delay after attemptCount unanswered attempts.
 func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
 	timeout, limit := m.deployment.Timing.RadioTimeout(), m.deployment.Timing.MaxBackoff()
+	if attemptCount == 1 {
+		return m.deployment.Timing.FirstRetryDelay() + m.drawJitter(timeout/24)
+	}
 	if attemptCount <= fastAttemptCount {
 		return timeout + m.drawJitter(timeout/8)
 	}

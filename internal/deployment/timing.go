@@ -53,9 +53,14 @@ func (t Timing) StartTime(interval uint32) time.Time {
 // CloseTime returns the first instant after interval, in UTC.
 func (t Timing) CloseTime(interval uint32) time.Time { return t.StartTime(interval).Add(t.Interval) }
 
-// RadioTimeout is the time after which an unanswered datagram counts as lost,
-// and a meter's first retry delay: 3 s by default.
+// RadioTimeout is the time after which an unanswered datagram counts as lost:
+// 3 s by default.
 func (t Timing) RadioTimeout() time.Duration { return t.Cutoff / 15 }
+
+// FirstRetryDelay replaces RadioTimeout after a first attempt: 2.25 s by default.
+// One failed replica delays a total by this much, plus jitter and the recovery.
+// See journal/independent-history-check.md.
+func (t Timing) FirstRetryDelay() time.Duration { return t.RadioTimeout() * 3 / 4 }
 
 // MaxBackoff is a meter's longest delay between two attempts, jitter included:
 // 30 s by default.

@@ -80,6 +80,10 @@ func (s *Session) StartRound(now time.Duration) (holders []int, round int) {
 	}
 	s.roundCount++
 	backoff := s.config.Timing.RadioTimeout() << min(max(0, s.roundCount-undelayedRoundCount), 8)
+	if round == 0 {
+		// Any response extends this, so it expires only if the path is broken.
+		backoff = s.config.Timing.FirstRetryDelay()
+	}
 	s.roundStart, s.nextRoundAt = now, now+min(backoff, s.config.Timing.MaxBackoff())
 	return holders, round
 }

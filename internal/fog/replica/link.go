@@ -21,17 +21,51 @@ type linkMonitor struct {
 	// cursor rotates through the neighborhoods and their meters.
 	cursor int
 
-	// The sender of the last fresh datagram.
-	lastGroup   *group
-	lastMeter   meterID
-	lastAddress netip.AddrPort
+	// lastRelayAt is the last time at which another replica relayed a report.
+	lastRelayAt time.Duration
+
+	// The time and sender of the last fresh datagram.
+	lastContactAt time.Duration
+	lastGroup     *group
+	lastMeter     meterID
+	lastAddress   netip.AddrPort
 }
 
-func (n *Node) isLinkDown() bool { return n.link.silence > 3*n.timing.RadioTimeout() }
+func (n *Node) isLinkDown() bool { return n.link.silence > n.getMaxSilence() }
+
+func (n *Node) getMaxSilence() time.Duration { return 3 * n.timing.RadioTimeout() }
+
+// isGatewaySuspect reports whether a share request should first go through another
+// replica than node. A wrong guess costs one relay, and a missed failure a timeout.
+func (n *Node) isGatewaySuspect(node uint32) bool {
+	if node == n.Node {
+		// Nothing has arrived since the first attempt of the last relayed report.
+		return n.isLinkDown() || n.link.lastRelayAt-n.link.lastContactAt > n.timing.FirstRetryDelay()*3/4
+	}
+	p := n.findPeer(node)
+	return p.isReachable() && (p.heartbeat.MeterLinkDown || p.heartbeat.CenterUnreachable)
+}
+
+// discountSilence takes back the service that was counted during a silence in which
+// two rounds of probes failed. Otherwise a link whose outages each end just before
+// isLinkDown would count as always up, and its totals would be withheld.
+func (n *Node) discountSilence() {
+	if n.link.silence <= 2*n.timing.RadioTimeout() {
+		return
+	}
+	counted := min(n.link.silence, n.getMaxSilence())
+	for _, g := range n.groups {
+		for _, c := range g.collections {
+			c.served, c.sinceBacklog = max(c.served-counted, 0), max(c.sinceBacklog-counted, 0)
+		}
+	}
+}
 
 // recordContact records a datagram that cannot have been a replay.
 func (g *group) recordContact(meter meterID, address netip.AddrPort) {
+	g.node.discountSilence()
 	m := &g.node.link
+	m.lastContactAt = g.node.now
 	m.silence, m.probeCount, m.lastGroup, m.lastMeter, m.lastAddress = 0, 0, g, meter, address
 }
 

@@ -102,12 +102,15 @@ func (r *activeRecovery) findHolder(meter meterID) int {
 	return slices.Index(r.roster.Committee, int(meter.slot))
 }
 
-// listPaths returns the path of the holder's last report for the first round.
+// listPaths returns the path of the holder's last report for the first round,
+// unless its gateway is suspect.
 // Later rounds rotate through the gateways, and also try the source of its last
 // poll and its addresses in other epochs: once a new epoch is in force, a holder
 // sends nothing that would update its address in the old one.
 func (l *leader) listPaths(r *activeRecovery, holder, round int) (paths []path) {
-	if to, found := l.findPath(r.getMeter(holder)); found && round == 0 {
+	if to, found := l.findPath(r.getMeter(holder)); found && l.node.isGatewaySuspect(to.gateway) {
+		round++
+	} else if found && round == 0 {
 		return []path{to}
 	}
 	replicas, key := l.state.Replicas, r.roster.Members[r.roster.Committee[holder]].Key

@@ -1,0 +1,70 @@
+package simtest
+
+// These tests cover failures that only the meter link reveals.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/deployment"
+)
+
+func newDefaultCutoffRun(seed uint64) (s *simulation, closeTime time.Duration) {
+	plan := NewFaultFreePlan(seed)
+	plan.Timing, plan.IntervalCount, plan.MeterCounts = deployment.DefaultTiming(), 1, []int{20}
+	plan.Timing.Interval = 130 * time.Second
+	s = newSimulation(plan, nil)
+	return s, s.getCloseTime(firstInterval)
+}
+
+func TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds(t *testing.T) {
+	for name, applyFault := range map[string]func(*simulation){
+		"crash":      func(s *simulation) { s.scheduleFault(FogCrash, s.now, s.getHealTime(), 0) },
+		"meter link": func(s *simulation) { s.fogs[0].disconnectFrom(meterEndpoints, s.getHealTime()) },
+		"downlink": func(s *simulation) {
+			s.addPartition(partition{senders: 1 << s.fogs[0].endpoint, receivers: meterEndpoints, end: s.getHealTime()})
+		},
+	} {
+		for _, afterClose := range []time.Duration{10 * time.Second, 24 * time.Second, 44990 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%s at %s", name, afterClose), func(t *testing.T) {
+				t.Parallel()
+				s, closeTime := newDefaultCutoffRun(1)
+				var readyAt time.Duration
+				if afterClose > 30*time.Second {
+					s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0)
+					readyAt = closeTime + s.Timing.Cutoff
+				}
+				s.scheduleAt(closeTime+afterClose, func() { applyFault(s) })
+				requireAllPublished(t, s)
+				for _, m := range s.meters {
+					readyAt = max(readyAt, m.readings[firstInterval].recordedAt)
+				}
+				settledAt := time.UnixMilli(s.history.totals[totalID{0, firstInterval}].record.SettledUnixMs)
+				if delay := settledAt.Sub(s.Timing.StartTime(firstInterval)) - readyAt; delay > 3*time.Second {
+					t.Errorf("published %s after it was ready, expected at most 3s", delay)
+				}
+			})
+		}
+	}
+}
+
+func TestFlappingMeterLinkDoesNotWithholdATotal(t *testing.T) {
+	const outageDuration, period = 5 * time.Second, 6500 * time.Millisecond
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			s, closeTime := newDefaultCutoffRun(seed)
+			s.IntervalCount, s.HasScriptedOutage = 2, true
+			s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1) // each remaining report is required
+			for start := closeTime; start < closeTime+s.Timing.Deadline; start += period {
+				s.scheduleAt(start, func() {
+					for _, f := range s.fogs {
+						f.disconnectFrom(meterEndpoints, start+outageDuration)
+					}
+				})
+			}
+			requireAllPublished(t, s)
+		})
+	}
+}
