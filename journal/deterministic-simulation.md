@@ -1,0 +1,118 @@
+# Deterministic simulation
+
+## The problem
+
+Runs with real processes try a few dozen fault schedules in real time, and a failure does not repeat. The
+[view model](view-model.md) tries every schedule, but of an abstraction without clocks, meters or rosters. Nothing
+tested the production state machines together under many schedules.
+
+## Choices
+
+**Real cryptography.** We expected to need a cheap stand-in scheme. The first profile showed 118 ms per seed, of which all
+meter code, key setup included, was 23%. Most of the rest was heartbeats and Raft ticks, about 39,000 events per seed. So
+the schemes are real, neighborhoods are small, and most seeds use intervals of 10 or 30 s. One seed in 200 draws the default
+timing.
+
+**Checks that are stricter than the promises.** An ack counts when a fog node sends it, even if the radio loses it. An
+acked report must also be among those counted for a dropout. Without that, a bug that loses more than 10% of the reports
+would look like a correct withholding.
+
+**Our own partial writes.** Pebble's `MemFS.CrashClone` can keep a random part of the unsynced data, but it draws in map
+order, so a seed would not replay. The simulation keeps synced data only, and a wrapper persists a prefix of a failing
+write.
+
+**Weakenings as source overlays.** A switch in production code could be turned on. `go test -overlay` compiles a mutated
+copy of one file instead. The cost is a text pattern that must follow the source, so the ordinary test run checks each one.
+
+## Uniform faults were not enough
+
+The first generator had 19 kinds of fault, a random subset of kinds per seed, and bursts of faults triggered by protocol
+events. It found six bugs at once, and it looked strong. The mutations showed that it was not: it missed four of the six
+weakenings of the view protocol in 2,000 seeds. The table gives the first seed that detected each one.
+
+| Mutation | First generator | With view faults | With damaged disks restarted first |
+| --- | --- | --- | --- |
+| Ack at a majority | 609 | 80 | 1,829 |
+| Confirm in an older view | missed | 885 | 153 |
+| Freeze in an older view | missed | 406 | 432 |
+| Omit frozen intervals from a view | 166 | 32 | 32 |
+| Trust one restarted disk | missed | 782 | 48 |
+| Trust a restarted majority | missed | 782 | 48 |
+| Remove the center's restart gate | 37 | 66 | 142 |
+
+Each figure is one sample of a geometric distribution, and any change to the code draws it again: the 782 became 3,196 a
+few commits later. That prompted the last column.
+
+The view faults each build a state that independent faults almost never reach:
+
+- **Power loss** crashes a group, with a different disk outcome for each node.
+- **False suspicion** makes a follower take over while the old leader still has a working view.
+- **Delayed requests** holds a leader's freeze until just before its successor's.
+- 30% of the seeds use only such faults, with 20 or 30 meters. With 10 meters, two leaders can hardly freeze different sets.
+
+Six more mutations show that the checks of exactness, privacy, withholding, freshness, liveness and fsync can fail.
+
+## Bugs found
+
+No seed has produced a wrong total, a changed outcome, a privacy violation, or a lost ack within the fault assumption. All
+the bugs were in what the model leaves out. Seeds refer to the commit on which they failed.
+
+| Seeds | Effect | Cause | Fix |
+| --- | --- | --- | --- |
+| 12, 25, 43 | A group could admit no member again | A delayed duplicate registration made a follower's incarnation stale. Only writes reported that, and followers never write. | Reads report it too. |
+| 40, 258 | A frozen interval stayed pending | After an epoch change, holders send nothing under the old epoch, so lost addresses were never replaced. | Look for the holder in every epoch. |
+| 240, 300, 984 and others | An outage withheld totals | Time counted as service when reports could be stored but not acked. A meter sends no older report until the newer one is acked. | Service needs an active view, the center and working disks. |
+| 459 | The same | With 2 of 5 replicas down, a meter at its longest backoff needs three attempts, which exceeded the window. | The window restarts after an outage, and covers each dead replica. |
+| 2284 | The same | Each replica dropped a leaving meter's first sync request while it looked up the destination, and each retry went to the next replica. | Answer when the lookup returns. |
+| 20 | The same | A leader whose clock was ahead served its window before the close. Its withholding won during a later outage. | Service counts only after the close by the center's clock too. |
+| 1075 | The same | A follower took over without having seen that meters were still working through their backlog. | Followers track that from replication. |
+| 15064 | The same | A leader whose clock was behind dropped reports as future ones. Its followers counted the time as service. | Unanswered relays are an outage. |
+| 17250, 49740, 51356 | A frozen interval stayed pending | Holders that had left the neighborhood never told it their address again, after a reboot or the loss of the fog disks. | A former holder keeps polling. |
+| 25756, 34229, 37154, 64948 | A fog replacement was undone | A delayed copy of an earlier, retried operator change committed after it. | Changes compare and swap a counter. |
+
+Six of the ten concern one sentence of the design, "withhold only after a full window of observed service". The
+replication rules had been model-checked, and that sentence had not.
+
+## Found and not fixed
+
+- **A roster that an outage delays for its whole notice period** (seed 374). Meters encrypt under the old epoch, may not
+  encrypt again, and the interval is withheld. A fog node could refuse to confirm the epoch while it has no center, but then
+  every center outage would leave readings on the meters instead of on replicated disks. A notice of a day makes it unlikely.
+- **A meter that is out of contact across two epoch changes** (seeds 327, 3843, 5877) cannot learn that it has moved, and gets no
+  answer for a report of the dropped epoch.
+- **A meter whose known replicas have all been replaced or are down** (seed 5164) cannot learn its new route until one returns.
+
+The checks allow for these three cases.
+
+## Mistakes in the simulation itself
+
+- It paired a view's activation with the wrong members when one log entry also began the next view.
+- It kept the default timing's radio delay after switching a seed to short intervals, so that every probe timed out.
+- The faulty fog node scaled Paillier ciphertexts in the textbook encoding, which is not the one in use. Random bytes are
+  undecodable too, so most cases passed while testing nothing. Its control now applies alterations that cancel, and expects the
+  exact total.
+
+## The long run
+
+Seeds 0 to 99,999 on commit `9ea7926` took 212 core-minutes, or 127 ms each, on a busy machine.
+
+| | |
+| --- | --- |
+| Simulated time, events | 145 days, 3.9 billion |
+| Faults injected | 1.14 million |
+| Views activated, doubts raised | 934,321 and 51,356 |
+| Operator changes applied | 30,362 |
+| Acks received by meters | 10,113,274 |
+| Totals published, all exact | 668,775 |
+| Totals withheld, all justified | 188,127, of which 56,992 as `data_lost` |
+| Violations of exactness, finality, durable acks, privacy or withholding | 0 |
+| Violations of liveness or freshness | 9 |
+
+Seven of the nine are the last two bugs above. Seeds 37588 and 57959 are the simulation's own mistake with the radio delay.
+
+The allowance for a rollback together with damage to every disk of a view applied in 26,930 checks, several per report. The
+generator causes that on purpose. It shows what the fault assumption excludes: restoring all replicas of a group from
+snapshots can publish a total without an acked reading.
+
+The full run was not repeated after the fixes. 5,000 new seeds passed on `e0008dc`, and 3,000 more on `c402c26`, which has
+both fixes. Each of the two bugs has a scripted test that fails without its fix.
