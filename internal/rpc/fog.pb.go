@@ -75,9 +75,11 @@ type Envelope struct {
 	// Ignored unless receiver_incarnation is current.
 	Messages []*GroupMessage `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`
 	// The nodes that the sender reaches in both directions.
-	Reachable     []uint32 `protobuf:"varint,8,rep,packed,name=reachable,proto3" json:"reachable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reachable []uint32 `protobuf:"varint,8,rep,packed,name=reachable,proto3" json:"reachable,omitempty"`
+	// True if two consecutive rounds of the sender's probes were recently unanswered.
+	MeterLinkUnstable bool `protobuf:"varint,9,opt,name=meter_link_unstable,json=meterLinkUnstable,proto3" json:"meter_link_unstable,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -164,6 +166,13 @@ func (x *Envelope) GetReachable() []uint32 {
 		return x.Reachable
 	}
 	return nil
+}
+
+func (x *Envelope) GetMeterLinkUnstable() bool {
+	if x != nil {
+		return x.MeterLinkUnstable
+	}
+	return false
 }
 
 type GroupMessage struct {
@@ -812,7 +821,7 @@ var File_fog_proto protoreflect.FileDescriptor
 const file_fog_proto_rawDesc = "" +
 	"\n" +
 	"\tfog.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\x11\n" +
-	"\x0fDeliverResponse\"\xd2\x02\n" +
+	"\x0fDeliverResponse\"\x82\x03\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\x14receiver_incarnation\x18\x02 \x01(\x04R\x13receiverIncarnation\x12$\n" +
@@ -821,7 +830,8 @@ const file_fog_proto_rawDesc = "" +
 	"\fdisk_stalled\x18\x05 \x01(\bR\vdiskStalled\x12&\n" +
 	"\x0fmeter_link_down\x18\x06 \x01(\bR\rmeterLinkDown\x123\n" +
 	"\bmessages\x18\a \x03(\v2\x17.fogsum.v1.GroupMessageR\bmessages\x12\x1c\n" +
-	"\treachable\x18\b \x03(\rR\treachable\"\xfe\x02\n" +
+	"\treachable\x18\b \x03(\rR\treachable\x12.\n" +
+	"\x13meter_link_unstable\x18\t \x01(\bR\x11meterLinkUnstable\"\xfe\x02\n" +
 	"\fGroupMessage\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
 	"\x04sync\x18\x02 \x01(\v2\x0f.fogsum.v1.SyncH\x00R\x04sync\x125\n" +

@@ -46,6 +46,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.CenterUnreachable = m.CenterUnreachable
 	r.DiskStalled = m.DiskStalled
 	r.MeterLinkDown = m.MeterLinkDown
+	r.MeterLinkUnstable = m.MeterLinkUnstable
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*GroupMessage, len(rhs))
 		for k, v := range rhs {
@@ -388,6 +389,16 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MeterLinkUnstable {
+		i--
+		if m.MeterLinkUnstable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Reachable) > 0 {
 		var pksize2 int
@@ -1106,6 +1117,9 @@ func (m *Envelope) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.MeterLinkUnstable {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1680,6 +1694,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reachable", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeterLinkUnstable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MeterLinkUnstable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

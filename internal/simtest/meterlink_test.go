@@ -49,22 +49,43 @@ func TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds(t *testing.
 	}
 }
 
-func TestFlappingMeterLinkDoesNotWithholdATotal(t *testing.T) {
+// scheduleFlappingMeterLink cuts the given fog nodes off from the meters until the
+// deadline, in outages that each end before the link counts as down.
+func (s *simulation) scheduleFlappingMeterLink(closeTime time.Duration, nodes ...int) {
 	const outageDuration, period = 5 * time.Second, 6500 * time.Millisecond
+	for start := closeTime; start < closeTime+s.Timing.Deadline; start += period {
+		s.scheduleAt(start, func() {
+			for _, node := range nodes {
+				s.fogs[node].disconnectFrom(meterEndpoints, start+outageDuration)
+			}
+		})
+	}
+}
+
+func TestFlappingMeterLinkDoesNotWithholdATotal(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
 			t.Parallel()
 			s, closeTime := newDefaultCutoffRun(seed)
 			s.IntervalCount, s.HasScriptedOutage = 2, true
 			s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1) // each remaining report is required
-			for start := closeTime; start < closeTime+s.Timing.Deadline; start += period {
-				s.scheduleAt(start, func() {
-					for _, f := range s.fogs {
-						f.disconnectFrom(meterEndpoints, start+outageDuration)
-					}
-				})
-			}
+			s.scheduleFlappingMeterLink(closeTime, 0, 1, 2)
 			requireAllPublished(t, s)
 		})
+	}
+}
+
+func TestFlappingMeterLinkOfTheLeaderDoesNotDelayWithholding(t *testing.T) {
+	s, closeTime := newDefaultCutoffRun(1)
+	s.IntervalCount = 2
+	s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1, 2)
+	s.scheduleFlappingMeterLink(closeTime, 0)
+	s.scheduleAt(closeTime+s.Timing.Deadline, func() {
+		if !s.history.isSettled(totalID{0, firstInterval}) {
+			t.Error("the total is pending at the deadline, expected withheld")
+		}
+	})
+	if violation := s.runToEnd().Violation; violation != nil {
+		t.Fatal(violation)
 	}
 }

@@ -21,6 +21,8 @@ type linkMonitor struct {
 	// cursor rotates through the neighborhoods and their meters.
 	cursor int
 
+	// unstableUntil is the time until which peers are told of missed probes.
+	unstableUntil time.Duration
 	// lastRelayAt is the last time at which another replica relayed a report.
 	lastRelayAt time.Duration
 
@@ -46,17 +48,30 @@ func (n *Node) isGatewaySuspect(node uint32) bool {
 	return p.isReachable() && (p.heartbeat.MeterLinkDown || p.heartbeat.CenterUnreachable)
 }
 
-// discountSilence takes back the service that was counted during a silence in which
-// two rounds of probes failed. Otherwise a link whose outages each end just before
-// isLinkDown would count as always up, and its totals would be withheld.
+// hasMissedProbes reports whether two rounds of probes are unanswered.
+func (n *Node) hasMissedProbes() bool { return n.link.silence > 2*n.timing.RadioTimeout() }
+
+func (n *Node) isLinkUnstable() bool { return n.hasMissedProbes() || n.now < n.link.unstableUntil }
+
+// discountSilence subtracts the service that was counted during a silence with
+// missed probes, unless a majority of the replicas has stable links. Otherwise links
+// whose outages each end before isLinkDown would count as always up, and their
+// totals would be withheld.
 func (n *Node) discountSilence() {
-	if n.link.silence <= 2*n.timing.RadioTimeout() {
+	if !n.hasMissedProbes() {
 		return
+	}
+	n.link.unstableUntil = n.now + n.timing.Deadline
+	isStable := func(node uint32) bool {
+		p := n.findPeer(node)
+		return p.isReachable() && !p.heartbeat.MeterLinkUnstable
 	}
 	counted := min(n.link.silence, n.getMaxSilence())
 	for _, g := range n.groups {
 		for _, c := range g.collections {
-			c.served, c.sinceBacklog = max(c.served-counted, 0), max(c.sinceBacklog-counted, 0)
+			if !g.hasMajority(isStable) {
+				c.served, c.sinceBacklog = max(c.served-counted, 0), max(c.sinceBacklog-counted, 0)
+			}
 		}
 	}
 }

@@ -69,6 +69,7 @@ func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 	p.heartbeat = &rpc.Envelope{
 		Incarnation: envelope.Incarnation, Reachable: envelope.Reachable,
 		CenterUnreachable: envelope.CenterUnreachable, DiskStalled: envelope.DiskStalled, MeterLinkDown: envelope.MeterLinkDown,
+		MeterLinkUnstable: envelope.MeterLinkUnstable,
 	}
 	period := min(time.Duration(envelope.NextWithinMs)*time.Millisecond, n.tuning.idleHeartbeat)
 	p.expiresAt = n.now + period + n.tuning.failureTimeout - n.tuning.heartbeat
@@ -171,6 +172,7 @@ func (n *Node) newHeartbeat(receiver *peer, period time.Duration) *rpc.Envelope 
 		CenterUnreachable: n.isCenterUnreachable(),
 		DiskStalled:       n.isDiskStalled(),
 		MeterLinkDown:     n.isLinkDown(),
+		MeterLinkUnstable: n.isLinkUnstable(),
 	}
 	if n.now < receiver.expiresAt {
 		envelope.ReceiverIncarnation = receiver.getIncarnation()
