@@ -231,3 +231,44 @@ func TestUnavailabilityIsShort(t *testing.T) {
 		}
 	}
 }
+
+// A node votes, loses its disk, and polls three nodes that never heard of that
+// vote. It must not help to elect a second leader in the same term.
+func TestVoteOutlivesItsDisk(t *testing.T) {
+	for _, failedElectionTicks := range []int{0, 150} {
+		c, order := startCluster(t, 1, 5, false)
+		first, voter, third, others := order[0], order[1], order[2], order[3:]
+		isPreVote := func(m core.Message) bool {
+			return m.Raft.GetType() == raftpb.MsgPreVote && int(m.From) == first || m.Raft.GetType() == raftpb.MsgPreVoteResp
+		}
+		c.isBlocked = func(m core.Message) bool { return !isPreVote(m) }
+		c.runTicks(failedElectionTicks)
+		var delayed []core.Message
+		c.isBlocked = func(m core.Message) bool {
+			isVote := m.Raft.GetType() == raftpb.MsgVote
+			if isVote && int(m.To) == third {
+				delayed = append(delayed, m)
+			}
+			return !isPreVote(m) && m.Raft.GetType() != raftpb.MsgVoteResp && (!isVote || int(m.To) != voter)
+		}
+		if c.runUntil(200, func() bool { return len(delayed) > 0 }) < 0 {
+			t.Fatal("the first node never requested a vote")
+		}
+		// The first candidate and the third node are paused, except for polls.
+		candidate, paused := c.nodes[first], c.nodes[third]
+		c.nodes[first], c.isBlocked = nil, func(m core.Message) bool { return m.Raft != nil }
+		c.restartNode(voter, NewDisk())
+		c.runTicks(4)
+		c.nodes[third], c.isBlocked = nil, nil
+		c.exerciseNodes(others...)
+
+		c.nodes[first], c.nodes[third], c.inflight = candidate, paused, delayed
+		c.isolateNodes(first, third)
+		c.runTicks(2)
+		if status := candidate.GetStatus(); status.Term >= c.nodes[others[0]].GetStatus().Term {
+			t.Errorf("the restarted node elected a leader in term %d, after it had voted in term %d", c.nodes[others[0]].GetStatus().Term, status.Term)
+		}
+		c.isBlocked = nil
+		c.requireLiveness(t)
+	}
+}
