@@ -28,6 +28,20 @@ has 25 and a later kill: the faulty build withholds 11 of its 75 totals.
 simulated meters 1.7 to 7.1 s behind schedule. None broke a safety promise. A run needs about a quarter of a core, so
 the tests now run two per core. No scenario or limit changed.
 
+## Mass failure
+
+`mass-failure.yaml`: 200,000 meters on an ideal radio. All 800 totals were published by the deadline. Reports and acks
+took 108 B per acked reading over the run, against 84 B without a retry, so there was no retry storm.
+
+| Fault at 15 s after the close | From close, p50 / max | Ack p99 |
+| --- | --- | --- |
+| 10 of 100 fog nodes down for 60 s | 45.2 / 98.2 s (45.5 s without the 8 totals that lost their majority) | 3.9 s |
+| All 103 nodes down for 5 s | 49.6 / 54.8 s | 14 s |
+
+Totals with one dead replica had an added latency of 0.25 s (p50) and at most 3.37 s, over the target of 3 s. A meter
+whose first attempt goes to the dead node retries after 3 to 3.4 s, and a complete neighborhood is ready as soon as its
+last meter has sent.
+
 ## Soak
 
 `soak.yaml`: 1,000 intervals of 2 s, 2,500 meters, 164 node faults and 57 meter faults. All 12,000 totals were published
