@@ -10,18 +10,19 @@ import (
 	"fogsum.example/fogsum/internal/deployment"
 )
 
-func newDefaultCutoffRun(seed uint64) (s *simulation, closeTime time.Duration) {
+func newDefaultCutoffRun(seed uint64, interval time.Duration) (s *simulation, closeTime time.Duration) {
 	plan := NewFaultFreePlan(seed)
 	plan.Timing, plan.IntervalCount, plan.MeterCounts = deployment.DefaultTiming(), 1, []int{20}
-	plan.Timing.Interval = 130 * time.Second
+	plan.Timing.Interval = interval
 	s = newSimulation(plan, nil)
 	return s, s.getCloseTime(firstInterval)
 }
 
 func TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 	for name, applyFault := range map[string]func(*simulation){
-		"crash":      func(s *simulation) { s.scheduleFault(FogCrash, s.now, s.getHealTime(), 0) },
-		"meter link": func(s *simulation) { s.fogs[0].disconnectFrom(meterEndpoints, s.getHealTime()) },
+		"crash":                  func(s *simulation) { s.scheduleFault(FogCrash, s.now, s.getHealTime(), 0) },
+		"meter link":             func(s *simulation) { s.fogs[0].disconnectFrom(meterEndpoints, s.getHealTime()) },
+		"meter and center links": func(s *simulation) { s.fogs[0].disconnectFrom(meterEndpoints|centerEndpoints, s.getHealTime()) },
 		"downlink": func(s *simulation) {
 			s.addPartition(partition{senders: 1 << s.fogs[0].endpoint, receivers: meterEndpoints, end: s.getHealTime()})
 		},
@@ -29,7 +30,7 @@ func TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds(t *testing.
 		for _, afterClose := range []time.Duration{10 * time.Second, 24 * time.Second, 44990 * time.Millisecond} {
 			t.Run(fmt.Sprintf("%s at %s", name, afterClose), func(t *testing.T) {
 				t.Parallel()
-				s, closeTime := newDefaultCutoffRun(1)
+				s, closeTime := newDefaultCutoffRun(1, 15*time.Minute)
 				var readyAt time.Duration
 				if afterClose > 30*time.Second {
 					s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0)
@@ -66,7 +67,7 @@ func TestFlappingMeterLinkDoesNotWithholdATotal(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
 			t.Parallel()
-			s, closeTime := newDefaultCutoffRun(seed)
+			s, closeTime := newDefaultCutoffRun(seed, 130*time.Second)
 			s.IntervalCount, s.HasScriptedOutage = 2, true
 			s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1) // each remaining report is required
 			s.scheduleFlappingMeterLink(closeTime, 0, 1, 2)
@@ -76,7 +77,7 @@ func TestFlappingMeterLinkDoesNotWithholdATotal(t *testing.T) {
 }
 
 func TestFlappingMeterLinkOfTheLeaderDoesNotDelayWithholding(t *testing.T) {
-	s, closeTime := newDefaultCutoffRun(1)
+	s, closeTime := newDefaultCutoffRun(1, 130*time.Second)
 	s.IntervalCount = 2
 	s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1, 2)
 	s.scheduleFlappingMeterLink(closeTime, 0)
