@@ -2,8 +2,12 @@ package fog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,12 +21,14 @@ import (
 	"fogsum.example/fogsum/internal/transport"
 )
 
-// centerPool sends each exchange to the center node that answered last.
+// An exchange fails after this many hedge delays.
+const exchangeTimeoutFactor = 15
+
+// centerPool sends each exchange to one center node, and moves on when that one fails.
 type centerPool struct {
 	conns     []*grpc.ClientConn
 	preferred atomic.Int32
-	// hedgeDelay is the wait for one center node before the next is asked too. A
-	// request is never abandoned for that, so a slow center still makes progress.
+	// hedgeDelay is the silence of one center node after which the next is asked too.
 	hedgeDelay time.Duration
 	logger     *slog.Logger
 }
@@ -43,50 +49,55 @@ func newCenterPool(c *config.Fog, h host.Host, logger *slog.Logger) (*centerPool
 
 // exchange returns the first response of any center node, or nil if all fail.
 func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
-	hedgeDelay := p.hedgeDelay
 	if request.Incarnation == 0 {
-		// A duplicate registration makes the first one stale.
-		hedgeDelay *= 3
+		request.RegistrationNonce = rand.Uint64()
 	}
-	ctx, cancel := context.WithTimeout(ctx, hedgeDelay*time.Duration(len(p.conns)+5))
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeoutFactor*p.hedgeDelay)
 	defer cancel()
-	type reply struct {
-		index    int
-		response *rpc.ExchangeResponse
-	}
-	replies := make(chan reply, len(p.conns))
+	// A node yields its response, or nil when it fails or falls silent.
+	responses := make(chan *rpc.ExchangeResponse, 2*len(p.conns))
 	first := int(p.preferred.Load())
-	for askedCount, failedCount := 0, 0; failedCount < len(p.conns); {
-		if askedCount < len(p.conns) {
-			index := (first + askedCount) % len(p.conns)
-			askedCount++
-			go func() {
-				response, err := rpc.NewCenterClient(p.conns[index]).Exchange(ctx, request)
-				if err != nil {
-					p.logger.Debug("exchange failed", "center", p.conns[index].Target(), "error", err)
-				}
-				replies <- reply{index: index, response: response}
-			}()
-		}
-		select {
-		case reply := <-replies:
-			if reply.response != nil {
-				p.preferred.Store(int32(reply.index))
-				return reply.response
+	for offset := range p.conns {
+		index := (first + offset) % len(p.conns)
+		reportFailure := sync.OnceFunc(func() {
+			if !errors.Is(ctx.Err(), context.Canceled) {
+				p.preferred.CompareAndSwap(int32(index), int32((index+1)%len(p.conns)))
 			}
-			failedCount++
-		case <-time.After(hedgeDelay):
-			// Once others have refused, as they do during an election, waiting on a
-			// silent node would only postpone the retry.
-			if askedCount == len(p.conns) && failedCount > 0 {
-				p.preferred.CompareAndSwap(int32(first), int32((first+1)%len(p.conns)))
-				if failedCount*2 > len(p.conns) {
-					return nil
-				}
+			responses <- nil
+		})
+		client := rpc.NewCenterClient(p.conns[index])
+		go func() {
+			if response, err := client.Exchange(ctx, request); err != nil {
+				p.logger.Debug("exchange failed", "center", p.conns[index].Target(), "error", err)
+				reportFailure()
+			} else {
+				responses <- response
 			}
+		}()
+		defer time.AfterFunc(p.hedgeDelay/3, func() {
+			p.waitForSilence(ctx, client)
+			reportFailure()
+		}).Stop()
+		if response := <-responses; response != nil {
+			return response
 		}
 	}
 	return nil
+}
+
+// waitForSilence returns once the node stops answering polls. A node that answers
+// them is only busy, and a copy of the request sent to another would add to the load.
+func (p *centerPool) waitForSilence(ctx context.Context, client rpc.CenterClient) {
+	// A poll must not register the node, and no incarnation or assignment is newer than these.
+	poll := &rpc.ExchangeRequest{Incarnation: math.MaxUint64, AssignmentVersion: math.MaxUint64}
+	for answered := true; answered && ctx.Err() == nil; {
+		pollContext, cancel := context.WithTimeout(ctx, 2*p.hedgeDelay/3)
+		_, err := client.Exchange(pollContext, poll)
+		if answered = err == nil; answered {
+			<-pollContext.Done()
+		}
+		cancel()
+	}
 }
 
 func (p *centerPool) close() {

@@ -32,9 +32,11 @@ func (u *update) applyExchange(exchange *ledgerpb.Exchange) error {
 	u.result.Exchange = response
 	switch exchange.Incarnation {
 	case 0:
-		record = record.CloneVT()
-		record.Incarnation, record.RegisteredUnixMs = u.issueNodeCounter(), u.now.UnixMilli()
-		u.storeFogNode(record)
+		if exchange.RegistrationNonce == 0 || exchange.RegistrationNonce != record.RegistrationNonce {
+			record = record.CloneVT()
+			record.Incarnation, record.RegisteredUnixMs, record.RegistrationNonce = u.issueNodeCounter(), u.now.UnixMilli(), exchange.RegistrationNonce
+			u.storeFogNode(record)
+		}
 		response.Incarnation = record.Incarnation
 	case record.Incarnation:
 	default:

@@ -51,7 +51,7 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 		record = record.CloneVT()
 		isLost := record.Incarnation < record.LostBefore
 		// No process has this incarnation, so every node learns that its own is stale.
-		record.Incarnation, record.AssignmentVersion = u.issueNodeCounter(), u.issueNodeCounter()
+		record.Incarnation, record.AssignmentVersion, record.RegistrationNonce = u.issueNodeCounter(), u.issueNodeCounter(), 0
 		// Members of the substitute view have incarnation 0, so only a node that is
 		// still lost may keep a LostBefore.
 		if record.LostBefore = 0; isLost {

@@ -43,7 +43,7 @@ func (s *Service) Prepare(reader consensus.Reader, node uint32, request *rpc.Exc
 	if count := len(request.Operations); count > MaxOperationCount {
 		return nil, ledger.Rejectf("request has %d operations, expected at most %d", count, MaxOperationCount)
 	}
-	exchange := &ledgerpb.Exchange{Node: node, Incarnation: request.Incarnation}
+	exchange := &ledgerpb.Exchange{Node: node, Incarnation: request.Incarnation, RegistrationNonce: request.RegistrationNonce}
 	state := s.ledger.GetState()
 	var decryptions []func() error
 	for index, operation := range request.Operations {

@@ -88,7 +88,8 @@ func (g *group) isLeaderUnfit() bool {
 	case p.getIncarnation() > g.state.View.Members[0].Incarnation:
 		return true
 	case p.reachable:
-		return !p.canLead()
+		// A center that is slow for everyone would only get slower from takeovers.
+		return p.heartbeat.DiskStalled || p.heartbeat.CenterUnreachable && !n.isCenterSlow()
 	}
 	// If only this node's link to the leader is broken, a takeover would be undone
 	// by the same reasoning at the other end. So a majority must have lost it.

@@ -50,6 +50,8 @@ type centerClient struct {
 	failureCount int
 	// waitingSince is the start of the present wait for a response.
 	waitingSince time.Duration
+	// slowUntil is the time until which the last long wait counts as recent.
+	slowUntil time.Duration
 	// clockLead is how far this node's wall clock was ahead of the center's at the
 	// last response, beyond ordinary skew. It is not negative.
 	clockLead time.Duration
@@ -67,6 +69,12 @@ func (c *centerClient) isWaiting() bool { return c.countInFlight() > 0 || c.fail
 
 func (n *Node) isCenterUnreachable() bool {
 	return n.center.isWaiting() && n.now-n.center.waitingSince > n.tuning.stallTimeout
+}
+
+// isCenterSlow reports whether this node is waiting long for the center, or has
+// done so recently.
+func (n *Node) isCenterSlow() bool {
+	return n.now < n.center.slowUntil || n.center.isWaiting() && n.now-n.center.waitingSince > n.tuning.failureTimeout
 }
 
 // canRequest reports whether key is neither in flight nor waiting for a retry.
@@ -139,6 +147,9 @@ func (n *Node) HandleExchange(id uint64, response *rpc.ExchangeResponse) {
 	operations, found := c.inFlight[id]
 	if !found {
 		return
+	}
+	if c.isWaiting() && n.now-c.waitingSince > n.tuning.failureTimeout {
+		c.slowUntil = n.now + n.tuning.progressTimeout
 	}
 	delete(c.inFlight, id)
 	if response.GetStaleIncarnation() {

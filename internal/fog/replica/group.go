@@ -82,7 +82,7 @@ func (g *group) advance(elapsed time.Duration) {
 	if g.config == nil {
 		return
 	}
-	if g.state.View.GetNumber() < g.adoptedView || g.leader == nil && !g.isViewActive() && g.node.now-g.stateReadAt > g.node.tuning.failureTimeout {
+	if g.isStateStale() {
 		g.refreshState()
 	}
 	g.updateCollections(elapsed)
@@ -94,6 +94,17 @@ func (g *group) advance(elapsed time.Duration) {
 	} else {
 		g.monitorLeader()
 	}
+}
+
+func (g *group) isStateStale() bool {
+	n := g.node
+	// Even a quiet group reads its state: if the response to a BeginView was lost,
+	// no node knows that the view has been fenced.
+	maxAge := n.timing.Deadline / 4
+	if g.leader == nil && !g.isViewActive() {
+		maxAge = n.tuning.failureTimeout
+	}
+	return g.state.View.GetNumber() < g.adoptedView || n.now-g.stateReadAt > maxAge
 }
 
 func (g *group) refreshState() {

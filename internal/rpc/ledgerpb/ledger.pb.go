@@ -167,12 +167,13 @@ func (*Command_ImportOutcomes) isCommand_Kind() {}
 
 // Exchange holds the writes of one ExchangeRequest.
 type Exchange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Writes        []*Write               `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Node              uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation       uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Writes            []*Write               `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	RegistrationNonce uint64                 `protobuf:"fixed64,4,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Exchange) Reset() {
@@ -224,6 +225,13 @@ func (x *Exchange) GetWrites() []*Write {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *Exchange) GetRegistrationNonce() uint64 {
+	if x != nil {
+		return x.RegistrationNonce
+	}
+	return 0
 }
 
 type Write struct {
@@ -867,6 +875,8 @@ type FogNode struct {
 	// Incarnations below are declared lost.
 	LostBefore        uint64 `protobuf:"varint,4,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
 	AssignmentVersion uint64 `protobuf:"varint,5,opt,name=assignment_version,json=assignmentVersion,proto3" json:"assignment_version,omitempty"`
+	// That of the registration which issued incarnation.
+	RegistrationNonce uint64 `protobuf:"fixed64,6,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -932,6 +942,13 @@ func (x *FogNode) GetLostBefore() uint64 {
 func (x *FogNode) GetAssignmentVersion() uint64 {
 	if x != nil {
 		return x.AssignmentVersion
+	}
+	return 0
+}
+
+func (x *FogNode) GetRegistrationNonce() uint64 {
+	if x != nil {
+		return x.RegistrationNonce
 	}
 	return 0
 }
@@ -1261,11 +1278,12 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\v2\x18.fogsum.ledger.v1.UploadH\x00R\x06change\x12B\n" +
 	"\freport_clock\x18\x05 \x01(\v2\x1d.fogsum.ledger.v1.ReportClockH\x00R\vreportClock\x12K\n" +
 	"\x0fimport_outcomes\x18\x06 \x01(\v2 .fogsum.ledger.v1.ImportOutcomesH\x00R\x0eimportOutcomesB\x06\n" +
-	"\x04kind\"q\n" +
+	"\x04kind\"\xa0\x01\n" +
 	"\bExchange\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +
-	"\x06writes\x18\x03 \x03(\v2\x17.fogsum.ledger.v1.WriteR\x06writes\"\x81\x03\n" +
+	"\x06writes\x18\x03 \x03(\v2\x17.fogsum.ledger.v1.WriteR\x06writes\x12-\n" +
+	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\"\x81\x03\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x125\n" +
 	"\n" +
@@ -1310,7 +1328,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHash\"4\n" +
 	"\x05Clock\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
-	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xdd\x01\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\x8c\x02\n" +
 	"\aFogNode\x122\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\n" +
@@ -1319,7 +1337,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12registered_unix_ms\x18\x03 \x01(\x03R\x10registeredUnixMs\x12\x1f\n" +
 	"\vlost_before\x18\x04 \x01(\x04R\n" +
 	"lostBefore\x12-\n" +
-	"\x12assignment_version\x18\x05 \x01(\x04R\x11assignmentVersion\"\xdb\x03\n" +
+	"\x12assignment_version\x18\x05 \x01(\x04R\x11assignmentVersion\x12-\n" +
+	"\x12registration_nonce\x18\x06 \x01(\x06R\x11registrationNonce\"\xdb\x03\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +

@@ -5,6 +5,7 @@
 package ledgerpb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	rpc "fogsum.example/fogsum/internal/rpc"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -92,6 +93,7 @@ func (m *Exchange) CloneVT() *Exchange {
 	r := new(Exchange)
 	r.Node = m.Node
 	r.Incarnation = m.Incarnation
+	r.RegistrationNonce = m.RegistrationNonce
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Write, len(rhs))
 		for k, v := range rhs {
@@ -400,6 +402,7 @@ func (m *FogNode) CloneVT() *FogNode {
 	r.RegisteredUnixMs = m.RegisteredUnixMs
 	r.LostBefore = m.LostBefore
 	r.AssignmentVersion = m.AssignmentVersion
+	r.RegistrationNonce = m.RegistrationNonce
 	if rhs := m.Definition; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *rpc.FogNode }); ok {
 			r.Definition = vtpb.CloneVT()
@@ -693,6 +696,12 @@ func (m *Exchange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RegistrationNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RegistrationNonce))
+		i--
+		dAtA[i] = 0x21
 	}
 	if len(m.Writes) > 0 {
 		for iNdEx := len(m.Writes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1375,6 +1384,12 @@ func (m *FogNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RegistrationNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RegistrationNonce))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.AssignmentVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AssignmentVersion))
 		i--
@@ -1817,6 +1832,9 @@ func (m *Exchange) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RegistrationNonce != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2129,6 +2147,9 @@ func (m *FogNode) SizeVT() (n int) {
 	}
 	if m.AssignmentVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AssignmentVersion))
+	}
+	if m.RegistrationNonce != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2640,6 +2661,16 @@ func (m *Exchange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegistrationNonce", wireType)
+			}
+			m.RegistrationNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RegistrationNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4222,6 +4253,16 @@ func (m *FogNode) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegistrationNonce", wireType)
+			}
+			m.RegistrationNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RegistrationNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
