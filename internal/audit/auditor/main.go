@@ -37,7 +37,7 @@ var (
 	executable      = flag.String("fogsum", "", "path of the fogsum binary (default: build ./cmd/fogsum)")
 	outputDirectory = flag.String("output", "", "directory for the records and logs (default: a new temporary one)")
 	schemeNames     = flag.String("schemes", "elgamal,paillier", "schemes with which to run each scenario")
-	parallelCount   = flag.Int("parallel", 8, "number of clusters that run at once")
+	parallelCount   = flag.Int("parallel", 6, "number of clusters that run at once")
 	seedOffset      = flag.Int("seed-offset", 0, "number to add to each scenario's seed")
 )
 

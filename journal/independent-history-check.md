@@ -1,0 +1,84 @@
+# Independent history check
+
+## Problem
+
+The simulator's checker and scenarios were written with the system, and share its types and its blind spots. All of
+them passed. `internal/audit` is a second checker, written from the documented formats without reading the first, and
+`scenarios/audit` is a second set of faults.
+
+The simulator's record has two reads of each outcome: the first, and one from each center node at the end. A node that
+answers `pending` for a moment after a rollback would not appear in it. So the auditor also queries every center node
+every 150 ms, follows the feed on each, and carries one more cursor from node to node in pages of two. It verifies
+signatures from the table in `docs/api.md`.
+
+## Results
+
+| Run | Code | Clusters | Safety violations | Other violations |
+| --- | --- | --- | --- | --- |
+| 1 | d20006a | 14 | 0 | 49 totals over the 3 s failover target; 4 withheld by an outage |
+| 2 | 2aae900 | 16 | 0 | 3 totals over the target |
+| 3 | 4b3f058 | 16 | 0 | 0 |
+| 4, `-seed-offset 1000` | 4b3f058 | 6 | 0 | 0 |
+
+Run 3 covered 1,260 outcomes (444 exactly at the privacy floor, 200 during a majority outage), 131,134 acks, 29,573
+queries, 886,267 rereads of a final outcome and 5,873 feed rows. The 13 figures of `summary.json` that follow from the
+record were equal to the recomputed ones in every run. With 8 clusters at once a run took 4 minutes and 21 to 28
+core-minutes on a shared 32-core machine, so the default is 6.
+
+No scenario's faults or limits changed after a failure, with one exception: `churn.yaml` first swapped 3 of 80 meters,
+which the 5% cap refuses as input, and now swaps 2. `withholding.yaml` was added before run 2.
+
+## One failed fog node cost up to 8 s
+
+The existing tests missed this for two reasons. Those with real processes shorten the cutoff, and the radio timeout
+with it. The one with a 45 s cutoff had a dark meter, so the wait for the cutoff hid the meters' retries, and it never
+cut the meter link alone. Added latency with the default timing and an ideal radio, on real processes:
+
+| The leader | Before | Cause | Change |
+| --- | --- | --- | --- |
+| Dies, pauses or is cut off in the burst, and no meter is missing | 3.0-3.6 s | The last meter's first attempt is lost, and it retries after 3 to 3.4 s. | The first retry follows after 2.25 to 2.4 s. |
+| Loses its meter link at the cutoff | 3.1-3.3 s | The first round of share requests waits 3 s. | It waits 2.25 s if no holder has answered. |
+| Loses its meter link and then receives relayed reports, or is replaced | 5.2-6.4 s | Share requests use each holder's stored gateway, which is the dead link. | A suspect gateway is skipped. |
+| Loses its meter and center links | Up to 8.2 s, and 4.6 s after the changes above | The center's 2 s timeout begins only after the radio's has ended. | A silent meter link or a slow recovery triggers one poll of the center. |
+
+The maximum over 14 kinds of fault, 3 positions in the group and 5 fault times is now 2.5 s.
+
+The earlier retry has a cost when the round trip is near 2 s. With 3,000 meters, 0.2 to 1 s each way and 2% loss, in one
+run each, report traffic went from 257,670 to 258,732 bytes (+0.4%), and the ack p99 from 5.4 to 4.5 s. A radio whose
+round trip exceeds 2.25 s would send every report twice; a timeout that adapts to the measured round trip was not tried.
+`experiments/hedging` prints the same rows for 12 spares. The additional polls were not measured at fleet scale.
+
+One case remains by reasoning: both links fail while the node is already silent, and the only outstanding report is the
+last. Covering it needs continuous polling of the center during every collection.
+
+## A flapping meter link withheld totals
+
+A link counted as down after three radio timeouts of silence, and any reply reset the count. A link that was down 85% of
+the time could therefore count as always in service. Totals withheld out of 10 seeds, in virtual time with the default
+cutoff, when all replicas flap until the deadline and 2 of 20 meters are dark:
+
+| Down / period, s | 2 / 2.5 | 4 / 5 | 5 / 6.5 | 6 / 7.5 | 7 / 8 | 7 / 8.5 | 8 / 9 | 8.5 / 10 | 12 / 15 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 2 | 3 | 7 | 0 | 0 | 2 | 0 | 2 | 0 |
+| With the failover changes alone | 6 | 3 | 7 | 8 | 2 | 4 | 0 | 2 | 0 |
+| Silences over 6 s subtracted from the service time | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+Declaring the link down sooner was rejected without a trial: that restarts the collection window, so each false alarm on
+a lossy radio would make a true dropout miss its deadline. A subtraction costs a false alarm only a few of the 34 s that
+the window may lack.
+
+Two mistakes were made on the way. The first regression test passed without the fix, because two spare meters absorbed
+the loss; it needs a neighborhood exactly at the floor. And the first fix subtracted the leader's silences even when the
+other replicas heard the meters, so one flapping node made a justified `withheld` late. Heartbeats now carry
+`meter_link_unstable`, and nothing is subtracted while a majority is stable.
+
+## A test that passed by timing
+
+The earlier retry made `TestBacklogDrainsNewestFirstOutsideCollectionTime` fail. A meter that was dark has encrypted only
+its two oldest readings, and whether their retry or the sync comes first is a race between two jittered timers. The test
+now compares with the three exact orders that the rule permits.
+
+## Not covered
+
+The history shows what was published, not what a server could decrypt. SIGKILL keeps unsynced writes, so these runs do
+not test fsync. They have no center restore, fog replacement, `data_lost` or `expired` outcome, and at most 3,900 meters.
