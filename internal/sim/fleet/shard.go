@@ -160,7 +160,7 @@ func (s *shard) scheduleStart() {
 	radio := s.fleet.Scenario.Radio
 	period := setupCPUTime * time.Duration(max(1, len(s.fleet.shards)/runtime.GOMAXPROCS(0)))
 	timeout := s.fleet.Deployment.Timing.RadioTimeout()
-	meanTransit, fogDelay := radio.Delay+radio.Jitter/2+time.Duration(radio.Loss*float64(timeout)), timeout/10
+	meanTransit, fogDelay := radio.Delay+radio.Jitter/2+time.Duration(radio.Loss*float64(timeout)), timeout/4
 	window := minWindow + int((transitsPerSetup*meanTransit+fogDelay)/period)
 	if s.isStartScheduled || len(s.unstarted) == 0 || s.settingUpCount >= window {
 		return
