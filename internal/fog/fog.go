@@ -26,7 +26,11 @@ import (
 	"fogsum.example/fogsum/internal/udp"
 )
 
-const eventQueueLength = 64
+const (
+	eventQueueLength = 64
+	// urgentPollDelay batches the datagrams that a total waits for, such as share responses.
+	urgentPollDelay = 2 * time.Millisecond
+)
 
 // server is the I/O shell of one fog node.
 type server struct {
@@ -135,14 +139,17 @@ func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
 		for range len(s.events) {
 			(<-s.events)(node)
 		}
-		maxDelay := s.socket.deliverDatagrams(node)
+		receivedCount, maxDelay := s.socket.deliverDatagrams(node)
 		output := node.Step()
 		s.dispatch(ctx, &output)
 
 		delay := output.WakeAt - time.Since(start)
-		if output.DatagramsCanWait {
+		switch {
+		case output.DatagramsCanWait:
 			delay, readable = min(delay, maxDelay), nil
-		} else {
+		case receivedCount > 0:
+			delay, readable = min(delay, maxDelay, urgentPollDelay), nil
+		default:
 			readable = s.socket.Watch()
 		}
 		timer.Reset(delay)

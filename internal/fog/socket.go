@@ -22,9 +22,9 @@ func (s *meterSocket) isDropped(outbound bool) bool {
 	return s.dropDatagram != nil && s.dropDatagram(outbound)
 }
 
-// deliverDatagrams passes the waiting datagrams to node. It returns the time in
+// deliverDatagrams passes the waiting datagrams to node. maxDelay is the time in
 // which, at the present rate, a quarter of the socket's buffer fills again.
-func (s *meterSocket) deliverDatagrams(node *replica.Node) time.Duration {
+func (s *meterSocket) deliverDatagrams(node *replica.Node) (receivedCount int, maxDelay time.Duration) {
 	receivedCount, drained := s.Receive(func(source netip.AddrPort, datagram []byte) {
 		if !s.isDropped(false) {
 			node.HandleDatagram(source, datagram)
@@ -36,9 +36,9 @@ func (s *meterSocket) deliverDatagrams(node *replica.Node) time.Duration {
 		s.pollDelay = min(s.pollDelay, elapsed*time.Duration(limit)/time.Duration(receivedCount))
 	}
 	if !drained {
-		return 0
+		return receivedCount, 0
 	}
-	return s.pollDelay
+	return receivedCount, s.pollDelay
 }
 
 func (s *meterSocket) sendDatagrams(datagrams []replica.Datagram) {

@@ -71,7 +71,7 @@ func Listen(network, address string) (*Socket, error) {
 	for index := range batchSize {
 		// One byte more than the limit reveals an oversized datagram.
 		s.incoming[index].Buffers = [][]byte{make([]byte, wire.MaxDatagramSize+1)}
-		s.outgoing[index].Buffers = make([][]byte, 1)
+		s.outgoing[index] = ipv4.Message{Buffers: make([][]byte, 1), Addr: &net.UDPAddr{IP: make(net.IP, net.IPv6len)}}
 	}
 	s.outgoing = s.outgoing[:0]
 	return s, nil
@@ -153,7 +153,9 @@ func (s *Socket) Send(destination netip.AddrPort, datagram []byte) {
 	}
 	s.outgoing = s.outgoing[:len(s.outgoing)+1]
 	message := &s.outgoing[len(s.outgoing)-1]
-	message.Buffers[0], message.Addr = datagram, net.UDPAddrFromAddrPort(destination)
+	address, _ := message.Addr.(*net.UDPAddr)
+	*(*[net.IPv6len]byte)(address.IP) = destination.Addr().As16()
+	message.Buffers[0], address.Port, address.Zone = datagram, int(destination.Port()), destination.Addr().Zone()
 }
 
 // Flush sends the queued datagrams. One that the kernel refuses is lost, as it

@@ -258,6 +258,7 @@ func (l *leader) storeRecord(record store.Record) (isNew bool, err error) {
 
 func (l *leader) beginBatch() {
 	if len(l.batch) == 0 {
+		l.batch = make([]byte, 0, initialBatchCapacity)
 		l.node.unflushed = append(l.node.unflushed, l.group)
 		l.node.scheduleFlush()
 	}

@@ -13,7 +13,8 @@ const never = time.Duration(math.MaxInt64)
 
 const (
 	// flushSize is the batch size in bytes that ends the linger early.
-	flushSize = 1 << 20
+	flushSize            = 1 << 20
+	initialBatchCapacity = 384
 	// maxRecordsSize bounds the records of one message, and maxEnvelopeSize the
 	// size at which an envelope takes no further message.
 	maxRecordsSize  = 1 << 20

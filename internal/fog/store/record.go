@@ -11,7 +11,9 @@ import (
 
 // Kind is the type of a record. Tables are copied in ascending order of Kind,
 // so a replica has a meter's share offsets before it has the meter's report.
-type Kind uint8
+//
+// It is encoded in one byte. Two leave TableKey without padding, so maps hash it as one word.
+type Kind uint16
 
 // The kinds of record.
 const (

@@ -80,7 +80,7 @@ type Write struct {
 // TakeChanges returns the Write that makes every change so far durable.
 func (s *State) TakeChanges() *Write {
 	write := &Write{Frames: [][]byte{s.changes}}
-	s.changes = nil
+	s.changes = make([]byte, 0, len(s.changes)*5/4)
 	return write
 }
 
