@@ -51,6 +51,8 @@ type Config struct {
 // Fleet is the meters of one host.
 type Fleet struct {
 	Config
+	// setupTurns has one element for each shard that is starting meters.
+	setupTurns    chan struct{}
 	neighborhoods map[uint32]*neighborhood
 	shards        []*shard
 	meterCount    int
@@ -94,6 +96,7 @@ func New(config Config) (*Fleet, error) {
 	if f.meterCount >= largeFleetSize {
 		debug.SetGCPercent(largeFleetGCPercent)
 	}
+	f.setupTurns = make(chan struct{}, runtime.GOMAXPROCS(0)*6/5)
 	const minMetersPerShard = 100
 	for range max(min(runtime.GOMAXPROCS(0), f.meterCount/minMetersPerShard), f.meterCount/maxMetersPerShard+1) {
 		s, err := newShard(f)
