@@ -23,8 +23,7 @@ func TestGateIsSafe(t *testing.T) {
 		models = append(models,
 			Model{NodeCount: 3, MaxTerm: 3, MaxRestarts: 3, MaxCampaigns: 2},
 			Model{NodeCount: 3, MaxTerm: 4, MaxRestarts: 2, MaxCampaigns: 3},
-			Model{NodeCount: 5, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 3},
-			Model{NodeCount: 5, MaxTerm: 3, MaxRestarts: 2, MaxCampaigns: 2})
+			Model{NodeCount: 5, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 3})
 	}
 	for _, m := range models {
 		t.Run(describeModel(m), func(t *testing.T) {

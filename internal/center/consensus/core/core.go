@@ -42,10 +42,6 @@ type Config struct {
 	RetainedLogBytes int
 	// Logger may be nil.
 	Logger *slog.Logger
-	// DisableGate gives the plain library's behavior, which saves one election per
-	// restart but loses committed entries after a disk rollback. Set it only in
-	// tests that demonstrate that loss. See journal/restart-gate.md.
-	DisableGate bool
 }
 
 // Core is one node's consensus state. It is not safe for concurrent use. After
@@ -120,7 +116,7 @@ func New(config Config, state State) (*Core, error) {
 		return nil, fmt.Errorf("start Raft: %w", err)
 	}
 	c.resetElectionTimer()
-	c.startGate(config)
+	c.startGate(config.Peers)
 	return c, nil
 }
 

@@ -65,12 +65,8 @@ func (g *gate) admits(m *raftpb.Message) bool {
 	return m.GetTerm() > g.fenceTerm && (g.phase == phaseOpen || !candidate.IsBehind(g.floor))
 }
 
-func (c *Core) startGate(config Config) {
-	if config.DisableGate {
-		c.gate.phase = phaseOpen
-		return
-	}
-	c.gate.peers = config.Peers
+func (c *Core) startGate(peers []uint32) {
+	c.gate.peers = peers
 	c.startRound(0)
 }
 

@@ -67,10 +67,10 @@ func readDigest(r consensus.Reader) (index, digest uint64) {
 }
 
 // newCluster starts memberCount founders and spareCount nodes with empty disks.
-func newCluster(seed uint64, memberCount, spareCount int, disableGate bool) *cluster {
+func newCluster(seed uint64, memberCount, spareCount int) *cluster {
 	c := &cluster{
 		random:  rand.New(rand.NewPCG(seed, 0)),
-		config:  core.Config{RetainedLogBytes: 2048, DisableGate: disableGate},
+		config:  core.Config{RetainedLogBytes: 2048},
 		nodes:   make([]*Node, memberCount+spareCount),
 		digests: map[uint64]uint64{},
 	}

@@ -25,7 +25,7 @@ type faultSchedule struct {
 
 func runSchedule(seed uint64, memberCount, spareCount int) *cluster {
 	s := faultSchedule{
-		cluster:    newCluster(seed, memberCount, spareCount, false),
+		cluster:    newCluster(seed, memberCount, spareCount),
 		rolledBack: map[int]bool{}, maxRolledBack: (memberCount - 1) / 2, changesMembers: spareCount > 0,
 	}
 	for _, disk := range s.disks {

@@ -11,9 +11,9 @@ import (
 )
 
 // startCluster returns a live cluster, and its nodes with the leader first.
-func startCluster(t *testing.T, seed uint64, size int, disableGate bool) (*cluster, []int) {
+func startCluster(t *testing.T, seed uint64, size int) (*cluster, []int) {
 	t.Helper()
-	c := newCluster(seed, size, 0, disableGate)
+	c := newCluster(seed, size, 0)
 	c.requireLiveness(t)
 	order := make([]int, size)
 	for i := range order {
@@ -47,19 +47,13 @@ func (c *cluster) exerciseNodes(nodes ...int) {
 	}
 }
 
-// compareWithPlainLibrary requires that scenario loses a committed entry without
-// the gate, and none with it.
-func compareWithPlainLibrary(t *testing.T, size int, scenario func(c *cluster, order []int)) {
+// runScenario requires that scenario loses no entry, and that the cluster recovers.
+func runScenario(t *testing.T, size int, scenario func(c *cluster, order []int)) {
 	t.Helper()
-	plain, order := startCluster(t, 1, size, true)
-	if scenario(plain, order); plain.violation == nil {
-		t.Error("the plain library lost no entry")
-	}
-	t.Logf("without the gate: %v", plain.violation)
-	gated, order := startCluster(t, 1, size, false)
-	scenario(gated, order)
-	gated.isBlocked = nil
-	gated.requireLiveness(t)
+	c, order := startCluster(t, 1, size)
+	scenario(c, order)
+	c.isBlocked = nil
+	c.requireLiveness(t)
 }
 
 func TestRollbackOfBareMajorityMember(t *testing.T) {
@@ -67,7 +61,7 @@ func TestRollbackOfBareMajorityMember(t *testing.T) {
 		for rollbackCount := 1; rollbackCount <= size/2; rollbackCount++ {
 			for _, isEmpty := range []bool{false, true} {
 				t.Run(fmt.Sprintf("nodes=%d,rollbacks=%d,empty=%t", size, rollbackCount, isEmpty), func(t *testing.T) {
-					compareWithPlainLibrary(t, size, func(c *cluster, order []int) {
+					runScenario(t, size, func(c *cluster, order []int) {
 						rollBackAfterCommit(c, order, rollbackCount, isEmpty)
 					})
 				})
@@ -100,7 +94,7 @@ func rollBackAfterCommit(c *cluster, order []int, rollbackCount int, isEmpty boo
 // A leader holds an acknowledgment whose sender has lost its disk and polled the
 // other three nodes. Only the fence stops the leader from completing its quorum.
 func TestAcknowledgmentOutlivesItsDisk(t *testing.T) {
-	compareWithPlainLibrary(t, 5, func(c *cluster, order []int) {
+	runScenario(t, 5, func(c *cluster, order []int) {
 		leader, restarted, third := order[0], order[1], order[2]
 		oldDisk := c.disks[restarted].Clone()
 		c.isolateNodes(leader, restarted)
@@ -120,7 +114,7 @@ func TestAcknowledgmentOutlivesItsDisk(t *testing.T) {
 
 // The floor is an uncommitted entry, whose only copy is then lost.
 func TestUnreachableFloorIsLowered(t *testing.T) {
-	c, order := startCluster(t, 1, 3, false)
+	c, order := startCluster(t, 1, 3)
 	c.isBlocked = func(m core.Message) bool { return m.Raft != nil }
 	c.proposeCommand(c.nodes[order[0]])
 	c.runTicks(1)
@@ -137,14 +131,14 @@ func TestUnreachableFloorIsLowered(t *testing.T) {
 }
 
 func TestFiveNodesSurviveRestartWhileOneIsDown(t *testing.T) {
-	c, order := startCluster(t, 1, 5, false)
+	c, order := startCluster(t, 1, 5)
 	c.killNode(order[1])
 	c.restartNode(order[0], NewDisk())
 	c.requireLiveness(t)
 }
 
 func TestFalseDisconnectCausesNoElection(t *testing.T) {
-	c, order := startCluster(t, 1, 3, false)
+	c, order := startCluster(t, 1, 3)
 	term := c.nodes[order[0]].GetStatus().Term
 	c.isBlocked = func(m core.Message) bool { return int(m.From) == order[0] && int(m.To) == order[1] }
 	c.nodes[order[1]].ReportDisconnect(uint32(order[0]))
@@ -157,7 +151,7 @@ func TestFalseDisconnectCausesNoElection(t *testing.T) {
 }
 
 func TestLeaderWithStalledDiskResigns(t *testing.T) {
-	c, order := startCluster(t, 1, 3, false)
+	c, order := startCluster(t, 1, 3)
 	c.stalled = c.nodes[order[0]]
 	c.exerciseNodes(order...)
 	if status := c.stalled.GetStatus(); status.IsLeader || status.CaughtUp || c.findLeader() < 0 {
@@ -168,7 +162,7 @@ func TestLeaderWithStalledDiskResigns(t *testing.T) {
 }
 
 func TestReconnectedNodeIsNotCaughtUpWithoutEntries(t *testing.T) {
-	c, order := startCluster(t, 1, 3, false)
+	c, order := startCluster(t, 1, 3)
 	c.isolateNodes(order[1])
 	c.exerciseNodes(order[0])
 	c.isBlocked = func(m core.Message) bool { return m.NeedsSnapshot() || m.Raft.GetType() == raftpb.MsgApp }
@@ -181,7 +175,7 @@ func TestReconnectedNodeIsNotCaughtUpWithoutEntries(t *testing.T) {
 }
 
 func TestLargeEntryIsNotRepeatedAsProbe(t *testing.T) {
-	c, order := startCluster(t, 1, 3, false)
+	c, order := startCluster(t, 1, 3)
 	copyCount := 0
 	c.isBlocked = func(m core.Message) bool {
 		isAppend := int(m.To) == order[1] && m.Raft.GetType() == raftpb.MsgApp
@@ -215,7 +209,7 @@ func TestUnavailabilityIsShort(t *testing.T) {
 		for _, size := range []int{3, 5} {
 			var durations []int
 			for seed := range uint64(100) {
-				c, order := startCluster(t, seed, size, false)
+				c, order := startCluster(t, seed, size)
 				fault.inject(c, order)
 				previous := c.acknowledgedIndex
 				durations = append(durations, c.runUntil(200, func() bool {
@@ -236,7 +230,7 @@ func TestUnavailabilityIsShort(t *testing.T) {
 // vote. It must not help to elect a second leader in the same term.
 func TestVoteOutlivesItsDisk(t *testing.T) {
 	for _, failedElectionTicks := range []int{0, 150} {
-		c, order := startCluster(t, 1, 5, false)
+		c, order := startCluster(t, 1, 5)
 		first, voter, third, others := order[0], order[1], order[2], order[3:]
 		isPreVote := func(m core.Message) bool {
 			return m.Raft.GetType() == raftpb.MsgPreVote && int(m.From) == first || m.Raft.GetType() == raftpb.MsgPreVoteResp
