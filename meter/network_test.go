@@ -66,6 +66,8 @@ type device struct {
 	events  []meter.Event
 	// handleError, if set, receives the errors that would otherwise fail the test.
 	handleError func(error)
+	// observeReceipt, if set, sees every datagram just before the meter does.
+	observeReceipt func(wire.Header)
 }
 
 func requireValue[T any](value T, err error) T {
@@ -217,6 +219,9 @@ func (d *device) callMeter(input func(meter.Time, *meter.Output) error) error {
 }
 
 func (d *device) receiveDatagram(datagram []byte) {
+	if header, _, err := wire.Split(datagram); err == nil && d.observeReceipt != nil {
+		d.observeReceipt(header)
+	}
 	d.checkError(d.callMeter(func(now meter.Time, out *meter.Output) error { return d.Receive(now, datagram, out) }))
 }
 

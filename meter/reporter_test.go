@@ -111,6 +111,12 @@ func TestBacklogDrainsNewestFirstOutsideCollectionTime(t *testing.T) {
 	n.runUntil(current, -time.Minute)
 	d.isDark = false
 	attempts := g.logReports()
+	var unconfirmedAttempts []attempt
+	d.observeReceipt = func(header wire.Header) {
+		if header.Type == wire.TypeSyncReply || header.Type == wire.TypeAck {
+			unconfirmedAttempts, d.observeReceipt = *attempts, nil
+		}
+	}
 	n.runInterval(current)
 	if d.PendingCount() == 0 || !slices.Contains(d.listEvents(meter.EventAcked), current) {
 		t.Fatalf("at the cutoff %d readings are pending, expected some, but not the current one", d.PendingCount())
@@ -122,16 +128,21 @@ func TestBacklogDrainsNewestFirstOutsideCollectionTime(t *testing.T) {
 		}
 	}
 	acked := slices.DeleteFunc(d.listEvents(meter.EventAcked), func(interval uint32) bool { return interval == current })
-	// Only the two oldest readings were encrypted while dark. The others wait
-	// for a sync, so the retry of those two may come first.
+	// Only the two oldest readings were encrypted while dark. They may precede
+	// the others only if they were sent before a reply confirmed the roster.
 	var expected []uint32
-	for interval := uint32(current - 1); interval >= firstInterval; interval-- {
-		expected = append(expected, interval)
+	for _, interval := range []uint32{firstInterval + 1, firstInterval} {
+		if slices.ContainsFunc(unconfirmedAttempts, func(a attempt) bool { return a.interval == interval }) {
+			expected = append(expected, interval)
+		}
 	}
-	if !slices.ContainsFunc([]int{94, 95, 96}, func(end int) bool {
-		return slices.Equal(acked, slices.Concat(expected[94:end], expected[:94], expected[end:]))
-	}) {
-		t.Errorf("the acked backlog is %v, expected 96 intervals, the newest encrypted one first", acked)
+	for interval := uint32(current - 1); interval >= firstInterval; interval-- {
+		if !slices.Contains(expected, interval) {
+			expected = append(expected, interval)
+		}
+	}
+	if !slices.Equal(acked, expected) {
+		t.Errorf("the acked backlog is %v, expected %v", acked, expected)
 	}
 }
 
