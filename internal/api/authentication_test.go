@@ -55,3 +55,14 @@ func TestStaleNodeAppliesTokenChangesFirst(t *testing.T) {
 	state.HasNoQuorum = true
 	checkResponse(t, apitest.StartCluster(t, 1, state), "new", "/v1/totals", http.StatusServiceUnavailable, "no quorum")
 }
+
+func TestStaleNodeGivesNoIncludedListsToARevokedToken(t *testing.T) {
+	// The node holds outcomes after this cursor, so it could answer without a barrier.
+	state := newSampleState()
+	state.CatchUp = func(s *apitest.State) { s.Tokens = nil }
+	cluster := apitest.StartCluster(t, 1, state)
+	target := "/v1/feed?included=true&cursor=" + api.FormatFeedCursor(cluster.Stores[0].GetFeedHead().History, 0)
+	checkResponse(t, cluster, apitest.Token, target, http.StatusUnauthorized, "revoked")
+	state.HasNoQuorum = true
+	checkResponse(t, apitest.StartCluster(t, 1, state), apitest.Token, target, http.StatusServiceUnavailable, "no quorum")
+}

@@ -10,3 +10,8 @@ func ListParametersByPath() map[string][]string {
 	}
 	return parameters
 }
+
+// FormatFeedCursor returns the cursor after the outcome with number sequence.
+func FormatFeedCursor(history, sequence uint64) string {
+	return formatCursor(feedCursorPrefix, feedCursor{history, sequence})
+}

@@ -2,7 +2,8 @@ package api
 
 // The feed is the ledger's outcomes in commit order. Every node holds a prefix of
 // the same sequence, so a cursor is valid on all of them, and outcomes that a node
-// has need no barrier. Only the claim that there is nothing more needs one.
+// has need no barrier. Only the claim that there is nothing more needs one, and
+// so does a request for included lists, which a revoked token must never get.
 
 import (
 	"cmp"

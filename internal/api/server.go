@@ -165,7 +165,7 @@ func (s *server) runCall(c *call, e endpoint) (err error) {
 		return err
 	}
 	defer c.lease.close()
-	if e.path != feedPath {
+	if e.path != feedPath || c.withIncluded {
 		if err := s.passBarrier(c.ctx); err != nil {
 			return err
 		}
