@@ -63,7 +63,7 @@ For ElGamal the gain is near the noise. For Paillier it is a trade: a lower medi
 higher maximum, because 6 workers replace 8. We kept the pool, because a view change needs no
 worker, and so no longer waits behind a burst.
 
-Three more bounds keep an overload from feeding itself. A fog node has at most 8 requests in
+Three more bounds keep an overload from feeding itself. A fog node has at most 16 requests in
 progress on a center node. A request decrypts each interval once, because a failed decryption
 searches the whole range. And a finished decryption is committed even if its caller has timed
 out, so the retry finds the interval settled.

@@ -192,6 +192,33 @@ func TestOverloadIsBoundedAndStillPublishes(t *testing.T) {
 	}
 }
 
+func TestBusyNodeAdmitsEveryRequestOfACorrectFogNode(t *testing.T) {
+	// Four exchanges, one for configs, and a poll for each of them.
+	const requestCount = 10
+	c := newPublishingCluster(t)
+	c.setClock(101, 0)
+	freeze, publish := c.BuildInterval(0, 0, 101, schemetest.NewSlotRange(0, 10))
+	centertest.RequireOK(c.RunOperation(0, 0, freeze))
+	for range cap(c.workers) {
+		c.workers <- struct{}{}
+		defer func() { <-c.workers }()
+	}
+	fog, errs := rpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog})), make(chan error, requestCount)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(time.Second, cancel).Stop()
+	for range requestCount {
+		go func() {
+			_, err := fog.Exchange(ctx, c.NewRequest(0, 0, publish))
+			errs <- err
+		}()
+	}
+	for range requestCount {
+		if err := <-errs; status.Code(err) != codes.Canceled {
+			t.Errorf("a request returned %v, expected it to wait until it was cancelled", err)
+		}
+	}
+}
+
 func TestOperatorReadsWhatItApplied(t *testing.T) {
 	c := newPublishingCluster(t)
 	c.waitForStatus(1, (*rpc.GetStatusResponse).GetReady)

@@ -16,8 +16,9 @@ import (
 
 const (
 	// maxExchangesPerFogNode bounds the memory and the share of the workers that a
-	// faulty fog node can take. A correct one has at most 4 requests in progress.
-	maxExchangesPerFogNode = 8
+	// faulty fog node can take. A correct one has at most 5 requests in progress,
+	// and one poll for each. A refused poll would make it copy a request to another node.
+	maxExchangesPerFogNode = 16
 	proposalTimeout        = 10 * time.Second
 )
 
