@@ -196,6 +196,18 @@ func TestViolations(t *testing.T) {
 	}
 }
 
+func TestUnexpectedExitIsAViolation(t *testing.T) {
+	const exit = "fog-1: exit status 2"
+	directories := []string{newFixture("n0", 5).writeRecord(t, false), newFixture("n1", 5).writeRecord(t, false)}
+	if err := record.WriteJSON(directories[1], record.UsageFile, record.Usage{UnexpectedExits: []string{exit}}); err != nil {
+		t.Fatal(err)
+	}
+	expected := []record.Violation{{Kind: NodeExited, Detail: exit}}
+	if summary := checkRecords(t, nil, directories...).Summary; summary.Violations != 1 || !cmp.Equal(summary.FirstViolations, expected) {
+		t.Errorf("violations are %+v, expected %+v", summary.FirstViolations, expected)
+	}
+}
+
 func TestAddedLatencyRunsFromTheReadyTime(t *testing.T) {
 	for _, test := range []struct {
 		name            string

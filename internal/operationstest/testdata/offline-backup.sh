@@ -1,0 +1,50 @@
+# shellcheck shell=bash
+
+fogsum authority init authority
+fogsum-trial keygen m-{1..10} >keys.csv
+printf '%s\n' meter,neighborhood,feeder,substation m-{1..10},elm,f,s0 >meters.csv
+printf '%s\n' substation,ip_address s0,127.0.74.20 s1,127.0.74.21 s2,127.0.74.22 >substations.csv
+fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv --authority-key authority/public-key.txt \
+  --center-count 1 --centers=127.0.74.10 --interval 4s --cutoff 1500ms --deadline 3500ms --from 20s
+export FOGSUM_CONFIG=deployment/operator-0/config.yaml
+center_config=deployment/center-0/config.yaml
+start_time=$(date -u +%FT%TZ)
+fogsum center bootstrap --config $center_config
+fogsum-trial start center-0 fog-{0..2}
+fogsum authority sign authority deployment/initial.proposal --output initial.signed --yes
+fogsum roster apply initial.signed
+fogsum neighborhood routes routes
+fogsum-trial meters routes/elm.route m-{1..10}
+FOGSUM_TOKEN=$(fogsum token create test --scopes totals,meters)
+export FOGSUM_TOKEN
+
+# export_published FILE waits for a published total, and writes all of them to FILE.
+export_published() {
+  for _ in {1..120}; do
+    if fogsum totals --from "$start_time" --included --format jsonl | grep '"published"' >"$1"; then return; fi
+    sleep 0.5
+  done
+  echo 'no total is published after 60 s'
+  exit 1
+}
+export_published before.jsonl
+
+echo '# The disk of a running node is refused, and no file is left.'
+if fogsum center backup-offline center.backup --config $center_config; then exit 1; fi
+[[ ! -e center.backup ]]
+
+echo '# The restored center accepts the token, and serves the same signed totals.'
+fogsum-trial stop
+fogsum center backup-offline center.backup --config $center_config
+[[ $(stat -c %a center.backup) == 600 ]]
+rm -r deployment/center-0/data
+
+echo '# An empty data directory does not replace the backup.'
+mkdir deployment/center-0/data
+if fogsum center backup-offline center.backup --config $center_config; then exit 1; fi
+
+fogsum center restore center.backup --config $center_config
+fogsum-trial start center-0
+export_published after.jsonl
+head -n "$(wc -l <before.jsonl)" after.jsonl | cmp - before.jsonl
+fogsum-trial stop
