@@ -37,6 +37,8 @@ type collection struct {
 	sinceBacklog time.Duration
 	// backlogWindow is the part of sinceBacklog in which meters were free to send backlog.
 	backlogWindow time.Duration
+	// sinceNewBacklog is like backlogWindow, but a report that may be a replay does not reset it.
+	sinceNewBacklog time.Duration
 	// dueAt is the time since which the leader has owed the outcome, or never.
 	dueAt time.Duration
 
@@ -110,13 +112,17 @@ func (g *group) updateCollections(elapsed time.Duration) {
 			// service between outages must not add up to a window.
 			c.sinceBacklog, c.sinceOutage = 0, 0
 		}
+		// Followers see no replays and keep taking over, so a short outage must not reset this.
+		if g.outageDuration > n.timing.Deadline {
+			c.sinceNewBacklog = 0
+		}
 		// Service that preceded the close, under a clock that was ahead, does not count.
 		c.served, c.sinceBacklog = min(c.served, age), min(c.sinceBacklog, age)
 		reportCount, frozen := g.getReports(c).Count(), g.isFrozen(c.interval)
 		if g.leader == nil && reportCount > c.reportCount {
 			// A follower sees the backlog advance only through replication.
 			c.sinceReport = 0
-			g.recordBacklogProgress(c.interval)
+			g.recordBacklogProgress(c.interval, true)
 		}
 		c.reportCount = reportCount
 		if !frozen && reportCount < c.requiredCount {
@@ -178,17 +184,23 @@ func (c *collection) addService(n *Node, elapsed time.Duration) {
 	if phase > min(n.timing.Cutoff+2*radioTimeout, n.timing.Interval/2) && phase < n.timing.Interval-radioTimeout {
 		c.sinceReport += elapsed
 		c.backlogWindow += elapsed
+		c.sinceNewBacklog += elapsed
 	}
 }
 
 // recordBacklogProgress notes that a meter has sent its report for interval, and
-// so may be about to send older ones.
-func (g *group) recordBacklogProgress(interval uint32) {
+// so may be about to send older ones. Unless isNew, the report may be a replay.
+// Such reports count only for as long as a full backlog takes at the longest backoff.
+func (g *group) recordBacklogProgress(interval uint32, isNew bool) {
 	if g.node.getAge(interval) <= g.node.timing.Deadline {
 		return
 	}
 	for _, c := range g.collections {
-		if c.interval <= interval {
+		switch {
+		case c.interval > interval:
+		case isNew:
+			c.sinceBacklog, c.sinceNewBacklog = 0, 0
+		case c.sinceNewBacklog < deployment.RetainedIntervals*g.node.timing.MaxBackoff():
 			c.sinceBacklog = 0
 		}
 	}

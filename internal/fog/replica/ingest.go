@@ -55,7 +55,7 @@ func (l *leader) handleUplink(from path, header wire.Header, body []byte) Dispos
 func (l *leader) handleReport(e *epoch, ack pendingAck, payload []byte) Disposition {
 	n := l.node
 	key := store.TableKey{Kind: store.KindReport, Epoch: ack.meter.epoch, Interval: ack.interval}
-	l.recordBacklogProgress(ack.interval)
+	l.recordBacklogProgress(ack.interval, false)
 	switch {
 	case ack.interval > n.openInterval+1:
 		return OutOfRange
@@ -80,6 +80,7 @@ func (l *leader) handleReport(e *epoch, ack pendingAck, payload []byte) Disposit
 	disposition := l.acceptRecord(key, ack, payload)
 	if c := l.findCollection(ack.interval); c != nil && disposition == Accepted {
 		c.sinceReport = 0
+		l.recordBacklogProgress(ack.interval, true)
 		if count := l.records.Table(key).Count(); count == c.enrolledCount || count == c.requiredCount {
 			l.markDirty()
 		}
