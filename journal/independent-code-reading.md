@@ -78,5 +78,32 @@ code, the other repeated runs of six lines are mostly imports and boilerplate.
 - A flipped bit in the last frame still passes for an interrupted write if the frame's part of its last sector is all zeros, or if
   the bit is in a header that starts 1 to 3 bytes before a sector's end. That equals a rollback of one disk, which views tolerate.
   Nonzero first and last bytes would end it. Both changes need a new log format.
-- Replaying a meter's overdue report resets the backlog wait (`recordBacklogProgress`), so it can postpone a rightful withholding.
-  A meter's own retry is the same datagram.
+
+## Second reading
+
+Another model, which also wrote none of the code, checked three changed fault tests. It then read the changes since 66c38ca to
+`fog`, `udp` and the ledger's registration, most of `meter` (not `schedule.go` or `storage.go`), and the request path and the
+CSV, table and ESPI writers of `api`. The dashboard's scripts were only searched for calls that parse HTML.
+
+| Change | As strict? |
+| --- | --- |
+| `HasScriptedOutage` (dad6aeb, 1d627b7, 5734e8d) | Yes. The four tests that set it each stop a fog majority, every meter link or the whole center, where no deadline is promised, and the original check never covered them. The deadline still applies after the outage. The restored check also covers lossy radios, which the original did not. |
+| `TestBacklogDrainsNewestFirstOutsideCollectionTime` (5734e8d) | **No.** The reason was right, but it accepted the two oldest reports first even if the meter could already encrypt newer ones. It now expects one order, derived from what the meter had sent when its first reply arrived. |
+| `churn.yaml` swaps 2 of 80 meters, not 3 | Yes, going by the journal: the first version was never committed. Two swaps are four changes, exactly the 5% cap. |
+
+Each test below failed before its fix.
+
+| Defect | Effect | Test |
+| --- | --- | --- |
+| The feed served stored outcomes without a read barrier, also with `included=true`. | A lagging or cut-off node gave every meter list that it held to a revoked token. | `TestStaleNodeGivesNoIncludedListsToARevokedToken` |
+| Any overdue report reset the backlog wait. | One datagram, replayed every 50 ms, kept a total pending for the whole run of 230 intervals. | `TestReplayedReportPostponesWithholdingOnlyForABoundedTime` |
+| A center node admitted 8 requests per fog node, which can now have 5 and a poll for each. | A refused poll counts as a failure, so a busy node's work could be copied to another. | `TestBusyNodeAdmitsEveryRequestOfACorrectFogNode` |
+
+Ignoring every report that is not new would be wrong: a report for a frozen interval is never stored, and a meter must get through
+those to reach an older one. So they count for as long as 672 reports take at the longest backoff. Two guesses were wrong on the way.
+With a 2 ms backhaul the replay failed after 72 s without any fix, because a follower, which sees no replays, took over and withheld
+between two of them. With 60 ms it succeeded. The first bound was then never reached, because it restarted after every outage, and
+those takeovers counted as outages. It now restarts only after one longer than the deadline, and the total is withheld after 216 intervals.
+
+Left: followers keep taking over while such a replay lasts, and a cut-off center node still serves its feed of totals, without
+meter lists, to a token that was revoked meanwhile.
