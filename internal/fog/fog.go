@@ -122,7 +122,9 @@ func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
 	start := time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	// The socket is read when readable is closed or, if that is nil, at receiveAt.
 	var readable <-chan struct{}
+	var receiveAt time.Duration
 	for {
 		var event func(*replica.Node)
 		select {
@@ -132,14 +134,18 @@ func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
 		case <-readable:
 		case <-timer.C:
 		}
-		node.SetTime(s.host.Now(), time.Since(start))
+		now := time.Since(start)
+		node.SetTime(s.host.Now(), now)
 		if event != nil {
 			event(node)
 		}
 		for range len(s.events) {
 			(<-s.events)(node)
 		}
-		receivedCount, maxDelay := s.socket.deliverDatagrams(node)
+		receivedCount, maxDelay := 0, receiveAt-now
+		if readable != nil || now >= receiveAt {
+			receivedCount, maxDelay = s.socket.deliverDatagrams(node)
+		}
 		output := node.Step()
 		s.dispatch(ctx, &output)
 
@@ -152,6 +158,7 @@ func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
 		default:
 			readable = s.socket.Watch()
 		}
+		receiveAt = now + delay
 		timer.Reset(delay)
 	}
 }

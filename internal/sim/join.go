@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -110,7 +111,7 @@ func (r *run) startCenters(ctx context.Context, bootstrap bool) (err error) {
 	nodes := slices.DeleteFunc(listNodes(r.Scenario), func(node scenario.Node) bool { return r.Hosts.getNodeHost(node) != r.Hosts.Self })
 	configs := make([]launcher.NodeConfig, len(nodes))
 	for index, node := range nodes {
-		if configs[index], err = r.buildNodeConfig(node); err != nil {
+		if configs[index], err = r.buildNodeConfig(node, len(nodes)); err != nil {
 			return err
 		}
 		configs[index].Parameters.Bootstrap = bootstrap
@@ -131,7 +132,7 @@ func (r *run) startCenters(ctx context.Context, bootstrap bool) (err error) {
 	return r.launcher.StartTier(scenario.TierCenter)
 }
 
-func (r *run) buildNodeConfig(node scenario.Node) (launcher.NodeConfig, error) {
+func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.NodeConfig, error) {
 	c := launcher.NodeConfig{
 		Node:       node,
 		Parameters: simnode.Parameters{Tier: node.Tier, ListenHost: r.Hosts.Listen},
@@ -147,6 +148,11 @@ func (r *run) buildNodeConfig(node scenario.Node) (launcher.NodeConfig, error) {
 		c.Parameters.ConfigPath = r.cluster.FogConfigPath(uint32(node.Index))
 		err = config.ReadYAML(c.Parameters.ConfigPath, &fogFile)
 		c.MaxProcs = r.FogMaxProcs
+		// The scheduler shares cores by thread, so this many processes would leave
+		// the one that runs every meter too little to send on time.
+		if localNodeCount > 8*runtime.GOMAXPROCS(0) {
+			c.Niceness = 10
+		}
 	}
 	c.DataDirectory = filepath.Join(filepath.Dir(c.Parameters.ConfigPath), cmp.Or(centerFile.DataDirectory, fogFile.DataDirectory))
 	return c, err

@@ -2,8 +2,13 @@
 
 package launcher
 
-import "syscall"
+import (
+	"os/exec"
+	"syscall"
+)
 
 // newProcessAttributes puts a node in its own process group, so that Ctrl-C
 // reaches only the simulator.
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func startWithTimerSlack(command *exec.Cmd) error { return command.Start() }

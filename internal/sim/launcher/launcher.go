@@ -32,6 +32,8 @@ type NodeConfig struct {
 	DataDirectory string
 	// MaxProcs, unless 0, is the node's GOMAXPROCS.
 	MaxProcs int
+	// Niceness, unless 0, is the node's scheduling niceness.
+	Niceness int
 }
 
 // Launcher owns the node processes of one host.

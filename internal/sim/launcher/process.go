@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/internal/sim/simnode"
 )
 
@@ -73,8 +74,16 @@ func (p *Process) startChild() error {
 	if err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
+	start := (*exec.Cmd).Start
+	if p.Node.Tier == scenario.TierFog {
+		start = startWithTimerSlack
+	}
+	if err := start(command); err != nil {
 		return fmt.Errorf("start %s: %w", p.Node, err)
+	}
+	if p.Niceness != 0 {
+		// The group covers every thread. Without the change, only latency suffers.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, p.Niceness)
 	}
 	parameters := p.Parameters
 	parameters.ProfilePrefix = filepath.Join(p.config.LogDirectory, fmt.Sprintf("%s.%d", p.Node, p.startCount))
