@@ -23,6 +23,10 @@ real seeds. Signing the fleet takes only 1.6 s longer than reviewing it, and no 
 - **Redrawing.** An operator can discard a signed roster and ask again. Signing the last proposal twice
   returns the same bytes. Another proposal on the old base gets a new epoch and a warning. Each draw
   needs a person, which is no way to try 2.3e8 seeds.
+- **One proposal, two digests.** The test of that rule failed in 14 of 40 runs. The authority recognized a
+  proposal by its file's checksum, and the encoder wrote the map `held_versions` in random order, so writing
+  the same proposal again redrew the committee (with the warning). Files are now encoded deterministically,
+  and the authority hashes its own encoding of what it parsed.
 - **Signed too late.** A roster must be applied three intervals ahead, so files will expire. Signing the
   same version again would give meters two rosters with one number. Versions and epochs therefore skip.
 - **Out of order.** With skipping allowed, the center would accept version 3 (planned on 1) over version

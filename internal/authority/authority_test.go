@@ -2,6 +2,9 @@ package authority_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -79,6 +82,44 @@ func TestSigningAgainDoesNotRedrawTheCommittee(t *testing.T) {
 	f.requireSuccess(err)
 	if !bytes.Equal(first.Rosters[0].Roster, second.Rosters[0].Roster) {
 		t.Error("one proposal gave two different rosters")
+	}
+}
+
+func TestProposalHasOneDigest(t *testing.T) {
+	proposal := &rpc.RosterProposal{HeldVersions: map[uint32]uint32{}}
+	for number := range uint32(100) {
+		proposal.HeldVersions[number] = 1
+	}
+	digests := map[enrollment.Digest]bool{}
+	for range 5 {
+		digest, err := enrollment.WriteFile(filepath.Join(t.TempDir(), "proposal"), proposal)
+		if err != nil {
+			t.Fatal(err)
+		}
+		digests[digest] = true
+	}
+	if len(digests) != 1 {
+		t.Errorf("one proposal has %d digests", len(digests))
+	}
+}
+
+func TestAnotherEncodingDoesNotRedrawTheCommittee(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.proposeChanges(repeatRow(20, "add,extra-%d,large")...)
+	first, _, err := f.signProposal(proposal)
+	f.requireSuccess(err)
+	// Concatenated messages are merged, so this moves the last field to the front.
+	prefix, err := (&rpc.RosterProposal{HeldVersions: proposal.HeldVersions}).MarshalVT()
+	f.requireSuccess(err)
+	proposal.HeldVersions = nil
+	suffix, err := proposal.MarshalVT()
+	f.requireSuccess(err)
+	path, checksum := filepath.Join(t.TempDir(), "proposal"), sha256.Sum256(slices.Concat(prefix, suffix))
+	f.requireSuccess(os.WriteFile(path, slices.Concat([]byte("fogsum roster proposal v1\n"), prefix, suffix, checksum[:]), 0o600))
+	second, _, err := f.signFile(path)
+	f.requireSuccess(err)
+	if !bytes.Equal(first.Rosters[0].Roster, second.Rosters[0].Roster) {
+		t.Error("two encodings of one proposal gave two different rosters")
 	}
 }
 

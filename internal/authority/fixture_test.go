@@ -98,6 +98,10 @@ func (f *fixture) signProposal(proposal *rpc.RosterProposal) (signed *rpc.Signed
 	path := filepath.Join(f.TempDir(), "proposal")
 	_, err = enrollment.WriteFile(path, proposal)
 	f.requireSuccess(err)
+	return f.signFile(path)
+}
+
+func (f *fixture) signFile(path string) (signed *rpc.SignedRosters, diff string, err error) {
 	signer, err := authority.Open(f.authorityPath)
 	f.requireSuccess(err)
 	defer signer.Close()

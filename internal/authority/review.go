@@ -31,7 +31,11 @@ type Review struct {
 // Review reads and checks the proposal in the file at path. It changes nothing.
 func (a *Authority) Review(path string) (review *Review, err error) {
 	review = &Review{proposal: &rpc.RosterProposal{}, isFirst: len(a.archive.Deployment) == 0}
-	if review.digest, err = enrollment.ReadFile(path, review.proposal); err != nil {
+	if _, err = enrollment.ReadFile(path, review.proposal); err != nil {
+		return nil, err
+	}
+	// The file's checksum would let another encoding of one proposal redraw its committees.
+	if _, review.digest, err = enrollment.Encode(review.proposal); err != nil {
 		return nil, err
 	}
 	if review.deployment, err = a.checkDeployment(review.proposal.Deployment); err != nil {

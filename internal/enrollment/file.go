@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/provision"
 	"fogsum.example/fogsum/internal/rpc"
 )
@@ -22,7 +24,7 @@ type Digest [sha256.Size]byte
 // and version, the encoded message, and the Digest.
 type Content interface {
 	*rpc.RosterProposal | *rpc.SignedRosters | *rpc.AuthorityArchive
-	MarshalVT() ([]byte, error)
+	proto.Message
 	UnmarshalVT([]byte) error
 }
 
@@ -36,13 +38,19 @@ func getFirstLine(content any) []byte {
 	return []byte("fogsum authority archive v1\n")
 }
 
+// Encode returns the canonical encoding of content, and its digest. Equal contents
+// have equal digests, which MarshalVT does not give: it emits a map in random order.
+func Encode[C Content](content C) ([]byte, Digest, error) {
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(content)
+	return encoded, sha256.Sum256(encoded), err
+}
+
 // WriteFile atomically and durably writes content to path.
 func WriteFile[C Content](path string, content C) (Digest, error) {
-	encoded, err := content.MarshalVT()
+	encoded, digest, err := Encode(content)
 	if err != nil {
 		return Digest{}, err
 	}
-	digest := sha256.Sum256(encoded)
 	return digest, provision.WriteFile(path, slices.Concat(getFirstLine(content), encoded, digest[:]), 0o644)
 }
 
