@@ -24,6 +24,7 @@ type collection struct {
 	requiredCount int
 	// reportCount is the number of stored reports at the last update.
 	reportCount int
+	arrivals    arrivalHistory
 
 	// served is the time since the close.
 	served time.Duration
@@ -124,6 +125,7 @@ func (g *group) updateCollections(elapsed time.Duration) {
 			c.sinceReport = 0
 			g.recordBacklogProgress(c.interval, true)
 		}
+		c.arrivals.recordReports(n.timing, n.getAge(c.interval), reportCount-c.reportCount)
 		c.reportCount = reportCount
 		if !frozen && reportCount < c.requiredCount {
 			n.activity.belowFloor = true
@@ -236,6 +238,8 @@ func (g *group) isAbandoned(c *collection) bool {
 		return false
 	case c.requiredCount > c.enrolledCount:
 		return true
+	case c.isDelayedByCongestion(n):
+		return false
 	case n.getAge(c.interval) > n.timing.Deadline:
 		return g.isInService() && c.sinceBacklog >= window && c.backlogWindow >= g.getRetryCycle()
 	}

@@ -50,10 +50,16 @@ type harness struct {
 	acks         []wire.Status
 	messages     map[uint32][]*rpc.GroupMessage
 	freezes      []*rpc.Freeze
+	withholds    []*rpc.Withhold
+	probeReplies [][]byte
 	writePending bool
 }
 
 func newHarness(tb testing.TB, leader uint32) *harness {
+	return newSizedHarness(tb, leader, meterCount)
+}
+
+func newSizedHarness(tb testing.TB, leader uint32, meterCount int) *harness {
 	random := rand.NewChaCha8([32]byte{})
 	signingKey, fogKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), schemetest.Must(keys.Generate(random))
 	d := &deployment.Deployment{ID: make([]byte, deployment.IDSize), Timing: deployment.DefaultTiming(), CenterSigningKey: deployment.Hex(signingKey[ed25519.SeedSize:])}
@@ -86,8 +92,10 @@ func newHarness(tb testing.TB, leader uint32) *harness {
 }
 
 // newLeaderHarness returns the leader of an active view, with every meter's offsets stored.
-func newLeaderHarness(tb testing.TB) *harness {
-	h := newHarness(tb, 0)
+func newLeaderHarness(tb testing.TB) *harness { return newSizedLeaderHarness(tb, meterCount) }
+
+func newSizedLeaderHarness(tb testing.TB, meterCount int) *harness {
+	h := newSizedHarness(tb, 0, meterCount)
 	for _, peer := range []uint32{1, 2} {
 		sync := h.takeMessage(peer).GetSync()
 		h.deliverMessage(peer, &rpc.GroupMessage{Kind: &rpc.GroupMessage_SyncReply{SyncReply: &rpc.SyncReply{View: 1, Session: sync.Session}}})
@@ -122,6 +130,8 @@ func (h *harness) runSteps() {
 		for _, datagram := range output.Datagrams {
 			if header, body, _ := wire.Split(datagram.Data); header.Type == wire.TypeAck {
 				h.acks = append(h.acks, schemetest.Must(wire.ParseAck(body)).Status)
+			} else if header.Type == wire.TypeProbe {
+				h.probeReplies = append(h.probeReplies, h.buildDatagram(wire.TypeProbeReply, int(header.Slot), body))
 			}
 		}
 		for _, envelope := range output.Envelopes {
@@ -135,7 +145,7 @@ func (h *harness) runSteps() {
 }
 
 // answerExchange plays a center that activates view 1, refuses other views, and
-// leaves freezes and horizon extensions unanswered.
+// leaves freezes, withholdings and horizon extensions unanswered.
 func (h *harness) answerExchange(exchange replica.Exchange) bool {
 	response := &rpc.ExchangeResponse{Incarnation: incarnation, Assignment: &rpc.Assignment{
 		Version: 1, Neighborhoods: []*rpc.AssignedNeighborhood{{Neighborhood: neighborhood, ConfigVersion: 1}}, Peers: []*rpc.FogPeer{{Node: 1}, {Node: 2}},
@@ -152,6 +162,9 @@ func (h *harness) answerExchange(exchange replica.Exchange) bool {
 			h.state.Revision, h.state.LastActiveView, h.state.AckHorizon = 2, h.state.View, interval
 		case *rpc.Operation_Freeze:
 			h.freezes = append(h.freezes, kind.Freeze)
+			return false
+		case *rpc.Operation_Withhold:
+			h.withholds = append(h.withholds, kind.Withhold)
 			return false
 		default:
 			return false
@@ -206,7 +219,7 @@ func (h *harness) replicateEverything() {
 
 func (h *harness) buildDatagram(datagramType wire.Type, slot int, body []byte) []byte {
 	header := wire.Header{Type: datagramType, Neighborhood: neighborhood, Epoch: 1, Slot: uint16(slot)}
-	return wire.AppendTag(append(wire.AppendHeader(nil, header), body...), &h.linkKeys[slot%meterCount])
+	return wire.AppendTag(append(wire.AppendHeader(nil, header), body...), &h.linkKeys[slot%len(h.linkKeys)])
 }
 
 func (h *harness) buildReport(slot int, reportInterval uint32) []byte {
