@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
-	"net"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +24,7 @@ import (
 	"fogsum.example/fogsum/internal/rpc"
 	"fogsum.example/fogsum/internal/scheme"
 	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/transport"
 )
 
@@ -49,12 +50,11 @@ func newCluster(tb testing.TB) *cluster {
 	c := &cluster{tb: tb, ca: pkitest.NewCA(tb), token: api.GenerateToken(), workers: newWorkerPool(countWorkers())}
 	c.FogClient = centertest.FogClient{Fleet: centertest.NewFleet(), Exchange: c.newRotatingExchange(), Incarnations: make(map[uint32]uint64)}
 	c.setClock(centertest.FirstInterval-1, 0)
-	// The listeners stay open until all are chosen, so that the addresses differ.
+	reservation := schemetest.Must(loopback.ReservePorts(3*clusterSize, nil))
+	tb.Cleanup(reservation.Release)
 	var addresses []string
-	for range 3 * clusterSize {
-		listener := schemetest.Must(net.Listen("tcp", "127.0.0.1:0"))
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+	for _, port := range reservation.Ports {
+		addresses = append(addresses, netip.AddrPortFrom(loopback.Address, port).String())
 	}
 	peers := make(map[uint32]string)
 	for node := range uint32(clusterSize) {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/table"
 )
 
@@ -49,9 +49,16 @@ func newTrial(t *testing.T) *trial {
 	if err != nil {
 		t.Fatal(err)
 	}
+	// The reserved block's number selects the subnet. Its ports stay unused.
+	reservation, err := loopback.ReservePorts(1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(reservation.Release)
+	block := reservation.Blocks[0]
 	result := &trial{
 		T: t, directory: t.TempDir(), searchPath: programDirectory + ":" + scriptDirectory + ":" + os.Getenv("PATH"),
-		replacer: strings.NewReplacer("127.0.74.", fmt.Sprintf("127.%d.%d.", 100+rand.N(100), rand.N(256)), "--from 5m", "--from 20s"),
+		replacer: strings.NewReplacer("127.0.74.", fmt.Sprintf("127.%d.%d.", 100+block/256, block%256), "--from 5m", "--from 20s"),
 	}
 	t.Cleanup(result.logNodesOnFailure)
 	return result

@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"fogsum.example/fogsum/internal/sim/launcher"
+	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
@@ -29,7 +29,7 @@ type Hosts struct {
 func (h *Hosts) isZero() bool { return h.Self == "" && len(h.listAll()) == 0 }
 
 func newLoopbackHosts() Hosts {
-	names := []string{launcher.Loopback.String()}
+	names := []string{loopback.Address.String()}
 	return Hosts{Center: names, Fog: names, Meter: names, Self: names[0]}
 }
 

@@ -14,7 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/api"
 	"fogsum.example/fogsum/internal/pki"
 	"fogsum.example/fogsum/internal/provision"
-	"fogsum.example/fogsum/internal/sim/launcher"
+	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
@@ -63,7 +63,7 @@ func computeFingerprint(values ...any) (string, error) {
 }
 
 func (r *run) reserveLoopbackPorts() ([]uint16, error) {
-	reservation, err := launcher.ReservePorts(portsPerCenter*r.Scenario.CenterNodes+portsPerFog*r.Scenario.CountFogProcesses(), r.plan.PortBlocks)
+	reservation, err := loopback.ReservePorts(portsPerCenter*r.Scenario.CenterNodes+portsPerFog*r.Scenario.CountFogProcesses(), r.plan.PortBlocks)
 	if err != nil {
 		return nil, err
 	}

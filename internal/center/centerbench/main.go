@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/scheme/schemetest"
-	"fogsum.example/fogsum/internal/sim/launcher"
+	"fogsum.example/fogsum/internal/sim/loopback"
 )
 
 var (
@@ -45,7 +45,7 @@ func main() {
 }
 
 func runBenchmark(ctx context.Context, directory string) {
-	reservation := schemetest.Must(launcher.ReservePorts(2**nodeCount, nil))
+	reservation := schemetest.Must(loopback.ReservePorts(2**nodeCount, nil))
 	defer reservation.Release()
 	c := newCluster(directory, reservation.Ports)
 	defer c.killNodes()

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 // until ctx is done. A quarter is random bytes of any length. The rest has the
 // header of one of the node's meters, so that rejecting it takes a tag check.
 func (f *Fleet) FloodNode(ctx context.Context, node int, address netip.AddrPort, datagramsPerSecond int) error {
-	socket, err := openSocket(f.ListenAddress)
+	socket, err := loopback.ListenUnreservedUDP(f.ListenAddress)
 	if err != nil {
 		return err
 	}

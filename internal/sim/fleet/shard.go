@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/udp"
 	"fogsum.example/fogsum/internal/wire"
@@ -46,12 +47,8 @@ type shard struct {
 	hasSetupTurn     bool
 }
 
-func openSocket(address netip.Addr) (*udp.Socket, error) {
-	return udp.Listen("udp4", netip.AddrPortFrom(address, 0).String())
-}
-
 func newShard(f *Fleet) (*shard, error) {
-	socket, err := openSocket(f.ListenAddress)
+	socket, err := loopback.ListenUnreservedUDP(f.ListenAddress)
 	random := rand.New(rand.NewPCG(uint64(f.Scenario.Seed), uint64(f.Neighborhoods[0].FirstMeter+len(f.shards))))
 	return &shard{fleet: f, socket: socket, notified: make(chan struct{}, 1), random: random}, err
 }

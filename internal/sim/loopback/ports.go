@@ -1,9 +1,13 @@
-package launcher
-
-// Simulations on one machine divide the ports below the ephemeral range into
+// Package loopback reserves ports for the clusters of simulations and tests.
+//
+// Simulations on one machine divide ports 16384 to 32767 into
 // blocks. A simulation owns a block while it listens on the block's first port,
 // so no other one takes the port of a node that is down, and the kernel releases
 // the block however the simulation ends.
+//
+// The ephemeral range can be configured to overlap the blocks. On Linux a reservation
+// therefore also keeps each TCP port bound, and ListenUnreservedUDP avoids the UDP ports.
+package loopback
 
 import (
 	"errors"
@@ -12,16 +16,19 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+
+	"fogsum.example/fogsum/internal/udp"
 )
 
 const (
 	firstPort     = 16384
+	endPort       = 32768
 	portBlockSize = 32
-	blockCount    = (32768 - firstPort) / portBlockSize
+	blockCount    = (endPort - firstPort) / portBlockSize
 )
 
-// Loopback is the address of every node of a single-machine simulation.
-var Loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+// Address is the address of every node of a single-machine simulation.
+var Address = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // PortReservation holds loopback ports against other simulations.
 type PortReservation struct {
@@ -53,23 +60,24 @@ func ReservePorts(count int, blocks []int) (*PortReservation, error) {
 
 func (r *PortReservation) addBlock(block int) error {
 	lockPort := uint16(firstPort + block*portBlockSize)
-	lock, err := net.Listen("tcp", netip.AddrPortFrom(Loopback, lockPort).String())
+	lock, err := net.Listen("tcp", netip.AddrPortFrom(Address, lockPort).String())
 	if err != nil {
 		return err
 	}
-	var ports []uint16
+	added := PortReservation{locks: []io.Closer{lock}}
 	for port := lockPort + 1; port < lockPort+portBlockSize; port++ {
-		if err := probePort(port); err != nil {
-			return errors.Join(err, lock.Close())
+		if err := errors.Join(added.bindPort(port), probePort(port)); err != nil {
+			added.Release()
+			return err
 		}
-		ports = append(ports, port)
+		added.Ports = append(added.Ports, port)
 	}
-	r.Blocks, r.Ports, r.locks = append(r.Blocks, block), append(r.Ports, ports...), append(r.locks, lock)
+	r.Blocks, r.Ports, r.locks = append(r.Blocks, block), append(r.Ports, added.Ports...), append(r.locks, added.locks...)
 	return nil
 }
 
 func probePort(port uint16) error {
-	address := netip.AddrPortFrom(Loopback, port).String()
+	address := netip.AddrPortFrom(Address, port).String()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
@@ -80,6 +88,22 @@ func probePort(port uint16) error {
 		return err
 	}
 	return socket.Close()
+}
+
+// ListenUnreservedUDP opens a socket on an ephemeral port that is outside all blocks.
+func ListenUnreservedUDP(address netip.Addr) (*udp.Socket, error) {
+	const maxAttempts = 1000
+	for range maxAttempts {
+		socket, err := udp.Listen("udp4", netip.AddrPortFrom(address, 0).String())
+		if err != nil {
+			return nil, err
+		}
+		if port := socket.LocalAddr().(*net.UDPAddr).Port; port < firstPort || port >= endPort {
+			return socket, nil
+		}
+		_ = socket.Close()
+	}
+	return nil, fmt.Errorf("no ephemeral UDP port outside %d to %d in %d attempts", firstPort, endPort-1, maxAttempts)
 }
 
 // Release ends the reservation.
