@@ -4,9 +4,11 @@ import "time"
 
 // disk tracks the Writes of a node. They are numbered from 1.
 type disk struct {
-	issuedCount    uint64
-	syncedCount    uint64
-	startedAt      time.Duration
+	issuedCount uint64
+	syncedCount uint64
+	startedAt   time.Duration
+	// slowUntil is the time until which the last slow write counts as recent.
+	slowUntil      time.Duration
 	writeRequested bool
 	hasJustSynced  bool
 	// appendedSize is the number of bytes appended since the last snapshot, and
@@ -26,6 +28,13 @@ func (n *Node) getCoveringWrite() uint64 {
 
 func (n *Node) isDiskStalled() bool {
 	return n.disk.issuedCount > n.disk.syncedCount && n.now-n.disk.startedAt > n.tuning.stallTimeout
+}
+
+// isDiskSlow reports whether a write of this node is taking long, or recently did.
+// Such a node does not blame its peers' disks: if all are slow, as on shared
+// storage, view changes only add writes.
+func (n *Node) isDiskSlow() bool {
+	return n.now < n.disk.slowUntil || n.disk.issuedCount > n.disk.syncedCount && n.now-n.disk.startedAt > n.tuning.failureTimeout/2
 }
 
 func (n *Node) emitWrite() {
@@ -60,6 +69,9 @@ func (n *Node) isCompactionDue() bool {
 
 // HandleSynced records that the last Write is durable.
 func (n *Node) HandleSynced() {
+	if n.now-n.disk.startedAt > n.tuning.failureTimeout/2 {
+		n.disk.slowUntil = n.now + n.tuning.progressTimeout/2
+	}
 	n.disk.syncedCount, n.disk.hasJustSynced = n.disk.issuedCount, true
 	groups := n.awaitingDisk
 	n.awaitingDisk = make([]*group, 0, len(groups))

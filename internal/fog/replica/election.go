@@ -89,7 +89,7 @@ func (g *group) isLeaderUnfit() bool {
 		return true
 	case p.reachable:
 		// A center that is slow for everyone would only get slower from takeovers.
-		return p.heartbeat.DiskStalled || p.heartbeat.CenterUnreachable && !n.isCenterSlow()
+		return p.heartbeat.DiskStalled && !n.isDiskSlow() || p.heartbeat.CenterUnreachable && !n.isCenterSlow()
 	}
 	// If only this node's link to the leader is broken, a takeover would be undone
 	// by the same reasoning at the other end. So a majority must have lost it.
@@ -184,7 +184,11 @@ func (l *leader) reviseMembers() {
 	n := l.node
 	members := l.selectMembers(func(p *peer) bool {
 		s := l.findSession(p.node)
-		if s.waitingSince != never && (l.merged || s.reply == nil) && n.isDue(s.waitingSince+n.tuning.stallTimeout) {
+		timeout := n.tuning.stallTimeout
+		if n.isDiskSlow() {
+			timeout = n.tuning.progressTimeout
+		}
+		if s.waitingSince != never && (l.merged || s.reply == nil) && n.isDue(s.waitingSince+timeout) {
 			if s.isMember {
 				n.delayJoin(p)
 			}
@@ -208,7 +212,7 @@ func (g *group) selectMembers(isPreferred func(*peer) bool) []*rpc.Member {
 		members := []*rpc.Member{{Node: n.Node, Incarnation: n.incarnation}}
 		for _, node := range g.participants {
 			p := n.findPeer(node)
-			if p.isReachable() && g.isNeeded(node) && (acceptsAny || !p.heartbeat.DiskStalled && isPreferred(p)) {
+			if p.isReachable() && g.isNeeded(node) && (acceptsAny || (!p.heartbeat.DiskStalled || n.isDiskSlow()) && isPreferred(p)) {
 				members = append(members, &rpc.Member{Node: node, Incarnation: p.getIncarnation()})
 			}
 		}

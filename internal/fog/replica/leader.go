@@ -123,7 +123,12 @@ func (l *leader) updateSessions() {
 		}
 	}
 	for _, s := range l.sessions {
-		if s.waitingSince != never && n.isDue(s.restartAt) {
+		// A restart discards the confirmations that a slow disk is about to give.
+		restartAt := s.restartAt
+		if s.sequence > 0 && n.isDiskSlow() {
+			restartAt += n.tuning.progressTimeout / 3
+		}
+		if s.waitingSince != never && n.isDue(restartAt) {
 			l.restartSession(s)
 		}
 	}
