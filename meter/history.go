@@ -75,7 +75,7 @@ func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 	if err := m.evictReadings(out); err != nil {
 		return err
 	}
-	return m.Tick(now, out)
+	return m.performDueWork(now, out)
 }
 
 // CheckReading returns the error with which Record would refuse reading once its

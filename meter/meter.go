@@ -92,6 +92,9 @@ type Meter struct {
 
 	holder holderState
 
+	// clockOrigin is the wall time of monotonic time 0, as of the last Tick.
+	clockOrigin time.Time
+
 	droppedCount    uint64
 	hasEmittedSetUp bool
 	wakeup          time.Duration
@@ -158,6 +161,16 @@ func (m *Meter) Tick(now Time, out *Output) error {
 	if m.stopErr != nil {
 		return m.stopErr
 	}
+	if err := m.handleClockStep(now); err != nil {
+		return err
+	}
+	return m.performDueWork(now, out)
+}
+
+func (m *Meter) performDueWork(now Time, out *Output) error {
+	if m.stopErr != nil {
+		return m.stopErr
+	}
 	if m.isDueToRetire(now) {
 		return m.retireAfterRemoval(out)
 	}
@@ -211,7 +224,7 @@ func (m *Meter) Receive(now Time, datagram []byte, out *Output) error {
 			if err := m.dispatchMessage(now, n, replica, header, body, out); err != nil {
 				return err
 			}
-			return m.Tick(now, out)
+			return m.performDueWork(now, out)
 		}
 	}
 	m.droppedCount++
