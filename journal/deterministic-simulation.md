@@ -116,3 +116,27 @@ snapshots can publish a total without an acked reading.
 
 The full run was not repeated after the fixes. 5,000 new seeds passed on `e0008dc`, and 3,000 more on `c402c26`, which has
 both fixes. Each of the two bugs has a scripted test that fails without its fix.
+
+## The second long run
+
+Seeds 200,000 to 299,999 on commit `a750e2e` published 666,596 totals, all exact, with no safety violation. Five seeds
+failed, for three causes. No check was changed.
+
+| Seeds | Effect | Cause | Fix |
+| --- | --- | --- | --- |
+| 251199, 294434 | A total below the floor stayed pending | A withholding was lost, and left the interval sealed. A meter that reported afterwards could get no answer before the outcome, and each of its retries restarted the window that the next proposal needed. | A repeated report does not restart the window of its own sealed interval. It still restarts those of older ones. |
+| 214335 | An outage withheld a total | The window covered only the replicas that were down at its end, and not the jitter with which meters resume their backlog. One meter's attempts went to a replica that returned soon after, and then to one that stayed down. | Count every replica that was down during the window, and add the jitter. |
+| 223278, 281599 | Readings were lost to `wrong_epoch` | An ack arrived while the meter's clock was 4 to 6 intervals ahead, and confirmed the roster that much too far. The epoch then changed during an outage. | `Tick` lowers the confirmation when the clock steps back, and persists it. |
+
+All five seeds pass on `a750e2e` with these fixes and `1d21af7`. That commit's bound on replays did not fix the first two
+seeds: it ends their wait only after 672 backoffs. The meter's fix adds a sync, so the last two schedules diverge at
+about 62 s, before the failure. Each cause therefore also has a scripted test that fails without its fix
+(`withholding_test.go`).
+
+Our first script for the lost withholding cut all fog nodes off from the center, and passed without the fix: a follower took
+over, and it had not sealed the interval. The script for the window fails without the fix for 1 seed of 400, and with it for none.
+
+Still open: a meter does not see a clock step that happens while it is off. Bounding the confirmation by the meter's latest
+reading would cover that too, but changes the handling of every ack, and was not tried.
+
+The full run was not repeated. Seeds 300,000 to 301,999 passed with the fixes.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -38,6 +39,8 @@ type collection struct {
 	sinceBacklog time.Duration
 	// backlogWindow is the part of sinceBacklog in which meters were free to send backlog.
 	backlogWindow time.Duration
+	// unavailableMask has the replicas that were not serving at any time in sinceBacklog.
+	unavailableMask uint
 	// sinceNewBacklog is like backlogWindow, but a report that may be a replay does not reset it.
 	sinceNewBacklog time.Duration
 	// dueAt is the time since which the leader has owed the outcome, or never.
@@ -107,6 +110,10 @@ func (g *group) updateCollections(elapsed time.Duration) {
 	for _, c := range g.collections {
 		age := max(n.getAge(c.interval)-n.center.clockLead, 0)
 		if inService {
+			if c.sinceBacklog == 0 {
+				c.unavailableMask = 0
+			}
+			c.unavailableMask |= g.getUnavailableMask()
 			c.addService(n, min(elapsed, age))
 		} else if g.outageDuration > n.tuning.failureTimeout {
 			// An outage may have dropped any meter's one attempt, so short periods of
@@ -163,17 +170,21 @@ func (n *Node) isServingMeters(node uint32) bool {
 	return p.isReachable() && !p.heartbeat.MeterLinkDown && !p.heartbeat.DiskStalled
 }
 
-// getRetryCycle returns the time that a meter at its longest backoff needs to get
-// past the replicas that are not serving.
-func (g *group) getRetryCycle() time.Duration {
-	n := g.node
-	cycle := n.timing.MaxBackoff() + n.timing.RadioTimeout()
-	for _, node := range g.state.Replicas {
-		if !n.isServingMeters(node) {
-			cycle += n.timing.MaxBackoff()
+// getUnavailableMask returns one bit, by route index, for each replica that is not
+// serving meters.
+func (g *group) getUnavailableMask() (mask uint) {
+	for index, node := range g.state.Replicas {
+		if !g.node.isServingMeters(node) {
+			mask |= 1 << index
 		}
 	}
-	return cycle
+	return mask
+}
+
+// getRetryCycle returns the time that a meter at its longest backoff needs to get
+// past the replicas in unavailableMask.
+func (n *Node) getRetryCycle(unavailableMask uint) time.Duration {
+	return time.Duration(1+bits.OnesCount(unavailableMask))*n.timing.MaxBackoff() + n.timing.RadioTimeout()
 }
 
 func (c *collection) addService(n *Node, elapsed time.Duration) {
@@ -202,6 +213,8 @@ func (g *group) recordBacklogProgress(interval uint32, isNew bool) {
 		case c.interval > interval:
 		case isNew:
 			c.sinceBacklog, c.sinceNewBacklog = 0, 0
+		case c.interval == interval && c.sealed:
+			// The meter repeats this report until c has an outcome, so it must not postpone it.
 		case c.sinceNewBacklog < deployment.RetainedIntervals*g.node.timing.MaxBackoff():
 			c.sinceBacklog = 0
 		}
@@ -241,7 +254,8 @@ func (g *group) isAbandoned(c *collection) bool {
 	case c.isDelayedByCongestion(n):
 		return false
 	case n.getAge(c.interval) > n.timing.Deadline:
-		return g.isInService() && c.sinceBacklog >= window && c.backlogWindow >= g.getRetryCycle()
+		// Meters resume their backlog with a jitter of up to MaxBackoff/2.
+		return g.isInService() && c.sinceBacklog >= window && c.backlogWindow >= n.getRetryCycle(c.unavailableMask)+n.timing.MaxBackoff()/2
 	}
-	return g.isInService() && c.served >= window*requiredServicePercent/100 && c.sinceOutage >= g.getRetryCycle()
+	return g.isInService() && c.served >= window*requiredServicePercent/100 && c.sinceOutage >= n.getRetryCycle(g.getUnavailableMask())
 }
