@@ -72,3 +72,20 @@ Paillier's 2,000 reports need 279 s of airtime at 50 kbit/s, and the checker rep
 The first model of the mesh dropped any datagram once 1 s of airtime was queued, so a small ack was as likely to be
 dropped as a Paillier report. At 150 kbit/s only 499 reports had been acked 40 s into the second interval, and nothing was
 published. That blamed Paillier for the model. The queue is now limited in bytes, so a small datagram can fit where a large one does not.
+
+### Congestion is not a dropout
+
+Those 8 withheld totals were a bug: every meter was sending, and about 1.5 new reports per second and neighborhood were arriving.
+
+| Option | Verdict |
+| --- | --- |
+| Any recent new report postpones the withholding | Not built: one straggler would make an over-limit neighborhood miss the deadline. |
+| No gap of 15 s since the cutoff, and 3% of the meters after the midpoint of cutoff and deadline | Not built: stragglers fill the gaps, and a street that returns late supplies the 3%. |
+| The same, and 3% before the midpoint too | Chosen (`internal/fog/replica/congestion.go`). |
+
+The overdue rule counts only reports that arrive after the deadline, so by itself it would withhold at 120 s. A congested
+total therefore gets one full window past the deadline.
+
+With Paillier at 50 kbit/s, the scenario now ends with 8 totals pending and none withheld. The checker reports them as
+`never_settled`, rightly: each 130 s interval needs 279 s of airtime. With the default timing and the link both ten times
+faster, and no storm, the first interval's 4 totals were published with every meter, 3.0 to 3.2 deadlines after the close.

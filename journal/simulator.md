@@ -54,6 +54,13 @@ Asking the kernel for a free port fails across a restart, because another run ca
 private loopback address per run works only on Linux. A run instead owns blocks of 32 ports below the ephemeral range by
 listening on the first port of each, which the kernel releases even after SIGKILL.
 
+Still, 4 of 16 parallel runs failed with `address already in use`. The first guess was a race between two reservations,
+but reading the code showed none. What it did assume is an ephemeral range from 32768. In a network namespace with the range
+16384 to 34000, a single run of 40 fog nodes gave the same error in 1 of 3 tries. (The range of the machine that first failed
+was not read.) Choosing ports outside the configured range fails where it is 1024 to 65535. On Linux, a run instead keeps
+each TCP port bound with `SO_REUSEADDR`, without listening: the kernel skips it, the node can listen, and a dead node still
+refuses connections. Simulated meters reject a UDP port inside the blocks. Then 3 of 3 tries passed.
+
 ## Observation
 
 One feed with failover would charge the client's own timeout to the system whenever its center node is paused. The
