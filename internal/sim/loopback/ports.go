@@ -90,20 +90,20 @@ func probePort(port uint16) error {
 	return socket.Close()
 }
 
-// ListenUnreservedUDP opens a socket on an ephemeral port that is outside all blocks.
-func ListenUnreservedUDP(address netip.Addr) (*udp.Socket, error) {
-	const maxAttempts = 1000
-	for range maxAttempts {
-		socket, err := udp.Listen("udp4", netip.AddrPortFrom(address, 0).String())
-		if err != nil {
-			return nil, err
-		}
-		if port := socket.LocalAddr().(*net.UDPAddr).Port; port < firstPort || port >= endPort {
-			return socket, nil
-		}
-		_ = socket.Close()
+// ListenUnreservedUDP opens a socket on a port that no reservation can hold.
+func ListenUnreservedUDP(address netip.Addr) (socket *udp.Socket, err error) {
+	if address != Address {
+		return udp.Listen("udp4", netip.AddrPortFrom(address, 0).String())
 	}
-	return nil, fmt.Errorf("no ephemeral UDP port outside %d to %d in %d attempts", firstPort, endPort-1, maxAttempts)
+	// The kernel cannot choose, because its whole ephemeral range may be within the blocks.
+	const maxAttempts = 100
+	for range maxAttempts {
+		port := uint16(endPort + rand.IntN(1<<16-endPort))
+		if socket, err = udp.Listen("udp4", netip.AddrPortFrom(address, port).String()); err == nil {
+			break
+		}
+	}
+	return socket, err
 }
 
 // Release ends the reservation.
