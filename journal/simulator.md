@@ -56,10 +56,11 @@ listening on the first port of each, which the kernel releases even after SIGKIL
 
 Still, 4 of 16 parallel runs failed with `address already in use`. The first guess was a race between two reservations,
 but reading the code showed none. What it did assume is an ephemeral range from 32768. In a network namespace with the range
-16384 to 34000, a single run of 40 fog nodes gave the same error in 1 of 3 tries. (The range of the machine that first failed
-was not read.) Choosing ports outside the configured range fails where it is 1024 to 65535. On Linux, a run instead keeps
+16384 to 34000, a single run of 40 fog nodes gave the same error in 1 of 3 tries. The machine that first failed turned out to have
+16384 to 32767. Choosing ports outside the configured range fails where it is 1024 to 65535. On Linux, a run instead keeps
 each TCP port bound with `SO_REUSEADDR`, without listening: the kernel skips it, the node can listen, and a dead node still
-refuses connections. Simulated meters reject a UDP port inside the blocks. Then 3 of 3 tries passed.
+refuses connections. Then 3 of 3 tries passed. Simulated meters at first rejected ephemeral UDP ports inside the blocks,
+which left that machine none, so they now choose a port above the blocks themselves.
 
 ## Observation
 

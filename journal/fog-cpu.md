@@ -1,0 +1,62 @@
+# Fog CPU: wake-ups, not cryptography
+
+## The problem
+
+The floor is about 15 µs per report for a whole group. The first smoke run cost 1,031 µs. The guess was a busy loop, and
+there was none. The profile was futexes, epoll and socket writes, with the state machine hardly visible. A fog node
+gets 67 reports a second, so nearly every report, confirmation and fsync woke a sleeping thread, and on these virtual
+machines a wake-up costs several reports' worth of work.
+
+## At the usual load
+
+`scenarios/scale/natural-load.yaml`, µs of fog CPU per report. The variants of one row ran at the same time on a busy
+machine, once each, so compare within a row.
+
+| Change | Before | After |
+| --- | --- | --- |
+| One cycle per 250 ms: read the socket, fsync once, send one envelope to each peer | 442 (1 thread), 575 (4) | 223, 270 |
+| One thread instead of two | 249 | 206 |
+| The meter socket outside Go's network poller | 206 (1 thread), 249 (2) | 185, 225 |
+
+The cycle costs 50 ms on the ack's p99 (460 to 510 ms) and nothing on the total, because a freeze does not wait for
+replication. Share responses and the last 8 reports of an interval are read at once.
+
+The poller was a surprise. Go registers every socket edge-triggered, so each datagram woke a thread even though no
+goroutine was reading. `internal/udp` duplicates the descriptor to keep it out.
+
+With 1,200 nodes on one machine there were 500,000 context switches a second, 100 per node and cycle. Most of them look
+like the runtime's monitor thread, which sleeps 20 µs at a time while any goroutine runs. Setting 4 ms of timer slack on
+the live processes cut switches to 290,000 and interrupts from 200,000 to 65,000. The machine was saturated, so the gain
+showed as half again as much CPU for the meters, and not as less for the fog nodes. The systemd unit now sets the slack.
+
+Heartbeats slow from 333 ms to 10 s while no interval is open. Each one promises when the next will come, so the
+receiver needs no shared schedule.
+
+What remains is 15 times the floor, and is the fixed cost of about 16 envelopes and 4 fsyncs a second. A 500 ms cycle
+would nearly halve it. It was not built: acks would take up to 1 s, which on a radio with a 1.8 s round trip passes the
+meter's first retry, and radio bytes matter more than 0.4% of a core.
+
+## At saturation
+
+`scenarios/scale/saturation.yaml` on a quiet machine, three runs alternating with the baseline, both with `elgamal`:
+
+| Version | µs per report | Baseline beside it |
+| --- | --- | --- |
+| The cycle, from a saved fleet | 84, 82, 81 | 36, 35, 34 |
+| Also the poller change, one thread and the link key order, from a fresh fleet | 26, 27, 25 | 37, 37, 37 |
+| Also reused addresses and buffers, a one-word map key, and 2 ms batches of share responses | 25, 25, 23 | 35, 35, 33 |
+
+The first row also included only 96% of meters instead of 99%, and looked like a collapse caused by batching. The likelier
+cause was the saved fleet: the burst began while each node was still deriving 240,000 link keys, 10 s of work that took
+2.7 ms of every step. That is real for any node that restarts before a burst. Keys of led neighborhoods now go first, and
+derivation pauses while reports arrive. The changes within a row were not measured apart, and the last row's gain is
+within the baseline's own drift.
+
+A profile before the poller change put 25% in `sendmmsg` (on loopback that includes delivery and waking the receiver), 19%
+in decoding points, 6% in `recvmmsg`, 8% in the followers and 5% in interpolation. UDP segmentation offload would cut the
+first, but only because simulated meters share sockets, so it was left out.
+
+## Memory
+
+A node with 12 neighborhoods began at 73 MB, of which 36 MB are pages of its own binary. The cycle took it to 63 MB.
+Allocating tables at their final size and collecting at 30% growth took it to 57 MB.
