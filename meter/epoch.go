@@ -214,6 +214,9 @@ func (m *Meter) loadEpoch(id uint64) (err error) {
 		return err
 	}
 	e.slot = int(int32(slot))
+	if e.slot != noSlot {
+		e.scheme.PrepareEncryption()
+	}
 	if hasMembers && e.slot != noSlot {
 		centerSecret, err := m.key.Agree(m.deployment.CenterAgreementKey)
 		if err != nil {

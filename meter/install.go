@@ -121,6 +121,7 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 		if err != nil {
 			return nil, err
 		}
+		e.scheme.PrepareEncryption()
 		changes = append(changes, Entry{Key: kindMeterSecret.makeKey(id), Value: state})
 		if e.offsetsUnsent = len(offsets) > 0; e.offsetsUnsent {
 			changes = append(changes, Entry{Key: kindOffsets.makeKey(id), Value: offsets}, Entry{Key: kindOffsetsUnsent.makeKey(id), Value: []byte{1}})

@@ -65,6 +65,9 @@ func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, 
 	return slices.Concat(key.Bytes(), encodeAffine(scalePoint)), offsets, nil
 }
 
+// PrepareEncryption does nothing, because Encrypt builds no table of its own.
+func (*epoch) PrepareEncryption() {}
+
 // Encrypt is deterministic.
 func (e *epoch) Encrypt(_ io.Reader, state []byte, interval uint32, wh int64) ([]byte, error) {
 	if err := scheme.CheckReading(wh); err != nil {

@@ -60,6 +60,8 @@ func (e *epoch) getMeterStateSize() int {
 	return elementSize + (1+len(e.Params.Committee))*masking.PadSize
 }
 
+func (e *epoch) PrepareEncryption() { e.key.getTables() }
+
 func (e *epoch) Encrypt(random io.Reader, state []byte, interval uint32, wh int64) ([]byte, error) {
 	if err := scheme.CheckReading(wh); err != nil {
 		return nil, err

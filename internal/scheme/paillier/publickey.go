@@ -84,16 +84,31 @@ func (k *publicKey) deriveBase() *big.Int {
 
 // buildTables returns the comb's tables. Entry d of table t is the product of
 // b^(2^((t*combTeeth + tooth) * combRounds)) over the set bits of d.
+//
+// Reducing a product needs the inverse of its unit modulo N. That is the product
+// of its factors' inverses, so only the teeth need an inversion.
 func (k *publicKey) buildTables() *[combTables]combTable {
 	power, identity := k.newProduct().multiplyBy(k.splitCiphertext(k.deriveBase())), k.newProduct().reduceProduct()
 	tables := new([combTables]combTable)
+	var inverses [len(combTable{})]big.Int
+	var wide, quotient, remainder big.Int
+	inverses[0].SetInt64(1)
 	for index := range tables {
 		table := &tables[index]
 		table[0] = identity
 		for tooth := range combTeeth {
 			factor := power.reduceProduct()
+			var factorInverse big.Int
+			factorInverse.ModInverse(&factor.unit, k.n) // stays 0 if a malformed N shares a factor with the unit
 			for digit := range 1 << tooth {
-				table[1<<tooth|digit] = k.newProduct().multiplyBy(table[digit]).multiplyBy(factor).reduceProduct()
+				entry, inverse := new(ciphertext), &inverses[1<<tooth|digit]
+				quotient.QuoRem(wide.Mul(&inverses[digit], &factorInverse), k.n, inverse)
+				quotient.QuoRem(wide.Mul(&table[digit].unit, &factor.unit), k.n, &remainder)
+				entry.unit.Set(&remainder)
+				wide.Mul(&quotient, inverse).Add(&wide, &table[digit].exponent).Add(&wide, &factor.exponent)
+				quotient.QuoRem(&wide, k.n, &remainder)
+				entry.exponent.Set(&remainder)
+				table[1<<tooth|digit] = entry
 			}
 			for range combRounds {
 				power.squareProduct()
