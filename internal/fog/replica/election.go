@@ -127,6 +127,10 @@ func (g *group) isLeaderStuck() bool {
 // total is waiting. That keeps the load spread as the operator placed it.
 func (g *group) isFailbackDue() bool {
 	n := g.node
+	// A clock that is behind the horizon would hide a waiting total.
+	if n.openInterval < g.state.AckHorizon {
+		return false
+	}
 	return g.state.Replicas[0] == n.Node && g.isViewActive() && len(g.collections) == 0 && n.now >= g.election.failbackAt &&
 		!slices.ContainsFunc(g.state.View.Members, func(member *rpc.Member) bool { return !n.isRunning(member) }) &&
 		findMember(g.state.View.Members, n.Node) != nil &&

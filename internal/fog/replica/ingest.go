@@ -57,7 +57,8 @@ func (l *leader) handleReport(e *epoch, ack pendingAck, payload []byte) Disposit
 	key := store.TableKey{Kind: store.KindReport, Epoch: ack.meter.epoch, Interval: ack.interval}
 	l.recordBacklogProgress(ack.interval, false)
 	switch {
-	case ack.interval > n.openInterval+1:
+	case ack.interval > max(n.openInterval+1, l.state.AckHorizon):
+		// The horizon vouches for an interval even if this node's clock is behind.
 		return OutOfRange
 	case !l.isRosterKnown(ack.interval):
 		return Unavailable

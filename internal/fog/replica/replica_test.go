@@ -40,6 +40,16 @@ func TestNoAckBeyondTheHorizon(t *testing.T) {
 	h.requireAcks(wire.StatusDeferred)
 }
 
+func TestLeaderWithASlowClockAcceptsReportsWithinTheHorizon(t *testing.T) {
+	h := newLeaderHarness(t)
+	h.SetTime(h.timing.CloseTime(interval-5), h.now)
+	expectedCount := h.GetStats().Datagrams[replica.Accepted] + 1
+	h.HandleDatagram(meterAddress, h.buildReport(3, interval))
+	if count := h.GetStats().Datagrams[replica.Accepted]; count != expectedCount {
+		t.Errorf("%d datagrams were accepted, expected %d", count, expectedCount)
+	}
+}
+
 func TestSealAtTheCutoffEndsAcks(t *testing.T) {
 	h := newLeaderHarness(t)
 	for slot := range 18 {
