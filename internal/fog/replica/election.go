@@ -68,6 +68,9 @@ func (g *group) monitorLeader() {
 	if g.state.View == nil && n.Node != g.state.Replicas[0] {
 		delay += n.tuning.stallTimeout
 	}
+	if g.isClockBehind() {
+		delay += n.tuning.failureTimeout
+	}
 	// When a whole group restarts, a view without the slowest replica would be in doubt.
 	isAbsent := func(node uint32) bool { return node != n.Node && !n.findPeer(node).isReachable() }
 	if !slices.ContainsFunc(g.participants, g.isUpToDate) && slices.ContainsFunc(g.participants, isAbsent) {
@@ -123,12 +126,15 @@ func (g *group) isLeaderStuck() bool {
 	return g.stateReadAt-dueAt >= computeBackoff(n.tuning.progressTimeout, e.leaderChangeCount-1, 2*n.timing.Deadline)
 }
 
+// isClockBehind reports whether a leader has seen a later interval than this node's
+// clock shows. This node would then overlook a waiting total.
+func (g *group) isClockBehind() bool { return g.node.openInterval < g.state.AckHorizon }
+
 // isFailbackDue reports whether the primary can take its place back now, when no
 // total is waiting. That keeps the load spread as the operator placed it.
 func (g *group) isFailbackDue() bool {
 	n := g.node
-	// A clock that is behind the horizon would hide a waiting total.
-	if n.openInterval < g.state.AckHorizon {
+	if g.isClockBehind() {
 		return false
 	}
 	return g.state.Replicas[0] == n.Node && g.isViewActive() && len(g.collections) == 0 && n.now >= g.election.failbackAt &&

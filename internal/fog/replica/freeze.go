@@ -39,6 +39,11 @@ func (l *leader) settleIntervals() {
 			l.proposeFreeze(c)
 		} else if c.enrolledCount-reportCount <= unbatchedReportCount || l.node.getAge(c.interval) >= l.node.timing.Cutoff {
 			l.node.activity.awaitsDatagram = true
+			// The last report may arrive by a retry, which leaves no time to find out
+			// only then that the center is unreachable.
+			if n := l.node; n.getAge(c.interval) < n.timing.Cutoff {
+				n.center.pollAt = min(n.center.pollAt, n.center.waitingSince+n.tuning.failureTimeout/2)
+			}
 		}
 	}
 }
