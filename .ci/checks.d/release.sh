@@ -21,7 +21,7 @@ unit_errors=$(systemd-analyze verify --root="$PWD/root" --man=no --recursive-err
 root/usr/bin/fogsum demo
 
 git clone --quiet "file://$checkout" clone
-CGO_ENABLED=0 GOBIN=$PWD/bin go install -C clone -trimpath ./cmd/fogsum
+CGO_ENABLED=0 GOBIN=$PWD/bin go install -C clone -buildvcs=true -trimpath ./cmd/fogsum
 rm -rf clone
 bin/fogsum --version | grep '^fogsum version v'
 bin/fogsum demo
