@@ -140,3 +140,16 @@ Still open: a meter does not see a clock step that happens while it is off. Boun
 reading would cover that too, but changes the handling of every ack, and was not tried.
 
 The full run was not repeated. Seeds 300,000 to 301,999 passed with the fixes.
+
+## Seeds 400,000 to 499,999
+
+These ran three times. No run had a safety violation, and each late total came from a fog clock that was far behind.
+
+| Commit | Late totals | Cause | Fix |
+| --- | --- | --- | --- |
+| `10d0ae4` | Seed 419317 | The leader dropped reports as future ones. | It accepts any interval within the ack horizon. |
+| `10d0ae4` | Seed 435441 | The primary saw no open interval, and took the leadership back. | No failback while the clock is behind the horizon. |
+| `eb8ebbd` | Seed 481257 | Such a follower took over. | It ranks last among the candidates. |
+| `77d63d3` | None, in 667,987 published totals | | |
+
+The last run reused the seeds that had prompted the fixes, so fresh ones may still find a rare late total.

@@ -78,6 +78,13 @@ The earlier retry made `TestBacklogDrainsNewestFirstOutsideCollectionTime` fail.
 its two oldest readings, and whether their retry or the sync comes first is a race between two jittered timers. The test
 now compares with the three exact orders that the rule permits.
 
+## Repeats
+
+With `-seed-offset 200` on `eb8ebbd`, one total of `failover-burst` had 3.2 s added, with both schemes. Its leader lost the
+meters and the center together while one report was outstanding, and found out in sequence. A leader now polls the center
+every 0.5 s while 8 or fewer reports are missing before the cutoff. On `77d63d3`, all 16 runs pass with that offset and all
+16 with offset 0, and the slowest failover is 2.7 s. The cost of those polls was not measured at fleet scale.
+
 ## Not covered
 
 The history shows what was published, not what a server could decrypt. SIGKILL keeps unsynced writes, so these runs do
