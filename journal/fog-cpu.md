@@ -52,6 +52,9 @@ cause was the saved fleet: the burst began while each node was still deriving 24
 derivation pauses while reports arrive. The changes within a row were not measured apart, and the last row's gain is
 within the baseline's own drift.
 
+A later comparison alternated that last version (25, 25, 25 µs) with `d02cfc1` (22, 20, 22 µs), which adds the timer slack and
+no longer reads the socket for each envelope.
+
 A profile before the poller change put 25% in `sendmmsg` (on loopback that includes delivery and waking the receiver), 19%
 in decoding points, 6% in `recvmmsg`, 8% in the followers and 5% in interpolation. UDP segmentation offload would cut the
 first, but only because simulated meters share sockets, so it was left out.
