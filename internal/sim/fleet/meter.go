@@ -148,12 +148,7 @@ func (m *simulatedMeter) handleEvent(event meter.Event) {
 			m.finishReading(index, event.Kind == meter.EventAcked)
 		}
 	case meter.EventSetUp:
-		if !m.isSetUp {
-			m.isSetUp = true
-			m.shard.settingUpCount--
-			m.shard.fleet.setUpCount.Add(1)
-			m.shard.scheduleStart()
-		}
+		m.shard.finishSetup(m)
 	case meter.EventRetired:
 		m.machine = nil
 	default:
