@@ -84,7 +84,7 @@ var mutations = []mutation{
 		DurableAcks,
 	},
 	{
-		"withhold_during_outage", "fog/replica/collection.go",
+		"withhold_during_outage", "fog/replica/service.go",
 		"func (g *group) isInService() bool {",
 		"func (g *group) isInService() bool { return true }; func (g *group) _() bool {",
 		JustifiedWithholding,

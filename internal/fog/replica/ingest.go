@@ -80,8 +80,7 @@ func (l *leader) handleReport(e *epoch, ack pendingAck, payload []byte) Disposit
 	}
 	disposition := l.acceptRecord(key, ack, payload)
 	if c := l.findCollection(ack.interval); c != nil && disposition == Accepted {
-		c.sinceReport = 0
-		l.recordBacklogProgress(ack.interval, true)
+		l.recordNewReport(c)
 		if count := l.records.Table(key).Count(); count == c.enrolledCount || count == c.requiredCount {
 			l.markDirty()
 		}

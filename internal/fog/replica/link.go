@@ -73,7 +73,7 @@ func (n *Node) discountSilence() {
 	for _, g := range n.groups {
 		for _, c := range g.collections {
 			if !g.hasMajority(isStable) {
-				c.served, c.sinceBacklog, c.sinceNewBacklog = max(c.served-counted, 0), max(c.sinceBacklog-counted, 0), 0
+				c.service.discount(counted)
 			}
 		}
 	}
