@@ -1,14 +1,10 @@
 package replica
 
-import "time"
-
 // disk tracks the Writes of a node. They are numbered from 1.
 type disk struct {
-	issuedCount uint64
-	syncedCount uint64
-	startedAt   time.Duration
-	// slowUntil is the time until which the last slow write counts as recent.
-	slowUntil      time.Duration
+	issuedCount    uint64
+	syncedCount    uint64
+	wait           waitTimer
 	writeRequested bool
 	hasJustSynced  bool
 	// appendedSize is the number of bytes appended since the last snapshot, and
@@ -26,16 +22,9 @@ func (n *Node) getCoveringWrite() uint64 {
 	return n.disk.issuedCount
 }
 
-func (n *Node) isDiskStalled() bool {
-	return n.disk.issuedCount > n.disk.syncedCount && n.now-n.disk.startedAt > n.tuning.stallTimeout
-}
+func (n *Node) isDiskStalled() bool { return n.disk.wait.hasExceeded(n.now, n.tuning.stallTimeout) }
 
-// isDiskSlow reports whether a write of this node is taking long, or recently did.
-// Such a node does not blame its peers' disks: if all are slow, as on shared
-// storage, view changes only add writes.
-func (n *Node) isDiskSlow() bool {
-	return n.now < n.disk.slowUntil || n.disk.issuedCount > n.disk.syncedCount && n.now-n.disk.startedAt > n.tuning.failureTimeout/2
-}
+func (n *Node) isDiskSlow() bool { return n.disk.wait.isSlow(n.now) }
 
 func (n *Node) emitWrite() {
 	d := &n.disk
@@ -52,7 +41,7 @@ func (n *Node) emitWrite() {
 	}
 	if d.writeRequested = false; n.output.Write != nil {
 		d.issuedCount++
-		d.startedAt = n.now
+		d.wait.start(n.now)
 	}
 }
 
@@ -69,9 +58,7 @@ func (n *Node) isCompactionDue() bool {
 
 // HandleSynced records that the last Write is durable.
 func (n *Node) HandleSynced() {
-	if n.now-n.disk.startedAt > n.tuning.failureTimeout/2 {
-		n.disk.slowUntil = n.now + n.tuning.progressTimeout/2
-	}
+	n.disk.wait.stop(n.now)
 	n.disk.syncedCount, n.disk.hasJustSynced = n.disk.issuedCount, true
 	groups := n.awaitingDisk
 	n.awaitingDisk = make([]*group, 0, len(groups))

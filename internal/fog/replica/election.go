@@ -91,8 +91,7 @@ func (g *group) isLeaderUnfit() bool {
 	case p.getIncarnation() > g.state.View.Members[0].Incarnation:
 		return true
 	case p.reachable:
-		// A center that is slow for everyone would only get slower from takeovers.
-		return p.heartbeat.DiskStalled && !n.isDiskSlow() || p.heartbeat.CenterUnreachable && !n.isCenterSlow()
+		return p.heartbeat.DiskStalled && !n.isDiskSlow() || p.heartbeat.CenterUnreachable && !n.center.wait.isSlow(n.now)
 	}
 	// If only this node's link to the leader is broken, a takeover would be undone
 	// by the same reasoning at the other end. So a majority must have lost it.

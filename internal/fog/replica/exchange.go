@@ -44,14 +44,14 @@ type centerClient struct {
 	configID    uint64
 	inFlight    map[uint64][]queuedOperation
 	lastID      uint64
-	pollAt      time.Duration
+	respondedAt time.Duration
 	retryAt     time.Duration
 	// failureCount is the number of consecutive failed exchanges.
 	failureCount int
-	// waitingSince is the start of the present wait for a response.
-	waitingSince time.Duration
-	// slowUntil is the time until which the last long wait counts as recent.
-	slowUntil time.Duration
+	// wait runs while an exchange, other than for configs, is in flight or has failed.
+	wait waitTimer
+	// isOutageAnnounced means that the peers have been told of isCenterUnreachable.
+	isOutageAnnounced bool
 	// clockLead is how far this node's wall clock was ahead of the center's at the
 	// last response, beyond ordinary skew. It is not negative.
 	clockLead time.Duration
@@ -65,16 +65,34 @@ func (c *centerClient) countInFlight() int {
 	return len(c.inFlight)
 }
 
-func (c *centerClient) isWaiting() bool { return c.countInFlight() > 0 || c.failureCount > 0 }
-
 func (n *Node) isCenterUnreachable() bool {
-	return n.center.isWaiting() && n.now-n.center.waitingSince > n.tuning.stallTimeout
+	return n.center.wait.hasExceeded(n.now, n.tuning.stallTimeout)
 }
 
-// isCenterSlow reports whether this node is waiting long for the center, or has
-// done so recently.
-func (n *Node) isCenterSlow() bool {
-	return n.now < n.center.slowUntil || n.center.isWaiting() && n.now-n.center.waitingSince > n.tuning.failureTimeout
+// monitorCenter tells the peers as soon as the center counts as unreachable.
+func (n *Node) monitorCenter() {
+	c := &n.center
+	isUnreachable := c.wait.isRunning && n.isDue(c.wait.startedAt+n.tuning.stallTimeout)
+	if isUnreachable && !c.isOutageAnnounced {
+		n.announceStatus()
+	}
+	c.isOutageAnnounced = isUnreachable
+}
+
+// getPollTime returns the time of the next exchange without operations. A leader that
+// owes a current total polls whenever it has heard from neither a meter nor the center.
+// If both links have failed, their timeouts then run concurrently and not in sequence.
+func (n *Node) getPollTime() time.Duration {
+	c := &n.center
+	pollAt := c.respondedAt + n.tuning.centerPoll
+	if c.clockLead > 0 {
+		// The cause may be one slow response, so measure again soon.
+		pollAt = min(pollAt, c.respondedAt+n.tuning.stallTimeout)
+	}
+	if n.activity.owesCurrentTotal {
+		pollAt = min(pollAt, max(c.respondedAt, n.link.lastContactAt)+n.tuning.failureTimeout/2)
+	}
+	return pollAt
 }
 
 // canRequest reports whether key is neither in flight nor waiting for a retry.
@@ -107,7 +125,7 @@ func (n *Node) emitExchanges() time.Duration {
 	for len(c.queue) > 0 || c.countInFlight() == 0 {
 		sendAt := c.retryAt
 		if len(c.queue) == 0 && c.failureCount == 0 && n.incarnation != 0 {
-			sendAt = c.pollAt
+			sendAt = n.getPollTime()
 		}
 		if n.now < sendAt {
 			return sendAt
@@ -116,6 +134,7 @@ func (n *Node) emitExchanges() time.Duration {
 			break
 		}
 		c.queue = n.sendExchange(c.queue, maxOperationsPerExchange)
+		c.wait.start(n.now)
 	}
 	return never
 }
@@ -127,9 +146,6 @@ func (n *Node) sendExchange(queue []queuedOperation, limit int) []queuedOperatio
 	count := min(len(queue), limit)
 	for _, queued := range queue[:count] {
 		request.Operations = append(request.Operations, queued.operation)
-	}
-	if !c.isWaiting() {
-		c.waitingSince = n.now
 	}
 	if c.inFlight == nil {
 		c.inFlight = map[uint64][]queuedOperation{}
@@ -148,9 +164,6 @@ func (n *Node) HandleExchange(id uint64, response *rpc.ExchangeResponse) {
 	if !found {
 		return
 	}
-	if c.isWaiting() && n.now-c.waitingSince > n.tuning.failureTimeout {
-		c.slowUntil = n.now + n.tuning.progressTimeout
-	}
 	delete(c.inFlight, id)
 	if response.GetStaleIncarnation() {
 		n.Logger.Warn("incarnation is stale, registering again", "incarnation", n.incarnation)
@@ -166,15 +179,15 @@ func (n *Node) HandleExchange(id uint64, response *rpc.ExchangeResponse) {
 		// The node number spreads the fleet's retries over the backoff.
 		c.retryAt = n.now + backoff/2 + backoff*time.Duration(n.Node%16)/32
 		c.failureCount++
+		c.wait.start(n.now)
 		return
 	}
-	c.failureCount, c.retryAt, c.waitingSince, c.pollAt = 0, 0, n.now, n.now+n.tuning.centerPoll
+	c.failureCount, c.retryAt, c.respondedAt = 0, 0, n.now
+	if c.wait.stop(n.now); c.countInFlight() > 0 {
+		c.wait.start(n.now)
+	}
 	if response.NowUnixMs != 0 {
 		c.clockLead = max(n.wall.Sub(time.UnixMilli(response.NowUnixMs))-n.timing.Cutoff/4, 0)
-	}
-	if c.clockLead > 0 {
-		// The cause may be one slow response, so measure again soon.
-		c.pollAt = min(c.pollAt, n.now+n.tuning.stallTimeout)
 	}
 	if n.incarnation == 0 {
 		n.incarnation = response.Incarnation
@@ -197,7 +210,8 @@ func (n *Node) resetRegistration() {
 	}
 	n.incarnation, n.assignmentVersion = 0, 0
 	n.groups, n.groupsByID, n.peers = nil, nil, nil
-	n.center = centerClient{lastID: n.center.lastID, retryAt: n.now + n.tuning.centerRetry}
+	n.center.wait.stop(n.now)
+	n.center = centerClient{lastID: n.center.lastID, wait: n.center.wait, retryAt: n.now + n.tuning.centerRetry}
 }
 
 func (n *Node) applyAssignment(assignment *rpc.Assignment) {

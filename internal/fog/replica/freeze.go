@@ -22,6 +22,9 @@ func (l *leader) settleIntervals() {
 		l.extendHorizon(l.node.openInterval)
 	}
 	for _, c := range slices.Backward(l.collections) {
+		if l.node.getAge(c.interval) < l.node.timing.Deadline {
+			l.node.activity.owesCurrentTotal = true
+		}
 		if l.isFrozen(c.interval) {
 			if l.findRecovery(c.interval) == nil && len(l.requests) < maxFrozenLookups {
 				l.requestFrozen(c.interval)
@@ -39,11 +42,6 @@ func (l *leader) settleIntervals() {
 			l.proposeFreeze(c)
 		} else if c.enrolledCount-reportCount <= unbatchedReportCount || l.node.getAge(c.interval) >= l.node.timing.Cutoff {
 			l.node.activity.awaitsDatagram = true
-			// The last report may arrive by a retry, which leaves no time to find out
-			// only then that the center is unreachable.
-			if n := l.node; n.getAge(c.interval) < n.timing.Cutoff {
-				n.center.pollAt = min(n.center.pollAt, n.center.waitingSince+n.tuning.failureTimeout/2)
-			}
 		}
 	}
 }

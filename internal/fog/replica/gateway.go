@@ -170,7 +170,7 @@ func (g *group) parseRelay(relay *rpc.Relay) (p path, header wire.Header, body [
 func (l *leader) handleRelayedUplink(p *peer, relay *rpc.Relay) {
 	if from, header, body, ok := l.parseRelay(relay); ok {
 		if from.gateway = p.node; header.Type == wire.TypeReport {
-			l.node.recordRelayedReport()
+			l.node.link.lastRelayAt = l.node.now
 		}
 		l.handleUplink(from, header, body)
 	}

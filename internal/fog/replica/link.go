@@ -23,9 +23,6 @@ type linkMonitor struct {
 
 	// unstableUntil is the time until which peers are told of missed probes.
 	unstableUntil time.Duration
-	// centerCheckAt is the time at which to poll the center unless a meter is heard
-	// first, or 0.
-	centerCheckAt time.Duration
 	// lastRelayAt is the last time at which another replica relayed a report.
 	lastRelayAt time.Duration
 
@@ -79,23 +76,9 @@ func (n *Node) discountSilence() {
 	}
 }
 
-// scheduleCenterCheck polls the center once if the meter link stays silent. When both
-// links have failed, their timeouts then run concurrently and not in sequence.
-func (n *Node) scheduleCenterCheck() { n.link.centerCheckAt = n.now + n.tuning.heartbeat }
-
-func (n *Node) recordRelayedReport() {
-	wasSuspect := n.isGatewaySuspect(n.Node)
-	if n.link.lastRelayAt = n.now; !wasSuspect && n.isGatewaySuspect(n.Node) {
-		n.scheduleCenterCheck()
-	}
-}
-
 // recordContact records a datagram that cannot have been a replay.
 func (g *group) recordContact(meter meterID, address netip.AddrPort) {
 	g.node.discountSilence()
-	if len(g.collections) > 0 && g.node.getAge(g.node.openInterval-1) < g.node.timing.Cutoff {
-		g.node.scheduleCenterCheck()
-	}
 	m := &g.node.link
 	m.lastContactAt = g.node.now
 	m.silence, m.probeCount, m.lastGroup, m.lastMeter, m.lastAddress = 0, 0, g, meter, address
@@ -116,9 +99,6 @@ func (g *group) handleProbeReply(meter meterID, source netip.AddrPort, body []by
 
 func (n *Node) monitorLink(elapsed time.Duration) {
 	m := &n.link
-	if m.centerCheckAt != 0 && n.now >= m.centerCheckAt {
-		m.centerCheckAt, n.center.pollAt = 0, n.now
-	}
 	if !n.activity.belowFloor {
 		return
 	}

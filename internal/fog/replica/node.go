@@ -107,6 +107,8 @@ type activity struct {
 	belowFloor bool
 	// awaitsDatagram means that the next datagram may complete a total.
 	awaitsDatagram bool
+	// owesCurrentTotal means that this node leads an unsettled interval before its deadline.
+	owesCurrentTotal bool
 }
 
 // New returns an unregistered node. All of state must be durable.
@@ -115,9 +117,11 @@ func New(config Config, state *store.State) *Node {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	timing := config.Deployment.Timing
+	t := newTuning(timing)
 	return &Node{
-		Config: config, timing: timing, tuning: newTuning(timing), state: state, batching: batching{flushAt: never},
-		disk: disk{snapshotSize: state.Size()},
+		Config: config, timing: timing, tuning: t, state: state, batching: batching{flushAt: never},
+		disk:   disk{snapshotSize: state.Size(), wait: waitTimer{slowThreshold: t.failureTimeout / 2, slowPeriod: t.progressTimeout / 2}},
+		center: centerClient{wait: waitTimer{slowThreshold: t.failureTimeout, slowPeriod: t.progressTimeout}},
 	}
 }
 
@@ -139,8 +143,8 @@ func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
 // served no meter then, and the silence of its peers means nothing.
 func (n *Node) discountSuspension(duration time.Duration) {
 	n.lastTick += duration
-	n.disk.startedAt += duration
-	n.center.waitingSince += duration
+	n.disk.wait.startedAt += duration
+	n.center.wait.startedAt += duration
 	for _, p := range n.peers {
 		p.expiresAt += duration
 	}
@@ -182,6 +186,7 @@ func (n *Node) tick() {
 		g.advance(elapsed)
 	}
 	n.monitorLink(elapsed)
+	n.monitorCenter()
 	if n.activity.busy {
 		n.scheduleTick(n.now + n.tuning.heartbeat)
 	} else {

@@ -80,9 +80,6 @@ func (l *leader) advanceRecoveries() {
 			continue
 		}
 		holders, round := r.StartRound(n.now)
-		if round == 0 && len(holders) > 0 {
-			n.center.pollAt = min(n.center.pollAt, n.now+n.tuning.heartbeat) // see scheduleCenterCheck
-		}
 		for _, holder := range holders {
 			r.lastRound = round
 			for _, to := range l.listPaths(r, holder, round) {
