@@ -13,6 +13,10 @@ import (
 	"fogsum.example/fogsum/internal/scheme"
 )
 
+const tableRows = 32
+
+var generatorTable = curve.NewTable(curve.Generator, tableRows)
+
 // DrawScalar returns a private key or an encryption nonce.
 func DrawScalar(random io.Reader) (*edwards25519.Scalar, error) {
 	var wide [64]byte
@@ -22,7 +26,7 @@ func DrawScalar(random io.Reader) (*edwards25519.Scalar, error) {
 
 // DerivePublicKey returns Y, with the table that makes encryption fastest.
 func DerivePublicKey(privateKey *edwards25519.Scalar) curve.Table {
-	return curve.NewTable(new(edwards25519.Point).ScalarBaseMult(privateKey), 32)
+	return curve.NewTable(curve.MultiplyTables(privateKey, generatorTable)[0], tableRows)
 }
 
 // Encrypt encrypts a report of the elgamal scheme.
@@ -32,13 +36,13 @@ func Encrypt(random io.Reader, publicKey curve.Table, masked []byte) ([]byte, er
 	if err := errors.Join(nonceErr, pointErr); err != nil {
 		return nil, err
 	}
-	point.Add(&point, publicKey.Multiply(new(edwards25519.Point), nonce))
-	return append(new(edwards25519.Point).ScalarBaseMult(nonce).Bytes(), point.Bytes()...), nil
+	products := curve.MultiplyTables(nonce, generatorTable, publicKey)
+	return append(products[0].Bytes(), point.Add(&products[1]).Bytes()...), nil
 }
 
 // Combine returns the sum of the first components, and the aggregate of the second.
-func Combine(epoch scheme.Epoch, reports, offsets [][]byte) (nonceSum *edwards25519.Point, aggregate []byte, err error) {
-	nonceSum = edwards25519.NewIdentityPoint()
+func Combine(epoch scheme.Epoch, reports, offsets [][]byte) (nonceSum *curve.Point, aggregate []byte, err error) {
+	nonceSum = curve.NewIdentity()
 	aggregator := epoch.NewAggregator()
 	for slot, report := range reports {
 		nonce, err := curve.DecodePoint(report[:min(len(report), curve.PointSize)])
@@ -48,16 +52,16 @@ func Combine(epoch scheme.Epoch, reports, offsets [][]byte) (nonceSum *edwards25
 		if err := aggregator.Add(report[curve.PointSize:], offsets[slot]); err != nil {
 			return nil, nil, err
 		}
-		nonceSum.Add(nonceSum, &nonce)
+		nonceSum.Add(&nonce)
 	}
 	return nonceSum, aggregator.Bytes(), nil
 }
 
 // Decrypt returns the input for the elgamal scheme's decrypter.
-func Decrypt(privateKey *edwards25519.Scalar, nonceSum *edwards25519.Point, unmasked []byte) ([]byte, error) {
+func Decrypt(privateKey *edwards25519.Scalar, nonceSum *curve.Point, unmasked []byte) ([]byte, error) {
 	point, err := curve.DecodePoint(unmasked)
 	if err != nil {
 		return nil, err
 	}
-	return point.Subtract(&point, new(edwards25519.Point).ScalarMult(privateKey, nonceSum)).Bytes(), nil
+	return point.Subtract(curve.SumTerms(curve.NewTerm(privateKey, nonceSum))).Bytes(), nil
 }

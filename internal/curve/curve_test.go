@@ -2,6 +2,7 @@ package curve
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"math/big"
@@ -48,27 +49,148 @@ func TestDecodePointAcceptsOnlyCanonicalEncodings(t *testing.T) {
 	}
 }
 
-var rowCounts = []int{1, 4, 8, 16, 32, 64}
+// convertPoint returns the library's point with denominators other than 1.
+func convertPoint(tb testing.TB, point *edwards25519.Point) *Point {
+	decoded, err := DecodePoint(point.Bytes())
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return decoded.Add(&Generator).Subtract(&Generator)
+}
 
-func TestTableMatchesScalarMult(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{2})
-	for _, rowCount := range rowCounts {
-		base := drawPoint(random)
-		table := NewTable(base, rowCount)
-		for value := range 256 {
-			repeated := new(big.Int).SetBytes(bytes.Repeat([]byte{byte(value)}, 31))
-			for _, scalar := range []*edwards25519.Scalar{ConvertInteger(big.NewInt(int64(value - 128))), ConvertInteger(repeated), drawScalar(random)} {
-				if table.Multiply(new(edwards25519.Point), scalar).Equal(new(edwards25519.Point).ScalarMult(scalar, base)) != 1 {
-					t.Fatalf("%d rows: product differs for scalar %x", rowCount, scalar.Bytes())
-				}
+func checkPoint(t *testing.T, operation string, actual *Point, expected *edwards25519.Point) {
+	t.Helper()
+	if !bytes.Equal(actual.Bytes(), expected.Bytes()) || actual.IsIdentity() != (expected.Equal(edwards25519.NewIdentityPoint()) == 1) {
+		t.Fatalf("%s = %x, expected %x", operation, actual.Bytes(), expected.Bytes())
+	}
+}
+
+// listScalars returns small scalars of both signs, every repeated byte, and random ones.
+func listScalars(random *rand.ChaCha8) (scalars []*edwards25519.Scalar) {
+	for value := range 256 {
+		repeated := new(big.Int).SetBytes(bytes.Repeat([]byte{byte(value)}, 31))
+		scalars = append(scalars, ConvertInteger(big.NewInt(int64(value-128))), ConvertInteger(repeated), drawScalar(random))
+	}
+	return scalars
+}
+
+func FuzzPointMatchesLibrary(f *testing.F) {
+	var seeds [][]byte
+	for _, edge := range edgeEncodings {
+		encoded, _ := hex.DecodeString(edge.text)
+		hash := sha256.Sum256(encoded)
+		seeds = append(seeds, encoded, hash[:])
+	}
+	for _, first := range seeds {
+		for _, second := range seeds {
+			f.Add(first, second)
+		}
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var points [2]Point
+		var expected [2]edwards25519.Point
+		for index, encoded := range [][]byte{first, second} {
+			_, err := expected[index].SetBytes(encoded)
+			isValid := err == nil && bytes.Equal(expected[index].Bytes(), encoded)
+			if points[index], err = DecodePoint(encoded); (err == nil) != isValid {
+				t.Fatalf("DecodePoint(%x) returned error %v, expected validity %t", encoded, err, isValid)
 			}
+			if !isValid {
+				return
+			}
+		}
+		checkPoint(t, "Add", new(points[0]).Add(&points[1]), new(edwards25519.Point).Add(&expected[0], &expected[1]))
+		checkPoint(t, "Subtract", new(points[0]).Subtract(&points[1]), new(edwards25519.Point).Subtract(&expected[0], &expected[1]))
+		checkPoint(t, "ClearCofactor", points[0].ClearCofactor(), expected[0].MultByCofactor(&expected[0]))
+	})
+}
+
+func TestCoordinateEncodingsMatchLibrary(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{1})
+	var points []Point
+	var expected []*edwards25519.Point
+	for index := range 50 {
+		expected = append(expected, drawPoint(random))
+		points = append(points, *convertPoint(t, expected[index]))
+	}
+	yCoordinates := EncodeYCoordinates(points)
+	for index, u := range EncodeMontgomery(points) {
+		x, y, z, _ := expected[index].ExtendedCoordinates()
+		z.Invert(z)
+		affine := [AffineSize]byte(append(x.Multiply(x, z).Bytes(), y.Multiply(y, z).Bytes()...))
+		if !bytes.Equal(u[:], expected[index].BytesMontgomery()) || !bytes.Equal(yCoordinates[index][:], y.Bytes()) {
+			t.Fatalf("point %d has u = %s and y = %s, which differ from the library's", index, u, yCoordinates[index])
+		}
+		if point, err := DecodeMontgomery(u); err != nil || EncodeYCoordinates([]Point{point})[0] != yCoordinates[index] {
+			t.Fatalf("DecodeMontgomery(%s) returned another y, or error %v", u, err)
+		}
+		point, err := DecodeAffine(affine)
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkPoint(t, "DecodeAffine", &point, expected[index])
+		affine[index] ^= 1
+		if _, err := DecodeAffine(affine); err == nil {
+			t.Fatalf("DecodeAffine accepted coordinates with byte %d changed", index)
+		}
+	}
+}
+
+var rowCounts = []int{1, 2, 4, 8, 16, 64}
+
+func TestTableMatchesLibrary(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{2})
+	base := drawPoint(random)
+	var tables []Table
+	for _, rowCount := range rowCounts {
+		tables = append(tables, NewTable(*convertPoint(t, base), rowCount))
+	}
+	for _, scalar := range listScalars(random) {
+		expected := new(edwards25519.Point).ScalarMult(scalar, base)
+		for index, product := range MultiplyTables(scalar, tables...) {
+			checkPoint(t, fmt.Sprintf("product of %d rows and %x", rowCounts[index], scalar.Bytes()), &product, expected)
+		}
+	}
+}
+
+func TestSumTermsMatchesLibrary(t *testing.T) {
+	const limit = 1<<ShortFactorBits - 1
+	random := rand.NewChaCha8([32]byte{4})
+	edgeFactors := []int64{0, 1, -1, 2, -2, limit, -limit, limit - 1, 1 - limit}
+	for index, scalar := range listScalars(random) {
+		factor := rand.New(random).Int64N(2*limit+1) - limit
+		if index < len(edgeFactors) {
+			factor = edgeFactors[index]
+		}
+		first, second := drawPoint(random), drawPoint(random)
+		checkPoint(t, fmt.Sprintf("sum with factors %x and %d", scalar.Bytes(), factor),
+			SumTerms(NewTerm(scalar, convertPoint(t, first)), NewShortTerm(factor, convertPoint(t, second))),
+			edwards25519.NewIdentityPoint().MultiScalarMult([]*edwards25519.Scalar{scalar, ConvertInteger(big.NewInt(factor))}, []*edwards25519.Point{first, second}))
+	}
+}
+
+func TestSumPublicTermsMatchesLibrary(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{5})
+	for bitCount := range uint(254) {
+		power, drawn := new(big.Int).Lsh(big.NewInt(-1), bitCount), ConvertScalar(drawScalar(random))
+		drawn.Rsh(drawn, 253-bitCount)
+		for _, factors := range [][]*big.Int{{new(big.Int).Not(power)}, {power, drawn, new(big.Int).Neg(drawn), new(big.Int)}} {
+			var points []Point
+			expected := edwards25519.NewIdentityPoint()
+			for _, factor := range factors {
+				point := drawPoint(random)
+				points = append(points, *convertPoint(t, point))
+				expected.Add(expected, point.ScalarMult(ConvertInteger(factor), point))
+			}
+			checkPoint(t, fmt.Sprint("sum with factors ", factors), SumPublicTerms(factors, points), expected)
 		}
 	}
 }
 
 func BenchmarkCurve(b *testing.B) {
 	random := rand.NewChaCha8([32]byte{3})
-	base, scalar, product := drawPoint(random), drawScalar(random), new(edwards25519.Point)
+	libraryBase, scalar := drawPoint(random), drawScalar(random)
+	base, encoded := convertPoint(b, libraryBase), libraryBase.Bytes()
 	run := func(name string, operation func()) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
@@ -76,12 +198,13 @@ func BenchmarkCurve(b *testing.B) {
 			}
 		})
 	}
-	encoded := base.Bytes()
+	run("library/SetBytes", func() { _, _ = new(edwards25519.Point).SetBytes(encoded) })
 	run("DecodePoint", func() { _, _ = DecodePoint(encoded) })
-	run("ScalarMult", func() { product.ScalarMult(scalar, base) })
+	run("library/ScalarMult", func() { new(edwards25519.Point).ScalarMult(scalar, libraryBase) })
+	run("SumTerms", func() { SumTerms(NewTerm(scalar, base)) })
 	for _, rowCount := range rowCounts {
-		table := NewTable(base, rowCount)
-		run(fmt.Sprint("NewTable/", rowCount), func() { NewTable(base, rowCount) })
-		run(fmt.Sprint("Multiply/", rowCount), func() { table.Multiply(product, scalar) })
+		table := NewTable(*base, rowCount)
+		run(fmt.Sprint("NewTable/", rowCount), func() { NewTable(*base, rowCount) })
+		run(fmt.Sprint("MultiplyTables/", rowCount), func() { MultiplyTables(scalar, table) })
 	}
 }

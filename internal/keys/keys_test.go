@@ -73,6 +73,15 @@ func TestKeyAgreementMatchesStandardLibrary(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{2})
 	_, peers := drawKeys(t, random, 60)
 	peers = append(peers, Public(bytes.Repeat([]byte{0xff}, Size)), Public{9})
+	onCurve := slices.DeleteFunc(slices.Clone(peers), func(peer Public) bool { return len(buildTables([]Public{peer})) == 0 })
+	if len(onCurve) < len(peers)/4 {
+		t.Fatalf("only %d of %d peers have a table", len(onCurve), len(peers))
+	}
+	compareAgreements(t, random, onCurve)
+	compareAgreements(t, random, append(peers, Public{2})) // 2 is on the twist.
+}
+
+func compareAgreements(t *testing.T, random *rand.ChaCha8, peers []Public) {
 	var tables PeerTables
 	for callCount := range 20 {
 		encoded := drawBytes(random, Size)

@@ -10,14 +10,13 @@ import (
 	"time"
 
 	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
 
 	"fogsum.example/fogsum/internal/curve"
 )
 
 const (
-	// peerTableRows gives 12 KiB per peer.
-	peerTableRows = 16
+	// peerTableRows gives 6 KiB per peer.
+	peerTableRows = 8
 	// tableIdleTimeout is the time without a call after which tables are freed.
 	tableIdleTimeout = time.Second
 )
@@ -30,7 +29,8 @@ const (
 type PeerTables struct {
 	mutex sync.Mutex
 	peers []Public
-	// tables has a nil element for each peer that is not on the curve or has low order.
+	// tables is nil until it is built, and empty if a peer is on the twist or has
+	// low order, which no generated key does.
 	tables []curve.Table
 	timer  *time.Timer
 }
@@ -38,29 +38,12 @@ type PeerTables struct {
 // AgreeAll returns the result of key.AgreeAll(peers).
 func (t *PeerTables) AgreeAll(key *Private, peers []Public) ([]Secret, error) {
 	tables := t.getTables(peers)
-	if tables == nil {
+	if len(tables) == 0 {
 		return key.AgreeAll(peers)
 	}
-	scalar := key.divideByCofactor()
-	numerators, denominators := make([]field.Element, len(peers)), make([]field.Element, len(peers))
-	for index, table := range tables {
-		denominators[index].One()
-		if table != nil {
-			// u = (1+y) / (1-y).
-			_, y, z, _ := table.Multiply(new(edwards25519.Point), scalar).ExtendedCoordinates()
-			numerators[index].Add(z, y)
-			denominators[index].Subtract(z, y)
-		}
-	}
-	curve.InvertElements(denominators)
 	secrets := make([]Secret, len(peers))
-	for index, table := range tables {
-		var err error
-		if table != nil {
-			secrets[index] = Secret(numerators[index].Multiply(&numerators[index], &denominators[index]).Bytes())
-		} else if secrets[index], err = key.Agree(peers[index]); err != nil {
-			return nil, err
-		}
+	for index, u := range curve.EncodeMontgomery(curve.MultiplyTables(key.divideByCofactor(), tables...)) {
+		secrets[index] = Secret(u)
 	}
 	return secrets, nil
 }
@@ -81,25 +64,23 @@ func (t *PeerTables) getTables(peers []Public) []curve.Table {
 	if !slices.Equal(t.peers, peers) {
 		t.peers, t.tables = slices.Clone(peers), nil
 	} else if t.tables == nil {
-		for _, peer := range peers {
-			t.tables = append(t.tables, peer.buildTable())
-		}
+		t.tables = buildTables(peers)
 	}
 	t.timer = time.AfterFunc(tableIdleTimeout, t.Release)
 	return t.tables
 }
 
-// buildTable returns the table of 8*P, where P has y = (u-1) / (u+1).
-func (p Public) buildTable() curve.Table {
-	var u, y field.Element
-	one := new(field.Element).One()
-	_, _ = u.SetBytes(p[:]) // It fails only if the length is not 32.
-	y.Subtract(&u, one)
-	point, err := curve.DecodePoint(y.Multiply(&y, u.Invert(u.Add(&u, one))).Bytes())
-	if err != nil || point.MultByCofactor(&point).Equal(edwards25519.NewIdentityPoint()) == 1 {
-		return nil
+// buildTables returns the table of 8*P for each peer P.
+func buildTables(peers []Public) []curve.Table {
+	tables := make([]curve.Table, len(peers))
+	for index, peer := range peers {
+		point, err := curve.DecodeMontgomery(peer)
+		if err != nil || point.ClearCofactor().IsIdentity() {
+			return []curve.Table{}
+		}
+		tables[index] = curve.NewTable(point, peerTableRows)
 	}
-	return curve.NewTable(&point, peerTableRows)
+	return tables
 }
 
 // divideByCofactor returns the clamped private key divided by 8.

@@ -10,12 +10,12 @@ import (
 )
 
 type aggregator struct {
-	ciphertext edwards25519.Point
+	ciphertext curve.Point
 	offsets    []scalarSum
 }
 
 func (e *epoch) NewAggregator() scheme.Aggregator {
-	return &aggregator{ciphertext: *identity, offsets: make([]scalarSum, e.Params.OffsetCount())}
+	return &aggregator{ciphertext: *curve.NewIdentity(), offsets: make([]scalarSum, e.Params.OffsetCount())}
 }
 
 func (a *aggregator) Add(report, offsets []byte) error {
@@ -26,9 +26,9 @@ func (a *aggregator) Add(report, offsets []byte) error {
 	if err != nil {
 		return fmt.Errorf("report: %w", err)
 	}
-	a.ciphertext.Add(&a.ciphertext, &point)
+	a.ciphertext.Add(&point)
 	for index := range a.offsets {
-		a.offsets[index].add((*[scalarSize]byte)(offsets[index*scalarSize:]))
+		a.offsets[index].add(offsets[index*scalarSize : index*scalarSize+scalarSize])
 	}
 	return nil
 }
@@ -56,7 +56,7 @@ func (a *aggregator) Bytes() []byte {
 }
 
 // decodeAggregate is the inverse of aggregator.Bytes.
-func (e *epoch) decodeAggregate(encoded []byte) (ciphertext edwards25519.Point, offsets []edwards25519.Scalar, err error) {
+func (e *epoch) decodeAggregate(encoded []byte) (ciphertext curve.Point, offsets []edwards25519.Scalar, err error) {
 	if err := scheme.CheckSize("aggregate", encoded, curve.PointSize+e.Sizes().Offsets); err != nil {
 		return ciphertext, nil, err
 	}

@@ -13,7 +13,7 @@ import (
 
 type decrypter struct {
 	context      [32]byte
-	pads         masking.CenterPads
+	pads         masking.SlotPads
 	inverseScale *edwards25519.Scalar
 	logarithms   *logarithmTable
 }
@@ -31,21 +31,18 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 }
 
 func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error) {
-	var padSum scalarSum
-	if err := d.pads.Visit(included, func(pad *masking.Pad) { padSum.add((*[scalarSize]byte)(pad)) }); err != nil {
+	padFactor, err := sumPads(d.pads, included)
+	if err != nil {
 		return 0, err
 	}
 	point, err := curve.DecodePoint(unmasked)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", scheme.ErrUndecodable, err)
 	}
-	padFactor := padSum.reduce()
 	padFactor.Negate(padFactor.Multiply(padFactor, d.inverseScale))
 	intervalPoint := hashToPoint(d.context, interval)
 	// 8 * (unmasked - padSum*H) / scale = total * 8*G.
-	target := edwards25519.NewIdentityPoint().MultiScalarMult(
-		[]*edwards25519.Scalar{d.inverseScale, padFactor},
-		[]*edwards25519.Point{point.MultByCofactor(&point), intervalPoint.MultByCofactor(intervalPoint)})
+	target := curve.SumTerms(curve.NewTerm(d.inverseScale, point.ClearCofactor()), curve.NewTerm(padFactor, intervalPoint.ClearCofactor()))
 	total, ok := d.logarithms.findLogarithm(target, hintWh, int64(included.Count())*scheme.MaxReadingWh)
 	if !ok {
 		return 0, scheme.ErrUndecodable

@@ -25,6 +25,9 @@ import (
 	"fogsum.example/fogsum/internal/slotset"
 )
 
+// This fails to compile if a reading does not fit curve.NewShortTerm.
+const _ uint = 1<<curve.ShortFactorBits - 1 - scheme.MaxReadingWh
+
 type epoch struct {
 	masking.Deriver
 	caches [2]atomic.Pointer[intervalCache]
@@ -73,24 +76,25 @@ func (e *epoch) Encrypt(_ io.Reader, state []byte, interval uint32, wh int64) ([
 	if err := scheme.CheckReading(wh); err != nil {
 		return nil, err
 	}
-	if err := scheme.CheckSize("meter state", state, scalarSize+affineSize); err != nil {
+	if err := scheme.CheckSize("meter state", state, scalarSize+curve.AffineSize); err != nil {
 		return nil, err
 	}
 	key, keyErr := new(edwards25519.Scalar).SetCanonicalBytes(state[:scalarSize])
-	scalePoint, pointErr := decodeAffine(state[scalarSize:])
+	scalePoint, pointErr := curve.DecodeAffine([curve.AffineSize]byte(state[scalarSize:]))
 	if err := errors.Join(keyErr, pointErr); err != nil {
 		return nil, fmt.Errorf("meter state: %w", err)
 	}
-	ciphertext := multiplyByReading(scalePoint, wh)
-	return ciphertext.Add(ciphertext, e.multiplyIntervalPoint(interval, key)).Bytes(), nil
+	return e.multiplyIntervalPoint(interval, key, curve.NewShortTerm(wh, &scalePoint)).Bytes(), nil
 }
 
 func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]byte, error) {
-	var sum scalarSum
-	err := masking.VisitHolderPads(state, included, func(pad *masking.Pad) { sum.add((*[scalarSize]byte)(pad)) })
+	pads, err := masking.GetHolderPads(state)
 	if err != nil {
 		return nil, err
 	}
-	share := sum.reduce()
+	share, err := sumPads(pads, included)
+	if err != nil {
+		return nil, err
+	}
 	return e.multiplyIntervalPoint(interval, share.Negate(share)).Bytes(), nil
 }

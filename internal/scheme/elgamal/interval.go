@@ -14,36 +14,36 @@ const intervalPointLabel = "fogsum/v1/interval-point"
 
 // hashToPoint returns H, a generator of the prime-order subgroup whose discrete
 // logarithm nobody knows. Rejection sampling is safe because the input is public.
-func hashToPoint(context [32]byte, interval uint32) *edwards25519.Point {
+func hashToPoint(context [32]byte, interval uint32) *curve.Point {
 	prefix := append(append(make([]byte, 0, 80), intervalPointLabel+"\x00"...), context[:]...)
 	prefix = binary.BigEndian.AppendUint32(prefix, interval)
 	for counter := uint32(0); ; counter++ {
 		candidate := sha256.Sum256(binary.BigEndian.AppendUint32(prefix, counter))
 		point, err := curve.DecodePoint(candidate[:])
-		if err == nil && point.MultByCofactor(&point).Equal(identity) == 0 {
+		if err == nil && !point.ClearCofactor().IsIdentity() {
 			return &point
 		}
 	}
 }
 
-// tableUseCount is the number of multiplications by one H after which its full
+// tableUseCount is the number of multiplications by one H after which its
 // table is built. A lone meter makes at most two, so only the simulated meters
 // that share an epoch pay for one. See journal/meter-encryption.md.
-const tableUseCount = 16
+const tableUseCount = 4
 
-// tableRows gives a table of 24 KiB.
-const tableRows = 32
+// tableRows gives a table of 12 KiB.
+const tableRows = 16
 
 // intervalCache holds the public precomputation for one interval.
 type intervalCache struct {
 	interval uint32
-	point    *edwards25519.Point
+	point    *curve.Point
 	useCount atomic.Uint32
 	table    atomic.Pointer[curve.Table]
 }
 
-// multiplyIntervalPoint returns secret*H in a time that does not depend on secret.
-func (e *epoch) multiplyIntervalPoint(interval uint32, secret *edwards25519.Scalar) *edwards25519.Point {
+// multiplyIntervalPoint returns secret*H plus terms, in constant time.
+func (e *epoch) multiplyIntervalPoint(interval uint32, secret *edwards25519.Scalar, terms ...curve.Term) *curve.Point {
 	entry := &e.caches[interval%uint32(len(e.caches))]
 	cache := entry.Load()
 	if cache == nil || cache.interval != interval {
@@ -51,10 +51,10 @@ func (e *epoch) multiplyIntervalPoint(interval uint32, secret *edwards25519.Scal
 		entry.Store(cache)
 	}
 	if table := cache.table.Load(); table != nil {
-		return table.Multiply(new(edwards25519.Point), secret)
+		return curve.MultiplyTables(secret, *table)[0].Add(curve.SumTerms(terms...))
 	}
 	if cache.useCount.Add(1) == tableUseCount {
-		cache.table.Store(new(curve.NewTable(cache.point, tableRows)))
+		cache.table.Store(new(curve.NewTable(*cache.point, tableRows)))
 	}
-	return curve.NewTable(cache.point, 1).Multiply(new(edwards25519.Point), secret)
+	return curve.SumTerms(append(terms, curve.NewTerm(secret, cache.point))...)
 }

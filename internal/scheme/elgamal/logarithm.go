@@ -9,9 +9,8 @@ package elgamal
 
 import (
 	"encoding/binary"
+	"math/big"
 	"sync"
-
-	"filippo.io/edwards25519"
 
 	"fogsum.example/fogsum/internal/curve"
 )
@@ -34,7 +33,7 @@ type logarithmTable struct {
 	// fingerprint. An entry is its high 32 bits and j+1, or 0 if empty.
 	entries   []uint64
 	stride    int64
-	giantStep *edwards25519.Point
+	giantStep *curve.Point
 }
 
 func newLogarithmTable(stepBits int) *logarithmTable {
@@ -42,12 +41,12 @@ func newLogarithmTable(stepBits int) *logarithmTable {
 	table := &logarithmTable{entries: make([]uint64, 2*stepCount), stride: int64(2*stepCount - 1)}
 	table.giantStep = multiplyBase(table.stride)
 	indexMask := uint64(len(table.entries) - 1)
-	base, current := multiplyBase(1), edwards25519.NewIdentityPoint()
-	points := make([]edwards25519.Point, min(maxBatchSize, stepCount))
+	base, current := multiplyBase(1), curve.NewIdentity()
+	points := make([]curve.Point, min(maxBatchSize, stepCount))
 	for first := 0; first < stepCount; first += len(points) {
 		for position := range points {
-			points[position].Set(current)
-			current.Add(current, base)
+			points[position] = *current
+			current.Add(base)
 		}
 		for position, fingerprint := range computeFingerprints(points) {
 			index := fingerprint & indexMask
@@ -62,28 +61,28 @@ func newLogarithmTable(stepBits int) *logarithmTable {
 
 // findLogarithm returns the x with |x| <= bound and target = x*8*G. It searches
 // outward from hint.
-func (t *logarithmTable) findLogarithm(target *edwards25519.Point, hint, bound int64) (int64, bool) {
+func (t *logarithmTable) findLogarithm(target *curve.Point, hint, bound int64) (int64, bool) {
 	hint = min(max(hint, -bound), bound)
 	// Each cursor keeps point = target - center*8*G.
 	var cursors [2]struct {
 		center, stride int64
-		point, step    edwards25519.Point
+		point, step    curve.Point
 	}
 	up, down := &cursors[0], &cursors[1]
 	up.center, up.stride, down.center, down.stride = hint, t.stride, hint-t.stride, -t.stride
-	up.step.Negate(t.giantStep)
-	down.step.Set(t.giantStep)
-	up.point.Subtract(target, multiplyBase(hint))
-	down.point.Add(&up.point, t.giantStep)
+	up.step, down.step = *curve.NewIdentity().Subtract(t.giantStep), *t.giantStep
+	up.point = *multiplyBase(-hint).Add(target)
+	down.point = up.point
+	down.point.Add(t.giantStep)
 
-	var points []edwards25519.Point
+	var points []curve.Point
 	var centers []int64
 	for batchSize := firstBatchSize; ; batchSize = min(2*batchSize, maxBatchSize) {
 		points, centers = points[:0], centers[:0]
 		for step := range batchSize {
 			if cursor := &cursors[step%2]; max(cursor.center, -cursor.center) <= bound+t.stride/2 {
 				points, centers = append(points, cursor.point), append(centers, cursor.center)
-				cursor.point.Add(&cursor.point, &cursor.step)
+				cursor.point.Add(&cursor.step)
 				cursor.center += cursor.stride
 			}
 		}
@@ -100,13 +99,13 @@ func (t *logarithmTable) findLogarithm(target *edwards25519.Point, hint, bound i
 
 // matchFingerprint returns the logarithm of target if it is within the table's
 // range of center. fingerprint is that of target - center*8*G.
-func (t *logarithmTable) matchFingerprint(target *edwards25519.Point, center int64, fingerprint uint64) (int64, bool) {
+func (t *logarithmTable) matchFingerprint(target *curve.Point, center int64, fingerprint uint64) (int64, bool) {
 	indexMask := uint64(len(t.entries) - 1)
 	for index := fingerprint & indexMask; t.entries[index] != 0; index = (index + 1) & indexMask {
 		if entry := t.entries[index]; entry>>32 == fingerprint>>32 {
 			distance := int64(uint32(entry)) - 1
 			for _, candidate := range []int64{center + distance, center - distance} {
-				if multiplyBase(candidate).Equal(target) == 1 {
+				if multiplyBase(candidate).Subtract(target).IsIdentity() {
 					return candidate, true
 				}
 			}
@@ -116,16 +115,15 @@ func (t *logarithmTable) matchFingerprint(target *edwards25519.Point, center int
 }
 
 // multiplyBase returns factor*8*G, for |factor| < 2^60.
-func multiplyBase(factor int64) *edwards25519.Point {
-	return new(edwards25519.Point).ScalarBaseMult(convertInt64(8 * factor))
+func multiplyBase(factor int64) *curve.Point {
+	return curve.SumPublicTerms([]*big.Int{big.NewInt(8 * factor)}, []curve.Point{curve.Generator})
 }
 
 // computeFingerprints returns the low 64 bits of each point's affine y coordinate.
-func computeFingerprints(points []edwards25519.Point) []uint64 {
+func computeFingerprints(points []curve.Point) []uint64 {
 	fingerprints := make([]uint64, len(points))
-	for position, inverse := range curve.InvertDenominators(points) {
-		_, y, _, _ := points[position].ExtendedCoordinates()
-		fingerprints[position] = binary.LittleEndian.Uint64(y.Multiply(y, &inverse).Bytes())
+	for position, y := range curve.EncodeYCoordinates(points) {
+		fingerprints[position] = binary.LittleEndian.Uint64(y[:])
 	}
 	return fingerprints
 }

@@ -2,6 +2,7 @@ package elgamal
 
 import (
 	"fmt"
+	"math/big"
 
 	"filippo.io/edwards25519"
 
@@ -21,32 +22,21 @@ func (e *epoch) Unmask(interval uint32, aggregate []byte, responses []scheme.Res
 	if err != nil {
 		return nil, err
 	}
-	responses = responses[:len(numerators)]
-	scalars, points := make([]*edwards25519.Scalar, len(responses)), make([]*edwards25519.Point, len(responses))
-	offsetSum := edwards25519.NewScalar()
-	for position, response := range responses {
-		numerator := numerators[position]
-		point, err := curve.DecodePoint(response.Value)
-		if err != nil {
+	points, offsetSum := make([]curve.Point, len(numerators)), edwards25519.NewScalar()
+	for position, response := range responses[:len(numerators)] {
+		if points[position], err = curve.DecodePoint(response.Value); err != nil {
 			return nil, fmt.Errorf("response of holder %d: %w", response.Holder, err)
 		}
 		if index := response.Holder - e.Params.Threshold; index >= 0 {
-			offsetSum.MultiplyAdd(curve.ConvertInteger(numerator), &offsets[index], offsetSum)
+			offsetSum.MultiplyAdd(curve.ConvertInteger(numerators[position]), &offsets[index], offsetSum)
 		}
-		// Negating the point keeps the scalar short.
-		if numerator.Sign() < 0 {
-			point.Negate(&point)
-		}
-		scalars[position], points[position] = curve.ConvertInteger(numerator.Abs(numerator)), &point
 	}
-	responseSum := edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, points)
-
 	inverse := curve.InvertInteger(denominator)
 	offsetSum.Negate(offsetSum.Multiply(offsetSum, inverse))
-	mask := edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(
-		[]*edwards25519.Scalar{inverse, offsetSum},
-		[]*edwards25519.Point{responseSum, hashToPoint(e.Params.Context, interval)})
-	return ciphertext.Add(&ciphertext, mask).Bytes(), nil
+	mask := curve.SumPublicTerms(
+		[]*big.Int{curve.ConvertScalar(inverse), curve.ConvertScalar(offsetSum)},
+		[]curve.Point{*curve.SumPublicTerms(numerators, points), *hashToPoint(e.Params.Context, interval)})
+	return ciphertext.Add(mask).Bytes(), nil
 }
 
 func (e *epoch) FindFaultyHolders(interval uint32, aggregate []byte, responses []scheme.Response) ([]int, error) {
@@ -55,14 +45,14 @@ func (e *epoch) FindFaultyHolders(interval uint32, aggregate []byte, responses [
 		return nil, err
 	}
 	intervalPoint := hashToPoint(e.Params.Context, interval)
-	return masking.FindFaultyHolders(e.Params, pointGroup{}, responses, func(response scheme.Response) (edwards25519.Point, error) {
+	return masking.FindFaultyHolders(e.Params, pointGroup{}, responses, func(response scheme.Response) (curve.Point, error) {
 		share, err := curve.DecodePoint(response.Value)
 		if err != nil {
 			return share, err
 		}
 		if index := response.Holder - e.Params.Threshold; index >= 0 {
-			share.Subtract(&share, new(edwards25519.Point).ScalarMult(&offsets[index], intervalPoint))
+			share.Subtract(curve.SumTerms(curve.NewTerm(&offsets[index], intervalPoint)))
 		}
-		return *share.MultByCofactor(&share), nil
+		return *share.ClearCofactor(), nil
 	})
 }

@@ -42,6 +42,23 @@ type Material [64]byte
 // form in which a scheme stores it.
 type Pad [PadSize]byte
 
+// SlotPads is the concatenation of a holder's or the center's pad for each slot.
+type SlotPads []byte
+
+// Get returns the pad of slot.
+func (p SlotPads) Get(slot int) *Pad { return (*Pad)(p[slot*PadSize : slot*PadSize+PadSize]) }
+
+// CheckSlots returns an error unless p has each included slot. That is the
+// caller's error and not scheme.ErrUndecodable, which would withhold the total.
+func (p SlotPads) CheckSlots(included slotset.Set) error {
+	for slot := len(p) / PadSize; slot < 8*len(included); slot++ {
+		if included.Contains(slot) {
+			return fmt.Errorf("included slot %d is beyond the %d slots that have a pad", slot, len(p)/PadSize)
+		}
+	}
+	return nil
+}
+
 // Deriver derives the pads of one epoch.
 type Deriver struct {
 	Params *scheme.Params
@@ -66,28 +83,13 @@ func (d *Deriver) DeriveCenterPad(secret keys.Secret, slot int) Pad {
 	return d.Reduce(material)
 }
 
-// CenterPads holds the center's pad with the meter in each slot.
-type CenterPads []Pad
-
-// DeriveCenterPads returns the pads for the center's secrets, by slot.
-func (d *Deriver) DeriveCenterPads(secrets []keys.Secret) CenterPads {
-	pads := make(CenterPads, len(secrets))
+// DeriveCenterPads returns the pads for the center's secrets.
+func (d *Deriver) DeriveCenterPads(secrets []keys.Secret) SlotPads {
+	pads := make(SlotPads, len(secrets)*PadSize)
 	for slot, secret := range secrets {
-		pads[slot] = d.DeriveCenterPad(secret, slot)
+		*pads.Get(slot) = d.DeriveCenterPad(secret, slot)
 	}
 	return pads
-}
-
-// Visit calls visit with the pad of each included slot. An unknown slot is the
-// caller's error and not scheme.ErrUndecodable, which would withhold the total.
-func (p CenterPads) Visit(included slotset.Set, visit func(*Pad)) error {
-	for slot := range included.All() {
-		if slot >= len(p) {
-			return fmt.Errorf("included slot %d is beyond the %d slots of the decrypter", slot, len(p))
-		}
-		visit(&p[slot])
-	}
-	return nil
 }
 
 // DeriveMeterPads returns a meter's pad with each holder, by committee index.
@@ -115,10 +117,11 @@ func (d *Deriver) SetUpHolder(secrets scheme.MeterSecrets, holder int, members [
 	if len(previousState) == 0 {
 		previousState = fingerprint[:]
 	}
-	knownCount, err := countPads(previousState)
+	knownPads, err := GetHolderPads(previousState)
 	if err != nil {
 		return nil, err
 	}
+	knownCount := len(knownPads) / PadSize
 	if subtle.ConstantTimeCompare(previousState[:len(fingerprint)], fingerprint[:]) != 1 {
 		return nil, errors.New("previous holder state belongs to another epoch, scale seed or holder")
 	}
@@ -142,27 +145,12 @@ func (d *Deriver) SetUpHolder(secrets scheme.MeterSecrets, holder int, members [
 	return state.Bytes(), nil
 }
 
-// VisitHolderPads calls visit with the pad of each included slot in a holder's state.
-func VisitHolderPads(state []byte, included slotset.Set, visit func(*Pad)) error {
-	padCount, err := countPads(state)
-	if err != nil {
-		return err
+// GetHolderPads returns the pads in a holder's state.
+func GetHolderPads(state []byte) (SlotPads, error) {
+	if len(state) < keys.Size || (len(state)-keys.Size)%PadSize != 0 {
+		return nil, fmt.Errorf("holder state has %d bytes, expected %d plus a multiple of %d", len(state), keys.Size, PadSize)
 	}
-	for slot := range included.All() {
-		if slot >= padCount {
-			return fmt.Errorf("included slot %d is beyond the %d slots of the holder state", slot, padCount)
-		}
-		visit((*Pad)(state[keys.Size+slot*PadSize:]))
-	}
-	return nil
-}
-
-func countPads(state []byte) (int, error) {
-	padBytes := len(state) - keys.Size
-	if padBytes < 0 || padBytes%PadSize != 0 {
-		return 0, fmt.Errorf("holder state has %d bytes, expected %d plus a multiple of %d", len(state), keys.Size, PadSize)
-	}
-	return padBytes / PadSize, nil
+	return state[keys.Size:], nil
 }
 
 func (d *Deriver) computeBinding(seed scheme.ScaleSeed) [32]byte {

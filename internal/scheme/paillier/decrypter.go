@@ -11,7 +11,7 @@ import (
 type decrypter struct {
 	publicKey    *publicKey
 	key          *privateKey
-	pads         masking.CenterPads
+	pads         masking.SlotPads
 	inverseScale element
 }
 
@@ -27,8 +27,8 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 // Decrypt returns the same error for every well-formed ciphertext that is out of
 // range, so that a fog node cannot use the center as a decryption oracle.
 func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, _ int64) (int64, error) {
-	var padSum element
-	if err := d.pads.Visit(included, func(pad *masking.Pad) { padSum = padSum.add(evaluatePad(pad, interval)) }); err != nil {
+	padSum, err := sumPads(d.pads, interval, included)
+	if err != nil {
 		return 0, err
 	}
 	var decoded ciphertext

@@ -82,12 +82,26 @@ func (e *epoch) Encrypt(random io.Reader, state []byte, interval uint32, wh int6
 }
 
 func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]byte, error) {
-	var share element
-	err := masking.VisitHolderPads(state, included, func(pad *masking.Pad) { share = share.subtract(evaluatePad(pad, interval)) })
+	pads, err := masking.GetHolderPads(state)
 	if err != nil {
 		return nil, err
 	}
-	return appendElements(nil, share), nil
+	sum, err := sumPads(pads, interval, included)
+	if err != nil {
+		return nil, err
+	}
+	return appendElements(nil, element{}.subtract(sum)), nil
+}
+
+// sumPads returns the sum of the included slots' pad values for interval.
+func sumPads(pads masking.SlotPads, interval uint32, included slotset.Set) (sum element, err error) {
+	if err := pads.CheckSlots(included); err != nil {
+		return sum, err
+	}
+	for slot := range included.All() {
+		sum = sum.add(evaluatePad(pads.Get(slot), interval))
+	}
+	return sum, nil
 }
 
 // evaluatePad returns a pad's pseudorandom value for interval.
