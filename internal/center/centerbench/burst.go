@@ -23,14 +23,17 @@ import (
 // all fog nodes start to freeze until a total is read from the feed.
 type burstResult struct {
 	median, maximum time.Duration
-	// cpuPerTotal is that of the node that serves the feed.
+	// cpuPerTotal is summed over the nodes, and is zero for a burst with a fault.
 	cpuPerTotal   time.Duration
 	electionCount uint64
 }
 
 func (r burstResult) String() string {
-	return fmt.Sprintf("p50 %v, max %v, CPU %v per total on one node, %d new terms",
-		r.median.Round(time.Millisecond), r.maximum.Round(time.Millisecond), r.cpuPerTotal.Round(time.Microsecond), r.electionCount)
+	text := fmt.Sprintf("p50 %v, max %v, %d new terms", r.median.Round(time.Millisecond), r.maximum.Round(time.Millisecond), r.electionCount)
+	if r.cpuPerTotal > 0 {
+		text += fmt.Sprintf(", CPU %v per total on all nodes", r.cpuPerTotal.Round(time.Microsecond))
+	}
+	return text
 }
 
 // checkTotal panics unless total has the expected value, and returns its neighborhood's number.
@@ -61,11 +64,21 @@ func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func(
 	interval, timing := f.nextInterval, f.Deployment.Timing
 	f.nextInterval++
 	freezes, publishes := f.buildOperations(interval)
-	f.cluster.setClock(timing.CloseTime(interval).Add(timing.Cutoff))
 	term := observer.waitUntilReady(ctx).Term
 	cursor := schemetest.Must(observer.api.GetInfo(ctx)).FeedCursor
+	f.cluster.setClock(timing.CloseTime(interval))
+	time.Sleep(*collectionDuration)
+	f.cluster.setClock(timing.CloseTime(interval).Add(timing.Cutoff))
+	readCPUTime := func() (sum time.Duration) {
+		if fault == nil {
+			for _, n := range f.cluster.nodes {
+				sum += n.readCPUTime()
+			}
+		}
+		return sum
+	}
 
-	start, startCPUTime := time.Now(), observer.readCPUTime()
+	start, startCPUTime := time.Now(), readCPUTime()
 	var group sync.WaitGroup
 	for node := range f.fogNodes {
 		group.Go(func() {
@@ -91,7 +104,7 @@ func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func(
 		}
 	}
 	group.Wait()
-	cpuTime := observer.readCPUTime() - startCPUTime
+	cpuTime := readCPUTime() - startCPUTime
 	slices.Sort(latencies)
 	return burstResult{latencies[observedCount/2], latencies[observedCount-1], cpuTime / time.Duration(observedCount), observer.waitUntilReady(ctx).Term - term}
 }

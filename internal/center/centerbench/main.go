@@ -19,13 +19,14 @@ import (
 )
 
 var (
-	neighborhoodCount = flag.Int("neighborhoods", 4800, "number of neighborhoods, of 500 meters each")
-	historyLength     = flag.Int("history", 0, "intervals of outcomes stored beforehand; 2976 is 31 days")
-	burstCount        = flag.Int("bursts", 5, "intervals to publish without a fault")
-	nodeCount         = flag.Int("nodes", 3, "number of center nodes, at least 3")
-	processorCount    = flag.Int("processors", 8, "GOMAXPROCS of each center node")
-	injectsFaults     = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
-	childConfigPath   = flag.String("run-node", "", "internal: run the center node with this configuration")
+	neighborhoodCount  = flag.Int("neighborhoods", 4800, "number of neighborhoods, of 500 meters each")
+	historyLength      = flag.Int("history", 0, "intervals of outcomes stored beforehand; 2976 is 31 days")
+	burstCount         = flag.Int("bursts", 5, "intervals to publish without a fault")
+	collectionDuration = flag.Duration("collection", 2*time.Second, "real time between the close of an interval and its cutoff")
+	nodeCount          = flag.Int("nodes", 3, "number of center nodes, at least 3")
+	processorCount     = flag.Int("processors", 8, "GOMAXPROCS of each center node")
+	injectsFaults      = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
+	childConfigPath    = flag.String("run-node", "", "internal: run the center node with this configuration")
 )
 
 func main() {

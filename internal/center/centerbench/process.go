@@ -97,6 +97,9 @@ func (n *nodeProcess) kill() {
 }
 
 func (n *nodeProcess) readCPUTime() time.Duration {
+	if n.command == nil {
+		return 0
+	}
 	const userField, systemField, clockTick = 11, 12, 10 * time.Millisecond
 	_, fields, _ := strings.Cut(n.readProcFile("stat"), ") ")
 	return time.Duration(parseField(fields, userField)+parseField(fields, systemField)) * clockTick
