@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func newSignedOutcome() (Signer, Outcome) {
 		ID: []byte("0123456789abcdef"), Timing: deployment.DefaultTiming(), CenterSigningKey: []byte(key.Public().(ed25519.PublicKey)),
 	}}
 	o := Outcome{Neighborhood: 3, Interval: 1, Status: Published, ReportedCount: 2, EnrolledCount: 3, TotalWh: -2, SettledUnixMs: 99}
-	signer.Sign(&o, "n3", []string{"a", "bc"})
+	signer.Sign(&o, "n3", slices.Values([]string{"a", "bc"}))
 	return signer, o
 }
 

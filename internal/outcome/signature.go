@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"iter"
 
 	"fogsum.example/fogsum/internal/deployment"
 )
@@ -32,9 +33,9 @@ type Signer struct {
 	Key        ed25519.PrivateKey
 }
 
-// Sign sets o.IncludedHash and o.Signature, deterministically. includedIDs lists
+// Sign sets o.IncludedHash and o.Signature, deterministically. includedIDs yields
 // the included meters in slot order, and is ignored unless o is published.
-func (s Signer) Sign(o *Outcome, neighborhoodID string, includedIDs []string) {
+func (s Signer) Sign(o *Outcome, neighborhoodID string, includedIDs iter.Seq[string]) {
 	o.IncludedHash = [sha256.Size]byte{}
 	if o.Status == Published {
 		o.IncludedHash = HashIncluded(s.DeriveSalt(o.Neighborhood, o.Interval), includedIDs)
@@ -52,13 +53,18 @@ func (s Signer) DeriveSalt(neighborhood, interval uint32) Salt {
 }
 
 // HashIncluded returns the IncludedHash of a list of meter IDs.
-func HashIncluded(salt Salt, meterIDs []string) [sha256.Size]byte {
-	message := appendString(make([]byte, 0, 64+16*len(meterIDs)), includedLabel)
-	message = append(message, salt[:]...)
-	for _, meterID := range meterIDs {
-		message = appendString(message, meterID)
+func HashIncluded(salt Salt, meterIDs iter.Seq[string]) [sha256.Size]byte {
+	const chunkSize = 512
+	digest := sha256.New()
+	chunk := append(appendString(make([]byte, 0, 2*chunkSize), includedLabel), salt[:]...)
+	for meterID := range meterIDs {
+		if chunk = appendString(chunk, meterID); len(chunk) >= chunkSize {
+			digest.Write(chunk)
+			chunk = chunk[:0]
+		}
 	}
-	return sha256.Sum256(message)
+	digest.Write(chunk)
+	return [sha256.Size]byte(digest.Sum(chunk[:0]))
 }
 
 // Verify returns nil if the center of d signed o for neighborhoodID. It does not

@@ -75,7 +75,7 @@ func (s *State) settle(o outcome.Outcome) {
 		s.Now = settledAt
 	}
 	o.EnrolledCount, o.SettledUnixMs = s.EnrolledCount, settledAt.UnixMilli()
-	Signer.Sign(&o, s.Neighborhoods[o.Neighborhood].ID, ListMeterIDs(&o))
+	Signer.Sign(&o, s.Neighborhoods[o.Neighborhood].ID, slices.Values(ListMeterIDs(&o)))
 	s.Outcomes = append(s.Outcomes, o)
 }
 

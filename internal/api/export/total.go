@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/client"
@@ -66,7 +67,7 @@ func verifyIncluded(signed *outcome.Outcome, total *client.Total) error {
 	if err := decodeHex("included_salt", total.IncludedSalt, salt[:]); err != nil {
 		return err
 	}
-	if outcome.HashIncluded(salt, total.Included) != signed.IncludedHash {
+	if outcome.HashIncluded(salt, slices.Values(total.Included)) != signed.IncludedHash {
 		return errors.New("included and included_salt do not match included_hash")
 	}
 	return nil

@@ -3,6 +3,8 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"iter"
+	"slices"
 
 	"fogsum.example/fogsum/internal/outcome"
 	"fogsum.example/fogsum/internal/roster"
@@ -86,11 +88,16 @@ func decodeSlots(detail *ledgerpb.OutcomeDetail) (slotset.Set, error) {
 
 // ListMeterIDs returns the IDs of the slots of r, in slot order.
 func ListMeterIDs(r *roster.Roster, slots slotset.Set) []string {
-	ids := make([]string, 0, slots.Count())
-	for slot := range slots.All() {
-		if slot < len(r.Members) {
-			ids = append(ids, r.Members[slot].ID)
+	return slices.AppendSeq(make([]string, 0, slots.Count()), MeterIDs(r, slots))
+}
+
+// MeterIDs iterates over the elements of ListMeterIDs.
+func MeterIDs(r *roster.Roster, slots slotset.Set) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for slot := range r.Members {
+			if slots.Contains(slot) && !yield(r.Members[slot].ID) {
+				return
+			}
 		}
 	}
-	return ids
 }

@@ -147,7 +147,7 @@ func (s *Service) decryptFrozen(reader consensus.Reader, group *ledger.Group, re
 			record.FaultyHolders = append(record.FaultyHolders, holder)
 		}
 	}
-	s.signer.Sign(&record.Outcome, group.Id, ledger.ListMeterIDs(r, record.Slots))
+	s.signer.Sign(&record.Outcome, group.Id, ledger.MeterIDs(r, record.Slots))
 	settle.Record = record.Encode()
 	return nil
 }

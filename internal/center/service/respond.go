@@ -2,6 +2,7 @@ package service
 
 import (
 	"slices"
+	"sync"
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
@@ -9,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/keys"
 	"fogsum.example/fogsum/internal/roster"
 	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/slotset"
 )
 
 // maxConfigBytes is the size of the rosters and grants after which a response
@@ -194,11 +196,25 @@ func (s *Service) addFrozen(reader consensus.Reader, group *ledger.Group, interv
 	if err != nil {
 		return err
 	}
-	setHash := centerlink.HashIncludedSet(k.context, r.MemberKeys(), frozen.Included)
+	setHash := hashIncludedSet(k.context, r, frozen.Included)
 	frozen.Authorizations = make([]byte, 0, len(k.authorizationKeys)*keys.TagSize)
 	for holder := range k.authorizationKeys {
 		tag := centerlink.AuthorizeSet(&k.authorizationKeys[holder], interval, setHash)
 		frozen.Authorizations = append(frozen.Authorizations, tag[:]...)
 	}
 	return nil
+}
+
+// memberKeyBuffers saves an allocation of 32 bytes per meter in every freeze.
+var memberKeyBuffers = sync.Pool{New: func() any { return new([]keys.Public) }}
+
+func hashIncludedSet(context [32]byte, r *roster.Roster, included slotset.Set) [32]byte {
+	buffer := memberKeyBuffers.Get().(*[]keys.Public)
+	defer memberKeyBuffers.Put(buffer)
+	*buffer = slices.Grow(*buffer, len(r.Members))
+	memberKeys := (*buffer)[:len(r.Members)]
+	for slot := range memberKeys {
+		memberKeys[slot] = r.Members[slot].Key
+	}
+	return centerlink.HashIncludedSet(context, memberKeys, included)
 }
