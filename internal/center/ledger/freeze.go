@@ -52,8 +52,9 @@ func (u *update) decideInterval(group *Group, caller *rpc.Member, request propos
 	case request.GetEpoch() != uint32(current.Epoch):
 		return Failf(rpc.Code_CODE_INVALID, "epoch is %d, expected %d for interval %d", request.GetEpoch(), current.Epoch, interval)
 	default:
+		enrolled := group.FindEnrolled(current, interval)
 		for slot := range slots.All() {
-			if !current.IsEnrolled(slot, interval) {
+			if !enrolled.Contains(slot) {
 				return Failf(rpc.Code_CODE_INVALID, "slot %d is not enrolled for interval %d", slot, interval)
 			}
 		}
@@ -68,7 +69,7 @@ func (u *update) decideInterval(group *Group, caller *rpc.Member, request propos
 func (u *update) freezeInterval(group *Group, caller *rpc.Member, request *rpc.Freeze) *rpc.Result {
 	interval, included := request.Interval, slotset.Set(bytes.TrimRight(request.Included, "\x00"))
 	return u.decideInterval(group, caller, request, included, func(current *roster.Roster) *rpc.Result {
-		switch includedCount, enrolledCount := included.Count(), CountEnrolled(current, interval); {
+		switch includedCount, enrolledCount := included.Count(), group.FindEnrolled(current, interval).Count(); {
 		case !current.Limits.Permit(includedCount, enrolledCount):
 			return Failf(rpc.Code_CODE_INVALID, "included has %d of %d enrolled meters, expected at least %d",
 				includedCount, enrolledCount, current.Limits.CountRequired(enrolledCount))
@@ -78,13 +79,14 @@ func (u *update) freezeInterval(group *Group, caller *rpc.Member, request *rpc.F
 			return u.failTooEarly(interval, "cutoff")
 		}
 		group.State.Frozen = insertSorted(group.State.Frozen, interval)
-		u.setMessage(makeKey(prefixFrozen, group.Number, interval), &rpc.Frozen{
+		group.latestFrozen = &rpc.Frozen{
 			Interval:      interval,
 			Epoch:         request.Epoch,
 			RosterVersion: group.findRosterVersion(interval),
 			Included:      included,
 			Aggregate:     request.Aggregate,
-		})
+		}
+		u.setMessage(makeKey(prefixFrozen, group.Number, interval), group.latestFrozen)
 		return nil
 	})
 }
@@ -93,7 +95,7 @@ func (u *update) withholdInterval(group *Group, caller *rpc.Member, request *rpc
 	interval, reported := request.Interval, slotset.Set(request.Reported)
 	return u.decideInterval(group, caller, request, reported, func(current *roster.Roster) *rpc.Result {
 		reason := outcome.ReasonDropout
-		switch reportedCount, enrolledCount := reported.Count(), CountEnrolled(current, interval); {
+		switch reportedCount, enrolledCount := reported.Count(), group.FindEnrolled(current, interval).Count(); {
 		case current.Limits.Permit(reportedCount, enrolledCount):
 			return Failf(rpc.Code_CODE_INVALID, "reported has %d of %d enrolled meters, which meets the limits", reportedCount, enrolledCount)
 		case !u.hasElapsed(interval, u.timing.WithholdDelay()):
@@ -133,6 +135,14 @@ func (u *update) settleFrozen(group *Group, request *ledgerpb.Settle) *rpc.Resul
 	u.storeOutcome(group, request.Interval, request.Record)
 	u.storeGroup(group)
 	return nil
+}
+
+// ReadFrozen is the function ReadFrozen for g. It reads the latest set from memory.
+func (g *Group) ReadFrozen(reader consensus.Reader, interval uint32) (*rpc.Frozen, error) {
+	if g.latestFrozen != nil && g.latestFrozen.Interval == interval {
+		return g.latestFrozen.CloneVT(), nil
+	}
+	return ReadFrozen(reader, g.Number, interval)
 }
 
 // ReadFrozen returns the frozen set of a decided interval, without authorizations.

@@ -16,9 +16,17 @@ type Group struct {
 	*ledgerpb.Group
 	// Rosters holds the latest roster of each epoch in RosterVersions, ascending.
 	Rosters []*roster.Roster
+
+	// Both caches may be nil. latestFrozen is the stored record of a frozen interval.
+	enrollment   *enrollment
+	latestFrozen *rpc.Frozen
 }
 
-func (g *Group) clone() *Group { return &Group{Group: g.CloneVT(), Rosters: slices.Clone(g.Rosters)} }
+func (g *Group) clone() *Group {
+	cloned := *g
+	cloned.Group, cloned.Rosters = g.CloneVT(), slices.Clone(g.Rosters)
+	return &cloned
+}
 
 // ListParticipants returns, in ascending order, the replicas and the members of
 // the current view, the last active view and the views in doubt.
@@ -176,9 +184,12 @@ func (g *Group) advanceWatermark(minimum uint32) {
 	}
 }
 
-// dropObsolete removes the doubts that cover no undecided interval, and the
-// epochs before the last fully settled one.
+// dropObsolete removes the cached set of a settled interval, the doubts that cover
+// no undecided interval, and the epochs before the last fully settled one.
 func (g *Group) dropObsolete() {
+	if !g.IsFrozen(g.latestFrozen.GetInterval()) {
+		g.latestFrozen = nil
+	}
 	g.State.Doubts = slices.DeleteFunc(g.State.Doubts, func(doubt *rpc.Doubt) bool { return !g.hasUndecided(doubt.AckHorizon) })
 	for len(g.Rosters) > len(g.ListUnsettledRosters())+1 {
 		epoch := uint32(g.Rosters[0].Epoch)

@@ -73,15 +73,15 @@ func decodeSlots(detail *ledgerpb.OutcomeDetail) (slotset.Set, error) {
 	if detail.SlotCount > roster.MaxSlotCount {
 		return nil, fmt.Errorf("outcome detail has slot_count %d, expected at most %d", detail.SlotCount, roster.MaxSlotCount)
 	}
-	slots := make(slotset.Set, (detail.SlotCount+7)/8)
-	gaps, runLength := detail.Gaps, uint32(0)
-	for slot := range int(detail.SlotCount) {
-		if len(gaps) > 0 && gaps[0] == runLength {
-			gaps, runLength = gaps[1:], 0
-			continue
+	slots := bytes.Repeat([]byte{0xff}, int(detail.SlotCount+7)/8)
+	slots[len(slots)-1] >>= 8*len(slots) - int(detail.SlotCount)
+	var slot uint64
+	for _, gap := range detail.Gaps {
+		if slot += uint64(gap); slot >= uint64(detail.SlotCount) {
+			break
 		}
-		slots.Add(slot)
-		runLength++
+		slots[slot/8] &^= 1 << (slot % 8)
+		slot++
 	}
 	return slots, nil
 }

@@ -52,17 +52,6 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 	return nil
 }
 
-// CountEnrolled returns the number of members of r that are enrolled for interval.
-func CountEnrolled(r *roster.Roster, interval uint32) int {
-	count := 0
-	for slot := range r.Members {
-		if r.Members[slot].IsEnrolled(interval) {
-			count++
-		}
-	}
-	return count
-}
-
 // ReadRoster returns the latest roster of any stored epoch of g. minVersion is that
 // of a record in reader, which may be newer than g.
 func (g *Group) ReadRoster(reader consensus.Reader, epoch, minVersion uint32) (*roster.Roster, error) {

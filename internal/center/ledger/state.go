@@ -171,6 +171,7 @@ func (s *State) loadGroup(reader consensus.Reader, value []byte) error {
 		}
 		s.assignments.ReplaceOrInsert(makeAssignmentKey(node, group.Number), struct{}{})
 	}
+	group.cacheEnrollment()
 	s.groups.ReplaceOrInsert(group.Number, group)
 	return nil
 }

@@ -129,6 +129,7 @@ func (u *update) bumpAssignmentVersions(nodes []uint32) {
 // from it. The caller does not modify group afterwards.
 func (u *update) storeGroup(group *Group) {
 	group.dropObsolete()
+	group.cacheEnrollment()
 	group.State.Revision++
 	u.setMessage(makeKey(prefixGroup, group.Number), group.Group)
 

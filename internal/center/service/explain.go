@@ -41,7 +41,7 @@ func (s *Service) DescribePending(neighborhood, interval uint32, now time.Time) 
 	}
 	var enrolledCount int
 	if r := group.FindRoster(interval); r != nil {
-		enrolledCount = ledger.CountEnrolled(r, interval)
+		enrolledCount = group.FindEnrolled(r, interval).Count()
 	}
 	return s.findPendingReason(state, group, interval, now), uint32(enrolledCount)
 }

@@ -117,7 +117,7 @@ func (s *Service) decryptFrozen(reader consensus.Reader, group *ledger.Group, re
 	if !group.IsFrozen(settle.Interval) {
 		return nil
 	}
-	frozen, err := ledger.ReadFrozen(reader, group.Number, settle.Interval)
+	frozen, err := group.ReadFrozen(reader, settle.Interval)
 	if err != nil || len(frozen.Aggregate) == 0 {
 		return err
 	}
@@ -130,7 +130,7 @@ func (s *Service) decryptFrozen(reader consensus.Reader, group *ledger.Group, re
 		Epoch: frozen.Epoch, RosterVersion: frozen.RosterVersion, Slots: frozen.Included, IsFrozen: true,
 		Outcome: outcome.Outcome{Neighborhood: group.Number, Interval: settle.Interval, SettledUnixMs: now.UnixMilli()},
 	}
-	record.ReportedCount, record.EnrolledCount = uint32(record.Slots.Count()), uint32(ledger.CountEnrolled(r, settle.Interval))
+	record.ReportedCount, record.EnrolledCount = uint32(record.Slots.Count()), uint32(group.FindEnrolled(r, settle.Interval).Count())
 	switch totalWh, err := k.decrypter.Decrypt(settle.Interval, record.Slots, request.Unmasked, group.LastTotalWh); {
 	case err == nil:
 		record.Status, record.TotalWh = outcome.Published, totalWh

@@ -186,7 +186,7 @@ func (s *Service) addFrozen(reader consensus.Reader, group *ledger.Group, interv
 		result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "the interval is neither frozen nor settled"
 		return nil
 	}
-	frozen, err := ledger.ReadFrozen(reader, group.Number, interval)
+	frozen, err := group.ReadFrozen(reader, interval)
 	result.Frozen = frozen
 	if err != nil || len(frozen.Aggregate) == 0 {
 		return err
