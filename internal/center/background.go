@@ -2,16 +2,18 @@ package center
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"fogsum.example/fogsum/internal/rpc/ledgerpb"
 )
 
 const (
-	keyPreparationPeriod = 200 * time.Millisecond
-	keyEvictionPeriod    = time.Minute
-	clockReportPeriod    = 2 * time.Second
-	clockReportTimeout   = 10 * time.Second
+	keyPreparationPeriod    = 200 * time.Millisecond
+	keyEvictionPeriod       = time.Minute
+	cutoffPreparationPeriod = 500 * time.Millisecond
+	clockReportPeriod       = 2 * time.Second
+	clockReportTimeout      = 10 * time.Second
 )
 
 // runPeriodically calls run once in each period until ctx is done, and returns nil.
@@ -52,6 +54,21 @@ func (n *node) prepareKeys(ctx context.Context) {
 }
 
 func (n *node) evictKeys(context.Context) { n.service.EvictKeys() }
+
+// prepareForCutoff empties the memtable and collects garbage once after each close,
+// while meters are still reporting, so that the cutoff's burst triggers neither.
+// See journal/cutoff-burst.md.
+func (n *node) prepareForCutoff(context.Context) {
+	now, timing := n.now(), n.config.Deployment.Timing
+	interval := timing.IntervalAt(now)
+	if interval == n.preparedInterval || now.Sub(timing.StartTime(interval)) > timing.Cutoff/2 {
+		return
+	}
+	n.preparedInterval = interval
+	if n.raft.FlushMemTable() == nil {
+		runtime.GC()
+	}
+}
 
 // reportClock proposes this node's clock for as long as that expires intervals.
 func (n *node) reportClock(ctx context.Context) {

@@ -120,6 +120,7 @@ func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog
 	group.Go(func() error { return telemetry.Serve(groupCtx, c.MetricsListen, registry, n.checkReady) })
 	group.Go(func() error { return runPeriodically(groupCtx, keyPreparationPeriod, n.prepareKeys) })
 	group.Go(func() error { return runPeriodically(groupCtx, keyEvictionPeriod, n.evictKeys) })
+	group.Go(func() error { return runPeriodically(groupCtx, cutoffPreparationPeriod, n.prepareForCutoff) })
 	group.Go(func() error { return runPeriodically(groupCtx, clockReportPeriod, n.reportClock) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

@@ -32,6 +32,8 @@ type node struct {
 	metrics *metrics
 	// preparedRevision is the directory revision whose keys prepareKeys has cached.
 	preparedRevision uint64
+	// preparedInterval is the interval that was open when prepareForCutoff last ran.
+	preparedInterval uint32
 }
 
 func (n *node) getState() *ledger.State { return n.service.Ledger().GetState() }

@@ -15,6 +15,6 @@ func TestMain(m *testing.M) {
 
 // runBenchmark panics on a missing, repeated or wrong total.
 func TestSmallFleetIsPublishedThroughEveryFault(t *testing.T) {
-	*neighborhoodCount, *historyLength, *burstCount, *processorCount = 12, 8, 1, 2
+	*neighborhoodCount, *historyLength, *burstCount, *processorCount, *collectionDuration = 12, 8, 1, 2, 0
 	runBenchmark(t.Context(), t.TempDir())
 }

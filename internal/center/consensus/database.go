@@ -18,6 +18,8 @@ import (
 
 const (
 	memTableBytes = 32 << 20
+	// minFlushBytes is about a third of what one interval of the fleet writes.
+	minFlushBytes = 4 << 20
 	// Pebble deducts the current and one recycled memtable from the block cache.
 	blockCacheBytes = 128<<20 + 2*memTableBytes
 )
@@ -101,6 +103,16 @@ func (d *database) mutate(operation func() error) error {
 		d.fail(err)
 	}
 	return err
+}
+
+// flushMemTable starts a flush if at least minFlushBytes are unflushed.
+func (d *database) flushMemTable() error {
+	return d.mutate(func() (err error) {
+		if d.pebble.Metrics().WAL.Size >= minFlushBytes {
+			_, err = d.pebble.AsyncFlush()
+		}
+		return err
+	})
 }
 
 // supervise converts Pebble's reactions to a failed write into an error. It

@@ -125,6 +125,10 @@ func (n *Node) Close() error { return n.database.close() }
 // Reader returns the local state machine, which is current only after ReadBarrier.
 func (n *Node) Reader() Reader { return n.database.newReader() }
 
+// FlushMemTable starts the flush and the compactions that later writes would
+// otherwise trigger. Durability does not depend on it. An error stops the node.
+func (n *Node) FlushMemTable() error { return n.database.flushMemTable() }
+
 // postEvent has the event loop run event, and returns false if the node has stopped.
 func (n *Node) postEvent(event func()) bool {
 	select {
