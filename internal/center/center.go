@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/api"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/secretcache"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/config"
 	"fogsum.example/fogsum/internal/host"
@@ -34,11 +35,11 @@ func newConsensusConfig(c *config.Center, h host.Host, logger *slog.Logger) cons
 	return consensus.Config{Node: c.Node, Directory: c.DataDirectory, Peers: c.Peers, TLS: c.TLS, Host: h, Logger: logger}
 }
 
-func newService(c *config.Center) *service.Service {
-	return service.New(service.Config{
+func newServiceConfig(c *config.Center) service.Config {
+	return service.Config{
 		Deployment: c.Deployment, Secrets: c.Secrets,
 		ForEach: newWorkerPool(countWorkers()).runEach, ForEachKeySetup: newWorkerPool(countKeySetupWorkers()).runEach,
-	})
+	}
 }
 
 // Bootstrap initializes the data directory of a founding node. Run never does, so
@@ -52,7 +53,7 @@ func Bootstrap(c *config.Center, h host.Host) error {
 // of ledger.Restore.
 func Restore(c *config.Center, h host.Host, backup io.Reader, change *rpc.ApplyRequest, stopped time.Time) (result *ledger.Result, err error) {
 	err = consensus.Restore(newConsensusConfig(c, h, nil), backup, func(tx consensus.Transaction, _ uint64) (err error) {
-		result, err = newService(c).Restore(tx, change, stopped, h.Now())
+		result, err = service.New(newServiceConfig(c)).Restore(tx, change, stopped, h.Now())
 		return err
 	})
 	return result, err
@@ -68,10 +69,10 @@ func Run(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	return runService(ctx, c, h, logger, newService(c))
+	return runService(ctx, c, h, logger, newServiceConfig(c))
 }
 
-func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger, s *service.Service) error {
+func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger, serviceConfig service.Config) error {
 	credentials, err := c.TLS.Load()
 	if err != nil {
 		return err
@@ -95,7 +96,10 @@ func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog
 	}
 	defer apiListener.Close()
 
-	n := &node{config: c, now: h.Now, logger: logger, service: s}
+	if serviceConfig.SecretCache, err = secretcache.New(h.FS, c.DataDirectory, c.Secrets.Agreement, logger); err != nil {
+		return err
+	}
+	n := &node{config: c, now: h.Now, logger: logger, service: service.New(serviceConfig)}
 	if n.raft, err = consensus.Open(newConsensusConfig(c, h, logger), n.service.Ledger()); err != nil {
 		return err
 	}

@@ -93,11 +93,13 @@ func (c *cluster) startNodes(nodes ...int) {
 	for _, node := range nodes {
 		ctx, cancel := context.WithCancel(context.Background())
 		done, nodeConfig := make(chan error), *c.configs[node]
-		s := service.New(service.Config{
+		serviceConfig := service.Config{
 			Deployment: c.Deployment, Secrets: c.Secrets, NewEpoch: c.newEpoch,
 			ForEach: c.workers.runEach, ForEachKeySetup: newWorkerPool(countKeySetupWorkers()).runEach,
-		})
-		go func() { done <- runService(ctx, &nodeConfig, c.newHost(), slog.New(slog.DiscardHandler), s) }()
+		}
+		go func() {
+			done <- runService(ctx, &nodeConfig, c.newHost(), slog.New(slog.DiscardHandler), serviceConfig)
+		}()
 		c.stops[node] = func() {
 			cancel()
 			if err := <-done; err != nil {

@@ -14,8 +14,19 @@ import (
 	"fogsum.example/fogsum/internal/scheme"
 )
 
+// SecretCache keeps the results of key agreements across restarts. It may lose any
+// of them, and is safe for concurrent use on different epochs.
+type SecretCache interface {
+	// LoadSecrets returns the secrets of a possibly empty prefix of the slots of r.
+	LoadSecrets(r *roster.Roster) []keys.Secret
+	// SaveSecrets stores the secret of every slot of r.
+	SaveSecrets(r *roster.Roster, secrets []keys.Secret)
+	// DeleteSecrets deletes the epochs for which isObsolete returns true.
+	DeleteSecrets(isObsolete func(neighborhood uint32, epoch uint16) bool)
+}
+
 // epochKeys is the center's immutable key material for the first len(secrets)
-// slots of one epoch. It is derived, and never stored.
+// slots of one epoch. It is derived, and is not part of the ledger.
 type epochKeys struct {
 	context           [32]byte
 	scale             scheme.ScaleSeed
@@ -78,13 +89,31 @@ func (s *Service) getKeys(r *roster.Roster) (*epochKeys, error) {
 	return computed, nil
 }
 
-// computeKeys extends previous, which may be nil, to the slots of r.
-func (s *Service) computeKeys(r *roster.Roster, previous *epochKeys) (*epochKeys, error) {
-	var secrets []keys.Secret
+// computeSecrets runs the key agreements for the slots of r that are neither in
+// previous, which may be nil, nor in the SecretCache.
+func (s *Service) computeSecrets(r *roster.Roster, previous *epochKeys) (secrets []keys.Secret, err error) {
+	cache := s.config.SecretCache
 	if previous != nil {
 		secrets = previous.secrets
+	} else if cache != nil {
+		secrets = cache.LoadSecrets(r)
+	}
+	if len(secrets) == len(r.Members) {
+		return secrets, nil
 	}
 	added, err := s.config.Secrets.Agreement.AgreeAll(r.MemberKeys()[len(secrets):])
+	if err != nil {
+		return nil, err
+	}
+	if secrets = slices.Concat(secrets, added); cache != nil {
+		cache.SaveSecrets(r, secrets)
+	}
+	return secrets, nil
+}
+
+// computeKeys extends previous, which may be nil, to the slots of r.
+func (s *Service) computeKeys(r *roster.Roster, previous *epochKeys) (*epochKeys, error) {
+	secrets, err := s.computeSecrets(r, previous)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +121,7 @@ func (s *Service) computeKeys(r *roster.Roster, previous *epochKeys) (*epochKeys
 	k := &epochKeys{
 		context:           params.Context,
 		scale:             centerlink.DeriveScaleSeed(s.config.Secrets.Agreement, params.Context),
-		secrets:           slices.Concat(secrets, added),
+		secrets:           secrets,
 		authorizationKeys: make([]keys.Symmetric, len(r.Committee)),
 	}
 	for holder, slot := range r.Committee {
@@ -130,11 +159,14 @@ func (s *Service) PrepareKeys(rosters ...*roster.Roster) error {
 
 // EvictKeys drops the keys of the epochs that have no unsettled interval.
 func (s *Service) EvictKeys() {
+	isObsolete := func(neighborhood uint32, epoch uint16) bool {
+		group := s.ledger.GetState().GetGroup(neighborhood)
+		return group == nil || !slices.ContainsFunc(group.ListUnsettledRosters(), func(r *roster.Roster) bool { return r.Epoch == epoch })
+	}
+	if s.config.SecretCache != nil {
+		s.config.SecretCache.DeleteSecrets(isObsolete)
+	}
 	s.keys.mutex.Lock()
 	defer s.keys.mutex.Unlock()
-	state := s.ledger.GetState()
-	maps.DeleteFunc(s.keys.entries, func(id epochID, _ *keyCacheEntry) bool {
-		group := state.GetGroup(id.neighborhood)
-		return group == nil || !slices.ContainsFunc(group.ListUnsettledRosters(), func(r *roster.Roster) bool { return r.Epoch == id.epoch })
-	})
+	maps.DeleteFunc(s.keys.entries, func(id epochID, _ *keyCacheEntry) bool { return isObsolete(id.neighborhood, id.epoch) })
 }

@@ -30,6 +30,8 @@ type Config struct {
 	// They take 100 core-seconds for the fleet, so they need their own queue. The
 	// default is ForEach.
 	ForEachKeySetup func(count int, run func(index int))
+	// SecretCache may be nil.
+	SecretCache SecretCache
 	// NewEpoch instantiates a scheme. The default is schemes.NewEpoch.
 	NewEpoch func(scheme.Params) (scheme.Epoch, error)
 }
