@@ -6,6 +6,7 @@ package api
 //     and each of the two pools has a quarter of the processors.
 //   - It gives its worker up while it waits for the network, and between scans, so
 //     a slow or long request starves no other.
+//   - A query gets no worker during a burst of publication.
 //   - A request beyond a pool's capacity is refused at once, which bounds memory.
 
 import (
@@ -49,15 +50,17 @@ type pool struct {
 	capacity int
 	// workers is acquired in first-in, first-out order.
 	workers *semaphore.Weighted
+	// yield, unless nil, is called before each wait for a worker.
+	yield func(context.Context)
 
 	mutex        sync.Mutex
 	activeCount  int
 	countByToken map[string]int
 }
 
-func newPool(capacity int) *pool {
+func newPool(capacity int, yield func(context.Context)) *pool {
 	workerCount := max(1, runtime.GOMAXPROCS(0)/4)
-	return &pool{capacity: capacity, workers: semaphore.NewWeighted(int64(workerCount)), countByToken: map[string]int{}}
+	return &pool{capacity: capacity, yield: yield, workers: semaphore.NewWeighted(int64(workerCount)), countByToken: map[string]int{}}
 }
 
 // lease is one request's share of a pool.
@@ -82,6 +85,9 @@ func (p *pool) admit(tokenName string) (*lease, error) {
 // acquireWorker waits for a worker, behind every request that is already waiting.
 func (l *lease) acquireWorker(ctx context.Context) error {
 	l.releaseWorker()
+	if l.pool.yield != nil {
+		l.pool.yield(ctx)
+	}
 	err := l.pool.workers.Acquire(ctx, 1)
 	l.hasWorker = err == nil
 	return err

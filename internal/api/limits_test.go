@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -41,6 +42,19 @@ func TestStalledExportsBlockOnlyTheirOwnToken(t *testing.T) {
 	apitest.RequireNoError(t, err)
 	apitest.RequireNoError(t, exports.Wait())
 	checkResponse(t, cluster, apitest.Token, "/v1/totals?limit=1", http.StatusOK, "published")
+}
+
+func TestQueriesYieldToPublicationAndTheFeedDoesNot(t *testing.T) {
+	var hasYielded atomic.Bool
+	state := newLargeState(1, 1)
+	state.OnYield = func() { hasYielded.Store(true) }
+	cluster := apitest.StartCluster(t, 1, state)
+	for path, expected := range map[string]bool{"/v1/feed": false, "/v1/feed?included=true": true, "/v1/totals": true, "/v1/rollups": true} {
+		checkResponse(t, cluster, apitest.Token, path, http.StatusOK, "published")
+		if actual := hasYielded.Swap(false); actual != expected {
+			t.Errorf("%s: yielded is %t, expected %t", path, actual, expected)
+		}
+	}
 }
 
 // heapSampler discards its input, and records the peak size of the live heap.

@@ -101,8 +101,8 @@ func newServer(config Config) *server {
 	return &server{
 		Config:              config,
 		timing:              config.Signer.Deployment.Timing,
-		queryPool:           newPool(maxQueries),
-		feedPool:            newPool(maxFeedRequests),
+		queryPool:           newPool(maxQueries, config.Store.YieldToPublication),
+		feedPool:            newPool(maxFeedRequests, nil),
 		unknownTokenLimiter: rate.NewLimiter(unknownTokensPerSecond, 2*unknownTokensPerSecond),
 		requestSeconds: promauto.With(config.Registry).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "fogsum_api_request_duration_seconds",

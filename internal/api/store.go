@@ -16,6 +16,9 @@ type Store interface {
 	// Barrier returns nil once this copy contains every write that was committed
 	// before the call. The API calls it before it reports anything as absent.
 	Barrier(ctx context.Context) error
+	// YieldToPublication blocks while this node is in a burst of publication, for
+	// less than 3 s. The API calls it before each step of a query.
+	YieldToPublication(ctx context.Context)
 
 	// ListNeighborhoods returns the neighborhoods in ascending order of Number.
 	// The caller does not modify the slice, so a Store may return a cached one.

@@ -99,7 +99,7 @@ func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog
 	if serviceConfig.SecretCache, err = secretcache.New(h.FS, c.DataDirectory, c.Secrets.Agreement, logger); err != nil {
 		return err
 	}
-	n := &node{config: c, now: h.Now, logger: logger, service: service.New(serviceConfig)}
+	n := &node{config: c, now: h.Now, logger: logger, service: service.New(serviceConfig), queryGate: newQueryGate()}
 	if n.raft, err = consensus.Open(newConsensusConfig(c, h, logger), n.service.Ledger()); err != nil {
 		return err
 	}

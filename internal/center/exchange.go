@@ -57,6 +57,8 @@ func (s *exchangeServer) serveExchange(ctx context.Context, fogNode uint32, requ
 	if err := s.checkReady(); err != nil {
 		return nil, err
 	}
+	s.queryGate.recordOperations(len(request.Operations))
+	defer s.queryGate.recordOperations(len(request.Operations))
 	if s.service.IsBehind(fogNode, request) {
 		if err := s.raft.ReadBarrier(ctx); err != nil {
 			return nil, err

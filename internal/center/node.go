@@ -24,12 +24,13 @@ var errNotReady = errors.New("this center node has no leader, or is catching up"
 
 // node is the state that the servers of a running center node share.
 type node struct {
-	config  *config.Center
-	now     func() time.Time
-	logger  *slog.Logger
-	service *service.Service
-	raft    *consensus.Node
-	metrics *metrics
+	config    *config.Center
+	now       func() time.Time
+	logger    *slog.Logger
+	service   *service.Service
+	raft      *consensus.Node
+	metrics   *metrics
+	queryGate *queryGate
 	// preparedRevision is the directory revision whose keys prepareKeys has cached.
 	preparedRevision uint64
 	// preparedInterval is the interval that was open when prepareForCutoff last ran.

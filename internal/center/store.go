@@ -25,6 +25,8 @@ type directory struct {
 
 func (s *apiStore) Barrier(ctx context.Context) error { return s.raft.ReadBarrier(ctx) }
 
+func (s *apiStore) YieldToPublication(ctx context.Context) { s.queryGate.waitUntilOpen(ctx) }
+
 func (s *apiStore) ListNeighborhoods() []api.Neighborhood {
 	state := s.getState()
 	if cached := s.directory.Load(); cached != nil && cached.revision == state.Metadata.DirectoryRevision {

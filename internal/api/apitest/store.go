@@ -33,6 +33,8 @@ type State struct {
 	CatchUp func(*State)
 	// ScanError makes ScanOutcomes fail.
 	ScanError error
+	// OnYield, if not nil, is called by YieldToPublication.
+	OnYield func()
 }
 
 // Store implements api.Store.
@@ -65,6 +67,13 @@ func (s *Store) Barrier(context.Context) (err error) {
 		}
 	})
 	return err
+}
+
+// YieldToPublication implements api.Store.
+func (s *Store) YieldToPublication(context.Context) {
+	if onYield := s.GetState().OnYield; onYield != nil {
+		onYield()
+	}
 }
 
 // ListNeighborhoods implements api.Store.
