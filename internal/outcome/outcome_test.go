@@ -80,3 +80,13 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestIncludedHashOfEveryLengthFollowsSpecification(t *testing.T) {
+	message, meterIDs := "\x00\x00\x00\x1afogsum/v1/outcome-included"+string(make([]byte, len(Salt{}))), []string{}
+	for range 300 {
+		if HashIncluded(Salt{}, slices.Values(meterIDs)) != sha256.Sum256([]byte(message)) {
+			t.Fatalf("the hash of %d meter IDs differs from the specification", len(meterIDs))
+		}
+		message, meterIDs = message+"\x00\x00\x00\x03abc", append(meterIDs, "abc")
+	}
+}

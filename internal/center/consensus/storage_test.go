@@ -89,3 +89,19 @@ func TestUnknownStorageFormatIsRefused(t *testing.T) {
 		t.Errorf("Open returned %v, expected an error that names the format", err)
 	}
 }
+
+func TestOnlyALargeMemTableIsFlushedEarly(t *testing.T) {
+	d := openTestDatabase(t, newCluster(t, 1).nodes[0].config)
+	for range 8 { // Pebble starts with a small memtable, and doubles it after each flush.
+		requireNoError(t, errors.Join(d.pebble.Set([]byte("key"), make([]byte, minFlushBytes), pebble.NoSync), d.pebble.Flush()))
+	}
+	for _, size := range []int{minFlushBytes / 2, minFlushBytes} {
+		requireNoError(t, d.pebble.Set([]byte("key"), make([]byte, size), pebble.Sync))
+		flushCount := d.pebble.Metrics().Flush.Count
+		requireNoError(t, d.flushMemTable())
+		metrics := d.pebble.Metrics()
+		if isFlushing := metrics.MemTable.Count > 1 || metrics.Flush.Count > flushCount; isFlushing != (size == minFlushBytes) {
+			t.Errorf("after a write of %d bytes, flushing is %t", size, isFlushing)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -95,6 +96,9 @@ func dumpState(c *centertest.Center) []string {
 	}
 	for _, group := range state.Groups() {
 		lines = append(lines, group.String())
+		for _, interval := range slices.Concat(group.State.Frozen, group.State.Settled, []uint32{group.State.SettledBefore - 1}) {
+			lines = append(lines, schemetest.Must(group.ReadFrozen(c.Store, interval)).String())
+		}
 		for _, r := range group.Rosters {
 			lines = append(lines, fmt.Sprint(r.Header))
 		}
