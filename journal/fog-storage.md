@@ -36,3 +36,24 @@ clean, so what a restarted process reads is not known to be durable until it has
 
 The independent reading found two faults in telling an interrupted write from damage (independent-code-reading.md). The
 test that flips every bit of a log had passed, because it used one file and so one alignment.
+
+## Format 2
+
+Two more alignments remained. Flipping every bit of a last frame at all 512 offsets found them: a header that starts 1 to 3
+bytes before a sector's end, where only the length's leading zeros lie, and a last sector that holds only zeros of the
+payload, or a single set bit. The frame was dropped and the disk kept its markers.
+
+| Option | Verdict |
+| --- | --- |
+| Call every invalid last frame damage | A power loss of all replicas could then withhold totals. |
+| Keep the format, and search for one bit that repairs the checksum | An unwritten last byte of 0x01 is the same file as a flipped one, and two flipped bits are missed. |
+| Pad each frame to a sector | Moves the header, but the tail still needs nonzero padding, of 256 B on average. |
+| **Two set bits in the first byte, and a last byte of 0xff** | Chosen: one byte per frame. |
+
+Only the last was built. The bits also mark the frame's format, so one reader serves both formats, even if the log's first
+frame is damaged. That frame keeps the old layout: format 1's reader would otherwise find no valid frame, and replace the
+log by an empty one after a downgrade.
+
+Still indistinguishable from a crash: truncation or a zeroed sector in the last frame, and a flipped bit in a last frame
+that has a whole sector of zeros. Ciphertexts and offsets are pseudorandom, so the latter takes a faulty meter too. Each
+equals a rollback of one disk by one write, which views tolerate.

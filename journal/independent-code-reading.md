@@ -75,9 +75,8 @@ code, the other repeated runs of six lines are mostly imports and boilerplate.
 
 - If a frame's *header* is destroyed, the reader must search its payload, and can still find a frame that a meter put there.
   The disk then counts as damaged, and a forged report can withhold a total but not alter one. A random checksum seed per file would end that.
-- A flipped bit in the last frame still passes for an interrupted write if the frame's part of its last sector is all zeros, or if
-  the bit is in a header that starts 1 to 3 bytes before a sector's end. That equals a rollback of one disk, which views tolerate.
-  Nonzero first and last bytes would end it. Both changes need a new log format.
+- A flipped bit in the last frame still passed for an interrupted write at two alignments. [Format 2](fog-storage.md#format-2)
+  later ended that.
 
 ## Second reading
 

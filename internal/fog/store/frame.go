@@ -7,39 +7,55 @@ import (
 )
 
 // A frame is a payload length, the payload's CRC-32C, the CRC-32C of those 8
-// bytes, and the payload. The header's own checksum lets a reader find the next
-// frame after a damaged one.
+// bytes, the payload, and a trailer if the length has trailerFlag. The header's own
+// checksum lets a reader find the next frame after a damaged one.
+//
+// The flag and the trailer keep a frame's first and last bytes nonzero even with a
+// flipped bit, so a sector that holds only a few of its bytes never looks unwritten.
 const (
 	frameHeaderSize = 12
+	trailerFlag     = 0xc000_0000
+	trailer         = "\xff"
 	sectorSize      = 512
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func appendFrame(dst, payload []byte) []byte {
+	return append(appendHeaderAndPayload(dst, payload, trailerFlag), trailer...)
+}
+
+func appendHeaderAndPayload(dst, payload []byte, flags uint32) []byte {
 	start := len(dst)
-	dst = binary.BigEndian.AppendUint32(dst, uint32(len(payload)))
+	dst = binary.BigEndian.AppendUint32(dst, flags|uint32(len(payload)))
 	dst = binary.BigEndian.AppendUint32(dst, crc32.Checksum(payload, castagnoli))
 	dst = binary.BigEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
 	return append(dst, payload...)
 }
 
-// parseFrameHeader returns the payload length of the frame at the start of data.
-func parseFrameHeader(data []byte) (payloadSize int64, valid bool) {
+// parseFrameHeader returns the size of the frame at the start of data, or
+// frameHeaderSize if its header is invalid.
+func parseFrameHeader(data []byte) (frameSize int64, valid bool) {
 	if len(data) < frameHeaderSize || crc32.Checksum(data[:8], castagnoli) != binary.BigEndian.Uint32(data[8:]) {
-		return 0, false
+		return frameHeaderSize, false
 	}
-	return int64(binary.BigEndian.Uint32(data)), true
+	length := binary.BigEndian.Uint32(data)
+	if frameSize = frameHeaderSize + int64(length&^trailerFlag); length&trailerFlag != 0 {
+		frameSize += int64(len(trailer))
+	}
+	return frameSize, true
 }
 
-// parseFrame returns the payload of the frame at the start of data.
-func parseFrame(data []byte) (payload []byte, valid bool) {
-	payloadSize, valid := parseFrameHeader(data)
-	if !valid || payloadSize > int64(len(data)-frameHeaderSize) {
-		return nil, false
+// parseFrame returns the payload and size of the frame at the start of data.
+func parseFrame(data []byte) (payload []byte, size int, valid bool) {
+	frameSize, valid := parseFrameHeader(data)
+	if !valid || frameSize > int64(len(data)) {
+		return nil, 0, false
 	}
-	payload = data[frameHeaderSize:][:payloadSize]
-	return payload, crc32.Checksum(payload, castagnoli) == binary.BigEndian.Uint32(data[4:])
+	if payload = data[frameHeaderSize:frameSize]; binary.BigEndian.Uint32(data)&trailerFlag != 0 {
+		payload, valid = bytes.CutSuffix(payload, []byte(trailer))
+	}
+	return payload, int(frameSize), valid && crc32.Checksum(payload, castagnoli) == binary.BigEndian.Uint32(data[4:])
 }
 
 // splitFrames returns the payload of every valid frame of file. It reports
@@ -49,14 +65,14 @@ func parseFrame(data []byte) (payload []byte, valid bool) {
 func splitFrames(file []byte) (payloads [][]byte, damaged bool) {
 	validEnd := 0
 	for offset := 0; offset < len(file); {
-		payload, valid := parseFrame(file[offset:])
+		payload, frameSize, valid := parseFrame(file[offset:])
 		if !valid {
 			offset += measureInvalidFrame(file[offset:])
 			continue
 		}
 		damaged = damaged || offset != validEnd
 		payloads = append(payloads, payload)
-		offset += frameHeaderSize + len(payload)
+		offset += frameSize
 		validEnd = offset
 	}
 	return payloads, damaged || !isInterruptedWrite(file, validEnd)
@@ -65,23 +81,23 @@ func splitFrames(file []byte) (payloads [][]byte, damaged bool) {
 // measureInvalidFrame returns the number of bytes to skip at the start of data. A
 // payload of known length is never searched for frames: meters choose its bytes.
 func measureInvalidFrame(data []byte) int {
-	payloadSize, valid := parseFrameHeader(data)
+	frameSize, valid := parseFrameHeader(data)
 	if !valid {
 		return 1
 	}
-	return int(min(frameHeaderSize+payloadSize, int64(len(data))))
+	return int(min(frameSize, int64(len(data))))
 }
 
 // isInterruptedWrite reports whether a crash explains the invalid frame at
 // offset: the file ends within it, or one of its sectors was never written.
 func isInterruptedWrite(file []byte, offset int) bool {
-	payloadSize, hasValidHeader := parseFrameHeader(file[offset:])
-	if payloadSize > int64(len(file)-offset-frameHeaderSize) {
+	frameSize, hasValidHeader := parseFrameHeader(file[offset:])
+	if frameSize > int64(len(file)-offset) {
 		return true
 	}
-	end := offset + frameHeaderSize + int(payloadSize)
+	end := offset + int(frameSize)
 	if hasValidHeader {
-		// A sector may hold only the header's leading zeros, which are correct.
+		// In format 1, a sector may hold only the header's leading zeros, which are correct.
 		offset = max(offset, (offset+frameHeaderSize)/sectorSize*sectorSize)
 	}
 	for offset < end {

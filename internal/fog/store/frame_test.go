@@ -18,13 +18,40 @@ func TestFrameWithinAPayloadIsNeverReplayed(t *testing.T) {
 	}
 }
 
-// The high bytes of a payload length are zero, like those of an unwritten sector.
-func TestFlippedBitInTheLastFrameIsDamageAtEveryAlignment(t *testing.T) {
+// visitAlignments calls visit with a file whose last frame starts at each offset
+// of a sector. Its payload ends in a byte that one flipped bit makes zero, or in zeros.
+func visitAlignments(visit func(file []byte, frameOffset int)) {
 	for paddingSize := range sectorSize {
-		file := appendFrame(appendFrame(nil, bytes.Repeat([]byte{1}, paddingSize)), []byte("acked report"))
-		file[len(file)-1] ^= 1
-		if _, damaged := splitFrames(file); !damaged {
-			t.Errorf("frame at offset %d: the flipped bit counts as an interrupted write", frameHeaderSize+paddingSize)
+		for _, payload := range []string{"acked report\x01", "acked report\x00\x00\x00"} {
+			file := appendFrame(nil, bytes.Repeat([]byte{1}, paddingSize))
+			visit(appendFrame(file, []byte(payload)), len(file))
 		}
 	}
+}
+
+func TestFlippedBitInTheLastFrameIsDamageAtEveryAlignment(t *testing.T) {
+	visitAlignments(func(file []byte, frameOffset int) {
+		for bit := 8 * frameOffset; bit < 8*len(file); bit++ {
+			file[bit/8] ^= 1 << (bit % 8)
+			if _, damaged := splitFrames(file); !damaged {
+				t.Errorf("frame at offset %d: a flipped bit at offset %d counts as an interrupted write", frameOffset, bit/8)
+				return
+			}
+			file[bit/8] ^= 1 << (bit % 8)
+		}
+	})
+}
+
+func TestInterruptedWriteIsNotDamageAtAnyAlignment(t *testing.T) {
+	visitAlignments(func(file []byte, frameOffset int) {
+		for offset := frameOffset; offset < len(file); offset++ {
+			unwritten, sectorStart := bytes.Clone(file), offset/sectorSize*sectorSize
+			clear(unwritten[max(frameOffset, sectorStart):min(len(file), sectorStart+sectorSize)])
+			for _, interrupted := range [][]byte{file[:offset], unwritten} {
+				if payloads, damaged := splitFrames(interrupted); len(payloads) != 1 || damaged {
+					t.Fatalf("frame at offset %d, interrupted at %d: %d payloads and damaged %t, expected 1 and false", frameOffset, offset, len(payloads), damaged)
+				}
+			}
+		}
+	})
 }

@@ -15,15 +15,17 @@ const (
 	temporaryName = "records.log.tmp"
 	lockName      = "LOCK"
 	// The first frame of a log is headerPrefix, the format version and the owner.
+	// It has no trailer, like every frame of format 1, so that a program that knows
+	// only that format refuses a later log instead of rewriting it as damaged.
 	headerPrefix  = "fogsum fog log, format "
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // Log is the durable copy of a State. It is not safe for concurrent use.
 type Log struct {
 	fs        vfs.FS
 	directory string
-	header    []byte
+	owner     string
 	lock      io.Closer
 	file      vfs.File
 	buffer    []byte
@@ -41,8 +43,7 @@ func Open(fileSystem vfs.FS, directory, owner string) (*Log, *State, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", directory, err)
 	}
-	log := &Log{fs: fileSystem, directory: directory, lock: lock}
-	log.header = fmt.Appendf(nil, "%s%d, %s", headerPrefix, formatVersion, owner)
+	log := &Log{fs: fileSystem, directory: directory, owner: owner, lock: lock}
 	state, err := log.load()
 	if err == nil {
 		// After a crash or a failed fsync, what was read may exist in the page
@@ -53,6 +54,10 @@ func Open(fileSystem vfs.FS, directory, owner string) (*Log, *State, error) {
 		return nil, nil, errors.Join(fmt.Errorf("open log in %s: %w", directory, err), log.Close())
 	}
 	return log, state, nil
+}
+
+func (l *Log) formatHeader(version int) []byte {
+	return fmt.Appendf(nil, "%s%d, %s", headerPrefix, version, l.owner)
 }
 
 func (l *Log) load() (*State, error) {
@@ -76,8 +81,8 @@ func (l *Log) load() (*State, error) {
 	switch {
 	case len(frames) == 0 || !bytes.HasPrefix(frames[0], []byte(headerPrefix)):
 		damaged = true
-	case !bytes.Equal(frames[0], l.header):
-		return nil, fmt.Errorf("header is %q, expected %q", frames[0], l.header)
+	case !bytes.Equal(frames[0], l.formatHeader(formatVersion)) && !bytes.Equal(frames[0], l.formatHeader(1)):
+		return nil, fmt.Errorf("header is %q, expected %q", frames[0], l.formatHeader(formatVersion))
 	default:
 		frames = frames[1:]
 	}
@@ -112,7 +117,10 @@ func (l *Log) Apply(write *Write) error {
 		return err
 	}
 	l.file = file
-	if err := l.writeFrames(append([][]byte{l.header}, write.Frames...)); err != nil {
+	if _, err := file.Write(appendHeaderAndPayload(nil, l.formatHeader(formatVersion), 0)); err != nil {
+		return err
+	}
+	if err := l.writeFrames(write.Frames); err != nil {
 		return err
 	}
 	if err := l.fs.Rename(temporaryPath, l.fs.PathJoin(l.directory, logName)); err != nil {
