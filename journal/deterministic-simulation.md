@@ -136,8 +136,7 @@ about 62 s, before the failure. Each cause therefore also has a scripted test th
 Our first script for the lost withholding cut all fog nodes off from the center, and passed without the fix: a follower took
 over, and it had not sealed the interval. The script for the window fails without the fix for 1 seed of 400, and with it for none.
 
-Still open: a meter does not see a clock step that happens while it is off. Bounding the confirmation by the meter's latest
-reading would cover that too, but changes the handling of every ack, and was not tried.
+That left a clock step that happens while the meter is off: see [meter-clock-steps.md](meter-clock-steps.md).
 
 The full run was not repeated. Seeds 300,000 to 301,999 passed with the fixes.
 

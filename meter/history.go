@@ -88,10 +88,11 @@ func (m *Meter) CheckReading(reading Reading) error {
 	if reading.Wh < -MaxReadingWh || reading.Wh > MaxReadingWh {
 		return fmt.Errorf("%w: %d Wh, expected %d to %d", ErrOutOfRange, reading.Wh, -MaxReadingWh, MaxReadingWh)
 	}
-	if tolerance := length / durationToleranceDivisor; reading.Duration < length-tolerance || reading.Duration > length+tolerance {
+	earlierWh, isRecorded := m.findReading(reading.Interval)
+	if tolerance := length / durationToleranceDivisor; !isRecorded && (reading.Duration < length-tolerance || reading.Duration > length+tolerance) {
 		return fmt.Errorf("%w: duration is %s, expected %s to %s", ErrDuration, reading.Duration, length-tolerance, length+tolerance)
 	}
-	if earlierWh, isRecorded := m.findReading(reading.Interval); isRecorded && earlierWh != reading.Wh {
+	if isRecorded && earlierWh != reading.Wh {
 		// Errors reach logs, so they never contain a valid reading.
 		return fmt.Errorf("%w: interval %d has another value", ErrConflict, reading.Interval)
 	}

@@ -63,6 +63,9 @@ func TestAnIntervalIsReportedOnce(t *testing.T) {
 	if err := d.recordReading(reading); err != nil {
 		t.Errorf("the same reading gave error %v, expected nil", err)
 	}
+	if err := d.recordReading(meter.Reading{Interval: reading.Interval, Wh: reading.Wh}); err != nil {
+		t.Errorf("the same value without a duration gave error %v, expected nil", err)
+	}
 	reading.Wh++
 	if err := d.recordReading(reading); !errors.Is(err, meter.ErrConflict) {
 		t.Errorf("another reading gave error %v, expected ErrConflict", err)

@@ -161,6 +161,9 @@ func (m *Meter) Tick(now Time, out *Output) error {
 	if m.stopErr != nil {
 		return m.stopErr
 	}
+	if isFirstTick := m.clockOrigin.IsZero(); isFirstTick {
+		m.scheduleSyncAfterStart(now)
+	}
 	if err := m.handleClockStep(now); err != nil {
 		return err
 	}

@@ -20,7 +20,8 @@ type neighborhood struct {
 	sync *syncSession
 
 	// confirmedThrough is the highest interval for which no roster that the
-	// meter lacks can be in force.
+	// meter lacks can be in force. It is not stored, because it may come from a
+	// clock that was ahead, and was corrected while the meter was off.
 	confirmedThrough uint32
 	// rosterVersion is the highest version ever accepted.
 	rosterVersion uint16
@@ -36,7 +37,7 @@ type neighborhood struct {
 func (n *neighborhood) getID() uint64 { return uint64(n.route.Neighborhood) }
 
 func (n *neighborhood) makeContactRecord() Entry {
-	return makeIntegerRecord(kindContact, n.getID(), n.confirmedThrough, uint32(n.generation))
+	return makeIntegerRecord(kindContact, n.getID(), 0, uint32(n.generation))
 }
 
 func (n *neighborhood) setRoute(route *verifiedRoute) {
@@ -94,7 +95,7 @@ func (m *Meter) addNeighborhood(route *verifiedRoute) (*neighborhood, error) {
 	n := &neighborhood{}
 	n.setRoute(route)
 	var generation, rosterVersion uint32
-	if err := loadIntegerRecord(m.storage, kindContact, n.getID(), &n.confirmedThrough, &generation); err != nil {
+	if err := loadIntegerRecord(m.storage, kindContact, n.getID(), new(uint32), &generation); err != nil {
 		return nil, err
 	}
 	if err := loadIntegerRecord(m.storage, kindRosterVersion, n.getID(), &rosterVersion); err != nil {

@@ -23,7 +23,7 @@ const (
 
 	// ID neighborhood: the signed route.
 	kindRoute
-	// ID neighborhood: confirmedThrough, then the generation.
+	// ID neighborhood: an integer that is ignored, then the generation.
 	kindContact
 	// ID neighborhood: the highest roster version accepted. It is never deleted.
 	kindRosterVersion

@@ -125,10 +125,10 @@ func (m *Meter) encryptReading(report *pendingReport, e *epoch) error {
 	return m.commitChanges(record)
 }
 
-// settleReport removes m.pending[index], in one commit with otherChanges.
-func (m *Meter) settleReport(index int, kind EventKind, reason error, out *Output, otherChanges ...Entry) error {
+// settleReport removes m.pending[index] and its record.
+func (m *Meter) settleReport(index int, kind EventKind, reason error, out *Output) error {
 	interval := m.pending[index].interval
-	if err := m.commitChanges(append(otherChanges, Entry{Key: kindReport.makeKey(uint64(interval))})...); err != nil {
+	if err := m.commitChanges(Entry{Key: kindReport.makeKey(uint64(interval))}); err != nil {
 		return err
 	}
 	m.pending = slices.Delete(m.pending, index, index+1)
@@ -213,9 +213,9 @@ func (m *Meter) handleAck(now Time, e *epoch, ack wire.Ack, out *Output) error {
 		if err := m.handleOffsetsStored(e); err != nil {
 			return err
 		}
-		return m.settleReport(index, EventAcked, nil, out, n.makeContactRecord())
+		return m.settleReport(index, EventAcked, nil, out)
 	case wire.StatusTooLate:
-		return m.settleReport(index, EventTooLate, nil, out, n.makeContactRecord())
+		return m.settleReport(index, EventTooLate, nil, out)
 	case wire.StatusWrongEpoch:
 		n.confirmedThrough = 0
 		m.ensureSync(n)

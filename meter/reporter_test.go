@@ -162,6 +162,47 @@ func TestSkewLosesNothingWithShortIntervals(t *testing.T) {
 	g.checkTotal(firstInterval+5, 9)
 }
 
+func TestClockCorrectedWhileTheMeterIsOffLosesNoReading(t *testing.T) {
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 5)
+	d := n.devices[0]
+	d.skew = 8 * n.timing.Interval
+	n.runInterval(firstInterval)
+	g.checkTotal(firstInterval, 5)
+
+	// The meter is off until the new epoch has begun, and then out of contact.
+	const rotated = firstInterval + 4
+	d.isDark, d.wakeup, d.skew = true, idle, 0
+	g.rotateEpoch(scheme.ElGamal, rotated, n.devices)
+	n.runUntil(rotated-1, 0)
+	d.startMeter()
+	n.runInterval(rotated)
+	d.isDark = false
+	n.runFor(n.timing.Interval / 2)
+	g.checkTotal(rotated, 5)
+}
+
+func TestRestartedMetersSyncBeforeTheClose(t *testing.T) {
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 5)
+	n.runInterval(firstInterval)
+	n.runFor(n.timing.Interval / 2)
+	requestTimes := map[time.Duration]bool{}
+	n.observe = func(_ *device, header wire.Header, _ []byte) {
+		if header.Type == wire.TypeSyncRequest && n.timing.IntervalAt(n.getWallTime()) == firstInterval+1 {
+			requestTimes[n.elapsed] = true
+		}
+	}
+	for _, d := range n.devices {
+		d.startMeter()
+	}
+	n.runInterval(firstInterval + 1)
+	g.checkTotal(firstInterval+1, 5)
+	if len(requestTimes) != 5 {
+		t.Errorf("sync requests were sent at %d different times before the close, expected 5", len(requestTimes))
+	}
+}
+
 // measureRetries returns the fraction of reports that reach a replica by the
 // cutoff, and the attempts per report, if first attempts are spread over 30 s.
 func measureRetries(t testing.TB, loss float64, isLeaderDown bool, intervalCount uint32) (deliveredFraction, attemptsPerReport float64) {

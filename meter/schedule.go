@@ -83,6 +83,17 @@ func (m *Meter) checkDue(now Time, due time.Duration) bool {
 	return due <= now.Monotonic
 }
 
+// scheduleSyncAfterStart confirms the roster before the open interval's reading
+// needs it. The time is random, because an outage restarts many meters at once.
+func (m *Meter) scheduleSyncAfterStart(now Time) {
+	timing := m.deployment.Timing
+	interval := timing.IntervalAt(now.Wall)
+	if e := m.findEpoch(interval); e != nil && !e.isConfirmed(interval) {
+		m.ensureSync(e.neighborhood)
+		e.neighborhood.sync.timer.due = now.Monotonic + m.drawJitter(timing.CloseTime(interval).Sub(now.Wall)*3/4)
+	}
+}
+
 // window is the part of every interval in which one class of traffic may be
 // sent, as offsets from the interval's start.
 type window struct {

@@ -15,11 +15,13 @@ const (
 
 // clockMonitor logs the steps of the wall clock against the monotonic clock. A
 // source that delimits its intervals by that wall clock measured too short an
-// interval if the clock stepped forward through it.
+// interval if the clock stepped forward through it. The first sample is a step
+// from the zero time, because the clock may have skipped any time before it.
 type clockMonitor struct {
-	// reference is the last sample that revealed a step, or the first sample.
-	// Steps below minStep accumulate against it.
+	// reference is the last sample that revealed a step. Steps below minStep
+	// accumulate against it.
 	reference meter.Time
+	lastWall  time.Time
 	steps     []clockStep
 }
 
@@ -30,13 +32,10 @@ type clockStep struct {
 
 func (c *clockMonitor) addSample(now meter.Time) {
 	expected := c.reference.Wall.Add(now.Monotonic - c.reference.Monotonic)
-	if !c.reference.Wall.IsZero() {
-		if now.Wall.Sub(expected).Abs() < minStep {
-			return
-		}
-		c.steps = append(c.steps, clockStep{from: expected, to: now.Wall})
+	if c.lastWall = now.Wall; now.Wall.Sub(expected).Abs() < minStep {
+		return
 	}
-	c.reference = now
+	c.reference, c.steps = now, append(c.steps, clockStep{from: expected, to: now.Wall})
 	if len(c.steps) > maxStepCount {
 		// Treat all time spanned by the two oldest steps as skipped, so that a
 		// flood of small steps cannot hide a large one.
@@ -46,12 +45,12 @@ func (c *clockMonitor) addSample(now meter.Time) {
 	}
 }
 
-// measureDuration returns the monotonic time that the wall clock spends between
-// start and end, if it has no steps but the logged ones.
+// measureDuration returns the monotonic time for which the wall clock was
+// observed between start and end.
 func (c *clockMonitor) measureDuration(start, end time.Time) time.Duration {
 	length := end.Sub(start)
 	clampOffset := func(instant time.Time) time.Duration { return min(max(instant.Sub(start), 0), length) }
-	duration := length
+	duration := clampOffset(c.lastWall)
 	for _, step := range c.steps {
 		duration -= clampOffset(step.to) - clampOffset(step.from)
 	}

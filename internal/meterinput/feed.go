@@ -78,6 +78,9 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader, handleRefusal f
 		if err == nil {
 			err = f.client.Record(reading)
 		}
+		if errors.Is(err, meter.ErrDuration) && strings.Count(line, ",") == 1 {
+			err = fmt.Errorf("%w; without duration_s, only the time that this process observed counts", err)
+		}
 		if errors.Is(err, meter.ErrStorage) || errors.Is(err, meter.ErrNoKey) {
 			return err
 		} else if err != nil {

@@ -81,14 +81,29 @@ func TestClockMonitorMeasuresSteppedIntervals(t *testing.T) {
 	advanceClocks(0, 0)
 	advanceClocks(10*time.Minute, 22*time.Minute) // from 10:10 to 10:32
 	advanceClocks(18*time.Minute, -2*time.Minute) // from 10:50 to 10:48
+	advanceClocks(30*time.Minute, 0)
 	if actual, expected := measureMinutes(), [5]float64{10, 0, 13, 17, 15}; actual != expected {
 		t.Errorf("durations are %v minutes, expected %v", actual, expected)
 	}
 	for range 2 * maxStepCount {
 		advanceClocks(0, minStep)
 	}
-	if minutes := measureMinutes(); minutes[1] != 0 || minutes[4] != 15 || len(clock.steps) != maxStepCount {
+	advanceClocks(timing.Interval, 0)
+	if minutes := measureMinutes(); minutes[1] != 0 || clock.measureDuration(now.Wall.Add(-timing.Interval), now.Wall) != timing.Interval || len(clock.steps) != maxStepCount {
 		t.Errorf("after many small steps, durations are %v minutes with %d logged steps", minutes, len(clock.steps))
+	}
+}
+
+// While the process was not running, the clock may have been stepped through the
+// interval, and may have been stepped back since.
+func TestClockMonitorCountsOnlyObservedTime(t *testing.T) {
+	for _, startOffset := range []time.Duration{0, 14 * time.Minute} {
+		var clock clockMonitor
+		clock.addSample(meter.Time{Wall: testStart.Add(startOffset)})
+		clock.addSample(meter.Time{Wall: testStart.Add(startOffset + time.Minute), Monotonic: time.Minute})
+		if duration := clock.measureDuration(testStart, testStart.Add(timing.Interval)); duration != time.Minute {
+			t.Errorf("started %s into the interval: duration is %s, expected 1m", startOffset, duration)
+		}
 	}
 }
 
