@@ -32,8 +32,8 @@ def main() -> None:
             if udp_socket.fileno() in select.select([udp_socket.fileno(), lines.fileno()], [], [])[0]:
                 meter.serve_datagram(timeout_s=1)
             elif line := lines.readline():
-                interval, reading_wh = map(int, line.split())
-                meter.report_reading(interval, reading_wh)
+                interval, reading_wh, duration_s = line.split()
+                meter.report_reading(int(interval), int(reading_wh), float(duration_s))
             else:
                 return
 

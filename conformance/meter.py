@@ -1,6 +1,7 @@
 """A meter and share holder with one request in flight, and with its key and state in memory."""
 
 import itertools
+import math
 import secrets
 import socket
 import struct
@@ -37,12 +38,24 @@ class Meter:
         self.link = Link(udp_socket, private_key, deployment.id, decode_route(deployment, route))
         self.leader_index = self.generation = self.roster_version = self.confirmed_interval = 0
         self.needs_sync = True
+        self.clock_origin_s = 0.0
         self.epochs: dict[int, Epoch] = {}
         self.reported_intervals: set[int] = set()
         self.answered_set_hashes: dict[int, bytes] = {}
 
     def get_open_interval(self) -> int:
         return int(time.time() // self.deployment.interval_s)
+
+    def handle_clock_step(self) -> None:
+        """Lowers confirmed_interval if the wall clock has stepped back since the last call."""
+        origin_s = time.time() - time.monotonic()
+        step_s, self.clock_origin_s = self.clock_origin_s - origin_s, origin_s
+        if step_s > self.deployment.cutoff_s:
+            self.confirmed_interval -= math.ceil(step_s / self.deployment.interval_s)
+
+    def confirm_roster(self) -> None:
+        self.handle_clock_step()
+        self.confirmed_interval = self.get_open_interval() + 1
 
     def find_epoch(self, interval: int) -> Epoch:
         """Returns the epoch in force, or raises ProtocolError if the meter may not act for interval."""
@@ -108,7 +121,7 @@ class Meter:
         if body[5] != self.generation or status == Status.WRONG_EPOCH:
             self.needs_sync = True
         else:
-            self.confirmed_interval = self.get_open_interval() + 1
+            self.confirm_roster()
         return Status(status)
 
     def fetch_chunk(self, section: Section, section_id: int, offset: int) -> tuple[int, bytes]:
@@ -128,7 +141,7 @@ class Meter:
         return data
 
     def sync_rosters(self) -> None:
-        start_interval = self.get_open_interval()
+        self.confirm_roster()
         manifest = self.fetch_section(Section.MANIFEST, secrets.randbits(16))
         generation, route_version, _has_forward = struct.unpack_from(">BIB", manifest)
         new_epochs = [
@@ -141,7 +154,7 @@ class Meter:
             require(route.neighborhood == self.link.route.neighborhood, "the route is for another neighborhood")
             require(route.version > self.link.route.version, f"route_version {route.version} is stale")
             self.link = Link(self.link.socket, self.private_key, self.deployment.id, route)
-        self.generation, self.needs_sync, self.confirmed_interval = generation, False, start_interval + 1
+        self.generation, self.needs_sync = generation, False
         for epoch in new_epochs:
             self.send_offsets(epoch)
             self.log_event(f"set_up {epoch.roster.header.epoch} {type(epoch.scheme).__name__.lower()}")
@@ -172,9 +185,12 @@ class Meter:
             status = self.request_ack(epoch.build_message(Type.OFFSETS, epoch.scheme.offsets_payload), 0)
             require(status == Status.OFFSETS_STORED, f"the ack of the offsets has status {status.name}")
 
-    def report_reading(self, interval: int, reading_wh: int) -> None:
+    def report_reading(self, interval: int, reading_wh: int, duration_s: float) -> None:
+        length_s = self.deployment.interval_s
+        require(abs(duration_s - length_s) <= length_s / 10, f"duration_s is {duration_s}, expected about {length_s}")
         require(abs(reading_wh) <= 2**23, f"reading_wh is {reading_wh}, expected a magnitude of at most 2^23")
         require(interval not in self.reported_intervals, f"interval {interval} is already reported")
+        self.handle_clock_step()
         if self.needs_sync or interval > self.confirmed_interval:
             self.sync_rosters()
         epoch = self.find_epoch(interval)

@@ -2,6 +2,7 @@
 
 import json
 import socket
+import time
 import unittest
 from pathlib import Path
 from typing import Any
@@ -25,20 +26,29 @@ def get_datagrams(vector: Any) -> list[bytes]:
     return [bytes.fromhex(entry["udp_payload"]) for entry in vector["transcript"]]
 
 
-def replay_transcript(vectors: Any, vector: Any, datagrams: list[bytes]) -> list[bytes]:
-    """Feeds the fog node's datagrams to the meter of vector, and returns those that the meter sends."""
+def create_meter(vectors: Any, vector: Any, datagrams: list[bytes]) -> tuple[Meter, mock.Mock]:
+    """Returns the meter of vector, and its socket, which receives the fog node's datagrams."""
     keys = {name: bytes.fromhex(vectors["deployment"].get(name, "")) for name in Deployment._fields[:5]}
     deployment = Deployment(**keys, interval_s=vectors["deployment"]["interval_s"], cutoff_s=900)
     udp_socket = mock.Mock(socket.socket)
     udp_socket.recv.side_effect = [*(data for data in datagrams if data[0] & 15 in FOG_TYPES), TimeoutError]
     private_key, route = bytes.fromhex(vector["private_key"]), bytes.fromhex(vectors["epoch"]["route"])
-    meter = Meter(udp_socket, private_key, deployment, route, mock.Mock())
-    interval = vectors["interval"]["number"]
+    return Meter(udp_socket, private_key, deployment, route, mock.Mock()), udp_socket
+
+
+def get_manifest_id(datagrams: list[bytes]) -> int:
+    return int.from_bytes(datagrams[0][42:44], "big")
+
+
+def replay_transcript(vectors: Any, vector: Any, datagrams: list[bytes]) -> list[bytes]:
+    """Feeds the fog node's datagrams to the meter of vector, and returns those that the meter sends."""
+    meter, udp_socket = create_meter(vectors, vector, datagrams)
+    interval, length_s = vectors["interval"]["number"], meter.deployment.interval_s
     with (
-        mock.patch("time.time", return_value=(interval + 1) * deployment.interval_s),
-        mock.patch("secrets.randbits", return_value=int.from_bytes(datagrams[0][42:44], "big")),
+        mock.patch("time.time", return_value=(interval + 1) * length_s),
+        mock.patch("secrets.randbits", return_value=get_manifest_id(datagrams)),
     ):
-        meter.report_reading(interval, vector["reading_wh"])
+        meter.report_reading(interval, vector["reading_wh"], length_s)
         meter.serve_datagram(timeout_s=1)
     return [call.args[0] for call in udp_socket.sendto.call_args_list]
 
@@ -88,3 +98,27 @@ class VectorTest(unittest.TestCase):
             datagrams[datagram_index] = bytes(data) + compute_tag(bytes.fromhex(vector["link_key"]), bytes(data))
             with self.subTest(expected_error), self.assertRaisesRegex(ProtocolError, expected_error):
                 replay_transcript(vectors, vector, datagrams)
+
+    def test_partial_interval_is_refused(self) -> None:
+        vectors = read_vectors("protocol.json")
+        meter, _ = create_meter(vectors, vectors["meters"][0], [])
+        for duration_s in (809, 991, float("nan")):
+            with self.subTest(duration_s), self.assertRaisesRegex(ProtocolError, "duration_s"):
+                meter.report_reading(vectors["interval"]["number"], 1, duration_s)
+
+    def test_clock_step_back_requires_a_sync(self) -> None:
+        vectors = read_vectors("protocol.json")
+        datagrams, interval = get_datagrams(vectors["meters"][0]), vectors["interval"]["number"]
+        meter, _ = create_meter(vectors, vectors["meters"][0], datagrams)
+        with (
+            mock.patch("time.time", return_value=(interval + 9) * 900),
+            mock.patch("secrets.randbits", return_value=get_manifest_id(datagrams)),
+        ):
+            meter.sync_rosters()
+        with (
+            mock.patch("time.time", return_value=(interval + 1) * 900),
+            mock.patch("time.monotonic", return_value=time.monotonic() + 4 * 900),
+            mock.patch.object(meter, "sync_rosters") as sync_rosters,
+        ):
+            meter.report_reading(interval, 1, 900)
+        sync_rosters.assert_called_once()

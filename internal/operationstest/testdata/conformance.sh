@@ -33,7 +33,7 @@ run_interval() {
   local first_pid=$!
   start_go_meter go-6 --readings single.csv --exit-when-done
   wait $first_pid $!
-  echo "$1 $2" >&3
+  echo "$1 $2 8" >&3
   wait_until export_final_total "$1" "$3"
 }
 
