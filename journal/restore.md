@@ -72,6 +72,17 @@ against the backup's horizon and not the clock. A signed file also carries the p
 neighborhoods. Replaying one that predated the backup reverted later replica changes, which the
 end-to-end operations test found. A restore now adds only the definitions that the backup lacks.
 
+## Tokens
+
+A restore first brought back every token of the backup, those revoked since included, and the manual only advised a new
+backup after each revocation.
+
+| Option | Verdict |
+| --- | --- |
+| Log revocations in the deployment directory | Any operator's machine can revoke, so no copy is known to be complete. |
+| `--keep-token NAME` | A leaked token may have been replaced under the same name, and the backup has the leaked one. |
+| **Revoke all, and print their names and scopes** | Chosen. Every API client needs a new token after a restore. |
+
 ## Online or offline
 
 We first wrote the restore as an RPC that streamed the backup through Raft into a new, empty

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,9 @@ with empty data directories.
 
 The previous center may have settled intervals after the backup. Those up to
 --stopped-at stay pending, with the reason restore_hold, until "fogsum backup import"
-supplies their signed outcomes. They are never computed again.`,
+supplies their signed outcomes. They are never computed again.
+
+Every API token is revoked. Replace them with "fogsum token create".`,
 		Args: cobra.ExactArgs(1),
 	}
 	stoppedText := command.Flags().String("stopped-at", "", "a `time` (UTC unless stated) after which the previous center had no quorum; too early a time can change a total (default now)")
@@ -53,6 +56,9 @@ supplies their signed outcomes. They are never computed again.`,
 			return fmt.Errorf("restore %s: %w", arguments[0], err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Restored center node %d.\nOutcomes: %d\nIntervals held until imported: %d\n", c.Node, result.State.CountOutcomes(), result.Count)
+		for _, token := range result.RevokedTokens {
+			fmt.Fprintf(command.OutOrStdout(), "Revoked token %q (scopes %s)\n", token.Name, strings.Join(token.Scopes, ","))
+		}
 		return nil
 	})
 }

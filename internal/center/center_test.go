@@ -279,6 +279,7 @@ func TestRestoreYieldsNoDifferentTotal(t *testing.T) {
 	c.eraseDisks(0, 1, 2)
 	schemetest.Must(Restore(c.configs[2], c.newHost(), &backup, &rpc.ApplyRequest{}, c.newHost().Now()))
 	c.startNodes(0, 1, 2)
+	c.applyToken()
 	c.RegisterNodes(0, 1, 2)
 	c.StartView(0, 0, 1, 2)
 	c.PublishInterval(0, 0, 101, schemetest.NewSlotRange(0, 10))

@@ -86,6 +86,10 @@ func (c *cluster) bootstrap() {
 		schemetest.Must(nodeConfig, Bootstrap(nodeConfig, c.newHost()))
 	}
 	c.startNodes(0, 1, 2)
+	c.applyToken()
+}
+
+func (c *cluster) applyToken() {
 	c.applyChange(&rpc.ApplyRequest{Tokens: []*rpc.Token{{Name: "test", Hash: api.HashToken(c.token), Scopes: api.ListScopes()}}})
 }
 

@@ -53,6 +53,8 @@ type Result struct {
 	// Count is the number of rosters stored, or of intervals expired, held or
 	// imported.
 	Count int
+	// RevokedTokens lists the tokens that a restore found in its backup.
+	RevokedTokens []*rpc.Token
 }
 
 // UnwrapResult converts what Apply returned into a Result, or into its Rejection.

@@ -7,6 +7,7 @@ package ledger
 //   - Every counter exceeds any value that the previous center issued.
 //   - Reports that an unknown view acked for later intervals are treated as those
 //     of a view of all participants, each of which has restarted.
+//   - No token of the backup is valid, because any may have been revoked since.
 
 import (
 	"slices"
@@ -70,6 +71,8 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	if err != nil {
 		return err
 	}
+	u.result.RevokedTokens, u.Tokens = u.Tokens, nil
+	u.deleteKey(tokensKey)
 	u.result.Count = 0
 	for _, group := range u.clone().Groups() {
 		group = group.clone()

@@ -33,7 +33,7 @@ echo '# The disk of a running node is refused, and no file is left.'
 if fogsum center backup-offline center.backup --config $center_config; then exit 1; fi
 [[ ! -e center.backup ]]
 
-echo '# The restored center accepts the token, and serves the same signed totals.'
+echo '# The restored center refuses the tokens of its backup, and serves the same signed totals.'
 fogsum-trial stop
 fogsum center backup-offline center.backup --config $center_config
 [[ $(stat -c %a center.backup) == 600 ]]
@@ -43,8 +43,11 @@ echo '# An empty data directory does not replace the backup.'
 mkdir deployment/center-0/data
 if fogsum center backup-offline center.backup --config $center_config; then exit 1; fi
 
-fogsum center restore center.backup --config $center_config
+fogsum center restore center.backup --config $center_config | grep -F 'Revoked token "test" (scopes totals,meters)'
 fogsum-trial start center-0
+new_token=$(fogsum token create test --scopes totals,meters)
+fogsum totals 2>&1 | grep unauthenticated
+FOGSUM_TOKEN=$new_token
 export_published after.jsonl
 head -n "$(wc -l <before.jsonl)" after.jsonl | cmp - before.jsonl
 fogsum-trial stop
