@@ -85,8 +85,13 @@ func (e *epoch) deliverRoster() *epoch {
 	return e
 }
 
+// confirmRoster serves a true manifest, without which a rebooted meter does not encrypt.
+func (e *epoch) confirmRoster(d *device) {
+	e.serveRoster(d, map[rostersync.Section]*roster.Roster{rostersync.SectionManifest: e.roster})
+}
+
 // serveRoster makes d synchronize. It serves the sections in substitutes from
-// those rosters instead. The unsigned manifest always claims the highest version,
+// those rosters instead. The unsigned manifest otherwise claims the highest version,
 // so that only the meter's checks of the signed content stand in the way.
 func (e *epoch) serveRoster(d *device, substitutes map[rostersync.Section]*roster.Roster) {
 	route := e.signRoute(e.roster.Neighborhood)
@@ -104,7 +109,7 @@ func (e *epoch) serveRoster(d *device, substitutes map[rostersync.Section]*roste
 		grants := make([]byte, centerlink.GrantSize*len(served.Members))
 		copy(grants, e.grants)
 		server := schemetest.Must(rostersync.NewServer(e.deployment, route, []rostersync.Epoch{{Roster: &served, Grants: grants}}))
-		if section == rostersync.SectionManifest || section == rostersync.SectionEnrollment {
+		if section == rostersync.SectionManifest && substitutes[section] == nil || section == rostersync.SectionEnrollment {
 			served.Version = math.MaxUint16 // NewServer has already encoded the signed header.
 		}
 		e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply), schemetest.Must(server.Respond(d.member.Key, request)))

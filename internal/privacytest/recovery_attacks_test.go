@@ -143,6 +143,7 @@ func requestSecondReport(disturb func(*epoch)) attackFunc {
 		total, secret := e.publishTotal(everyone, reports), w.getVictim().wh
 		w.getVictim().wh = 0
 		disturb(e)
+		e.confirmRoster(w.getVictim())
 		second, isSent := e.collectReports(targetInterval)[victimSlot]
 		if !isSent || slices.Equal(second.Report, reports[victimSlot].Report) {
 			return nil, secret
