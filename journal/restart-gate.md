@@ -85,3 +85,6 @@ So random schedules alone are weak evidence for this protocol, as the 400 trials
   only committed in term 3.
 - The first checker compared commands by index, and called the plain library safe with an empty disk. The lost entry had
   been overwritten by a new leader's empty entry, which no state machine sees. It now compares each command's successor.
+- An empty node took its cluster ID from the first reply. After a restore, one old node that was still running could
+  answer first, and the empty node then ignored the restored cluster until its next start. A test on a loaded machine hit
+  that race once. It now takes the ID only with a complete round, and starts again if replies name two clusters.

@@ -194,20 +194,24 @@ func (c *Core) stepLibrary(m *raftpb.Message) {
 // checkCluster rejects a message from another history, such as that of a node
 // whose disk predates a restore.
 func (c *Core) checkCluster(m Message) bool {
-	cluster := c.GetMembership().GetCluster()
+	cluster := c.getJoinedMembership().GetCluster()
 	if m.Cluster == cluster || m.Cluster == 0 || cluster == 0 {
 		return true
 	}
-	if c.foreignClusters[m.From] != m.Cluster {
-		c.foreignClusters[m.From] = m.Cluster
-		c.logger.Error("ignoring a center node of another cluster; after a restore, all other nodes must start with empty data directories",
-			"peer", m.From, "peer_cluster", m.Cluster, "cluster", cluster)
-	}
+	c.logForeignCluster(m.From, m.Cluster)
 	return false
 }
 
+func (c *Core) logForeignCluster(peer uint32, cluster uint64) {
+	if c.foreignClusters[peer] != cluster {
+		c.foreignClusters[peer] = cluster
+		c.logger.Error("ignoring a center node of another cluster; after a restore, all other nodes must start with empty data directories",
+			"peer", peer, "peer_cluster", cluster, "cluster", c.GetMembership().GetCluster())
+	}
+}
+
 func (c *Core) send(m Message) {
-	m.From, m.Cluster = c.node, c.GetMembership().GetCluster()
+	m.From, m.Cluster = c.node, c.getJoinedMembership().GetCluster()
 	c.output.Messages = append(c.output.Messages, m)
 }
 

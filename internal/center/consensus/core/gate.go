@@ -65,6 +65,15 @@ func (g *gate) admits(m *raftpb.Message) bool {
 	return m.GetTerm() > g.fenceTerm && (g.phase == phaseOpen || !candidate.IsBehind(g.floor))
 }
 
+// getJoinedMembership is GetMembership, but nil until an empty node has completed
+// a round. The first reply may come from a node that predates a restore.
+func (c *Core) getJoinedMembership() *rpc.RaftMembership {
+	if c.membership == nil && c.gate.phase == phaseObserve {
+		return nil
+	}
+	return c.GetMembership()
+}
+
 func (c *Core) startGate(peers []uint32) {
 	c.gate.peers = peers
 	c.startRound(0)
@@ -121,7 +130,7 @@ func (c *Core) handlePoll(from uint32, poll *rpc.GatePoll) {
 		reply := &rpc.GateReply{
 			Nonce: poll.Nonce, Session: c.session, Open: c.gate.phase == phaseOpen,
 			Term: c.log.hardState.GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
-			Membership: c.GetMembership(),
+			Membership: c.getJoinedMembership(),
 		}
 		if from == c.node {
 			c.handleReply(from, reply)
@@ -134,6 +143,12 @@ func (c *Core) handlePoll(from uint32, poll *rpc.GatePoll) {
 func (c *Core) handleReply(from uint32, reply *rpc.GateReply) {
 	g := &c.gate
 	if g.phase == phaseOpen || reply.Nonce != g.poll.Nonce {
+		return
+	}
+	if g.membership != nil && reply.Membership != nil && reply.Membership.Cluster != g.membership.Cluster {
+		c.logForeignCluster(from, reply.Membership.Cluster)
+		g.membership, g.sessions = nil, nil
+		c.resetRound(g.poll.MinTerm)
 		return
 	}
 	g.replies[from] = reply

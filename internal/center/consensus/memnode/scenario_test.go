@@ -266,3 +266,18 @@ func TestVoteOutlivesItsDisk(t *testing.T) {
 		c.requireLiveness(t)
 	}
 }
+
+func TestEmptyNodeThatHeardAnOldClusterJoinsTheRestoredOne(t *testing.T) {
+	c := newCluster(1, 3, 0)
+	restored := NewDisk()
+	restored.resetLog(core.NewInitialCheckpoint(2, 100, map[uint32]string{0: "", 1: "", 2: ""}))
+	c.killNode(0)
+	c.restartNode(1, NewDisk())
+	c.runTicks(20) // Only node 2, of the old cluster, answers node 1.
+	c.restartNode(0, restored)
+	if c.runTicks(100); c.findLeader() >= 0 {
+		t.Fatal("a leader was elected with a node of another cluster")
+	}
+	c.restartNode(2, NewDisk())
+	c.requireLiveness(t)
+}
