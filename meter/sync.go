@@ -166,7 +166,7 @@ func (n *neighborhood) confirmFromManifest() {
 
 func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	s := n.sync
-	if s == nil {
+	if s == nil || s.download.IsComplete() {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
@@ -199,9 +199,31 @@ func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []b
 		return nil
 	}
 	n.leader, s.timer.retryTimer, s.hasProgress = uint8(replica), retryTimer{}, true
-	if section, isComplete := s.download.GetResult(); isComplete {
-		err = m.handleSection(now, n, section, out)
+	switch {
+	case err != nil || !s.download.IsComplete():
+	case s.candidate != nil && m.cache != nil && m.cache.QueueKeySetup != nil:
+		m.cache.QueueKeySetup(m.syncID, s.candidate.IsHolder)
+	default:
+		err = m.handleSection(now, n, out)
 	}
+	return m.handleSyncError(now, n, err, out)
+}
+
+// RunKeySetup resumes the syncs that have called Cache.QueueKeySetup. Extra calls
+// are harmless.
+func (m *Meter) RunKeySetup(now Time, out *Output) error {
+	for _, n := range m.neighborhoods {
+		if m.stopErr == nil && n.sync != nil && n.sync.download.IsComplete() {
+			if err := m.handleSyncError(now, n, m.handleSection(now, n, out), out); err != nil {
+				return err
+			}
+		}
+	}
+	return m.performDueWork(now, out)
+}
+
+// handleSyncError restarts the sync unless err is nil or has stopped the meter.
+func (m *Meter) handleSyncError(now Time, n *neighborhood, err error, out *Output) error {
 	if err != nil && m.stopErr == nil {
 		out.addEvent(EventRefused, 0, fmt.Errorf("roster sync: %w", err))
 		m.retrySync(now, n)
@@ -210,8 +232,8 @@ func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []b
 }
 
 // handleSection processes a complete download and starts the next.
-func (m *Meter) handleSection(now Time, n *neighborhood, section []byte, out *Output) (err error) {
-	s := n.sync
+func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error) {
+	s, section := n.sync, n.sync.download.GetResult()
 	if len(section) == 0 {
 		m.retrySync(now, n) // the replica's versions differ from the manifest's
 		return nil

@@ -26,7 +26,7 @@ func DrawScalar(random io.Reader) (*edwards25519.Scalar, error) {
 
 // DerivePublicKey returns Y, with the table that makes encryption fastest.
 func DerivePublicKey(privateKey *edwards25519.Scalar) curve.Table {
-	return curve.NewTable(curve.MultiplyTables(privateKey, generatorTable)[0], tableRows)
+	return curve.NewTable(generatorTable.Multiply(privateKey), tableRows)
 }
 
 // Encrypt encrypts a report of the elgamal scheme.
@@ -36,7 +36,7 @@ func Encrypt(random io.Reader, publicKey curve.Table, masked []byte) ([]byte, er
 	if err := errors.Join(nonceErr, pointErr); err != nil {
 		return nil, err
 	}
-	products := curve.MultiplyTables(nonce, generatorTable, publicKey)
+	products := curve.AppendProducts(nil, nonce, generatorTable, publicKey)
 	return append(products[0].Bytes(), point.Add(&products[1]).Bytes()...), nil
 }
 

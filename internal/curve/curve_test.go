@@ -113,16 +113,16 @@ func TestCoordinateEncodingsMatchLibrary(t *testing.T) {
 		expected = append(expected, drawPoint(random))
 		points = append(points, *convertPoint(t, expected[index]))
 	}
-	yCoordinates := EncodeYCoordinates(points)
-	for index, u := range EncodeMontgomery(points) {
+	yCoordinates := AppendYCoordinates(nil, points)
+	for index, u := range AppendMontgomery([][32]byte{}, points) {
 		x, y, z, _ := expected[index].ExtendedCoordinates()
 		z.Invert(z)
 		affine := [AffineSize]byte(append(x.Multiply(x, z).Bytes(), y.Multiply(y, z).Bytes()...))
 		if !bytes.Equal(u[:], expected[index].BytesMontgomery()) || !bytes.Equal(yCoordinates[index][:], y.Bytes()) {
-			t.Fatalf("point %d has u = %s and y = %s, which differ from the library's", index, u, yCoordinates[index])
+			t.Fatalf("point %d has u = %x and y = %x, which differ from the library's", index, u, yCoordinates[index])
 		}
-		if point, err := DecodeMontgomery(u); err != nil || EncodeYCoordinates([]Point{point})[0] != yCoordinates[index] {
-			t.Fatalf("DecodeMontgomery(%s) returned another y, or error %v", u, err)
+		if point, err := DecodeMontgomery(u); err != nil || AppendYCoordinates(nil, []Point{point})[0] != yCoordinates[index] {
+			t.Fatalf("DecodeMontgomery(%x) returned another y, or error %v", u, err)
 		}
 		point, err := DecodeAffine(affine)
 		if err != nil {
@@ -147,7 +147,7 @@ func TestTableMatchesLibrary(t *testing.T) {
 	}
 	for _, scalar := range listScalars(random) {
 		expected := new(edwards25519.Point).ScalarMult(scalar, base)
-		for index, product := range MultiplyTables(scalar, tables...) {
+		for index, product := range AppendProducts(nil, scalar, tables...) {
 			checkPoint(t, fmt.Sprintf("product of %d rows and %x", rowCounts[index], scalar.Bytes()), &product, expected)
 		}
 	}
@@ -205,6 +205,6 @@ func BenchmarkCurve(b *testing.B) {
 	for _, rowCount := range rowCounts {
 		table := NewTable(*base, rowCount)
 		run(fmt.Sprint("NewTable/", rowCount), func() { NewTable(*base, rowCount) })
-		run(fmt.Sprint("MultiplyTables/", rowCount), func() { MultiplyTables(scalar, table) })
+		run(fmt.Sprint("Multiply/", rowCount), func() { table.Multiply(scalar) })
 	}
 }

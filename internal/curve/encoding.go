@@ -73,15 +73,15 @@ func (p *Point) Bytes() []byte {
 	return y[:]
 }
 
-// EncodeYCoordinates returns the little-endian y of each point.
-func EncodeYCoordinates(points []Point) []fp.Elt {
-	return divideCoordinates(points, func(p Point) (numerator, denominator fp.Elt) { return p.h, p.f })
+// AppendYCoordinates appends the little-endian y of each point.
+func AppendYCoordinates(dst [][fp.Size]byte, points []Point) [][fp.Size]byte {
+	return appendQuotients(dst, points, func(p Point) (numerator, denominator fp.Elt) { return p.h, p.f })
 }
 
-// EncodeMontgomery returns the X25519 coordinate u = (1+y) / (1-y) of each point.
+// AppendMontgomery appends the X25519 coordinate u = (1+y) / (1-y) of each point.
 // No point may be the identity.
-func EncodeMontgomery(points []Point) []fp.Elt {
-	return divideCoordinates(points, func(p Point) (numerator, denominator fp.Elt) {
+func AppendMontgomery[E ~[fp.Size]byte](dst []E, points []Point) []E {
+	return appendQuotients(dst, points, func(p Point) (numerator, denominator fp.Elt) {
 		fp.AddSub(&p.f, &p.h)
 		return p.f, p.h
 	})

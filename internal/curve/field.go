@@ -29,11 +29,15 @@ func areEqual(a, b fp.Elt) bool {
 	return fp.IsZero(&a)
 }
 
+// BatchSize is the number of elements up to which batch operations need no
+// temporary memory on the heap.
+const BatchSize = 64
+
 // invertElements inverts nonzero elements in place, with one field inversion.
 func invertElements(elements []fp.Elt) {
-	prefixes, product := make([]fp.Elt, len(elements)), one
+	prefixes, product := make([]fp.Elt, 0, BatchSize), one
 	for index := range elements {
-		prefixes[index] = product
+		prefixes = append(prefixes, product)
 		fp.Mul(&product, &product, &elements[index])
 	}
 	var inverse fp.Elt
@@ -44,16 +48,19 @@ func invertElements(elements []fp.Elt) {
 	}
 }
 
-// divideCoordinates returns the reduced value of each point's fraction.
-func divideCoordinates(points []Point, getFraction func(Point) (numerator, denominator fp.Elt)) []fp.Elt {
-	quotients, denominators := make([]fp.Elt, len(points)), make([]fp.Elt, len(points))
-	for index, point := range points {
-		quotients[index], denominators[index] = getFraction(point)
+// appendQuotients appends the reduced value of each point's fraction to dst.
+func appendQuotients[E ~[fp.Size]byte](dst []E, points []Point, getFraction func(Point) (numerator, denominator fp.Elt)) []E {
+	denominators := make([]fp.Elt, 0, BatchSize)
+	for _, point := range points {
+		_, denominator := getFraction(point)
+		denominators = append(denominators, denominator)
 	}
 	invertElements(denominators)
-	for index := range quotients {
-		fp.Mul(&quotients[index], &quotients[index], &denominators[index])
-		fp.Modp(&quotients[index])
+	for index, point := range points {
+		quotient, _ := getFraction(point)
+		fp.Mul(&quotient, &quotient, &denominators[index])
+		fp.Modp(&quotient)
+		dst = append(dst, E(quotient))
 	}
-	return quotients
+	return dst
 }

@@ -14,14 +14,12 @@ type Table [][affineWidth]packedElements
 // needs 64 additions and 64/rowCount - 1 doublings.
 func NewTable(base Point, rowCount int) Table {
 	// powers[bit*rowCount+row] is the weight of that bit of a digit in that row.
-	powers := make([]Point, digitBits*rowCount)
-	for index := range powers {
-		if index > 0 {
-			base.shiftLeft(digitCount / rowCount)
-		}
-		powers[index] = base
+	powers := append(make([]Point, 0, BatchSize/2), base)
+	for len(powers) < digitBits*rowCount {
+		base.shiftLeft(digitCount / rowCount)
+		powers = append(powers, base)
 	}
-	addends, inverses := make([]addend, rowCount*columnCount), make([]fp.Elt, rowCount*columnCount)
+	addends, inverses := make([]addend, 0, BatchSize), make([]fp.Elt, 0, BatchSize)
 	for row := range rowCount {
 		points := [columnCount]Point{powers[(digitBits-1)*rowCount+row]}
 		for bit := range digitBits - 1 {
@@ -33,9 +31,8 @@ func NewTable(base Point, rowCount int) Table {
 			}
 		}
 		for column := range points {
-			index := row*columnCount + column
-			addends[index] = points[column].computeScaled()
-			inverses[index] = addends[index][denominatorIndex]
+			scaled := points[column].computeScaled()
+			addends, inverses = append(addends, scaled), append(inverses, scaled[denominatorIndex])
 		}
 	}
 	invertElements(inverses)
@@ -51,15 +48,19 @@ func NewTable(base Point, rowCount int) Table {
 	return table
 }
 
-// MultiplyTables returns secret times the point of each table.
-func MultiplyTables(secret *edwards25519.Scalar, tables ...Table) []Point {
+// Multiply returns secret times the table's point.
+func (table Table) Multiply(secret *edwards25519.Scalar) Point {
+	return AppendProducts(make([]Point, 0, 1), secret, table)[0]
+}
+
+// AppendProducts appends secret times the point of each table to products.
+func AppendProducts(products []Point, secret *edwards25519.Scalar, tables ...Table) []Point {
 	bits := recodeScalar(secret)
 	var digits [digitCount]byte
 	for index := range digits {
 		digits[index] = bits.getDigit(uint(index), digitCount)
 	}
-	products := make([]Point, len(tables))
-	for index, table := range tables {
+	for _, table := range tables {
 		product, digitsPerRow := NewIdentity(), digitCount/len(table)
 		for position := digitsPerRow - 1; position >= 0; position-- {
 			for row := range table {
@@ -69,7 +70,7 @@ func MultiplyTables(secret *edwards25519.Scalar, tables ...Table) []Point {
 				product.shiftLeft(1)
 			}
 		}
-		products[index] = *product
+		products = append(products, *product)
 	}
 	return products
 }

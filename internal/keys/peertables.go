@@ -18,7 +18,7 @@ const (
 	// peerTableRows gives 6 KiB per peer.
 	peerTableRows = 8
 	// tableIdleTimeout is the time without a call after which tables are freed.
-	tableIdleTimeout = time.Second
+	tableIdleTimeout = 400 * time.Millisecond
 )
 
 // PeerTables speeds up key agreement when many private keys in one process agree
@@ -41,9 +41,10 @@ func (t *PeerTables) AgreeAll(key *Private, peers []Public) ([]Secret, error) {
 	if len(tables) == 0 {
 		return key.AgreeAll(peers)
 	}
-	secrets := make([]Secret, len(peers))
-	for index, u := range curve.EncodeMontgomery(curve.MultiplyTables(key.divideByCofactor(), tables...)) {
-		secrets[index] = Secret(u)
+	scalar, secrets := key.divideByCofactor(), make([]Secret, 0, len(peers))
+	var products [curve.BatchSize]curve.Point
+	for batch := range slices.Chunk(tables, len(products)) {
+		secrets = curve.AppendMontgomery(secrets, curve.AppendProducts(products[:0], scalar, batch...))
 	}
 	return secrets, nil
 }

@@ -111,8 +111,9 @@ func (d *Download) advanceWindow(receivedChunk int) {
 	}
 }
 
-// GetResult returns the section once every chunk has arrived. It is empty if
-// the server does not have it.
-func (d *Download) GetResult() (section []byte, isComplete bool) {
-	return d.data, d.receivedCount == d.chunkCount
-}
+// IsComplete reports whether every chunk has arrived.
+func (d *Download) IsComplete() bool { return d.receivedCount == d.chunkCount }
+
+// GetResult returns the section of a complete download. It is empty if the server
+// does not have it.
+func (d *Download) GetResult() []byte { return d.data }

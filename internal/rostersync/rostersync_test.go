@@ -49,9 +49,8 @@ func TestLargestSectionSurvivesLossDuplicationAndReordering(t *testing.T) {
 	expected, random := encodeMembers(r), rand.New(rand.NewPCG(1, 1))
 	for _, prefixSize := range []int{0, 32 * 7000, len(expected)} {
 		download := NewDownload(SectionMembers, r.Version, expected[:prefixSize])
-		var section []byte
 		var inFlight [][]byte
-		for isComplete := false; !isComplete; section, isComplete = download.GetResult() {
+		for !download.IsComplete() {
 			for download.HasRequest() {
 				reply, err := server.Respond(keys.Public{}, download.AppendRequest(nil, keys.Public{}))
 				if err != nil || len(reply) > wire.MaxBodySize {
@@ -70,7 +69,7 @@ func TestLargestSectionSurvivesLossDuplicationAndReordering(t *testing.T) {
 			}
 			inFlight = inFlight[1:]
 		}
-		if !bytes.Equal(section, expected) {
+		if !bytes.Equal(download.GetResult(), expected) {
 			t.Errorf("the download after a prefix of %d bytes differs from the section", prefixSize)
 		}
 	}
@@ -83,7 +82,7 @@ func TestUnknownVersionCompletesWithAnEmptySection(t *testing.T) {
 	if err == nil {
 		_, err = download.HandleReply(reply)
 	}
-	if section, isComplete := download.GetResult(); err != nil || !isComplete || len(section) != 0 {
+	if section, isComplete := download.GetResult(), download.IsComplete(); err != nil || !isComplete || len(section) != 0 {
 		t.Errorf("section has %d bytes (complete: %t, error: %v), expected an empty one", len(section), isComplete, err)
 	}
 }

@@ -52,20 +52,23 @@ func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, 
 	if err != nil {
 		return nil, nil, err
 	}
-	values := make([]edwards25519.Scalar, len(pads)+1)
-	for index, pad := range append(pads, e.DeriveCenterPad(secrets.Center, secrets.Slot)) {
-		if _, err := values[index].SetCanonicalBytes(pad[:]); err != nil {
+	var values [scheme.MaxCommitteeSize]edwards25519.Scalar
+	for index := range pads {
+		if _, err := values[index].SetCanonicalBytes(pads[index][:]); err != nil {
 			return nil, nil, err
 		}
 	}
-	key, offsetValues := masking.ComputeOffsets(scalarGroup{}, values[:len(pads)], e.Params.Threshold)
-	key.Add(&key, &values[len(pads)])
+	mask, offsetValues := masking.ComputeOffsets(scalarGroup{}, values[:len(pads)], e.Params.Threshold)
+	centerPad := e.DeriveCenterPad(secrets.Center, secrets.Slot)
+	var key scalarSum
+	key.add(mask.Bytes())
+	key.add(centerPad[:])
 	offsets = slices.Grow(offsets, e.Sizes().Offsets)
 	for index := range offsetValues {
 		offsets = append(offsets, offsetValues[index].Bytes()...)
 	}
 	scalePoint := new(edwards25519.Point).ScalarBaseMult(curve.ReduceScalar(e.DeriveScale(secrets.Scale)))
-	return slices.Concat(key.Bytes(), encodeAffine(scalePoint)), offsets, nil
+	return slices.Concat(key.reduce().Bytes(), encodeAffine(scalePoint)), offsets, nil
 }
 
 // PrepareEncryption does nothing, because Encrypt builds no table of its own.

@@ -51,7 +51,7 @@ func (e *epoch) multiplyIntervalPoint(interval uint32, secret *edwards25519.Scal
 		entry.Store(cache)
 	}
 	if table := cache.table.Load(); table != nil {
-		return curve.MultiplyTables(secret, *table)[0].Add(curve.SumTerms(terms...))
+		return curve.SumTerms(terms...).Add(new(table.Multiply(secret)))
 	}
 	if cache.useCount.Add(1) == tableUseCount {
 		cache.table.Store(new(curve.NewTable(*cache.point, tableRows)))

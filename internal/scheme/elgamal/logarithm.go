@@ -122,7 +122,7 @@ func multiplyBase(factor int64) *curve.Point {
 // computeFingerprints returns the low 64 bits of each point's affine y coordinate.
 func computeFingerprints(points []curve.Point) []uint64 {
 	fingerprints := make([]uint64, len(points))
-	for position, y := range curve.EncodeYCoordinates(points) {
+	for position, y := range curve.AppendYCoordinates(make([][curve.PointSize]byte, 0, len(points)), points) {
 		fingerprints[position] = binary.LittleEndian.Uint64(y[:])
 	}
 	return fingerprints

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +30,10 @@ import (
 const maxMetersPerShard = 16_000
 
 // A large fleet's heap is nearly all long-lived, so the garbage collector's
-// default headroom of 100% would double the memory per meter.
-const largeFleetSize, largeFleetGCPercent = 50_000, 40
+// default headroom of 100% would double the memory per meter. A fleet with more
+// shards than cores is short of CPU, and its temporary memory in key setup, which
+// grows with the cores, is a smaller share. See journal/key-setup.md.
+const largeFleetSize, largeFleetGCPercent, saturatedGCPercent = 50_000, 15, 40
 
 // Config holds the parameters of New.
 type Config struct {
@@ -88,12 +91,15 @@ func New(config Config) (*Fleet, error) {
 	meshes := make([]mesh, config.Scenario.FogNodes)
 	for index := range config.Neighborhoods {
 		n := &neighborhood{Neighborhood: &config.Neighborhoods[index], cache: meter.NewCache()}
+		n.cache.QueueKeySetup = n.queueKeySetup
 		n.mesh = &meshes[n.Fog[0]]
 		n.slots.Store(&map[uint16][]*simulatedMeter{})
 		f.neighborhoods[uint32(n.Number)] = n
 		f.meterCount += n.MeterCount
 	}
-	if f.meterCount >= largeFleetSize {
+	if f.meterCount > max(largeFleetSize, maxMetersPerShard*runtime.GOMAXPROCS(0)) {
+		debug.SetGCPercent(saturatedGCPercent)
+	} else if f.meterCount >= largeFleetSize {
 		debug.SetGCPercent(largeFleetGCPercent)
 	}
 	f.setupTurns = make(chan struct{}, runtime.GOMAXPROCS(0)*6/5)
@@ -160,13 +166,12 @@ func (f *Fleet) Enroll(r *roster.Roster, route []byte) {
 	slots := maps.Clone(*n.slots.Load())
 	slots[0], slots[r.Epoch] = n.meters, n.rosterSlots
 	n.slots.Store(&slots)
-	// Holders start first and together, so that the large tables that they share
-	// are built once and freed early.
-	postToMeters(append(n.listHolders(), n.rosterSlots...), func(m *simulatedMeter) {
+	holders := n.listHolders()
+	postToMeters(n.rosterSlots, func(m *simulatedMeter) {
 		m.untilInterval = members[m].Until
 		if m.route == nil {
 			m.route, m.fromInterval = route, members[m].From
-			m.shard.queueStart(m)
+			m.shard.queueStart(m, slices.Contains(holders, m))
 		}
 	})
 }

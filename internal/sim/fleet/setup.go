@@ -1,21 +1,51 @@
 package fleet
 
-import "time"
+// Real meters run their key agreements in parallel, but a shard's share one core.
+// So the meters start downloading faster than the core can serve them, and their
+// key agreements wait in a queue that yields to every other event. The core stays
+// busy, and no meter times out because of another. See journal/key-setup.md.
 
-const setupTurnRetryDelay = 50 * time.Millisecond
+import (
+	"time"
+
+	"fogsum.example/fogsum/meter"
+)
+
+const (
+	setupTurnRetryDelay = 50 * time.Millisecond
+	// startPeriod is the time between two starts in a shard. It is less than the
+	// CPU time of the shortest key setup.
+	startPeriod = 1250 * time.Microsecond
+)
 
 // setupQueue is the state of a shard's key setup.
 type setupQueue struct {
-	// unstarted meters wait for their turn at key setup.
-	unstarted        []*simulatedMeter
+	unstartedHolders, unstartedOthers []*simulatedMeter
+
 	settingUpCount   int
 	isStartScheduled bool
 	hasSetupTurn     bool
+	// keySetups holds the queued key agreements. Their due times only order them.
+	keySetups eventQueue
 }
 
-func (s *shard) queueStart(m *simulatedMeter) {
-	s.meters, s.unstarted = append(s.meters, m), append(s.unstarted, m)
+func (s *shard) queueStart(m *simulatedMeter, isHolder bool) {
+	s.meters = append(s.meters, m)
+	if isHolder {
+		s.unstartedHolders = append(s.unstartedHolders, m)
+	} else {
+		s.unstartedOthers = append(s.unstartedOthers, m)
+	}
 	s.scheduleStart()
+}
+
+// getUnstarted returns the list from which the next meter starts. Holders go
+// first, because their download takes longest.
+func (q *setupQueue) getUnstarted() *[]*simulatedMeter {
+	if len(q.unstartedHolders) > 0 {
+		return &q.unstartedHolders
+	}
+	return &q.unstartedOthers
 }
 
 // acquireSetupTurn limits key setup to about as many shards as there are cores. With
@@ -31,16 +61,17 @@ func (s *shard) acquireSetupTurn() bool {
 	return s.hasSetupTurn
 }
 
-// scheduleStart paces key setup. Real meters compute in parallel, but a shard's
-// take turns, and too many at once would time out on each other's account. The
-// window holds enough meters to keep the processor busy during the radio's delay.
-func (s *shard) scheduleStart() {
-	const minWindow, transitsPerSetup, setupCPUTime = 16, 12, 2 * time.Millisecond
-	radio := s.fleet.Scenario.Radio
-	timeout := s.fleet.Deployment.Timing.RadioTimeout()
+// canStart limits the meters in key setup, and so their download buffers, to the
+// number that keeps the core busy during the delays of the radio and the fog nodes.
+func (s *shard) canStart() bool {
+	const minWindow, transitsPerSetup = 16, 12
+	radio, timeout := &s.fleet.Scenario.Radio, s.fleet.Deployment.Timing.RadioTimeout()
 	meanTransit, fogDelay := radio.Delay+radio.Jitter/2+time.Duration(radio.Loss*float64(timeout)), timeout/4
-	window := minWindow + int((transitsPerSetup*meanTransit+fogDelay)/setupCPUTime)
-	if s.isStartScheduled || len(s.unstarted) == 0 || s.settingUpCount >= window {
+	return len(*s.getUnstarted()) > 0 && s.settingUpCount < minWindow+int((transitsPerSetup*meanTransit+fogDelay)/startPeriod)
+}
+
+func (s *shard) scheduleStart() {
+	if s.isStartScheduled || !s.canStart() {
 		return
 	}
 	s.isStartScheduled = true
@@ -51,21 +82,45 @@ func (s *shard) scheduleStart() {
 		})
 		return
 	}
-	s.events.pushEvent(s.fleet.readClock()+setupCPUTime, func() {
+	scheduleTime := s.fleet.readClock()
+	s.events.pushEvent(scheduleTime+startPeriod, func() {
 		// A restored meter is set up at once, and does not count.
-		for limit := s.settingUpCount + 1; s.settingUpCount < limit && len(s.unstarted) > 0; {
-			m := s.unstarted[0]
-			s.unstarted = s.unstarted[1:]
+		limit := s.settingUpCount + int((s.fleet.readClock()-scheduleTime)/startPeriod)
+		for s.settingUpCount < limit && s.canStart() {
+			unstarted := s.getUnstarted()
+			m := (*unstarted)[0]
+			*unstarted = (*unstarted)[1:]
 			s.settingUpCount++
 			m.bootMeter()
 		}
-		if len(s.unstarted) == 0 {
+		if len(*s.getUnstarted()) == 0 {
 			s.hasSetupTurn = false
 			<-s.fleet.setupTurns
 		}
 		s.isStartScheduled = false
 		s.scheduleStart()
 	})
+}
+
+// queueKeySetup orders key agreements by neighborhood, so that few shared tables
+// exist at once. Holders share the largest, and go last, when most have downloaded.
+func (n *neighborhood) queueKeySetup(syncID uint16, isHolder bool) {
+	m := (*n.slots.Load())[0][syncID]
+	s, order := m.shard, time.Duration(n.Number)
+	if isHolder {
+		order += never / 2
+	}
+	if s.keySetups.getNextDue() == never {
+		s.events.pushEvent(s.fleet.readClock(), s.runNextKeySetup)
+	}
+	s.keySetups.pushEvent(order, func() { m.stepMachine((*meter.Meter).RunKeySetup) })
+}
+
+func (s *shard) runNextKeySetup() {
+	s.keySetups.popEvent()()
+	if s.keySetups.getNextDue() != never {
+		s.events.pushEvent(s.fleet.readClock(), s.runNextKeySetup)
+	}
 }
 
 // finishSetup counts the first completed key setup of m.
