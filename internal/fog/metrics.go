@@ -66,6 +66,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter("fogsum_fog_views_led_total", "Views that this node has begun to lead.", stats.ViewsLed)
 	emitCounter("fogsum_fog_refused_messages_total", "Messages from a fog node outside their neighborhood's group.", stats.RefusedMessages)
 	emitCounter("fogsum_fog_syncs_total", "Writes made durable.", stats.Syncs)
+	emitCounter("fogsum_fog_overloads_total", "Reads that found more datagrams than the node can keep up with.", stats.Overloads)
 	emitGauge("fogsum_fog_groups", "Neighborhoods in which this node participates.", stats.GroupCount)
 	emitGauge("fogsum_fog_led_groups", "Neighborhoods that this node leads.", stats.LedGroupCount)
 	emitGauge("fogsum_fog_joined_groups", "Neighborhoods whose active view has this node.", stats.JoinedGroupCount)

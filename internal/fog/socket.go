@@ -35,6 +35,9 @@ func (s *meterSocket) deliverDatagrams(node *replica.Node) (receivedCount int, m
 	if receivedCount > limit/2 {
 		s.pollDelay = min(s.pollDelay, elapsed*time.Duration(limit)/time.Duration(receivedCount))
 	}
+	if !drained || receivedCount >= s.Capacity() {
+		node.HandleOverload()
+	}
 	if !drained {
 		return receivedCount, 0
 	}

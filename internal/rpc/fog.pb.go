@@ -70,7 +70,7 @@ type Envelope struct {
 	NextWithinMs      uint32 `protobuf:"varint,3,opt,name=next_within_ms,json=nextWithinMs,proto3" json:"next_within_ms,omitempty"`
 	CenterUnreachable bool   `protobuf:"varint,4,opt,name=center_unreachable,json=centerUnreachable,proto3" json:"center_unreachable,omitempty"`
 	DiskStalled       bool   `protobuf:"varint,5,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	// True if the sender's probes of its meter link are unanswered.
+	// True if the sender's probes of its meter link are unanswered, or its socket is overloaded.
 	MeterLinkDown bool `protobuf:"varint,6,opt,name=meter_link_down,json=meterLinkDown,proto3" json:"meter_link_down,omitempty"`
 	// Ignored unless receiver_incarnation is current.
 	Messages []*GroupMessage `protobuf:"bytes,7,rep,name=messages,proto3" json:"messages,omitempty"`

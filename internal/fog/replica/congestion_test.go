@@ -47,6 +47,24 @@ func TestCongestedMeterLinkDelaysATotal(t *testing.T) {
 	}
 }
 
+func TestOverloadPostponesTheSeal(t *testing.T) {
+	for isOverloaded, expectedCount := range map[bool]int{false: 185, true: 199} {
+		h := newSizedLeaderHarness(t, 200)
+		h.isOverloaded = isOverloaded
+		for slot := range 185 {
+			h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
+			if slot%4 == 0 {
+				h.replicateEverything()
+			}
+		}
+		h.isOverloaded = false
+		h.runUntilProposal([]arrivalPeriod{{185, 0, 30}, {14, 50, 60}})
+		if count := slotset.Set(h.freezes[0].Included).Count(); count != expectedCount || h.now > h.timing.Deadline {
+			t.Errorf("isOverloaded=%t: a freeze of %d meters at %s, expected %d before the deadline", isOverloaded, count, h.now, expectedCount)
+		}
+	}
+}
+
 func TestDropoutIsWithheldDespiteLateReports(t *testing.T) {
 	for name, c := range map[string]struct {
 		periods   []arrivalPeriod

@@ -45,6 +45,8 @@ type harness struct {
 	config   *rpc.NeighborhoodConfig
 	state    *rpc.GroupState
 	now      time.Duration
+	// isOverloaded applies to all three nodes.
+	isOverloaded bool
 
 	// What the node has produced, and the test has not yet taken.
 	acks         []wire.Status
@@ -115,6 +117,9 @@ func newSizedLeaderHarness(tb testing.TB, meterCount int) *harness {
 func (h *harness) advanceTime(duration time.Duration) {
 	for end := h.now + duration; ; h.now = min(end, h.now+100*time.Millisecond) {
 		h.SetTime(h.timing.CloseTime(interval).Add(h.now), h.now)
+		if h.isOverloaded {
+			h.HandleOverload()
+		}
 		h.runSteps()
 		h.deliverMessage(1)
 		if h.deliverMessage(2); h.now == end {
@@ -180,7 +185,7 @@ func (h *harness) deliverMessage(peer uint32, messages ...*rpc.GroupMessage) {
 	for _, message := range messages {
 		message.Neighborhood = neighborhood
 	}
-	h.HandleEnvelope(peer, &rpc.Envelope{Incarnation: incarnation, ReceiverIncarnation: incarnation, NextWithinMs: 300, Messages: messages})
+	h.HandleEnvelope(peer, &rpc.Envelope{Incarnation: incarnation, ReceiverIncarnation: incarnation, NextWithinMs: 300, MeterLinkDown: h.isOverloaded, Messages: messages})
 	h.runSteps()
 }
 

@@ -23,6 +23,8 @@ type linkMonitor struct {
 
 	// unstableUntil is the time until which peers are told of missed probes.
 	unstableUntil time.Duration
+	// overloadedUntil is the time until which the last HandleOverload is in effect.
+	overloadedUntil time.Duration
 	// lastRelayAt is the last time at which another replica relayed a report.
 	lastRelayAt time.Duration
 
@@ -34,6 +36,17 @@ type linkMonitor struct {
 }
 
 func (n *Node) isLinkDown() bool { return n.link.silence > n.getMaxSilence() }
+
+// HandleOverload records that datagrams arrive faster than the node reads them, so
+// that the socket may drop some.
+func (n *Node) HandleOverload() {
+	n.stats.Overloads++
+	n.link.overloadedUntil = n.now + n.tuning.failureTimeout/2
+}
+
+// isLosingDatagrams reports whether a report sent to this node now may be lost
+// through no fault of its meter.
+func (n *Node) isLosingDatagrams() bool { return n.isLinkDown() || n.now < n.link.overloadedUntil }
 
 func (n *Node) getMaxSilence() time.Duration { return 3 * n.timing.RadioTimeout() }
 

@@ -171,7 +171,7 @@ func (n *Node) newHeartbeat(receiver *peer, period time.Duration) *rpc.Envelope 
 		NextWithinMs:      uint32(period.Milliseconds()),
 		CenterUnreachable: n.isCenterUnreachable(),
 		DiskStalled:       n.isDiskStalled(),
-		MeterLinkDown:     n.isLinkDown(),
+		MeterLinkDown:     n.isLosingDatagrams(),
 		MeterLinkUnstable: n.isLinkUnstable(),
 	}
 	if n.now < receiver.expiresAt {

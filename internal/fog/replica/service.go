@@ -97,7 +97,7 @@ func (g *group) isInService() bool {
 // isServingMeters reports whether node can receive and store reports.
 func (n *Node) isServingMeters(node uint32) bool {
 	if node == n.Node {
-		return !n.isLinkDown() && !n.isDiskStalled()
+		return !n.isLosingDatagrams() && !n.isDiskStalled()
 	}
 	p := n.findPeer(node)
 	return p.isReachable() && !p.heartbeat.MeterLinkDown && !p.heartbeat.DiskStalled

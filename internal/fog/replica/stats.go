@@ -42,6 +42,7 @@ type Stats struct {
 	// RefusedMessages came from a fog node outside their neighborhood's group.
 	RefusedMessages uint64
 	Syncs           uint64
+	Overloads       uint64
 
 	Registered        bool
 	CenterUnreachable bool
