@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"fogsum.example/fogsum/internal/provision"
@@ -107,6 +108,8 @@ func (r *run) restorePlan() error {
 	if _, err := r.reserveLoopbackPorts(); err != nil {
 		return fmt.Errorf("the ports of the fleet in %s are in use: %w", r.StateDirectory, err)
 	}
+	// Otherwise the kernel writes the copy back during the first burst, and stalls the nodes' fsyncs.
+	defer syscall.Sync()
 	return launcher.CopyDirectory(r.cluster.Path, filepath.Join(r.StateDirectory, clusterName))
 }
 

@@ -2,12 +2,22 @@
 package slotset
 
 import (
+	"bytes"
 	"iter"
 	"math/bits"
 )
 
 // Set is a bitmap: slot s is bit s%8 of byte s/8. The nil Set is empty.
 type Set []byte
+
+// NewFull returns the set of all slots below slotCount.
+func NewFull(slotCount int) Set {
+	s := bytes.Repeat([]byte{0xff}, (slotCount+7)/8)
+	if slotCount%8 != 0 {
+		s[len(s)-1] = 1<<(slotCount%8) - 1
+	}
+	return s
+}
 
 // Add inserts slot, and grows the bitmap as needed.
 func (s *Set) Add(slot int) {
@@ -16,6 +26,9 @@ func (s *Set) Add(slot int) {
 	}
 	(*s)[slot/8] |= 1 << (slot % 8)
 }
+
+// Remove deletes slot, which must be within the bitmap.
+func (s Set) Remove(slot int) { s[slot/8] &^= 1 << (slot % 8) }
 
 // Contains reports whether slot is in the set.
 func (s Set) Contains(slot int) bool {

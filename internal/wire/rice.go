@@ -7,6 +7,7 @@ package wire
 // bits, which cannot complete a gap.
 
 import (
+	"bytes"
 	"fmt"
 
 	"fogsum.example/fogsum/internal/slotset"
@@ -64,7 +65,7 @@ func parseRiceSet(data []byte, slotCount int) (slotset.Set, error) {
 		return nil, fmt.Errorf("the Rice parameter is %d, expected at most %d", parameter, maxRiceParameter)
 	}
 	getBit := func(position int) int { return int(data[position/8]>>(7-position%8)) & 1 }
-	included := make(slotset.Set, 0, (slotCount+7)/8)
+	included := slotset.NewFull(slotCount)
 	slot := 0
 	for position, end := 8, 8*len(data); position < end; {
 		gap := 0
@@ -84,15 +85,8 @@ func parseRiceSet(data []byte, slotCount int) (slotset.Set, error) {
 		if slot+gap >= slotCount {
 			return nil, fmt.Errorf("absent slot %d is not below the slot count %d", slot+gap, slotCount)
 		}
-		addSlotRange(&included, slot, slot+gap)
+		included.Remove(slot + gap)
 		slot += gap + 1
 	}
-	addSlotRange(&included, slot, slotCount)
-	return included, nil
-}
-
-func addSlotRange(set *slotset.Set, start, end int) {
-	for slot := start; slot < end; slot++ {
-		set.Add(slot)
-	}
+	return bytes.TrimRight(included, "\x00"), nil
 }

@@ -91,7 +91,7 @@ func (g *group) isLeaderUnfit() bool {
 	case p.getIncarnation() > g.state.View.Members[0].Incarnation:
 		return true
 	case p.reachable:
-		return p.heartbeat.DiskStalled && !n.isDiskSlow() || p.heartbeat.CenterUnreachable && !n.center.wait.isSlow(n.now)
+		return n.isPeerDiskAtFault(p) || p.heartbeat.CenterUnreachable && !n.center.wait.isSlow(n.now)
 	}
 	// If only this node's link to the leader is broken, a takeover would be undone
 	// by the same reasoning at the other end. So a majority must have lost it.
@@ -184,7 +184,9 @@ func (g *group) proposeTakeover() {
 	if n.isCenterUnreachable() || n.isDiskStalled() || !slices.Contains(g.state.Replicas, n.Node) {
 		return
 	}
-	g.proposeView(g.selectMembers(func(p *peer) bool { return g.isUpToDate(p.node) || !g.isUpToDate(n.Node) }))
+	g.proposeView(g.selectMembers(func(p *peer) bool {
+		return !n.isPeerDiskAtFault(p) && (g.isUpToDate(p.node) || !g.isUpToDate(n.Node))
+	}))
 }
 
 // reviseMembers drops members that have failed, and admits peers that have
@@ -193,17 +195,14 @@ func (l *leader) reviseMembers() {
 	n := l.node
 	members := l.selectMembers(func(p *peer) bool {
 		s := l.findSession(p.node)
-		timeout := n.tuning.stallTimeout
-		if n.isDiskSlow() {
-			timeout = n.tuning.progressTimeout
-		}
-		if s.waitingSince != never && (l.merged || s.reply == nil) && n.isDue(s.waitingSince+timeout) {
+		if n.isPeerDiskAtFault(p) || l.isSessionStalled(s) {
 			if s.isMember {
 				n.delayJoin(p)
 			}
 			return false
 		}
-		return s.isMember || s.durablePosition > 0 && n.isDue(p.joinAt)
+		// A join that fenced each view before its activation would stop all acks.
+		return s.isMember || l.isViewActive() && s.durablePosition > 0 && n.isDue(p.joinAt)
 	})
 	if len(members) != len(l.view.Members) || slices.ContainsFunc(members, func(member *rpc.Member) bool {
 		return findMember(l.view.Members, member.Node).GetIncarnation() != member.Incarnation
@@ -211,6 +210,17 @@ func (l *leader) reviseMembers() {
 		l.proposeView(members)
 	}
 }
+
+func (l *leader) isSessionStalled(s *session) bool {
+	n := l.node
+	timeout := n.tuning.stallTimeout
+	if n.isDiskSlow() {
+		timeout = n.tuning.progressTimeout
+	}
+	return s.waitingSince != never && (l.merged || s.reply == nil) && n.isDue(s.waitingSince+timeout)
+}
+
+func (n *Node) isPeerDiskAtFault(p *peer) bool { return p.heartbeat.DiskStalled && !n.isDiskSlow() }
 
 // selectMembers returns this node and the reachable participants for which
 // isPreferred holds. If those are no majority, it returns all reachable
@@ -221,7 +231,7 @@ func (g *group) selectMembers(isPreferred func(*peer) bool) []*rpc.Member {
 		members := []*rpc.Member{{Node: n.Node, Incarnation: n.incarnation}}
 		for _, node := range g.participants {
 			p := n.findPeer(node)
-			if p.isReachable() && g.isNeeded(node) && (acceptsAny || (!p.heartbeat.DiskStalled || n.isDiskSlow()) && isPreferred(p)) {
+			if p.isReachable() && g.isNeeded(node) && (acceptsAny || isPreferred(p)) {
 				members = append(members, &rpc.Member{Node: node, Incarnation: p.getIncarnation()})
 			}
 		}
