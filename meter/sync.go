@@ -164,13 +164,23 @@ func (n *neighborhood) confirmFromManifest() {
 	}
 }
 
+// isRouteUpdateInProgress reports whether the session has begun to download the
+// manifest or the route. These small exchanges continue after the setup window,
+// because a meter with an old route is cut off once its last replica is gone.
+func (s *syncSession) isRouteUpdateInProgress() bool {
+	section := s.download.Section()
+	return (section == rostersync.SectionManifest || section == rostersync.SectionRoute) &&
+		(s.hasProgress || s.timer.attemptCount > 0) && s.timer.attemptCount < fastAttemptCount
+}
+
 func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	s := n.sync
 	if s == nil || s.download.IsComplete() {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
-	if !m.checkSetupDue(now, &s.timer, isUrgent) {
+	isDue := s.isRouteUpdateInProgress() && s.timer.due <= now.Monotonic
+	if !isDue && !m.checkSetupDue(now, &s.timer, isUrgent) {
 		return
 	}
 	if s.timer.attemptCount > 2*fastAttemptCount && len(n.epochs) > 0 && !n.hasOpenEnrollment() && m.hasOpenEnrollment() && !isUrgent {
