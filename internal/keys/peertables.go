@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// peerTableRows gives 6 KiB per peer.
-	peerTableRows = 8
+	// Tables take 6 KiB per peer for a committee, and 3 KiB for a longer list.
+	shortListLength, shortListRows, longListRows = 64, 8, 4
 	// tableIdleTimeout is the time without a call after which tables are freed.
 	tableIdleTimeout = 400 * time.Millisecond
 )
@@ -73,13 +73,16 @@ func (t *PeerTables) getTables(peers []Public) []curve.Table {
 
 // buildTables returns the table of 8*P for each peer P.
 func buildTables(peers []Public) []curve.Table {
-	tables := make([]curve.Table, len(peers))
+	tables, rowCount := make([]curve.Table, len(peers)), shortListRows
+	if len(peers) > shortListLength {
+		rowCount = longListRows
+	}
 	for index, peer := range peers {
 		point, err := curve.DecodeMontgomery(peer)
 		if err != nil || point.ClearCofactor().IsIdentity() {
 			return []curve.Table{}
 		}
-		tables[index] = curve.NewTable(point, peerTableRows)
+		tables[index] = curve.NewTable(point, rowCount)
 	}
 	return tables
 }

@@ -33,7 +33,7 @@ const maxMetersPerShard = 16_000
 // default headroom of 100% would double the memory per meter. A fleet with more
 // shards than cores is short of CPU, and its temporary memory in key setup, which
 // grows with the cores, is a smaller share. See journal/key-setup.md.
-const largeFleetSize, largeFleetGCPercent, saturatedGCPercent = 50_000, 15, 40
+const largeFleetSize, largeFleetGCPercent, saturatedGCPercent = 50_000, 12, 40
 
 // Config holds the parameters of New.
 type Config struct {
