@@ -38,10 +38,11 @@ func NewShortTerm(factor int64, base *Point) Term {
 
 // SumTerms returns the sum of terms.
 func SumTerms(terms ...Term) *Point {
-	rows, positionCount := make([][projectiveWidth]packedElements, len(terms)), 0
+	rows, positionCount := make([][projectiveWidth]packedElements, 0, 2), 0
 	for index := range terms {
 		var multiples [columnCount]addend
 		fillOddMultiples(multiples[:], terms[index].base)
+		rows = append(rows, [projectiveWidth]packedElements{})
 		packRow(rows[index][:], multiples[:])
 		positionCount = max(positionCount, terms[index].digitCount)
 	}
@@ -57,6 +58,9 @@ func SumTerms(terms ...Term) *Point {
 		}
 	}
 	for _, term := range terms {
+		if term.digitCount == digitCount {
+			continue // Only a short factor is rounded.
+		}
 		// The excess is the base, or else the identity with the base's denominators.
 		excess := term.base
 		fp.Cmov(&excess.e, &fp.Elt{}, term.isRoundedUp^1)

@@ -51,10 +51,15 @@ func (e *epoch) multiplyIntervalPoint(interval uint32, secret *edwards25519.Scal
 		entry.Store(cache)
 	}
 	if table := cache.table.Load(); table != nil {
-		return curve.SumTerms(terms...).Add(new(table.Multiply(secret)))
+		product := table.Multiply(secret)
+		if len(terms) > 0 {
+			product.Add(curve.SumTerms(terms...))
+		}
+		return &product
 	}
 	if cache.useCount.Add(1) == tableUseCount {
 		cache.table.Store(new(curve.NewTable(*cache.point, tableRows)))
 	}
-	return curve.SumTerms(append(terms, curve.NewTerm(secret, cache.point))...)
+	allTerms := append(make([]curve.Term, 0, 2), curve.NewTerm(secret, cache.point))
+	return curve.SumTerms(append(allTerms, terms...)...)
 }
