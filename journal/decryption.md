@@ -24,3 +24,8 @@ node. It happens when the first decrypter is made, not at the first cutoff.
 We expected the hint to matter, and it hardly does: the first batch covers ±2 MWh. A whole `Decrypt` takes 140-220 µs whether the hint
 is off by 1e4 or by 1e6 Wh, 0.5-0.7 ms at 1e8, and 4-5 ms at 3e9. Most of the ordinary case is the constant-time removal of the pads
 and the scale. The fleet's totals take about 0.9 core-seconds per interval.
+
+Those figures used the library's points. With `internal/curve`, the two constant-time multiplications run on a faster field, and
+the hint and each candidate take time in proportion to their 20 or so bits. For a total of 137 kWh, the median of 400 interleaved calls on
+a busy core went from 253 to 137 µs with a nearby hint, and from 212 to 121 µs with hint 0. So the first interval, which has no previous
+total, is no slower.
