@@ -50,8 +50,6 @@ type centerClient struct {
 	failureCount int
 	// wait runs while an exchange, other than for configs, is in flight or has failed.
 	wait waitTimer
-	// isOutageAnnounced means that the peers have been told of isCenterUnreachable.
-	isOutageAnnounced bool
 	// clockLead is how far this node's wall clock was ahead of the center's at the
 	// last response, beyond ordinary skew. It is not negative.
 	clockLead time.Duration
@@ -67,16 +65,6 @@ func (c *centerClient) countInFlight() int {
 
 func (n *Node) isCenterUnreachable() bool {
 	return n.center.wait.hasExceeded(n.now, n.tuning.stallTimeout)
-}
-
-// monitorCenter tells the peers as soon as the center counts as unreachable.
-func (n *Node) monitorCenter() {
-	c := &n.center
-	isUnreachable := c.wait.isRunning && n.isDue(c.wait.startedAt+n.tuning.stallTimeout)
-	if isUnreachable && !c.isOutageAnnounced {
-		n.announceStatus()
-	}
-	c.isOutageAnnounced = isUnreachable
 }
 
 // getPollTime returns the time of the next exchange without operations. A leader that

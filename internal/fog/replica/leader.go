@@ -123,6 +123,7 @@ func (l *leader) updateSessions() {
 		}
 	}
 	for _, s := range l.sessions {
+		s.peer.isFollower = true
 		// A restart discards the confirmations that a slow disk is about to give.
 		restartAt := s.restartAt
 		if s.sequence > 0 && n.isDiskSlow() {

@@ -91,6 +91,7 @@ type Node struct {
 	center   centerClient
 	disk     disk
 	link     linkMonitor
+	health   health
 	// linkKeysPending means that some link key may not have been derived yet.
 	linkKeysPending bool
 	// activity is recomputed by every tick.
@@ -179,14 +180,16 @@ func (n *Node) Step() Output {
 func (n *Node) tick() {
 	elapsed := n.now - n.lastTick
 	n.lastTick, n.tickAt = n.now, never
-	n.updateReachability()
+	n.updatePeers()
 	untilClose := n.timing.CloseTime(n.openInterval).Sub(n.wall)
 	n.activity = activity{busy: untilClose <= n.tuning.idleHeartbeat+n.tuning.failureTimeout}
 	for _, g := range n.groups {
 		g.advance(elapsed)
 	}
 	n.monitorLink(elapsed)
-	n.monitorCenter()
+	if wait := n.center.wait; wait.isRunning {
+		n.isDue(wait.startedAt + n.tuning.stallTimeout) // a takeover waits for this announcement
+	}
 	if n.activity.busy {
 		n.scheduleTick(n.now + n.tuning.heartbeat)
 	} else {

@@ -22,6 +22,10 @@ type peer struct {
 	joinAt       time.Duration
 	failureCount int
 
+	// isFollower means that the peer participates in a group that this node leads.
+	// It is recomputed by every tick.
+	isFollower bool
+
 	outbox []*rpc.GroupMessage
 	sendAt time.Duration
 }
@@ -94,8 +98,9 @@ func (n *Node) HandleDisconnect(sender uint32) {
 	}
 }
 
-func (n *Node) updateReachability() {
+func (n *Node) updatePeers() {
 	for _, p := range n.peers {
+		p.isFollower = false
 		if p.reachable && n.isDue(p.expiresAt) {
 			n.setReachable(p, false)
 		}
@@ -134,21 +139,39 @@ func (n *Node) announceStatus() {
 	}
 }
 
+// getHeartbeatPeriod returns the time within which a peer is promised the next envelope.
+func (n *Node) getHeartbeatPeriod(isAwaited bool) time.Duration {
+	switch {
+	case !n.activity.busy:
+		return n.tuning.idleHeartbeat
+	case isAwaited:
+		return n.tuning.heartbeat
+	}
+	return min(n.tuning.stallTimeout, n.tuning.idleHeartbeat)
+}
+
+// health is the part of a heartbeat whose change is announced at once.
+type health struct{ centerUnreachable, diskStalled, meterLinkDown, meterLinkUnstable bool }
+
 // emitEnvelopes sends queued messages and due heartbeats, and returns the time
 // of the next heartbeat.
 func (n *Node) emitEnvelopes() time.Duration {
-	period := n.tuning.idleHeartbeat
-	if n.activity.busy {
-		period = n.tuning.heartbeat
+	if current := (health{n.isCenterUnreachable(), n.isDiskStalled(), n.isLosingDatagrams(), n.isLinkUnstable()}); current != n.health {
+		n.health = current
+		n.announceStatus()
 	}
 	// A heartbeat that is nearly due shares this wake-up.
-	nextAt, dueBefore, cycleEnded := never, n.now+period/10, n.endCycle()
+	shortestPeriod := n.getHeartbeatPeriod(true)
+	nextAt, dueBefore, cycleEnded := never, n.now+shortestPeriod/10, n.endCycle()
 	if cycleEnded {
 		dueBefore += n.tuning.linger
 	} else if n.batching.flushAt == never && !n.batching.awaitsEnvelopes {
-		dueBefore += period / 3
+		dueBefore += shortestPeriod / 3
 	}
 	for _, p := range n.peers {
+		// A total waits for a failed leader's detection. Only acks wait for a follower's,
+		// and it then has confirmations to send.
+		period := n.getHeartbeatPeriod(p.isFollower || len(p.outbox) > 0)
 		isDue := p.sendAt < dueBefore || p.sendAt > n.now+period || cycleEnded && len(p.outbox) > 0
 		for ; isDue; isDue = len(p.outbox) > 0 {
 			envelope := n.newHeartbeat(p, period)
@@ -169,10 +192,10 @@ func (n *Node) newHeartbeat(receiver *peer, period time.Duration) *rpc.Envelope 
 	envelope := &rpc.Envelope{
 		Incarnation:       n.incarnation,
 		NextWithinMs:      uint32(period.Milliseconds()),
-		CenterUnreachable: n.isCenterUnreachable(),
-		DiskStalled:       n.isDiskStalled(),
-		MeterLinkDown:     n.isLosingDatagrams(),
-		MeterLinkUnstable: n.isLinkUnstable(),
+		CenterUnreachable: n.health.centerUnreachable,
+		DiskStalled:       n.health.diskStalled,
+		MeterLinkDown:     n.health.meterLinkDown,
+		MeterLinkUnstable: n.health.meterLinkUnstable,
 	}
 	if n.now < receiver.expiresAt {
 		envelope.ReceiverIncarnation = receiver.getIncarnation()
