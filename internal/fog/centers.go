@@ -1,6 +1,7 @@
 package fog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
 	"fogsum.example/fogsum/internal/config"
@@ -30,7 +32,9 @@ type centerPool struct {
 	preferred atomic.Int32
 	// hedgeDelay is the silence of one center node after which the next is asked too.
 	hedgeDelay time.Duration
-	logger     *slog.Logger
+	// polls lets concurrent slow exchanges share one poll of a center node.
+	polls  singleflight.Group
+	logger *slog.Logger
 }
 
 func newCenterPool(c *config.Fog, h host.Host, logger *slog.Logger) (*centerPool, error) {
@@ -65,9 +69,8 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 			}
 			responses <- nil
 		})
-		client := rpc.NewCenterClient(p.conns[index])
 		go func() {
-			if response, err := client.Exchange(ctx, request); err != nil {
+			if response, err := rpc.NewCenterClient(p.conns[index]).Exchange(ctx, request); err != nil {
 				p.logger.Debug("exchange failed", "center", p.conns[index].Target(), "error", err)
 				reportFailure()
 			} else {
@@ -75,7 +78,7 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 			}
 		}()
 		defer time.AfterFunc(p.hedgeDelay/3, func() {
-			p.waitForSilence(ctx, client)
+			p.waitForSilence(ctx, p.conns[index])
 			reportFailure()
 		}).Stop()
 		if response := <-responses; response != nil {
@@ -87,16 +90,19 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 
 // waitForSilence returns once the node stops answering polls. A node that answers
 // them is only busy, and a copy of the request sent to another would add to the load.
-func (p *centerPool) waitForSilence(ctx context.Context, client rpc.CenterClient) {
-	// A poll must not register the node, and no incarnation or assignment is newer than these.
-	poll := &rpc.ExchangeRequest{Incarnation: math.MaxUint64, AssignmentVersion: math.MaxUint64}
-	for answered := true; answered && ctx.Err() == nil; {
-		pollContext, cancel := context.WithTimeout(ctx, 2*p.hedgeDelay/3)
-		_, err := client.Exchange(pollContext, poll)
-		if answered = err == nil; answered {
-			<-pollContext.Done()
-		}
-		cancel()
+func (p *centerPool) waitForSilence(ctx context.Context, conn *grpc.ClientConn) {
+	for err := ctx.Err(); err == nil; err = cmp.Or(err, ctx.Err()) {
+		_, err, _ = p.polls.Do(conn.Target(), func() (any, error) {
+			pollContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*p.hedgeDelay/3)
+			defer cancel()
+			// A poll must not register the node, and no incarnation or assignment is newer than these.
+			poll := &rpc.ExchangeRequest{Incarnation: math.MaxUint64, AssignmentVersion: math.MaxUint64}
+			response, err := rpc.NewCenterClient(conn).Exchange(pollContext, poll)
+			if err == nil {
+				<-pollContext.Done()
+			}
+			return response, err
+		})
 	}
 }
 
