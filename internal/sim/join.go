@@ -144,15 +144,14 @@ func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.
 	if node.Tier == scenario.TierCenter {
 		c.Parameters.ConfigPath = r.cluster.CenterConfigPath(uint32(node.Index))
 		err = config.ReadYAML(c.Parameters.ConfigPath, &centerFile)
+		// The runtime spends processors that it takes for idle on spinning and on garbage collection.
+		if coreCount := runtime.GOMAXPROCS(0); localNodeCount > coreCount {
+			c.MaxProcs = max(coreCount/4, 2)
+		}
 	} else {
 		c.Parameters.ConfigPath = r.cluster.FogConfigPath(uint32(node.Index))
 		err = config.ReadYAML(c.Parameters.ConfigPath, &fogFile)
 		c.MaxProcs = r.FogMaxProcs
-		// The scheduler shares cores by thread, so this many processes would leave
-		// the one that runs every meter too little to send on time.
-		if localNodeCount > 8*runtime.GOMAXPROCS(0) {
-			c.Niceness = 10
-		}
 	}
 	c.DataDirectory = filepath.Join(filepath.Dir(c.Parameters.ConfigPath), cmp.Or(centerFile.DataDirectory, fogFile.DataDirectory))
 	return c, err

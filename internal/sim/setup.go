@@ -73,6 +73,7 @@ func (r *run) runKeySetup(ctx context.Context) error {
 	if _, err := r.waitAtBarrier(ctx, coordination.Enrolled); err != nil {
 		return err
 	}
+	r.launcher.PrioritizeStartedNodes()
 	// A fog node that started earlier would learn of the rosters only at its next poll.
 	if err := r.launcher.StartTier(scenario.TierFog); err != nil {
 		return err

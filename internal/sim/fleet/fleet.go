@@ -54,6 +54,11 @@ type Config struct {
 // Fleet is the meters of one host.
 type Fleet struct {
 	Config
+	// computingShards has one element for each shard that is in a time slice.
+	computingShards chan struct{}
+	// timerResolution is a shard's shortest sleep. Events that fall within it share
+	// one wake-up and one system call.
+	timerResolution time.Duration
 	// setupTurns has one element for each shard that is starting meters.
 	setupTurns    chan struct{}
 	neighborhoods map[uint32]*neighborhood
@@ -97,14 +102,21 @@ func New(config Config) (*Fleet, error) {
 		f.neighborhoods[uint32(n.Number)] = n
 		f.meterCount += n.MeterCount
 	}
-	if f.meterCount > max(largeFleetSize, maxMetersPerShard*runtime.GOMAXPROCS(0)) {
-		debug.SetGCPercent(saturatedGCPercent)
-	} else if f.meterCount >= largeFleetSize {
-		debug.SetGCPercent(largeFleetGCPercent)
-	}
-	f.setupTurns = make(chan struct{}, runtime.GOMAXPROCS(0)*6/5)
 	const minMetersPerShard = 100
-	for range max(min(runtime.GOMAXPROCS(0), f.meterCount/minMetersPerShard), f.meterCount/maxMetersPerShard+1) {
+	coreCount := runtime.GOMAXPROCS(0)
+	shardCount := max(min(coreCount, f.meterCount/minMetersPerShard), f.meterCount/maxMetersPerShard+1)
+	computingLimit, gcPercent := coreCount, largeFleetGCPercent
+	if shardCount > coreCount {
+		// Without an idle processor, an API client in this process would queue behind
+		// every runnable shard, and read each total late.
+		computingLimit, gcPercent = coreCount-coreCount/16, saturatedGCPercent
+	}
+	if f.meterCount >= largeFleetSize {
+		debug.SetGCPercent(gcPercent)
+	}
+	f.computingShards, f.setupTurns = make(chan struct{}, computingLimit), make(chan struct{}, coreCount*6/5)
+	f.timerResolution = time.Millisecond * time.Duration(max(shardCount/coreCount, 1))
+	for range shardCount {
 		s, err := newShard(f)
 		if err != nil {
 			f.Close()

@@ -134,7 +134,7 @@ func (m *simulatedMeter) sendDatagram(datagram meter.Datagram) {
 		s.socket.Send(datagram.Address, data)
 	}
 	for range copyCount {
-		s.transmitDatagram(m.neighborhood.mesh, data, deliver)
+		s.transmitDatagram(&s.outbound, m.neighborhood.mesh, data, deliver)
 	}
 }
 

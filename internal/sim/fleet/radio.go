@@ -28,9 +28,9 @@ func (m *mesh) reserveAirtime(now, airtime time.Duration) (endTime time.Duration
 	return m.freeTime, true
 }
 
-// transmitDatagram counts a datagram in either direction, and calls deliver
-// zero, one or two times, after the radio's delay.
-func (s *shard) transmitDatagram(channel *mesh, datagram []byte, deliver func()) {
+// transmitDatagram counts a datagram in either direction, and adds deliver to
+// queue zero, one or two times, due after the radio's delay.
+func (s *shard) transmitDatagram(queue *eventQueue, channel *mesh, datagram []byte, deliver func()) {
 	s.countTraffic(datagram)
 	radio, sendTime := &s.fleet.Scenario.Radio, s.fleet.readClock()
 	if s.isBandwidthCapped {
@@ -48,7 +48,7 @@ func (s *shard) transmitDatagram(channel *mesh, datagram []byte, deliver func())
 		copyCount = 2
 	}
 	for range copyCount {
-		s.events.pushEvent(sendTime+radio.Delay+time.Duration(s.random.Int64N(int64(radio.Jitter)+1)), deliver)
+		queue.pushEvent(sendTime+radio.Delay+time.Duration(s.random.Int64N(int64(radio.Jitter)+1)), deliver)
 	}
 }
 

@@ -23,7 +23,7 @@ func transmitReports(t *testing.T, radio scenario.Radio, count int) (deliveryTim
 		report := append(wire.AppendHeader(nil, wire.Header{Type: wire.TypeReport}), make([]byte, 100-wire.HeaderSize)...)
 		var channel mesh
 		for range count {
-			s.transmitDatagram(&channel, report, func() {})
+			s.transmitDatagram(&s.events, &channel, report, func() {})
 		}
 		if s.usage.ReportBytes != int64(100*count) {
 			t.Errorf("counted %d bytes, expected %d", s.usage.ReportBytes, 100*count)

@@ -17,9 +17,8 @@ import (
 
 const (
 	recordBatchSize = 512
-	// timerResolution is the shortest sleep. Events that fall within it share
-	// one wake-up and one system call.
-	timerResolution = time.Millisecond
+	// timeSlice is long enough for one neighborhood's holders to answer in one batch.
+	timeSlice = 4 * time.Millisecond
 )
 
 // shard is one socket and one event loop, which drive a range of meters.
@@ -38,6 +37,10 @@ type shard struct {
 	finished          []record.Reading
 	usage             record.Usage
 	isBandwidthCapped bool
+
+	// outbound delivers the meters' datagrams. In events, each would wait until every
+	// meter with earlier input had computed, though real meters compute in parallel.
+	outbound eventQueue
 
 	setupQueue
 }
@@ -66,6 +69,7 @@ func (s *shard) runLoop(ctx context.Context) {
 	defer s.socket.Close()
 	timer := time.NewTimer(0)
 	for ctx.Err() == nil {
+		s.fleet.computingShards <- struct{}{}
 		s.mutex.Lock()
 		commands := s.commands
 		s.commands = nil
@@ -76,15 +80,19 @@ func (s *shard) runLoop(ctx context.Context) {
 		// Datagrams only become events here, so the kernel's buffer drains between
 		// slices of computation.
 		receivedCount, drained := s.socket.Receive(func(_ netip.AddrPort, datagram []byte) { s.routeInbound(bytes.Clone(datagram)) })
-		sliceEnd := s.fleet.readClock() + timerResolution
+		sliceEnd := s.fleet.readClock() + timeSlice
 		for now := s.fleet.readClock(); s.events.getNextDue() <= now && now < sliceEnd; now = s.fleet.readClock() {
 			s.events.popEvent()()
 		}
+		for now := s.fleet.readClock(); s.outbound.getNextDue() <= now; {
+			s.outbound.popEvent()()
+		}
 		s.socket.Flush()
-		if delay := s.events.getNextDue() - s.fleet.readClock(); delay > 0 && drained {
+		<-s.fleet.computingShards
+		if delay := min(s.events.getNextDue(), s.outbound.getNextDue()) - s.fleet.readClock(); delay > 0 && drained {
 			var readable <-chan struct{}
-			if receivedCount > 0 || delay <= 4*timerResolution {
-				delay = timerResolution
+			if receivedCount > 0 || delay <= 4*s.fleet.timerResolution {
+				delay = s.fleet.timerResolution
 			} else {
 				readable = s.socket.Watch()
 			}
@@ -114,7 +122,7 @@ func (s *shard) routeInbound(datagram []byte) {
 	}
 	if slots := (*n.slots.Load())[header.Epoch]; int(header.Slot) < len(slots) && slots[header.Slot].shard == s {
 		m := slots[header.Slot]
-		s.transmitDatagram(n.mesh, datagram, func() { m.receiveDatagram(datagram) })
+		s.transmitDatagram(&s.events, n.mesh, datagram, func() { m.receiveDatagram(datagram) })
 	}
 }
 

@@ -1,8 +1,10 @@
 package launcher
 
 import (
+	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -13,6 +15,17 @@ import (
 // reaches only the simulator, and has the kernel kill it with its parent.
 func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// lowerOwnPriority sets the niceness of each thread, which Linux keeps separately.
+// If it fails, only latency suffers.
+func lowerOwnPriority(niceness int) {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = syscall.Setpriority(syscall.PRIO_PROCESS, id, niceness)
+		}
+	}
 }
 
 // startWithTimerSlack gives the process the TimerSlackNSec of the fog node's

@@ -11,4 +11,6 @@ import (
 // reaches only the simulator.
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
+func lowerOwnPriority(niceness int) { _ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, niceness) }
+
 func startWithTimerSlack(command *exec.Cmd) error { return command.Start() }

@@ -9,6 +9,7 @@ package launcher
 import (
 	"errors"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -32,8 +33,6 @@ type NodeConfig struct {
 	DataDirectory string
 	// MaxProcs, unless 0, is the node's GOMAXPROCS.
 	MaxProcs int
-	// Niceness, unless 0, is the node's scheduling niceness.
-	Niceness int
 }
 
 // Launcher owns the node processes of one host.
@@ -54,6 +53,15 @@ func New(config Config, nodes []NodeConfig) (*Launcher, error) {
 		l.processes, l.byNode[node.Node] = append(l.processes, p), p
 	}
 	return l, nil
+}
+
+// PrioritizeStartedNodes lowers the priority of this process, and so of the nodes
+// that it starts from now on, if the nodes far outnumber the cores. Each of the
+// center's serial steps would otherwise wait behind hundreds of runnable threads.
+func (l *Launcher) PrioritizeStartedNodes() {
+	if len(l.processes) > 8*runtime.GOMAXPROCS(0) {
+		lowerOwnPriority(10)
+	}
 }
 
 // StartTier starts the nodes of one tier. Call it once for each.

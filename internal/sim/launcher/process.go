@@ -81,10 +81,6 @@ func (p *Process) startChild() error {
 	if err := start(command); err != nil {
 		return fmt.Errorf("start %s: %w", p.Node, err)
 	}
-	if p.Niceness != 0 {
-		// The group covers every thread. Without the change, only latency suffers.
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, p.Niceness)
-	}
 	parameters := p.Parameters
 	parameters.ProfilePrefix = filepath.Join(p.config.LogDirectory, fmt.Sprintf("%s.%d", p.Node, p.startCount))
 	p.Parameters.Bootstrap = false
