@@ -24,6 +24,8 @@ const (
 	burstFogNodeCount  = 1200
 	burstMeterCount    = 500
 	burstIncludedCount = 495
+	// collectionDuration is the real time between the close of an interval and its cutoff.
+	collectionDuration = 3 * time.Second
 )
 
 // sharedEpoch gives each neighborhood its own decrypter for the same secrets, so
@@ -150,6 +152,8 @@ func (r *burst) measureIntervals(b *testing.B) {
 		aggregate := r.meters.CombineReports(r.meters.EncryptReadings(interval, readings), included)
 		freeze := &rpc.Freeze{View: 1, Interval: interval, Epoch: 1, Included: included, Aggregate: aggregate, AckHorizon: interval + 1}
 		publish := &rpc.Publish{Interval: interval, Unmasked: schemetest.Must(r.meters.Unmask(interval, aggregate, r.meters.CollectResponses(interval, included)))}
+		r.setClock(interval, 0)
+		time.Sleep(collectionDuration)
 		r.setClock(interval, r.Deployment.Timing.Cutoff)
 		b.StartTimer()
 
