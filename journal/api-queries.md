@@ -76,6 +76,16 @@ feed is timed. Figures are p50 / max from that instant to the feed, in ms, alter
 
 The delay is bounded, and not zero: 55 to 210 ms at the median with the limit, and 130 to 480 ms without. That is about
 the quarter that queries may use of a burst that wants every core, and it includes the exporting clients' own CPU time.
-The limit's own gain is not well separated from this machine's noise. We did not build a pause of queries during
-commits: real totals arrive over 45 s, so it would stall the dashboard exactly when people watch it, to save 0.2 s of
-a 120 s deadline.
+The limit's own gain is not well separated from this machine's noise.
+
+So queries now also pause during a burst. We had rejected that, because totals arrive over 45 s and a pause would stall the
+dashboard. That was wrong: nearly all arrive in one second, and a threshold on the rate of operations separates that second
+from the rest. A budget keeps a long backlog from starving queries. With a day of history on 6 cores, the p50 in ms was:
+
+| Without exports | With exports | With exports and the pause |
+| --- | --- | --- |
+| 678, 564, 700 | 976, 804, 729 | 615, 562, 593 |
+
+CPU per total was 932, 763, 714 µs, then 1,154, 1,140, 949 µs, and 915, 801, 823 µs with the pause: a step in progress still
+finishes. The price is that a query which starts in a burst ends after it. That includes the simulator's reads of included
+lists, which take about 260 µs per total in server and client, so its observer needed no change.

@@ -75,9 +75,8 @@ of 48,000 totals was on the feed after at most 3.7 s, with a median of 3.0 s.
 
 Decryption and grants need an X25519 agreement with every meter: 21 ms for a neighborhood,
 and 100 core-seconds for the fleet. Every node computes them in the background, because any
-fog node may turn to it at the cutoff, and a request computes what is still missing. They are
-not stored, so that snapshots and backups hold no secret. The price is that a node that has
-just started is slow for that long.
+fog node may turn to it at the cutoff, and a request computes what is still missing. Each node
+keeps them in [a local cache](secret-cache.md), so snapshots and backups hold no secret.
 
 Key setup first shared the pool above. A fleet-wide rotation would then have put 100
 core-seconds ahead of the next freeze, so it has its own pool of half the processors.
@@ -87,4 +86,4 @@ core-seconds ahead of the next freeze, so it has its own pool of half the proces
 A total costs about 800 µs of CPU across the three nodes and the benchmark's clients, of
 which about 320 µs is the cryptographic steps in the first table. The serial floor is the
 apply loop: 4,800 × 36 µs = 0.17 s. Against a radio round trip of a second or more in the same
-path, we stopped here.
+path, we stopped here at first. [cutoff-burst.md](cutoff-burst.md) continues.
