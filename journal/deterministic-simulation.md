@@ -152,3 +152,13 @@ These ran three times. No run had a safety violation, and each late total came f
 | `77d63d3` | None, in 667,987 published totals | | |
 
 The last run reused the seeds that had prompted the fixes, so fresh ones may still find a rare late total.
+
+## Seeds 600,000 to 699,999
+
+Seed 647045 withheld a total while a meter was still retrying. It is the bug of seed 214335 again, in the other branch:
+before the deadline, the window covered only the replicas that were down at its end. The timers had been separate fields,
+so the first fix reached one of them. They are now one type, `serviceWindow`, which carries its own mask. That rewrite left
+the message schedules of 149 of 150 seeds unchanged.
+
+Counting every replica that was down during the window is too strict by itself: a rolling restart then makes a justified
+`withheld` late (`TestRollingRestartDoesNotDelayWithholding`). So the window since the last return of a replica counts too.

@@ -63,3 +63,15 @@ first, but only because simulated meters share sockets, so it was left out.
 
 A node with 12 neighborhoods began at 73 MB, of which 36 MB are pages of its own binary. The cycle took it to 63 MB.
 Allocating tables at their final size and collecting at 30% growth took it to 57 MB.
+
+## Between the burst and the cutoff
+
+With no report arriving, 1,200 nodes on one machine still used 5 to 6 cores, or about 370 µs per heartbeat: each one wakes a
+process whose caches are cold. A total waits only for the detection of a failed leader, so a follower with nothing to confirm
+now promises its next heartbeat in 2 s, and announces a change of health at once. That is 7 envelopes a second instead of 12.
+Consecutive runs gave 6.0 and 4.7 cores, and later ones 4 to 6, so the gain is near the machine's noise.
+
+A leader's heartbeat stays at 333 ms. 500 ms would save an estimated 1.4 cores, and cost either slack or detection time.
+
+The center polls of a leader that hears no meter are 2,400 a second for the fleet. They cost the three center nodes about 1 core
+together, for the 15 s before each cutoff.

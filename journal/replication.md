@@ -55,3 +55,27 @@ found was in deciding *when*.
 | Four groups stayed fenced while idle | The same run | The likely cause is a lost response to a BeginView, which then no node knew about. Quiet groups now read their state every 30 s, and it has not recurred. |
 
 The two start-up runs had different background load, so the view counts show a direction and not a ratio.
+
+## Joins under stalling disks
+
+A fleet run began while the kernel was writing back a 23 GB saved fleet, and some fsyncs took over 2 s. Its burst had 7,250 view
+changes, and four totals were 16 to 18 s late. One leader alternated between two and three members every 2.6 s. Reading the code
+gave two reasons: a member dropped for `disk_stalled` got no join backoff, which only a confirmation timeout set, and a join
+could fence a view before its activation. Both are fixed, and the simulator now syncs a restored fleet first. The next run had
+3,300 view changes in the burst, on a machine that other work overloaded, and the six after it had at most 8. The three changes
+were not measured apart.
+
+## Overload is an outage
+
+Beyond saturation, a group that had just restarted sealed at the cutoff with 94 to 99% of its meters instead of 99%. No
+promise broke, since the others had no ack, but their reports were lost to our own full sockets.
+
+| Option | Verdict |
+| --- | --- |
+| Store the link keys, whose derivation caused that overload | Not built: it removes one cause only. |
+| Seal only after a quiet period | Not built: stragglers would delay every total. |
+| Read the kernel's drop counter | Not built: it misses reports that are queued and unread at the cutoff. |
+| **A read that does not drain the socket means that the node is not serving** | Chosen. The rule for outages then extends the seal. |
+
+From a saved fleet, `saturation` with bursts of 2 s and 0.3 s now acks and includes all 712,858 reports, and the slowest total
+is 2.8 s after the cutoff. At 80,000 reports/s the rule does not fire: the slowest total is 0.2 s after it.

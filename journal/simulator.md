@@ -18,7 +18,7 @@ A heap profile of 240,000 ElGamal meters showed 5.0 KB live per meter: 1.9 KB of
 simulator's own. Resident memory was 11.2 KB, because the garbage collector doubles the heap. Fleets of 50,000 or more
 therefore run with a headroom of 40%. With it, 200,000 meters peak at 7.9 KB each on an ideal radio, and on the
 stand-in's slow radio at 11.4 KB (ElGamal) and 14.0 KB (Paillier). The likely cause, not profiled, is that more
-neighborhoods are in key setup at once, each with its shared tables.
+neighborhoods are in key setup at once, each with its shared tables. [key-setup.md](key-setup.md) has the profile and the fix.
 
 **A slow simulator flatters the system.** On a saturated machine the meters sent late, so the fog nodes got less than the
 stated rate, and nothing in the record showed it: `first_sent_ms` was true. The summary now has `simulator_lag_max_ms`.

@@ -164,9 +164,7 @@ func (m *Meter) Tick(now Time, out *Output) error {
 	if isFirstTick := m.clockOrigin.IsZero(); isFirstTick {
 		m.scheduleSyncAfterStart(now)
 	}
-	if err := m.handleClockStep(now); err != nil {
-		return err
-	}
+	m.handleClockStep(now)
 	return m.performDueWork(now, out)
 }
 

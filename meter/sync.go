@@ -136,22 +136,19 @@ func (m *Meter) getContactHorizon(now Time) uint32 {
 
 // handleClockStep lowers the contact horizons if the wall clock has stepped back
 // by more than Timing.Cutoff, because they may come from a clock that was ahead.
-func (m *Meter) handleClockStep(now Time) error {
+func (m *Meter) handleClockStep(now Time) {
 	timing, origin := m.deployment.Timing, now.Wall.Add(-now.Monotonic)
 	step := m.clockOrigin.Sub(origin) // negative at the first Tick
 	if m.clockOrigin = origin.Round(0); step <= timing.Cutoff {
-		return nil
+		return
 	}
 	intervalCount := uint32(min((step-1)/timing.Interval+1, math.MaxUint32))
-	var changes []Entry
 	for _, n := range m.neighborhoods {
 		if s := n.sync; s != nil {
 			s.manifestHorizon -= min(s.manifestHorizon, intervalCount)
 		}
 		n.confirmedThrough -= min(n.confirmedThrough, intervalCount)
-		changes = append(changes, n.makeContactRecord())
 	}
-	return m.commitChanges(changes...)
 }
 
 // confirmFromManifest confirms the intervals that no outstanding roster affects.

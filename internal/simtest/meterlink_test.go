@@ -78,9 +78,15 @@ func TestFlappingMeterLinkDoesNotWithholdATotal(t *testing.T) {
 
 func TestFlappingMeterLinkOfTheLeaderDoesNotDelayWithholding(t *testing.T) {
 	s, closeTime := newDefaultCutoffRun(1, 130*time.Second)
+	s.scheduleFlappingMeterLink(closeTime, 0)
+	requireWithheldByTheDeadline(t, s, closeTime)
+}
+
+// requireWithheldByTheDeadline runs s with 3 of its 20 meters dark.
+func requireWithheldByTheDeadline(t *testing.T, s *simulation, closeTime time.Duration) {
+	t.Helper()
 	s.IntervalCount = 2
 	s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1, 2)
-	s.scheduleFlappingMeterLink(closeTime, 0)
 	s.scheduleAt(closeTime+s.Timing.Deadline, func() {
 		if !s.history.isSettled(totalID{0, firstInterval}) {
 			t.Error("the total is pending at the deadline, expected withheld")

@@ -66,3 +66,24 @@ func TestBacklogWindowCoversAReplicaThatReturnsDuringIt(t *testing.T) {
 	s.scheduleFault(FogCrash, closeTime-3*time.Second, s.getHealTime(), 3)
 	requireAllPublished(t, s)
 }
+
+func TestCurrentWindowCoversAReplicaThatReturnsDuringIt(t *testing.T) {
+	for seed := range uint64(40) {
+		plan := NewFaultFreePlan(seed)
+		plan.Timing, plan.MeterCounts, plan.IntervalCount, plan.HasScriptedOutage = mediumTiming, []int{5}, 2, true
+		s := newSimulation(plan, nil)
+		closeTime := s.getCloseTime(firstInterval)
+		s.scheduleFault(FogCrash, closeTime+3700*time.Millisecond, closeTime+13*time.Second, 0)
+		s.scheduleFault(FogCrash, closeTime+3700*time.Millisecond, closeTime+8300*time.Millisecond, 1)
+		requireAllPublished(t, s)
+	}
+}
+
+func TestRollingRestartDoesNotDelayWithholding(t *testing.T) {
+	s, closeTime := newDefaultCutoffRun(1, 130*time.Second)
+	for node := range 3 {
+		start := closeTime + time.Duration(node+2)*12*time.Second
+		s.scheduleFault(FogCrash, start, start+5*time.Second, node)
+	}
+	requireWithheldByTheDeadline(t, s, closeTime)
+}

@@ -44,8 +44,9 @@ func (g *group) isAbandoned(c *collection) bool {
 		quiet := c.service.sinceBacklog
 		return g.isInService() && quiet.duration >= window && quiet.backlogDuration >= n.getRetryCycle(quiet.unavailableMask)+n.timing.MaxBackoff()/2
 	}
+	hasRetryCycle := func(w serviceWindow) bool { return w.duration >= n.getRetryCycle(w.unavailableMask) }
 	return g.isInService() && c.service.sinceClose.duration >= window*requiredServicePercent/100 &&
-		c.service.sinceOutage.duration >= n.getRetryCycle(g.getUnavailableMask())
+		(hasRetryCycle(c.service.sinceOutage) || hasRetryCycle(c.service.sinceReplicaReturn))
 }
 
 // getRetryCycle returns the time that a meter at its longest backoff needs to get

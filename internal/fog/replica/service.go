@@ -36,6 +36,8 @@ func (w *serviceWindow) truncate(limit time.Duration) {
 // serviceWindows holds the windows of one collection.
 type serviceWindows struct {
 	sinceClose, sinceOutage, sinceNewReport serviceWindow
+	// sinceReplicaReturn is the part of sinceOutage after a replica last resumed serving.
+	sinceReplicaReturn serviceWindow
 	// sinceBacklog began when a meter last sent an overdue report for this interval
 	// or a later one. Meters send their backlog newest first.
 	sinceBacklog serviceWindow
@@ -63,14 +65,17 @@ func (g *group) updateServiceWindows(inService bool, elapsed time.Duration) {
 		// Service that preceded the close, under a clock that was ahead, does not count.
 		w, served, age := &c.service, period, n.getAge(c.interval)-n.center.clockLead
 		served.truncate(age)
-		for _, window := range []*serviceWindow{&w.sinceClose, &w.sinceOutage, &w.sinceNewReport, &w.sinceBacklog, &w.sinceNewBacklog} {
+		if inService && w.sinceReplicaReturn.unavailableMask&^period.unavailableMask != 0 {
+			w.sinceReplicaReturn = serviceWindow{}
+		}
+		for _, window := range []*serviceWindow{&w.sinceClose, &w.sinceOutage, &w.sinceReplicaReturn, &w.sinceNewReport, &w.sinceBacklog, &w.sinceNewBacklog} {
 			window.extend(served)
 			window.truncate(age)
 		}
 		// An outage may have dropped any meter's one attempt, so short periods of
 		// service between outages must not add up to a window.
 		if g.outageDuration > n.tuning.failureTimeout {
-			w.sinceOutage, w.sinceBacklog = serviceWindow{}, serviceWindow{}
+			w.sinceOutage, w.sinceReplicaReturn, w.sinceBacklog = serviceWindow{}, serviceWindow{}, serviceWindow{}
 		}
 		// Followers see no replays and keep taking over, so a short outage must not restart this.
 		if g.outageDuration > n.timing.Deadline {
