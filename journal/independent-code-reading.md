@@ -106,3 +106,12 @@ those takeovers counted as outages. It now restarts only after one longer than t
 
 Left: followers keep taking over while such a replay lasts, and a cut-off center node still serves its feed of totals, without
 meter lists, to a token that was revoked meanwhile.
+
+## Third reading
+
+Another model, which wrote none of the code, read the changes from 48555e2 to 6b21625 in `curve`, `keys`, `fog`, `meter`, most of
+`center` and most of `scheme` (not the logarithm search). It read the differences only, and not those of `api` or `sim`.
+
+A separate differential test, which was not kept, compared `curve` with filippo.io/edwards25519 in 16,431 results, and all were
+equal. It covered non-canonical encodings, the eight low-order points alone and added to others, aliased operands, short factors
+up to 2^24 - 1 of both signs, and scalars around each power of two. Constant time was checked by reading, and was not measured.

@@ -85,6 +85,8 @@ meters and the center together while one report was outstanding, and found out i
 every 0.5 s while 8 or fewer reports are missing before the cutoff. On `77d63d3`, all 16 runs pass with that offset and all
 16 with offset 0, and the slowest failover is 2.7 s. The cost of those polls was not measured at fleet scale.
 
+With `-seed-offset 700` on `6b21625`, all 16 runs pass at the first attempt, and the slowest failover is 2.8 s.
+
 ## Not covered
 
 The history shows what was published, not what a server could decrypt. SIGKILL keeps unsynced writes, so these runs do
