@@ -48,7 +48,7 @@ func (s *simulation) addMeter() *meterNode {
 	index := len(s.meters)
 	m := &meterNode{
 		key:      requireValue(keys.Generate(s.entropy)),
-		address:  netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 1, byte(index)}), 1),
+		address:  netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(index >> 8), 1, byte(index)}), 1),
 		config:   meter.Config{Deployment: s.deployment, Storage: meter.NewMemoryStorage(), Random: s.entropy},
 		readings: map[uint32]*reading{}, responses: map[uint32][]byte{},
 	}
@@ -68,7 +68,8 @@ func (m *meterNode) installMeter(n *neighborhood) {
 func (m *meterNode) isInstalled() bool { return m.config.Route != nil }
 
 func (s *simulation) findMeter(address netip.AddrPort) *meterNode {
-	return s.meters[address.Addr().As4()[3]]
+	octets := address.Addr().As4()
+	return s.meters[int(octets[1])<<8|int(octets[3])]
 }
 
 func (m *meterNode) startProgram() bool {

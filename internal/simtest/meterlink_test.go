@@ -4,10 +4,13 @@ package simtest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/meter"
 )
 
 func newDefaultCutoffRun(seed uint64, interval time.Duration) (s *simulation, closeTime time.Duration) {
@@ -94,5 +97,29 @@ func requireWithheldByTheDeadline(t *testing.T, s *simulation, closeTime time.Du
 	})
 	if violation := s.runToEnd().Violation; violation != nil {
 		t.Fatal(violation)
+	}
+}
+
+func TestLeaderOfManyNeighborhoodsPacesItsShareRequests(t *testing.T) {
+	const neighborhoodCount, meterCount = 150, 10
+	plan := NewFaultFreePlan(1)
+	plan.MeterCounts, plan.IntervalCount = slices.Repeat([]int{meterCount}, neighborhoodCount), 1
+	s := newSimulation(plan, nil)
+	// With one meter dark, every neighborhood freezes at the cutoff.
+	for neighborhood := range neighborhoodCount {
+		s.scheduleFault(MeterDark, s.getCloseTime(firstInterval), s.getHealTime(), neighborhood*meterCount)
+	}
+	var responseTimes []time.Duration
+	s.network.interceptDatagram = func(_ *meterNode, datagram *meter.Datagram) {
+		if header, _, _ := wire.Split(datagram.Data); header.Type == wire.TypeShareResponse && s.now < s.getCloseTime(firstInterval+1) {
+			responseTimes = append(responseTimes, s.now)
+		}
+	}
+	requireAllPublished(t, s)
+	if expected := neighborhoodCount * (meterCount - 1); len(responseTimes) != expected {
+		t.Fatalf("%d share responses, expected %d", len(responseTimes), expected)
+	}
+	if spread := slices.Max(responseTimes) - responseTimes[0]; spread < 40*time.Millisecond || spread > 100*time.Millisecond {
+		t.Errorf("share responses span %s, expected about 1ms for each of a node's 50 neighborhoods", spread)
 	}
 }

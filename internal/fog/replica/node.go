@@ -87,11 +87,12 @@ type Node struct {
 	unflushed    []*group
 	awaitingDisk []*group
 
-	batching batching
-	center   centerClient
-	disk     disk
-	link     linkMonitor
-	health   health
+	batching       batching
+	center         centerClient
+	disk           disk
+	link           linkMonitor
+	health         health
+	recoveryPacing recoveryPacing
 	// linkKeysPending means that some link key may not have been derived yet.
 	linkKeysPending bool
 	// activity is recomputed by every tick.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/fog/recovery"
 	"fogsum.example/fogsum/internal/keys"
@@ -70,7 +71,7 @@ func (l *leader) advanceRecoveries() {
 	firstRoundCount := 0
 	for _, r := range l.recoveries {
 		if r.lastRound <= 0 {
-			if firstRoundCount++; firstRoundCount > maxRecoveries && r.lastRound < 0 {
+			if firstRoundCount++; r.lastRound < 0 && (firstRoundCount > maxRecoveries || !n.admitFirstRound()) {
 				continue
 			}
 		}
@@ -88,6 +89,27 @@ func (l *leader) advanceRecoveries() {
 		}
 		n.isDue(r.NextRoundAt())
 	}
+}
+
+// recoveryPacing counts the first rounds of all groups in the period that ends at endsAt.
+type recoveryPacing struct {
+	roundCount int
+	endsAt     time.Duration
+}
+
+// admitFirstRound paces a node that leads hundreds of neighborhoods. Their datagrams
+// would otherwise overflow a buffer, and those totals would wait for a timeout.
+func (n *Node) admitFirstRound() bool {
+	p := &n.recoveryPacing
+	if n.now >= p.endsAt {
+		*p = recoveryPacing{endsAt: n.now + pacingPeriod}
+	}
+	if p.roundCount == maxFirstRoundsPerPeriod {
+		n.scheduleTick(p.endsAt)
+		return false
+	}
+	p.roundCount++
+	return true
 }
 
 func (r *activeRecovery) getMeter(holder int) meterID {

@@ -34,6 +34,10 @@ const (
 	maxFrozenLookups  = 16
 	maxCachedOutcomes = 128
 
+	// Per node: about 55,000 share requests a second.
+	maxFirstRoundsPerPeriod = 16
+	pacingPeriod            = 16 * time.Millisecond
+
 	// unbatchedReportCount is the number of last reports of an interval that are
 	// handled as they arrive, so that batching does not delay the seal.
 	unbatchedReportCount = 8
