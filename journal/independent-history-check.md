@@ -86,6 +86,7 @@ every 0.5 s while 8 or fewer reports are missing before the cutoff. On `77d63d3`
 16 with offset 0, and the slowest failover is 2.7 s. The cost of those polls was not measured at fleet scale.
 
 With `-seed-offset 700` on `6b21625`, all 16 runs pass at the first attempt, and the slowest failover is 2.8 s.
+With `-seed-offset 900` on `0c33439`, all 16 runs pass at the first attempt, and the slowest failover is 2.6 s.
 
 ## Not covered
 
