@@ -24,8 +24,39 @@ cores to 4.1, and the simulator from 14 to 22, though other work on the machine 
 The lesson that came up twice: a failure detector must ask whether the accuser suffers from the same thing. A slow center
 or a shared disk makes every node look failed to its neighbors, and each view change then adds to the load.
 
-The median of 1.5 s misses the 1 s target on one machine. At the cutoff, 264,000 simulated holders, 1,200 fog nodes and
-the center all compute at once. With their own cores the same scenario has a median of 0.52 s.
+### The median
+
+1.5 s missed the 1 s target. At the cutoff, 264,000 simulated holders, 1,200 fog nodes and the center all compute at once, so
+we took it for a lack of CPU. A system-wide profile gave 17 core-seconds to the simulator, 24 to the fog nodes (half of it
+heartbeats) and 11 to the center. Each row below is one run from a saved fleet, while other work took 1 to 10 cores.
+
+| Step | Added p50 / max (s) |
+| --- | --- |
+| Before | 1.98 / 18.4 |
+| Faster point arithmetic and center; damped joins | 1.88 / 8.1 |
+| Two processors kept idle for the observer; slower follower heartbeats | 1.26 / 1.5 |
+| Meters and fog nodes at one priority | 1.00 / 1.4 |
+| Meters below the fog nodes and the center (rejected) | 1.67 / 2.2 |
+| Everything at one priority; shared polls; 8 threads per center node | 1.16 / 1.4 |
+| The center above the rest | 1.05 / 1.6 |
+| **A separate queue for the meters' outgoing datagrams** | 0.86 / 1.7 |
+
+The median was close to the maximum, and we wrongly blamed the kernel's scheduler for three runs. The clue was that the fog
+nodes were nearly idle while the simulator was busiest. A response was an event, due later than every request already
+received, so a shard computed all its 1,700 answers before it sent one. Totals now finish at a steady rate.
+
+From a fresh fleet on a quiet machine, in this order: new 0.83 s, old 1.27 s, new 0.86 s and 0.90 s. Most of that gain is the
+simulator's. On separate machines the median went only from 0.52 to 0.46 s, in one run each.
+
+## A node that leads 300 neighborhoods
+
+The skewed fleet on separate machines had an added p99 of 2.1 s and a maximum of 5.1 s. The 72 slowest totals had one leader,
+whose machine counted 3,950 receive buffer errors, or 55 for each of them. It had sent all its share requests in one step. A node now
+starts 16 first rounds per 16 ms, and the next run had no such error, 1.6 s and 1.9 s. A limit on rounds in flight was not built,
+because it would cost whole round trips on a slow radio.
+
+`saturation` took 19 to 21 µs per report before the change and 22 to 23 µs after it. Those were separate comparisons on
+different machines, so pacing may cost up to 3 µs there.
 
 ## On separate machines
 
