@@ -87,3 +87,10 @@ func TestRollingRestartDoesNotDelayWithholding(t *testing.T) {
 	}
 	requireWithheldByTheDeadline(t, s, closeTime)
 }
+
+func TestSlowFogClockDoesNotCountTheBacklogPauseAsService(t *testing.T) {
+	// In this seed 2 of 5 replicas are down, and the leader's clock is 11.6 s behind.
+	if violation := Run(DrawPlan(764523), nil).Violation; violation != nil {
+		t.Fatal(violation)
+	}
+}

@@ -51,7 +51,7 @@ type centerClient struct {
 	// wait runs while an exchange, other than for configs, is in flight or has failed.
 	wait waitTimer
 	// clockLead is how far this node's wall clock was ahead of the center's at the
-	// last response, beyond ordinary skew. It is not negative.
+	// last response. It is negative if behind, and 0 within ordinary skew.
 	clockLead time.Duration
 }
 
@@ -175,7 +175,9 @@ func (n *Node) HandleExchange(id uint64, response *rpc.ExchangeResponse) {
 		c.wait.start(n.now)
 	}
 	if response.NowUnixMs != 0 {
-		c.clockLead = max(n.wall.Sub(time.UnixMilli(response.NowUnixMs))-n.timing.Cutoff/4, 0)
+		if c.clockLead = n.wall.Sub(time.UnixMilli(response.NowUnixMs)); c.clockLead.Abs() <= n.timing.Cutoff/4 {
+			c.clockLead = 0
+		}
 	}
 	if n.incarnation == 0 {
 		n.incarnation = response.Incarnation

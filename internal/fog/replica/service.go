@@ -57,13 +57,14 @@ func (g *group) updateServiceWindows(inService bool, elapsed time.Duration) {
 	var period serviceWindow
 	if g.outageDuration += elapsed; inService {
 		g.outageDuration, period = 0, serviceWindow{duration: elapsed, unavailableMask: g.getUnavailableMask()}
-		if n.canMetersSendBacklog() {
+		// If this node's clock and the center's differ, either may be the meters'.
+		if n.canMetersSendBacklog(n.wall) && n.canMetersSendBacklog(n.wall.Add(-n.center.clockLead)) {
 			period.backlogDuration = elapsed
 		}
 	}
 	for _, c := range g.collections {
 		// Service that preceded the close, under a clock that was ahead, does not count.
-		w, served, age := &c.service, period, n.getAge(c.interval)-n.center.clockLead
+		w, served, age := &c.service, period, n.getAge(c.interval)-max(n.center.clockLead-n.timing.Cutoff/4, 0)
 		served.truncate(age)
 		if inService && w.sinceReplicaReturn.unavailableMask&^period.unavailableMask != 0 {
 			w.sinceReplicaReturn = serviceWindow{}
@@ -121,8 +122,8 @@ func (g *group) getUnavailableMask() (mask uint) {
 
 // canMetersSendBacklog is false around each close, when meters suspend their
 // backlog for the current report.
-func (n *Node) canMetersSendBacklog() bool {
-	radioTimeout, phase := n.timing.RadioTimeout(), n.getAge(n.openInterval-1)
+func (n *Node) canMetersSendBacklog(wall time.Time) bool {
+	radioTimeout, phase := n.timing.RadioTimeout(), wall.Sub(n.timing.StartTime(n.timing.IntervalAt(wall)))
 	return phase > min(n.timing.Cutoff+2*radioTimeout, n.timing.Interval/2) && phase < n.timing.Interval-radioTimeout
 }
 
