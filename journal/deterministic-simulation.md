@@ -162,3 +162,10 @@ the message schedules of 149 of 150 seeds unchanged.
 
 Counting every replica that was down during the window is too strict by itself: a rolling restart then makes a justified
 `withheld` late (`TestRollingRestartDoesNotDelayWithholding`). So the window since the last return of a replica counts too.
+
+## Seeds 700,000 to 799,999
+
+Seed 764523 withheld an overdue total. Its leader's clock was 11.6 s behind, so it counted the meters' backlog pause as
+time in which they could send. That time now counts only if it is outside the pause by the center's clock too. Using the
+center's clock alone would move the same fault there. The cost is that an overdue, incomplete total waits longer while the two
+clocks differ. Seeds 800,000 to 809,999 pass with the fix, and a full run was not repeated.

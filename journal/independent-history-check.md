@@ -88,6 +88,9 @@ every 0.5 s while 8 or fewer reports are missing before the cutoff. On `77d63d3`
 With `-seed-offset 700` on `6b21625`, all 16 runs pass at the first attempt, and the slowest failover is 2.8 s.
 With `-seed-offset 900` on `0c33439`, all 16 runs pass at the first attempt, and the slowest failover is 2.6 s.
 
+With `-seed-offset 1100`, on 8 cores of a fully loaded machine, 15 of 16 runs passed. In `failover-cutoff` with ElGamal, one total of
+126 (n102) had 3,125 ms added, over the 3 s target, and the next slowest 2,662 ms. The cause was not found, and the run was not repeated.
+
 ## Not covered
 
 The history shows what was published, not what a server could decrypt. SIGKILL keeps unsynced writes, so these runs do
