@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/api/apitest"
+	"fogsum.example/fogsum/internal/center/api/apitest"
 )
 
 const firstInterval = 2_000_000

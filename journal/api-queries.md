@@ -41,7 +41,7 @@ still exceed the target. The same month as CSV takes about 26 ms.
 
 ## Encoding
 
-`go test ./internal/api/export -bench WriteTotal`, three runs:
+`go test ./internal/center/api/export -bench WriteTotal`, three runs:
 
 | Format | ns per row | Bytes per row |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Timings are from a 32-vCPU AMD EPYC VM with Go 1.26, shared with other builds. A core there is up to 1.8 times slower
 when its sibling thread is busy, so compare figures within one table only.
-The command is `go test -bench Scheme/elgamal ./internal/scheme/schemes`.
+The command is `go test -bench Scheme/elgamal ./internal/crypto/scheme/schemes`.
 
 ## `Aggregator.Add`
 
@@ -24,7 +24,7 @@ The 21 offsets are added as 320-bit integers and reduced once, in `Bytes`. Their
 
 At consecutive coordinates, Lagrange coefficients are integers over one common denominator: a binomial times one small factor for
 each absent holder. So the multi-scalar multiplication uses short scalars, and divides once at the end. The integer form also made
-`internal/shamir` independent of the field.
+`internal/crypto/shamir` independent of the field.
 
 At first this gained less than we expected, because the library's sum always runs 256 doublings and builds eight multiples of each
 point. `curve.SumPublicTerms` runs as many doublings as the factors have bits, with four multiples, on CIRCL's field. Medians of 400

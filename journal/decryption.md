@@ -9,7 +9,7 @@ is verified by a multiplication, so a collision cannot give a wrong total.
 
 Timings are from a 32-vCPU AMD EPYC VM with Go 1.26, shared with other builds. A core there is up to 1.8 times slower
 when its sibling thread is busy, so compare figures within one table only.
-One run of `go test -bench Logarithm ./internal/scheme/elgamal`:
+One run of `go test -bench Logarithm ./internal/crypto/scheme/elgamal`:
 
 | Baby steps | Memory | Build ms | 1e6 Wh from hint 0, µs | Failure, 500 meters, ms | Failure, 8,000 meters, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -25,7 +25,7 @@ We expected the hint to matter, and it hardly does: the first batch covers ±2 M
 is off by 1e4 or by 1e6 Wh, 0.5-0.7 ms at 1e8, and 4-5 ms at 3e9. Most of the ordinary case is the constant-time removal of the pads
 and the scale. The fleet's totals take about 0.9 core-seconds per interval.
 
-Those figures used the library's points. With `internal/curve`, the two constant-time multiplications run on a faster field, and
+Those figures used the library's points. With `internal/crypto/curve`, the two constant-time multiplications run on a faster field, and
 the hint and each candidate take time in proportion to their 20 or so bits. For a total of 137 kWh, the median of 400 interleaved calls on
 a busy core went from 253 to 137 µs with a nearby hint, and from 212 to 121 µs with hint 0. So the first interval, which has no previous
 total, is no slower.

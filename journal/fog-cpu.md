@@ -22,7 +22,7 @@ The cycle costs 50 ms on the ack's p99 (460 to 510 ms) and nothing on the total,
 replication. Share responses and the last 8 reports of an interval are read at once.
 
 The poller was a surprise. Go registers every socket edge-triggered, so each datagram woke a thread even though no
-goroutine was reading. `internal/udp` duplicates the descriptor to keep it out.
+goroutine was reading. `internal/platform/udp` duplicates the descriptor to keep it out.
 
 With 1,200 nodes on one machine there were 500,000 context switches a second, 100 per node and cycle. Most of them look
 like the runtime's monitor thread, which sleeps 20 µs at a time while any goroutine runs. Setting 4 ms of timer slack on

@@ -37,7 +37,7 @@ The manual's procedure for a stolen certificate lacked a restart: an open connec
 
 ## Our own HMAC and HKDF stay
 
-Three runs of `go test ./internal/keys -bench Symmetric -cpu 1`:
+Three runs of `go test ./internal/crypto/keys -bench Symmetric -cpu 1`:
 
 | | Standard library | Ours | Computed gain |
 | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator's checker and scenarios were written with the system, and share its types and its blind spots. All of
-them passed. `internal/audit` is a second checker, written from the documented formats without reading the first, and
+them passed. `internal/verify/audit` is a second checker, written from the documented formats without reading the first, and
 `scenarios/audit` is a second set of faults.
 
 The simulator's record has two reads of each outcome: the first, and one from each center node at the end. A node that

@@ -4,7 +4,7 @@ The targets were 10 times textbook encryption and twice `math/big` combining.
 
 Timings are from a 32-vCPU AMD EPYC VM with Go 1.26, shared with other builds. A core there is up to 1.8 times slower
 when its sibling thread is busy, so compare figures within one table only.
-The command is `go test -bench . ./internal/scheme/paillier`.
+The command is `go test -bench . ./internal/crypto/scheme/paillier`.
 
 ## Combining
 

@@ -22,4 +22,4 @@ round trip. Traffic alone would be a trade-off.
 
 Privacy decides it. `TestLateReportRevealsItsReading` delays one report until its mask has been reconstructed, and subtracts:
 the result is the reading. Nobody deviates from the protocol, and stragglers are routine. The same attack fails against the
-closing mask (`late_report` in `internal/privacytest`).
+closing mask (`late_report` in `internal/verify/privacytest`).

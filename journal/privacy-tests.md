@@ -1,6 +1,6 @@
 # Privacy tests that can fail
 
-"The operator learned nothing" is also what a broken test reports. So each of the 29 attacks in `internal/privacytest` must also recover its
+"The operator learned nothing" is also what a broken test reports. So each of the 29 attacks in `internal/verify/privacytest` must also recover its
 secret exactly when the rule that stops it is absent.
 
 | Way to remove a rule | Verdict |

@@ -5,7 +5,7 @@ allocates its state for every key.
 
 Timings are from a 32-vCPU AMD EPYC VM with Go 1.26, shared with other builds. A core there is up to 1.8 times slower
 when its sibling thread is busy, so compare figures within one table only.
-Three runs of `go test -bench Symmetric ./internal/keys`:
+Three runs of `go test -bench Symmetric ./internal/crypto/keys`:
 
 | | Standard library | Composed from `crypto/sha256` |
 | --- | --- | --- |

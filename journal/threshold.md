@@ -5,7 +5,7 @@
 A total needs `t` of `n` holders. An operator that deviates asks some holders for one set and the rest for another, and its `c`
 colluders answer for both. It gets both totals, and so their difference, if `c >= 2t - n`. A simple majority (33 of 64)
 therefore falls to 2 colluders. `t = floor(2n/3) + 1` makes the tolerated dark and colluding holders about equal: 21 each for 64.
-`split_committee` in `internal/privacytest` shows that the bound is tight: 21 colluders learn nothing, and 22 recover a reading.
+`split_committee` in `internal/verify/privacytest` shows that the bound is tight: 21 colluders learn nothing, and 22 recover a reading.
 
 ## Sizes
 

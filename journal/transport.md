@@ -21,7 +21,7 @@ that an overloaded server is not redialed. The cost: a link with a round trip ab
 
 ## CPU per message
 
-`go test ./internal/transport -run '^$' -bench . -cpu 1`: one 200-byte call per millisecond, both ends in
+`go test ./internal/platform/transport -run '^$' -bench . -cpu 1`: one 200-byte call per millisecond, both ends in
 one process, sleep included. Three alternating runs on a busy machine:
 
 | Variant | CPU µs per call | Client writes per call | Allocations |

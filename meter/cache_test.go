@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 func TestQueuedKeySetupSendsNothingUntilItRuns(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // maxTickPeriod bounds the time for which a step of the wall clock is unnoticed.

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/meterinput"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/operator/meterinput"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/meter"
 )
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // FuzzFaultyFogNode alters one authenticated datagram to a meter, by XOR with

@@ -5,14 +5,14 @@ import (
 	"net/netip"
 	"slices"
 
-	"fogsum.example/fogsum/internal/centerlink"
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rostersync"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/scheme/schemes"
-	"fogsum.example/fogsum/internal/slotset"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
 

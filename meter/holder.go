@@ -19,9 +19,9 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/centerlink"
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 var (

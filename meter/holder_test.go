@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/slotset"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
 

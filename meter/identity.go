@@ -10,8 +10,8 @@ import (
 	"math"
 	"slices"
 
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 // PublicKey is the X25519 key under which a meter is enrolled. Its text form is

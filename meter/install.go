@@ -14,10 +14,10 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/centerlink"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rostersync"
-	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 )
 
 var errRosterExpired = errors.New("roster has expired")

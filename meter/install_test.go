@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/meter"
 )
 

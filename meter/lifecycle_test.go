@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
 

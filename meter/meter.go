@@ -29,10 +29,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // Deployment holds the public constants of an installation: its ID, its trust

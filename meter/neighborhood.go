@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // neighborhood is the meter's link to one replica group, and the epochs that it

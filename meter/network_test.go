@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
 

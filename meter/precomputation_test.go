@@ -4,8 +4,8 @@ import (
 	"runtime"
 	"testing"
 
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/scheme/paillier"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/paillier"
 )
 
 // countRecordAllocations returns the number of heap allocations with which the

@@ -15,7 +15,7 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // A kindReport record is the epoch's record ID followed by the payload, or

@@ -7,7 +7,7 @@ import (
 	"math"
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 // Time is a reading of the meter's two clocks.

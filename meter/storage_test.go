@@ -9,8 +9,8 @@ import (
 	"slices"
 	"testing"
 
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
 

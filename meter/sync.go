@@ -12,9 +12,9 @@ import (
 	"math"
 	"time"
 
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/rostersync"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // maxPacingIntervals bounds the period over which a neighborhood spreads the key

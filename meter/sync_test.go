@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/meter"
 )
 

@@ -1,3 +1,3 @@
 # shellcheck shell=bash
 # Checks the types, lint rules and formatting of the dashboard.
-npm run --prefix internal/api/dashboard --silent check
+npm run --prefix internal/center/api/dashboard --silent check

@@ -2,7 +2,7 @@
 # The independent readers of the exports, and the dashboard's browser and checkers.
 install_debian_packages chromium libxml2-utils
 if ! command -v npm >/dev/null; then install_debian_packages npm; fi
-npm ci --prefix internal/api/dashboard --no-audit --no-fund
+npm ci --prefix internal/center/api/dashboard --no-audit --no-fund
 
 export PATH="$PATH:$CI_TOOLS/duckdb/bin"
 if ! command -v duckdb >/dev/null; then

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/platform/config"
 )
 
 // tokenVariable holds the API token. No flag does, because other users can read a

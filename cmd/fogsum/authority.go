@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/internal/authority"
-	"fogsum.example/fogsum/internal/enrollment"
+	"fogsum.example/fogsum/internal/operator/enrollment"
 )
 
 func init() {

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/internal/center"
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/host"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
 )
 
 func init() {

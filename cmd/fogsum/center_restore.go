@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/internal/center"
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/enrollment"
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/provision"
-	"fogsum.example/fogsum/internal/table"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/table"
 )
 
 func newCenterRestoreCommand() *cobra.Command {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/provision"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/pki"
 )
 
 func init() {

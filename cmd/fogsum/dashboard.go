@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/api/dashboard"
+	"fogsum.example/fogsum/internal/center/api/dashboard"
 )
 
 func init() { rootCommand.AddCommand(newDashboardCommand()) }

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/api/dashboard"
+	"fogsum.example/fogsum/internal/center/api/dashboard"
 	"fogsum.example/fogsum/internal/sim"
 	"fogsum.example/fogsum/internal/sim/demo"
 )

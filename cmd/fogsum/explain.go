@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/table"
+	"fogsum.example/fogsum/internal/platform/table"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 func init() { rootCommand.AddCommand(newExplainCommand()) }

@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/admin"
 	"fogsum.example/fogsum/internal/authority"
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/enrollment"
-	"fogsum.example/fogsum/internal/inventory"
-	"fogsum.example/fogsum/internal/provision"
+	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 func init() { rootCommand.AddCommand(newInitCommand()) }

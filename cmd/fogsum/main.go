@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/telemetry"
+	"fogsum.example/fogsum/internal/platform/telemetry"
 )
 
 // rootCommand is extended by the init function of each subcommand's file.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/meterinput"
+	"fogsum.example/fogsum/internal/operator/meterinput"
 	"fogsum.example/fogsum/meter"
 )
 

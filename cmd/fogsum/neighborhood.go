@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/admin"
+	"fogsum.example/fogsum/internal/operator/admin"
 )
 
 func init() {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/admin"
-	"fogsum.example/fogsum/internal/inventory"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/provision"
+	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/pki"
 )
 
 func init() {

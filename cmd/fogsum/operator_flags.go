@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/admin"
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/provision"
+	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/config"
 )
 
 // configVariable holds the default of an operator command's --config.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/enrollment"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/table"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/platform/table"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 const year = 365 * 24 * time.Hour

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/admin"
-	"fogsum.example/fogsum/internal/enrollment"
-	"fogsum.example/fogsum/internal/inventory"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func init() {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/api"
+	"fogsum.example/fogsum/internal/center/api"
 )
 
 func init() {

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/api/export"
-	"fogsum.example/fogsum/internal/provision"
-	"fogsum.example/fogsum/internal/table"
+	"fogsum.example/fogsum/internal/center/api/export"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/table"
 )
 
 func init() { rootCommand.AddCommand(newTotalsCommand()) }

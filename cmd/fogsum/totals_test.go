@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
-	"fogsum.example/fogsum/internal/api/apitest"
-	"fogsum.example/fogsum/internal/outcome"
+	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
 func TestTotalsAndVerifyCommands(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/api/export"
-	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/center/api/export"
+	"fogsum.example/fogsum/internal/platform/config"
 )
 
 func init() { rootCommand.AddCommand(newVerifyCommand()) }

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"testing"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/fog/recovery"
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
-	"fogsum.example/fogsum/internal/slotset"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 func TestTailProbabilityMatchesEnumeration(t *testing.T) {

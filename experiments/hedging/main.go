@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/curve"
-	"fogsum.example/fogsum/internal/slotset"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/curve"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 const (

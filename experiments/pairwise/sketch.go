@@ -8,9 +8,9 @@ import (
 	"math/big"
 	"math/rand/v2"
 
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
-	"fogsum.example/fogsum/internal/shamir"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/crypto/shamir"
 )
 
 // fieldOrder gives shares of 8 bytes, which favors this design's traffic.

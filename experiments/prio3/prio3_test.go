@@ -3,7 +3,7 @@ package prio3
 import (
 	"testing"
 
-	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 )
 
 // aggregateReports adds reports while shouldContinue, checks their total, and

@@ -9,8 +9,8 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"fogsum.example/fogsum/internal/curve"
-	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/crypto/curve"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 )
 
 const tableRows = 32

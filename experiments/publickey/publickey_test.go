@@ -8,10 +8,10 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"fogsum.example/fogsum/internal/curve"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/scheme/schemes"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/crypto/curve"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 )
 
 const testInterval, testReadingWh = 7, -321

@@ -22,12 +22,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/enrollment"
-	"fogsum.example/fogsum/internal/provision"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // PublicKeyName is the only file of the authority's directory that the operator needs.

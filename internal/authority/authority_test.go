@@ -10,10 +10,10 @@ import (
 	"testing"
 
 	"fogsum.example/fogsum/internal/authority"
-	"fogsum.example/fogsum/internal/enrollment"
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func TestSwapsAmendUntilTheChangeLimit(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"fogsum.example/fogsum/internal/enrollment"
-	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // WriteDiff writes a paragraph for each neighborhood. If listsMeters is set, it

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/authority"
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/enrollment"
-	"fogsum.example/fogsum/internal/inventory"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // fixture connects an operator's planner to an authority through files, and

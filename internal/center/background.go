@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 const (

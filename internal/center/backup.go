@@ -8,10 +8,10 @@ import (
 	"google.golang.org/grpc"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/api/export"
+	"fogsum.example/fogsum/internal/center/api/export"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // backupWriter sends what is written to it as the chunks of a backup.

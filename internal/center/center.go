@@ -15,16 +15,16 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"fogsum.example/fogsum/internal/api"
+	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/secretcache"
 	"fogsum.example/fogsum/internal/center/service"
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/telemetry"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/telemetry"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // gcPercent replaces Go's default of 100, because most of the heap is long-lived

@@ -18,11 +18,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/api/export"
+	"fogsum.example/fogsum/internal/center/api/export"
 	"fogsum.example/fogsum/internal/center/centertest"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // newPublishingCluster returns a running center that has published interval 100 of

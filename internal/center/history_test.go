@@ -19,16 +19,16 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/api/apitest"
+	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/outcome"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // maxApplyLag is the number of unapplied log entries above which a node sends its

@@ -5,10 +5,10 @@ import (
 	"crypto/subtle"
 	"sync/atomic"
 
-	"fogsum.example/fogsum/internal/api"
+	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/outcome"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // apiStore implements api.Store.

@@ -15,12 +15,12 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
-	"fogsum.example/fogsum/internal/config"
 	"fogsum.example/fogsum/internal/fog/replica"
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // An exchange fails after this many hedge delays.

@@ -16,14 +16,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fogsum.example/fogsum/internal/config"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/telemetry"
-	"fogsum.example/fogsum/internal/transport"
-	"fogsum.example/fogsum/internal/udp"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/telemetry"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/platform/udp"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/internal/fog/replica"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // Past either limit, envelopes to a peer are dropped. Its sessions then restart.

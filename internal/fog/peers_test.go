@@ -10,13 +10,13 @@ import (
 
 	"google.golang.org/grpc"
 
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/pki/pkitest"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/pki/pkitest"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // fakeCenter answers every exchange with its current assignment.

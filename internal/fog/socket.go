@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/replica"
-	"fogsum.example/fogsum/internal/udp"
+	"fogsum.example/fogsum/internal/platform/udp"
 )
 
 // meterSocket is the meter link. It belongs to the event loop.

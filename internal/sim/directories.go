@@ -9,7 +9,7 @@ import (
 	"slices"
 	"syscall"
 
-	"fogsum.example/fogsum/internal/provision"
+	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/sim/record"
 )
 

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"fogsum.example/fogsum/internal/config"
+	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/sim/coordination"
 	"fogsum.example/fogsum/internal/sim/launcher"
 	"fogsum.example/fogsum/internal/sim/scenario"

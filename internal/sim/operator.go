@@ -10,14 +10,14 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"fogsum.example/fogsum/internal/admin"
-	"fogsum.example/fogsum/internal/api"
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/center/api"
+	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/api"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/provision"
+	"fogsum.example/fogsum/internal/center/api"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )

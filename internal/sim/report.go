@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/sim/checker"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"

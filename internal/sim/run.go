@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/provision"
-	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/sim/coordination"
 	"fogsum.example/fogsum/internal/sim/fleet"
 	"fogsum.example/fogsum/internal/sim/launcher"

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/sim/coordination"
 	"fogsum.example/fogsum/internal/sim/fleet"
 	"fogsum.example/fogsum/internal/sim/record"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"fogsum.example/fogsum/internal/provision"
+	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/internal/sim/simnode"
 )

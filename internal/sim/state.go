@@ -15,8 +15,8 @@ import (
 	"syscall"
 	"time"
 
-	"fogsum.example/fogsum/internal/provision"
-	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/sim/fleet"
 	"fogsum.example/fogsum/internal/sim/launcher"
 	"fogsum.example/fogsum/internal/sim/record"

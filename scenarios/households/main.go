@@ -20,7 +20,7 @@ import (
 	"strconv"
 	"time"
 
-	"fogsum.example/fogsum/internal/table"
+	"fogsum.example/fogsum/internal/platform/table"
 )
 
 // dataSet describes a file with one row per home, or per home, channel and day,

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // burstResult describes one interval. Latencies run from the instant at which

@@ -14,15 +14,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/api"
 	"fogsum.example/fogsum/internal/center"
+	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/consensus"
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 const (

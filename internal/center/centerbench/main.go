@@ -14,7 +14,7 @@ import (
 	"os"
 	"time"
 
-	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/sim/loopback"
 )
 

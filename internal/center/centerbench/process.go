@@ -18,10 +18,10 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center"
 	"fogsum.example/fogsum/internal/center/centertest"
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // nodeProcess is the parent's handle of one center node.

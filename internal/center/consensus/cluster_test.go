@@ -14,10 +14,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/pki/pkitest"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/pki/pkitest"
+	"fogsum.example/fogsum/internal/platform/transport"
 )
 
 const testTimeout = 30 * time.Second

@@ -3,8 +3,8 @@ package consensus
 import (
 	"log/slog"
 
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/pki"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/pki"
 )
 
 // Config configures one center node.

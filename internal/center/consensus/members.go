@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // ErrInvalidChange means that a membership change was refused.

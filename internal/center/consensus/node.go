@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 const eventQueueLength = 256

@@ -15,11 +15,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"fogsum.example/fogsum/internal/host"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/pki/pkitest"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/pki/pkitest"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func runForSizes(t *testing.T, sizes []int, test func(*testing.T, *testCluster)) {

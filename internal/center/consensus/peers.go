@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // peerSet routes the core's messages to one sender for each peer.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/platform/transport"
 )
 
 // MaxCommandSize bounds a proposal, so that it fits in one gRPC message with

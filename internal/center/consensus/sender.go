@@ -16,9 +16,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
-	"fogsum.example/fogsum/internal/pki"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/transport"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 const (

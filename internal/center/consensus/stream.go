@@ -20,7 +20,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 const (

@@ -3,8 +3,8 @@ package ledger
 import (
 	"math"
 
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // enrollment is the immutable set of a roster's slots that are enrolled for

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 func TestCachedEnrollmentEqualsTheRoster(t *testing.T) {

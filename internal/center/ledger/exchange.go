@@ -3,8 +3,8 @@ package ledger
 import (
 	"fmt"
 
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // Failf returns the result of an operation that changed nothing.

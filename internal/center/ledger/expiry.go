@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/outcome"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // maxExpiryCount bounds the signatures that one command computes, to about 25 ms.

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/consensus"
-	"fogsum.example/fogsum/internal/outcome"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // proposal is what rpc.Freeze and rpc.Withhold have in common.

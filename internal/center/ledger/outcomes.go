@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"fogsum.example/fogsum/internal/center/consensus"
-	"fogsum.example/fogsum/internal/outcome"
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 const (

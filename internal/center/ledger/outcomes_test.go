@@ -10,12 +10,12 @@ import (
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/outcome"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 var historyNeighborhoods = []uint32{0, 1, 2, 17, 40, 255, 256, math.MaxUint32}

@@ -6,10 +6,10 @@ import (
 	"iter"
 	"slices"
 
-	"fogsum.example/fogsum/internal/outcome"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // Record is an outcome with the meters that it concerns.

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/consensus"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // historyShift converts the Unix time of a restore, in seconds, to the base of the

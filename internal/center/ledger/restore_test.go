@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"fogsum.example/fogsum/internal/center/centertest"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func TestRestoreRevokesEveryToken(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"math"
 
 	"fogsum.example/fogsum/internal/center/consensus"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // putRoster stores a roster whose signature and hashes the proposer has verified.

@@ -10,8 +10,8 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"fogsum.example/fogsum/internal/center/consensus"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // treeDegree is small because each write copies one B-tree node per level.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/consensus"
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/outcome"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // maxInterval bounds a command's time, so that interval arithmetic cannot overflow.

@@ -12,9 +12,9 @@ import (
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/service"
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 var fleet = centertest.NewFleet()

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // partSize is the size in bytes at which bulk data is split into log entries, so

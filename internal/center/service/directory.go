@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // groupIndex maps neighborhood IDs to groups.

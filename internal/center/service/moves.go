@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/crypto/keys"
 )
 
 // moveIndex maps the keys of leaving meters to their new neighborhoods. It is

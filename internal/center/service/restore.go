@@ -6,10 +6,10 @@ import (
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/outcome"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/rpc/ledgerpb"
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // Restore verifies the rosters of change, and calls ledger.Restore.

@@ -7,9 +7,9 @@ import (
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/outcome"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"fogsum.example/fogsum/internal/center/centertest"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func checkFindings(t *testing.T, c *centertest.Center, expected ...string) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // collection tracks one closed, unsettled interval. Followers track it too, so that

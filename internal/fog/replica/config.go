@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rostersync"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/scheme/schemes"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // neighborhoodConfig is the decoded form of rpc.NeighborhoodConfig.

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 // A congested meter link must delay a total, and a dropout must withhold it by the

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // arrivalPeriod spreads reportCount reports evenly over (startSecond, endSecond].

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // This file decides who proposes which view, and when. It affects availability

@@ -1,6 +1,6 @@
 package replica
 
-import "fogsum.example/fogsum/internal/rpc"
+import "fogsum.example/fogsum/internal/protocol/rpc"
 
 // Invariants of a follower:
 //   - It confirms an Append only after that Append and all before it in the

@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // Invariant: a proposed set includes every usable report in the leader's store,

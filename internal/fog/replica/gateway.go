@@ -5,11 +5,11 @@ import (
 	"net/netip"
 	"slices"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/rostersync"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // group is this node's part in one neighborhood's replica group.

@@ -10,17 +10,17 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/centerlink"
-	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/scheme/schemes"
-	"fogsum.example/fogsum/internal/scheme/schemetest"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // These tests script the center and the peers of one node, message by message.

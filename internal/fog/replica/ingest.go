@@ -3,11 +3,11 @@ package replica
 import (
 	"slices"
 
-	"fogsum.example/fogsum/internal/deployment"
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/roster"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // Invariant: a report is acked in one of two ways only.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/rpc"
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 func (g *group) listInventory() []*rpc.Inventory {

@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // linkMonitor tells meters that have dropped out from a meter link that is down.

@@ -12,10 +12,10 @@ import (
 	"net/netip"
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // Config identifies a fog node.

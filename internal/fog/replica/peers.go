@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // peer is another fog node with which this node shares a neighborhood.

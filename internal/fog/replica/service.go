@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 // Invariant: a window grows only while the group is in service, by the monotonic

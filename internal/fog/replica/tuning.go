@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 // Nothing in this file affects safety, and nodes need not agree on it.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/slotset"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // Table maps slots to values of one length. The values share one array, so the

@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )

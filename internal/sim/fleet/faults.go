@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/keys"
-	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
-	"fogsum.example/fogsum/internal/wire"
 	"fogsum.example/fogsum/meter"
 )
 

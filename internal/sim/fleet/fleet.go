@@ -18,8 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fogsum.example/fogsum/internal/deployment"
-	"fogsum.example/fogsum/internal/roster"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/meter"

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/loopback"
-	"fogsum.example/fogsum/internal/wire"
 )
 
 // FloodNode sends junk to the meter address of one of the simulation's fog nodes

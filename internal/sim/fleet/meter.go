@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/meter"
 )

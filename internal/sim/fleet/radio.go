@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"fogsum.example/fogsum/internal/wire"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // maxQueueDelay is the airtime that may wait for a capped mesh. Beyond it,

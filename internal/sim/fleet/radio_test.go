@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/scenario"
-	"fogsum.example/fogsum/internal/wire"
 )
 
 // transmitReports offers 100-byte reports at one instant, and returns the

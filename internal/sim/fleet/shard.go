@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"fogsum.example/fogsum/internal/platform/udp"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/sim/record"
-	"fogsum.example/fogsum/internal/udp"
-	"fogsum.example/fogsum/internal/wire"
 	"fogsum.example/fogsum/meter"
 )
 

@@ -3,7 +3,7 @@ package fleet
 import (
 	"fmt"
 
-	"fogsum.example/fogsum/internal/keys"
+	"fogsum.example/fogsum/internal/crypto/keys"
 )
 
 // SavedMeter is the flash memory of one meter, private key included.

@@ -17,7 +17,7 @@ import (
 	"net"
 	"net/netip"
 
-	"fogsum.example/fogsum/internal/udp"
+	"fogsum.example/fogsum/internal/platform/udp"
 )
 
 const (

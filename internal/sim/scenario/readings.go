@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"fogsum.example/fogsum/internal/scheme"
-	"fogsum.example/fogsum/internal/table"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/platform/table"
 )
 
 // DrawReading returns the reading of the meter with fleet-wide index meter. It

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"fogsum.example/fogsum/internal/config"
-	"fogsum.example/fogsum/internal/deployment"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 // Scenario is the content of a scenario file, which docs/simulator.md describes.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"fogsum.example/fogsum/internal/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 )
 
 // Limits of a scenario.

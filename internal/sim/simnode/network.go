@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"fogsum.example/fogsum/internal/host"
+	"fogsum.example/fogsum/internal/platform/host"
 )
 
 // sendBufferSize is the default maximum of a Linux TCP send buffer.

@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center"
-	"fogsum.example/fogsum/internal/config"
 	"fogsum.example/fogsum/internal/fog"
-	"fogsum.example/fogsum/internal/host"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 

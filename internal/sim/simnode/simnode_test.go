@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"fogsum.example/fogsum/internal/host"
+	"fogsum.example/fogsum/internal/platform/host"
 )
 
 // startReader returns a channel that receives the next length bytes of connection.

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 type pendingWrite struct {

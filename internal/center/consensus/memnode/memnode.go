@@ -9,7 +9,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // Disk is what survives a crash. To crash a node, discard it and Open its Disk again.

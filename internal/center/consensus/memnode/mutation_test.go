@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"fogsum.example/fogsum/internal/overlaytest"
+	"fogsum.example/fogsum/internal/verify/overlaytest"
 )
 
 // TestScenariosDetectEachRemovedRule compiles the core without one rule, and

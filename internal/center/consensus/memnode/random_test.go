@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
-	"fogsum.example/fogsum/internal/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 var seedCount = flag.Uint64("seeds", 25, "random schedules for each configuration")

@@ -1,0 +1,171 @@
+package apitest
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"iter"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/pki/pkitest"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// Token has every scope in a State from NewState.
+const Token = "test-token"
+
+var (
+	// Timing is that of Signer's deployment.
+	Timing = deployment.DefaultTiming()
+
+	signingKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))
+	// Signer signs the outcomes of every State.
+	Signer = outcome.Signer{Key: signingKey, Deployment: &deployment.Deployment{
+		FormatVersion: deployment.FormatVersion, ID: bytes.Repeat([]byte{1}, deployment.IDSize), Timing: Timing,
+		AuthorityKey: make([]byte, ed25519.PublicKeySize), CenterSigningKey: []byte(signingKey.Public().(ed25519.PublicKey)),
+	}}
+)
+
+// NewState returns neighborhoods n0, n1, ... of 20 meters on feeders f0, f1, ...,
+// whose first interval is the open one.
+func NewState(neighborhoodCount, neighborhoodsPerFeeder int, firstInterval uint32) State {
+	state := State{
+		Now: Timing.StartTime(firstInterval), EnrolledCount: 20, PendingReason: outcome.ReasonNoActiveView,
+		Tokens: []*rpc.Token{{Name: "test", Hash: api.HashToken(Token), Scopes: api.ListScopes()}},
+	}
+	for number := range neighborhoodCount {
+		state.Neighborhoods = append(state.Neighborhoods, api.Neighborhood{
+			Number: uint32(number), ID: fmt.Sprint("n", number), Feeder: fmt.Sprint("f", number/neighborhoodsPerFeeder), FirstInterval: firstInterval,
+		})
+	}
+	return state
+}
+
+// Publish commits a total that lacks one meter.
+func (s *State) Publish(neighborhood, interval uint32, totalWh int64) {
+	s.settle(outcome.Outcome{
+		Neighborhood: neighborhood, Interval: interval, Status: outcome.Published, TotalWh: totalWh, ReportedCount: s.EnrolledCount - 1,
+	})
+}
+
+// Withhold commits an outcome for which half of the meters reported.
+func (s *State) Withhold(neighborhood, interval uint32, reason outcome.Reason) {
+	s.settle(outcome.Outcome{
+		Neighborhood: neighborhood, Interval: interval, Status: outcome.Withheld, Reason: reason, ReportedCount: s.EnrolledCount / 2,
+	})
+}
+
+// settle also advances the clock to the interval's cutoff.
+func (s *State) settle(o outcome.Outcome) {
+	settledAt := Timing.CloseTime(o.Interval).Add(Timing.Cutoff)
+	if settledAt.After(s.Now) {
+		s.Now = settledAt
+	}
+	o.EnrolledCount, o.SettledUnixMs = s.EnrolledCount, settledAt.UnixMilli()
+	Signer.Sign(&o, s.Neighborhoods[o.Neighborhood].ID, slices.Values(ListMeterIDs(&o)))
+	s.Outcomes = append(s.Outcomes, o)
+}
+
+// ListMeterIDs returns the included list of an outcome of a State.
+func ListMeterIDs(o *outcome.Outcome) []string {
+	var meterIDs []string
+	for slot := range o.IncludedCount() {
+		meterIDs = append(meterIDs, fmt.Sprintf("meter-%d-%d", o.Neighborhood, slot))
+	}
+	return meterIDs
+}
+
+// Cluster is a set of API servers on loopback ports, which run until the test ends.
+type Cluster struct {
+	Config client.Config
+	Client *client.Client
+	// Stores change independently of each other.
+	Stores []*Store
+	stops  []func()
+}
+
+// StartCluster serves a copy of state from each of nodeCount servers.
+func StartCluster(t testing.TB, nodeCount int, state State) *Cluster {
+	t.Helper()
+	cluster, ca := &Cluster{Config: client.Config{Token: Token}}, pkitest.NewCA(t)
+	state.Outcomes = slices.Clip(state.Outcomes)
+	for node := range uint32(nodeCount) {
+		files := pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleCenter, Node: node})
+		credentials, err := files.Load()
+		RequireNoError(t, err)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		RequireNoError(t, err)
+		store, result := &Store{state: state}, make(chan error)
+		ctx, cancel := context.WithCancel(context.Background())
+		go func() {
+			result <- api.Serve(ctx, listener, api.Config{
+				Store: store, Signer: Signer, TLS: credentials.NewHTTPSConfig(), Logger: slog.New(slog.DiscardHandler),
+				Now: func() time.Time { return store.GetState().Now },
+			})
+		}()
+		stop := sync.OnceFunc(func() {
+			cancel()
+			RequireNoError(t, <-result)
+		})
+		t.Cleanup(stop)
+		cluster.Stores, cluster.stops = append(cluster.Stores, store), append(cluster.stops, stop)
+		cluster.Config.URLs, cluster.Config.CAFile = append(cluster.Config.URLs, "https://"+listener.Addr().String()), files.CA
+	}
+	cluster.Client = NewClient(t, cluster.Config)
+	return cluster
+}
+
+// StopNode closes a server's listener and connections.
+func (c *Cluster) StopNode(node int) { c.stops[node]() }
+
+// NewClient returns a client that is closed when the test ends.
+func NewClient(t testing.TB, config client.Config) *client.Client {
+	t.Helper()
+	c, err := client.New(config)
+	RequireNoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+// CollectRows returns all rows, and fails the test on an error.
+func CollectRows[Row any](t testing.TB, rows iter.Seq2[Row, error]) (collected []Row) {
+	t.Helper()
+	for row, err := range rows {
+		RequireNoError(t, err)
+		collected = append(collected, row)
+	}
+	return collected
+}
+
+// RequireNoError fails the test if err is not nil.
+func RequireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// RequireProgram returns the path of a program. Without it the test is skipped,
+// or fails in CI.
+func RequireProgram(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skipf("%s is not installed: see .ci/install.d/api.sh", name)
+	}
+	RequireNoError(t, err)
+	return path
+}

@@ -1,0 +1,147 @@
+// Package apitest serves the API from memory, for tests of the API and its clients.
+package apitest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/api"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// State is the content of a Store.
+type State struct {
+	Now           time.Time
+	Neighborhoods []api.Neighborhood
+	FogNodes      []*rpc.FogNodeStatus
+	Tokens        []*rpc.Token
+	// Outcomes are in commit order.
+	Outcomes []outcome.Outcome
+	History  uint64
+	// EnrolledCount and PendingReason describe every closed, pending interval.
+	EnrolledCount uint32
+	PendingReason outcome.Reason
+
+	// HasNoQuorum makes Barrier fail.
+	HasNoQuorum bool
+	// CatchUp, if not nil, is applied by the next Barrier that succeeds.
+	CatchUp func(*State)
+	// ScanError makes ScanOutcomes fail.
+	ScanError error
+	// OnYield, if not nil, is called by YieldToPublication.
+	OnYield func()
+}
+
+// Store implements api.Store.
+type Store struct {
+	mutex sync.Mutex
+	state State
+}
+
+// Update changes the state. It may append to the slices or replace them.
+func (s *Store) Update(change func(*State)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change(&s.state)
+}
+
+// GetState returns a shallow copy of the state.
+func (s *Store) GetState() (state State) {
+	s.Update(func(current *State) { state = *current })
+	return state
+}
+
+// Barrier implements api.Store.
+func (s *Store) Barrier(context.Context) (err error) {
+	s.Update(func(state *State) {
+		if state.HasNoQuorum {
+			err = errors.New("no leader")
+		} else if state.CatchUp != nil {
+			state.CatchUp(state)
+			state.CatchUp = nil
+		}
+	})
+	return err
+}
+
+// YieldToPublication implements api.Store.
+func (s *Store) YieldToPublication(context.Context) {
+	if onYield := s.GetState().OnYield; onYield != nil {
+		onYield()
+	}
+}
+
+// ListNeighborhoods implements api.Store.
+func (s *Store) ListNeighborhoods() []api.Neighborhood { return s.GetState().Neighborhoods }
+
+// ListFogNodes implements api.Store.
+func (s *Store) ListFogNodes() []*rpc.FogNodeStatus { return s.GetState().FogNodes }
+
+// ScanOutcomes implements api.Store. It visits the newest outcomes first, because
+// the API must not depend on the order.
+func (s *Store) ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error {
+	state := s.GetState()
+	for index, stored := range slices.Backward(state.Outcomes) {
+		if from > stored.Interval || stored.Interval >= to {
+			continue
+		}
+		if _, isSelected := slices.BinarySearch(neighborhoods, stored.Neighborhood); isSelected {
+			visit(&state.Outcomes[index])
+		}
+	}
+	return state.ScanError
+}
+
+// DescribePending implements api.Store.
+func (s *Store) DescribePending(_, interval uint32) (outcome.Reason, uint32) {
+	state := s.GetState()
+	if interval >= Timing.IntervalAt(state.Now) {
+		return outcome.ReasonOpen, state.EnrolledCount
+	}
+	return state.PendingReason, state.EnrolledCount
+}
+
+// ListIncluded implements api.Store.
+func (s *Store) ListIncluded(neighborhood, interval uint32) (meterIDs []string, err error) {
+	err = s.ScanOutcomes([]uint32{neighborhood}, interval, interval+1, func(o *outcome.Outcome) { meterIDs = ListMeterIDs(o) })
+	return meterIDs, err
+}
+
+// GetFeedHead implements api.Store.
+func (s *Store) GetFeedHead() api.FeedHead {
+	state := s.GetState()
+	head := api.FeedHead{History: state.History, Sequence: uint64(len(state.Outcomes))}
+	for index := range state.Outcomes {
+		head.LatestInterval = max(head.LatestInterval, state.Outcomes[index].Interval)
+	}
+	return head
+}
+
+// ReadFeed implements api.Store.
+func (s *Store) ReadFeed(after uint64, limit int) ([]outcome.Outcome, error) {
+	remaining := s.GetState().Outcomes[after:]
+	return remaining[:min(limit, len(remaining))], nil
+}
+
+// WaitForFeed implements api.Store.
+func (s *Store) WaitForFeed(ctx context.Context, after uint64) error {
+	for ctx.Err() == nil && uint64(len(s.GetState().Outcomes)) <= after {
+		time.Sleep(time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+// FindToken implements api.Store.
+func (s *Store) FindToken(hash []byte) *rpc.Token {
+	for _, token := range s.GetState().Tokens {
+		if bytes.Equal(token.Hash, hash) {
+			return token
+		}
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api/export"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+const (
+	jsonContentType = "application/json"
+	// statusClientClosed labels, in metrics, a request that its client abandoned.
+	statusClientClosed = 499
+)
+
+var errClientClosed = errors.New("the client stopped reading")
+
+var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeSize) }}
+
+// call is the state of one request.
+type call struct {
+	ctx        context.Context
+	request    *http.Request
+	response   http.ResponseWriter
+	parameters url.Values
+	token      *rpc.Token
+	lease      *lease
+	// withIncluded reports whether rows carry included meter lists.
+	withIncluded bool
+	// hasHeader reports whether status 200 has been sent.
+	hasHeader bool
+}
+
+func newError(statusCode int, code, format string, arguments ...any) *client.Error {
+	return &client.Error{StatusCode: statusCode, Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newParameterError(format string, arguments ...any) error {
+	return newError(http.StatusBadRequest, "invalid_parameter", format, arguments...)
+}
+
+// reportError sends or logs the result of a call, and returns its HTTP status.
+func (s *server) reportError(c *call, err error) int {
+	if err == nil {
+		return http.StatusOK
+	}
+	refusal, isRefusal := errors.AsType[*client.Error](err)
+	if c.ctx.Err() != nil || errors.Is(err, errClientClosed) {
+		c.hasHeader = true // The response is aborted.
+		return statusClientClosed
+	} else if !isRefusal {
+		s.Logger.Error("API request failed", "token", c.token.GetName(), "error", err)
+		refusal = newError(http.StatusInternalServerError, "internal", "the request failed: see this center node's log")
+	}
+	if !c.hasHeader {
+		switch refusal.StatusCode {
+		case http.StatusUnauthorized:
+			c.response.Header().Set("WWW-Authenticate", "Bearer")
+		case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+			c.response.Header().Set("Retry-After", "1")
+		}
+		c.writeHeader(refusal.StatusCode, jsonContentType)
+		_ = json.NewEncoder(c.response).Encode(refusal) // A write error has no recipient.
+	}
+	return refusal.StatusCode
+}
+
+func (c *call) writeHeader(statusCode int, contentType string) {
+	header := c.response.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+	c.response.WriteHeader(statusCode)
+}
+
+// Write sends part of the body, and holds no worker while it waits for the client.
+func (c *call) Write(data []byte) (int, error) {
+	c.lease.releaseWorker()
+	deadlineErr := http.NewResponseController(c.response).SetWriteDeadline(time.Now().Add(writeTimeout))
+	byteCount, err := c.response.Write(data)
+	if err != nil || deadlineErr != nil {
+		return byteCount, errors.Join(errClientClosed, deadlineErr, err)
+	}
+	return byteCount, c.lease.acquireWorker(c.ctx)
+}
+
+// sendBody sends status 200 at once, so that the client does not hedge a long
+// query to another node, and then the output of writeBody.
+func (c *call) sendBody(contentType string, writeBody func(io.Writer) error) error {
+	c.hasHeader = true
+	c.writeHeader(http.StatusOK, contentType)
+	if err := http.NewResponseController(c.response).Flush(); err != nil {
+		return errors.Join(errClientClosed, err)
+	}
+	if err := c.lease.acquireWorker(c.ctx); err != nil {
+		return err
+	}
+	buffer := bufferPool.Get().(*bufio.Writer)
+	defer bufferPool.Put(buffer)
+	buffer.Reset(c)
+	if err := writeBody(buffer); err != nil {
+		return err
+	}
+	return buffer.Flush()
+}
+
+// rowSource passes rows to emit, which does not retain them. It returns the cursor
+// of the next page, or "" after the last row.
+type rowSource[Row any] func(emit func(*Row) error) (nextCursor string, err error)
+
+// sendPage streams rows as one JSON object.
+func sendPage[Row any](c *call, source rowSource[Row]) error {
+	return c.sendBody(jsonContentType, func(output io.Writer) error {
+		// The output is a bufio.Writer, so the last write reports any earlier error.
+		fmt.Fprint(output, `{"rows":[`)
+		writer, separator := export.NewJSONLinesWriter[Row](output), ""
+		nextCursor, err := source(func(row *Row) error {
+			fmt.Fprint(output, separator)
+			separator = ","
+			return writer.Write(row)
+		})
+		if err == nil {
+			_, err = fmt.Fprintf(output, "],\"next_cursor\":%q}\n", nextCursor)
+		}
+		return err
+	})
+}
+
+// sendFile streams rows in an export format.
+func sendFile[Row any](c *call, format *export.Format, baseName string, newWriter func(io.Writer) export.Writer[Row], source rowSource[Row]) error {
+	c.response.Header().Set("Content-Disposition", "attachment; filename="+baseName+format.Extension)
+	return c.sendBody(format.ContentType, func(output io.Writer) error {
+		writer := newWriter(output)
+		if _, err := source(writer.Write); err != nil {
+			return err
+		}
+		return writer.Close()
+	})
+}

@@ -1,0 +1,77 @@
+package dashboard_test
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// TestBrowser runs testdata/browser.js in Chromium. To keep its screenshots, set
+// FOGSUM_SCREENSHOT_DIRECTORY to an absolute path.
+func TestBrowser(t *testing.T) {
+	apitest.RequireProgram(t, "node_modules/.bin/playwright-core")
+	command := exec.CommandContext(t.Context(), apitest.RequireProgram(t, "node"), "testdata/browser.js")
+	command.Env = append(os.Environ(),
+		"CHROMIUM="+apitest.RequireProgram(t, "chromium"),
+		"FLEET_URL="+startLoopback(t, apitest.StartCluster(t, 1, generateFleet(4800, 12))),
+		"SMALL_FLEET_URL="+startLoopback(t, apitest.StartCluster(t, 1, generateFleet(48, 4))),
+		"EMPTY_FLEET_URL="+startLoopback(t, apitest.StartCluster(t, 1, apitest.NewState(0, 1, 2_000_000))),
+		"SCREENSHOT_DIRECTORY="+cmp.Or(os.Getenv("FOGSUM_SCREENSHOT_DIRECTORY"), t.TempDir()))
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}
+
+// generateFleet returns a synthetic, unsigned day. In its last 12 intervals a storm
+// brings 3% of the neighborhoods near the dropout limit or over it. The last three
+// neighborhoods end it overdue, and n7 has a gap of six intervals.
+func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State {
+	firstInterval := apitest.Timing.IntervalAt(time.Date(2027, 1, 6, 19, 30, 0, 0, time.UTC))
+	state := apitest.NewState(neighborhoodCount, neighborhoodsPerFeeder, firstInterval)
+	state.Now, state.EnrolledCount = apitest.Timing.CloseTime(firstInterval+95).Add(3*time.Minute), 500
+	state.Neighborhoods[1].ID = `<img src=x onerror=alert(1)>&"`
+	fogNodeCount := neighborhoodCount / 4
+	for node := range fogNodeCount {
+		state.FogNodes = append(state.FogNodes, &rpc.FogNodeStatus{Node: &rpc.FogNode{Node: uint32(node)}, Incarnation: 1, ReplicaCount: 12, MemberCount: 12})
+	}
+	state.FogNodes[fogNodeCount-1].MemberCount, state.FogNodes[fogNodeCount-2].MemberCount, state.FogNodes[fogNodeCount/3].MemberCount = 0, 0, 9
+
+	random := rand.New(rand.NewPCG(1, 2))
+	stormSize := neighborhoodCount/32 + 4
+	for step := range uint32(96) {
+		hour := math.Mod(19.5+float64(step)/4, 24)
+		computePeak := func(center, width float64) float64 { return math.Exp(-(hour - center) * (hour - center) / width) }
+		meterWh := 75 + 70*computePeak(7.5, 4) + 40*computePeak(12.5, 9) + 150*computePeak(18.7, 8)
+		for number := range neighborhoodCount {
+			missingCount := uint32(min(24, 5*random.ExpFloat64()))
+			stormIndex := number - neighborhoodCount*2/5
+			switch {
+			case step >= 94 && number >= neighborhoodCount-3:
+				continue
+			case step >= 84 && stormIndex >= 0 && stormIndex < stormSize && stormIndex%7 == 0, number == 7 && step >= 56 && step < 62:
+				missingCount = 51 + random.Uint32N(25)
+			case step >= 84 && stormIndex >= 0 && stormIndex < stormSize:
+				missingCount = 25 + random.Uint32N(26)
+			}
+			o := outcome.Outcome{
+				Neighborhood: uint32(number), Interval: firstInterval + step, Status: outcome.Withheld, Reason: outcome.ReasonDropout,
+				ReportedCount: 500 - missingCount, EnrolledCount: 500,
+				SettledUnixMs: apitest.Timing.CloseTime(firstInterval+step).UnixMilli() + 31000 + 15000*int64(min(missingCount, 1)) + int64(600*random.ExpFloat64()),
+			}
+			if missingCount <= 50 {
+				o.Status, o.Reason = outcome.Published, outcome.ReasonNone
+				o.TotalWh = int64(meterWh * float64(o.ReportedCount) * (1 + random.NormFloat64()/25))
+			}
+			state.Outcomes = append(state.Outcomes, o)
+		}
+	}
+	return state
+}

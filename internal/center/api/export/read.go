@@ -1,0 +1,149 @@
+package export
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/parquet-go/parquet-go"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/platform/table"
+)
+
+// maxLineSize bounds a line of JSON, which may list 8,000 meter IDs.
+const maxLineSize = 4 << 20
+
+// totalVisitor receives a row and its number in the file. It may retain total.
+type totalVisitor func(rowNumber int, total *client.Total) error
+
+// readTotals reads an export of totals in a format that holds signatures.
+func readTotals(path, formatName string, visit totalVisitor) error {
+	read := map[string]func(*os.File, totalVisitor) error{
+		"csv": readCSV, "jsonl": readJSONLines, "parquet": readParquet,
+	}[strings.ToLower(formatName)]
+	if read == nil {
+		return fmt.Errorf("%s: format is %q, expected csv, jsonl or parquet, which hold signatures", path, formatName)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return read(file, visit)
+}
+
+func readCSV(file *os.File, visit totalVisitor) error {
+	var columns []table.Column
+	for _, column := range totalColumns {
+		columns = append(columns, table.Column{Name: column.name, Optional: column.name == "feeder" || column.name == "settled_at"})
+	}
+	return table.Read(file.Name(), file, columns, func(row table.Row) error {
+		total, err := parseCSVRow(row)
+		if err != nil {
+			return err
+		}
+		return visit(row.Number, total)
+	})
+}
+
+// parseCSVRow returns the fields that verification uses.
+func parseCSVRow(row table.Row) (*client.Total, error) {
+	var failures []error
+	parseInteger := func(column string, minimum, maximum int64) int64 {
+		value, err := row.ParseInteger(column, minimum, maximum)
+		failures = append(failures, err)
+		return value
+	}
+	parseTime := func(column string) time.Time {
+		value, err := row.ParseTime(column, time.UTC)
+		failures = append(failures, err)
+		return value
+	}
+	total := &client.Total{
+		Neighborhood:  strings.TrimPrefix(row.Text("neighborhood"), textMarker),
+		Interval:      uint32(parseInteger("interval", 0, math.MaxUint32)),
+		Start:         parseTime("interval_start"),
+		End:           parseTime("interval_end"),
+		Status:        strings.ToLower(row.Text("status")),
+		Reason:        strings.ToLower(row.Text("reason")),
+		IncludedCount: int(parseInteger("included_count", 0, math.MaxInt32)),
+		EnrolledCount: int(parseInteger("enrolled_count", 0, math.MaxInt32)),
+		IncludedHash:  row.Text("included_hash"),
+		Signature:     row.Text("signature"),
+	}
+	if row.Text("total_wh") != "" {
+		total.TotalWh = new(parseInteger("total_wh", -1<<53, 1<<53))
+	}
+	if row.Text("reported_count") != "" {
+		total.ReportedCount = new(int(parseInteger("reported_count", 0, math.MaxInt32)))
+	}
+	return total, errors.Join(failures...)
+}
+
+func readJSONLines(file *os.File, visit totalVisitor) error {
+	scanner := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(nil, maxLineSize)
+	rowNumber := 1
+	for ; scanner.Scan(); rowNumber++ {
+		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+			continue
+		}
+		var total client.Total
+		// A key that occurs twice, in any letter case, is an error. Otherwise another
+		// reader could see a value that was not verified.
+		if err := json.Unmarshal(scanner.Bytes(), &total, json.MatchCaseInsensitiveNames(true)); err != nil {
+			return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err)
+		}
+		if err := visit(rowNumber, &total); err != nil {
+			return err
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("%s: row %d is longer than %d bytes", file.Name(), rowNumber, maxLineSize)
+	}
+	return scanner.Err()
+}
+
+func readParquet(file *os.File, visit totalVisitor) (err error) {
+	defer func() {
+		// Package parquet panics on an incompatible schema.
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("%s: not a Parquet export of totals: %v", file.Name(), failure)
+		}
+	}()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	opened, err := parquet.OpenFile(file, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil {
+		return fmt.Errorf("%s: not a Parquet export of totals: %w", file.Name(), err)
+	}
+	reader := parquet.NewGenericReader[client.Total](opened)
+	defer reader.Close()
+	for rowNumber := 1; ; {
+		totals := make([]client.Total, 256)
+		count, readErr := reader.Read(totals)
+		for index := range count {
+			if err := visit(rowNumber, &totals[index]); err != nil {
+				return err
+			}
+			rowNumber++
+		}
+		if errors.Is(readErr, io.EOF) {
+			return nil
+		} else if readErr != nil {
+			return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, readErr)
+		}
+	}
+}

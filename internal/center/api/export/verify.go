@@ -1,0 +1,140 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+const (
+	// maxListedFailures bounds Report.Failures.
+	maxListedFailures = 20
+	// verifyBatchRows is the number of signatures that are checked in parallel.
+	verifyBatchRows = 1024
+)
+
+// Report is the result of verifying an export.
+type Report struct {
+	// These counts cover the valid rows. Pending rows have no signature.
+	PublishedCount, WithheldCount, PendingCount int
+	// IncludedListCount is the number of published rows with a verified meter list.
+	IncludedListCount int
+	// AbsentCount is the number of rows that the file lacks between each
+	// neighborhood's first row and the file's last interval.
+	AbsentCount int64
+	// InvalidCount is the number of forged, altered or repeated rows, and Failures
+	// describes the first few.
+	InvalidCount int
+	Failures     []error
+}
+
+// VerifyFile checks each row of an export of totals against the signing key of d,
+// without the network. It returns an error if the file cannot be read, a row is
+// invalid, or no row is signed.
+func VerifyFile(ctx context.Context, d *deployment.Deployment, path, formatName string) (Report, error) {
+	v := verifier{deployment: d, seen: map[seenKey]uint64{}, firstIntervals: map[string]uint32{}}
+	err := readTotals(path, formatName, func(rowNumber int, total *client.Total) error {
+		if v.batch = append(v.batch, checkedRow{number: rowNumber, total: total}); len(v.batch) == verifyBatchRows {
+			v.verifyBatch()
+		}
+		return ctx.Err()
+	})
+	v.verifyBatch()
+	for _, firstInterval := range v.firstIntervals {
+		v.AbsentCount += int64(v.lastInterval-firstInterval) + 1
+	}
+	v.AbsentCount -= int64(v.PublishedCount + v.WithheldCount + v.PendingCount)
+	if err == nil && v.InvalidCount > 0 {
+		err = fmt.Errorf("%s: %d of %d rows failed verification:\n%w", path, v.InvalidCount,
+			v.InvalidCount+v.PublishedCount+v.WithheldCount+v.PendingCount, errors.Join(v.Failures...))
+	} else if err == nil && v.PublishedCount+v.WithheldCount == 0 {
+		err = fmt.Errorf("%s: no row is published or withheld, so there is no signature to verify", path)
+	}
+	return v.Report, err
+}
+
+type verifier struct {
+	Report
+	deployment *deployment.Deployment
+	batch      []checkedRow
+	// seen has one bit for each valid row, which may come in any order.
+	seen           map[seenKey]uint64
+	firstIntervals map[string]uint32
+	lastInterval   uint32
+}
+
+type seenKey struct {
+	neighborhood string
+	wordIndex    uint32
+}
+
+type checkedRow struct {
+	number int
+	total  *client.Total
+	err    error
+}
+
+func (v *verifier) verifyBatch() {
+	var workers sync.WaitGroup
+	workerCount := runtime.GOMAXPROCS(0)
+	for worker := range workerCount {
+		workers.Go(func() {
+			for index := worker; index < len(v.batch); index += workerCount {
+				v.batch[index].err = v.verifyRow(v.batch[index].total)
+			}
+		})
+	}
+	workers.Wait()
+	for _, row := range v.batch {
+		if row.err == nil {
+			row.err = v.countRow(row.total)
+		}
+		if row.err == nil {
+			continue
+		}
+		if v.InvalidCount++; v.InvalidCount <= maxListedFailures {
+			v.Failures = append(v.Failures, fmt.Errorf("row %d (neighborhood %.100q): %w", row.number, row.total.Neighborhood, row.err))
+		}
+	}
+	v.batch = v.batch[:0]
+}
+
+func (v *verifier) verifyRow(total *client.Total) error {
+	if total.Status != client.StatusPending {
+		_, err := VerifyTotal(v.deployment, total)
+		return err
+	}
+	if total.TotalWh != nil || total.IncludedCount != 0 || len(total.Included) > 0 || total.Signature != "" {
+		return errors.New("status is pending, but the row has a total, included meters or a signature")
+	}
+	return nil
+}
+
+func (v *verifier) countRow(total *client.Total) error {
+	key, bit := seenKey{total.Neighborhood, total.Interval / 64}, uint64(1)<<(total.Interval%64)
+	if v.seen[key]&bit != 0 {
+		return fmt.Errorf("interval %d occurs in an earlier row too", total.Interval)
+	}
+	v.seen[key] |= bit
+	if first, exists := v.firstIntervals[total.Neighborhood]; !exists || total.Interval < first {
+		v.firstIntervals[total.Neighborhood] = total.Interval
+	}
+	v.lastInterval = max(v.lastInterval, total.Interval)
+	switch total.Status {
+	case client.StatusPublished:
+		v.PublishedCount++
+	case client.StatusWithheld:
+		v.WithheldCount++
+	default:
+		v.PendingCount++
+	}
+	if len(total.Included) > 0 {
+		v.IncludedListCount++
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package api
+
+import (
+	"sort"
+	"time"
+	_ "time/tzdata" // A static binary may run where no time zone database is installed.
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// calendar divides intervals into periods. An interval belongs to the local hour
+// or day in which it starts.
+type calendar struct {
+	timing   deployment.Timing
+	period   string
+	location *time.Location
+}
+
+// maxPeriod exceeds the longest local day.
+const maxPeriod = 50 * time.Hour
+
+func (s *server) parseCalendar(c *call) (calendar, error) {
+	period, err := c.parseChoice("period", "interval", "hour", "day")
+	if err != nil {
+		return calendar{}, err
+	}
+	name := c.parameters.Get("time_zone")
+	location, err := time.LoadLocation(name)
+	if err != nil || name == "Local" { // Local may differ between center nodes.
+		return calendar{}, newParameterError("time_zone is %.100q, expected an IANA name such as Europe/Zurich", name)
+	}
+	return calendar{s.timing, period, location}, nil
+}
+
+// getStartTime returns the local time at which interval starts.
+func (c calendar) getStartTime(interval uint32) time.Time {
+	return c.timing.StartTime(interval).In(c.location)
+}
+
+// findPeriod returns the intervals from <= t < to of the period of interval. It
+// searches the intervals, because local midnight can be skipped or repeated and
+// time.Date then picks an unspecified side.
+func (c calendar) findPeriod(interval uint32) (from, to uint32) {
+	if c.period == "interval" {
+		return interval, interval + 1
+	}
+	key, maxCount := c.getPeriodKey(interval), uint32(maxPeriod/c.timing.Interval)+1
+	earlierCount := sort.Search(int(min(maxCount, interval)), func(n int) bool { return c.getPeriodKey(interval-1-uint32(n)) != key })
+	laterCount := sort.Search(int(maxCount), func(n int) bool { return c.getPeriodKey(interval+1+uint32(n)) != key })
+	return interval - uint32(earlierCount), interval + 1 + uint32(laterCount)
+}
+
+type periodKey struct{ year, yearDay, hour, zoneOffset int }
+
+func (c calendar) getPeriodKey(interval uint32) periodKey {
+	start := c.getStartTime(interval)
+	key := periodKey{year: start.Year(), yearDay: start.YearDay()}
+	if c.period == "hour" {
+		key.hour = start.Hour()
+		_, key.zoneOffset = start.Zone() // Distinguishes the repeated hour in autumn.
+	}
+	return key
+}

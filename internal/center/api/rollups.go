@@ -1,0 +1,78 @@
+package api
+
+import (
+	"errors"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+)
+
+func (s *server) serveRollups(c *call) error {
+	format, limit, err := c.parseOutput()
+	if err != nil {
+		return err
+	}
+	if format != nil && format.NewRollupWriter == nil {
+		return newParameterError("format %s cannot say what a roll-up lacks: export totals instead", format.Name)
+	}
+	groupBy, err := c.parseChoice("group_by", "neighborhood", "feeder", "fleet")
+	if err != nil {
+		return err
+	}
+	withMissing, err := c.parseChoice("missing", "true", "false")
+	if err != nil {
+		return err
+	}
+	periods, err := s.parseCalendar(c)
+	if err != nil {
+		return err
+	}
+	selected, err := s.parseSelection(c)
+	if err != nil {
+		return err
+	}
+	// A row that is labelled with a group must cover all of it.
+	if groupBy != "neighborhood" && c.parameters.Has("neighborhood") || groupBy == "fleet" && c.parameters.Has("feeder") {
+		return newParameterError("group_by %s sums the whole %[1]s, so the request cannot select a part of it", groupBy)
+	}
+	sums := newAccumulator(selected.neighborhoods, groupBy, periods)
+	sums.omitMissing = withMissing == "false"
+	source := func(emit func(*client.Rollup) error) (string, error) {
+		return s.scanRollups(c, selected, sums, limit, emit)
+	}
+	if format == nil {
+		return sendPage(c, source)
+	}
+	return sendFile(c, format, "rollups", format.NewRollupWriter, source)
+}
+
+// scanRollups emits every period that overlaps the selection. A page ends with
+// the first period that brings it to limit rows, so no period is read twice.
+func (s *server) scanRollups(c *call, selected selection, sums *accumulator, limit int, emit func(*client.Rollup) error) (nextCursor string, err error) {
+	if selected.from >= selected.to {
+		return "", nil
+	}
+	sums.beginPeriod(selected.from)
+	_, periodEnd := sums.periods.findPeriod(selected.to - 1)
+	scanned := selection{neighborhoods: selected.neighborhoods, from: sums.from, to: min(periodEnd, max(selected.to, s.getOpenInterval()))}
+	err = s.scanByInterval(c, scanned, func(_ *Neighborhood, row *outcome.Outcome) error {
+		if row.Interval >= sums.to {
+			if err := sums.emitPeriod(emit); err != nil {
+				return err
+			}
+			if sums.emittedCount >= limit {
+				return errPageFull
+			}
+			sums.beginPeriod(row.Interval)
+		}
+		sums.addRow(row)
+		return nil
+	})
+	if errors.Is(err, errPageFull) {
+		return formatCursor(pageCursorPrefix, pageCursor{Interval: sums.to, To: selected.to}), nil
+	} else if err != nil {
+		return "", err
+	}
+	sums.addFuture(scanned.to)
+	return "", sums.emitPeriod(emit)
+}

@@ -1,0 +1,136 @@
+package api_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+)
+
+func TestLocalDaysFollowClockChanges(t *testing.T) {
+	state := newLargeState(1, 365*96)
+	for index := range state.Outcomes {
+		state.Outcomes[index].TotalWh = 1
+	}
+	cluster := apitest.StartCluster(t, 1, state)
+	for _, day := range []struct {
+		timeZone, start          string
+		intervalCount, hourCount int
+	}{
+		{"Europe/Zurich", "2027-03-28T00:00:00+01:00", 92, 23},
+		{"Europe/Zurich", "2027-03-29T00:00:00+02:00", 96, 24},
+		{"Europe/Zurich", "2027-10-31T00:00:00+02:00", 100, 25},
+		{"America/Havana", "2027-03-14T01:00:00-04:00", 92, 23},  // Midnight is skipped.
+		{"America/Havana", "2027-11-07T00:00:00-04:00", 100, 25}, // Midnight occurs twice.
+		{"Asia/Kathmandu", "2027-06-01T00:00:00+05:45", 96, 24},
+		{"Australia/Lord_Howe", "2027-04-04T00:00:00+11:00", 98, 25},
+	} {
+		start, err := time.Parse(time.RFC3339, day.start)
+		apitest.RequireNoError(t, err)
+		days := apitest.CollectRows(t, cluster.Client.ListRollups(t.Context(), client.Query{To: start.Add(12 * time.Hour), Period: "day", TimeZone: day.timeZone}))
+		checkEqual(t, day.timeZone, fmt.Sprintln(1, day.start, day.intervalCount, day.intervalCount),
+			fmt.Sprintln(len(days), days[0].Start.Format(time.RFC3339), days[0].IntervalCount, formatNullable(days[0].TotalWh)))
+		hours := apitest.CollectRows(t, cluster.Client.ListRollups(t.Context(), client.Query{From: start, To: days[0].End, Period: "hour", TimeZone: day.timeZone}))
+		checkEqual(t, "hours from "+day.start, day.hourCount, len(hours))
+	}
+}
+
+// newRandomState has 250 closed intervals with runs of each status. n4 starts late.
+func newRandomState(seed uint64) (state apitest.State, publishedWh int64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	state = apitest.NewState(5, 2, firstInterval)
+	state.Neighborhoods[4].FirstInterval += 101
+	for _, neighborhood := range state.Neighborhoods {
+		for interval, kind := neighborhood.FirstInterval, 3; interval < firstInterval+250; interval++ {
+			if random.IntN(3) == 0 {
+				kind = random.IntN(12)
+			}
+			switch kind {
+			case 0:
+			case 1, 2:
+				state.Withhold(neighborhood.Number, interval, outcome.Reason(kind))
+			default:
+				totalWh := random.Int64N(1<<36) - 1<<35
+				state.Publish(neighborhood.Number, interval, totalWh)
+				publishedWh += totalWh
+			}
+		}
+	}
+	return state, publishedWh
+}
+
+func TestRollupsAccountForEveryTotal(t *testing.T) {
+	for seed := range uint64(2) {
+		state, expectedWh := newRandomState(seed)
+		cluster := apitest.StartCluster(t, 1, state)
+		for _, period := range []string{"interval", "hour", "day"} {
+			for _, groupBy := range []string{"neighborhood", "feeder", "fleet"} {
+				query := client.Query{From: firstStart, Period: period, GroupBy: groupBy, TimeZone: "America/New_York", PageSize: 2 * int(seed)}
+				var sumWh int64
+				for _, rollup := range apitest.CollectRows(t, cluster.Client.ListRollups(t.Context(), query)) {
+					sumWh += checkRollup(t, &state, rollup)
+				}
+				checkEqual(t, fmt.Sprintf("sum of %+v", query), expectedWh, sumWh)
+			}
+		}
+	}
+}
+
+// checkRollup recomputes actual one total at a time, and returns its sum.
+func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup) (sumWh int64) {
+	type cell struct {
+		Neighborhood string
+		Interval     uint32
+	}
+	from, to := apitest.Timing.IntervalAt(actual.Start), apitest.Timing.IntervalAt(actual.End)
+	outcomes := map[cell]outcome.Outcome{}
+	for _, o := range state.Outcomes {
+		if from <= o.Interval && o.Interval < to {
+			outcomes[cell{state.Neighborhoods[o.Neighborhood].ID, o.Interval}] = o
+		}
+	}
+	expected := client.Rollup{
+		Neighborhood: actual.Neighborhood, Feeder: actual.Feeder, Start: actual.Start, End: actual.End, IntervalCount: int(to - from), Missing: actual.Missing,
+	}
+	expectedGaps, actualGaps := map[cell]string{}, map[cell]string{}
+	for _, n := range state.Neighborhoods {
+		if actual.Neighborhood != "" && actual.Neighborhood != n.ID || actual.Feeder != "" && actual.Feeder != n.Feeder || n.FirstInterval >= to {
+			continue
+		}
+		for key := (cell{n.ID, from}); key.Interval < to; key.Interval++ {
+			switch o := outcomes[key]; {
+			case key.Interval < n.FirstInterval:
+				expectedGaps[key] = "unenrolled no_roster"
+			case o.Status == outcome.Published:
+				sumWh, expected.PublishedWh, expected.PublishedCount = sumWh+o.TotalWh, &sumWh, expected.PublishedCount+1
+			case o.Status == outcome.Withheld:
+				expectedGaps[key], expected.WithheldCount = "withheld "+o.Reason.String(), expected.WithheldCount+1
+			case apitest.Timing.CloseTime(key.Interval).After(state.Now):
+				expectedGaps[key], expected.PendingCount = "pending open", expected.PendingCount+1
+			default:
+				expectedGaps[key], expected.PendingCount = "pending no_active_view", expected.PendingCount+1
+			}
+		}
+	}
+	expected.ExpectedCount = expected.PublishedCount + expected.WithheldCount + expected.PendingCount
+	expected.IncludedCount, expected.EnrolledCount = 19*expected.PublishedCount, 20*expected.PublishedCount
+	if len(expectedGaps) == 0 {
+		expected.Complete, expected.TotalWh = true, &sumWh
+	}
+	for _, gap := range actual.Missing {
+		key, text := cell{gap.Neighborhood, apitest.Timing.IntervalAt(gap.Start)}, gap.Status+" "+gap.Reason
+		if actualGaps[cell{key.Neighborhood, key.Interval - 1}] == text {
+			t.Errorf("gap %+v is not merged with the previous one", gap)
+		}
+		for ; key.Interval < apitest.Timing.IntervalAt(gap.End); key.Interval++ {
+			actualGaps[key] += text
+		}
+	}
+	checkEqual(t, "roll-up", expected, actual)
+	checkEqual(t, "gaps", expectedGaps, actualGaps)
+	return sumWh
+}

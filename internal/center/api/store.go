@@ -1,0 +1,72 @@
+package api
+
+import (
+	"context"
+
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// Store is one center node's copy of the ledger. Every method is safe for
+// concurrent use, and only Barrier communicates with other nodes.
+//
+// Queries must not delay publication, so no method may hold a lock that the
+// ledger's writer needs while it reads the disk.
+type Store interface {
+	// Barrier returns nil once this copy contains every write that was committed
+	// before the call. The API calls it before it reports anything as absent.
+	Barrier(ctx context.Context) error
+	// YieldToPublication blocks while this node is in a burst of publication, for
+	// less than 3 s. The API calls it before each step of a query.
+	YieldToPublication(ctx context.Context)
+
+	// ListNeighborhoods returns the neighborhoods in ascending order of Number.
+	// The caller does not modify the slice, so a Store may return a cached one.
+	ListNeighborhoods() []Neighborhood
+	// ScanOutcomes calls visit, in any order, for each stored outcome of
+	// neighborhoods (ascending numbers) with from <= Interval < to. visit neither
+	// blocks nor retains its argument. A scan covers about 20,000 outcomes at
+	// most: many neighborhoods for a few intervals, or the reverse.
+	ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error
+	// DescribePending returns the pending reason and the enrolled count of an
+	// interval that had no outcome a moment ago.
+	DescribePending(neighborhood, interval uint32) (reason outcome.Reason, enrolledCount uint32)
+	// ListIncluded returns the meter IDs with which a published outcome was signed.
+	ListIncluded(neighborhood, interval uint32) ([]string, error)
+
+	// GetFeedHead returns the position of the last stored outcome.
+	GetFeedHead() FeedHead
+	// ReadFeed returns up to limit outcomes, whose sequence numbers are after+1,
+	// after+2 and so on. Sequence numbers follow the commit order from 1, without
+	// gaps, and are equal on all nodes.
+	ReadFeed(after uint64, limit int) ([]outcome.Outcome, error)
+	// WaitForFeed returns nil once GetFeedHead().Sequence exceeds after, or the
+	// error of ctx.
+	WaitForFeed(ctx context.Context, after uint64) error
+
+	// FindToken returns the token whose hash (see HashToken) is given, or nil.
+	FindToken(hash []byte) *rpc.Token
+	// ListFogNodes returns the fog nodes in ascending order.
+	ListFogNodes() []*rpc.FogNodeStatus
+}
+
+// Neighborhood is an entry of the directory.
+type Neighborhood struct {
+	Number     uint32
+	ID, Feeder string
+	// FirstInterval is that of the first roster, or zero if there is no roster.
+	FirstInterval uint32
+	// Replicas lists the neighborhood's fog nodes.
+	Replicas []uint32
+}
+
+// FeedHead is the end of the feed of outcomes.
+type FeedHead struct {
+	// History is equal on all nodes, and changes when the center is restored from
+	// a backup, because a restored ledger reuses sequence numbers.
+	History uint64
+	// Sequence is the number of stored outcomes.
+	Sequence uint64
+	// LatestInterval is the highest interval that has an outcome.
+	LatestInterval uint32
+}

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api/export"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+)
+
+// errPageFull stops a scan at the end of a page.
+var errPageFull = errors.New("page is full")
+
+func (s *server) serveTotals(c *call) error {
+	format, limit, err := c.parseOutput()
+	if err != nil {
+		return err
+	}
+	selected, err := s.parseSelection(c)
+	if err != nil {
+		return err
+	}
+	scan := s.scanByInterval
+	if format != nil && format.ByNeighborhood {
+		scan = s.scanByNeighborhood
+	}
+	source := func(emit func(*client.Total) error) (nextCursor string, err error) {
+		visit, rowCount := s.newTotalVisitor(c, emit), 0
+		err = scan(c, selected, func(neighborhood *Neighborhood, row *outcome.Outcome) error {
+			if rowCount++; rowCount > limit {
+				nextCursor = formatCursor(pageCursorPrefix, pageCursor{row.Interval, row.Neighborhood, selected.to})
+				return errPageFull
+			}
+			return visit(neighborhood, row)
+		})
+		if errors.Is(err, errPageFull) {
+			err = nil
+		}
+		return nextCursor, err
+	}
+	if format == nil {
+		return sendPage(c, source)
+	}
+	if format.Name == "espi" && s.timing.Interval%time.Second != 0 {
+		return newParameterError("format espi counts whole seconds, but the deployment's interval is %s", s.timing.Interval)
+	}
+	return sendFile(c, format, "totals", func(output io.Writer) export.Writer[client.Total] {
+		return format.NewTotalWriter(output, s.Signer.Deployment.ID)
+	}, source)
+}

@@ -1,0 +1,51 @@
+package elgamal
+
+import (
+	"fmt"
+
+	"filippo.io/edwards25519"
+
+	"fogsum.example/fogsum/internal/crypto/curve"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/masking"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+type decrypter struct {
+	context      [32]byte
+	pads         masking.SlotPads
+	inverseScale *edwards25519.Scalar
+	logarithms   *logarithmTable
+}
+
+// NewDecrypter builds the process-wide logarithm table on first use, so that no
+// total waits for it.
+func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, error) {
+	scale := curve.ReduceScalar(e.DeriveScale(secrets.Scale))
+	return &decrypter{
+		context:      e.Params.Context,
+		pads:         e.DeriveCenterPads(secrets.Meters),
+		inverseScale: scale.Invert(scale),
+		logarithms:   getLogarithmTable(),
+	}, nil
+}
+
+func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error) {
+	padFactor, err := sumPads(d.pads, included)
+	if err != nil {
+		return 0, err
+	}
+	point, err := curve.DecodePoint(unmasked)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", scheme.ErrUndecodable, err)
+	}
+	padFactor.Negate(padFactor.Multiply(padFactor, d.inverseScale))
+	intervalPoint := hashToPoint(d.context, interval)
+	// 8 * (unmasked - padSum*H) / scale = total * 8*G.
+	target := curve.SumTerms(curve.NewTerm(d.inverseScale, point.ClearCofactor()), curve.NewTerm(padFactor, intervalPoint.ClearCofactor()))
+	total, ok := d.logarithms.findLogarithm(target, hintWh, int64(included.Count())*scheme.MaxReadingWh)
+	if !ok {
+		return 0, scheme.ErrUndecodable
+	}
+	return total, nil
+}

@@ -1,0 +1,103 @@
+// Package elgamal implements secret-key exponential ElGamal on edwards25519.
+//
+// Meter i reports the point (s*x)*G + (e + k)*H, where x is its reading, s the
+// epoch's scale, e its pad with the center, k its mask key, which is shared among
+// the holders, and H a hash of the epoch and interval. Under the decisional
+// Diffie-Hellman assumption k*H is a fresh mask in every interval.
+//
+// Points from other parties may have a component of low order. It is cleared
+// before any comparison or multiplication by a secret, so it affects no result.
+// docs/cryptography.md specifies the encodings.
+package elgamal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"filippo.io/edwards25519"
+
+	"fogsum.example/fogsum/internal/crypto/curve"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/masking"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// This fails to compile if a reading does not fit curve.NewShortTerm.
+const _ uint = 1<<curve.ShortFactorBits - 1 - scheme.MaxReadingWh
+
+type epoch struct {
+	masking.Deriver
+	caches [2]atomic.Pointer[intervalCache]
+}
+
+// NewEpoch returns the scheme for params.
+func NewEpoch(params scheme.Params) (scheme.Epoch, error) {
+	if err := params.Validate(); err != nil {
+		return nil, err
+	}
+	reduce := func(material masking.Material) masking.Pad { return masking.Pad(curve.ReduceScalar(material).Bytes()) }
+	return &epoch{Deriver: masking.Deriver{Params: &params, Reduce: reduce}}, nil
+}
+
+func (e *epoch) Sizes() scheme.Sizes {
+	return scheme.Sizes{Offsets: e.Params.OffsetCount() * scalarSize, Report: curve.PointSize, Response: curve.PointSize}
+}
+
+// SetUpMeter returns the state e + k || s*G.
+func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, err error) {
+	pads, err := e.DeriveMeterPads(secrets)
+	if err != nil {
+		return nil, nil, err
+	}
+	var values [scheme.MaxCommitteeSize]edwards25519.Scalar
+	for index := range pads {
+		if _, err := values[index].SetCanonicalBytes(pads[index][:]); err != nil {
+			return nil, nil, err
+		}
+	}
+	mask, offsetValues := masking.ComputeOffsets(scalarGroup{}, values[:len(pads)], e.Params.Threshold)
+	centerPad := e.DeriveCenterPad(secrets.Center, secrets.Slot)
+	var key scalarSum
+	key.add(mask.Bytes())
+	key.add(centerPad[:])
+	offsets = slices.Grow(offsets, e.Sizes().Offsets)
+	for index := range offsetValues {
+		offsets = append(offsets, offsetValues[index].Bytes()...)
+	}
+	scalePoint := new(edwards25519.Point).ScalarBaseMult(curve.ReduceScalar(e.DeriveScale(secrets.Scale)))
+	return slices.Concat(key.reduce().Bytes(), encodeAffine(scalePoint)), offsets, nil
+}
+
+// PrepareEncryption does nothing, because Encrypt builds no table of its own.
+func (*epoch) PrepareEncryption() {}
+
+// Encrypt is deterministic.
+func (e *epoch) Encrypt(_ io.Reader, state []byte, interval uint32, wh int64) ([]byte, error) {
+	if err := scheme.CheckReading(wh); err != nil {
+		return nil, err
+	}
+	if err := scheme.CheckSize("meter state", state, scalarSize+curve.AffineSize); err != nil {
+		return nil, err
+	}
+	key, keyErr := new(edwards25519.Scalar).SetCanonicalBytes(state[:scalarSize])
+	scalePoint, pointErr := curve.DecodeAffine([curve.AffineSize]byte(state[scalarSize:]))
+	if err := errors.Join(keyErr, pointErr); err != nil {
+		return nil, fmt.Errorf("meter state: %w", err)
+	}
+	return e.multiplyIntervalPoint(interval, key, curve.NewShortTerm(wh, &scalePoint)).Bytes(), nil
+}
+
+func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]byte, error) {
+	pads, err := masking.GetHolderPads(state)
+	if err != nil {
+		return nil, err
+	}
+	share, err := sumPads(pads, included)
+	if err != nil {
+		return nil, err
+	}
+	return e.multiplyIntervalPoint(interval, share.Negate(share)).Bytes(), nil
+}

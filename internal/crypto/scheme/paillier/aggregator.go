@@ -1,0 +1,101 @@
+package paillier
+
+import (
+	"fmt"
+
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/masking"
+)
+
+// encodeReport encodes a report or an aggregate, which have the same layout.
+func encodeReport(c *ciphertext, offsets []element) []byte {
+	encoded := make([]byte, 0, ciphertextSize+len(offsets)*elementSize)
+	return appendElements(c.appendBytes(encoded), offsets...)
+}
+
+// decodeReport validates a report or an aggregate, sets ciphertext, and returns
+// the encoded offsets.
+func (e *epoch) decodeReport(name string, encoded []byte, c *ciphertext) (offsets []byte, err error) {
+	if err := scheme.CheckSize(name, encoded, e.Sizes().Report); err != nil {
+		return nil, err
+	}
+	if err := e.key.decodeCiphertext(c, encoded[:ciphertextSize]); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	offsets = encoded[ciphertextSize:]
+	return offsets, checkElements(name, offsets, e.Params.OffsetCount())
+}
+
+type aggregator struct {
+	epoch   *epoch
+	product *product
+	offsets []element
+	// decoded is reused between calls of Add.
+	decoded ciphertext
+}
+
+func (e *epoch) NewAggregator() scheme.Aggregator {
+	return &aggregator{epoch: e, product: e.key.newProduct(), offsets: make([]element, e.Params.OffsetCount())}
+}
+
+func (a *aggregator) Add(report, offsets []byte) error {
+	if err := scheme.CheckSize("offsets payload", offsets, 0); err != nil {
+		return err
+	}
+	offsets, err := a.epoch.decodeReport("report", report, &a.decoded)
+	if err != nil {
+		return err
+	}
+	a.product.multiplyBy(&a.decoded)
+	for index, sum := range a.offsets {
+		a.offsets[index] = sum.add(reduceBytes(offsets[index*elementSize:]))
+	}
+	return nil
+}
+
+func (a *aggregator) Bytes() []byte { return encodeReport(a.product.reduceProduct(), a.offsets) }
+
+func (e *epoch) Unmask(_ uint32, aggregate []byte, responses []scheme.Response) ([]byte, error) {
+	var masked ciphertext
+	offsets, err := e.decodeReport("aggregate", aggregate, &masked)
+	if err != nil {
+		return nil, err
+	}
+	numerators, denominator, err := masking.ComputeCoefficients(e.Params, responses)
+	if err != nil {
+		return nil, err
+	}
+	responses = responses[:len(numerators)]
+	var sum element
+	for position, response := range responses {
+		share, err := e.decodeShare(response, offsets)
+		if err != nil {
+			return nil, fmt.Errorf("holder %d: %w", response.Holder, err)
+		}
+		sum = sum.add(share.multiply(convertInteger(numerators[position])))
+	}
+	mask := sum.multiply(convertInteger(denominator).invert())
+	return e.key.addPlaintext(&masked, mask.toInteger()).appendBytes(nil), nil
+}
+
+func (e *epoch) FindFaultyHolders(_ uint32, aggregate []byte, responses []scheme.Response) ([]int, error) {
+	offsets, err := e.decodeReport("aggregate", aggregate, new(ciphertext))
+	if err != nil {
+		return nil, err
+	}
+	return masking.FindFaultyHolders(e.Params, fieldGroup{}, responses, func(response scheme.Response) (element, error) {
+		return e.decodeShare(response, offsets)
+	})
+}
+
+// decodeShare returns a response's value minus the holder's summed offset.
+func (e *epoch) decodeShare(response scheme.Response, offsets []byte) (element, error) {
+	if err := checkElements("response", response.Value, 1); err != nil {
+		return element{}, err
+	}
+	share := reduceBytes(response.Value)
+	if index := response.Holder - e.Params.Threshold; index >= 0 {
+		share = share.subtract(reduceBytes(offsets[index*elementSize:]))
+	}
+	return share, nil
+}

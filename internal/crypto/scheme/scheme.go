@@ -1,0 +1,132 @@
+// Package scheme defines masked additively homomorphic encryption with
+// secret-shared dropout recovery. It does no I/O and enforces no policy: the
+// privacy floor and the answer-once rules belong to package meter.
+package scheme
+
+import (
+	"errors"
+	"io"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// MaxReadingWh bounds a reading: -MaxReadingWh <= wh <= MaxReadingWh.
+const MaxReadingWh = 1 << 23
+
+// ErrUndecodable means that the masks did not cancel: the aggregate, the
+// included set or a holder's response is wrong.
+var ErrUndecodable = errors.New("aggregate does not decrypt to a total in range")
+
+// ErrInconsistent means that the responses contain more errors than their
+// redundancy can locate.
+var ErrInconsistent = errors.New("holder responses are inconsistent")
+
+// Params are the public parameters of one epoch of one neighborhood.
+type Params struct {
+	Scheme ID
+	// Context is a hash of the deployment, neighborhood, epoch, scheme,
+	// threshold and committee. Every derivation is bound to it.
+	Context   [32]byte
+	Threshold int
+	// Committee lists the holders' keys. Holder j has Shamir coordinate j+1.
+	Committee []keys.Public
+	// PaillierKey is the center's modulus.
+	PaillierKey []byte
+}
+
+// ScaleSeed derives the secret per-epoch scale on readings. The center and the
+// meters know it, and fog nodes do not.
+type ScaleSeed [16]byte
+
+// MeterSecrets are the secret inputs of one meter in one epoch.
+type MeterSecrets struct {
+	Slot int
+	Key  *keys.Private
+	// Center is the secret that the meter shares with the center.
+	Center keys.Secret
+	Scale  ScaleSeed
+}
+
+// CenterSecrets are the secret inputs of the center in one epoch.
+type CenterSecrets struct {
+	// PaillierKey is the encoded Paillier private key.
+	PaillierKey []byte
+	// Meters holds the secret shared with the meter in each slot.
+	Meters []keys.Secret
+	Scale  ScaleSeed
+}
+
+// Sizes are the exact lengths in bytes of an epoch's payloads.
+type Sizes struct {
+	// Offsets is the length of a meter's per-epoch share offsets. It is 0 if
+	// the scheme sends none, or sends them in every report.
+	Offsets  int
+	Report   int
+	Response int
+}
+
+// Response is the answer of the holder with committee index Holder.
+type Response struct {
+	Holder int
+	Value  []byte
+}
+
+// Epoch is a scheme instantiated with Params. It holds public precomputation
+// only, is cheap to construct, and is safe for concurrent use, so the simulated
+// meters of a neighborhood may share one.
+type Epoch interface {
+	Sizes() Sizes
+
+	// SetUpMeter runs a meter's key agreement with the committee. It returns
+	// the secret state for Encrypt, and the public per-epoch share offsets.
+	// Both are deterministic.
+	SetUpMeter(secrets MeterSecrets) (state, offsets []byte, err error)
+	// PrepareEncryption runs the public precomputation that would otherwise delay
+	// the first Encrypt of the process. Further calls do nothing.
+	PrepareEncryption()
+	// Encrypt returns the report payload for a reading. Two different payloads
+	// for one interval reveal the difference of their readings.
+	Encrypt(random io.Reader, state []byte, interval uint32, wh int64) ([]byte, error)
+
+	// SetUpHolder runs the key agreement of the holder with committee index
+	// holder with every member, by slot. It returns the secret state for
+	// Respond. previousState, if not nil, is the state for a prefix of members,
+	// and is refused if it was derived from other secrets.
+	SetUpHolder(secrets MeterSecrets, holder int, members []keys.Public, previousState []byte) ([]byte, error)
+	// Respond returns the holder's share of the closing mask plus the masks of
+	// the meters outside included. Responses for two sets in one interval
+	// reveal a share of the masks of their difference.
+	Respond(state []byte, interval uint32, included slotset.Set) ([]byte, error)
+
+	// NewAggregator returns an empty aggregator.
+	NewAggregator() Aggregator
+	// Unmask interpolates the first Threshold responses, and returns the
+	// aggregate ciphertext with its masks removed.
+	Unmask(interval uint32, aggregate []byte, responses []Response) ([]byte, error)
+	// FindFaultyHolders returns the committee indexes of the wrong responses,
+	// malformed ones included. It locates e wrong values among Threshold+2e
+	// responses, for e up to 3, and otherwise returns ErrInconsistent.
+	FindFaultyHolders(interval uint32, aggregate []byte, responses []Response) ([]int, error)
+
+	// NewDecrypter returns the center's side of the epoch.
+	NewDecrypter(secrets CenterSecrets) (Decrypter, error)
+}
+
+// Aggregator combines the reports of one interval without decrypting them.
+type Aggregator interface {
+	// Add combines one meter's report and per-epoch offsets. After an error,
+	// which means that either is malformed, the aggregator is unchanged.
+	Add(report, offsets []byte) error
+	// Bytes encodes the combined ciphertext and the summed share offsets, which
+	// is all that Unmask needs. Add may be called again afterwards.
+	Bytes() []byte
+}
+
+// Decrypter decrypts totals. It is safe for concurrent use.
+type Decrypter interface {
+	// Decrypt returns the sum of the readings of included, or ErrUndecodable.
+	// hintWh is an estimate of the total, and affects only the running time.
+	// Any other error means that the decrypter lacks an included slot.
+	Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error)
+}

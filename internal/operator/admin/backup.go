@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// maxOutcomeLineSize exceeds the JSON form of the largest included list.
+const maxOutcomeLineSize = 8 << 20
+
+// WriteBackup writes a consistent copy of the center's ledger to path. A failure
+// leaves an earlier file at path intact.
+func (c *Client) WriteBackup(ctx context.Context, path string) error {
+	return c.callCenter(ctx, func(node rpc.AdminClient) error {
+		stream, err := node.Backup(ctx, &rpc.BackupRequest{})
+		if err != nil {
+			return err
+		}
+		return provision.StreamFile(path, 0o600, func(file io.Writer) error {
+			return receiveAll(stream, func(response *rpc.BackupResponse) error {
+				_, err := file.Write(response.Chunk)
+				return err
+			})
+		})
+	})
+}
+
+// ImportOutcomes sends the JSON Lines export at path to the center, which
+// verifies each signature. It returns the number of outcomes that were new.
+func (c *Client) ImportOutcomes(ctx context.Context, path string) (newCount int, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	scanner := bufio.NewScanner(file)
+	scanner.Buffer(nil, maxOutcomeLineSize)
+	for lineCount := 0; ; {
+		request, firstLine := &rpc.ImportOutcomesRequest{}, lineCount+1
+		for size := 0; size < partSize && scanner.Scan(); lineCount++ {
+			if line := bytes.Trim(scanner.Bytes(), "\ufeff \t"); len(line) > 0 {
+				request.Outcomes, size = append(request.Outcomes, bytes.Clone(line)), size+len(line)
+			}
+		}
+		if err := scanner.Err(); err != nil {
+			return newCount, fmt.Errorf("%s line %d: %w", path, lineCount+1, err)
+		}
+		if len(request.Outcomes) == 0 {
+			return newCount, nil
+		}
+		response, err := callUnary(ctx, c, rpc.AdminClient.ImportOutcomes, request)
+		if err != nil {
+			return newCount, fmt.Errorf("%s: nothing from line %d on was imported: %w", path, firstLine, err)
+		}
+		newCount += int(response.NewOutcomeCount)
+	}
+}

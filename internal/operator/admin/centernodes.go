@@ -1,0 +1,149 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// probeTimeout bounds the wait for one center node's own status.
+const probeTimeout = 5 * time.Second
+
+// centerProbe is one center node's answer, or the reason for its absence.
+type centerProbe struct {
+	status *rpc.GetStatusResponse
+	err    error
+}
+
+// probeCenters asks each of addresses for its own status, in parallel.
+func (c *Client) probeCenters(ctx context.Context, addresses []string, findingLimit uint32) []centerProbe {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	probes := make([]centerProbe, len(addresses))
+	var group sync.WaitGroup
+	for index, address := range addresses {
+		probe := &probes[index]
+		var node rpc.AdminClient
+		if node, probe.err = c.dialNode(address); probe.err == nil {
+			group.Go(func() {
+				probe.status, probe.err = node.GetStatus(ctx, &rpc.GetStatusRequest{FindingLimit: findingLimit})
+			})
+		}
+	}
+	group.Wait()
+	return probes
+}
+
+// FetchStatus returns the status of the most current center node that answers.
+// It needs no quorum, so the caller must look at Ready.
+func (c *Client) FetchStatus(ctx context.Context, findingLimit uint32) (*rpc.GetStatusResponse, error) {
+	var best *rpc.GetStatusResponse
+	var failures string
+	for index, probe := range c.probeCenters(ctx, c.Centers, findingLimit) {
+		switch candidate := probe.status; {
+		case probe.err != nil:
+			failures += fmt.Sprintf("\n  %s: %s", c.Centers[index], status.Convert(probe.err).Message())
+		case best == nil, candidate.Ready && !best.Ready, candidate.Ready == best.Ready && candidate.AppliedIndex > best.AppliedIndex:
+			best = candidate
+		}
+	}
+	if best == nil {
+		return nil, fmt.Errorf("no center node answers%s", failures)
+	}
+	return best, nil
+}
+
+const centerStateReady = "ready"
+
+// describeCenterStates returns the state of each of members.
+func (c *Client) describeCenterStates(ctx context.Context, members []*rpc.CenterNode) []string {
+	addresses, states := make([]string, len(members)), make([]string, len(members))
+	for index, member := range members {
+		addresses[index] = member.RpcAddress
+	}
+	for index, probe := range c.probeCenters(ctx, addresses, 0) {
+		switch {
+		case probe.err != nil || probe.status.Node != members[index].Node:
+			states[index] = "unreachable"
+		case !probe.status.Ready || !members[index].Voter:
+			states[index] = "not ready"
+		default:
+			states[index] = centerStateReady
+		}
+	}
+	return states
+}
+
+// findUnreadyCenter describes a member that is not ready, among those for which
+// isRequired holds, or returns "".
+func (c *Client) findUnreadyCenter(ctx context.Context, isRequired func(*rpc.CenterNode) bool) string {
+	clusterStatus, err := c.FetchStatus(ctx, 0)
+	if err != nil {
+		return err.Error()
+	}
+	if !clusterStatus.Ready {
+		return "the center has no quorum"
+	}
+	for index, state := range c.describeCenterStates(ctx, clusterStatus.CenterNodes) {
+		if member := clusterStatus.CenterNodes[index]; state != centerStateReady && isRequired(member) {
+			return fmt.Sprintf("%s is %s", newCenterIdentity(member.Node), state)
+		}
+	}
+	return ""
+}
+
+// AddCenterNode creates a center node at address, and adds it to the cluster.
+// It gets a vote once it has started and caught up.
+func (c *Client) AddCenterNode(ctx context.Context, directory *provision.Directory, address string, output io.Writer) error {
+	// The directory stays unchanged unless the center has a quorum.
+	if _, err := c.ListTokens(ctx); err != nil {
+		return err
+	}
+	node, err := directory.AddCenter(address)
+	if err != nil {
+		return err
+	}
+	if _, err := callUnary(ctx, c, rpc.AdminClient.AddCenterNode, &rpc.AddCenterNodeRequest{Node: node.Node, RpcAddress: node.RPCAddress}); err != nil {
+		return err
+	}
+	identity := newCenterIdentity(node.Node)
+	fmt.Fprintf(output, "Registered %s. Its files are in %s. Start it without a bootstrap.\n", identity, directory.IdentityPath(identity))
+	return nil
+}
+
+// ReplaceCenterNode is AddCenterNode for the successor of node.
+func (c *Client) ReplaceCenterNode(ctx context.Context, directory *provision.Directory, node uint32, address string, output io.Writer) error {
+	replacement, err := provision.NewCenterNode(0, address)
+	if err != nil {
+		return err
+	}
+	for _, old := range directory.Centers {
+		if old.Node == node && old.RPCAddress == replacement.RPCAddress {
+			return fmt.Errorf("%s already has the address %s; start its files on the new machine with an empty data directory", newCenterIdentity(node), old.RPCAddress)
+		} else if old.Node == node {
+			return c.AddCenterNode(ctx, directory, address, output)
+		}
+	}
+	return fmt.Errorf("%s has no node %s", directory.Path, newCenterIdentity(node))
+}
+
+// DrainCenterNode removes node from the cluster, once every new member votes.
+func (c *Client) DrainCenterNode(ctx context.Context, directory *provision.Directory, node uint32) error {
+	err := c.waitUntil(ctx, func() (string, error) {
+		return c.findUnreadyCenter(ctx, func(member *rpc.CenterNode) bool { return !member.Voter && member.Node != node }), nil
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := callUnary(ctx, c, rpc.AdminClient.RemoveCenterNode, &rpc.RemoveCenterNodeRequest{Node: node}); err != nil {
+		return err
+	}
+	return directory.RemoveCenter(node)
+}

@@ -1,0 +1,195 @@
+// Package admin implements the operator's procedures on a running cluster, over
+// the center's Admin service. Each procedure is idempotent: after an
+// interruption, running it again completes it.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+const (
+	pollInterval = 200 * time.Millisecond
+	// partSize is the size in bytes at which a large request is split.
+	partSize = 1 << 20
+)
+
+// Client reaches whichever center node is available. It is not safe for
+// concurrent use.
+type Client struct {
+	*config.Operator
+	// ForcesPlacement permits a change of replicas that meters cannot follow.
+	ForcesPlacement bool
+	// timeout bounds each wait for the center or for a condition.
+	timeout     time.Duration
+	connections map[string]*grpc.ClientConn
+	// preferredIndex is the index in Centers of the node that last answered.
+	preferredIndex int
+}
+
+// NewClient returns a client that connects on first use. timeout bounds each
+// wait for a center quorum, or for nodes to reach a state.
+func NewClient(operator *config.Operator, timeout time.Duration) *Client {
+	return &Client{Operator: operator, timeout: timeout, connections: map[string]*grpc.ClientConn{}}
+}
+
+// Close closes the client's connections.
+func (c *Client) Close() (err error) {
+	for _, connection := range c.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	return err
+}
+
+func (c *Client) dialNode(address string) (rpc.AdminClient, error) {
+	if c.connections[address] == nil {
+		connection, err := transport.Dial(host.System(), c.TLS, address, pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
+		if err != nil {
+			return nil, err
+		}
+		c.connections[address] = connection
+	}
+	return rpc.NewAdminClient(c.connections[address]), nil
+}
+
+// waitUntil polls check until it returns an error or an empty obstacle. After
+// the timeout, the error states the last obstacle.
+func (c *Client) waitUntil(ctx context.Context, check func() (obstacle string, err error)) error {
+	for deadline := time.Now().Add(c.timeout); ; {
+		obstacle, err := check()
+		if err != nil || obstacle == "" {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("timeout after %s: %s", c.timeout, obstacle)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %s", ctx.Err(), obstacle)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// callCenter repeats call on one center node after another while they are
+// unavailable.
+func (c *Client) callCenter(ctx context.Context, call func(rpc.AdminClient) error) error {
+	return c.waitUntil(ctx, func() (string, error) {
+		obstacle := "no center node can serve the request"
+		for range c.Centers {
+			address := c.Centers[c.preferredIndex]
+			node, err := c.dialNode(address)
+			if err == nil {
+				err = call(node)
+			}
+			switch result := status.Convert(err); result.Code() {
+			case codes.OK:
+				return "", nil
+			case codes.Unavailable, codes.DeadlineExceeded:
+				obstacle += fmt.Sprintf("\n  %s: %s", address, result.Message())
+				c.preferredIndex = (c.preferredIndex + 1) % len(c.Centers)
+			default:
+				return "", errors.New(result.Message())
+			}
+		}
+		return obstacle, nil
+	})
+}
+
+// callUnary is callCenter for a method expression such as rpc.AdminClient.Apply.
+func callUnary[Request, Response any](
+	ctx context.Context, c *Client,
+	method func(rpc.AdminClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+) (response *Response, err error) {
+	err = c.callCenter(ctx, func(node rpc.AdminClient) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, c.timeout/2)
+		defer cancel()
+		response, err = method(node, ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// receiveAll calls visit for each message of stream.
+func receiveAll[Response any](stream grpc.ServerStreamingClient[Response], visit func(*Response) error) error {
+	for {
+		response, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = visit(response)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Apply commits request atomically, however many rosters it has.
+func (c *Client) Apply(ctx context.Context, request *rpc.ApplyRequest) error {
+	rosters := request.Rosters
+	request.Rosters = nil
+	parts, size := []*rpc.ApplyRequest{request.CloneVT()}, 0
+	request.Rosters = rosters
+	for _, encoded := range rosters {
+		if size += len(encoded); size > partSize {
+			parts, size = append(parts, &rpc.ApplyRequest{}), len(encoded)
+		}
+		last := parts[len(parts)-1]
+		last.Rosters = append(last.Rosters, encoded)
+	}
+	return c.callCenter(ctx, func(node rpc.AdminClient) error {
+		stream, err := node.ApplyStream(ctx)
+		for index := 0; err == nil && index < len(parts); index++ {
+			err = stream.Send(parts[index])
+		}
+		// After io.EOF, only the response has the server's reason.
+		if err == nil || errors.Is(err, io.EOF) {
+			_, err = stream.CloseAndRecv()
+		}
+		return err
+	})
+}
+
+// FetchRosters returns the latest roster of each of neighborhoodIDs, or of every
+// neighborhood if the list is empty.
+func (c *Client) FetchRosters(ctx context.Context, neighborhoodIDs []string) (rosters []*roster.Roster, err error) {
+	err = c.callCenter(ctx, func(node rpc.AdminClient) error {
+		rosters = nil
+		stream, err := node.ListRosters(ctx, &rpc.ListRostersRequest{NeighborhoodIds: neighborhoodIDs})
+		if err != nil {
+			return err
+		}
+		return receiveAll(stream, func(response *rpc.ListRostersResponse) error {
+			for _, encoded := range response.Rosters {
+				r, err := roster.Parse(encoded)
+				if err != nil {
+					return err
+				}
+				rosters = append(rosters, r)
+			}
+			return nil
+		})
+	})
+	return rosters, err
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
+
+func (c *Client) formatInterval(interval uint32) string {
+	return formatTime(c.Deployment.Timing.StartTime(interval))
+}

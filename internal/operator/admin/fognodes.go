@@ -1,0 +1,216 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// DefineFogNodes returns the center's records of nodes, which are in directory.
+func DefineFogNodes(directory *provision.Directory, nodes []provision.FogNode) ([]*rpc.FogNode, error) {
+	definitions := make([]*rpc.FogNode, len(nodes))
+	for index, node := range nodes {
+		key, err := directory.LoadFogPublicKey(node.Node)
+		if err != nil {
+			return nil, err
+		}
+		definitions[index] = &rpc.FogNode{
+			Node: node.Node, Name: node.Name, FailureDomain: node.FailureDomain,
+			MeterAddress: node.MeterAddress.String(), RpcAddress: node.RPCAddress, Key: key[:],
+		}
+	}
+	return definitions, nil
+}
+
+// AddFogNodes numbers and creates those of nodes that directory lacks, and
+// registers all of them with the center.
+func (c *Client) AddFogNodes(ctx context.Context, directory *provision.Directory, nodes []provision.FogNode, output io.Writer) error {
+	return c.addFogNodes(ctx, directory, nodes, pki.AnyNode, output)
+}
+
+// addFogNodes lets a new node share the substation and address of replacedNode.
+func (c *Client) addFogNodes(ctx context.Context, directory *provision.Directory, nodes []provision.FogNode, replacedNode uint32, output io.Writer) error {
+	topology, err := c.FetchTopology(ctx)
+	if err != nil {
+		return err
+	}
+	existing, err := directory.ListFogNodes()
+	if err != nil {
+		return err
+	}
+	nextNumber, err := directory.FindUnusedNumber(pki.RoleFog)
+	if err != nil {
+		return err
+	}
+	if topology.findFogNode(nextNumber) != nil {
+		return fmt.Errorf("the center has %s, which %s lacks; use the latest copy of the deployment directory", newFogIdentity(nextNumber), directory.Path)
+	}
+	existing = slices.DeleteFunc(existing, func(node provision.FogNode) bool { return node.Node == replacedNode })
+	missing, err := numberFogNodes(nodes, existing, nextNumber)
+	if err != nil {
+		return err
+	}
+	for _, node := range missing {
+		if err := directory.AddFog(node); err != nil {
+			return err
+		}
+	}
+	definitions, err := DefineFogNodes(directory, nodes)
+	if err != nil {
+		return err
+	}
+	if err := c.Apply(ctx, &rpc.ApplyRequest{FogNodes: definitions}); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		identity := newFogIdentity(node.Node)
+		fmt.Fprintf(output, "Registered %s for substation %q. Its files are in %s.\n", identity, node.Name, directory.IdentityPath(identity))
+	}
+	return nil
+}
+
+// numberFogNodes gives each of nodes the number of its equal in existing, or
+// else a new number. It returns the latter.
+func numberFogNodes(nodes, existing []provision.FogNode, nextNumber uint32) (missing []provision.FogNode, err error) {
+	for index := range nodes {
+		node := &nodes[index]
+		match := slices.IndexFunc(existing, func(other provision.FogNode) bool {
+			return other.Name == node.Name || other.RPCAddress == node.RPCAddress
+		})
+		if match < 0 {
+			node.Node, nextNumber = nextNumber, nextNumber+1
+			missing = append(missing, *node)
+		} else if other := existing[match]; other.Name == node.Name && other.RPCAddress == node.RPCAddress && other.FailureDomain == node.FailureDomain {
+			node.Node = other.Node
+		} else {
+			return nil, fmt.Errorf("substation %q at %s conflicts with %s (substation %q at %s, failure domain %q); to change a substation's machine, use fogsum node replace",
+				node.Name, node.RPCAddress, newFogIdentity(other.Node), other.Name, other.RPCAddress, other.FailureDomain)
+		}
+	}
+	return missing, nil
+}
+
+// ReplaceFogNode adds a second node, at address, to the substation of node.
+// DrainFogNode then moves the replicas to it.
+func (c *Client) ReplaceFogNode(ctx context.Context, directory *provision.Directory, node uint32, address string, output io.Writer) error {
+	replacement, err := provision.NewFogNode(address)
+	if err != nil {
+		return err
+	}
+	_, old, err := c.fetchFogNode(ctx, node)
+	if err != nil {
+		return err
+	}
+	replacement.Name, replacement.FailureDomain = old.Node.Name, old.Node.FailureDomain
+	return c.addFogNodes(ctx, directory, []provision.FogNode{replacement}, node, output)
+}
+
+func (c *Client) fetchFogNode(ctx context.Context, node uint32) (Topology, *rpc.FogNodeStatus, error) {
+	topology, err := c.FetchTopology(ctx)
+	status := topology.findFogNode(node)
+	if err == nil && status == nil {
+		err = fmt.Errorf("the center has no node %s", newFogIdentity(node))
+	}
+	return topology, status, err
+}
+
+// DrainFogNode moves the replicas of node to its replacement, or else to other
+// nodes. It removes node once those serve, and no report can depend on its disk.
+func (c *Client) DrainFogNode(ctx context.Context, directory *provision.Directory, node uint32, output io.Writer) error {
+	before, err := c.FetchTopology(ctx)
+	if err != nil {
+		return err
+	}
+	if before.findFogNode(node) != nil {
+		if err := c.waitUntil(ctx, func() (string, error) { return c.moveReplicas(ctx, node, output) }); err != nil {
+			return err
+		}
+		if err := c.waitUntil(ctx, func() (string, error) { return c.describeHandover(ctx, node, before) }); err != nil {
+			return err
+		}
+		if err := c.Apply(ctx, &rpc.ApplyRequest{RemovedFogNodes: []uint32{node}}); err != nil {
+			return err
+		}
+	}
+	return directory.RetireIdentity(newFogIdentity(node))
+}
+
+func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer) (obstacle string, err error) {
+	topology, old, err := c.fetchFogNode(ctx, node)
+	if err != nil || old.ReplicaCount == 0 {
+		return "", err
+	}
+	replacement := topology.MapSubstations()[old.Node.Name]
+	if state := describeFogState(topology.findFogNode(replacement)); replacement != node && state != fogStateUp {
+		return fmt.Sprintf("the replacement %s is %s", newFogIdentity(replacement), state), nil
+	}
+	var changed []*rpc.Neighborhood
+	var unplaced []Unplaced
+	for _, status := range topology.Neighborhoods {
+		n := status.Neighborhood
+		index := slices.Index(n.Replicas, node)
+		if index < 0 {
+			continue
+		}
+		changed = append(changed, n)
+		if slices.Contains(n.Replicas, replacement) {
+			unplaced = append(unplaced, Unplaced{n, int(status.EnrolledCount), len(n.Replicas)})
+			n.Replicas = slices.Delete(n.Replicas, index, index+1)
+		} else {
+			n.Replicas[index] = replacement
+		}
+	}
+	warnings, err := topology.PlaceReplicas(unplaced, node)
+	if err != nil {
+		return "", err
+	}
+	if err := c.applyPlacement(ctx, topology, changed); err != nil {
+		return "", err
+	}
+	WriteWarnings(output, warnings)
+	fmt.Fprintf(output, "Moved %d replicas off %s.\n", len(changed), newFogIdentity(node))
+	return "", nil
+}
+
+// describeHandover says what keeps node from being removed, or returns "".
+func (c *Client) describeHandover(ctx context.Context, node uint32, before Topology) (obstacle string, err error) {
+	after, status, err := c.fetchFogNode(ctx, node)
+	if err != nil {
+		return "", err
+	}
+	if status.ParticipantCount > 0 {
+		return fmt.Sprintf("%d neighborhoods may still need reports from %s; see fogsum status, and if its disk will never return, run fogsum node declare-lost %[2]s",
+			status.ParticipantCount, newFogIdentity(node)), nil
+	}
+	previousReplicas := map[uint32][]uint32{}
+	for _, group := range before.Neighborhoods {
+		previousReplicas[group.Neighborhood.Number] = group.Neighborhood.Replicas
+	}
+	for _, group := range after.Neighborhoods {
+		previous := previousReplicas[group.Neighborhood.Number]
+		for _, replica := range group.Neighborhood.Replicas {
+			if slices.Contains(previous, node) && !slices.Contains(previous, replica) && !slices.Contains(listActiveMembers(group.State), replica) {
+				return fmt.Sprintf("%s does not serve neighborhood %q yet", newFogIdentity(replica), group.Neighborhood.Id), nil
+			}
+		}
+	}
+	return "", nil
+}
+
+// DeclareLost states that the disk of node will never return. Intervals that
+// are in doubt only for lack of it are withheld, which is final.
+func (c *Client) DeclareLost(ctx context.Context, node uint32) error {
+	return c.Apply(ctx, &rpc.ApplyRequest{LostFogNodes: []uint32{node}})
+}
+
+// WriteWarnings writes each of warnings on its own line.
+func WriteWarnings(output io.Writer, warnings []string) {
+	for _, warning := range warnings {
+		fmt.Fprintln(output, "warning:", warning)
+	}
+}

@@ -1,0 +1,159 @@
+package enrollment
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// meterEntry locates a meter. neighborhood is nil once a row has retired it.
+type meterEntry struct {
+	neighborhood *neighborhood
+	// rowNumber is the last row that changed the meter, or 0.
+	rowNumber int
+}
+
+// spellings maps the lower-case form of each known ID to the ID.
+type spellings map[string]string
+
+// addID rejects an ID that differs from a known one only in letter case, because
+// such a typing error would split a neighborhood or feeder in two.
+func (s spellings) addID(column, id string) error {
+	if known, ok := s[strings.ToLower(id)]; ok && known != id {
+		return fmt.Errorf("%s %q differs from %q only in letter case", column, id, known)
+	}
+	if err := roster.ValidateID(id); err != nil {
+		return fmt.Errorf("%s %w", column, err)
+	}
+	s[strings.ToLower(id)] = id
+	return nil
+}
+
+// changePlanner applies rows, in order, to the planner's working copy.
+type changePlanner struct {
+	*planner
+	meters                                 map[string]meterEntry
+	meterByKey                             map[keys.Public]string
+	fogByName                              map[string]uint32
+	neighborhoodSpellings, feederSpellings spellings
+}
+
+// PlanChanges proposes the rosters that result from every row of file. If any
+// row is invalid, the error names it and there is no plan.
+func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Plan, error) {
+	capacity := len(file.Changes)
+	for _, r := range fleet.Rosters {
+		capacity += r.MemberCount
+	}
+	p := &changePlanner{
+		planner: newPlanner(fleet, options), fogByName: fleet.Topology.MapSubstations(),
+		neighborhoodSpellings: spellings{}, feederSpellings: spellings{},
+		meters: make(map[string]meterEntry, capacity), meterByKey: make(map[keys.Public]string, capacity),
+	}
+	for _, n := range p.neighborhoods {
+		p.neighborhoodSpellings[strings.ToLower(n.Id)], p.feederSpellings[strings.ToLower(n.Feeder)] = n.Id, n.Feeder
+		for _, member := range n.members {
+			p.meters[member.ID], p.meterByKey[member.Key] = meterEntry{neighborhood: n}, member.ID
+		}
+	}
+	var rowErrors inventory.ErrorList
+	for index := range file.Changes {
+		change := &file.Changes[index]
+		if err := p.applyChange(change); err != nil {
+			rowErrors.Add(fmt.Errorf("%s row %d: %w", file.Path, change.RowNumber, err))
+		}
+	}
+	if err := rowErrors.Join(); err != nil {
+		return nil, err
+	}
+	return p.buildPlan()
+}
+
+func (p *changePlanner) applyChange(change *inventory.Change) (err error) {
+	site, member := change.Site.Value(), roster.Member{ID: change.Meter, Key: change.Key}
+	switch change.Action {
+	case inventory.ActionRetire:
+		_, _, err = p.removeMeter(change.Meter, site.Neighborhood, change.RowNumber)
+		return err
+	case inventory.ActionSwap:
+		_, site.Neighborhood, err = p.removeMeter(change.Replaces, site.Neighborhood, change.RowNumber)
+	case inventory.ActionMove:
+		var source string
+		if member, source, err = p.removeMeter(change.Meter, "", change.RowNumber); source == site.Neighborhood {
+			err = fmt.Errorf("meter %q is already in neighborhood %q", change.Meter, source)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	destination, err := p.findOrCreateNeighborhood(site)
+	if err != nil {
+		return err
+	}
+	return p.addMeter(destination, member, change.RowNumber)
+}
+
+// removeMeter checks the meter's neighborhood unless expectedID is "".
+func (p *changePlanner) removeMeter(id, expectedID string, rowNumber int) (member roster.Member, neighborhoodID string, err error) {
+	entry := p.meters[id]
+	n := entry.neighborhood
+	switch {
+	case n == nil && entry.rowNumber != 0:
+		return member, "", fmt.Errorf("meter %q is already removed by row %d", id, entry.rowNumber)
+	case n == nil:
+		return member, "", fmt.Errorf("meter %q is not enrolled", id)
+	case expectedID != "" && n.Id != expectedID:
+		return member, "", fmt.Errorf("meter %q is in neighborhood %q, not %q", id, n.Id, expectedID)
+	}
+	index := slices.IndexFunc(n.members, func(candidate roster.Member) bool { return candidate.ID == id })
+	member = n.members[index]
+	n.members, n.isChanged = slices.Delete(n.members, index, index+1), true
+	p.meters[id] = meterEntry{rowNumber: rowNumber}
+	return member, n.Id, nil
+}
+
+func (p *changePlanner) addMeter(n *neighborhood, member roster.Member, rowNumber int) error {
+	switch entry := p.meters[member.ID]; {
+	case entry.neighborhood != nil && entry.rowNumber != 0:
+		return fmt.Errorf("meter %q is also in row %d", member.ID, entry.rowNumber)
+	case entry.neighborhood != nil:
+		return fmt.Errorf("meter %q is already enrolled in neighborhood %q", member.ID, entry.neighborhood.Id)
+	}
+	if owner, ok := p.meterByKey[member.Key]; ok && owner != member.ID {
+		return fmt.Errorf("meter %q has the public_key of meter %q", member.ID, owner)
+	}
+	n.members, n.isChanged = append(n.members, member), true
+	p.meters[member.ID], p.meterByKey[member.Key] = meterEntry{n, rowNumber}, member.ID
+	return nil
+}
+
+func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighborhood, error) {
+	n := p.neighborhoods[site.Neighborhood]
+	primary, hasFogNode := p.fogByName[site.Substation]
+	switch {
+	case n == nil && (site.Feeder == "" || site.Substation == ""):
+		return nil, fmt.Errorf("neighborhood %q does not exist; to create it, give its feeder and substation", site.Neighborhood)
+	case site.Substation != "" && !hasFogNode && (n == nil || n.isNew):
+		return nil, fmt.Errorf("substation %q has no fog node", site.Substation)
+	case n == nil:
+		if err := cmp.Or(p.neighborhoodSpellings.addID("neighborhood", site.Neighborhood), p.feederSpellings.addID("feeder", site.Feeder)); err != nil {
+			return nil, err
+		}
+		n = &neighborhood{isNew: true, Neighborhood: &rpc.Neighborhood{
+			Number: p.nextNumber, Id: site.Neighborhood, Feeder: site.Feeder, Replicas: []uint32{primary},
+		}}
+		p.neighborhoods[n.Id] = n
+		p.nextNumber++
+	case site.Feeder != "" && site.Feeder != n.Feeder:
+		return nil, fmt.Errorf("neighborhood %q is on feeder %q, not %q", n.Id, n.Feeder, site.Feeder)
+	case n.isNew && site.Substation != "" && primary != n.Replicas[0]:
+		return nil, fmt.Errorf("neighborhood %q has substation %q here, and another in an earlier row", n.Id, site.Substation)
+	}
+	return n, nil
+}

@@ -1,0 +1,85 @@
+package enrollment
+
+// Planning is tested together with signing, in package authority.
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestReadFileRejectsDamageAndOtherTypes(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "proposal")
+	expectedDigest, err := WriteFile(path, &rpc.RosterProposal{EffectiveInterval: 7})
+	requireSuccess(t, err)
+	proposal := &rpc.RosterProposal{}
+	if digest, err := ReadFile(path, proposal); err != nil || digest != expectedDigest || proposal.EffectiveInterval != 7 {
+		t.Fatalf("read %v with digest %x and error %v", proposal, digest, err)
+	}
+	if _, err := ReadFile(path, &rpc.SignedRosters{}); err == nil || !strings.Contains(err.Error(), `expected "fogsum signed rosters v1"`) {
+		t.Errorf("reading a proposal as signed rosters gave error %v", err)
+	}
+	content, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	for index := range content {
+		altered := slices.Clone(content)
+		altered[index] ^= 1
+		for _, damaged := range [][]byte{altered, content[:index]} {
+			requireSuccess(t, os.WriteFile(path, damaged, 0o600))
+			if _, err := ReadFile(path, proposal); err == nil {
+				t.Fatalf("damage at byte %d went unnoticed", index)
+			}
+		}
+	}
+}
+
+func TestBuildRequestRequiresTheBaseVersion(t *testing.T) {
+	r, err := roster.New(roster.Spec{
+		NeighborhoodID: "n", Epoch: 2, Version: 3, Scheme: scheme.Default, ExpiryInterval: 1,
+		Members: []roster.Member{{ID: "m", Key: keys.Public{9}}},
+	}, rand.Reader)
+	requireSuccess(t, err)
+	r.Signature = make([]byte, ed25519.SignatureSize)
+	encoded, err := r.MarshalBinary()
+	requireSuccess(t, err)
+	signed := &rpc.SignedRosters{
+		Rosters: []*rpc.SignedRoster{{Roster: encoded, BaseVersion: 1}}, FogNodes: []*rpc.FogNode{{}}, Neighborhoods: []*rpc.Neighborhood{{}},
+	}
+	for version, expected := range map[uint32]struct {
+		rosterCount int
+		fails       bool
+	}{1: {1, false}, 2: {0, true}, 3: {0, false}, 4: {0, true}} {
+		topology := admin.Topology{Neighborhoods: []*rpc.NeighborhoodStatus{{Neighborhood: &rpc.Neighborhood{}, RosterVersion: version}}}
+		request, err := buildRequest(topology, signed)
+		if (err != nil) != expected.fails || len(request.GetRosters()) != expected.rosterCount || len(request.GetFogNodes())+len(request.GetNeighborhoods()) > 0 {
+			t.Errorf("at version %d the request is %v with error %v, expected %+v and no placement", version, request, err, expected)
+		}
+	}
+}
+
+func TestApplyDeadlineMatchesCheckLead(t *testing.T) {
+	timing := deployment.DefaultTiming()
+	deadline := ComputeApplyDeadline(timing, 100)
+	if CheckLead(timing, 100, deadline.Add(-time.Second)) != nil || CheckLead(timing, 100, deadline) == nil {
+		t.Errorf("CheckLead does not start to fail at %s", deadline)
+	}
+}

@@ -1,0 +1,80 @@
+package enrollment
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// maxFileSize is about eight times the size for 2.4 million meters.
+const maxFileSize = 1 << 30
+
+// Digest is the SHA-256 checksum of a file's content. Two people can compare it
+// to confirm that they hold the same proposal.
+type Digest [sha256.Size]byte
+
+// Content is the content of a file. The file holds a line that names its type
+// and version, the encoded message, and the Digest.
+type Content interface {
+	*rpc.RosterProposal | *rpc.SignedRosters | *rpc.AuthorityArchive
+	proto.Message
+	UnmarshalVT([]byte) error
+}
+
+func getFirstLine(content any) []byte {
+	switch content.(type) {
+	case *rpc.RosterProposal:
+		return []byte("fogsum roster proposal v1\n")
+	case *rpc.SignedRosters:
+		return []byte("fogsum signed rosters v1\n")
+	}
+	return []byte("fogsum authority archive v1\n")
+}
+
+// Encode returns the canonical encoding of content, and its digest. Equal contents
+// have equal digests, which MarshalVT does not give: it emits a map in random order.
+func Encode[C Content](content C) ([]byte, Digest, error) {
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(content)
+	return encoded, sha256.Sum256(encoded), err
+}
+
+// WriteFile atomically and durably writes content to path.
+func WriteFile[C Content](path string, content C) (Digest, error) {
+	encoded, digest, err := Encode(content)
+	if err != nil {
+		return Digest{}, err
+	}
+	return digest, provision.WriteFile(path, slices.Concat(getFirstLine(content), encoded, digest[:]), 0o644)
+}
+
+// ReadFile reads the file at path into content.
+func ReadFile[C Content](path string, content C) (Digest, error) {
+	if info, err := os.Stat(path); err == nil && info.Size() > maxFileSize {
+		return Digest{}, fmt.Errorf("%s has %d bytes, expected at most %d", path, info.Size(), maxFileSize)
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Digest{}, err
+	}
+	body, ok := bytes.CutPrefix(data, getFirstLine(content))
+	if !ok {
+		firstLine, _, _ := bytes.Cut(data, []byte("\n"))
+		return Digest{}, fmt.Errorf("%s starts with %.40q, expected %q", path, firstLine, bytes.TrimSpace(getFirstLine(content)))
+	}
+	encoded := body[:max(len(body)-sha256.Size, 0)]
+	digest := sha256.Sum256(encoded)
+	if !bytes.Equal(digest[:], body[len(encoded):]) {
+		return Digest{}, fmt.Errorf("%s is truncated or corrupt: its checksum does not match", path)
+	}
+	if err := content.UnmarshalVT(encoded); err != nil {
+		return Digest{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return digest, nil
+}

@@ -1,0 +1,39 @@
+package enrollment
+
+import (
+	"path/filepath"
+
+	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// InitialProposalName is the proposal's file name in a new deployment directory.
+const InitialProposalName = "initial.proposal"
+
+// CreateDeployment writes a deployment directory that also holds the proposal
+// of the first rosters. After an error, path is unchanged.
+func CreateDeployment(path string, spec provision.Spec, meters *inventory.ChangeFile, options Options) (plan *Plan, err error) {
+	err = provision.CreateAtomically(path, func(temporaryPath string) error {
+		directory, err := provision.Create(temporaryPath, spec)
+		if err != nil {
+			return err
+		}
+		definitions, err := admin.DefineFogNodes(directory, spec.Fogs)
+		if err != nil {
+			return err
+		}
+		fleet := &Fleet{Deployment: directory.Deployment}
+		for _, definition := range definitions {
+			fleet.Topology.FogNodes = append(fleet.Topology.FogNodes, &rpc.FogNodeStatus{Node: definition})
+		}
+		if plan, err = PlanChanges(fleet, meters, options); err != nil {
+			return err
+		}
+		plan.Proposal.FogNodes = definitions
+		_, err = WriteFile(filepath.Join(temporaryPath, InitialProposalName), plan.Proposal)
+		return err
+	})
+	return plan, err
+}

@@ -1,0 +1,68 @@
+package inventory
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/table"
+)
+
+var substationColumns = []table.Column{
+	{Name: "substation", Aliases: substationAliases},
+	{Name: "ip_address", Aliases: []string{"ip", "substation_ip"}},
+	{Name: "failure_domain", Optional: true},
+}
+
+// ReadSubstations returns one fog node for each substation in the file at path,
+// numbered in order of first appearance. A substation may appear in many rows
+// that agree, so one file can list both meters and substations.
+func ReadSubstations(path string) ([]provision.FogNode, error) {
+	var nodes []provision.FogNode
+	var rowNumbers []int
+	indexByName, indexByAddress := map[string]int{}, map[string]int{}
+	var hasFailureDomains bool
+	err := readRows(path, substationColumns, func(row table.Row) error {
+		hasFailureDomains = row.Has("failure_domain")
+		node, err := parseSubstation(row)
+		if err != nil {
+			return err
+		}
+		if index, ok := indexByName[node.Name]; ok {
+			if node.Node = uint32(index); node != nodes[index] {
+				return fmt.Errorf("substation %q has another ip_address or failure_domain in row %d", node.Name, rowNumbers[index])
+			}
+			return nil
+		}
+		for _, address := range []string{node.RPCAddress, node.MetricsAddress} {
+			if index, ok := indexByAddress[address]; ok {
+				return fmt.Errorf("%s is in use by substation %q in row %d; a fog node uses its port and the next", address, nodes[index].Name, rowNumbers[index])
+			}
+		}
+		index := len(nodes)
+		node.Node = uint32(index)
+		indexByName[node.Name], indexByAddress[node.RPCAddress], indexByAddress[node.MetricsAddress] = index, index, index
+		nodes, rowNumbers = append(nodes, node), append(rowNumbers, row.Number)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !hasFailureDomains {
+		slog.Warn("the file has no failure_domain column, so each substation is assumed to fail independently", "path", path)
+	}
+	return nodes, nil
+}
+
+func parseSubstation(row table.Row) (provision.FogNode, error) {
+	node, err := provision.NewFogNode(row.Text("ip_address"))
+	node.Name, node.FailureDomain = getID(row, "substation"), getID(row, "failure_domain")
+	if !row.Has("failure_domain") {
+		node.FailureDomain = node.Name
+	}
+	// Two spellings of one domain would pass for independent domains.
+	node.FailureDomain = strings.ToLower(node.FailureDomain)
+	return node, cmp.Or(checkID("substation", node.Name), checkID("failure_domain", node.FailureDomain), err)
+}

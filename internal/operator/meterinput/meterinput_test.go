@@ -1,0 +1,136 @@
+package meterinput
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/meter"
+)
+
+var (
+	timing    = deployment.DefaultTiming()
+	testStart = time.Date(2027, 1, 18, 10, 0, 0, 0, time.UTC)
+)
+
+func readText(t *testing.T, text string) (readings []meter.Reading, err error) {
+	path := filepath.Join(t.TempDir(), "readings.csv")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	rows, err := ReadFile(path, timing, time.FixedZone("CET", 3600))
+	for _, row := range rows {
+		readings = append(readings, row.Reading)
+	}
+	return readings, err
+}
+
+func TestReadFileAcceptsEquivalentSpellings(t *testing.T) {
+	first := timing.IntervalAt(testStart)
+	expected := []meter.Reading{{Interval: first, Wh: 1001, Duration: timing.Interval}, {Interval: first + 2, Wh: -35, Duration: timing.Interval}}
+	for _, text := range []string{
+		"interval_start,wh\n2027-01-18T10:30:00Z,-35\n2027-01-18T10:15:00Z,\n2027-01-18T10:00:00Z,1001\n2027-01-18T10:00:00Z,1001\n",
+		"Export\r\n\r\nkWh;Interval Start;Meter;Duration (s)\r\n1,001;18.01.2027 11:00;a;900\r\n-0,035;18.01.2027 11:30;a;900\r\n",
+	} {
+		if readings, err := readText(t, text); err != nil || !slices.Equal(readings, expected) {
+			t.Errorf("%q gave %v and error %v, expected %v", text, readings, err, expected)
+		}
+	}
+}
+
+func TestReadFileNamesTheInvalidRow(t *testing.T) {
+	for expected, text := range map[string]string{
+		`row 2: wh is "8388609"`:     "interval_start,wh\n2027-01-18T10:00:00Z,8388609\n",
+		`row 2: wh is "1.5"`:         "interval_start,wh\n2027-01-18T10:00:00Z,1.5\n",
+		`row 2: kwh is "0.0005"`:     "interval_start,kwh\n2027-01-18T10:00:00Z,0.0005\n",
+		`row 2: kwh is "-8388.609"`:  "interval_start,kwh\n2027-01-18T10:00:00Z,-8388.609\n",
+		"row 2: interval_start is":   "interval_start,wh\n2027-01-18T10:01:00Z,1\n",
+		"row 2: duration_s is -2":    "interval_start,wh,Duration\n2027-01-18T10:00:00Z,1,-2\n",
+		"row 2: duration_s is -1":    "interval_start,wh,duration_s\n2027-01-18T10:00:00Z,1,-1\n",
+		"row 3: reading conflicts":   "interval_start,wh\n2027-01-18T10:00:00Z,1\n2027-01-18T11:00:00+01:00,2\n",
+		`row 3: meter is "b"`:        "meter,interval_start,wh\na,2027-01-18T10:00:00Z,1\nb,2027-01-18T10:15:00Z,2\n",
+		"has no readings":            "interval_start,wh\n",
+		`row 2: duration_s is ""`:    "interval_start,wh,duration_s\n2027-01-18T10:00:00Z,1,\n",
+		"exactly one of the columns": "interval_start,energy\n2027-01-18T10:00:00Z,1\n",
+	} {
+		if _, err := readText(t, text); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func TestClockMonitorMeasuresSteppedIntervals(t *testing.T) {
+	var clock clockMonitor
+	now := meter.Time{Wall: testStart}
+	advanceClocks := func(elapsed, step time.Duration) {
+		now = meter.Time{Wall: now.Wall.Add(elapsed + step), Monotonic: now.Monotonic + elapsed}
+		clock.addSample(now)
+	}
+	measureMinutes := func() (minutes [5]float64) {
+		for index := range minutes {
+			start := testStart.Add(time.Duration(index) * timing.Interval)
+			minutes[index] = clock.measureDuration(start, start.Add(timing.Interval)).Minutes()
+		}
+		return minutes
+	}
+	advanceClocks(0, 0)
+	advanceClocks(10*time.Minute, 22*time.Minute) // from 10:10 to 10:32
+	advanceClocks(18*time.Minute, -2*time.Minute) // from 10:50 to 10:48
+	advanceClocks(30*time.Minute, 0)
+	if actual, expected := measureMinutes(), [5]float64{10, 0, 13, 17, 15}; actual != expected {
+		t.Errorf("durations are %v minutes, expected %v", actual, expected)
+	}
+	for range 2 * maxStepCount {
+		advanceClocks(0, minStep)
+	}
+	advanceClocks(timing.Interval, 0)
+	if minutes := measureMinutes(); minutes[1] != 0 || clock.measureDuration(now.Wall.Add(-timing.Interval), now.Wall) != timing.Interval || len(clock.steps) != maxStepCount {
+		t.Errorf("after many small steps, durations are %v minutes with %d logged steps", minutes, len(clock.steps))
+	}
+}
+
+// While the process was not running, the clock may have been stepped through the
+// interval, and may have been stepped back since.
+func TestClockMonitorCountsOnlyObservedTime(t *testing.T) {
+	for _, startOffset := range []time.Duration{0, 14 * time.Minute} {
+		var clock clockMonitor
+		clock.addSample(meter.Time{Wall: testStart.Add(startOffset)})
+		clock.addSample(meter.Time{Wall: testStart.Add(startOffset + time.Minute), Monotonic: time.Minute})
+		if duration := clock.measureDuration(testStart, testStart.Add(timing.Interval)); duration != time.Minute {
+			t.Errorf("started %s into the interval: duration is %s, expected 1m", startOffset, duration)
+		}
+	}
+}
+
+func FuzzParseLine(f *testing.F) {
+	f.Add("2027-01-18T10:00:00Z,412")
+	f.Add("2027-01-18T11:15:00+01:00, -35, 899.5")
+	f.Add("1969-01-01T00:00:00Z,1,NaN")
+	f.Fuzz(func(t *testing.T, line string) {
+		reading, err := parseLine(line, timing, new(clockMonitor).measureDuration)
+		if err != nil {
+			return
+		}
+		field, _, _ := strings.Cut(line, ",")
+		if start, _ := time.Parse(time.RFC3339, strings.TrimSpace(field)); !start.Equal(timing.StartTime(reading.Interval)) || reading.Duration < 0 {
+			t.Errorf("%q parsed as %+v", line, reading)
+		}
+	})
+}
+
+func FuzzReadFile(f *testing.F) {
+	f.Add("interval_start;kwh;duration_s\n2027-01-18 10:00;0,5;900\n2027-01-18 10:15;-8e3;\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		readings, _ := readText(t, text)
+		for index, reading := range readings {
+			if max(reading.Wh, -reading.Wh) > meter.MaxReadingWh || index > 0 && reading.Interval <= readings[index-1].Interval {
+				t.Errorf("reading %d is out of range or order: %v", index, readings)
+			}
+		}
+	})
+}

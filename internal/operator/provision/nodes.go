@@ -1,0 +1,102 @@
+package provision
+
+import (
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/pki"
+)
+
+// AddFog creates the subdirectory of a fog node, with a new key and certificate.
+func (d *Directory) AddFog(node FogNode) error {
+	key, err := keys.Generate(rand.Reader)
+	if err != nil {
+		return err
+	}
+	return d.createIdentity(pki.Identity{Role: pki.RoleFog, Node: node.Node}, nil, config.FogFile{
+		NodeFile:    newNodeFile(node.Node, node.RPCAddress, node.MetricsAddress),
+		MeterListen: node.MeterAddress.String(),
+		Centers:     d.listCenterAddresses(),
+	}, newSecretFile(secretsName, config.EncodeSecret(config.SecretFog, key.Bytes())),
+		newPublicFile(substationName, config.EncodeYAML(substationFile{config.FormatVersion, node})))
+}
+
+// LoadFogPublicKey returns the key under which the center registers a fog node.
+func (d *Directory) LoadFogPublicKey(node uint32) (keys.Public, error) {
+	key, err := config.LoadFogKey(filepath.Join(d.IdentityPath(pki.Identity{Role: pki.RoleFog, Node: node}), secretsName))
+	if err != nil {
+		return keys.Public{}, err
+	}
+	return key.Public(), nil
+}
+
+// AddOperator creates the subdirectory of an operator, with a new certificate.
+func (d *Directory) AddOperator(number uint32) error {
+	return d.createIdentity(pki.Identity{Role: pki.RoleOperator, Node: number}, nil,
+		config.OperatorFile{CommonFile: commonFile, Centers: d.listCenterAddresses(), APIURLs: d.listAPIURLs()})
+}
+
+func (d *Directory) createCenter(node CenterNode) error {
+	apiHost, _, err := config.SplitAddress(node.APIAddress)
+	if err != nil {
+		return fmt.Errorf("API address of center node %d: %w", node.Node, err)
+	}
+	return d.createIdentity(pki.Identity{Role: pki.RoleCenter, Node: node.Node}, []string{apiHost}, config.CenterFile{
+		NodeFile:  newNodeFile(node.Node, node.RPCAddress, node.MetricsAddress),
+		APIListen: node.APIAddress,
+		Peers:     d.mapPeers(),
+	}, newSecretFile(secretsName, d.Secrets.Encode()))
+}
+
+func (d *Directory) createIdentity(identity pki.Identity, hosts []string, configFile any, extraFiles ...file) error {
+	pair, err := d.ca.Issue(identity, hosts, pki.DefaultValidity)
+	if err != nil {
+		return err
+	}
+	return CreateAtomically(d.IdentityPath(identity), func(temporaryPath string) error {
+		return writeFiles(temporaryPath, append(extraFiles,
+			newPublicFile(deploymentName, config.EncodeYAML(d.Deployment)),
+			newPublicFile(caName, d.trustedCAs),
+			newPublicFile(certificateName, pair.Certificate),
+			newSecretFile(keyName, pair.Key),
+			newPublicFile(configName, config.EncodeYAML(configFile)))...)
+	})
+}
+
+var commonFile = config.CommonFile{
+	FormatVersion: config.FormatVersion,
+	Deployment:    deploymentName,
+	TLS:           pki.Files{CA: caName, Certificate: certificateName, Key: keyName},
+}
+
+func newNodeFile(node uint32, rpcAddress, metricsAddress string) config.NodeFile {
+	return config.NodeFile{
+		CommonFile: commonFile, Node: node, Secrets: secretsName, DataDirectory: dataName,
+		RPCListen: rpcAddress, MetricsListen: metricsAddress,
+	}
+}
+
+func (d *Directory) listCenterAddresses() (addresses []string) {
+	for _, center := range d.Centers {
+		addresses = append(addresses, center.RPCAddress)
+	}
+	return addresses
+}
+
+func (d *Directory) listAPIURLs() (urls []string) {
+	for _, center := range d.Centers {
+		urls = append(urls, "https://"+center.APIAddress)
+	}
+	return urls
+}
+
+func (d *Directory) mapPeers() map[uint32]string {
+	peers := map[uint32]string{}
+	for _, center := range d.Centers {
+		peers[center.Node] = center.RPCAddress
+	}
+	return peers
+}

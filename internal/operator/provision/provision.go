@@ -1,0 +1,175 @@
+// Package provision creates and maintains a deployment directory: the
+// operator's keys, certificates and one self-contained subdirectory for each
+// node. It never sees a meter's or the enrollment authority's private key.
+package provision
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme/paillier"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// writerCount exceeds the number of cores, so that fsyncs share journal commits.
+const writerCount = 64
+
+// FogNode holds the addresses of a fog node. It listens on the same addresses
+// at which others reach it. An empty MetricsAddress disables metrics.
+type FogNode struct {
+	Node uint32 `yaml:"node"`
+	// Name is that of the substation.
+	Name           string         `yaml:"name"`
+	FailureDomain  string         `yaml:"failure_domain"`
+	MeterAddress   netip.AddrPort `yaml:"meter_address"`
+	RPCAddress     string         `yaml:"rpc_address"`
+	MetricsAddress string         `yaml:"metrics_address"`
+}
+
+// substationFile is the stored form of a FogNode.
+type substationFile struct {
+	FormatVersion int `yaml:"format_version"`
+	FogNode       `yaml:",inline"`
+}
+
+// CenterNode holds the addresses of a center node, as FogNode does.
+type CenterNode struct {
+	Node           uint32 `yaml:"node"`
+	RPCAddress     string `yaml:"rpc_address"`
+	APIAddress     string `yaml:"api_address"`
+	MetricsAddress string `yaml:"metrics_address"`
+}
+
+// Spec describes a new deployment.
+type Spec struct {
+	Timing       deployment.Timing
+	AuthorityKey ed25519.PublicKey
+	Centers      []CenterNode
+	Fogs         []FogNode
+}
+
+// Directory is an open deployment directory.
+type Directory struct {
+	Path       string
+	Deployment *deployment.Deployment
+	Secrets    config.CenterSecrets
+	Centers    []CenterNode
+	ca         *pki.CA
+	// trustedCAs is the content of every node's CA file.
+	trustedCAs []byte
+}
+
+// centersFile is the stored form of Directory.Centers.
+type centersFile struct {
+	FormatVersion int          `yaml:"format_version"`
+	Centers       []CenterNode `yaml:"centers"`
+}
+
+// Create writes a new deployment to path, which must be absent or empty. After
+// an error, path is unchanged.
+func Create(path string, spec Spec) (*Directory, error) {
+	d, err := generateDirectory(spec)
+	if err != nil {
+		return nil, err
+	}
+	err = CreateAtomically(path, func(temporaryPath string) error {
+		d.Path = temporaryPath
+		return d.writeInitialFiles(spec.Fogs)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return Open(path)
+}
+
+// Open reads the deployment directory at path.
+func Open(path string) (d *Directory, err error) {
+	d = &Directory{}
+	if d.Path, err = filepath.Abs(path); err != nil {
+		return nil, err
+	}
+	if d.Deployment, err = config.LoadDeployment(d.DeploymentPath()); err != nil {
+		return nil, fmt.Errorf("%s is not a deployment directory: %w", path, err)
+	}
+	if d.Secrets, err = config.LoadCenterSecrets(filepath.Join(d.Path, centerSecretsName), d.Deployment); err != nil {
+		return nil, err
+	}
+	var file centersFile
+	if err = readVersionedFile(filepath.Join(d.Path, centersName), &file, &file.FormatVersion); err != nil {
+		return nil, err
+	}
+	d.Centers = file.Centers
+	if d.trustedCAs, err = os.ReadFile(d.CAPath()); err != nil {
+		return nil, err
+	}
+	issuer, err := os.ReadFile(filepath.Join(d.Path, issuerName))
+	if err != nil {
+		return nil, err
+	}
+	if d.ca, err = pki.ParseCA(pki.KeyPair{Certificate: issuer, Key: issuer}); err != nil {
+		return nil, fmt.Errorf("%s: %w", issuerName, err)
+	}
+	return d, nil
+}
+
+func generateDirectory(spec Spec) (d *Directory, err error) {
+	if len(spec.Centers) == 0 {
+		return nil, errors.New("a deployment needs at least one center node")
+	}
+	d = &Directory{Centers: spec.Centers, Deployment: &deployment.Deployment{
+		FormatVersion: deployment.FormatVersion, ID: make([]byte, deployment.IDSize),
+		Timing: spec.Timing, AuthorityKey: deployment.Hex(spec.AuthorityKey),
+	}}
+	rand.Read(d.Deployment.ID)
+	var signingKey ed25519.PublicKey
+	if signingKey, d.Secrets.Signing, err = ed25519.GenerateKey(rand.Reader); err != nil {
+		return nil, err
+	}
+	if d.Secrets.Agreement, err = keys.Generate(rand.Reader); err != nil {
+		return nil, err
+	}
+	d.Deployment.CenterSigningKey, d.Deployment.CenterAgreementKey = deployment.Hex(signingKey), d.Secrets.Agreement.Public()
+	if d.Deployment.CenterPaillierKey, d.Secrets.Paillier, err = paillier.GenerateKey(rand.Reader); err != nil {
+		return nil, err
+	}
+	if d.ca, err = pki.NewCA(); err != nil {
+		return nil, err
+	}
+	d.trustedCAs = d.ca.Certificate
+	return d, d.Deployment.Validate()
+}
+
+func (d *Directory) writeInitialFiles(fogs []FogNode) error {
+	var group errgroup.Group
+	group.SetLimit(writerCount)
+	group.Go(func() error {
+		return writeFiles(d.Path,
+			newPublicFile(deploymentName, config.EncodeYAML(d.Deployment)),
+			newPublicFile(caName, d.trustedCAs),
+			d.newCentersFile(),
+			newIssuerFile(d.ca),
+			newSecretFile(centerSecretsName, d.Secrets.Encode()))
+	})
+	group.Go(func() error { return d.AddOperator(0) })
+	for _, center := range d.Centers {
+		group.Go(func() error { return d.createCenter(center) })
+	}
+	for _, fog := range fogs {
+		group.Go(func() error { return d.AddFog(fog) })
+	}
+	return group.Wait()
+}
+
+func (d *Directory) newCentersFile() file {
+	return newPublicFile(centersName, config.EncodeYAML(centersFile{config.FormatVersion, d.Centers}))
+}

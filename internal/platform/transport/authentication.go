@@ -1,0 +1,47 @@
+package transport
+
+import (
+	"context"
+	"net"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"fogsum.example/fogsum/internal/platform/pki"
+)
+
+// RequireRole returns the node number in the caller's certificate, or a gRPC
+// status error unless the certificate has the given role.
+func RequireRole(ctx context.Context, role pki.Role) (node uint32, err error) {
+	var info credentials.TLSInfo
+	if caller, ok := peer.FromContext(ctx); ok {
+		info, _ = caller.AuthInfo.(credentials.TLSInfo)
+	}
+	if len(info.State.VerifiedChains) == 0 {
+		return 0, status.Error(codes.Unauthenticated, "the caller has no verified certificate")
+	}
+	identity, err := pki.GetIdentity(info.State.VerifiedChains[0][0])
+	if err != nil {
+		return 0, status.Error(codes.Unauthenticated, err.Error())
+	}
+	if identity.Role != role {
+		return 0, status.Errorf(codes.PermissionDenied, "the caller is %s, expected role %s", identity, role)
+	}
+	return identity.Node, nil
+}
+
+// clientCredentials builds a TLS configuration for each handshake, because
+// crypto/tls has no callback with which a client reloads its trusted CAs.
+type clientCredentials struct {
+	credentials.TransportCredentials
+	source   *pki.Credentials
+	expected pki.Identity
+}
+
+func (c clientCredentials) ClientHandshake(ctx context.Context, _ string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(c.source.NewClientConfig(c.expected)).ClientHandshake(ctx, c.expected.ServerName(), connection)
+}
+
+func (c clientCredentials) Clone() credentials.TransportCredentials { return c }

@@ -1,0 +1,92 @@
+package outcome
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"iter"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// The labels version the encodings, and separate them from other uses of the
+// center's signing key. docs/api.md specifies the first two.
+const (
+	signatureLabel = "fogsum/v1/outcome"
+	includedLabel  = "fogsum/v1/outcome-included"
+	saltLabel      = "fogsum/v1/outcome-salt"
+)
+
+// Salt hides the included list behind its hash. Without it, a reader who knows
+// the roster could find a few missing meters by hashing every candidate list.
+// The API discloses it only together with the list.
+type Salt [16]byte
+
+// ErrSignature reports an outcome that the center did not sign.
+var ErrSignature = errors.New("signature does not match the outcome and the deployment's center_signing_key")
+
+// Signer signs the outcomes of one deployment. It is safe for concurrent use.
+type Signer struct {
+	Deployment *deployment.Deployment
+	Key        ed25519.PrivateKey
+}
+
+// Sign sets o.IncludedHash and o.Signature, deterministically. includedIDs yields
+// the included meters in slot order, and is ignored unless o is published.
+func (s Signer) Sign(o *Outcome, neighborhoodID string, includedIDs iter.Seq[string]) {
+	o.IncludedHash = [sha256.Size]byte{}
+	if o.Status == Published {
+		o.IncludedHash = HashIncluded(s.DeriveSalt(o.Neighborhood, o.Interval), includedIDs)
+	}
+	copy(o.Signature[:], ed25519.Sign(s.Key, o.encodeMessage(s.Deployment, neighborhoodID)))
+}
+
+// DeriveSalt returns the salt of one outcome's included list.
+func (s Signer) DeriveSalt(neighborhood, interval uint32) Salt {
+	message := appendString(nil, saltLabel)
+	message = binary.BigEndian.AppendUint32(message, neighborhood)
+	mac := hmac.New(sha256.New, s.Key.Seed())
+	mac.Write(binary.BigEndian.AppendUint32(message, interval))
+	return Salt(mac.Sum(nil))
+}
+
+// HashIncluded returns the IncludedHash of a list of meter IDs.
+func HashIncluded(salt Salt, meterIDs iter.Seq[string]) [sha256.Size]byte {
+	const chunkSize = 512
+	digest := sha256.New()
+	chunk := append(appendString(make([]byte, 0, 2*chunkSize), includedLabel), salt[:]...)
+	for meterID := range meterIDs {
+		if chunk = appendString(chunk, meterID); len(chunk) >= chunkSize {
+			digest.Write(chunk)
+			chunk = chunk[:0]
+		}
+	}
+	digest.Write(chunk)
+	return [sha256.Size]byte(digest.Sum(chunk[:0]))
+}
+
+// Verify returns nil if the center of d signed o for neighborhoodID. It does not
+// use o.Neighborhood, which exports omit.
+func (o *Outcome) Verify(d *deployment.Deployment, neighborhoodID string) error {
+	if err := o.Validate(); err != nil {
+		return err
+	}
+	if !ed25519.Verify(ed25519.PublicKey(d.CenterSigningKey), o.encodeMessage(d, neighborhoodID), o.Signature[:]) {
+		return ErrSignature
+	}
+	return nil
+}
+
+func (o *Outcome) encodeMessage(d *deployment.Deployment, neighborhoodID string) []byte {
+	message := appendString(make([]byte, 0, 192), signatureLabel)
+	message = appendString(append(message, d.ID...), neighborhoodID)
+	message = binary.BigEndian.AppendUint64(message, uint64(d.Timing.StartTime(o.Interval).UnixNano()))
+	message = binary.BigEndian.AppendUint64(message, uint64(d.Timing.CloseTime(o.Interval).UnixNano()))
+	return o.appendResult(message)
+}
+
+func appendString(dst []byte, text string) []byte {
+	return append(binary.BigEndian.AppendUint32(dst, uint32(len(text))), text...)
+}

@@ -1,0 +1,112 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	"fogsum.example/fogsum/internal/crypto/scheme"
+)
+
+// Spec describes the first version of an epoch. It is what an operator proposes
+// to the authority, and therefore has no seed and no committee.
+type Spec struct {
+	Neighborhood                  uint32
+	NeighborhoodID                string
+	Epoch, Version                uint16
+	Scheme                        scheme.ID
+	FirstInterval, ExpiryInterval uint32
+	// Limits defaults to DefaultLimits if it is the zero value.
+	Limits Limits
+	// Members is indexed by slot. Only ID and Key are used.
+	Members []Member
+}
+
+// New returns the unsigned first version of an epoch. It reads the committee
+// seed from random, so the authority calls it when it signs.
+func New(spec Spec, random io.Reader) (*Roster, error) {
+	committeeSize := min(len(spec.Members), MaxCommitteeSize)
+	r := &Roster{
+		Header: Header{
+			Neighborhood:       spec.Neighborhood,
+			Epoch:              spec.Epoch,
+			Version:            spec.Version,
+			Scheme:             spec.Scheme,
+			FirstInterval:      spec.FirstInterval,
+			ExpiryInterval:     spec.ExpiryInterval,
+			Threshold:          ComputeThreshold(committeeSize),
+			CommitteeSize:      committeeSize,
+			MemberCount:        len(spec.Members),
+			InitialMemberCount: len(spec.Members),
+			Limits:             cmp.Or(spec.Limits, DefaultLimits()),
+		},
+		NeighborhoodID: spec.NeighborhoodID,
+		Members:        enrollMembers(spec.Members, spec.FirstInterval),
+	}
+	if _, err := io.ReadFull(random, r.Seed[:]); err != nil {
+		return nil, r.wrapError(fmt.Errorf("read committee seed: %w", err))
+	}
+	r.Committee = selectCommittee(r.Seed, r.Members)
+	if err := r.finalize(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func enrollMembers(members []Member, from uint32) []Member {
+	enrolled := make([]Member, len(members))
+	for index, member := range members {
+		enrolled[index] = Member{ID: member.ID, Key: member.Key, From: from}
+	}
+	return enrolled
+}
+
+// Amendment is a change within an epoch.
+type Amendment struct {
+	// Interval is the first interval with Add enrolled and Remove not enrolled.
+	Interval uint32
+	// Add lists joining meters. Only ID and Key are used.
+	Add []Member
+	// Remove lists the IDs of leaving meters.
+	Remove []string
+	// ExpiryInterval, unless it is 0, extends the roster's validity.
+	ExpiryInterval uint32
+}
+
+// Amend returns the unsigned next version, and leaves r unchanged. The error is
+// ErrChangeLimit if the amendment is too large for the epoch.
+func (r *Roster) Amend(amendment Amendment) (*Roster, error) {
+	next := *r
+	next.Version++
+	next.Signature = nil
+	next.ExpiryInterval = cmp.Or(amendment.ExpiryInterval, r.ExpiryInterval)
+	next.Members = slices.Concat(r.Members, enrollMembers(amendment.Add, amendment.Interval))
+	next.MemberCount = len(next.Members)
+	for _, id := range amendment.Remove {
+		if err := next.removeMember(id, amendment.Interval); err != nil {
+			return nil, next.wrapError(err)
+		}
+	}
+	if err := next.finalize(); err != nil {
+		return nil, err
+	}
+	if err := CheckSuccessor(r, &next, amendment.Interval); err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
+
+func (r *Roster) removeMember(id string, until uint32) error {
+	slot := slices.IndexFunc(r.Members, func(member Member) bool { return member.ID == id })
+	switch {
+	case slot < 0:
+		return fmt.Errorf("remove meter %q: not a member", id)
+	case r.Members[slot].Until != 0:
+		return fmt.Errorf("remove meter %q: already removed from interval %d", id, r.Members[slot].Until)
+	case until == 0:
+		return fmt.Errorf("remove meter %q: the amendment's interval is 0", id)
+	}
+	r.Members[slot].Until = until
+	return nil
+}

@@ -1,0 +1,97 @@
+// Package rostersync delivers rosters and routes from fog nodes to meters.
+//
+// A fog node publishes a few byte strings, called sections, and a meter reads
+// those that it lacks in chunks of one datagram each. The server keeps no state
+// per meter, and every replica serves identical sections, so a download can
+// continue on another replica. Fog nodes are not trusted: each section is signed
+// or committed to by a signed header, except the manifest, which only says what
+// to fetch. docs/protocol.md specifies the formats.
+package rostersync
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+)
+
+// Section names a byte string that a meter can download.
+type Section uint8
+
+// The ID of the first three sections is a nonce that the reply echoes. The ID of
+// the others is a roster version. A section that the server lacks is empty.
+const (
+	// SectionManifest lists the versions that the server holds.
+	SectionManifest Section = iota + 1
+	// SectionRoute is the neighborhood's signed route.
+	SectionRoute
+	// SectionForward is the signed route of the meter's next neighborhood.
+	SectionForward
+	// SectionEnrollment is the signed header, with the meter's own membership
+	// proof and grant if it is a member.
+	SectionEnrollment
+	// SectionCommittee lists the share holders.
+	SectionCommittee
+	// SectionMembers lists all members, and replaces SectionCommittee for holders.
+	SectionMembers
+)
+
+const (
+	// RequestSize is the length of a request body: public key, section, ID, offset.
+	RequestSize = keys.Size + chunkAddressSize
+	// ChunkSize is the length of every chunk but the last. It fills a datagram.
+	ChunkSize = 1200
+	// MaxSectionSize bounds the memory that a reply can make a meter allocate.
+	MaxSectionSize = 384 << 10
+
+	chunkAddressSize = 7
+	replyPrefixSize  = chunkAddressSize + 4
+)
+
+// chunkAddress identifies a chunk in a request and in its reply.
+type chunkAddress struct {
+	section Section
+	id      uint16
+	offset  uint32
+}
+
+func (a chunkAddress) append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint16(append(dst, byte(a.section)), a.id)
+	return binary.BigEndian.AppendUint32(dst, a.offset)
+}
+
+func parseChunkAddress(data []byte) chunkAddress {
+	return chunkAddress{section: Section(data[0]), id: binary.BigEndian.Uint16(data[1:]), offset: binary.BigEndian.Uint32(data[3:])}
+}
+
+// RequestKey returns the public key of the meter that claims to have sent the
+// request body.
+func RequestKey(body []byte) (keys.Public, error) {
+	if len(body) != RequestSize {
+		return keys.Public{}, fmt.Errorf("sync request has %d bytes, expected %d", len(body), RequestSize)
+	}
+	return keys.Public(body), nil
+}
+
+// makeReply returns the reply body that carries one chunk of section.
+func makeReply(address chunkAddress, section []byte) []byte {
+	chunk := section[min(address.offset, uint32(len(section))):]
+	chunk = chunk[:min(len(chunk), ChunkSize)]
+	reply := address.append(make([]byte, 0, replyPrefixSize+len(chunk)))
+	return append(binary.BigEndian.AppendUint32(reply, uint32(len(section))), chunk...)
+}
+
+func parseReply(body []byte) (address chunkAddress, sectionSize int, chunk []byte, err error) {
+	if len(body) < replyPrefixSize {
+		return address, 0, nil, fmt.Errorf("sync reply has %d bytes, expected at least %d", len(body), replyPrefixSize)
+	}
+	address, chunk = parseChunkAddress(body), body[replyPrefixSize:]
+	size := binary.BigEndian.Uint32(body[chunkAddressSize:])
+	if size > MaxSectionSize {
+		return address, 0, nil, fmt.Errorf("section has %d bytes, expected at most %d", size, MaxSectionSize)
+	}
+	if expected := int(min(size-min(address.offset, size), ChunkSize)); len(chunk) != expected {
+		return address, 0, nil, fmt.Errorf("chunk at offset %d has %d bytes, expected %d", address.offset, len(chunk), expected)
+	}
+	return address, int(size), chunk, nil
+}

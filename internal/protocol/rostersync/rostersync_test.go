@@ -1,0 +1,149 @@
+package rostersync
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// newTestServer serves version 2 of a roster, which removes slot 1 from interval 20.
+func newTestServer(t testing.TB, memberCount int) (*Server, *roster.Roster) {
+	requireNoError := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	signingKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	d := &deployment.Deployment{ID: make([]byte, deployment.IDSize), CenterSigningKey: []byte(signingKey[32:])}
+	spec := roster.Spec{NeighborhoodID: "n", Epoch: 1, Version: 1, Scheme: scheme.ElGamal, FirstInterval: 10, ExpiryInterval: 99}
+	for slot := range memberCount {
+		spec.Members = append(spec.Members, roster.Member{ID: fmt.Sprint(slot), Key: keys.Public{9, byte(slot), byte(slot >> 8)}})
+	}
+	r, err := roster.New(spec, rand.NewChaCha8([32]byte{}))
+	requireNoError(err)
+	r, err = r.Amend(roster.Amendment{Interval: 20, Remove: []string{"1"}})
+	requireNoError(err)
+	requireNoError(r.Sign(d.ID, signingKey))
+	route := roster.Route{Version: 255, Replicas: []roster.Endpoint{{Address: netip.MustParseAddrPort("127.0.0.1:1"), Key: keys.Public{9}}}}
+	requireNoError(route.Sign(d.ID, signingKey))
+	encodedRoute, err := route.MarshalBinary()
+	requireNoError(err)
+	server, err := NewServer(d, encodedRoute, []Epoch{{Roster: r, Grants: make([]byte, centerlink.GrantSize*memberCount)}})
+	requireNoError(err)
+	return server, r
+}
+
+func TestLargestSectionSurvivesLossDuplicationAndReordering(t *testing.T) {
+	server, r := newTestServer(t, roster.MaxInitialMemberCount)
+	expected, random := encodeMembers(r), rand.New(rand.NewPCG(1, 1))
+	for _, prefixSize := range []int{0, 32 * 7000, len(expected)} {
+		download := NewDownload(SectionMembers, r.Version, expected[:prefixSize])
+		var inFlight [][]byte
+		for !download.IsComplete() {
+			for download.HasRequest() {
+				reply, err := server.Respond(keys.Public{}, download.AppendRequest(nil, keys.Public{}))
+				if err != nil || len(reply) > wire.MaxBodySize {
+					t.Fatalf("reply has %d bytes and error %v", len(reply), err)
+				}
+				for range random.IntN(3) {
+					inFlight = slices.Insert(inFlight, random.IntN(len(inFlight)+1), reply)
+				}
+			}
+			if len(inFlight) == 0 {
+				download.HandleTimeout()
+				continue
+			}
+			if _, err := download.HandleReply(inFlight[0]); err != nil {
+				t.Fatal(err)
+			}
+			inFlight = inFlight[1:]
+		}
+		if !bytes.Equal(download.GetResult(), expected) {
+			t.Errorf("the download after a prefix of %d bytes differs from the section", prefixSize)
+		}
+	}
+}
+
+func TestUnknownVersionCompletesWithAnEmptySection(t *testing.T) {
+	server, _ := newTestServer(t, 20)
+	download := NewDownload(SectionMembers, 1, make([]byte, 64))
+	reply, err := server.Respond(keys.Public{}, download.AppendRequest(nil, keys.Public{}))
+	if err == nil {
+		_, err = download.HandleReply(reply)
+	}
+	if section, isComplete := download.GetResult(), download.IsComplete(); err != nil || !isComplete || len(section) != 0 {
+		t.Errorf("section has %d bytes (complete: %t, error: %v), expected an empty one", len(section), isComplete, err)
+	}
+}
+
+func TestRepeatedPeriodCannotLowerTheEnrolledCount(t *testing.T) {
+	_, r := newTestServer(t, 20)
+	section := appendPeriod(encodeMembers(r), 5, roster.Member{From: 10, Until: 11})
+	if _, err := ParseMembers(&r.Header, appendPeriod(section, 5, r.Members[5])); err == nil {
+		t.Error("a members section with two periods for one slot was accepted")
+	}
+}
+
+func FuzzRespond(f *testing.F) {
+	server, r := newTestServer(f, 100)
+	for section := range SectionMembers + 2 {
+		f.Add(NewDownload(section, r.Version, nil).AppendRequest(nil, r.Members[0].Key))
+	}
+	f.Fuzz(func(t *testing.T, request []byte) {
+		if reply, err := server.Respond(r.Members[0].Key, request); err == nil {
+			if _, _, _, err := parseReply(reply); err != nil || len(reply) > wire.MaxBodySize {
+				t.Errorf("reply of %d bytes is invalid: %v", len(reply), err)
+			}
+		}
+	})
+}
+
+func FuzzHandleReply(f *testing.F) {
+	section := make([]byte, 1300)
+	f.Add(makeReply(chunkAddress{SectionMembers, 1, 32}, section), makeReply(chunkAddress{SectionMembers, 1, 32 + ChunkSize}, section))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		download := NewDownload(SectionMembers, 1, section[:32])
+		for _, reply := range [][]byte{first, second} {
+			isNew, _ := download.HandleReply(reply)
+			if isNewAgain, _ := download.HandleReply(reply); isNew && isNewAgain || len(download.data) > MaxSectionSize {
+				t.Errorf("a reply counted twice, or the section has %d bytes", len(download.data))
+			}
+		}
+	})
+}
+
+func FuzzParseSections(f *testing.F) {
+	server, r := newTestServer(f, 20)
+	f.Add(server.makeManifest(r.Members[0].Key).Append(nil))
+	for _, section := range []Section{SectionEnrollment, SectionCommittee, SectionMembers} {
+		f.Add(server.epochs[0].getSection(section, r.Members[0].Key))
+	}
+	f.Fuzz(func(t *testing.T, section []byte) {
+		if manifest, err := ParseManifest(section); err == nil && len(manifest.Append(nil)) != len(section) {
+			t.Error("the manifest ignored some bytes")
+		}
+		if enrollment, err := ParseEnrollment(section); err == nil && enrollment.IsMember() == (len(section) == roster.SignedHeaderSize) {
+			t.Error("the enrollment's membership does not match its length")
+		}
+		if committee, err := ParseCommittee(&r.Header, section); err == nil && !slices.Equal(committee, r.CommitteeKeys()) {
+			t.Error("another committee was accepted")
+		}
+		if members, err := ParseMembers(&r.Header, section); err == nil {
+			if !slices.Equal(members.Keys, r.MemberKeys()) || members.CheckIncluded(r.Limits, 20, r.Enrolled(20)) != nil ||
+				members.CheckIncluded(r.Limits, 20, r.Enrolled(19)) == nil {
+				t.Error("other members were accepted")
+			}
+		}
+	})
+}

@@ -1,0 +1,166 @@
+package rostersync
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+)
+
+// Epoch is the latest roster of one epoch.
+type Epoch struct {
+	Roster *roster.Roster
+	// Grants holds centerlink.GrantSize bytes for each slot.
+	Grants []byte
+}
+
+// Server answers the sync requests of one neighborhood. It is safe for
+// concurrent use.
+type Server struct {
+	route        []byte
+	routeVersion uint32
+	epochs       []servedEpoch
+	forwards     sync.Map // keys.Public to []byte
+}
+
+// servedEpoch builds its larger sections on demand, because a backup replica
+// may never be asked for them.
+type servedEpoch struct {
+	Epoch
+	header       []byte
+	getTree      func() *roster.Tree
+	getCommittee func() []byte
+	getMembers   func() []byte
+}
+
+// NewServer returns a server for the encoded, signed route and for epochs, which
+// are in ascending order. It retains its arguments.
+func NewServer(d *deployment.Deployment, route []byte, epochs []Epoch) (*Server, error) {
+	parsedRoute, err := ParseRoute(d, route)
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{route: route, routeVersion: parsedRoute.Version}
+	for _, epoch := range epochs[max(len(epochs)-maxManifestEpochs, 0):] {
+		r := epoch.Roster
+		if r.Neighborhood != parsedRoute.Neighborhood || r.Version <= server.getLatestVersion() {
+			return nil, fmt.Errorf("roster has neighborhood %d and version %d, expected neighborhood %d and a version above %d",
+				r.Neighborhood, r.Version, parsedRoute.Neighborhood, server.getLatestVersion())
+		}
+		if expected := centerlink.GrantSize * len(r.Members); len(epoch.Grants) != expected {
+			return nil, fmt.Errorf("grants of epoch %d have %d bytes, expected %d", r.Epoch, len(epoch.Grants), expected)
+		}
+		header, err := r.GetSignedHeader().MarshalBinary()
+		if err != nil {
+			return nil, fmt.Errorf("header of epoch %d: %w", r.Epoch, err)
+		}
+		server.epochs = append(server.epochs, servedEpoch{
+			Epoch:        epoch,
+			header:       header,
+			getTree:      sync.OnceValue(func() *roster.Tree { return roster.NewTree(r.Members) }),
+			getCommittee: sync.OnceValue(func() []byte { return encodeKeys(r.CommitteeKeys()) }),
+			getMembers:   sync.OnceValue(func() []byte { return encodeMembers(r) }),
+		})
+	}
+	return server, nil
+}
+
+// ParseRoute decodes SectionRoute or SectionForward, and verifies the center's
+// signature and that key agreement with every replica is possible.
+func ParseRoute(d *deployment.Deployment, section []byte) (*roster.Route, error) {
+	route, err := roster.ParseRoute(section)
+	if err != nil {
+		return nil, err
+	}
+	err = route.Verify(d)
+	for _, replica := range route.Replicas {
+		err = errors.Join(err, roster.ValidateKey(replica.Key))
+	}
+	return route, err
+}
+
+func (s *Server) getLatestVersion() uint16 {
+	if len(s.epochs) == 0 {
+		return 0
+	}
+	return s.epochs[len(s.epochs)-1].Roster.Version
+}
+
+// Generation returns the value for wire.Ack.Generation.
+func (s *Server) Generation() uint8 { return uint8(s.getLatestVersion()) + uint8(s.routeVersion) }
+
+// SetForward records the signed route of the neighborhood to which the meter
+// with key moves. An empty route removes it.
+func (s *Server) SetForward(key keys.Public, route []byte) { s.forwards.Store(key, route) }
+
+func (s *Server) getForward(key keys.Public) []byte {
+	value, _ := s.forwards.Load(key)
+	route, _ := value.([]byte)
+	return route
+}
+
+// Respond returns the reply body for a request that the caller has authenticated
+// as coming from the meter with key.
+func (s *Server) Respond(key keys.Public, requestBody []byte) (replyBody []byte, err error) {
+	if _, err := RequestKey(requestBody); err != nil {
+		return nil, err
+	}
+	address := parseChunkAddress(requestBody[keys.Size:])
+	var section []byte
+	switch address.section {
+	case SectionManifest:
+		section = s.makeManifest(key).Append(nil)
+	case SectionRoute:
+		section = s.route
+	case SectionForward:
+		section = s.getForward(key)
+	case SectionEnrollment, SectionCommittee, SectionMembers:
+		for index := range s.epochs {
+			if epoch := &s.epochs[index]; epoch.Roster.Version == address.id {
+				section = epoch.getSection(address.section, key)
+			}
+		}
+	default:
+		return nil, fmt.Errorf("sync request names the unknown section %d", address.section)
+	}
+	return makeReply(address, section), nil
+}
+
+func (s *Server) makeManifest(key keys.Public) *Manifest {
+	manifest := &Manifest{Generation: s.Generation(), RouteVersion: s.routeVersion, HasForward: len(s.getForward(key)) > 0}
+	for index := range s.epochs {
+		r := s.epochs[index].Roster
+		manifest.Epochs = append(manifest.Epochs, ManifestEntry{
+			Epoch: r.Epoch, Version: r.Version, FirstInterval: r.FirstInterval, IsMember: s.epochs[index].findSlot(key) >= 0,
+		})
+	}
+	return manifest
+}
+
+// findSlot returns the slot of key, or -1. A meter needs two searches per roster
+// version, which does not justify the memory of an index.
+func (e *servedEpoch) findSlot(key keys.Public) int {
+	return slices.IndexFunc(e.Roster.Members, func(member roster.Member) bool { return member.Key == key })
+}
+
+func (e *servedEpoch) getSection(section Section, key keys.Public) []byte {
+	if section == SectionCommittee {
+		return e.getCommittee()
+	}
+	if section == SectionMembers {
+		return e.getMembers()
+	}
+	slot := e.findSlot(key)
+	if slot < 0 {
+		return e.header
+	}
+	enrollment := appendPeriod(slices.Clone(e.header), slot, e.Roster.Members[slot])
+	enrollment = appendBool(enrollment, slices.Contains(e.Roster.Committee, slot))
+	enrollment = append(enrollment, e.Grants[centerlink.GrantSize*slot:][:centerlink.GrantSize]...)
+	return e.getTree().AppendProof(enrollment, slot)
+}

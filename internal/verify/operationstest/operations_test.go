@@ -1,0 +1,192 @@
+//go:build linux
+
+package operationstest
+
+import (
+	"io"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// epilogue runs after the manual's commands, with their variables.
+const epilogue = `
+sleep 18
+end_time=$(date -u -d "@$((EPOCHSECONDS / 6 * 6))" +%FT%TZ)
+for attempt in {1..60}; do
+  fogsum totals --from "$(date -u -d '-10 minutes' +%FT%TZ)" --to "$end_time" --included --output final.jsonl
+  grep -q pending final.jsonl || break
+  sleep 1
+done
+fogsum verify --deployment deployment/deployment.yaml final.jsonl
+fogsum roster apply rotation.signed
+revoked_token=$(fogsum token create revoked)
+fogsum token revoke revoked
+if FOGSUM_TOKEN=$revoked_token fogsum totals; then exit 1; fi
+`
+
+func TestManual(test *testing.T) {
+	t := newTrial(test)
+	output := t.runScript(t.extractCommands() + epilogue)
+	t.Log(output)
+	for _, expected := range []string{
+		`neighborhood "elm": version 2 amends epoch 1 `,
+		`(?m)^- \w{64} "elm-7"\n\+ \w{64} "elm-41"$`,
+		`neighborhood "oak": version 2 starts epoch 2 `,
+		`Version 3, epoch 3, scheme paillier`,
+		`No roster needs a change`,
+		`Missing: .*elm-9`,
+		`Outcomes imported: [1-9]`,
+		`Rosters applied: 0, already present: 2`,
+		`center-0 +ready.*\ncenter-2 +ready.*\n.*\n.*\ncenter-5 +ready.*\nfog-1 +up.*\nfog-3 +up.*north.*\nfog-4 +up.*west`,
+	} {
+		if !regexp.MustCompile(expected).MatchString(output) {
+			t.Errorf("the output has no match for %q", expected)
+		}
+	}
+	directory, err := provision.Open(filepath.Join(t.directory, "deployment"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.checkTotals()
+	t.checkAlertMetrics(directory)
+	t.runScript("fogsum-trial stop")
+}
+
+func (t *trial) readEffectiveInterval(proposalName string) uint32 {
+	proposal := &rpc.RosterProposal{}
+	if _, err := enrollment.ReadFile(filepath.Join(t.directory, proposalName), proposal); err != nil {
+		t.Fatal(err)
+	}
+	return proposal.EffectiveInterval
+}
+
+// listMeters returns prefix-1 to prefix-count, without the numbers in omitted.
+func listMeters(prefix string, count int, omitted ...int) (ids []string) {
+	for number := 1; number <= count; number++ {
+		if !slices.Contains(omitted, number) {
+			ids = append(ids, prefix+"-"+strconv.Itoa(number))
+		}
+	}
+	return ids
+}
+
+var (
+	initialMeters = map[string][]string{"elm": listMeters("elm", 40), "oak": listMeters("oak", 12)}
+	changedMeters = map[string][]string{
+		"elm": listMeters("elm", 41, 7), "oak": listMeters("oak", 13, 2, 3), "ash": append(listMeters("ash", 9), "oak-3"),
+	}
+)
+
+type totalKey struct {
+	neighborhood string
+	interval     uint32
+}
+
+func (t *trial) indexExport(name string) (totals map[totalKey]client.Total, lastInterval uint32) {
+	totals = map[totalKey]client.Total{}
+	for _, total := range t.readExport(name) {
+		totals[totalKey{total.Neighborhood, total.Interval}] = total
+		lastInterval = max(lastInterval, total.Interval)
+	}
+	return totals, lastInterval
+}
+
+// checkTotals requires an exact total for every interval of every neighborhood.
+func (t *trial) checkTotals() {
+	totals, lastInterval := t.indexExport("final.jsonl")
+	beforeRestore, _ := t.indexExport("outcomes.jsonl")
+	firstInterval, changeInterval := t.readEffectiveInterval("deployment/initial.proposal"), t.readEffectiveInterval("changes.proposal")
+	if rotationInterval := t.readEffectiveInterval("rotation.proposal"); lastInterval < rotationInterval {
+		t.Fatalf("the export ends at interval %d, before the rotation at %d", lastInterval, rotationInterval)
+	}
+	unseenMeters := map[string]bool{"elm-41": true, "oak-13": true, "oak-3": true}
+	var totalCount, includedCount, enrolledCount int
+	for interval, meters := firstInterval, initialMeters; interval <= lastInterval; interval++ {
+		if interval == changeInterval {
+			meters = changedMeters
+		}
+		for neighborhood, enrolled := range meters {
+			key := totalKey{neighborhood, interval}
+			total, earlierSignature := totals[key], beforeRestore[key].Signature
+			if earlierSignature != "" && total.Signature != earlierSignature {
+				t.Errorf("the restore changed the outcome of %v", key)
+			}
+			t.checkTotal(key, total, enrolled)
+			totalCount, includedCount, enrolledCount = totalCount+1, includedCount+len(total.Included), enrolledCount+len(enrolled)
+			if interval >= changeInterval {
+				maps.DeleteFunc(unseenMeters, func(meter string, _ bool) bool { return slices.Contains(total.Included, meter) })
+			}
+		}
+	}
+	if last := totals[totalKey{"elm", lastInterval}]; !slices.Contains(last.Included, "elm-9") {
+		t.Error("elm-9, which was dark throughout the rotation, is missing from the last total")
+	}
+	if len(unseenMeters) > 0 {
+		t.Errorf("no total after the change includes %v", unseenMeters)
+	}
+	t.Logf("checked %d totals, which include %d of %d readings", totalCount, includedCount, enrolledCount)
+}
+
+func (t *trial) checkTotal(key totalKey, total client.Total, enrolled []string) {
+	if total.Status != client.StatusPublished || total.EnrolledCount != len(enrolled) {
+		t.Errorf("%v is %q (%s) with %d enrolled, expected published with %d", key, total.Status, total.Reason, total.EnrolledCount, len(enrolled))
+		return
+	}
+	var expectedWh int64
+	for _, meter := range enrolled {
+		if slices.Contains(total.Included, meter) {
+			expectedWh += t.readReadings(meter)[total.Start.Unix()]
+			total.IncludedCount--
+		}
+	}
+	if *total.TotalWh != expectedWh || total.IncludedCount != 0 {
+		t.Errorf("%v is %d Wh from %v, expected %d Wh from enrolled meters only", key, *total.TotalWh, total.Included, expectedWh)
+	}
+}
+
+// checkAlertMetrics requires that running nodes export each series that an alert selects.
+func (t *trial) checkAlertMetrics(directory *provision.Directory) {
+	fogNodes, err := directory.ListFogNodes()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var exported string
+	for _, address := range []string{directory.Centers[0].MetricsAddress, fogNodes[0].MetricsAddress} {
+		t.fetchText("http://" + address + "/readyz")
+		exported += t.fetchText("http://" + address + "/metrics")
+	}
+	rules := string(t.readFile(repositoryRoot + "/deploy/prometheus/alerts.yml"))
+	selectors := regexp.MustCompile(`fogsum_\w+(\{.*?\})?|process_\w+`).FindAllString(rules, -1)
+	if len(selectors) == 0 {
+		t.Fatal("the alert rules select no series")
+	}
+	for _, selector := range selectors {
+		if !strings.Contains(exported, "\n"+selector+" ") {
+			t.Errorf("no node exports %s", selector)
+		}
+	}
+}
+
+func (t *trial) fetchText(url string) string {
+	response, err := http.Get(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		t.Fatalf("%s returned status %d, body %q, error %v", url, response.StatusCode, body, err)
+	}
+	return string(body)
+}

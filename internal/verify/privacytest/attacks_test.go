@@ -1,0 +1,68 @@
+package privacytest
+
+import (
+	"os"
+	"testing"
+
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+)
+
+// attackFunc returns what the operator recovered, or nil, and the true secret.
+type attackFunc func(*world) (recovered *int64, secret int64)
+
+// attacks lists each attack with the rules that stop it. Any one of them suffices.
+var attacks = []struct {
+	name  string
+	run   attackFunc
+	rules []string
+}{
+	{"single_report", decryptSingleReport, []string{"mask"}},
+	{"late_report", useLateReport, []string{"closing-mask"}},
+	{"second_set", requestSecondSet(func(*epoch) {}), []string{"answer-once"}},
+	{"second_set_after_reboot", requestSecondSet(rebootAllMeters), []string{"durable-storage"}},
+	{"second_set_after_power_cut", cutPowerDuringAnswer, []string{"persist-before-answer"}},
+	{"second_set_after_clock_jump", requestSecondSet(jumpClock), []string{"evict-by-count", "eviction-mark"}},
+	{"second_set_after_eviction", requestSecondSet(evictAnswers), []string{"eviction-mark"}},
+	{"second_set_after_eviction_and_reboot", requestSecondSet(evictAnswersAndReboot), []string{"durable-eviction-mark"}},
+	{"split_committee", splitCommittee, []string{"two-thirds-threshold"}},
+	{"split_committee_at_collusion_bound", splitCommittee, []string{"collusion-bound"}},
+	{"set_of_one", requestSmallSet(1, 10), []string{"minimum-count", "dropout-limit"}},
+	{"set_of_four", requestSmallSet(4, 4), []string{"minimum-count"}},
+	{"set_over_dropout_limit", requestSmallSet(17, 19), []string{"dropout-limit"}},
+	{"second_report_after_reboot", requestSecondReport(rebootAllMeters), []string{"report-once"}},
+	{"second_report_after_eviction", requestSecondReport(evictReadings), []string{"durable-eviction-mark"}},
+	{"short_interval", stepClocksThroughInterval, []string{"full-duration"}},
+	{"different_scale", grantDifferentScale, []string{"bind-scale"}},
+	{"forged_roster", forgeRoster, []string{"roster-signature"}},
+	{"expired_roster_delivered", useExpiredRoster(targetInterval), []string{"expiry-at-install", "expiry-at-use"}},
+	{"expired_roster_retained", useExpiredRoster(firstInterval - 1), []string{"expiry-at-use"}},
+	{"rolled_back_roster", rollBackRoster, []string{"highest-version", "successor"}},
+	{"amended_committee", amendCommittee, []string{"successor", "derive-once"}},
+	{"substituted_committee", substituteCommittee, []string{"committee-hash"}},
+	{"substituted_members", substituteMembers, []string{"members-root"}},
+	{"replay_across_intervals", replayAcrossIntervals, []string{"bind-interval"}},
+	{"replay_across_epochs", switchRoster(homeNeighborhood), []string{"answer-across-epochs", "bind-epoch"}},
+	{"replay_across_neighborhoods", switchRoster(2), []string{"answer-across-epochs", "bind-neighborhood"}},
+	{"second_total_in_another_epoch", switchRoster(homeNeighborhood), []string{"answer-across-epochs", "report-once"}},
+	{"second_total_in_another_neighborhood", switchRoster(2), []string{"answer-across-epochs", "report-once"}},
+}
+
+// TestAttacks expects every attack to fail. TestAttacksSucceedWithoutTheirRules
+// runs it again in a mutated build, with expectLeakVariable set.
+func TestAttacks(t *testing.T) {
+	isLeakExpected := os.Getenv(expectLeakVariable) == "true"
+	for _, attack := range attacks {
+		t.Run(attack.name, func(t *testing.T) {
+			t.Parallel()
+			schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
+				switch recovered, secret := attack.run(newWorld(t, id)); {
+				case recovered == nil && isLeakExpected:
+					t.Errorf("operator recovered nothing, expected the secret %d", secret)
+				case recovered != nil && (!isLeakExpected || *recovered != secret):
+					t.Errorf("operator recovered %d, and the secret is %d", *recovered, secret)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,243 @@
+package privacytest
+
+// The operator's view: the datagrams that it exchanges with real meters, and what
+// it can compute from them. It never reads an honest meter's key or storage.
+
+import (
+	"crypto/ed25519"
+	"math"
+	"net/netip"
+	"slices"
+
+	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter"
+)
+
+// epoch is the operator's knowledge of one roster.
+type epoch struct {
+	*world
+	roster *roster.Roster
+	params scheme.Params
+	scheme scheme.Epoch
+	center scheme.CenterSecrets
+	grants []byte
+	// colluderStates holds the colluders' holder states, by committee index.
+	colluderStates map[int][]byte
+}
+
+type contribution struct{ Report, Offsets []byte }
+
+// reportSet holds the contributions for one interval, by slot.
+type reportSet map[int]contribution
+
+func (w *world) signRoster(r *roster.Roster, signingKey ed25519.PrivateKey) *epoch {
+	w.requireNoError(r.Sign(w.deployment.ID, signingKey))
+	return w.newEpoch(r)
+}
+
+func (w *world) newEpoch(r *roster.Roster) *epoch {
+	e := &epoch{world: w, roster: r, params: r.SchemeParams(w.deployment), colluderStates: map[int][]byte{}}
+	e.scheme = schemetest.Must(schemes.NewEpoch(e.params))
+	_, e.center.PaillierKey = schemetest.PaillierKeys()
+	e.center.Scale = centerlink.DeriveScaleSeed(w.centerKey, e.params.Context)
+	e.center.Meters = schemetest.Must(w.centerKey.AgreeAll(r.MemberKeys()))
+	for slot, secret := range e.center.Meters {
+		e.grants = append(e.grants, centerlink.SealGrant(secret, e.params.Context, slot, e.center.Scale)...)
+	}
+	for holder, slot := range r.Committee {
+		if secrets := e.getColluderSecrets(slot); secrets.Key != nil {
+			e.colluderStates[holder] = schemetest.Must(e.scheme.SetUpHolder(secrets, holder, r.MemberKeys(), nil))
+		}
+	}
+	return e
+}
+
+// signRoute returns a route whose replicas all have the operator's fog key.
+func (w *world) signRoute(neighborhood uint32) []byte {
+	route := roster.Route{Neighborhood: neighborhood, Version: 1}
+	for node := range uint32(3) {
+		address := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+node))
+		route.Replicas = append(route.Replicas, roster.Endpoint{Node: node, Address: address, Key: w.fogKey.Public()})
+	}
+	w.requireNoError(route.Sign(w.deployment.ID, w.centerSigningKey))
+	return schemetest.Must(route.MarshalBinary())
+}
+
+// sendDatagram delivers an authentic datagram to d.
+func (w *world) sendDatagram(d *device, header wire.Header, body []byte) {
+	datagram := wire.AppendTag(append(wire.AppendHeader(nil, header), body...), &d.linkKey)
+	w.callMeter(d, func(out *meter.Output) error { return d.meter.Receive(w.now, datagram, out) })
+}
+
+// deliverRoster offers the roster to every honest meter.
+func (e *epoch) deliverRoster() *epoch {
+	for _, d := range e.listHonestDevices() {
+		e.serveRoster(d, nil)
+	}
+	return e
+}
+
+// confirmRoster serves a true manifest, without which a rebooted meter does not encrypt.
+func (e *epoch) confirmRoster(d *device) {
+	e.serveRoster(d, map[rostersync.Section]*roster.Roster{rostersync.SectionManifest: e.roster})
+}
+
+// serveRoster makes d synchronize. It serves the sections in substitutes from
+// those rosters instead. The unsigned manifest otherwise claims the highest version,
+// so that only the meter's checks of the signed content stand in the way.
+func (e *epoch) serveRoster(d *device, substitutes map[rostersync.Section]*roster.Roster) {
+	route := e.signRoute(e.roster.Neighborhood)
+	trigger := wire.ShareRequest{RosterVersion: math.MaxUint16, SlotCount: 1, Included: slotset.Set{1}}
+	e.sendDatagram(d, e.makeHeader(wire.TypeShareRequest), trigger.Append(nil))
+	for {
+		request := d.takeMessage(wire.TypeSyncRequest, e.roster.Neighborhood)
+		if request == nil {
+			return
+		}
+		served, section := *e.roster, rostersync.Section(request[keys.Size])
+		if substitute := substitutes[section]; substitute != nil {
+			served = *substitute
+		}
+		grants := make([]byte, centerlink.GrantSize*len(served.Members))
+		copy(grants, e.grants)
+		server := schemetest.Must(rostersync.NewServer(e.deployment, route, []rostersync.Epoch{{Roster: &served, Grants: grants}}))
+		if section == rostersync.SectionManifest && substitutes[section] == nil || section == rostersync.SectionEnrollment {
+			served.Version = math.MaxUint16 // NewServer has already encoded the signed header.
+		}
+		e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply), schemetest.Must(server.Respond(d.member.Key, request)))
+	}
+}
+
+func (e *epoch) makeHeader(datagramType wire.Type) wire.Header {
+	return wire.Header{Type: datagramType, Neighborhood: e.roster.Neighborhood, Epoch: e.roster.Epoch}
+}
+
+func (e *epoch) getDevice(slot int) *device {
+	return e.devices[slices.IndexFunc(e.devices, func(d *device) bool { return d.member.Key == e.roster.Members[slot].Key })]
+}
+
+// getColluderSecrets returns the secrets of slot, whose Key is nil if it is honest.
+func (e *epoch) getColluderSecrets(slot int) scheme.MeterSecrets {
+	return scheme.MeterSecrets{Slot: slot, Key: e.getDevice(slot).colluderKey, Center: e.center.Meters[slot], Scale: e.center.Scale}
+}
+
+// collectReports has each honest member measure interval. Colluders report 0 Wh,
+// so a decrypted total is the sum of the honest readings in it.
+func (e *epoch) collectReports(interval uint32) reportSet {
+	e.setClock(interval)
+	e.now.Monotonic += e.deployment.Timing.Interval
+	reports := reportSet{}
+	for slot := range e.roster.Members {
+		if secrets := e.getColluderSecrets(slot); secrets.Key != nil {
+			state, offsets, err := e.scheme.SetUpMeter(secrets)
+			e.requireNoError(err)
+			reports[slot] = contribution{Report: schemetest.Must(e.scheme.Encrypt(e.random, state, interval, 0)), Offsets: offsets}
+			continue
+		}
+		d := e.getDevice(slot)
+		e.recordReading(d, interval)
+		if report, err := wire.ParseReport(d.takeMessage(wire.TypeReport, e.roster.Neighborhood)); err == nil && report.Interval == interval {
+			reports[slot] = contribution{Report: report.Payload, Offsets: d.offsets[e.makeHeader(wire.TypeOffsets)]}
+		}
+	}
+	return reports
+}
+
+// requestShares asks the holders for set, and stops at the threshold.
+func (e *epoch) requestShares(interval uint32, set slotset.Set) []scheme.Response {
+	return e.requestShareCount(interval, set, e.roster.Threshold)
+}
+
+// requestShareCount takes the colluders' responses, then asks honest holders in
+// committee order until it has responseCount.
+func (e *epoch) requestShareCount(interval uint32, set slotset.Set, responseCount int) (responses []scheme.Response) {
+	members := e.roster.MemberKeys()
+	for holder := range e.roster.Committee {
+		if state := e.colluderStates[holder]; state != nil {
+			responses = append(responses, scheme.Response{Holder: holder, Value: schemetest.Must(e.scheme.Respond(state, interval, set))})
+		}
+	}
+	setHash := centerlink.HashIncludedSet(e.params.Context, members, set)
+	for holder, slot := range e.roster.Committee {
+		d := e.getDevice(slot)
+		if d.colluderKey != nil || len(responses) >= responseCount {
+			continue
+		}
+		key := centerlink.DeriveAuthorizationKey(e.center.Meters[slot], e.params.Context)
+		request := wire.ShareRequest{
+			Interval: interval, RosterVersion: e.roster.Version, SlotCount: len(members), Included: set,
+			Authorization: centerlink.AuthorizeSet(&key, interval, setHash),
+		}
+		e.sendDatagram(d, e.makeHeader(wire.TypeShareRequest), request.Append(nil))
+		if response, err := wire.ParseShareResponse(d.takeMessage(wire.TypeShareResponse, e.roster.Neighborhood)); err == nil {
+			responses = append(responses, scheme.Response{Holder: holder, Value: response.Value})
+		}
+	}
+	return responses
+}
+
+// makeZeroResponses returns shares of a mask of zero.
+func (e *epoch) makeZeroResponses() (responses []scheme.Response) {
+	zero := e.requestShareCount(0, nil, 0)[0].Value
+	for holder := range e.roster.Threshold {
+		responses = append(responses, scheme.Response{Holder: holder, Value: zero})
+	}
+	return responses
+}
+
+// decryptSum returns the sum of the readings of set, or nil if it cannot.
+func (e *epoch) decryptSum(interval uint32, set slotset.Set, reports reportSet, responses []scheme.Response) *int64 {
+	return e.decryptUnmasked(interval, set, e.unmaskSum(interval, set, reports, responses))
+}
+
+// unmaskSum returns nil if a report or too many responses are missing.
+func (e *epoch) unmaskSum(interval uint32, set slotset.Set, reports reportSet, responses []scheme.Response) []byte {
+	aggregator := e.scheme.NewAggregator()
+	for slot := range set.All() {
+		if aggregator.Add(reports[slot].Report, reports[slot].Offsets) != nil {
+			return nil
+		}
+	}
+	unmasked, _ := e.scheme.Unmask(interval, aggregator.Bytes(), responses)
+	return unmasked
+}
+
+func (e *epoch) decryptUnmasked(interval uint32, set slotset.Set, unmasked []byte) *int64 {
+	total, err := schemetest.Must(e.scheme.NewDecrypter(e.center)).Decrypt(interval, set, unmasked, 0)
+	if err != nil {
+		return nil
+	}
+	return &total
+}
+
+// recoverSum runs the recovery protocol for set.
+func (e *epoch) recoverSum(set slotset.Set, reports reportSet) *int64 {
+	return e.decryptSum(targetInterval, set, reports, e.requestShares(targetInterval, set))
+}
+
+// publishTotal runs a legitimate recovery in which every holder answers. It fails
+// the test unless the total is exact, so an attack cannot fail by a broken setup.
+func (e *epoch) publishTotal(set slotset.Set, reports reportSet) *int64 {
+	responses := e.requestShareCount(targetInterval, set, e.roster.CommitteeSize)
+	total := e.decryptSum(targetInterval, set, reports, responses)
+	if len(responses) != e.roster.CommitteeSize || total == nil || *total != e.sumReadings(set) {
+		e.t.Fatalf("legitimate recovery failed, with %d reports and %d responses", len(reports), len(responses))
+	}
+	return total
+}
+
+// sumReadings returns the true sum, which tests compare with the operator's result.
+func (e *epoch) sumReadings(set slotset.Set) (sum int64) {
+	for slot := range set.All() {
+		sum += e.getDevice(slot).wh
+	}
+	return sum
+}

@@ -1,0 +1,146 @@
+package simtest
+
+import (
+	"errors"
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/consensus/core"
+	"fogsum.example/fogsum/internal/center/consensus/memnode"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+var errUnavailable = errors.New("center node is down, has no leader or is catching up")
+
+// centerNode replaces the I/O shell of package center.
+type centerNode struct {
+	process
+	diskLatency
+	number uint32
+	disk   *memnode.Disk
+	// images holds the disk before each sync.
+	images []*memnode.Disk
+
+	service   *service.Service
+	raft      *memnode.Node
+	isSyncing bool
+}
+
+// observedLedger shows every applied log entry to the checker.
+type observedLedger struct {
+	*ledger.Ledger
+	node *centerNode
+}
+
+func (l observedLedger) Apply(tx consensus.Transaction, index uint64, entry []byte) (any, error) {
+	result, err := l.Ledger.Apply(tx, index, entry)
+	if err == nil {
+		l.node.sim.observeLogEntry(l.node, tx, index, entry, result.(*ledger.Result))
+	}
+	return result, err
+}
+
+func (c *centerNode) startProgram() bool {
+	s := c.sim
+	config := core.Config{Node: c.number, Seed: s.random.Uint64(), RetainedLogBytes: s.RetainedLogBytes, Logger: s.newLogger(c.name)}
+	for _, peer := range s.centers {
+		config.Peers = append(config.Peers, peer.number)
+	}
+	c.service = service.New(service.Config{Deployment: s.deployment, Secrets: s.centerSecrets})
+	c.raft = requireValue(memnode.Open(config, c.disk, observedLedger{c.service.Ledger(), c}))
+	var tick func()
+	tick = c.bindCallback(func() {
+		c.raft.Tick()
+		c.flushOutput()
+		s.scheduleAfter(core.TickInterval, tick)
+	})
+	s.scheduleAfter(drawDuration(s.random, core.TickInterval), tick)
+	c.flushOutput()
+	return true
+}
+
+func (c *centerNode) stopProgram() {
+	c.service, c.raft, c.isSyncing = nil, nil, false
+	if drawChance(c.sim.random, 50) {
+		for _, peer := range c.sim.centers {
+			c.sim.sendMessage(&c.process, &peer.process, func() {
+				peer.raft.ReportDisconnect(c.number)
+				peer.flushOutput()
+			})
+		}
+	}
+}
+
+func (c *centerNode) flushOutput() {
+	s := c.sim
+	for _, message := range requireValue(c.raft.Flush()) {
+		peer := s.centers[message.To]
+		s.sendMessage(&c.process, &peer.process, func() {
+			peer.raft.Step(message)
+			peer.flushOutput()
+		})
+	}
+	if c.raft.NeedsSync() && !c.isSyncing {
+		c.isSyncing = true
+		s.scheduleAt(c.drawSyncTime(s), c.bindCallback(c.completeSync))
+	}
+}
+
+func (c *centerNode) completeSync() {
+	if c.canLoseDisk() && slices.Contains(c.sim.Faults, CenterOldDisk) {
+		c.images = append(c.images, c.disk.Clone())
+	}
+	c.isSyncing = false
+	requireNoError(c.raft.Sync())
+	c.flushOutput()
+}
+
+// canLoseDisk holds for a minority, so that every quorum has an undamaged disk.
+func (c *centerNode) canLoseDisk() bool { return int(c.number) < c.sim.CenterCount/2 }
+
+func (c *centerNode) isReady() bool {
+	if !c.isRunning || c.sim.now < c.resumeAt {
+		return false
+	}
+	status := c.raft.GetStatus()
+	return status.HasLeader && status.CaughtUp
+}
+
+// serveExchange calls respond at most once.
+func (c *centerNode) serveExchange(fog uint32, request *rpc.ExchangeRequest, respond func(*rpc.ExchangeResponse, error)) {
+	finish := func(applied any, err error) {
+		if err != nil {
+			respond(nil, err)
+			return
+		}
+		response, err := c.service.Respond(c.raft.Reader(), fog, request, applied)
+		if ledger.AsRejection(err) == nil {
+			requireNoError(err)
+			response.NowUnixMs = c.getWallTime().UnixMilli()
+		}
+		respond(response, err)
+	}
+	propose := func(err error) {
+		var entry []byte
+		if err == nil {
+			entry = requireValue(c.service.Prepare(c.raft.Reader(), fog, request, c.getWallTime()))
+		}
+		if entry != nil {
+			err = c.raft.Propose(entry, finish)
+		}
+		if entry == nil || err != nil {
+			finish(nil, err)
+		}
+	}
+	switch {
+	case !c.isReady():
+		respond(nil, errUnavailable)
+	case c.service.IsBehind(fog, request):
+		c.raft.ReadBarrier(propose)
+	default:
+		propose(nil)
+	}
+	c.flushOutput()
+}

@@ -1,0 +1,128 @@
+package simtest
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// fogNode replaces the I/O shell of package fog.
+type fogNode struct {
+	process
+	number  uint32
+	key     *keys.Private
+	address netip.AddrPort
+	disk    fogDisk
+	// isDecommissioned means that the node never starts again.
+	isDecommissioned bool
+	// The ends of FogFalseSuspicion and FogDelayedRequests.
+	suspiciousUntil, requestsHeldUntil time.Duration
+
+	machine *replica.Node
+	log     *store.Log
+	// pendingWrite has been issued, and has not reached the disk.
+	pendingWrite    *store.Write
+	preferredCenter int
+	// rosterVersions holds the latest version received, by neighborhood.
+	rosterVersions map[uint32]uint16
+}
+
+func (f *fogNode) startProgram() bool {
+	s := f.sim
+	f.disk.prepareWrite(s)
+	log, state, err := store.Open(&f.disk, dataDirectory, f.name)
+	if errors.Is(err, errWriteFailed) {
+		return false
+	}
+	requireNoError(err)
+	if log.WasDamaged() {
+		s.counts["fog_damage_detected"]++
+		if f.disk.damagedAt == 0 {
+			s.failf(JustifiedWithholding, "%s discards its markers as damaged after a mere crash", f.name)
+		}
+	}
+	f.log, f.rosterVersions = log, map[uint32]uint16{}
+	f.machine = replica.New(replica.Config{Node: f.number, Deployment: s.deployment, Key: f.key, Logger: s.newLogger(f.name)}, state)
+	f.stepMachine()
+	return true
+}
+
+func (f *fogNode) stopProgram() {
+	s := f.sim
+	if f.pendingWrite != nil {
+		f.disk.injectWriteFailure(s.random)
+		if err := f.log.Apply(f.pendingWrite); err != nil {
+			s.counts["fog_interrupted_writes"]++
+		}
+	}
+	f.machine, f.log, f.pendingWrite = nil, nil, nil
+	f.disk.dropUnsyncedData()
+	// A killed process closes its connections. A machine that loses power does not.
+	if drawChance(s.random, 50) {
+		for _, peer := range s.fogs {
+			s.sendMessage(&f.process, &peer.process, func() { peer.handleInput(func() { peer.machine.HandleDisconnect(f.number) }) })
+		}
+	}
+}
+
+// handleInput calls input, and then Step. Like the real shell, it sometimes lets
+// several inputs share one Step.
+func (f *fogNode) handleInput(input func()) {
+	f.machine.SetTime(f.getWallTime(), f.getMonotonicTime())
+	input()
+	if drawChance(f.sim.random, 10) {
+		f.setTimer(f.getMonotonicTime()+drawDuration(f.sim.random, 2*time.Millisecond), f.stepMachine)
+	} else {
+		f.stepMachine()
+	}
+}
+
+func (f *fogNode) stepMachine() {
+	f.machine.SetTime(f.getWallTime(), f.getMonotonicTime())
+	output := f.machine.Step()
+	for _, exchange := range output.Exchanges {
+		f.startExchange(exchange)
+	}
+	for _, envelope := range output.Envelopes {
+		f.sendEnvelope(f.sim.fogs[envelope.Node], envelope.Message)
+	}
+	for _, datagram := range output.Datagrams {
+		f.sim.findMeter(datagram.Address).sendDownlink(f, datagram)
+	}
+	if output.Write != nil {
+		f.pendingWrite = output.Write
+		f.sim.scheduleAt(f.disk.drawSyncTime(f.sim), f.bindCallback(f.completeWrite))
+	}
+	f.setTimer(output.WakeAt, f.stepMachine)
+}
+
+func (f *fogNode) sendEnvelope(peer *fogNode, envelope *rpc.Envelope) {
+	if len(envelope.Messages) > 0 && f.sim.isTracing() {
+		f.sim.tracef("%s -> %s: %.300s", f.name, peer.name, envelope)
+	}
+	sendProto(&f.process, &peer.process, envelope, func(received *rpc.Envelope) {
+		if f.sim.now < peer.suspiciousUntil {
+			received.Reachable = nil
+		}
+		peer.handleInput(func() { peer.machine.HandleEnvelope(f.number, received) })
+	})
+}
+
+func (f *fogNode) completeWrite() {
+	write := f.pendingWrite
+	f.pendingWrite = nil
+	f.disk.prepareWrite(f.sim)
+	err := f.log.Apply(write)
+	if errors.Is(err, errWriteFailed) {
+		f.sim.tracef("%s exits after a failed write", f.name)
+		f.crashFor(time.Second)
+		return
+	}
+	requireNoError(err)
+	f.handleInput(f.machine.HandleSynced)
+}

@@ -1,0 +1,99 @@
+package simtest
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// maxRecoveryIntervals is the time that a healed cluster may take to finish all
+// outstanding work, in addition to one interval for each interval of the faults.
+const maxRecoveryIntervals = 3
+
+// listTotalIDs returns every neighborhood's intervals below end.
+func (s *simulation) listTotalIDs(end uint32) (ids []totalID) {
+	for neighborhood := range uint32(len(s.MeterCounts)) {
+		for interval := uint32(firstInterval); interval < end; interval++ {
+			ids = append(ids, totalID{neighborhood, interval})
+		}
+	}
+	return ids
+}
+
+// checkFreshness applies the deadline to an interval that closed a deadline or
+// more after the faults healed, and to a total that was published while at most a
+// minority of the fog nodes had faults.
+func (s *simulation) checkFreshness(t *total) {
+	closeTime := s.getCloseTime(t.interval)
+	isPromised := closeTime >= s.getHealTime()+s.Timing.Deadline || s.SparesMajority || s.EpisodeCount == 0 && !s.HasScriptedOutage
+	if !isPromised || t.record.Status != outcome.Published {
+		return
+	}
+	s.counts["deadlines_checked"]++
+	if delay := s.now - closeTime; delay > s.Timing.Deadline {
+		s.failf(Freshness, "%s: published %s after the close, expected at most %s", t, delay, s.Timing.Deadline)
+	}
+}
+
+// checkLiveness runs the healed cluster until it has no outstanding work, up to
+// and including the first interval to which the deadline applies again.
+func (s *simulation) checkLiveness() {
+	end := firstInterval + uint32((s.now+s.Timing.Deadline)/s.Timing.Interval) + 1
+	timeout := s.now + time.Duration(maxRecoveryIntervals+s.IntervalCount)*s.Timing.Interval
+	s.runUntil(s.getCloseTime(end - 1))
+	for work := s.findOutstandingWork(end); work != ""; work = s.findOutstandingWork(end) {
+		if s.now >= timeout {
+			s.failf(Liveness, "%s, %s after the faults healed", work, s.now-s.getHealTime())
+		}
+		s.runUntil(s.now + s.Timing.Cutoff/4)
+	}
+}
+
+// findOutstandingWork describes something unfinished below the interval end, or
+// returns "".
+func (s *simulation) findOutstandingWork(end uint32) string {
+	for _, id := range s.listTotalIDs(end) {
+		if !s.history.isSettled(id) {
+			return fmt.Sprintf("%s has no outcome", id)
+		}
+		for _, m := range s.history.listEnrolledMeters(id) {
+			if r := m.readings[id.interval]; r != nil && !r.isFinished && !s.hasMissedTwoEpochs(m, id) {
+				return fmt.Sprintf("%s: the reading of %s has no final answer", id, m.name)
+			}
+		}
+	}
+	for number, group := range s.history.state.Groups() {
+		for _, node := range group.State.Replicas {
+			isMember := slices.ContainsFunc(group.State.View.GetMembers(), func(member *rpc.Member) bool { return member.Node == node })
+			if !isMember || !s.history.state.IsServing(group) {
+				return fmt.Sprintf("neighborhood %d has no active view with fog%d", number, node)
+			}
+		}
+	}
+	return ""
+}
+
+// hasMissedTwoEpochs reports whether m may need an epoch that the center no longer
+// gives to fog nodes: that of its report, or the one that it has moved out of.
+func (s *simulation) hasMissedTwoEpochs(m *meterNode, id totalID) bool {
+	isListed := func(r *roster.Roster) bool { return slices.Contains(r.MemberKeys(), m.key.Public()) }
+	state := s.history.state
+	return state.GetGroup(id.neighborhood).FindRoster(id.interval) == nil || m.hasMoved && !slices.ContainsFunc(state.GetGroup(0).Rosters, isListed)
+}
+
+// checkCenterCopies requires every center node to serve every outcome.
+func (s *simulation) checkCenterCopies() {
+	for _, c := range s.centers {
+		isServed, timeout := false, s.now+s.Timing.Deadline
+		s.readOutcomes(c, func() { isServed = true })
+		for !isServed {
+			if !s.runNextEvent(timeout) {
+				s.failf(Liveness, "%s serves no read after the faults healed: %+v", c.name, c.raft.GetStatus())
+			}
+		}
+	}
+}

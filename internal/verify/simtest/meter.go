@@ -1,0 +1,156 @@
+package simtest
+
+import (
+	"bytes"
+	"errors"
+	"net/netip"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/meter"
+)
+
+// meterNode replaces meter.Client, and takes a reading in every interval.
+type meterNode struct {
+	process
+	key *keys.Private
+	// address has the meter's index as its last IP byte. A reboot may change its port.
+	address netip.AddrPort
+	config  meter.Config
+	machine *meter.Meter
+	// readings is the meter's own record, by interval.
+	readings map[uint32]*reading
+	// responses holds the share response sent for each interval.
+	responses map[uint32][]byte
+	darkUntil time.Duration
+	// impairedUntil is the end of the last fault of the meter itself or its radio.
+	impairedUntil time.Duration
+	// staleRosterThrough is the last interval that an outdated fog node confirmed.
+	staleRosterThrough uint32
+	hasMoved           bool
+}
+
+// reading is what became of one reading.
+type reading struct {
+	wh         int64
+	recordedAt time.Duration
+	// report is the untagged datagram, once it has been sent to neighborhood.
+	report                           []byte
+	neighborhood                     uint32
+	isAcked, isTooLate, isWrongEpoch bool
+	// isFinished means that the meter has stopped sending it.
+	isFinished bool
+}
+
+// addMeter creates a meter with a key. It does not run until installMeter.
+func (s *simulation) addMeter() *meterNode {
+	index := len(s.meters)
+	m := &meterNode{
+		key:      requireValue(keys.Generate(s.entropy)),
+		address:  netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(index >> 8), 1, byte(index)}), 1),
+		config:   meter.Config{Deployment: s.deployment, Storage: meter.NewMemoryStorage(), Random: s.entropy},
+		readings: map[uint32]*reading{}, responses: map[uint32][]byte{},
+	}
+	m.process = s.newProcess("meter", index, meterEndpoint, m)
+	requireValue(meter.GenerateKey(m.config.Storage, bytes.NewReader(m.key.Bytes())))
+	s.meters = append(s.meters, m)
+	s.history.metersByID[m.name] = m
+	return m
+}
+
+func (m *meterNode) installMeter(n *neighborhood) {
+	m.config.Route, m.config.Cache = m.sim.encodeRoute(n), n.cache
+	m.sim.scheduleAfter(drawDuration(m.sim.random, time.Second), m.startIfDue)
+	m.scheduleReading(m.sim.getOpenInterval())
+}
+
+func (m *meterNode) isInstalled() bool { return m.config.Route != nil }
+
+func (s *simulation) findMeter(address netip.AddrPort) *meterNode {
+	octets := address.Addr().As4()
+	return s.meters[int(octets[1])<<8|int(octets[3])]
+}
+
+func (m *meterNode) startProgram() bool {
+	m.machine = requireValue(meter.New(m.config))
+	m.tickMachine()
+	return true
+}
+
+func (m *meterNode) stopProgram() {
+	m.machine = nil
+	m.address = netip.AddrPortFrom(m.address.Addr(), m.address.Port()+uint16(m.sim.random.IntN(2)))
+}
+
+func (m *meterNode) markImpaired(until time.Duration) { m.impairedUntil = max(m.impairedUntil, until) }
+
+func (m *meterNode) scheduleReading(interval uint32) {
+	s := m.sim
+	delay := drawDuration(s.random, s.Timing.Cutoff*2/3)
+	if drawChance(s.random, s.StragglerPercent) {
+		delay = s.Timing.Cutoff*19/20 + drawLogDuration(s.random, s.Timing.Cutoff/64, s.Timing.Cutoff*3/4)
+	}
+	s.scheduleAt(s.getCloseTime(interval)-m.clockSkew+delay, func() {
+		if !drawChance(s.random, s.DropoutPercent) && m.isRunning {
+			m.recordReading(interval)
+		}
+		m.scheduleReading(interval + 1)
+	})
+}
+
+func (m *meterNode) recordReading(interval uint32) {
+	s := m.sim
+	m.callMachine(func(now meter.Time, output *meter.Output) error {
+		wh := s.random.Int64N(8001) - 2000
+		err := m.machine.Record(now, meter.Reading{Interval: interval, Wh: wh, Duration: s.Timing.Interval}, output)
+		if errors.Is(err, meter.ErrFuture) && m.clockStep < 0 {
+			return nil
+		}
+		m.readings[interval] = &reading{wh: wh, recordedAt: s.now}
+		return err
+	})
+}
+
+func (m *meterNode) tickMachine() { m.callMachine(m.machine.Tick) }
+
+func (m *meterNode) callMachine(call func(meter.Time, *meter.Output) error) {
+	var output meter.Output
+	requireNoError(call(meter.Time{Wall: m.getWallTime(), Monotonic: m.getMonotonicTime()}, &output))
+	for _, datagram := range output.Datagrams {
+		m.sendUplink(datagram)
+	}
+	for _, event := range output.Events {
+		m.sim.observeMeterEvent(m, event)
+	}
+	if wakeup, isSet := m.machine.NextWakeup(); isSet {
+		m.setTimer(wakeup, m.tickMachine)
+	}
+}
+
+func (m *meterNode) sendUplink(datagram meter.Datagram) {
+	s, fog, source := m.sim, m.sim.fogs[datagram.Node], m.address
+	s.observeDatagram(&m.process, &fog.process, m, datagram.Data)
+	if intercept := s.network.interceptDatagram; intercept != nil {
+		intercept(m, &datagram)
+	}
+	m.transmitDatagram(&m.process, &fog.process, func() {
+		fog.handleInput(func() { fog.machine.HandleDatagram(source, datagram.Data) })
+	})
+}
+
+func (m *meterNode) sendDownlink(fog *fogNode, datagram replica.Datagram) {
+	m.sim.observeDatagram(&fog.process, &m.process, m, datagram.Data)
+	m.transmitDatagram(&fog.process, &m.process, func() {
+		if datagram.Address == m.address {
+			m.callMachine(func(now meter.Time, output *meter.Output) error { return m.machine.Receive(now, datagram.Data, output) })
+		}
+	})
+}
+
+func (m *meterNode) transmitDatagram(sender, receiver *process, deliver func()) {
+	if s := m.sim; s.now < m.darkUntil || s.sendMessage(sender, receiver, deliver) {
+		s.tracef("the radio of %s loses or delays that datagram", m.name)
+		m.markImpaired(s.now)
+	}
+}

@@ -1,0 +1,125 @@
+package simtest
+
+// These tests cover failures that only the meter link reveals.
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter"
+)
+
+func newDefaultCutoffRun(seed uint64, interval time.Duration) (s *simulation, closeTime time.Duration) {
+	plan := NewFaultFreePlan(seed)
+	plan.Timing, plan.IntervalCount, plan.MeterCounts = deployment.DefaultTiming(), 1, []int{20}
+	plan.Timing.Interval = interval
+	s = newSimulation(plan, nil)
+	return s, s.getCloseTime(firstInterval)
+}
+
+func TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds(t *testing.T) {
+	for name, applyFault := range map[string]func(*simulation){
+		"crash":                  func(s *simulation) { s.scheduleFault(FogCrash, s.now, s.getHealTime(), 0) },
+		"meter link":             func(s *simulation) { s.fogs[0].disconnectFrom(meterEndpoints, s.getHealTime()) },
+		"meter and center links": func(s *simulation) { s.fogs[0].disconnectFrom(meterEndpoints|centerEndpoints, s.getHealTime()) },
+		"downlink": func(s *simulation) {
+			s.addPartition(partition{senders: 1 << s.fogs[0].endpoint, receivers: meterEndpoints, end: s.getHealTime()})
+		},
+	} {
+		for _, afterClose := range []time.Duration{10 * time.Second, 24 * time.Second, 44990 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%s at %s", name, afterClose), func(t *testing.T) {
+				t.Parallel()
+				s, closeTime := newDefaultCutoffRun(1, 15*time.Minute)
+				var readyAt time.Duration
+				if afterClose > 30*time.Second {
+					s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0)
+					readyAt = closeTime + s.Timing.Cutoff
+				}
+				s.scheduleAt(closeTime+afterClose, func() { applyFault(s) })
+				requireAllPublished(t, s)
+				for _, m := range s.meters {
+					readyAt = max(readyAt, m.readings[firstInterval].recordedAt)
+				}
+				settledAt := time.UnixMilli(s.history.totals[totalID{0, firstInterval}].record.SettledUnixMs)
+				if delay := settledAt.Sub(s.Timing.StartTime(firstInterval)) - readyAt; delay > 3*time.Second {
+					t.Errorf("published %s after it was ready, expected at most 3s", delay)
+				}
+			})
+		}
+	}
+}
+
+// scheduleFlappingMeterLink cuts the given fog nodes off from the meters until the
+// deadline, in outages that each end before the link counts as down.
+func (s *simulation) scheduleFlappingMeterLink(closeTime time.Duration, nodes ...int) {
+	const outageDuration, period = 5 * time.Second, 6500 * time.Millisecond
+	for start := closeTime; start < closeTime+s.Timing.Deadline; start += period {
+		s.scheduleAt(start, func() {
+			for _, node := range nodes {
+				s.fogs[node].disconnectFrom(meterEndpoints, start+outageDuration)
+			}
+		})
+	}
+}
+
+func TestFlappingMeterLinkDoesNotWithholdATotal(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			s, closeTime := newDefaultCutoffRun(seed, 130*time.Second)
+			s.IntervalCount, s.HasScriptedOutage = 2, true
+			s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1) // each remaining report is required
+			s.scheduleFlappingMeterLink(closeTime, 0, 1, 2)
+			requireAllPublished(t, s)
+		})
+	}
+}
+
+func TestFlappingMeterLinkOfTheLeaderDoesNotDelayWithholding(t *testing.T) {
+	s, closeTime := newDefaultCutoffRun(1, 130*time.Second)
+	s.scheduleFlappingMeterLink(closeTime, 0)
+	requireWithheldByTheDeadline(t, s, closeTime)
+}
+
+// requireWithheldByTheDeadline runs s with 3 of its 20 meters dark.
+func requireWithheldByTheDeadline(t *testing.T, s *simulation, closeTime time.Duration) {
+	t.Helper()
+	s.IntervalCount = 2
+	s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1, 2)
+	s.scheduleAt(closeTime+s.Timing.Deadline, func() {
+		if !s.history.isSettled(totalID{0, firstInterval}) {
+			t.Error("the total is pending at the deadline, expected withheld")
+		}
+	})
+	if violation := s.runToEnd().Violation; violation != nil {
+		t.Fatal(violation)
+	}
+}
+
+func TestLeaderOfManyNeighborhoodsPacesItsShareRequests(t *testing.T) {
+	const neighborhoodCount, meterCount = 150, 10
+	plan := NewFaultFreePlan(1)
+	plan.MeterCounts, plan.IntervalCount = slices.Repeat([]int{meterCount}, neighborhoodCount), 1
+	s := newSimulation(plan, nil)
+	// With one meter dark, every neighborhood freezes at the cutoff.
+	for neighborhood := range neighborhoodCount {
+		s.scheduleFault(MeterDark, s.getCloseTime(firstInterval), s.getHealTime(), neighborhood*meterCount)
+	}
+	var responseTimes []time.Duration
+	s.network.interceptDatagram = func(_ *meterNode, datagram *meter.Datagram) {
+		if header, _, _ := wire.Split(datagram.Data); header.Type == wire.TypeShareResponse && s.now < s.getCloseTime(firstInterval+1) {
+			responseTimes = append(responseTimes, s.now)
+		}
+	}
+	requireAllPublished(t, s)
+	if expected := neighborhoodCount * (meterCount - 1); len(responseTimes) != expected {
+		t.Fatalf("%d share responses, expected %d", len(responseTimes), expected)
+	}
+	if spread := slices.Max(responseTimes) - responseTimes[0]; spread < 40*time.Millisecond || spread > 100*time.Millisecond {
+		t.Errorf("share responses span %s, expected about 1ms for each of a node's 50 neighborhoods", spread)
+	}
+}

@@ -1,0 +1,126 @@
+package simtest
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/meter"
+)
+
+// Endpoints number the fog nodes from 0, then the center nodes, then all meters.
+const (
+	firstCenterEndpoint = 8
+	meterEndpoint       = 13
+	endpointCount       = 14
+)
+
+// endpointSet has one bit per endpoint.
+type endpointSet uint16
+
+const (
+	fogEndpoints    endpointSet = 1<<firstCenterEndpoint - 1
+	centerEndpoints endpointSet = 1<<meterEndpoint - 1 - fogEndpoints
+	meterEndpoints  endpointSet = 1 << meterEndpoint
+)
+
+// partition blocks one direction between two sets of endpoints.
+type partition struct {
+	senders, receivers endpointSet
+	end                time.Duration
+	// buffersMessages delivers backhaul messages at the end, as a TCP connection
+	// that survives the partition does.
+	buffersMessages bool
+}
+
+type network struct {
+	partitions []partition
+	// lastArrival keeps each backhaul link in order.
+	lastArrival [endpointCount][endpointCount]time.Duration
+	// heldRequests holds the deliveries that FogDelayedRequests has postponed.
+	heldRequests []func()
+	// The interceptors, if set, alter what a faulty participant sends.
+	interceptDatagram func(sender *meterNode, datagram *meter.Datagram)
+	interceptExchange func(request *rpc.ExchangeRequest)
+}
+
+func (s *simulation) addPartition(added partition) {
+	s.tracef("fault: partition from %s to %s until %s, buffering %t", added.senders, added.receivers, added.end, added.buffersMessages)
+	n := &s.network
+	n.partitions = append(slices.DeleteFunc(n.partitions, func(p partition) bool { return p.end <= s.now }), added)
+}
+
+// sendMessage makes receiver call deliver any number of times. It reports whether
+// the link, as opposed to a partition, lost or delayed the message.
+func (s *simulation) sendMessage(sender, receiver *process, deliver func()) (isImpaired bool) {
+	link, isRadio := s.Backhaul, sender.endpoint == meterEndpoint || receiver.endpoint == meterEndpoint
+	if isRadio {
+		link = s.Radio
+	}
+	if s.now >= s.getHealTime() {
+		link = Link{MaxDelay: link.MaxDelay}
+	}
+	departure := s.now
+	for _, p := range s.network.partitions {
+		if s.now < p.end && p.senders&(1<<sender.endpoint) != 0 && p.receivers&(1<<receiver.endpoint) != 0 {
+			if isRadio || !p.buffersMessages {
+				return false
+			}
+			departure = max(departure, p.end)
+		}
+	}
+	receive := func() { receiver.deliverInput(deliver) }
+	arrival := departure + link.MaxDelay/4 + drawDuration(s.random, link.MaxDelay*3/4)
+	if drawChance(s.random, link.LossPercent) {
+		return true
+	}
+	isLate := drawChance(s.random, link.LatePercent)
+	if isLate || drawChance(s.random, link.DuplicatePercent) {
+		s.scheduleAt(min(arrival+drawLogDuration(s.random, time.Millisecond, s.Timing.Deadline), s.getHealTime()), receive)
+	}
+	if isLate {
+		return true
+	}
+	if !isRadio {
+		last := &s.network.lastArrival[sender.endpoint][receiver.endpoint]
+		arrival = max(arrival, *last)
+		*last = arrival
+	}
+	s.scheduleAt(arrival, receive)
+	return false
+}
+
+// protoMessage is a pointer to the generated message type T.
+type protoMessage[T any] interface {
+	*T
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// sendProto sends message in encoded form, so that processes share no memory.
+func sendProto[T any, P protoMessage[T]](sender, receiver *process, message P, deliver func(P)) {
+	encoded := requireValue(message.MarshalVT())
+	sender.sim.mixBytes(encoded)
+	sender.sim.sendMessage(sender, receiver, func() {
+		decoded := P(new(T))
+		requireNoError(decoded.UnmarshalVT(encoded))
+		deliver(decoded)
+	})
+}
+
+func (set endpointSet) String() string {
+	var names []string
+	for endpoint := range endpointCount {
+		switch {
+		case set&(1<<endpoint) == 0:
+		case endpoint < firstCenterEndpoint:
+			names = append(names, fmt.Sprint("fog", endpoint))
+		case endpoint < meterEndpoint:
+			names = append(names, fmt.Sprint("center", endpoint-firstCenterEndpoint))
+		default:
+			names = append(names, "meters")
+		}
+	}
+	return fmt.Sprint(names)
+}

@@ -1,0 +1,194 @@
+package simtest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+// Change is an operator's action on the running cluster.
+type Change string
+
+// A swap or a move amends the epoch if the 5% cap allows, and otherwise starts one.
+const (
+	SwapMeter    Change = "swap_meter"
+	MoveMeter    Change = "move_meter"
+	RotateEpoch  Change = "rotate_epoch"
+	ChangeScheme Change = "change_scheme"
+	// DrainFog replaces a running fog node by a spare one.
+	DrainFog Change = "drain_fog"
+	// ReplaceLostFog destroys a fog node, declares it lost and replaces it.
+	ReplaceLostFog Change = "replace_lost_fog"
+)
+
+var allChanges = []Change{SwapMeter, SwapMeter, MoveMeter, MoveMeter, RotateEpoch, ChangeScheme, DrainFog, DrainFog, ReplaceLostFog, ReplaceLostFog}
+
+// operator acts as both the operator and the enrollment authority.
+type operator struct {
+	authorityKey  ed25519.PrivateKey
+	neighborhoods []*neighborhood
+	lastUploadID  uint64
+}
+
+// scheduleChanges applies changes one after another, until the faults heal.
+func (s *simulation) scheduleChanges(changes []Change) {
+	at := s.now + drawDuration(s.random, s.Timing.Interval*3/2)
+	if len(changes) == 0 || at >= s.getHealTime() {
+		return
+	}
+	s.scheduleAt(at, func() {
+		s.tracef("operator: %s", changes[0])
+		request := s.buildChange(changes[0])
+		s.submitChange(request, func(rejection error) {
+			s.tracef("operator: %s finished with rejection %v", changes[0], rejection)
+			// An outage or a wrong clock can make a roster arrive too late.
+			if rejection != nil && len(request.Rosters) > 0 && s.EpisodeCount > 0 {
+				s.counts["change/rejected"]++
+				return
+			}
+			requireNoError(rejection)
+			s.counts["change/"+string(changes[0])]++
+			s.recordChange(request)
+			s.scheduleChanges(changes[1:])
+		})
+	})
+}
+
+func (s *simulation) buildChange(change Change) *rpc.ApplyRequest {
+	neighborhoods := s.operator.neighborhoods
+	current := neighborhoods[0].roster
+	// The center requires a lead of three intervals. The fourth allows for a delay.
+	interval := firstInterval + uint32((s.now+s.Timing.Interval/4)/s.Timing.Interval) + 3
+	for _, n := range neighborhoods {
+		interval = max(interval, n.roster.FirstInterval+1)
+	}
+	leaving := drawElement(s.random, listRemainingMembers(current, nil)...)
+	removal := roster.Amendment{Interval: max(interval, leaving.From), Remove: []string{leaving.ID}}
+	var rosters []*roster.Roster
+	switch change {
+	case DrainFog, ReplaceLostFog:
+		return s.buildFogReplacement(change == ReplaceLostFog)
+	case SwapMeter:
+		removal.Add = []roster.Member{s.addMeter().getMember()}
+		rosters = append(rosters, s.amendRoster(current, removal))
+	case MoveMeter:
+		s.history.metersByID[leaving.ID].hasMoved = true
+		rosters = append(rosters, s.amendRoster(current, removal))
+		for _, destination := range neighborhoods[1:] {
+			rosters = append(rosters, s.amendRoster(destination.roster, roster.Amendment{Interval: removal.Interval, Add: []roster.Member{leaving}}))
+		}
+	case RotateEpoch:
+		rosters = append(rosters, s.startEpoch(current, current.Scheme, roster.Amendment{Interval: interval}))
+	case ChangeScheme:
+		current = neighborhoods[len(neighborhoods)-1].roster
+		rosters = append(rosters, s.startEpoch(current, scheme.Paillier+scheme.ElGamal-current.Scheme, roster.Amendment{Interval: interval}))
+	}
+	request := &rpc.ApplyRequest{}
+	for _, r := range rosters {
+		request.Rosters = append(request.Rosters, s.signRoster(r))
+	}
+	return request
+}
+
+func listRemainingMembers(r *roster.Roster, removedIDs []string) []roster.Member {
+	return slices.DeleteFunc(slices.Clone(r.Members), func(member roster.Member) bool {
+		return member.Until != 0 || slices.Contains(removedIDs, member.ID)
+	})
+}
+
+func (s *simulation) amendRoster(current *roster.Roster, amendment roster.Amendment) *roster.Roster {
+	amended, err := current.Amend(amendment)
+	if errors.Is(err, roster.ErrChangeLimit) {
+		return s.startEpoch(current, current.Scheme, amendment)
+	}
+	s.counts["roster_amendments"]++
+	return requireValue(amended, err)
+}
+
+func (s *simulation) startEpoch(current *roster.Roster, schemeID scheme.ID, amendment roster.Amendment) *roster.Roster {
+	return requireValue(roster.New(roster.Spec{
+		Neighborhood: current.Neighborhood, NeighborhoodID: current.NeighborhoodID, Epoch: current.Epoch + 1, Version: current.Version + 1,
+		Scheme: schemeID, FirstInterval: amendment.Interval, ExpiryInterval: current.ExpiryInterval,
+		Members: append(listRemainingMembers(current, amendment.Remove), amendment.Add...),
+	}, s.entropy))
+}
+
+func (s *simulation) buildFogReplacement(isLost bool) *rpc.ApplyRequest {
+	request := &rpc.ApplyRequest{}
+	replaced := s.fogs[drawElement(s.random, s.operator.neighborhoods[0].definition.Replicas...)]
+	if isLost {
+		replaced.isDecommissioned = true
+		replaced.crashFor(never / 2)
+		replaced.disk.eraseContent(s)
+		request.LostFogNodes = []uint32{replaced.number}
+	}
+	for _, n := range s.operator.neighborhoods {
+		definition := n.definition.CloneVT()
+		spares := slices.DeleteFunc(slices.Clone(s.fogs), func(f *fogNode) bool {
+			return f.isDecommissioned || slices.Contains(definition.Replicas, f.number)
+		})
+		if index := slices.Index(definition.Replicas, replaced.number); index >= 0 {
+			definition.Replicas[index] = drawElement(s.random, spares...).number
+			request.Neighborhoods = append(request.Neighborhoods, definition)
+		}
+	}
+	return request
+}
+
+func (s *simulation) recordChange(request *rpc.ApplyRequest) {
+	for _, definition := range request.Neighborhoods {
+		n := s.operator.neighborhoods[definition.Number]
+		n.definition = definition
+		n.routeVersion++
+	}
+	for _, encoded := range request.Rosters {
+		accepted := requireValue(roster.Parse(encoded))
+		n := s.operator.neighborhoods[accepted.Neighborhood]
+		n.roster = accepted
+		s.installNewMeters(n)
+	}
+}
+
+// submitChange repeats request at random center nodes until one has applied or
+// rejected it, and then calls done.
+func (s *simulation) submitChange(request *rpc.ApplyRequest, done func(rejection error)) {
+	isDone := false
+	handleResult := func(applied any, err error) {
+		if err != nil || isDone {
+			return
+		}
+		if _, rejection := ledger.UnwrapResult(applied); rejection == nil || !ledger.AsRejection(rejection).IsTransient {
+			isDone = true
+			s.scheduleAfter(0, func() { done(rejection) })
+		}
+	}
+	var attempt func()
+	attempt = func() {
+		if isDone {
+			return
+		}
+		s.scheduleAfter(250*time.Millisecond, attempt)
+		c := drawElement(s.random, s.centers...)
+		if !c.isReady() {
+			return
+		}
+		// The request fits one log entry, so ApplyChange proposes once, and its
+		// result can arrive later. After a refused proposal the next attempt follows.
+		propose := func(_ context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
+			_ = c.raft.Propose(ledger.EncodeCommand(command, c.getWallTime()), handleResult)
+			return &ledger.Result{}, nil
+		}
+		s.operator.lastUploadID++
+		requireValue(c.service.ApplyChange(context.Background(), propose, request, s.operator.lastUploadID))
+		c.flushOutput()
+	}
+	attempt()
+}

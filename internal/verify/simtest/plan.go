@@ -1,0 +1,156 @@
+package simtest
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// Plan is the configuration of one run. Seed also fixes every later random draw.
+type Plan struct {
+	Seed   uint64
+	Timing deployment.Timing
+	Scheme scheme.ID
+	// MeterCounts has the size of each neighborhood. Neighborhood k has the fog
+	// nodes k, k+1, ... modulo FogCount as replicas.
+	MeterCounts                         []int
+	ReplicaCount, FogCount, CenterCount int
+	// IntervalCount is the number of intervals that close before the faults heal.
+	IntervalCount int
+
+	// Radio carries meter datagrams, and Backhaul all other messages.
+	Radio, Backhaul Link
+	// MaxClockSkew bounds the constant error of every wall clock.
+	MaxClockSkew time.Duration
+	// DropoutPercent of the readings are never taken, and StragglerPercent are
+	// first sent around or after the cutoff.
+	DropoutPercent, StragglerPercent int
+	// RetainedLogBytes, if small, makes center nodes catch up from snapshots.
+	RetainedLogBytes int
+
+	// EpisodeCount is the number of bursts of faults, whose kinds are in Faults.
+	EpisodeCount int
+	Faults       []Fault
+	// SparesMajority confines faults to a fixed minority of the fog nodes, so that
+	// the freshness promise applies throughout.
+	SparesMajority bool
+	// HasScriptedOutage exempts a plan without episodes from the deadline, until the
+	// faults that its test schedules have healed.
+	HasScriptedOutage bool
+	Changes           []Change
+}
+
+// Link describes a class of network links.
+type Link struct {
+	MaxDelay                      time.Duration
+	LossPercent, DuplicatePercent int
+	// LatePercent of the messages are delayed by up to a deadline, out of order.
+	LatePercent int
+}
+
+// Timer events dominate the cost of a run, so most runs use short intervals.
+var (
+	mediumTiming = deployment.Timing{Interval: 30 * time.Second, Cutoff: 6 * time.Second, Deadline: 16 * time.Second}
+	shortTiming  = deployment.Timing{Interval: 10 * time.Second, Cutoff: 3 * time.Second, Deadline: 8 * time.Second}
+)
+
+// NewFaultFreePlan returns a plan with one neighborhood and reliable links.
+func NewFaultFreePlan(seed uint64) Plan {
+	return Plan{
+		Seed: seed, Timing: mediumTiming, Scheme: scheme.ElGamal, MeterCounts: []int{10},
+		ReplicaCount: 3, FogCount: 3, CenterCount: 3, IntervalCount: 2,
+		Radio: Link{MaxDelay: 20 * time.Millisecond}, Backhaul: Link{MaxDelay: 2 * time.Millisecond},
+	}
+}
+
+// DrawPlan returns the plan of seed. Each plan enables only some kinds of fault,
+// because one kind often masks the effects of another.
+func DrawPlan(seed uint64) Plan {
+	random := rand.New(rand.NewPCG(seed, 0))
+	p := NewFaultFreePlan(seed)
+	p.drawTopology(random)
+	p.drawEnvironment(random)
+	p.IntervalCount = 2 + random.IntN(3)
+	if drawChance(random, 30) {
+		p.concentrateOnViews(random)
+		return p
+	}
+	if drawChance(random, 30) {
+		p.drawChanges(random)
+	}
+	p.EpisodeCount = 1 + random.IntN(3*p.IntervalCount)
+	for len(p.Faults) == 0 {
+		p.Faults = drawSubset(random, drawElement(random, 20, 50), allFaults)
+	}
+	if p.Timing != shortTiming && len(p.Changes) == 0 && drawChance(random, 20) {
+		p.SparesMajority = true
+		p.Radio, p.Backhaul = Link{MaxDelay: p.Radio.MaxDelay}, Link{MaxDelay: p.Backhaul.MaxDelay}
+	}
+	return p
+}
+
+func (p *Plan) drawTopology(random *rand.Rand) {
+	p.Timing = drawElement(random, mediumTiming, shortTiming)
+	if random.IntN(200) == 0 {
+		p.Timing = deployment.DefaultTiming()
+	}
+	if drawChance(random, 3) {
+		p.Scheme = scheme.Paillier
+	}
+	p.MeterCounts = []int{drawElement(random, 5, 6, 10, 10, 10, 10, 11, 12)}
+	if drawChance(random, 30) {
+		p.MeterCounts = append(p.MeterCounts, drawElement(random, 1, 4, 5, 7, 10, 20))
+	}
+	p.ReplicaCount, p.CenterCount = drawElement(random, 3, 3, 5), drawElement(random, 3, 3, 3, 5)
+	p.FogCount = p.ReplicaCount + 2
+	p.RetainedLogBytes = drawElement(random, 0, 256)
+}
+
+func (p *Plan) drawEnvironment(random *rand.Rand) {
+	p.Radio.MaxDelay = drawLogDuration(random, time.Millisecond, p.Timing.RadioTimeout()/3)
+	if drawChance(random, 40) {
+		p.Radio.LossPercent, p.Radio.DuplicatePercent, p.Radio.LatePercent = random.IntN(16), random.IntN(10), random.IntN(5)
+	}
+	p.Backhaul.MaxDelay = drawLogDuration(random, 200*time.Microsecond, 20*time.Millisecond)
+	if drawChance(random, 20) {
+		p.Backhaul.LossPercent, p.Backhaul.DuplicatePercent, p.Backhaul.LatePercent = random.IntN(8), random.IntN(5), random.IntN(8)
+	}
+	p.MaxClockSkew = drawElement(random, 0, p.Timing.Cutoff/20)
+	p.DropoutPercent, p.StragglerPercent = drawElement(random, 0, 0, 3, 10), drawElement(random, 0, 5, 10)
+}
+
+// concentrateOnViews keeps the center and the meters healthy. Its neighborhood
+// tolerates several missing meters, so that two leaders can freeze different sets.
+func (p *Plan) concentrateOnViews(random *rand.Rand) {
+	p.Timing, p.Scheme, p.CenterCount = shortTiming, scheme.ElGamal, 3
+	p.MeterCounts = []int{drawElement(random, 20, 30)}
+	p.Radio.MaxDelay, p.MaxClockSkew = min(p.Radio.MaxDelay, p.Timing.RadioTimeout()/3), min(p.MaxClockSkew, p.Timing.Cutoff/20)
+	p.DropoutPercent, p.Radio.LossPercent = 3, random.IntN(12)
+	p.IntervalCount, p.EpisodeCount = 5, 2+random.IntN(5)
+	for len(p.Faults) == 0 {
+		p.Faults = drawSubset(random, 25, viewFaults)
+	}
+}
+
+func (p *Plan) drawChanges(random *rand.Rand) {
+	for range 1 + random.IntN(2) {
+		p.Changes = append(p.Changes, drawElement(random, allChanges...))
+	}
+	// A roster change takes effect several intervals after it is applied.
+	p.IntervalCount = 6
+	switch {
+	case drawChance(random, 10):
+		// Only these sizes leave room for a swap or a move within an epoch.
+		p.MeterCounts, p.Scheme = drawElement(random, []int{40}, []int{20, 20}), scheme.ElGamal
+	case len(p.MeterCounts) == 1:
+		p.MeterCounts = append(p.MeterCounts, 5)
+	}
+}
+
+// getHealTime returns the time at which every fault has ended, and after which
+// links are reliable.
+func (p *Plan) getHealTime() time.Duration {
+	return time.Duration(p.IntervalCount)*p.Timing.Interval + p.Timing.Deadline
+}

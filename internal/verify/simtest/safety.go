@@ -1,0 +1,133 @@
+package simtest
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+)
+
+// meetsPrivacyFloor restates the promise, independently of roster.Limits.
+func meetsPrivacyFloor(includedCount, enrolledCount int) bool {
+	return includedCount >= 5 && 10*(enrolledCount-includedCount) <= enrolledCount
+}
+
+func (s *simulation) checkReport(m *meterNode, id totalID, report []byte) {
+	r := m.readings[id.interval]
+	if r.report != nil && !bytes.Equal(r.report, report) {
+		s.failf(PrivacyFloor, "%s: %s sent two different reports", id, m.name)
+	}
+	r.report, r.neighborhood = report, id.neighborhood
+}
+
+func (s *simulation) checkShareResponse(m *meterNode, id totalID, value []byte) {
+	if decided := s.history.totals[id]; decided == nil || !decided.isFrozen {
+		s.failf(PrivacyFloor, "%s: %s sent a share without a committed frozen set", id, m.name)
+	}
+	if previous := m.responses[id.interval]; previous != nil && !bytes.Equal(previous, value) {
+		s.failf(PrivacyFloor, "%s: %s sent two different shares", id, m.name)
+	}
+	m.responses[id.interval] = value
+}
+
+func (s *simulation) checkFrozenSet(t *total) {
+	enrolled := s.history.listEnrolledMeters(t.totalID)
+	if !meetsPrivacyFloor(len(t.meters), len(enrolled)) {
+		s.failf(PrivacyFloor, "%s: frozen with %d of %d meters", t, len(t.meters), len(enrolled))
+	}
+	for _, m := range t.meters {
+		if !slices.Contains(enrolled, m) {
+			s.failf(Exactness, "%s: the frozen set includes %s, which is not enrolled", t, m.name)
+		}
+	}
+	s.checkAcks(t)
+}
+
+func (s *simulation) checkAcks(t *total) {
+	for _, m := range s.meters {
+		s.checkAck(t, m)
+	}
+}
+
+// checkAck is stricter than the promise: an acked report must also be among those
+// counted for a dropout. Only data_lost may lack it.
+func (s *simulation) checkAck(t *total, m *meterNode) {
+	r := m.readings[t.interval]
+	isPublished := t.record != nil && t.record.Status == outcome.Published
+	switch isIncluded := slices.Contains(t.meters, m); {
+	case r == nil || r.neighborhood != t.neighborhood:
+	case t.record != nil && t.record.Reason == outcome.ReasonDataLost:
+	case s.network.interceptExchange != nil && !isPublished:
+	case r.isAcked && !isIncluded && s.isLossUndetectable(t.totalID, r):
+		s.counts["acks_lost_outside_fault_assumption"]++
+	case r.isAcked && !isIncluded:
+		s.failf(DurableAcks, "%s: decided without the acked report of %s", t, m.name)
+	case r.isTooLate && isIncluded && t.isFrozen:
+		s.failf(Exactness, "%s: %s is included, and was answered too_late", t, m.name)
+	}
+}
+
+func (s *simulation) checkOutcome(t *total) {
+	s.checkAcks(t)
+	s.checkFreshness(t)
+	if t.record.Status != outcome.Published {
+		s.checkWithholding(t)
+		return
+	}
+	var expectedWh int64
+	for _, m := range t.meters {
+		r := m.readings[t.interval]
+		if r == nil || r.neighborhood != t.neighborhood {
+			s.failf(Exactness, "%s: includes %s, which sent no such report", t, m.name)
+		}
+		expectedWh += r.wh
+	}
+	enrolledCount := len(s.history.listEnrolledMeters(t.totalID))
+	if r := t.record; r.TotalWh != expectedWh || int(r.ReportedCount) != len(t.meters) || int(r.EnrolledCount) != enrolledCount {
+		s.failf(Exactness, "%s: published %d Wh of %d/%d meters, expected %d Wh of %d/%d",
+			t, r.TotalWh, r.ReportedCount, r.EnrolledCount, expectedWh, len(t.meters), enrolledCount)
+	}
+	if len(t.record.FaultyHolders) > 0 && !s.hasFaultyParticipant() {
+		s.failf(Exactness, "%s: the correct holders %v are named as faulty", t, t.record.FaultyHolders)
+	}
+}
+
+func (s *simulation) hasFaultyParticipant() bool {
+	return s.network.interceptDatagram != nil || s.network.interceptExchange != nil
+}
+
+// scheduleReads acts as an API client: a read that passes the read barrier must
+// return every outcome that was committed before the read began.
+func (s *simulation) scheduleReads() {
+	s.scheduleAfter(drawDuration(s.random, s.Timing.Cutoff), func() {
+		s.scheduleReads()
+		if c := drawElement(s.random, s.centers...); c.isReady() {
+			s.readOutcomes(c, func() { s.counts["center_reads"]++ })
+		}
+	})
+}
+
+// readOutcomes checks the outcomes that c serves, and then calls done. It does
+// neither if the read barrier fails.
+func (s *simulation) readOutcomes(c *centerNode, done func()) {
+	var expected []*ledger.Record
+	for _, id := range s.listTotalIDs(s.getOpenInterval()) {
+		if s.history.isSettled(id) {
+			expected = append(expected, s.history.totals[id].record)
+		}
+	}
+	c.raft.ReadBarrier(func(err error) {
+		if err != nil {
+			return
+		}
+		for _, record := range expected {
+			if actual := requireValue(ledger.ReadRecord(c.raft.Reader(), record.Neighborhood, record.Interval)); !reflect.DeepEqual(actual, record) {
+				s.failf(Finality, "%s serves the outcome %+v, expected %+v", c.name, actual, record)
+			}
+		}
+		done()
+	})
+	c.flushOutput()
+}

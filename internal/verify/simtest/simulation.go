@@ -1,0 +1,156 @@
+// Package simtest runs the production meter, fog and center state machines in one
+// goroutine, on a simulated network, clocks and disks, and checks the promises
+// after every step. A run is a function of its seed. README.md is the manual.
+//
+// Invariant: all randomness comes from the seed, and no map is iterated where
+// the order could affect the run.
+package simtest
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// firstInterval begins at simulated time 0.
+const firstInterval = 1_000_000
+
+// Property names a requirement that a run can violate.
+type Property string
+
+// The properties that every run checks.
+const (
+	Exactness    Property = "exactness"
+	Finality     Property = "finality"
+	DurableAcks  Property = "durable_acks"
+	PrivacyFloor Property = "privacy_floor"
+	// JustifiedWithholding: an outage alone never withholds a total.
+	JustifiedWithholding Property = "justified_withholding"
+	Freshness            Property = "freshness"
+	Liveness             Property = "liveness"
+	// NoFailure: no state machine panics, spins or returns an unexpected error.
+	NoFailure Property = "no_failure"
+)
+
+// Violation is the first broken property of a run.
+type Violation struct {
+	Property Property
+	Time     time.Duration
+	Detail   string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Property, v.Time, v.Detail) }
+
+// Result summarizes a run.
+type Result struct {
+	// Violation is nil if every property held.
+	Violation *Violation
+	// Digest covers the time of every event, and the bytes of every datagram, fog
+	// message and center log entry.
+	Digest uint64
+	// Counts holds the number of faults, outcomes and rare events, by name.
+	Counts map[string]int
+}
+
+type simulation struct {
+	Plan
+	scheduler
+	tracer
+	// entropy is the source of random, and of key material.
+	entropy *rand.ChaCha8
+	random  *rand.Rand
+
+	deployment    *deployment.Deployment
+	centerSecrets config.CenterSecrets
+	network       network
+	centers       []*centerNode
+	fogs          []*fogNode
+	meters        []*meterNode
+	operator      operator
+	history       history
+	// armedEpisodes holds the number of fault episodes that wait for each trigger.
+	armedEpisodes [triggerCount]int
+}
+
+// Run executes plan. It writes a trace to traceOutput, unless that is nil.
+func Run(plan Plan, traceOutput io.Writer) Result {
+	return newSimulation(plan, traceOutput).runToEnd()
+}
+
+func newSimulation(plan Plan, traceOutput io.Writer) *simulation {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], plan.Seed)
+	s := &simulation{Plan: plan, entropy: rand.NewChaCha8(seed), history: newHistory()}
+	s.random = rand.New(s.entropy)
+	s.tracer = tracer{output: traceOutput, clock: &s.now, counts: map[string]int{}}
+	return s
+}
+
+func (s *simulation) runToEnd() (result Result) {
+	defer func() {
+		switch failure := recover().(type) {
+		case nil:
+		case *Violation:
+			result.Violation = failure
+		default:
+			result.Violation = &Violation{NoFailure, s.now, fmt.Sprintf("panic: %v\n%s", failure, debug.Stack())}
+		}
+		s.counts["simulated_seconds"] = int(s.now.Seconds())
+		result.Digest, result.Counts = s.digest, s.counts
+	}()
+	s.tracef("plan %+v", s.Plan)
+	s.provisionCluster()
+	s.scheduleChanges(s.Changes)
+	s.scheduleEpisodes()
+	s.scheduleReads()
+	s.runUntil(s.getHealTime())
+	s.tracef("all faults have healed")
+	s.checkLiveness()
+	s.checkCenterCopies()
+	return result
+}
+
+func (s *simulation) runUntil(end time.Duration) {
+	const maxEventsPerInstant = 100_000
+	eventCount, instantStart := 0, 0
+	for previous := s.now; s.runNextEvent(end); previous = s.now {
+		s.mixInteger(uint64(s.now))
+		if eventCount++; s.now != previous {
+			instantStart = eventCount
+		} else if eventCount-instantStart > maxEventsPerInstant {
+			s.failf(NoFailure, "over %d events ran without time advancing", maxEventsPerInstant)
+		}
+	}
+	s.counts["events"] += eventCount
+}
+
+// failf ends the run.
+func (s *simulation) failf(property Property, format string, arguments ...any) {
+	panic(&Violation{Property: property, Time: s.now, Detail: fmt.Sprintf(format, arguments...)})
+}
+
+// requireNoError ends the run with a NoFailure violation unless err is nil.
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// requireValue is requireNoError for a call that also returns a value.
+func requireValue[T any](value T, err error) T {
+	requireNoError(err)
+	return value
+}
+
+// getCloseTime returns the simulated time at which interval closes.
+func (s *simulation) getCloseTime(interval uint32) time.Duration {
+	return time.Duration(int64(interval)-firstInterval+1) * s.Timing.Interval
+}
+
+func (s *simulation) getOpenInterval() uint32 { return firstInterval + uint32(s.now/s.Timing.Interval) }
