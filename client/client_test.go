@@ -51,7 +51,9 @@ func TestFeedHasNoGapOrDuplicateAcrossFailovers(t *testing.T) {
 		t.Helper()
 		batch, err, _ := readBatch()
 		apitest.RequireNoError(t, err)
-		if !slices.EqualFunc(batch.Totals, expected, func(total client.Total, totalWh int64) bool { return *total.TotalWh == totalWh }) {
+		if !slices.EqualFunc(batch.Totals, expected, func(total client.Total, totalWh int64) bool {
+			return *total.TotalWh == totalWh
+		}) {
 			t.Fatalf("batch is %+v, expected the totals %v", batch, expected)
 		}
 	}
@@ -79,7 +81,8 @@ func TestFeedCursorExpiresWithRestore(t *testing.T) {
 	info, err := cluster.Client.GetInfo(t.Context())
 	apitest.RequireNoError(t, err)
 	cluster.Stores[0].Update(func(s *apitest.State) { s.Publish(0, firstInterval+1, 77) })
-	if batch, err := readFirstBatch(newContext(t), cluster.Client, info.FeedCursor); err != nil || len(batch.Totals) != 1 || *batch.Totals[0].TotalWh != 77 {
+	if batch, err := readFirstBatch(newContext(t), cluster.Client, info.FeedCursor); err != nil ||
+		len(batch.Totals) != 1 || *batch.Totals[0].TotalWh != 77 {
 		t.Errorf("batch is %+v with error %v, expected only the new total", batch, err)
 	}
 	cluster.Stores[0].Update(func(s *apitest.State) { s.History++ })
@@ -138,7 +141,8 @@ func TestClientRequiresTrustedTLS(t *testing.T) {
 	config := apitest.StartCluster(t, 1, newState(1)).Config
 	config.CAFile = apitest.StartCluster(t, 1, newState(1)).Config.CAFile
 	ctx := newContext(t)
-	if _, err := readFirstBatch(ctx, apitest.NewClient(t, config), ""); err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), "certificate") {
+	if _, err := readFirstBatch(ctx, apitest.NewClient(t, config), ""); err == nil || ctx.Err() != nil ||
+		!strings.Contains(err.Error(), "certificate") {
 		t.Errorf("error with another deployment's CA is %v, expected a certificate error", err)
 	}
 }

@@ -44,7 +44,8 @@ func isRetryable(err error) bool {
 		return false
 	}
 	refusal, ok := errors.AsType[*Error](err)
-	return !ok || refusal.StatusCode == http.StatusTooManyRequests || refusal.StatusCode >= http.StatusInternalServerError
+	return !ok || refusal.StatusCode == http.StatusTooManyRequests ||
+		refusal.StatusCode >= http.StatusInternalServerError
 }
 
 // retry calls attempt until it succeeds, fails permanently or timeout elapses.
@@ -126,7 +127,9 @@ func (c *Client) sendHedged(ctx context.Context, r request, header http.Header) 
 			failures = append(failures, fmt.Errorf("%s: %w", c.urls[first.index], first.err))
 		}
 	}
-	if !slices.ContainsFunc(failures, func(err error) bool { return !errors.As(err, new(*tls.CertificateVerificationError)) }) {
+	if !slices.ContainsFunc(failures, func(err error) bool {
+		return !errors.As(err, new(*tls.CertificateVerificationError))
+	}) {
 		failures = append(failures, errUntrusted)
 	}
 	return nil, errors.Join(failures...)
@@ -169,5 +172,7 @@ func (b cancelingBody) Close() error {
 // that calls it grants nothing. The caller closes the response's body.
 func (c *Client) Forward(incoming *http.Request) (*http.Response, error) {
 	header := http.Header{"Authorization": incoming.Header.Values("Authorization")}
-	return c.sendHedged(incoming.Context(), request{path: incoming.URL.EscapedPath(), parameters: incoming.URL.Query()}, header)
+	return c.sendHedged(incoming.Context(), request{
+		path: incoming.URL.EscapedPath(), parameters: incoming.URL.Query(),
+	}, header)
 }

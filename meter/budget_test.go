@@ -27,7 +27,8 @@ func TestSetupTrafficIsWithinBudget(t *testing.T) {
 	n := newNetwork(t)
 	totalBytes, bytesByMinute := 0, map[time.Duration]int{}
 	n.observe = func(_ *device, header wire.Header, datagram []byte) {
-		if _, body, _ := wire.Split(datagram); isSetupTraffic(header) || header.Type == wire.TypeAck && requireValue(wire.ParseAck(body)).Interval == 0 {
+		if _, body, _ := wire.Split(datagram); isSetupTraffic(header) ||
+			header.Type == wire.TypeAck && requireValue(wire.ParseAck(body)).Interval == 0 {
 			totalBytes += len(datagram)
 			bytesByMinute[n.elapsed/time.Minute] += len(datagram)
 		}
@@ -39,7 +40,8 @@ func TestSetupTrafficIsWithinBudget(t *testing.T) {
 		}
 		t.Logf("%s: %d bytes, %d bit/s in the busiest minute", phase, totalBytes, peakRate)
 		if totalBytes < maxBytes/2 || totalBytes > maxBytes || peakRate > maxBitsPerSecond {
-			t.Errorf("%s: expected %d to %d bytes, at no more than %d bit/s", phase, maxBytes/2, maxBytes, maxBitsPerSecond)
+			t.Errorf("%s: expected %d to %d bytes, at no more than %d bit/s",
+				phase, maxBytes/2, maxBytes, maxBitsPerSecond)
 		}
 		totalBytes = 0
 		clear(bytesByMinute)
@@ -113,11 +115,15 @@ func BenchmarkInterval(b *testing.B) {
 			var out meter.Output
 			var reportTime, answerTime time.Duration
 			for interval := uint32(firstInterval); b.Loop(); interval++ {
-				now := meter.Time{Wall: n.timing.CloseTime(interval), Monotonic: time.Duration(interval) * n.timing.Interval}
+				now := meter.Time{
+					Wall: n.timing.CloseTime(interval), Monotonic: time.Duration(interval) * n.timing.Interval,
+				}
 				header, request := g.makeShareRequest(r, r.Committee[0], interval, included)
 				shareRequest := g.makeDatagram(d, 0, header, request.Append(nil))
 				header.Type = wire.TypeAck
-				ack := g.makeDatagram(d, 0, header, wire.Ack{Interval: interval, Status: wire.StatusAcked, Generation: g.server.Generation()}.Append(nil))
+				ack := g.makeDatagram(d, 0, header, wire.Ack{
+					Interval: interval, Status: wire.StatusAcked, Generation: g.server.Generation(),
+				}.Append(nil))
 				out.Reset()
 				start := time.Now()
 				requireNoError(d.Record(now, d.makeReading(interval), &out))
@@ -125,7 +131,8 @@ func BenchmarkInterval(b *testing.B) {
 				middle := time.Now()
 				requireNoError(d.Receive(now, shareRequest, &out))
 				reportTime, answerTime = reportTime+middle.Sub(start), answerTime+time.Since(middle)
-				if len(out.Events) != 2 || out.Events[0].Kind != meter.EventAcked || out.Events[1].Kind != meter.EventAnswered {
+				if len(out.Events) != 2 || out.Events[0].Kind != meter.EventAcked ||
+					out.Events[1].Kind != meter.EventAnswered {
 					b.Fatalf("events are %v, expected an ack and an answer", out.Events)
 				}
 			}

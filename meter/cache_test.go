@@ -37,6 +37,7 @@ func TestQueuedKeySetupSendsNothingUntilItRuns(t *testing.T) {
 	n.runInterval(firstInterval)
 	g.checkTotal(firstInterval, meterCount)
 	if queuedCounts[true] != holderCount || queuedCounts[false] != meterCount-holderCount {
-		t.Errorf("calls of QueueKeySetup by isHolder = %v, expected %d of %d to be true", queuedCounts, holderCount, meterCount)
+		t.Errorf("calls of QueueKeySetup by isHolder = %v, expected %d of %d to be true",
+			queuedCounts, holderCount, meterCount)
 	}
 }

@@ -53,7 +53,9 @@ func startSocketGroup(t *testing.T) (runProcess func(readingsPath, input string)
 		defer cancel()
 		var output strings.Builder
 		process := meterinput.Process{
-			Config: meter.Config{Deployment: n.deployment, Route: requireValue(route.MarshalBinary()), Storage: d.storage},
+			Config: meter.Config{
+				Deployment: n.deployment, Route: requireValue(route.MarshalBinary()), Storage: d.storage,
+			},
 			Socket: listenOnLoopback(), ReadingsPath: readingsPath, Location: time.UTC,
 			Input: strings.NewReader(input), Output: &output, ExitWhenDone: true,
 		}
@@ -76,16 +78,23 @@ func listRecentStarts() (starts [3]any) {
 
 func TestProcessReportsValidLinesAndRefusesTheOthers(t *testing.T) {
 	runProcess, starts := startSocketGroup(t), listRecentStarts()
-	events, err := runProcess("", fmt.Sprintf("interval_start,wh\n%[1]s,54321,900\n%[1]s,54322\n%[2]s,8388609\n%[2]s,1,2.5\n\n%[3]s,-7,900\r\nx\n%[2]s,1\n", starts[:]...))
+	events, err := runProcess("",
+		fmt.Sprintf(
+			"interval_start,wh\n%[1]s,54321,900\n%[1]s,54322\n%[2]s,8388609\n%[2]s,1,2.5\n\n%[3]s,-7,900\r\nx\n%[2]s,1\n", starts[:]...))
 	if err == nil || strings.Count(events, `"acked"`) != 2 || strings.Contains(events, "5432") {
 		t.Errorf("error is %v, expected a refusal, two acks and no reading in:\n%s", err, events)
 	}
-	for _, expected := range []string{"line 3: reading conflicts", "line 4: reading is out of range", "line 5: reading does not cover", "line 8: 1 comma-separated", "line 9: reading does not cover"} {
+	for _, expected := range []string{
+		"line 3: reading conflicts", "line 4: reading is out of range", "line 5: reading does not cover",
+		"line 8: 1 comma-separated", "line 9: reading does not cover",
+	} {
 		if !strings.Contains(events, expected) {
 			t.Errorf("expected %q in:\n%s", expected, events)
 		}
 	}
-	for expected, input := range map[string]string{"header is": "interval_start,kWh\n", "longer than": strings.Repeat("1", 1<<20)} {
+	for expected, input := range map[string]string{
+		"header is": "interval_start,kWh\n", "longer than": strings.Repeat("1", 1<<20),
+	} {
 		if _, err := runProcess("", input); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}
@@ -103,8 +112,10 @@ func TestProcessRecordsNothingFromAConflictingFile(t *testing.T) {
 		{"%[1]s,3\n%[2]s,5\n%[3]s,7\n", "<nil>", 2},
 	} {
 		requireNoError(os.WriteFile(path, fmt.Appendf(nil, "interval_start,wh\n"+step.rows, starts[:]...), 0o600))
-		if events, err := runProcess(path, ""); !strings.Contains(fmt.Sprint(err), step.expectedError) || strings.Count(events, `"acked"`) != step.expectedAckCount {
-			t.Fatalf("error is %v, expected %s and %d acks in:\n%s", err, step.expectedError, step.expectedAckCount, events)
+		if events, err := runProcess(path, ""); !strings.Contains(fmt.Sprint(err), step.expectedError) ||
+			strings.Count(events, `"acked"`) != step.expectedAckCount {
+			t.Fatalf("error is %v, expected %s and %d acks in:\n%s",
+				err, step.expectedError, step.expectedAckCount, events)
 		}
 	}
 }

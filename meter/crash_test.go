@@ -52,7 +52,8 @@ func runWithFailingStorage(t *testing.T, storage *failingStorage) {
 		}
 	}
 	n.observe = func(sender *device, header wire.Header, datagram []byte) {
-		if sender == d && (header.Type == wire.TypeReport || header.Type == wire.TypeShareResponse || header.Type == wire.TypeOffsets) {
+		if sender == d && (header.Type == wire.TypeReport || header.Type == wire.TypeShareResponse ||
+			header.Type == wire.TypeOffsets) {
 			if _, body, _ := wire.Split(datagram); !bytes.Contains(requireValue(storage.MarshalBinary()), body[4:]) {
 				t.Errorf("a %s was sent before it was persisted", header.Type)
 			}
@@ -106,7 +107,9 @@ func TestEvictionCommitsMayFail(t *testing.T) {
 	snapshot, elapsed := requireValue(d.storage.(*meter.MemoryStorage).MarshalBinary()), n.elapsed
 	const commitCount = 4 // reading, eviction, ack, answer
 	for index := range 2 * commitCount {
-		storage := &failingStorage{MemoryStorage: meter.NewMemoryStorage(), failureIndex: index / 2, isPersisted: index%2 == 1}
+		storage := &failingStorage{
+			MemoryStorage: meter.NewMemoryStorage(), failureIndex: index / 2, isPersisted: index%2 == 1,
+		}
 		requireNoError(storage.UnmarshalBinary(snapshot))
 		n.elapsed, n.queue, d.storage = elapsed, nil, storage
 		hasFailed := false
@@ -116,7 +119,8 @@ func TestEvictionCommitsMayFail(t *testing.T) {
 		reading := d.makeReading(firstInterval)
 		reading.Wh++
 		if !hasFailed || d.recordReading(reading) == nil || g.askHolder(r, 0, firstInterval+31, makeSet(9)) != nil {
-			t.Errorf("commit %d (persisted: %t, failed: %t) let the meter use an old interval again", storage.failureIndex, storage.isPersisted, hasFailed)
+			t.Errorf("commit %d (persisted: %t, failed: %t) let the meter use an old interval again",
+				storage.failureIndex, storage.isPersisted, hasFailed)
 		}
 	}
 }

@@ -39,7 +39,9 @@ func (e *epoch) getID() uint64 { return e.neighborhood.getID()<<16 | uint64(e.he
 func (e *epoch) isHolder() bool { return e != nil && e.authorizationKey != nil }
 
 func (e *epoch) makeHeader(datagramType wire.Type) wire.Header {
-	return wire.Header{Type: datagramType, Neighborhood: e.header.Neighborhood, Epoch: e.header.Epoch, Slot: uint16(e.slot)}
+	return wire.Header{
+		Type: datagramType, Neighborhood: e.header.Neighborhood, Epoch: e.header.Epoch, Slot: uint16(e.slot),
+	}
 }
 
 // getEnd returns the first interval after the meter's enrollment in e, or noEnd.

@@ -91,7 +91,9 @@ func (g *group) setRoute(nodes ...uint32) {
 	route := roster.Route{Neighborhood: g.number, Version: g.routeVersion}
 	for _, node := range nodes {
 		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(7000+node))
-		route.Replicas = append(route.Replicas, roster.Endpoint{Node: node, Address: address, Key: g.fogKeys[node].Public()})
+		route.Replicas = append(route.Replicas, roster.Endpoint{
+			Node: node, Address: address, Key: g.fogKeys[node].Public(),
+		})
 	}
 	requireNoError(route.Sign(g.network.deployment.ID, g.network.signingKey))
 	g.route = requireValue(route.MarshalBinary())
@@ -112,7 +114,8 @@ func (g *group) serveRosters(rosters ...*roster.Roster) {
 	for _, r := range rosters {
 		epoch, secrets := rostersync.Epoch{Roster: r}, g.deriveCenterSecrets(r)
 		for slot, secret := range secrets.Meters {
-			epoch.Grants = append(epoch.Grants, centerlink.SealGrant(secret, r.ComputeContext(g.network.deployment.ID), slot, secrets.Scale)...)
+			epoch.Grants = append(epoch.Grants,
+				centerlink.SealGrant(secret, r.ComputeContext(g.network.deployment.ID), slot, secrets.Scale)...)
 		}
 		epochs = append(epochs, epoch)
 	}
@@ -225,7 +228,8 @@ func (g *group) handleReport(d *device, header wire.Header, report wire.Report) 
 	switch {
 	case g.status != 0:
 		return g.status
-	case r.Epoch != header.Epoch || !r.IsEnrolled(int(header.Slot), report.Interval) || r.Members[header.Slot].Key != d.key:
+	case r.Epoch != header.Epoch || !r.IsEnrolled(int(header.Slot), report.Interval) ||
+		r.Members[header.Slot].Key != d.key:
 		return wire.StatusWrongEpoch
 	case r.Scheme == scheme.ElGamal && r.Threshold < r.CommitteeSize && g.offsets[messageID{d, uint32(r.Epoch)}] == nil:
 		return wire.StatusNeedOffsets
@@ -243,17 +247,25 @@ func (g *group) storeOnce(messages map[messageID][]byte, id messageID, value []b
 }
 
 // makeShareRequest returns the center-authorized request for the meter in slot.
-func (g *group) makeShareRequest(r *roster.Roster, slot int, interval uint32, included slotset.Set) (wire.Header, wire.ShareRequest) {
+func (g *group) makeShareRequest(
+	r *roster.Roster, slot int, interval uint32, included slotset.Set,
+) (wire.Header, wire.ShareRequest) {
 	context := r.ComputeContext(g.network.deployment.ID)
 	key := centerlink.DeriveAuthorizationKey(requireValue(g.network.centerKey.Agree(r.Members[slot].Key)), context)
-	return wire.Header{Type: wire.TypeShareRequest, Neighborhood: g.number, Epoch: r.Epoch, Slot: uint16(slot)}, wire.ShareRequest{
-		Interval: interval, RosterVersion: r.Version, SlotCount: max(len(r.Members), slices.Max(slices.Collect(included.All()))+1), Included: included,
-		Authorization: centerlink.AuthorizeSet(&key, interval, centerlink.HashIncludedSet(context, r.MemberKeys(), included)),
-	}
+	return wire.Header{
+			Type: wire.TypeShareRequest, Neighborhood: g.number, Epoch: r.Epoch, Slot: uint16(slot),
+		}, wire.ShareRequest{
+			Interval: interval, RosterVersion: r.Version,
+			SlotCount: max(len(r.Members), slices.Max(slices.Collect(included.All()))+1), Included: included,
+			Authorization: centerlink.AuthorizeSet(&key, interval,
+				centerlink.HashIncludedSet(context, r.MemberKeys(), included)),
+		}
 }
 
 // collectResponses asks every holder of r, up to attemptCount times.
-func (g *group) collectResponses(r *roster.Roster, interval uint32, included slotset.Set, attemptCount int) (responses []scheme.Response) {
+func (g *group) collectResponses(
+	r *roster.Roster, interval uint32, included slotset.Set, attemptCount int,
+) (responses []scheme.Response) {
 	node := uint32(slices.Index(g.isDown[:], false))
 	for attempt := 0; attempt <= attemptCount && len(responses) < len(r.Committee); attempt++ {
 		responses = nil
@@ -289,15 +301,19 @@ func (g *group) checkTotal(interval uint32, expectedCount int) {
 		}
 	}
 	if included.Count() != expectedCount {
-		t.Fatalf("interval +%d has %d acked reports, expected %d", interval-firstInterval, included.Count(), expectedCount)
+		t.Fatalf("interval +%d has %d acked reports, expected %d",
+			interval-firstInterval, included.Count(), expectedCount)
 	}
 	responses := g.collectResponses(r, interval, included, 8)
 	if len(responses) < r.Threshold {
-		t.Fatalf("interval +%d has %d responses, expected at least %d", interval-firstInterval, len(responses), r.Threshold)
+		t.Fatalf("interval +%d has %d responses, expected at least %d",
+			interval-firstInterval, len(responses), r.Threshold)
 	}
 	unmasked := requireValue(epoch.Unmask(interval, aggregator.Bytes(), responses))
-	totalWh, err := requireValue(epoch.NewDecrypter(g.deriveCenterSecrets(r))).Decrypt(interval, included, unmasked, expectedWh)
+	totalWh, err := requireValue(epoch.NewDecrypter(g.deriveCenterSecrets(r))).Decrypt(interval, included, unmasked,
+		expectedWh)
 	if err != nil || totalWh != expectedWh {
-		t.Fatalf("interval +%d decrypts to %d Wh (error %v), expected %d Wh", interval-firstInterval, totalWh, err, expectedWh)
+		t.Fatalf("interval +%d decrypts to %d Wh (error %v), expected %d Wh",
+			interval-firstInterval, totalWh, err, expectedWh)
 	}
 }

@@ -89,8 +89,10 @@ func (m *Meter) CheckReading(reading Reading) error {
 		return fmt.Errorf("%w: %d Wh, expected %d to %d", ErrOutOfRange, reading.Wh, -MaxReadingWh, MaxReadingWh)
 	}
 	earlierWh, isRecorded := m.findReading(reading.Interval)
-	if tolerance := length / durationToleranceDivisor; !isRecorded && (reading.Duration < length-tolerance || reading.Duration > length+tolerance) {
-		return fmt.Errorf("%w: duration is %s, expected %s to %s", ErrDuration, reading.Duration, length-tolerance, length+tolerance)
+	if tolerance := length / durationToleranceDivisor; !isRecorded &&
+		(reading.Duration < length-tolerance || reading.Duration > length+tolerance) {
+		return fmt.Errorf("%w: duration is %s, expected %s to %s",
+			ErrDuration, reading.Duration, length-tolerance, length+tolerance)
 	}
 	if isRecorded && earlierWh != reading.Wh {
 		// Errors reach logs, so they never contain a valid reading.

@@ -25,10 +25,14 @@ func TestRecordChecksBothSidesOfEachLimit(t *testing.T) {
 		reading  meter.Reading
 		expected error
 	}{
-		"largest":           {meter.Reading{Interval: firstInterval, Wh: meter.MaxReadingWh, Duration: length}, nil},
-		"smallest":          {meter.Reading{Interval: firstInterval, Wh: -meter.MaxReadingWh, Duration: length}, nil},
-		"too large":         {meter.Reading{Interval: firstInterval, Wh: meter.MaxReadingWh + 1, Duration: length}, meter.ErrOutOfRange},
-		"too small":         {meter.Reading{Interval: firstInterval, Wh: -meter.MaxReadingWh - 1, Duration: length}, meter.ErrOutOfRange},
+		"largest":  {meter.Reading{Interval: firstInterval, Wh: meter.MaxReadingWh, Duration: length}, nil},
+		"smallest": {meter.Reading{Interval: firstInterval, Wh: -meter.MaxReadingWh, Duration: length}, nil},
+		"too large": {
+			meter.Reading{Interval: firstInterval, Wh: meter.MaxReadingWh + 1, Duration: length}, meter.ErrOutOfRange,
+		},
+		"too small": {
+			meter.Reading{Interval: firstInterval, Wh: -meter.MaxReadingWh - 1, Duration: length}, meter.ErrOutOfRange,
+		},
 		"shortest":          {meter.Reading{Interval: firstInterval, Duration: length * 9 / 10}, nil},
 		"longest":           {meter.Reading{Interval: firstInterval, Duration: length * 11 / 10}, nil},
 		"too short":         {meter.Reading{Interval: firstInterval, Duration: length*9/10 - 1}, meter.ErrDuration},
@@ -91,7 +95,8 @@ func TestEvictionBoundsStateAndNeverReopensAnInterval(t *testing.T) {
 		t.Errorf("state grew from %d to %d bytes in 64 intervals", storedBytes[last-64], storedBytes[last])
 	}
 	const oldestRetained = last - deployment.RetainedIntervals + 1
-	if err := d.recordReading(d.makeReading(oldestRetained)); err != nil || g.askHolder(g.getLatestRoster(), 0, oldestRetained, everyone) == nil {
+	if err := d.recordReading(d.makeReading(oldestRetained)); err != nil ||
+		g.askHolder(g.getLatestRoster(), 0, oldestRetained, everyone) == nil {
 		t.Errorf("the oldest retained interval is refused (Record error: %v)", err)
 	}
 
@@ -100,7 +105,8 @@ func TestEvictionBoundsStateAndNeverReopensAnInterval(t *testing.T) {
 	if err := d.recordReading(d.makeReading(firstInterval + 10)); !errors.Is(err, meter.ErrEvicted) {
 		t.Errorf("an evicted interval gave error %v, expected ErrEvicted", err)
 	}
-	if g.askHolder(g.getLatestRoster(), 0, firstInterval+10, everyone) != nil || g.askHolder(oldRoster, 0, firstInterval, everyone) != nil {
+	if g.askHolder(g.getLatestRoster(), 0, firstInterval+10, everyone) != nil ||
+		g.askHolder(oldRoster, 0, firstInterval, everyone) != nil {
 		t.Error("the holder answered for an evicted interval")
 	}
 }
@@ -129,7 +135,9 @@ func TestUndeliveredReadingsAreDroppedWhenEvicted(t *testing.T) {
 		n.runInterval(firstInterval + offset)
 	}
 	d.startMeter()
-	if droppedCount := len(d.listEvents(meter.EventDropped)); droppedCount != 64 || d.PendingCount() != deployment.RetainedIntervals {
-		t.Errorf("%d readings are dropped and %d pending, expected 64 and %d", droppedCount, d.PendingCount(), deployment.RetainedIntervals)
+	if droppedCount := len(d.listEvents(meter.EventDropped)); droppedCount != 64 ||
+		d.PendingCount() != deployment.RetainedIntervals {
+		t.Errorf("%d readings are dropped and %d pending, expected 64 and %d",
+			droppedCount, d.PendingCount(), deployment.RetainedIntervals)
 	}
 }

@@ -73,11 +73,14 @@ func (m *Meter) handleShareRequest(now Time, n *neighborhood, request shareReque
 
 // checkShareRequest returns the hash of the included set, if the meter may
 // answer for it.
-func (m *Meter) checkShareRequest(now Time, e *epoch, request *wire.ShareRequest) (setHash [sha256.Size]byte, err error) {
+func (m *Meter) checkShareRequest(
+	now Time, e *epoch, request *wire.ShareRequest,
+) (setHash [sha256.Size]byte, err error) {
 	if !e.isHolder() || !e.coversInterval(request.Interval) {
 		return setHash, errNotHolder
 	}
-	if err := errors.Join(checkRetained(request.Interval, m.holder.firstRetained), m.checkNotFuture(now, request.Interval)); err != nil {
+	if err := errors.Join(checkRetained(request.Interval, m.holder.firstRetained),
+		m.checkNotFuture(now, request.Interval)); err != nil {
 		return setHash, err
 	}
 	if setHash, err = m.verifyIncludedSet(e, request.Interval, request.Included); err != nil {
@@ -86,7 +89,8 @@ func (m *Meter) checkShareRequest(now Time, e *epoch, request *wire.ShareRequest
 	if !centerlink.VerifySet(e.authorizationKey, request.Interval, setHash, request.Authorization) {
 		return setHash, errUnauthorized
 	}
-	if record := m.storage.Get(kindAnswer.makeKey(uint64(request.Interval))); record != nil && !bytes.HasPrefix(record, setHash[:]) {
+	if record := m.storage.Get(kindAnswer.makeKey(uint64(request.Interval))); record != nil &&
+		!bytes.HasPrefix(record, setHash[:]) {
 		return setHash, errSecondSet
 	}
 	return setHash, nil
@@ -94,7 +98,8 @@ func (m *Meter) checkShareRequest(now Time, e *epoch, request *wire.ShareRequest
 
 // createAnswer computes and commits the kindAnswer record for request.
 func (m *Meter) createAnswer(e *epoch, request *wire.ShareRequest, setHash [sha256.Size]byte) ([]byte, error) {
-	value, err := e.scheme.Respond(m.storage.Get(kindHolderSecret.makeKey(e.getID())), request.Interval, request.Included)
+	value, err := e.scheme.Respond(m.storage.Get(kindHolderSecret.makeKey(e.getID())), request.Interval,
+		request.Included)
 	if err != nil {
 		return nil, fmt.Errorf("compute share for interval %d: %w", request.Interval, err)
 	}
@@ -149,7 +154,8 @@ func (m *Meter) sendPoll(now Time, out *Output) {
 func (m *Meter) emitPoll(e *epoch, out *Output) {
 	n := e.neighborhood
 	untagged := wire.Poll{Interval: m.holder.pollInterval}.Append(startDatagram(e.makeHeader(wire.TypePoll), 0))
-	out.Datagrams = append(out.Datagrams, m.finishDatagram(n, (int(n.leader)+int(n.pollCount))%len(n.route.Replicas), untagged))
+	out.Datagrams = append(out.Datagrams,
+		m.finishDatagram(n, (int(n.leader)+int(n.pollCount))%len(n.route.Replicas), untagged))
 	n.pollCount++
 }
 

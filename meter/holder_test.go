@@ -91,8 +91,10 @@ func TestHolderEnforcesTheRosterLimits(t *testing.T) {
 		{"far in the future", firstInterval + 2, makeSet(40), false},
 	} {
 		isAnswered := g.askHolder(g.getLatestRoster(), slot, test.interval, test.included) != nil
-		if isRefused := len(n.devices[slot].listEvents(meter.EventRefused)) > 0; isAnswered != test.isAnswered || isRefused == isAnswered {
-			t.Errorf("%s: answered is %t and refused is %t, expected answered to be %t", test.name, isAnswered, isRefused, test.isAnswered)
+		if isRefused := len(n.devices[slot].listEvents(meter.EventRefused)) > 0; isAnswered != test.isAnswered ||
+			isRefused == isAnswered {
+			t.Errorf("%s: answered is %t and refused is %t, expected answered to be %t",
+				test.name, isAnswered, isRefused, test.isAnswered)
 		}
 	}
 	if g.askHolder(g.getLatestRoster(), 40, firstInterval, makeSet(40)) != nil {
@@ -156,7 +158,8 @@ func TestProbeIsEchoedToItsSenderOnlyIfAuthentic(t *testing.T) {
 	}
 	requireNoError(d.Receive(d.getTime(), probe, &out))
 	header.Type = wire.TypeProbeReply
-	if len(out.Datagrams) != 1 || out.Datagrams[0].Node != 2 || !bytes.Equal(out.Datagrams[0].Data, g.makeDatagram(d, 2, header, body)) {
+	if len(out.Datagrams) != 1 || out.Datagrams[0].Node != 2 ||
+		!bytes.Equal(out.Datagrams[0].Data, g.makeDatagram(d, 2, header, body)) {
 		t.Errorf("output is %v, expected one echo to node 2", out.Datagrams)
 	}
 	if d.DroppedCount() != uint64(len(probe)) {

@@ -30,7 +30,9 @@ func GenerateKey(storage Storage, random io.Reader) (PublicKey, error) {
 	if err != nil {
 		return PublicKey{}, err
 	}
-	if err := storage.Commit(Entry{Key: kindPrivateKey.makeKey(0), Value: append([]byte{stateVersion}, key.Bytes()...)}); err != nil {
+	if err := storage.Commit(Entry{
+		Key: kindPrivateKey.makeKey(0), Value: append([]byte{stateVersion}, key.Bytes()...),
+	}); err != nil {
 		return PublicKey{}, fmt.Errorf("%w: %w", ErrStorage, err)
 	}
 	return key.Public(), nil
@@ -82,7 +84,8 @@ func (m *Meter) makeDeploymentRecord() Entry {
 func (m *Meter) checkDeployment() error {
 	expected := m.makeDeploymentRecord()
 	if stored := m.storage.Get(expected.Key); stored != nil && !bytes.Equal(stored, expected.Value) {
-		return errors.New("the deployment's id, authority_key or timing.interval differs from the one with which this meter first started")
+		return errors.New("the deployment's id, authority_key or timing.interval differs from the one with which " +
+			"this meter first started")
 	}
 	return nil
 }
@@ -100,7 +103,8 @@ func (m *Meter) Retire() error {
 
 func (m *Meter) isDueToRetire(now Time) bool {
 	end := m.getEnrollmentEnd()
-	return end != 0 && end != noEnd && uint64(m.deployment.Timing.IntervalAt(now.Wall)) > uint64(end)+deployment.RetainedIntervals
+	return end != 0 && end != noEnd &&
+		uint64(m.deployment.Timing.IntervalAt(now.Wall)) > uint64(end)+deployment.RetainedIntervals
 }
 
 func (m *Meter) retireAfterRemoval(out *Output) error {

@@ -42,7 +42,8 @@ func (m *Meter) verifyEnrollment(now Time, n *neighborhood, section []byte) (*ca
 		return nil, err
 	}
 	if header.Neighborhood != n.route.Neighborhood || header.Version <= n.rosterVersion {
-		return nil, fmt.Errorf("roster has neighborhood %d and version %d, expected neighborhood %d and a version above %d",
+		return nil, fmt.Errorf("roster has neighborhood %d and version %d, expected neighborhood %d and a "+
+			"version above %d",
 			header.Neighborhood, header.Version, n.route.Neighborhood, n.rosterVersion)
 	}
 	if latest := n.getLatestEpoch(); latest != nil {
@@ -51,7 +52,8 @@ func (m *Meter) verifyEnrollment(now Time, n *neighborhood, section []byte) (*ca
 		}
 	}
 	// The history bounds the time from below, even if the wall clock is set back.
-	if current := max(m.deployment.Timing.IntervalAt(now.Wall), m.findLatestReading()); current >= header.ExpiryInterval {
+	if current := max(m.deployment.Timing.IntervalAt(now.Wall),
+		m.findLatestReading()); current >= header.ExpiryInterval {
 		return nil, fmt.Errorf("%w: version %d is valid before interval %d, and the current interval is %d",
 			errRosterExpired, header.Version, header.ExpiryInterval, current)
 	}
@@ -80,7 +82,8 @@ func (m *Meter) installRoster(n *neighborhood, candidate *candidateRoster, secti
 		next = *held
 	}
 	next.header, next.verifiedPeers = candidate.header, peers
-	changes := append(next.makePublicRecords(), makeIntegerRecord(kindRosterVersion, n.getID(), uint32(next.header.Version)))
+	changes := append(next.makePublicRecords(),
+		makeIntegerRecord(kindRosterVersion, n.getID(), uint32(next.header.Version)))
 	if candidate.IsMember() {
 		if changes, err = m.appendMemberRecords(changes, &next, candidate); err != nil {
 			return err
@@ -124,12 +127,15 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 		e.scheme.PrepareEncryption()
 		changes = append(changes, Entry{Key: kindMeterSecret.makeKey(id), Value: state})
 		if e.offsetsUnsent = len(offsets) > 0; e.offsetsUnsent {
-			changes = append(changes, Entry{Key: kindOffsets.makeKey(id), Value: offsets}, Entry{Key: kindOffsetsUnsent.makeKey(id), Value: []byte{1}})
+			changes = append(changes, Entry{Key: kindOffsets.makeKey(id), Value: offsets}, Entry{
+				Key: kindOffsetsUnsent.makeKey(id), Value: []byte{1},
+			})
 		}
 	}
 	if candidate.IsHolder {
 		key := kindHolderSecret.makeKey(id)
-		state, err := e.scheme.SetUpHolder(secrets, slices.Index(e.committee, m.publicKey), e.members.Keys, m.storage.Get(key))
+		holder := slices.Index(e.committee, m.publicKey)
+		state, err := e.scheme.SetUpHolder(secrets, holder, e.members.Keys, m.storage.Get(key))
 		if err != nil {
 			return nil, err
 		}

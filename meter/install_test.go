@@ -80,7 +80,8 @@ func TestExpiredRosterIsRefusedAfterTheClockIsSetBack(t *testing.T) {
 	spec.ExpiryInterval = firstInterval + 5
 	g.serveRosters(g.signRoster(roster.New(spec, n.entropy)))
 	n.devices[0].skew = -8 * n.timing.Interval
-	if g.askHolder(g.getLatestRoster(), 0, firstInterval+1, makeSet(5)) != nil || !n.devices[0].hasRefused("has expired") {
+	if g.askHolder(g.getLatestRoster(), 0, firstInterval+1, makeSet(5)) != nil ||
+		!n.devices[0].hasRefused("has expired") {
 		t.Errorf("events are %v, expected the roster to be refused as expired", n.devices[0].events)
 	}
 }
@@ -95,7 +96,8 @@ func TestOlderRosterIsNeverAcceptedAgain(t *testing.T) {
 	g.serveRosters(original)
 	removed.startMeter()
 	n.runInterval(firstInterval + 3)
-	if g.reports[messageID{removed, firstInterval + 3}] != nil || g.askHolder(original, 1, firstInterval+3, makeSet(20)) != nil {
+	if g.reports[messageID{removed, firstInterval + 3}] != nil ||
+		g.askHolder(original, 1, firstInterval+3, makeSet(20)) != nil {
 		t.Error("a meter acted on the roster version before the removal")
 	}
 }
@@ -112,8 +114,10 @@ func TestNewRefusesAnInvalidConfiguration(t *testing.T) {
 		"needs Deployment":               {Storage: used},
 		"no private key":                 {Deployment: n.deployment, Route: g.route, Storage: meter.NewMemoryStorage()},
 		"needs its neighborhood's route": {Deployment: n.deployment, Storage: unused},
-		"signature is not valid":         {Deployment: n.deployment, Route: forgedRoute, Storage: unused, Cache: n.cache},
-		"timing.interval differs":        {Deployment: &shortened, Storage: used},
+		"signature is not valid": {
+			Deployment: n.deployment, Route: forgedRoute, Storage: unused, Cache: n.cache,
+		},
+		"timing.interval differs": {Deployment: &shortened, Storage: used},
 	} {
 		if _, err := meter.New(config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
@@ -125,11 +129,14 @@ func TestKeyIsNeverReplacedAndIsErasedByRetire(t *testing.T) {
 	n := newNetwork(t)
 	n.startGroup(scheme.ElGamal, 1)
 	d := n.devices[0]
-	if _, err := meter.GenerateKey(d.storage, nil); err == nil || requireValue(meter.LoadPublicKey(d.storage)) != d.key {
+	if _, err := meter.GenerateKey(d.storage, nil); err == nil ||
+		requireValue(meter.LoadPublicKey(d.storage)) != d.key {
 		t.Errorf("GenerateKey on a used storage gave error %v, expected a refusal", err)
 	}
 	requireNoError(d.Retire())
-	if err := d.recordReading(d.makeReading(firstInterval)); !errors.Is(err, meter.ErrNoKey) || sumStoredBytes(d.storage) != 0 {
-		t.Errorf("after Retire, the error is %v with %d stored bytes, expected ErrNoKey and 0", err, sumStoredBytes(d.storage))
+	if err := d.recordReading(d.makeReading(firstInterval)); !errors.Is(err, meter.ErrNoKey) ||
+		sumStoredBytes(d.storage) != 0 {
+		t.Errorf("after Retire, the error is %v with %d stored bytes, expected ErrNoKey and 0",
+			err, sumStoredBytes(d.storage))
 	}
 }

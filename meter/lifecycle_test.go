@@ -39,7 +39,8 @@ func TestTotalsAreExactDespiteLossSkewAndReboots(t *testing.T) {
 			}
 			for _, d := range n.devices {
 				if ackCount := len(d.listEvents(meter.EventAcked)); ackCount != 3 || d.PendingCount() != 0 {
-					t.Errorf("meter %s has %d acks and %d pending readings, expected 3 and 0", d.id, ackCount, d.PendingCount())
+					t.Errorf("meter %s has %d acks and %d pending readings, expected 3 and 0",
+						d.id, ackCount, d.PendingCount())
 				}
 			}
 		})
@@ -149,8 +150,10 @@ func TestMoveLosesNoInterval(t *testing.T) {
 
 func TestRemovedMeterErasesItsKeyAfterTheRetentionPeriod(t *testing.T) {
 	for name, removeMeter := range map[string]func(*group){
-		"amendment": func(g *group) { g.amendRoster(roster.Amendment{Interval: firstInterval + 3, Remove: []string{"m0"}}) },
-		"rotation":  func(g *group) { g.rotateEpoch(scheme.ElGamal, firstInterval+3, g.network.devices[1:]) },
+		"amendment": func(g *group) {
+			g.amendRoster(roster.Amendment{Interval: firstInterval + 3, Remove: []string{"m0"}})
+		},
+		"rotation": func(g *group) { g.rotateEpoch(scheme.ElGamal, firstInterval+3, g.network.devices[1:]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -161,8 +164,10 @@ func TestRemovedMeterErasesItsKeyAfterTheRetentionPeriod(t *testing.T) {
 			n.runUntil(firstInterval+deployment.RetainedIntervals, 0)
 			removed.startMeter() // fails if the key has been erased
 			n.runFor(6 * n.timing.Interval)
-			if keyCount := len(removed.storage.List(0, math.MaxUint64)); keyCount != 0 || len(removed.listEvents(meter.EventRetired)) != 1 {
-				t.Errorf("storage has %d entries and the events are %v, expected 0 entries and one retirement", keyCount, removed.events)
+			if keyCount := len(removed.storage.List(0, math.MaxUint64)); keyCount != 0 ||
+				len(removed.listEvents(meter.EventRetired)) != 1 {
+				t.Errorf("storage has %d entries and the events are %v, expected 0 entries and one retirement",
+					keyCount, removed.events)
 			}
 			if err := removed.callMeter(removed.Tick); !errors.Is(err, meter.ErrNoKey) {
 				t.Errorf("Tick returned %v, expected ErrNoKey", err)

@@ -120,7 +120,8 @@ func New(config Config) (*Meter, error) {
 	}
 	m.jitter.Seed(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))
 	for _, load := range []func() error{
-		m.loadKey, m.checkDeployment, m.loadNeighborhoods, m.loadEpochs, m.loadHistory, m.loadPendingReports, m.loadAnswers,
+		m.loadKey, m.checkDeployment, m.loadNeighborhoods, m.loadEpochs, m.loadHistory, m.loadPendingReports,
+		m.loadAnswers,
 	} {
 		if err := load(); err != nil {
 			return nil, err
@@ -235,7 +236,9 @@ func (m *Meter) Receive(now Time, datagram []byte, out *Output) error {
 // DroppedCount returns the number of datagrams that failed authentication.
 func (m *Meter) DroppedCount() uint64 { return m.droppedCount }
 
-func (m *Meter) dispatchMessage(now Time, n *neighborhood, replica int, header wire.Header, body []byte, out *Output) error {
+func (m *Meter) dispatchMessage(
+	now Time, n *neighborhood, replica int, header wire.Header, body []byte, out *Output,
+) error {
 	switch header.Type {
 	case wire.TypeAck:
 		e := n.findEpochByNumber(header.Epoch)

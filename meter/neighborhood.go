@@ -74,14 +74,18 @@ func (m *Meter) storeRoute(route *verifiedRoute) (*neighborhood, error) {
 	if n != nil && route.Version <= n.route.Version {
 		return n, nil
 	}
-	changes := []Entry{{Key: kindRoute.makeKey(uint64(route.Neighborhood)), Value: route.encoded}, m.makeDeploymentRecord()}
+	changes := []Entry{
+		{Key: kindRoute.makeKey(uint64(route.Neighborhood)), Value: route.encoded}, m.makeDeploymentRecord(),
+	}
 	if n != nil {
 		n.setRoute(route)
 		return n, m.commitChanges(changes...)
 	}
 	// A fog node can forward the meter to any neighborhood, so keep at most one
 	// that has not delivered a roster.
-	if index := slices.IndexFunc(m.neighborhoods, func(n *neighborhood) bool { return len(n.epochs) == 0 }); index >= 0 {
+	if index := slices.IndexFunc(m.neighborhoods, func(n *neighborhood) bool {
+		return len(n.epochs) == 0
+	}); index >= 0 {
 		changes = append(changes, m.removeNeighborhood(index)...)
 	}
 	n, err := m.addNeighborhood(route)
@@ -160,5 +164,7 @@ func startDatagram(header wire.Header, payloadSize int) []byte {
 
 func (m *Meter) finishDatagram(n *neighborhood, replica int, untagged []byte) Datagram {
 	endpoint := &n.route.Replicas[replica]
-	return Datagram{Node: endpoint.Node, Address: endpoint.Address, Data: wire.AppendTag(untagged, m.getLinkKey(n, replica))}
+	return Datagram{
+		Node: endpoint.Node, Address: endpoint.Address, Data: wire.AppendTag(untagged, m.getLinkKey(n, replica)),
+	}
 }

@@ -84,13 +84,15 @@ func requireNoError(err error) {
 func newNetwork(t testing.TB) *network {
 	n := &network{
 		t: t, entropy: rand.NewChaCha8([32]byte{1}), random: rand.New(rand.NewPCG(1, 2)), cache: meter.NewCache(),
-		timing: deployment.DefaultTiming(), groups: map[uint32]*group{}, delay: 200 * time.Millisecond, jitter: 800 * time.Millisecond,
+		timing: deployment.DefaultTiming(), groups: map[uint32]*group{}, delay: 200 * time.Millisecond,
+		jitter: 800 * time.Millisecond,
 	}
 	n.authorityKey, n.signingKey = n.generateSigningKey(), n.generateSigningKey()
 	n.centerKey = requireValue(keys.Generate(n.entropy))
 	n.deployment = &meter.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: []byte("0123456789abcdef"), Timing: n.timing,
-		AuthorityKey: []byte(n.authorityKey[32:]), CenterSigningKey: []byte(n.signingKey[32:]), CenterAgreementKey: n.centerKey.Public(),
+		AuthorityKey: []byte(n.authorityKey[32:]), CenterSigningKey: []byte(n.signingKey[32:]),
+		CenterAgreementKey: n.centerKey.Public(),
 	}
 	n.deployment.CenterPaillierKey, n.paillierKey = schemetest.PaillierKeys()
 	return n
@@ -154,7 +156,9 @@ func (n *network) runUntil(interval uint32, offset time.Duration) {
 func (n *network) runInterval(interval uint32) {
 	for _, d := range n.devices {
 		if d.Meter != nil {
-			n.scheduleCall(n.timing.CloseTime(interval).Sub(d.getTime().Wall), func() { d.checkError(d.recordReading(d.makeReading(interval))) })
+			n.scheduleCall(n.timing.CloseTime(interval).Sub(d.getTime().Wall), func() {
+				d.checkError(d.recordReading(d.makeReading(interval)))
+			})
 		}
 	}
 	n.runUntil(interval, n.timing.Cutoff)
@@ -179,7 +183,9 @@ func (d *device) getTime() meter.Time {
 // startMeter boots or reboots the device.
 func (d *device) startMeter() {
 	n := d.network
-	d.Meter = requireValue(meter.New(meter.Config{Deployment: n.deployment, Route: d.route, Storage: d.storage, Random: n.entropy, Cache: n.cache}))
+	d.Meter = requireValue(meter.New(meter.Config{
+		Deployment: n.deployment, Route: d.route, Storage: d.storage, Random: n.entropy, Cache: n.cache,
+	}))
 	d.checkError(d.callMeter(d.Tick))
 }
 
@@ -227,7 +233,9 @@ func (d *device) receiveDatagram(datagram []byte) {
 
 // makeReading returns a reading that depends on the device and on interval.
 func (d *device) makeReading(interval uint32) meter.Reading {
-	return meter.Reading{Interval: interval, Wh: int64(d.key[0])*int64(interval%13) - 500, Duration: d.network.timing.Interval}
+	return meter.Reading{
+		Interval: interval, Wh: int64(d.key[0])*int64(interval%13) - 500, Duration: d.network.timing.Interval,
+	}
 }
 
 func (d *device) recordReading(reading meter.Reading) error {

@@ -33,7 +33,8 @@ func TestFirstPaillierReportNeedsNoPrecomputation(t *testing.T) {
 	compareReports := func(event string, interval uint32) {
 		firstCount, secondCount := d.countRecordAllocations(interval), d.countRecordAllocations(interval+1)
 		if firstCount > 10*secondCount {
-			t.Errorf("the first report after %s takes %d allocations, expected at most 10 times the %d of the second", event, firstCount, secondCount)
+			t.Errorf("the first report after %s takes %d allocations, expected at most 10 times the %d of the second",
+				event, firstCount, secondCount)
 		}
 	}
 	compareReports("key setup", firstInterval)

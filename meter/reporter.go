@@ -168,7 +168,9 @@ func (m *Meter) sendReports(now Time, out *Output) {
 func (m *Meter) sendReport(now Time, report *pendingReport, out *Output) {
 	e := report.epoch
 	payload := m.storage.Get(kindReport.makeKey(uint64(report.interval)))[reportPrefixSize:]
-	untagged := wire.Report{Interval: report.interval, Payload: payload}.Append(startDatagram(e.makeHeader(wire.TypeReport), len(payload)))
+	untagged := wire.Report{
+		Interval: report.interval, Payload: payload,
+	}.Append(startDatagram(e.makeHeader(wire.TypeReport), len(payload)))
 	datagram := m.finishDatagram(e.neighborhood, m.startAttempt(now, &report.timer, e.neighborhood), untagged)
 	datagram.IsReport, datagram.Interval = true, report.interval
 	out.Datagrams = append(out.Datagrams, datagram)
@@ -249,7 +251,8 @@ func (m *Meter) handleOffsetsStored(e *epoch) error {
 func (m *Meter) loadPendingReports() error {
 	for _, id := range listIDs(m.storage, kindReport) {
 		report, value := pendingReport{interval: uint32(id)}, m.storage.Get(kindReport.makeKey(id))
-		if _, found := m.findReading(report.interval); !found || len(value) < reportPrefixSize || id != uint64(report.interval) {
+		if _, found := m.findReading(report.interval); !found || len(value) < reportPrefixSize ||
+			id != uint64(report.interval) {
 			return describeCorruption(kindReport, id, errors.New("report is malformed or has no reading"))
 		}
 		if epochID := binary.BigEndian.Uint64(value); epochID != 0 {

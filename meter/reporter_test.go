@@ -65,7 +65,8 @@ func TestRetriesStartAtTheLeaderAndRotateWithBackoff(t *testing.T) {
 
 func TestFinalRepliesEndRetries(t *testing.T) {
 	for status, expected := range map[wire.Status]meter.EventKind{
-		wire.StatusAcked: meter.EventAcked, wire.StatusTooLate: meter.EventTooLate, wire.StatusWrongEpoch: meter.EventDropped,
+		wire.StatusAcked: meter.EventAcked, wire.StatusTooLate: meter.EventTooLate,
+		wire.StatusWrongEpoch: meter.EventDropped,
 	} {
 		n := newNetwork(t)
 		g := n.startGroup(scheme.ElGamal, 1)
@@ -73,7 +74,8 @@ func TestFinalRepliesEndRetries(t *testing.T) {
 		attempts := g.logReports()
 		n.runInterval(firstInterval)
 		if d := n.devices[0]; len(*attempts) != 1 || len(d.listEvents(expected)) != 1 {
-			t.Errorf("%s gave %d attempts and events %v, expected 1 attempt and event %s", status, len(*attempts), d.events, expected)
+			t.Errorf("%s gave %d attempts and events %v, expected 1 attempt and event %s",
+				status, len(*attempts), d.events, expected)
 		}
 	}
 }
@@ -127,7 +129,9 @@ func TestBacklogDrainsNewestFirstOutsideCollectionTime(t *testing.T) {
 			t.Errorf("a backlog report was sent %s after the close", phase)
 		}
 	}
-	acked := slices.DeleteFunc(d.listEvents(meter.EventAcked), func(interval uint32) bool { return interval == current })
+	acked := slices.DeleteFunc(d.listEvents(meter.EventAcked), func(interval uint32) bool {
+		return interval == current
+	})
 	// Only the two oldest readings were encrypted while dark. They may precede
 	// the others only if they were sent before a reply confirmed the roster.
 	var expected []uint32
@@ -205,7 +209,9 @@ func TestRestartedMetersSyncBeforeTheClose(t *testing.T) {
 
 // measureRetries returns the fraction of reports that reach a replica by the
 // cutoff, and the attempts per report, if first attempts are spread over 30 s.
-func measureRetries(t testing.TB, loss float64, isLeaderDown bool, intervalCount uint32) (deliveredFraction, attemptsPerReport float64) {
+func measureRetries(
+	t testing.TB, loss float64, isLeaderDown bool, intervalCount uint32,
+) (deliveredFraction, attemptsPerReport float64) {
 	const meterCount = 100
 	n := newNetwork(t)
 	g := n.startGroup(scheme.ElGamal, meterCount)
@@ -215,7 +221,9 @@ func measureRetries(t testing.TB, loss float64, isLeaderDown bool, intervalCount
 		n.runUntil(interval, 0)
 		clear(g.reports)
 		for _, d := range n.devices {
-			n.scheduleCall(time.Duration(n.random.Int64N(int64(30*time.Second))), func() { d.checkError(d.recordReading(d.makeReading(interval))) })
+			n.scheduleCall(time.Duration(n.random.Int64N(int64(30*time.Second))), func() {
+				d.checkError(d.recordReading(d.makeReading(interval)))
+			})
 		}
 		n.runUntil(interval, n.timing.Cutoff)
 		deliveredCount += len(g.reports)

@@ -17,7 +17,8 @@ import (
 func TestFileStoragePersistsAndLocks(t *testing.T) {
 	directory := t.TempDir()
 	storage := requireValue(meter.OpenFileStorage(directory))
-	requireNoError(storage.Commit(meter.Entry{Key: 9, Value: []byte("c")}, meter.Entry{Key: 2, Value: []byte("a")}, meter.Entry{Key: 5, Value: []byte("b")}))
+	requireNoError(storage.Commit(meter.Entry{Key: 9, Value: []byte("c")}, meter.Entry{Key: 2, Value: []byte("a")},
+		meter.Entry{Key: 5, Value: []byte("b")}))
 	requireNoError(storage.Commit(meter.Entry{Key: 5}, meter.Entry{Key: 2, Value: []byte("d")}))
 	if _, err := meter.OpenFileStorage(directory); err == nil {
 		t.Error("a locked storage was opened again")

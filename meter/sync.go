@@ -180,7 +180,8 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	if !isDue && !m.checkSetupDue(now, &s.timer, isUrgent) {
 		return
 	}
-	if s.timer.attemptCount > 2*fastAttemptCount && len(n.epochs) > 0 && !n.hasOpenEnrollment() && m.hasOpenEnrollment() && !isUrgent {
+	if s.timer.attemptCount > 2*fastAttemptCount && len(n.epochs) > 0 && !n.hasOpenEnrollment() &&
+		m.hasOpenEnrollment() && !isUrgent {
 		n.sync = nil // the meter has moved, and these fog nodes may no longer know it
 		return
 	}
@@ -291,7 +292,8 @@ func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
 		s.download = rostersync.NewDownload(rostersync.SectionMembers, version, nil)
 	case hasMembers && held.header.MembersRoot != s.candidate.header.MembersRoot:
 		// Keeping the known keys also makes an amendment that changes one fail.
-		s.download = rostersync.NewDownload(rostersync.SectionMembers, version, held.encoded[:keys.Size*held.header.MemberCount])
+		s.download = rostersync.NewDownload(rostersync.SectionMembers, version,
+			held.encoded[:keys.Size*held.header.MemberCount])
 	default:
 		return m.installCandidate(now, n, held.encoded, out)
 	}

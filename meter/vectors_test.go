@@ -40,7 +40,9 @@ func recordTranscripts(t *testing.T) object {
 	}
 	datagrams := map[*device][]object{}
 	n.observe = func(d *device, header wire.Header, datagram []byte) {
-		datagrams[d] = append(datagrams[d], object{"type": header.Type.String(), "udp_payload": deployment.Hex(datagram)})
+		datagrams[d] = append(datagrams[d], object{
+			"type": header.Type.String(), "udp_payload": deployment.Hex(datagram),
+		})
 	}
 	var included slotset.Set
 	for slot, d := range n.devices {
@@ -60,22 +62,30 @@ func recordTranscripts(t *testing.T) object {
 		authorizationKey := centerlink.DeriveAuthorizationKey(secrets.Meters[slot], context)
 		meters = append(meters, object{
 			"private_key": deployment.Hex(d.secret.Bytes()), "public_key": d.key,
-			"slot": slot, "committee_index": slices.Index(r.Committee, slot), "reading_wh": d.makeReading(firstInterval).Wh,
-			"link_key": deployment.Hex(g.getLinkKey(d, 0)[:]), "center_secret": deployment.Hex(secrets.Meters[slot][:]),
+			"slot": slot, "committee_index": slices.Index(r.Committee, slot),
+			"reading_wh":        d.makeReading(firstInterval).Wh,
+			"link_key":          deployment.Hex(g.getLinkKey(d, 0)[:]),
+			"center_secret":     deployment.Hex(secrets.Meters[slot][:]),
 			"authorization_key": deployment.Hex(authorizationKey[:]), "transcript": datagrams[d],
 		})
 	}
 	return object{
 		"deployment": object{
-			"id": n.deployment.ID, "authority_key": n.deployment.AuthorityKey, "interval_s": n.timing.Interval.Seconds(),
-			"center_signing_key": n.deployment.CenterSigningKey, "center_agreement_key": n.deployment.CenterAgreementKey,
+			"id": n.deployment.ID, "authority_key": n.deployment.AuthorityKey,
+			"interval_s":           n.timing.Interval.Seconds(),
+			"center_signing_key":   n.deployment.CenterSigningKey,
+			"center_agreement_key": n.deployment.CenterAgreementKey,
 		},
 		"epoch": object{
-			"route": deployment.Hex(g.route), "neighborhood": r.Neighborhood, "epoch": r.Epoch, "roster_version": r.Version,
-			"scheme": r.Scheme.String(), "context": deployment.Hex(context[:]), "scale_seed": deployment.Hex(secrets.Scale[:]),
+			"route": deployment.Hex(g.route), "neighborhood": r.Neighborhood, "epoch": r.Epoch,
+			"roster_version": r.Version,
+			"scheme":         r.Scheme.String(), "context": deployment.Hex(context[:]),
+			"scale_seed": deployment.Hex(secrets.Scale[:]),
 		},
-		"interval": object{"number": firstInterval, "absent_slots": absentSlots, "set_hash": deployment.Hex(setHash[:])},
-		"meters":   meters,
+		"interval": object{
+			"number": firstInterval, "absent_slots": absentSlots, "set_hash": deployment.Hex(setHash[:]),
+		},
+		"meters": meters,
 	}
 }
 
@@ -85,6 +95,7 @@ func TestProtocolVectorsAreCurrent(t *testing.T) {
 		requireNoError(os.WriteFile(vectorsPath, actual, 0o644))
 	}
 	if diff := cmp.Diff(string(requireValue(os.ReadFile(vectorsPath))), string(actual)); diff != "" {
-		t.Errorf("the meter link differs from %s, on which firmware depends (-committed +actual):\n%s", vectorsPath, diff)
+		t.Errorf("the meter link differs from %s, on which firmware depends (-committed +actual):\n%s",
+			vectorsPath, diff)
 	}
 }

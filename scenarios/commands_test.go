@@ -20,7 +20,8 @@ func TestDemo(t *testing.T) {
 	demo := startSimulation(t, "Interval 0", "demo")
 	demo.expectExitCode(t, 0)
 	output := demo.getOutput()
-	if strings.Count(output, "verified") != 15 || strings.Count(output, "230 of 250") != 4 || strings.Count(output, "withheld (dropout)") != 1 {
+	if strings.Count(output, "verified") != 15 || strings.Count(output, "230 of 250") != 4 ||
+		strings.Count(output, "withheld (dropout)") != 1 {
 		t.Errorf("expected 15 verified totals, 4 of them in a storm, and 1 withheld:\n%s", output)
 	}
 }
@@ -37,7 +38,8 @@ func TestCheckRejectsAnAlteredRecord(t *testing.T) {
 	if err != nil || len(readings) != 320 {
 		t.Fatalf("record has %d readings, expected 320: %v", len(readings), err)
 	}
-	if totals, err := record.ReadAllLines[record.Total](filepath.Join(directory, record.TotalsFile)); err != nil || len(totals) != 8*4 {
+	if totals, err := record.ReadAllLines[record.Total](filepath.Join(directory, record.TotalsFile)); err != nil ||
+		len(totals) != 8*4 {
 		t.Fatalf("record has %d totals, expected 8 from the feed and from each of 3 center nodes: %v", len(totals), err)
 	}
 	readings[100].Wh++
@@ -66,9 +68,11 @@ func TestSavedFleetIsReused(t *testing.T) {
 	path := writeScenario(t, "seed: 2\nfaults: [{action: kill, fog: [0], at: 500ms}]")
 	startScenario(t, path, directory, "--state", state).expectExitCode(t, 0)
 	if summary := readSummary(t, directory); summary.Published != 8 || summary.SetupBytes != 0 {
-		t.Errorf("reused fleet published %d totals after %d bytes of key setup, expected 8 and 0", summary.Published, summary.SetupBytes)
+		t.Errorf("reused fleet published %d totals after %d bytes of key setup, expected 8 and 0",
+			summary.Published, summary.SetupBytes)
 	}
-	mismatch := startFogsum(t, "sim", "run", writeScenario(t, "center_nodes: 5"), "--output", directory, "--state", state)
+	mismatch := startFogsum(t, "sim", "run", writeScenario(t, "center_nodes: 5"), "--output", directory, "--state",
+		state)
 	mismatch.expectExitCode(t, 1)
 	mismatch.waitForOutput(t, "use another --state directory")
 }

@@ -57,10 +57,13 @@ func TestFaults(t *testing.T) {
 				startScenario(t, path, directory, "--scheme", schemeName, "--sample-period", "4s").expectExitCode(t, 0)
 				summary := readSummary(t, directory)
 				if summary.Scheme != schemeName || len(summary.UnreadCenters) > 0 {
-					t.Errorf("%s: scheme is %s, and the final read failed on center nodes %v", directory, summary.Scheme, summary.UnreadCenters)
+					t.Errorf("%s: scheme is %s, and the final read failed on center nodes %v",
+						directory, summary.Scheme, summary.UnreadCenters)
 				}
-				if strings.HasPrefix(name, "fog-") && (summary.Eligible != summary.Published || summary.AddedMaxMs > maxFailoverDelayMs) {
-					t.Errorf("%s: figures are %+v, expected every total at most %d ms after it was ready", directory, summary.Figures, maxFailoverDelayMs)
+				if strings.HasPrefix(name, "fog-") &&
+					(summary.Eligible != summary.Published || summary.AddedMaxMs > maxFailoverDelayMs) {
+					t.Errorf("%s: figures are %+v, expected every total at most %d ms after it was ready",
+						directory, summary.Figures, maxFailoverDelayMs)
 				}
 				if name == "overload" {
 					checkMemoryIsFlat(t, directory, summary.FogPeakRSSBytes)

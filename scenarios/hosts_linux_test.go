@@ -28,7 +28,8 @@ func TestSeveralHosts(t *testing.T) {
 	startHost := func(index int) {
 		hosts[index] = startFogsum(t, "sim", "run", path, "--host", names[index], "--gzip", "--results-only",
 			"--output", outputDirectories[index], "--data", filepath.Join(root, names[index], "data"),
-			"--meter-hosts", strings.Join(names[:2], ","), "--center-hosts", strings.Join(names[2:5], ","), "--fog-hosts", strings.Join(names[5:], ","))
+			"--meter-hosts", strings.Join(names[:2], ","), "--center-hosts", strings.Join(names[2:5], ","),
+			"--fog-hosts", strings.Join(names[5:], ","))
 	}
 	for index := range hosts {
 		startHost(index)
@@ -62,7 +63,8 @@ func TestSeveralHosts(t *testing.T) {
 		t.Fatal(err)
 	}
 	startFogsum(t, append([]string{
-		"sim", "check", "--faults", filepath.Join(root, "external.jsonl"), "--summary", filepath.Join(root, record.SummaryFile),
+		"sim", "check", "--faults", filepath.Join(root, "external.jsonl"), "--summary",
+		filepath.Join(root, record.SummaryFile),
 	}, outputDirectories...)...).expectExitCode(t, 0)
 	merged := readSummary(t, root)
 	if merged.Published != 8 || merged.ReportsAcked != 320 || merged.FaultedReplica.Published != 3 ||

@@ -32,7 +32,8 @@ func TestMain(m *testing.M) {
 }
 
 func runTests(m *testing.M) error {
-	if err := flag.Set("test.parallel", strconv.Itoa(min(runsPerCore*runtime.GOMAXPROCS(0), maxParallelRuns))); err != nil {
+	if err := flag.Set("test.parallel",
+		strconv.Itoa(min(runsPerCore*runtime.GOMAXPROCS(0), maxParallelRuns))); err != nil {
 		return err
 	}
 	directory, err := os.MkdirTemp("", "fogsum-scenarios-")
@@ -41,7 +42,8 @@ func runTests(m *testing.M) error {
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
 	binaryPath = filepath.Join(directory, "fogsum")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "../cmd/fogsum").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath,
+		"../cmd/fogsum").CombinedOutput(); err != nil {
 		return fmt.Errorf("build fogsum: %w\n%s", err, output)
 	}
 	if code := m.Run(); code != 0 {
@@ -110,7 +112,8 @@ func startSimulation(t *testing.T, readyText string, arguments ...string) *proce
 
 func startScenario(t *testing.T, path, outputDirectory string, flags ...string) *process {
 	t.Helper()
-	return startSimulation(t, "key setup is complete", append([]string{"sim", "run", path, "--output", outputDirectory}, flags...)...)
+	return startSimulation(t, "key setup is complete",
+		append([]string{"sim", "run", path, "--output", outputDirectory}, flags...)...)
 }
 
 func (p *process) waitForOutput(t *testing.T, text string) {

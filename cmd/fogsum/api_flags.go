@@ -25,9 +25,11 @@ type apiFlags struct {
 
 func (f *apiFlags) register(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&f.configPath, "config", "", "operator configuration, which provides --url and --ca (default without --url: $"+configVariable+")")
+	flags.StringVar(&f.configPath, "config", "",
+		"operator configuration, which provides --url and --ca (default without --url: $"+configVariable+")")
 	flags.StringSliceVar(&f.urls, "url", nil, "URLs of the center nodes, as in https://center-0:7412")
-	flags.StringVar(&f.caPath, "ca", "", "certificate of the deployment's certificate authority (default: the system's roots)")
+	flags.StringVar(&f.caPath, "ca", "",
+		"certificate of the deployment's certificate authority (default: the system's roots)")
 	flags.StringVar(&f.tokenPath, "token-file", "", "file that holds the API token (default: $"+tokenVariable+")")
 }
 
@@ -64,7 +66,8 @@ func (f *apiFlags) readToken() (string, error) {
 		}
 		source, text = f.tokenPath, string(content)
 	} else if text == "" {
-		return "", fmt.Errorf("no API token is given: set %s or pass --token-file; `fogsum token create NAME` prints a new one", tokenVariable)
+		return "", fmt.Errorf("no API token is given: set %s or pass --token-file; `fogsum token create NAME` "+
+			"prints a new one", tokenVariable)
 	}
 	words := strings.Fields(strings.TrimPrefix(text, "\ufeff"))
 	if len(words) != 1 {

@@ -12,7 +12,8 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newParentCommand("authority", "Review and sign rosters, offline, as the enrollment authority",
+	rootCommand.AddCommand(newParentCommand("authority",
+		"Review and sign rosters, offline, as the enrollment authority",
 		newAuthorityInitCommand(), newAuthorityReviewCommand(), newAuthoritySignCommand()))
 }
 
@@ -51,7 +52,9 @@ func addReview(command *cobra.Command, run func(*authority.Authority, *authority
 }
 
 func newAuthorityReviewCommand() *cobra.Command {
-	command := &cobra.Command{Use: "review DIRECTORY PROPOSAL", Short: "Show how a proposal differs from the last signed rosters"}
+	command := &cobra.Command{
+		Use: "review DIRECTORY PROPOSAL", Short: "Show how a proposal differs from the last signed rosters",
+	}
 	omitsMeters := command.Flags().Bool("brief", false, "omit the line for each meter")
 	return addReview(command, func(_ *authority.Authority, review *authority.Review) error {
 		err := review.WriteDiff(command.OutOrStdout(), !*omitsMeters)
@@ -61,7 +64,9 @@ func newAuthorityReviewCommand() *cobra.Command {
 }
 
 func newAuthoritySignCommand() *cobra.Command {
-	command := &cobra.Command{Use: "sign DIRECTORY PROPOSAL", Short: "Draw the committees, and sign every roster of a proposal"}
+	command := &cobra.Command{
+		Use: "sign DIRECTORY PROPOSAL", Short: "Draw the committees, and sign every roster of a proposal",
+	}
 	outputPath := command.Flags().StringP("output", "o", "", "`file` for the signed rosters")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	askConfirmation := addConfirmation(command)

@@ -29,7 +29,9 @@ center, run "fogsum center bootstrap" first.`,
 
 // addCenterConfig gives command a --config flag, and makes it call run with the
 // loaded configuration.
-func addCenterConfig(command *cobra.Command, run func(command *cobra.Command, c *config.Center, arguments []string) error) *cobra.Command {
+func addCenterConfig(
+	command *cobra.Command, run func(command *cobra.Command, c *config.Center, arguments []string) error,
+) *cobra.Command {
 	path := command.Flags().String("config", "/etc/fogsum/center.yaml", "configuration `file`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		c, err := config.LoadCenter(*path)
@@ -54,7 +56,8 @@ start it with an empty data directory, and it copies the state of its peers.`,
 		if err := center.Bootstrap(c, host.System()); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Bootstrapped center node %d of %d in %s.\n", c.Node, len(c.Peers), c.DataDirectory)
+		fmt.Fprintf(command.OutOrStdout(), "Bootstrapped center node %d of %d in %s.\n",
+			c.Node, len(c.Peers), c.DataDirectory)
 		return nil
 	})
 }

@@ -33,8 +33,11 @@ supplies their signed outcomes. They are never computed again.
 Every API token is revoked. Replace them with "fogsum token create".`,
 		Args: cobra.ExactArgs(1),
 	}
-	stoppedText := command.Flags().String("stopped-at", "", "a `time` (UTC unless stated) after which the previous center had no quorum; too early a time can change a total (default now)")
-	rosterPaths := command.Flags().StringArray("rosters", nil, "a signed rosters `file` that was applied after the backup; repeat in the original order")
+	stoppedText := command.Flags().String("stopped-at", "",
+		"a `time` (UTC unless stated) after which the previous center had no quorum; too early a time can change a "+
+			"total (default now)")
+	rosterPaths := command.Flags().StringArray("rosters", nil,
+		"a signed rosters `file` that was applied after the backup; repeat in the original order")
 	return addCenterConfig(command, func(command *cobra.Command, c *config.Center, arguments []string) (err error) {
 		stopped := time.Now()
 		if *stoppedText != "" {
@@ -55,9 +58,12 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 		if err != nil {
 			return fmt.Errorf("restore %s: %w", arguments[0], err)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Restored center node %d.\nOutcomes: %d\nIntervals held until imported: %d\n", c.Node, result.State.CountOutcomes(), result.Count)
+		fmt.Fprintf(command.OutOrStdout(),
+			"Restored center node %d.\nOutcomes: %d\nIntervals held until imported: %d\n",
+			c.Node, result.State.CountOutcomes(), result.Count)
 		for _, token := range result.RevokedTokens {
-			fmt.Fprintf(command.OutOrStdout(), "Revoked token %q (scopes %s)\n", token.Name, strings.Join(token.Scopes, ","))
+			fmt.Fprintf(command.OutOrStdout(), "Revoked token %q (scopes %s)\n",
+				token.Name, strings.Join(token.Scopes, ","))
 		}
 		return nil
 	})
@@ -72,6 +78,8 @@ the latest outcomes. Use it when the center has lost its quorum permanently.
 For a running center, use "fogsum backup create".`,
 		Args: cobra.ExactArgs(1),
 	}, func(_ *cobra.Command, c *config.Center, arguments []string) error {
-		return provision.StreamFile(arguments[0], 0o600, func(output io.Writer) error { return center.BackUpOffline(c, host.System(), output) })
+		return provision.StreamFile(arguments[0], 0o600, func(output io.Writer) error {
+			return center.BackUpOffline(c, host.System(), output)
+		})
 	})
 }

@@ -35,11 +35,13 @@ func init() {
 				options.OnOutcome = nil
 				options.ServeAPI = func(ctx context.Context, c *client.Client, token string) error {
 					return dashboard.ServeLoopback(ctx, listen, c, token, func(url string) {
-						fmt.Fprintf(output, "Dashboard: %s\nTotals:    %s\nPress Ctrl-C to stop.\n", url, sim.FormatTotalsCommand(options.OutputDirectory))
+						fmt.Fprintf(output, "Dashboard: %s\nTotals:    %s\nPress Ctrl-C to stop.\n",
+							url, sim.FormatTotalsCommand(options.OutputDirectory))
 					})
 				}
 			}
-			fmt.Fprintf(output, "Starting %d center nodes, %d fog nodes and %d meters in %d neighborhoods. An interval lasts %s.\n",
+			fmt.Fprintf(output, "Starting %d center nodes, %d fog nodes and %d meters in %d neighborhoods. An "+
+				"interval lasts %s.\n",
 				s.CenterNodes, s.FogNodes, s.CountMeters(), len(s.ListNeighborhoods()), s.Timing.Interval)
 			err = runSimulation(command, options)
 			if err != nil && command.Context().Err() == nil {
@@ -53,6 +55,7 @@ func init() {
 	}
 	command.Flags().BoolVar(&serve, "serve", false, "keep a larger fleet running behind the dashboard until Ctrl-C")
 	command.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "loopback address of the dashboard")
-	command.Flags().StringVar(&options.Scheme, "scheme", "", "encryption scheme, paillier or elgamal, in place of the default")
+	command.Flags().StringVar(&options.Scheme, "scheme", "",
+		"encryption scheme, paillier or elgamal, in place of the default")
 	rootCommand.AddCommand(command)
 }

@@ -38,14 +38,20 @@ of the first rosters for the enrollment authority.`,
 	f.addMeterFlags()
 	f.addEpochFlags()
 	flags := command.Flags()
-	flags.StringVar(&f.metersPath, "meters", "", "CSV `file` with the columns meter, public_key, neighborhood, feeder and substation")
-	flags.StringVar(&f.substationsPath, "substations", "", "CSV `file` with the columns substation, ip_address and failure_domain (default: the meters file)")
+	flags.StringVar(&f.metersPath, "meters", "",
+		"CSV `file` with the columns meter, public_key, neighborhood, feeder and substation")
+	flags.StringVar(&f.substationsPath, "substations", "",
+		"CSV `file` with the columns substation, ip_address and failure_domain (default: the meters file)")
 	flags.StringVar(&f.authorityKeyPath, "authority-key", "", "the enrollment authority's public key `file`")
-	flags.StringSliceVar(&f.centerAddresses, "centers", nil, "HOST or HOST:PORT of each center node (default: this machine, for a trial)")
-	flags.IntVar(&f.centerCount, "center-count", 0, fmt.Sprintf("number of center nodes (default: that of --centers, or %d)", provision.DefaultCenterCount))
+	flags.StringSliceVar(&f.centerAddresses, "centers", nil,
+		"HOST or HOST:PORT of each center node (default: this machine, for a trial)")
+	flags.IntVar(&f.centerCount, "center-count", 0,
+		fmt.Sprintf("number of center nodes (default: that of --centers, or %d)", provision.DefaultCenterCount))
 	flags.DurationVar(&f.timing.Interval, "interval", f.timing.Interval, "length of an interval")
-	flags.DurationVar(&f.timing.Cutoff, "cutoff", f.timing.Cutoff, "time after the close at which missing meters are left out")
-	flags.DurationVar(&f.timing.Deadline, "deadline", f.timing.Deadline, "time after the close by which an outcome is due")
+	flags.DurationVar(&f.timing.Cutoff, "cutoff", f.timing.Cutoff,
+		"time after the close at which missing meters are left out")
+	flags.DurationVar(&f.timing.Deadline, "deadline", f.timing.Deadline,
+		"time after the close by which an outcome is due")
 	cobra.CheckErr(command.MarkFlagRequired("meters"))
 	cobra.CheckErr(command.MarkFlagRequired("authority-key"))
 	command.RunE = func(_ *cobra.Command, arguments []string) error { return f.createDeployment(arguments[0]) }
@@ -83,6 +89,7 @@ func (f *initFlags) createDeployment(path string) error {
 	fmt.Fprintf(f.command.OutOrStdout(), "Created %s: %d meters, %d neighborhoods, %d fog nodes, %d center nodes.\n"+
 		"Have the authority sign %s, and apply the result before %s.\n",
 		path, len(meters.Changes), len(plan.Proposal.Rosters), len(spec.Fogs), len(spec.Centers),
-		filepath.Join(path, enrollment.InitialProposalName), f.timing.StartTime(options.EffectiveInterval).Format(time.RFC3339))
+		filepath.Join(path, enrollment.InitialProposalName),
+		f.timing.StartTime(options.EffectiveInterval).Format(time.RFC3339))
 	return nil
 }

@@ -33,8 +33,10 @@ func newRootCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.PersistentFlags().StringVar(&logFormat, "log-format", "text", "format of the log on standard error: text or json")
-	command.PersistentFlags().StringVar(&logLevel, "log-level", "info", "lowest logged level: debug, info, warn or error")
+	command.PersistentFlags().StringVar(&logFormat, "log-format", "text",
+		"format of the log on standard error: text or json")
+	command.PersistentFlags().StringVar(&logLevel, "log-level", "info",
+		"lowest logged level: debug, info, warn or error")
 	return command
 }
 

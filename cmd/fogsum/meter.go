@@ -90,7 +90,8 @@ func newMeterRetireCommand() *cobra.Command {
 				return err
 			}
 			if confirmation != key.String() {
-				return fmt.Errorf("--public-key is %q, but this meter's key is %s; nothing was erased", confirmation, key)
+				return fmt.Errorf("--public-key is %q, but this meter's key is %s; nothing was erased",
+					confirmation, key)
 			}
 			return meter.EraseState(storage)
 		}),
@@ -148,8 +149,10 @@ Events are printed as JSON lines.`,
 	flags.StringVar(&process.ReadingsPath, "readings", "", "CSV file of readings (default: lines on standard input)")
 	flags.StringVar(&timeZone, "time-zone", "UTC", "time zone of the file's times that have no UTC offset")
 	flags.StringVar(&listenAddress, "listen", ":0", "local UDP address")
-	flags.DurationVar(&process.Config.ReportSpread, "spread", 0, "send each report at a random time within this period after the close (default: 2/3 of the cutoff)")
-	flags.BoolVar(&process.ExitWhenDone, "exit-when-done", false, "exit once every reading is settled; the meter then answers no more share requests")
+	flags.DurationVar(&process.Config.ReportSpread, "spread", 0,
+		"send each report at a random time within this period after the close (default: 2/3 of the cutoff)")
+	flags.BoolVar(&process.ExitWhenDone, "exit-when-done", false,
+		"exit once every reading is settled; the meter then answers no more share requests")
 	cobra.CheckErr(command.MarkFlagRequired("deployment"))
 	return command
 }

@@ -8,11 +8,16 @@ import (
 
 func init() {
 	rootCommand.AddCommand(newParentCommand("neighborhood", "List and update neighborhoods, and export their routes",
-		addOperatorFlags(&cobra.Command{Use: "list", Short: "List the neighborhoods and their replicas", Args: cobra.NoArgs},
+		addOperatorFlags(&cobra.Command{
+			Use: "list", Short: "List the neighborhoods and their replicas", Args: cobra.NoArgs,
+		},
 			func(call operatorCall) error {
 				return call.client.WriteNeighborhoods(call.Context(), call.OutOrStdout())
 			}),
-		addOperatorFlags(&cobra.Command{Use: "routes DIRECTORY", Short: "Export the route files with which meters find their fog nodes", Args: cobra.ExactArgs(1)},
+		addOperatorFlags(&cobra.Command{
+			Use: "routes DIRECTORY", Short: "Export the route files with which meters find their fog nodes",
+			Args: cobra.ExactArgs(1),
+		},
 			func(call operatorCall) error {
 				count, err := call.client.ExportRoutes(call.Context(), call.arguments[0])
 				return call.confirmf(err, "Route files written to %s: %d.", call.arguments[0], count)
@@ -21,7 +26,10 @@ func init() {
 }
 
 func newNeighborhoodUpdateCommand() *cobra.Command {
-	command := &cobra.Command{Use: "update NEIGHBORHOOD", Short: "Change a neighborhood's feeder, substation or number of replicas", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "update NEIGHBORHOOD", Short: "Change a neighborhood's feeder, substation or number of replicas",
+		Args: cobra.ExactArgs(1),
+	}
 	feeder := command.Flags().String("feeder", "", "the new feeder")
 	substation := command.Flags().String("substation", "", "the substation whose fog node becomes the first replica")
 	replicaCount := command.Flags().Int("replicas", 0, "the new number of replicas: 3 or 5")
@@ -32,7 +40,8 @@ func newNeighborhoodUpdateCommand() *cobra.Command {
 		if err := checkReplicaCount(*replicaCount); err != nil && command.Flags().Changed("replicas") {
 			return err
 		}
-		warnings, err := call.client.UpdateNeighborhood(call.Context(), call.arguments[0], *feeder, *substation, *replicaCount)
+		warnings, err := call.client.UpdateNeighborhood(call.Context(), call.arguments[0], *feeder, *substation,
+			*replicaCount)
 		admin.WriteWarnings(call.ErrOrStderr(), warnings)
 		return call.confirmf(err, "Updated neighborhood %q.", call.arguments[0])
 	})

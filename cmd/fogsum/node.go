@@ -17,11 +17,15 @@ func init() {
 	rootCommand.AddCommand(newParentCommand("node", "List, add, replace, drain and restart fog and center nodes",
 		addOperatorFlags(&cobra.Command{Use: "list", Short: "List the nodes and their state", Args: cobra.NoArgs},
 			func(call operatorCall) error { return call.client.WriteNodes(call.Context(), call.OutOrStdout()) }),
-		addDirectoryFlags(&cobra.Command{Use: "targets", Short: "Print the nodes' metrics addresses for Prometheus's file_sd_configs", Args: cobra.NoArgs},
+		addDirectoryFlags(&cobra.Command{
+			Use: "targets", Short: "Print the nodes' metrics addresses for Prometheus's file_sd_configs",
+			Args: cobra.NoArgs,
+		},
 			func(call operatorCall, directory *provision.Directory) error {
 				return admin.WriteScrapeTargets(call.OutOrStdout(), directory)
 			}),
-		newNodeAddCommand(), newNodeReplaceCommand(), newNodeDrainCommand(), newNodeDeclareLostCommand(), newNodeRestartCommand()))
+		newNodeAddCommand(), newNodeReplaceCommand(), newNodeDrainCommand(), newNodeDeclareLostCommand(),
+		newNodeRestartCommand()))
 }
 
 func parseNode(name string, roles ...pki.Role) (pki.Identity, error) {
@@ -34,7 +38,8 @@ func parseNode(name string, roles ...pki.Role) (pki.Identity, error) {
 
 func newNodeAddCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "add {SUBSTATIONS.csv | --center ADDRESS}", Short: "Create and register fog nodes or a center node", Args: cobra.MaximumNArgs(1),
+		Use: "add {SUBSTATIONS.csv | --center ADDRESS}", Short: "Create and register fog nodes or a center node",
+		Args: cobra.MaximumNArgs(1),
 	}
 	centerAddress := command.Flags().String("center", "", "HOST or HOST:PORT of a new center node")
 	return addDirectoryFlags(command, func(call operatorCall, directory *provision.Directory) error {
@@ -71,7 +76,8 @@ func newNodeReplaceCommand() *cobra.Command {
 
 func newNodeDrainCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "drain NODE", Short: "Move a node's work to its successor or to other nodes, and remove it", Args: cobra.ExactArgs(1),
+		Use: "drain NODE", Short: "Move a node's work to its successor or to other nodes, and remove it",
+		Args: cobra.ExactArgs(1),
 	}
 	isForced := addForceFlag(command)
 	return addDirectoryFlags(command, func(call operatorCall, directory *provision.Directory) error {
@@ -90,17 +96,22 @@ func newNodeDrainCommand() *cobra.Command {
 }
 
 func newNodeDeclareLostCommand() *cobra.Command {
-	command := &cobra.Command{Use: "declare-lost FOG_NODE", Short: "Declare that a fog node's disk will never return", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "declare-lost FOG_NODE", Short: "Declare that a fog node's disk will never return",
+		Args: cobra.ExactArgs(1),
+	}
 	askConfirmation := addConfirmation(command)
 	return addOperatorFlags(command, func(call operatorCall) error {
 		identity, err := parseNode(call.arguments[0], pki.RoleFog)
 		if err != nil {
 			return err
 		}
-		if err := askConfirmation(fmt.Sprintf("Totals that wait for the disk of %s will be withheld permanently.", identity)); err != nil {
+		if err := askConfirmation(fmt.Sprintf("Totals that wait for the disk of %s will be withheld permanently.",
+			identity)); err != nil {
 			return err
 		}
-		return call.confirmf(call.client.DeclareLost(call.Context(), identity.Node), "Declared %s lost. Replace or drain it next.", identity)
+		return call.confirmf(call.client.DeclareLost(call.Context(), identity.Node),
+			"Declared %s lost. Replace or drain it next.", identity)
 	})
 }
 
@@ -111,7 +122,8 @@ func newNodeRestartCommand() *cobra.Command {
 		Example: `  fogsum node restart --command 'ssh "$FOGSUM_HOST" sudo systemctl restart "fogsum-$FOGSUM_ROLE"'`,
 	}
 	var restart admin.RollingRestart
-	command.Flags().StringVar(&restart.Command, "command", "", "shell command that restarts $FOGSUM_NODE, which has $FOGSUM_ROLE, on $FOGSUM_HOST")
+	command.Flags().StringVar(&restart.Command, "command", "",
+		"shell command that restarts $FOGSUM_NODE, which has $FOGSUM_ROLE, on $FOGSUM_HOST")
 	command.Flags().IntVar(&restart.MaxBatchSize, "batch", 32, "most fog nodes to restart at once")
 	cobra.CheckErr(command.MarkFlagRequired("command"))
 	return addOperatorFlags(command, func(call operatorCall) error {

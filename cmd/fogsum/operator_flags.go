@@ -29,8 +29,10 @@ type operatorCall struct {
 // addOperatorFlags gives command the flags that locate the center, and makes it
 // call run.
 func addOperatorFlags(command *cobra.Command, run func(operatorCall) error) *cobra.Command {
-	configPath := command.Flags().String("config", os.Getenv(configVariable), "operator configuration `file`; $"+configVariable+" sets the default")
-	timeout := command.Flags().Duration("timeout", time.Minute, "longest wait for the center, or for nodes to reach a state")
+	configPath := command.Flags().String("config", os.Getenv(configVariable),
+		"operator configuration `file`; $"+configVariable+" sets the default")
+	timeout := command.Flags().Duration("timeout", time.Minute,
+		"longest wait for the center, or for nodes to reach a state")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *configPath == "" {
 			return fmt.Errorf("pass --config DEPLOYMENT/operator-0/config.yaml, or set %s", configVariable)

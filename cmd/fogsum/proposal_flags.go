@@ -24,7 +24,8 @@ type proposalFlags struct {
 
 func addProposalFlags(command *cobra.Command) *proposalFlags {
 	f := &proposalFlags{command: command, replicaCount: 3, getValidity: addValidityFlag(command, year)}
-	command.Flags().StringVar(&f.from, "from", "", "when the rosters take effect: a `time` (UTC unless it has an offset) or a delay such as 48h")
+	command.Flags().StringVar(&f.from, "from", "",
+		"when the rosters take effect: a `time` (UTC unless it has an offset) or a delay such as 48h")
 	cobra.CheckErr(command.MarkFlagRequired("from"))
 	return f
 }
@@ -32,16 +33,20 @@ func addProposalFlags(command *cobra.Command) *proposalFlags {
 // addMeterFlags adds the flags for reading a meters file.
 func (f *proposalFlags) addMeterFlags() {
 	flags := f.command.Flags()
-	flags.StringVar(&f.keysPath, "keys", "", "CSV `file` with the columns meter and public_key, for rows that have no key")
+	flags.StringVar(&f.keysPath, "keys", "",
+		"CSV `file` with the columns meter and public_key, for rows that have no key")
 	flags.IntVar(&f.replicaCount, "replicas", f.replicaCount, "fog nodes for each new neighborhood: 3 or 5")
 }
 
 // addEpochFlags adds the flags for what is fixed within an epoch.
 func (f *proposalFlags) addEpochFlags() {
 	flags := f.command.Flags()
-	flags.StringVar(&f.schemeName, "scheme", "", fmt.Sprintf("elgamal or paillier (default: unchanged, at first %s)", scheme.Default))
-	flags.IntVar(&f.minIncluded, "min-included", 0, "fewest meters in a total, 5 or more (default: unchanged, at first 5)")
-	flags.IntVar(&f.maxMissingPermille, "max-missing-permille", 0, "most missing meters per 1,000, up to 100 (default: unchanged, at first 100)")
+	flags.StringVar(&f.schemeName, "scheme", "",
+		fmt.Sprintf("elgamal or paillier (default: unchanged, at first %s)", scheme.Default))
+	flags.IntVar(&f.minIncluded, "min-included", 0,
+		"fewest meters in a total, 5 or more (default: unchanged, at first 5)")
+	flags.IntVar(&f.maxMissingPermille, "max-missing-permille", 0,
+		"most missing meters per 1,000, up to 100 (default: unchanged, at first 100)")
 }
 
 func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollment.Options, err error) {
@@ -57,7 +62,8 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 	}
 	// No later change can precede this one, so a mistyped year would block them all.
 	if delay := time.Until(from); delay < -timing.Interval || delay > enrollment.MaxLead {
-		return options, fmt.Errorf("--from is %s, expected a time within the next %d days", from.Format(time.RFC3339), enrollment.MaxLead/(24*time.Hour))
+		return options, fmt.Errorf("--from is %s, expected a time within the next %d days",
+			from.Format(time.RFC3339), enrollment.MaxLead/(24*time.Hour))
 	}
 	options.ReplicaCount = f.replicaCount
 	options.EffectiveInterval = timing.IntervalAt(from.Add(timing.Interval - 1))

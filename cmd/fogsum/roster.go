@@ -14,7 +14,8 @@ import (
 
 func init() {
 	rootCommand.AddCommand(newParentCommand("roster", "Propose and apply changes of meters, epochs and expiry",
-		newRosterChangeCommand(), newRosterRotateCommand(), newRosterRenewCommand(), newRosterApplyCommand(), newRosterShowCommand()))
+		newRosterChangeCommand(), newRosterRotateCommand(), newRosterRenewCommand(), newRosterApplyCommand(),
+		newRosterShowCommand()))
 }
 
 type planFunc func(operatorCall, *enrollment.Fleet, enrollment.Options) (*enrollment.Plan, error)
@@ -43,8 +44,11 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 		}
 		admin.WriteWarnings(call.ErrOrStderr(), plan.Warnings)
 		digest, err := enrollment.WriteFile(*outputPath, plan.Proposal)
-		return call.confirmf(err, "Proposal %x\nWrote %s (rosters: %d), which takes effect at %s.\nHave the authority sign it, and apply the result before %s.",
-			digest, *outputPath, len(plan.Proposal.Rosters), timing.StartTime(options.EffectiveInterval).Format(time.RFC3339),
+		return call.confirmf(err,
+			"Proposal %x\nWrote %s (rosters: %d), which takes effect at %s.\nHave the authority sign it, and apply "+
+				"the result before %s.",
+			digest, *outputPath, len(plan.Proposal.Rosters),
+			timing.StartTime(options.EffectiveInterval).Format(time.RFC3339),
 			enrollment.ComputeApplyDeadline(timing, options.EffectiveInterval).Format(time.RFC3339))
 	})
 	return flags
@@ -64,51 +68,62 @@ meter, and also:
 		Args: cobra.ExactArgs(1),
 	}
 	var flags *proposalFlags
-	flags = addPlanner(command, func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
-		changes, err := inventory.ReadChanges(call.arguments[0], flags.keysPath)
-		if err != nil {
-			return nil, err
-		}
-		return enrollment.PlanChanges(fleet, changes, options)
-	})
+	flags = addPlanner(command,
+		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
+			changes, err := inventory.ReadChanges(call.arguments[0], flags.keysPath)
+			if err != nil {
+				return nil, err
+			}
+			return enrollment.PlanChanges(fleet, changes, options)
+		})
 	flags.addMeterFlags()
 	return command
 }
 
 func newRosterRotateCommand() *cobra.Command {
-	command := &cobra.Command{Use: "rotate {NEIGHBORHOOD... | --all}", Short: "Propose new epochs: new committees and masks, and optionally another scheme or limits"}
+	command := &cobra.Command{
+		Use:   "rotate {NEIGHBORHOOD... | --all}",
+		Short: "Propose new epochs: new committees and masks, and optionally another scheme or limits",
+	}
 	selectsAll := command.Flags().Bool("all", false, "rotate every neighborhood")
-	addPlanner(command, func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
-		ids := call.arguments
-		if *selectsAll == (len(ids) > 0) {
-			return nil, errors.New("pass either neighborhoods or --all")
-		}
-		if *selectsAll {
-			for _, r := range fleet.Rosters {
-				ids = append(ids, r.NeighborhoodID)
+	addPlanner(command,
+		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
+			ids := call.arguments
+			if *selectsAll == (len(ids) > 0) {
+				return nil, errors.New("pass either neighborhoods or --all")
 			}
-		}
-		return enrollment.PlanRenewal(fleet, ids, 0, options)
-	}).addEpochFlags()
+			if *selectsAll {
+				for _, r := range fleet.Rosters {
+					ids = append(ids, r.NeighborhoodID)
+				}
+			}
+			return enrollment.PlanRenewal(fleet, ids, 0, options)
+		}).addEpochFlags()
 	return command
 }
 
 func newRosterRenewCommand() *cobra.Command {
-	command := &cobra.Command{Use: "renew", Short: "Propose the next roster wherever one nears expiry or its committee is thin", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "renew", Short: "Propose the next roster wherever one nears expiry or its committee is thin",
+		Args: cobra.NoArgs,
+	}
 	dayCount := command.Flags().Uint16("within-days", 60, "renew the rosters that expire within this many `days`")
-	addPlanner(command, func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
-		ids, err := enrollment.ListThinCommittees(call.Context(), call.client, fleet)
-		if err != nil {
-			return nil, err
-		}
-		return enrollment.PlanRenewal(fleet, ids, fleet.Deployment.Timing.IntervalAt(time.Now().AddDate(0, 0, int(*dayCount))), options)
-	})
+	addPlanner(command,
+		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
+			ids, err := enrollment.ListThinCommittees(call.Context(), call.client, fleet)
+			if err != nil {
+				return nil, err
+			}
+			return enrollment.PlanRenewal(fleet, ids,
+				fleet.Deployment.Timing.IntervalAt(time.Now().AddDate(0, 0, int(*dayCount))), options)
+		})
 	return command
 }
 
 func newRosterApplyCommand() *cobra.Command {
 	return addOperatorFlags(&cobra.Command{
-		Use: "apply SIGNED", Short: "Apply the rosters that the authority has signed, all or none", Args: cobra.ExactArgs(1),
+		Use: "apply SIGNED", Short: "Apply the rosters that the authority has signed, all or none",
+		Args: cobra.ExactArgs(1),
 	}, func(call operatorCall) error {
 		signed := &rpc.SignedRosters{}
 		if _, err := enrollment.ReadFile(call.arguments[0], signed); err != nil {

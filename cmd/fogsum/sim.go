@@ -62,13 +62,18 @@ own name in --host, and one secret of 16 or more characters in $FOGSUM_SIM_SECRE
 		},
 	}
 	flags := command.Flags()
-	flags.StringVarP(&options.OutputDirectory, "output", "o", "", "directory for the record and the nodes' logs; an earlier record in it is replaced")
-	flags.StringVar(&options.Scheme, "scheme", "", "encryption scheme, paillier or elgamal, in place of the scenario's or the default")
-	flags.StringVar(&options.DataDirectory, "data", "", "directory for keys and the nodes' disks (default: the output directory)")
+	flags.StringVarP(&options.OutputDirectory, "output", "o", "",
+		"directory for the record and the nodes' logs; an earlier record in it is replaced")
+	flags.StringVar(&options.Scheme, "scheme", "",
+		"encryption scheme, paillier or elgamal, in place of the scenario's or the default")
+	flags.StringVar(&options.DataDirectory, "data", "",
+		"directory for keys and the nodes' disks (default: the output directory)")
 	flags.BoolVar(&options.KeepData, "keep-data", false, "keep keys and disks after a run on one machine")
-	flags.StringVar(&options.StateDirectory, "state", "", "directory in which to save the fleet after key setup, or from which to reuse it")
+	flags.StringVar(&options.StateDirectory, "state", "",
+		"directory in which to save the fleet after key setup, or from which to reuse it")
 	flags.BoolVar(&options.Compress, "gzip", false, "compress the readings, totals and results")
-	flags.BoolVar(&options.ResultsOnly, "results-only", false, "leave the full record in the data directory, and output one line per total")
+	flags.BoolVar(&options.ResultsOnly, "results-only", false,
+		"leave the full record in the data directory, and output one line per total")
 	flags.BoolVar(&options.Profile, "profile", false, "write CPU and heap profiles of every process beside the logs")
 	flags.DurationVar(&options.SamplePeriod, "sample-period", 0, "sample each node's CPU, memory and disk this often")
 	flags.IntVar(&options.FogMaxProcs, "fog-max-procs", 0, "GOMAXPROCS of a fog node (default: the node's own choice)")
@@ -76,7 +81,8 @@ own name in --host, and one secret of 16 or more characters in $FOGSUM_SIM_SECRE
 	flags.StringSliceVar(&options.Hosts.Fog, "fog-hosts", nil, "hosts that run the fog nodes")
 	flags.StringSliceVar(&options.Hosts.Meter, "meter-hosts", nil, "hosts that run the meters; the first coordinates")
 	flags.StringVar(&options.Hosts.Self, "host", "", "this host's name in the host lists")
-	flags.StringVar(&options.Hosts.Listen, "listen", "", "IPv4 address to listen on, such as 0.0.0.0 (default: that of --host)")
+	flags.StringVar(&options.Hosts.Listen, "listen", "",
+		"IPv4 address to listen on, such as 0.0.0.0 (default: that of --host)")
 	flags.Uint16Var(&options.Hosts.BasePort, "base-port", 7400, "first of the consecutive ports that each host uses")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
@@ -106,7 +112,8 @@ func newSimCheckCommand() *cobra.Command {
 			return sim.CheckSummary(&report.Summary, scenario.Expectation{})
 		},
 	}
-	command.Flags().StringVar(&faultsPath, "faults", "", "faults injected outside the simulator, in the format of faults.jsonl")
+	command.Flags().StringVar(&faultsPath, "faults", "",
+		"faults injected outside the simulator, in the format of faults.jsonl")
 	command.Flags().StringVar(&summaryPath, "summary", "", "file to which to write the summary as JSON")
 	return command
 }

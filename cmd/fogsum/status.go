@@ -44,6 +44,8 @@ thin committees. The exit status is 1 if the center has no quorum.`,
 }
 
 func (c operatorCall) printJSON(message proto.Message) error {
-	encoded, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	encoded, err := protojson.MarshalOptions{
+		Multiline: true, UseProtoNames: true, EmitDefaultValues: true,
+	}.Marshal(message)
 	return c.confirmf(err, "%s", encoded)
 }

@@ -11,17 +11,21 @@ import (
 func init() {
 	rootCommand.AddCommand(newParentCommand("token", "Create, list and revoke API tokens",
 		newTokenCreateCommand(),
-		addOperatorFlags(&cobra.Command{Use: "list", Short: "List the tokens' names, scopes and expiry", Args: cobra.NoArgs},
+		addOperatorFlags(&cobra.Command{
+			Use: "list", Short: "List the tokens' names, scopes and expiry", Args: cobra.NoArgs,
+		},
 			func(call operatorCall) error { return call.client.WriteTokens(call.Context(), call.OutOrStdout()) }),
 		addOperatorFlags(&cobra.Command{Use: "revoke NAME", Short: "Revoke a token", Args: cobra.ExactArgs(1)},
 			func(call operatorCall) error {
-				return call.confirmf(call.client.RevokeToken(call.Context(), call.arguments[0]), "Revoked token %q.", call.arguments[0])
+				return call.confirmf(call.client.RevokeToken(call.Context(), call.arguments[0]), "Revoked token %q.",
+					call.arguments[0])
 			})))
 }
 
 func newTokenCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create NAME", Short: "Create a token and print it, once", Args: cobra.ExactArgs(1)}
-	scopes := command.Flags().StringSlice("scopes", []string{api.ScopeTotals}, "any of "+strings.Join(api.ListScopes(), ", "))
+	scopes := command.Flags().StringSlice("scopes", []string{api.ScopeTotals},
+		"any of "+strings.Join(api.ListScopes(), ", "))
 	getValidity := addValidityFlag(command, year)
 	return addOperatorFlags(command, func(call operatorCall) error {
 		validity, err := getValidity()

@@ -40,16 +40,21 @@ and lists what each sum lacks.`,
 	}
 	f.register(command)
 	flags := command.Flags()
-	flags.StringArrayVar(&f.query.Neighborhoods, "neighborhood", nil, "ID of a neighborhood; may be repeated (default: all)")
+	flags.StringArrayVar(&f.query.Neighborhoods, "neighborhood", nil,
+		"ID of a neighborhood; may be repeated (default: all)")
 	flags.StringArrayVar(&f.query.Feeders, "feeder", nil, "select the neighborhoods of a feeder; may be repeated")
-	flags.StringVar(&f.from, "from", "", "start of the range, as a date or a time (default: one interval before its end)")
+	flags.StringVar(&f.from, "from", "",
+		"start of the range, as a date or a time (default: one interval before its end)")
 	flags.StringVar(&f.to, "to", "", "exclusive end of the range (default: the latest close)")
 	flags.StringVar(&f.query.TimeZone, "time-zone", "UTC", "IANA time zone of --from, --to and --period")
 	flags.StringVar(&f.query.Period, "period", "", "sum over each interval, hour or day")
 	flags.StringVar(&f.query.GroupBy, "group-by", "", "sum over each neighborhood or feeder, or the fleet")
-	flags.BoolVar(&f.query.Included, "included", false, `list the included meters; needs the scope "meters" and jsonl or parquet`)
-	flags.StringVar(&f.format, "format", "", strings.Join(export.ListFormatNames(), ", ")+" (default: by the extension of --output, or table)")
-	flags.StringVarP(&f.outputPath, "output", "o", "", "file to create once the export is complete (default: standard output)")
+	flags.BoolVar(&f.query.Included, "included", false,
+		`list the included meters; needs the scope "meters" and jsonl or parquet`)
+	flags.StringVar(&f.format, "format", "",
+		strings.Join(export.ListFormatNames(), ", ")+" (default: by the extension of --output, or table)")
+	flags.StringVarP(&f.outputPath, "output", "o", "",
+		"file to create once the export is complete (default: standard output)")
 	command.MarkFlagsMutuallyExclusive("included", "period")
 	command.MarkFlagsMutuallyExclusive("included", "group-by")
 	return command
@@ -84,7 +89,8 @@ func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
 		return write(command.OutOrStdout())
 	}
 	if format == "" {
-		return fmt.Errorf("--output is %s, whose extension names no format: pass --format with one of %s", f.outputPath, strings.Join(export.ListFormatNames(), ", "))
+		return fmt.Errorf("--output is %s, whose extension names no format: pass --format with one of %s",
+			f.outputPath, strings.Join(export.ListFormatNames(), ", "))
 	}
 	return provision.StreamFile(f.outputPath, permissions, write)
 }

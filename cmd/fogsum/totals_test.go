@@ -25,7 +25,8 @@ func TestTotalsAndVerifyCommands(t *testing.T) {
 	t.Setenv(tokenVariable, "")
 	deploymentText, err := yaml.Marshal(apitest.Signer.Deployment)
 	apitest.RequireNoError(t, errors.Join(err,
-		os.WriteFile("deployment.yaml", deploymentText, 0o600), os.WriteFile("token", []byte(apitest.Token+"\r\n"), 0o600)))
+		os.WriteFile("deployment.yaml", deploymentText, 0o600),
+		os.WriteFile("token", []byte(apitest.Token+"\r\n"), 0o600)))
 
 	// checkOutput expects a failure if expected starts with "Error".
 	checkOutput := func(command *cobra.Command, arguments, expected string) {
@@ -48,11 +49,13 @@ func TestTotalsAndVerifyCommands(t *testing.T) {
 	checkOutput(newTotalsCommand(), connection+" --group-by fleet --period day", "(no_roster); and 4 more\n")
 	checkOutput(newTotalsCommand(), connection+" --group-by feeder --period day --time-zone Europe/Zurich --format csv",
 		",f0,2027-01-04T00:00:00+01:00,2027-01-05T00:00:00+01:00,96,false,,-4321,192,1,1,190,19,20,")
-	checkOutput(newTotalsCommand(), connection+" --from 2027-01-04 --time-zone Europe/Zurich --included -o day.parquet", "")
+	checkOutput(newTotalsCommand(), connection+" --from 2027-01-04 --time-zone Europe/Zurich --included -o day.parquet",
+		"")
 
 	// A failed export leaves the earlier file as it was.
 	cluster.Stores[0].Update(func(s *apitest.State) { s.ScanError = errors.New("checksum mismatch") })
 	checkOutput(newTotalsCommand(), connection+" -o day.parquet", "Error: export is incomplete")
-	checkOutput(newVerifyCommand(), "day.parquet", "verified 1 published (1 with meter lists) and 1 withheld; 0 pending, 0 absent")
+	checkOutput(newVerifyCommand(), "day.parquet",
+		"verified 1 published (1 with meter lists) and 1 withheld; 0 pending, 0 absent")
 	checkOutput(newVerifyCommand(), "token --format parquet", "Error: token: not a Parquet export")
 }

@@ -28,17 +28,22 @@ repeated. The signatures do not cover the columns feeder and settled_at.`,
 				return fmt.Errorf("--deployment: %w", err)
 			}
 			for _, path := range paths {
-				report, err := export.VerifyFile(command.Context(), d, path, cmp.Or(format, export.InferFormatName(path), "csv"))
+				report, err := export.VerifyFile(command.Context(), d, path,
+					cmp.Or(format, export.InferFormatName(path), "csv"))
 				if err != nil {
 					return err
 				}
-				fmt.Fprintf(command.OutOrStdout(), "%s: verified %d published (%d with meter lists) and %d withheld; %d pending, %d absent from the file\n",
-					path, report.PublishedCount, report.IncludedListCount, report.WithheldCount, report.PendingCount, report.AbsentCount)
+				fmt.Fprintf(command.OutOrStdout(),
+					"%s: verified %d published (%d with meter lists) and %d withheld; %d pending, %d absent "+
+						"from the file\n",
+					path, report.PublishedCount, report.IncludedListCount, report.WithheldCount, report.PendingCount,
+					report.AbsentCount)
 			}
 			return nil
 		},
 	}
-	command.Flags().StringVar(&deploymentPath, "deployment", "deployment.yaml", "public deployment file, which holds the center's signing key")
+	command.Flags().StringVar(&deploymentPath, "deployment", "deployment.yaml",
+		"public deployment file, which holds the center's signing key")
 	command.Flags().StringVar(&format, "format", "", "csv, jsonl or parquet (default: by the file's extension)")
 	return command
 }

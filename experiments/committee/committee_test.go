@@ -44,13 +44,19 @@ func BenchmarkCommitteeSizes(b *testing.B) {
 			if total, err := n.RecoverTotal(interval, included, aggregate, responses); err != nil || total != 3*460 {
 				b.Fatalf("total = %d, %v, expected %d", total, err, 3*460)
 			}
-			bodies := wire.ShareResponse{Value: responses[0].Value}.Append(wire.ShareRequest{SlotCount: meterCount, Included: included}.Append(nil))
+			bodies := wire.ShareResponse{
+				Value: responses[0].Value,
+			}.Append(wire.ShareRequest{SlotCount: meterCount, Included: included}.Append(nil))
 			threshold := n.Params.Threshold
-			b.ReportMetric(float64(min(size, threshold+recovery.SpareHolderCount)*(2*wire.Overhead+len(bodies))), "recovery_bytes")
+			b.ReportMetric(float64(min(size, threshold+recovery.SpareHolderCount)*(2*wire.Overhead+len(bodies))),
+				"recovery_bytes")
 			b.ReportMetric(float64(keys.Size*size*(2*meterCount-size)+meterCount*n.Sizes().Offsets), "setup_bytes")
-			b.Logf("threshold %d: too few holders at 10%% dark %.1e, at 15%% %.1e; collusion bound reached at 10%% colluding %.1e, at 20%% %.1e", threshold,
-				ComputeTailProbability(meterCount, 50, size, size-threshold+1), ComputeTailProbability(meterCount, 75, size, size-threshold+1),
-				ComputeTailProbability(meterCount, 50, size, 2*threshold-size), ComputeTailProbability(meterCount, 100, size, 2*threshold-size))
+			b.Logf("threshold %d: too few holders at 10%% dark %.1e, at 15%% %.1e; collusion bound reached at 10%% "+
+				"colluding %.1e, at 20%% %.1e", threshold,
+				ComputeTailProbability(meterCount, 50, size, size-threshold+1),
+				ComputeTailProbability(meterCount, 75, size, size-threshold+1),
+				ComputeTailProbability(meterCount, 50, size, 2*threshold-size),
+				ComputeTailProbability(meterCount, 100, size, 2*threshold-size))
 		})
 	}
 }

@@ -37,7 +37,9 @@ func openLog(directory string) (engine, error) {
 	file, state, err := store.Open(vfs.Default, directory, "experiment")
 	return engine{
 		put: func(neighborhood, interval uint32, slot int, value []byte) error {
-			_, err := state.Group(neighborhood).Put(store.Record{TableKey: store.TableKey{Kind: store.KindReport, Interval: interval}, Slot: slot, Value: value})
+			_, err := state.Group(neighborhood).Put(store.Record{
+				TableKey: store.TableKey{Kind: store.KindReport, Interval: interval}, Slot: slot, Value: value,
+			})
 			return err
 		},
 		commit: func() error { return file.Apply(state.TakeChanges()) },
@@ -56,7 +58,8 @@ func openPebble(directory string) (engine, error) {
 	}
 	batch := db.NewBatch()
 	buildKey := func(interval, neighborhood uint32, slot int) []byte {
-		return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil, uint64(interval)<<32|uint64(neighborhood)), uint16(slot))
+		return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil,
+			uint64(interval)<<32|uint64(neighborhood)), uint16(slot))
 	}
 	return engine{
 		put: func(neighborhood, interval uint32, slot int, value []byte) error {
@@ -97,7 +100,8 @@ func measureEngine(open func(string) (engine, error), batchSize int) (perReport 
 	start := getCPUTime()
 	for interval := range uint32(intervalCount) {
 		for index := range reportCount {
-			err = errors.Join(err, e.put(uint32(index%neighborhoodCount), interval, index/neighborhoodCount*131%500, values[index*32:][:32]))
+			err = errors.Join(err, e.put(uint32(index%neighborhoodCount), interval, index/neighborhoodCount*131%500,
+				values[index*32:][:32]))
 			if (index+1)%batchSize == 0 {
 				err = errors.Join(err, e.commit())
 			}
@@ -115,7 +119,8 @@ func main() {
 			if err := errors.Join(logErr, pebbleErr); err != nil {
 				log.Fatal(err)
 			}
-			fmt.Printf("batch of %4d: CPU per report is %v with the log, %v with Pebble\n", batchSize, logTime, pebbleTime)
+			fmt.Printf("batch of %4d: CPU per report is %v with the log, %v with Pebble\n",
+				batchSize, logTime, pebbleTime)
 		}
 	}
 }

@@ -21,7 +21,10 @@ const (
 var radios = []radio{
 	{name: "lossless", delay: time.Millisecond, darkFraction: 0.08},
 	{name: "2% loss", loss: 0.02, delay: 300 * time.Millisecond, jitter: 600 * time.Millisecond, darkFraction: 0.08},
-	{name: "2% loss, 8% dark after reporting", loss: 0.02, delay: 300 * time.Millisecond, jitter: 600 * time.Millisecond, failedFraction: 0.08},
+	{
+		name: "2% loss, 8% dark after reporting", loss: 0.02, delay: 300 * time.Millisecond,
+		jitter: 600 * time.Millisecond, failedFraction: 0.08,
+	},
 	{name: "15% loss", loss: 0.15, delay: 300 * time.Millisecond, jitter: 600 * time.Millisecond, darkFraction: 0.08},
 }
 
@@ -45,7 +48,8 @@ func printRow(r radio, spareCount int) {
 	requestSize := wire.Overhead + len(wire.ShareRequest{SlotCount: meterCount, Included: included}.Append(nil))
 	responseSize := wire.Overhead + len(wire.ShareResponse{Value: point}.Append(nil))
 	// The reference is the reports and acks without retries.
-	reportBytes := included.Count() * (2*wire.Overhead + len(wire.Report{Payload: point}.Append(wire.Ack{}.Append(nil))))
+	reportBytes := included.Count() * (2*wire.Overhead +
+		len(wire.Report{Payload: point}.Append(wire.Ack{}.Append(nil))))
 
 	durations := make([]float64, trialCount)
 	var meanBytes, secondRoundFraction float64
@@ -56,6 +60,7 @@ func printRow(r radio, spareCount int) {
 		secondRoundFraction += float64(min(result.roundCount-1, 1)) / trialCount
 	}
 	slices.Sort(durations)
-	fmt.Printf("| %s | %d | %.0f | %.1f%% | %.2f%% | %.2f | %.2f | %.2f |\n", r.name, spareCount, meanBytes, 100*meanBytes/float64(reportBytes),
+	fmt.Printf("| %s | %d | %.0f | %.1f%% | %.2f%% | %.2f | %.2f | %.2f |\n",
+		r.name, spareCount, meanBytes, 100*meanBytes/float64(reportBytes),
 		100*secondRoundFraction, durations[trialCount/2], durations[trialCount*99/100], durations[trialCount*999/1000])
 }

@@ -50,7 +50,9 @@ func (r radio) simulateRecovery(random *rand.Rand, spareCount int) (result outco
 			reportedCount++
 		}
 	}
-	session := recovery.NewSession(recovery.Config{Timing: deployment.DefaultTiming(), Threshold: threshold, Holders: holders})
+	session := recovery.NewSession(recovery.Config{
+		Timing: deployment.DefaultTiming(), Threshold: threshold, Holders: holders,
+	})
 	drawDelay := func() time.Duration { return r.delay + time.Duration(random.Float64()*float64(r.jitter)) }
 	var arrivals []arrival
 	for result.duration < maxDuration {

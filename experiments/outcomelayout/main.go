@@ -37,7 +37,9 @@ func main() {
 	flag.Parse()
 	intervalCount := uint32(max(*dayCount, repeatCount) * dayLength)
 	for _, blockLength := range []uint32{1, 4, 32, intervalCount} {
-		l := layout{blockLength: blockLength, neighborhoodCount: uint32(*neighborhoodCount), intervalCount: intervalCount}
+		l := layout{
+			blockLength: blockLength, neighborhoodCount: uint32(*neighborhoodCount), intervalCount: intervalCount,
+		}
 		if err := l.runExperiment(); err != nil {
 			log.Fatal(err)
 		}
@@ -50,7 +52,9 @@ func (l *layout) runExperiment() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	options := &pebble.Options{FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 128 << 20, MemTableSize: 64 << 20}
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 128 << 20, MemTableSize: 64 << 20,
+	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	if l.database, err = pebble.Open(directory, options); err != nil {
 		return err
@@ -60,7 +64,8 @@ func (l *layout) runExperiment() (err error) {
 		return err
 	}
 	total := l.database.Metrics().Total()
-	fmt.Printf("block length %d: %d MB stored, %d MB rewritten by compactions\n", l.blockLength, total.TablesSize>>20, total.TableBytesCompacted>>20)
+	fmt.Printf("block length %d: %d MB stored, %d MB rewritten by compactions\n",
+		l.blockLength, total.TablesSize>>20, total.TableBytesCompacted>>20)
 	// Each repeat reads other records, so that Pebble's block cache is cold.
 	for repeat := range uint32(repeatCount) {
 		neighborhood, interval := repeat*l.neighborhoodCount/repeatCount, repeat*l.intervalCount/repeatCount
@@ -78,7 +83,8 @@ func (l *layout) runExperiment() (err error) {
 
 func (l *layout) makeKey(neighborhood, interval uint32) []byte {
 	key := binary.BigEndian.AppendUint32(make([]byte, 0, 10), interval/l.blockLength)
-	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(key, neighborhood), uint16(interval%l.blockLength))
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(key, neighborhood),
+		uint16(interval%l.blockLength))
 }
 
 func (l *layout) writeHistory() error {
@@ -102,7 +108,9 @@ func (l *layout) writeHistory() error {
 func (l *layout) timeQuery(name string, firstNeighborhood, endNeighborhood, from, to uint32) error {
 	start, rowCount := time.Now(), uint32(0)
 	for first := from - from%l.blockLength; first < to; first += l.blockLength {
-		iterator, err := l.database.NewIter(&pebble.IterOptions{LowerBound: l.makeKey(firstNeighborhood, first), UpperBound: l.makeKey(endNeighborhood, first)})
+		iterator, err := l.database.NewIter(&pebble.IterOptions{
+			LowerBound: l.makeKey(firstNeighborhood, first), UpperBound: l.makeKey(endNeighborhood, first),
+		})
 		if err != nil {
 			return err
 		}

@@ -46,7 +46,8 @@ func deriveMasks(random *rand.ChaCha8, meterCount int) []int64 {
 	for slot := range masks {
 		key := schemetest.Must(keys.Generate(random))
 		for peer, secret := range schemetest.Must(key.AgreeAll(earlierKeys)) {
-			value := int64(binary.BigEndian.Uint64(secret.DeriveBytes("fogsum/experiment/pairwise", nil, 8)) % fieldOrder)
+			value := int64(binary.BigEndian.Uint64(secret.DeriveBytes("fogsum/experiment/pairwise", nil, 8)) %
+				fieldOrder)
 			masks[slot], masks[peer] = field{}.Add(masks[slot], value), field{}.Subtract(masks[peer], value)
 		}
 		earlierKeys = append(earlierKeys, key.Public())

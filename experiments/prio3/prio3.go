@@ -56,7 +56,8 @@ func (a *Aggregators) AddReport(report *Report) error {
 	var states [aggregatorCount]*sum.PrepState
 	var prepShares [aggregatorCount]sum.PrepShare
 	for index := range uint8(aggregatorCount) {
-		state, prepShare, err := a.protocol.PrepInit(&a.verifyKey, &report.Nonce, index, report.PublicShare, report.InputShares[index])
+		state, prepShare, err := a.protocol.PrepInit(&a.verifyKey, &report.Nonce, index, report.PublicShare,
+			report.InputShares[index])
 		if err != nil {
 			return err
 		}

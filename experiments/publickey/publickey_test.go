@@ -25,7 +25,10 @@ type fixture struct {
 }
 
 func newFixture(tb testing.TB, meterCount int) *fixture {
-	f := &fixture{Neighborhood: schemetest.NewNeighborhood(tb, scheme.ElGamal, meterCount, 64), privateKey: schemetest.Must(DrawScalar(rand.Reader))}
+	f := &fixture{
+		Neighborhood: schemetest.NewNeighborhood(tb, scheme.ElGamal, meterCount, 64),
+		privateKey:   schemetest.Must(DrawScalar(rand.Reader)),
+	}
 	f.publicKey = DerivePublicKey(f.privateKey)
 	f.maskedReports = f.EncryptReadings(testInterval, slices.Repeat([]int64{testReadingWh}, meterCount))
 	for slot, masked := range f.maskedReports {
@@ -42,7 +45,8 @@ func (f *fixture) checkTotal(tb testing.TB) {
 	}
 	included, expected := schemetest.NewSlotRange(0, len(f.Meters)), int64(len(f.Meters))*testReadingWh
 	unmasked := schemetest.Must(f.Unmask(testInterval, aggregate, f.CollectResponses(testInterval, included)))
-	if total, err := f.Decrypt(testInterval, included, schemetest.Must(Decrypt(f.privateKey, nonceSum, unmasked)), 0); err != nil || total != expected {
+	if total, err := f.Decrypt(testInterval, included, schemetest.Must(Decrypt(f.privateKey, nonceSum, unmasked)),
+		0); err != nil || total != expected {
 		tb.Errorf("total = %d, %v, expected %d", total, err, expected)
 	}
 }
@@ -64,7 +68,8 @@ func BenchmarkCiphertextSizes(b *testing.B) {
 		})
 	}
 	encryptAlone := func() []byte {
-		return schemetest.Must(schemetest.Must(schemes.NewEpoch(f.Params)).Encrypt(nil, f.Meters[0].State, testInterval, testReadingWh))
+		return schemetest.Must(schemetest.Must(schemes.NewEpoch(f.Params)).Encrypt(nil, f.Meters[0].State, testInterval,
+			testReadingWh))
 	}
 	run("Encrypt/32B", func() { f.maskedReports[0] = encryptAlone() })
 	run("Encrypt/64B", func() { f.reports[0] = schemetest.Must(Encrypt(rand.Reader, f.publicKey, encryptAlone())) })

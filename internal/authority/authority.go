@@ -58,8 +58,10 @@ func Create(path string) (ed25519.PublicKey, error) {
 	return publicKey, provision.CreateAtomically(path, func(temporaryPath string) error {
 		_, err := enrollment.WriteFile(filepath.Join(temporaryPath, archiveName), &rpc.AuthorityArchive{})
 		return errors.Join(err,
-			provision.WriteFile(filepath.Join(temporaryPath, privateKeyName), config.EncodeSecret(config.SecretAuthority, key.Seed()), 0o600),
-			provision.WriteFile(filepath.Join(temporaryPath, PublicKeyName), fmt.Appendf(nil, "%x\n", publicKey), 0o644))
+			provision.WriteFile(filepath.Join(temporaryPath, privateKeyName),
+				config.EncodeSecret(config.SecretAuthority, key.Seed()), 0o600),
+			provision.WriteFile(filepath.Join(temporaryPath, PublicKeyName), fmt.Appendf(nil, "%x\n", publicKey),
+				0o644))
 	})
 }
 
@@ -71,7 +73,8 @@ func ReadPublicKey(path string) (ed25519.PublicKey, error) {
 	}
 	var key deployment.Hex
 	if err := key.UnmarshalText(bytes.TrimSpace(content)); err != nil || len(key) != ed25519.PublicKeySize {
-		return nil, fmt.Errorf("%s is not the authority's %s: expected %d hexadecimal digits", path, PublicKeyName, 2*ed25519.PublicKeySize)
+		return nil, fmt.Errorf("%s is not the authority's %s: expected %d hexadecimal digits",
+			path, PublicKeyName, 2*ed25519.PublicKeySize)
 	}
 	return ed25519.PublicKey(key), nil
 }
@@ -118,7 +121,8 @@ func (a *Authority) Sign(review *Review) (*rpc.SignedRosters, error) {
 		}
 	}
 	result := &rpc.SignedRosters{
-		FogNodes: review.proposal.FogNodes, Neighborhoods: review.proposal.Neighborhoods, EffectiveInterval: review.proposal.EffectiveInterval,
+		FogNodes: review.proposal.FogNodes, Neighborhoods: review.proposal.Neighborhoods,
+		EffectiveInterval: review.proposal.EffectiveInterval,
 	}
 	for _, proposed := range review.proposal.Rosters {
 		encoded, err := a.signed[proposed.Neighborhood].MarshalBinary()
@@ -144,7 +148,9 @@ func (a *Authority) signAndArchive(review *Review) error {
 		return err
 	}
 	signed := a.mergeRosters(review.changes)
-	archive := &rpc.AuthorityArchive{Deployment: config.EncodeYAML(review.deployment), LastProposalDigest: review.digest[:]}
+	archive := &rpc.AuthorityArchive{
+		Deployment: config.EncodeYAML(review.deployment), LastProposalDigest: review.digest[:],
+	}
 	for _, number := range slices.Sorted(maps.Keys(signed)) {
 		encoded, err := signed[number].MarshalBinary()
 		if err != nil {

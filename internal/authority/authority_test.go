@@ -26,7 +26,8 @@ func TestSwapsAmendUntilTheChangeLimit(t *testing.T) {
 	}
 	f.requireText(f.applyChanges("add,extra,large"), "version 3 starts epoch 2 (an epoch of this size allows 10")
 	if r := f.findRoster("large"); r.MemberCount != 201 || slices.Equal(r.Committee, committee) {
-		t.Errorf("the new epoch has %d members and committee %v, expected 201 and another committee", r.MemberCount, r.Committee)
+		t.Errorf("the new epoch has %d members and committee %v, expected 201 and another committee",
+			r.MemberCount, r.Committee)
 	}
 }
 
@@ -62,8 +63,10 @@ func TestRenewalAndRotation(t *testing.T) {
 	plan, err := enrollment.PlanRenewal(f.fleet, []string{"small"}, 1001, f.advanceOptions())
 	f.requireSuccess(err)
 	f.applyProposal(plan.Proposal)
-	if large, small := f.findRoster("large"), f.findRoster("small"); large.Epoch != 1 || large.ExpiryInterval != 2000 || small.Epoch != 2 || small.Seed == seed {
-		t.Errorf("the rosters are %+v and %+v, expected an extension and a new epoch with a new seed", large.Header, small.Header)
+	if large, small := f.findRoster("large"), f.findRoster("small"); large.Epoch != 1 || large.ExpiryInterval != 2000 ||
+		small.Epoch != 2 || small.Seed == seed {
+		t.Errorf("the rosters are %+v and %+v, expected an extension and a new epoch with a new seed",
+			large.Header, small.Header)
 	}
 	f.options.Scheme = new(scheme.Paillier)
 	plan, err = enrollment.PlanRenewal(f.fleet, []string{"large"}, 1001, f.advanceOptions())
@@ -115,7 +118,8 @@ func TestAnotherEncodingDoesNotRedrawTheCommittee(t *testing.T) {
 	suffix, err := proposal.MarshalVT()
 	f.requireSuccess(err)
 	path, checksum := filepath.Join(t.TempDir(), "proposal"), sha256.Sum256(slices.Concat(prefix, suffix))
-	f.requireSuccess(os.WriteFile(path, slices.Concat([]byte("fogsum roster proposal v1\n"), prefix, suffix, checksum[:]), 0o600))
+	f.requireSuccess(os.WriteFile(path,
+		slices.Concat([]byte("fogsum roster proposal v1\n"), prefix, suffix, checksum[:]), 0o600))
 	second, _, err := f.signFile(path)
 	f.requireSuccess(err)
 	if !bytes.Equal(first.Rosters[0].Roster, second.Rosters[0].Roster) {
@@ -139,7 +143,8 @@ func TestConcurrentProposalsCanBePlannedAgain(t *testing.T) {
 	// Both took the same neighborhood number, so the center refuses the second.
 	_, _, err := f.signProposal(second)
 	f.requireSuccess(err)
-	f.requireText(f.applyChanges("add,b,birch,,f,s0"), `neighborhood "birch": the operator has not applied its last roster`)
+	f.requireText(f.applyChanges("add,b,birch,,f,s0"),
+		`neighborhood "birch": the operator has not applied its last roster`)
 	f.requireText(f.applyChanges("add,c,ash"), `neighborhood "ash": version 3`)
 }
 
@@ -162,7 +167,9 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 		`number 1 is "small"`:         func(p *rpc.RosterProposal) { p.Rosters[0].NeighborhoodId = "other" },
 		"use the latest copy":         func(p *rpc.RosterProposal) { p.Rosters[0].BaseVersion = 2 },
 		"is not after":                func(p *rpc.RosterProposal) { p.EffectiveInterval = 5 },
-		"deployment file differs":     func(p *rpc.RosterProposal) { p.Deployment = replaceInDeployment("15m0s", "1s") },
+		"deployment file differs": func(p *rpc.RosterProposal) {
+			p.Deployment = replaceInDeployment("15m0s", "1s")
+		},
 	} {
 		proposal := valid.CloneVT()
 		alter(proposal)

@@ -41,7 +41,8 @@ func (c *change) buildRoster(proposal *rpc.RosterProposal, random io.Reader) (*r
 	c.added, c.removed = subtractMembers(spec.Members, remaining), subtractMembers(remaining, spec.Members)
 	if c.epochReason = c.findEpochReason(spec); c.epochReason == "" {
 		amendment := roster.Amendment{
-			Interval: spec.FirstInterval, Add: c.added, ExpiryInterval: max(spec.ExpiryInterval, c.previous.ExpiryInterval),
+			Interval: spec.FirstInterval, Add: c.added,
+			ExpiryInterval: max(spec.ExpiryInterval, c.previous.ExpiryInterval),
 		}
 		for _, member := range c.removed {
 			amendment.Remove = append(amendment.Remove, member.ID)

@@ -16,13 +16,15 @@ func (r *Review) WriteDiff(output io.Writer, listsMeters bool) error {
 	writer := bufio.NewWriter(output)
 	for _, c := range r.changes {
 		next := c.next
-		kind := fmt.Sprintf("amends epoch %d (%d of %d share holders remain)", next.Epoch, next.CountRemainingHolders(), next.CommitteeSize)
+		kind := fmt.Sprintf("amends epoch %d (%d of %d share holders remain)",
+			next.Epoch, next.CountRemainingHolders(), next.CommitteeSize)
 		if c.epochReason != "" {
 			kind = fmt.Sprintf("starts epoch %d (%s)", next.Epoch, c.epochReason)
 		}
 		meterCount := len(next.ListRemainingMembers())
 		fmt.Fprintf(writer, "neighborhood %q: version %d %s\n", next.NeighborhoodID, next.Version, kind)
-		fmt.Fprintf(writer, "  %d -> %d meters; %s; %s; expires %s\n", meterCount-len(c.added)+len(c.removed), meterCount,
+		fmt.Fprintf(writer, "  %d -> %d meters; %s; %s; expires %s\n",
+			meterCount-len(c.added)+len(c.removed), meterCount,
 			next.Scheme, formatLimits(next.Limits), r.formatInterval(next.ExpiryInterval))
 		if listsMeters {
 			for _, member := range c.removed {
@@ -46,7 +48,8 @@ func (r *Review) WriteSummary(output io.Writer, now time.Time) {
 		return
 	}
 	if r.isFirst {
-		fmt.Fprintf(output, "This is the first proposal. Signing it binds this authority to deployment %x, with intervals of %s.\n",
+		fmt.Fprintf(output, "This is the first proposal. Signing it binds this authority to deployment %x, with "+
+			"intervals of %s.\n",
 			[]byte(r.deployment.ID), r.deployment.Timing.Interval)
 	}
 	var addedCount, removedCount, epochCount int
@@ -60,7 +63,8 @@ func (r *Review) WriteSummary(output io.Writer, now time.Time) {
 		}
 	}
 	for _, id := range r.unappliedIDs {
-		fmt.Fprintf(output, "warning: neighborhood %q: the operator has not applied its last roster, so its meters may recur in this proposal\n", id)
+		fmt.Fprintf(output, "warning: neighborhood %q: the operator has not applied its last roster, so its meters "+
+			"may recur in this proposal\n", id)
 	}
 	if err := enrollment.CheckLead(r.deployment.Timing, r.proposal.EffectiveInterval, now); err != nil && !r.isFirst {
 		fmt.Fprintln(output, "warning: the center will refuse these rosters:", err)
@@ -80,10 +84,14 @@ func (c *change) listWarnings() (warnings []string) {
 		return warnings
 	}
 	if c.isPreviousUnapplied() {
-		warnings = append(warnings, fmt.Sprintf("neighborhood %q: the operator did not apply version %d; repeated requests redraw the committee", id, c.previous.Version))
+		warnings = append(warnings,
+			fmt.Sprintf("neighborhood %q: the operator did not apply version %d; repeated requests "+
+				"redraw the committee", id, c.previous.Version))
 	}
 	if meterCount := len(c.proposed.MeterIds); 3*max(len(c.added), len(c.removed)) >= meterCount {
-		warnings = append(warnings, fmt.Sprintf("neighborhood %q: %d meters join and %d leave, a third or more of its %d", id, len(c.added), len(c.removed), meterCount))
+		warnings = append(warnings,
+			fmt.Sprintf("neighborhood %q: %d meters join and %d leave, a third or more of its %d",
+				id, len(c.added), len(c.removed), meterCount))
 	}
 	isRemoved := map[string]bool{}
 	for _, member := range c.removed {
@@ -91,7 +99,8 @@ func (c *change) listWarnings() (warnings []string) {
 	}
 	for _, member := range c.added {
 		if isRemoved[member.ID] {
-			warnings = append(warnings, fmt.Sprintf("neighborhood %q: meter %q keeps its ID and gets another key", id, member.ID))
+			warnings = append(warnings,
+				fmt.Sprintf("neighborhood %q: meter %q keeps its ID and gets another key", id, member.ID))
 		}
 	}
 	return warnings
@@ -102,5 +111,6 @@ func (r *Review) formatInterval(interval uint32) string {
 }
 
 func formatLimits(limits roster.Limits) string {
-	return fmt.Sprintf("at least %d included, at most %g%% missing", limits.MinIncluded, float64(limits.MaxMissingPermille)/10)
+	return fmt.Sprintf("at least %d included, at most %g%% missing",
+		limits.MinIncluded, float64(limits.MaxMissingPermille)/10)
 }

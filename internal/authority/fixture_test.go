@@ -33,7 +33,8 @@ func newFixture(t *testing.T) *fixture {
 	key, err := authority.Create(f.authorityPath)
 	f.requireSuccess(err)
 	f.fleet = &enrollment.Fleet{Deployment: &deployment.Deployment{
-		FormatVersion: deployment.FormatVersion, ID: make([]byte, deployment.IDSize), Timing: deployment.DefaultTiming(),
+		FormatVersion: deployment.FormatVersion, ID: make([]byte, deployment.IDSize),
+		Timing:       deployment.DefaultTiming(),
 		AuthorityKey: deployment.Hex(key), CenterSigningKey: deployment.Hex(key),
 	}}
 	for node := range uint32(3) {
@@ -41,7 +42,8 @@ func newFixture(t *testing.T) *fixture {
 		f.fleet.Topology.FogNodes = append(f.fleet.Topology.FogNodes,
 			&rpc.FogNodeStatus{Node: &rpc.FogNode{Node: node, Name: name, FailureDomain: name}, Incarnation: 1})
 	}
-	f.applyChanges(slices.Concat(repeatRow(200, "add,large-%d,large,,f,s0"), repeatRow(12, "add,small-%d,small,,f,s1"))...)
+	f.applyChanges(slices.Concat(repeatRow(200, "add,large-%d,large,,f,s0"),
+		repeatRow(12, "add,small-%d,small,,f,s1"))...)
 	return f
 }
 
@@ -121,7 +123,8 @@ func (f *fixture) applyProposal(proposal *rpc.RosterProposal) (diff string) {
 	signed, diff, err := f.signProposal(proposal)
 	f.requireSuccess(err)
 	for _, n := range signed.Neighborhoods {
-		f.fleet.Topology.Neighborhoods = append(f.fleet.Topology.Neighborhoods, &rpc.NeighborhoodStatus{Neighborhood: n})
+		f.fleet.Topology.Neighborhoods = append(f.fleet.Topology.Neighborhoods,
+			&rpc.NeighborhoodStatus{Neighborhood: n})
 	}
 	for _, entry := range signed.Rosters {
 		next, err := roster.Parse(entry.Roster)
@@ -129,7 +132,9 @@ func (f *fixture) applyProposal(proposal *rpc.RosterProposal) (diff string) {
 		previous := f.findRoster(next.NeighborhoodID)
 		f.requireSuccess(next.Verify(f.fleet.Deployment))
 		f.requireSuccess(roster.CheckSuccessor(previous, next, proposal.EffectiveInterval))
-		f.fleet.Rosters = append(slices.DeleteFunc(f.fleet.Rosters, func(r *roster.Roster) bool { return r == previous }), next)
+		f.fleet.Rosters = append(slices.DeleteFunc(f.fleet.Rosters, func(r *roster.Roster) bool {
+			return r == previous
+		}), next)
 	}
 	return diff
 }

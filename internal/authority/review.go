@@ -76,9 +76,11 @@ func (a *Authority) checkDeployment(content []byte) (*deployment.Deployment, err
 	case err != nil:
 		return nil, err
 	case !ed25519.PublicKey(d.AuthorityKey).Equal(a.key.Public()):
-		return nil, fmt.Errorf("the proposal is for the authority with public key %x, not this one", []byte(d.AuthorityKey))
+		return nil, fmt.Errorf("the proposal is for the authority with public key %x, not this one",
+			[]byte(d.AuthorityKey))
 	case len(a.archive.Deployment) > 0 && !bytes.Equal(config.EncodeYAML(d), a.archive.Deployment):
-		return nil, errors.New("the proposal's deployment file differs from the one for which this authority has signed")
+		return nil, errors.New("the proposal's deployment file differs from the one for which this " +
+			"authority has signed")
 	}
 	return d, nil
 }
@@ -100,11 +102,14 @@ func (a *Authority) pairRosters(proposal *rpc.RosterProposal) ([]*change, error)
 		case isProposed[proposed.Neighborhood]:
 			return nil, fmt.Errorf("the proposal lists neighborhood number %d twice", proposed.Neighborhood)
 		case proposed.BaseVersion > signedVersion:
-			return nil, fmt.Errorf("the operator holds version %d of neighborhood %.128q, but this archive ends at version %d; use the latest copy of the authority's directory",
+			return nil, fmt.Errorf("the operator holds version %d of neighborhood %.128q, but this archive ends at "+
+				"version %d; use the latest copy of the authority's directory",
 				proposed.BaseVersion, proposed.NeighborhoodId, signedVersion)
 		// The number of an unapplied roster may belong to another neighborhood.
-		case previous != nil && proposed.BaseVersion == signedVersion && previous.NeighborhoodID != proposed.NeighborhoodId:
-			return nil, fmt.Errorf("neighborhood number %d is %q, not %.128q", proposed.Neighborhood, previous.NeighborhoodID, proposed.NeighborhoodId)
+		case previous != nil && proposed.BaseVersion == signedVersion &&
+			previous.NeighborhoodID != proposed.NeighborhoodId:
+			return nil, fmt.Errorf("neighborhood number %d is %q, not %.128q",
+				proposed.Neighborhood, previous.NeighborhoodID, proposed.NeighborhoodId)
 		}
 		isProposed[proposed.Neighborhood] = true
 		changes[index] = &change{proposed: proposed, previous: previous}
@@ -120,7 +125,8 @@ func checkUniqueness(rosters map[uint32]*roster.Roster) error {
 		memberCount += r.MemberCount
 	}
 	isNeighborhood := map[string]bool{}
-	rosterByID, rosterByKey := make(map[string]*roster.Roster, memberCount), make(map[keys.Public]*roster.Roster, memberCount)
+	rosterByID, rosterByKey := make(map[string]*roster.Roster, memberCount),
+		make(map[keys.Public]*roster.Roster, memberCount)
 	for _, r := range rosters {
 		if isNeighborhood[r.NeighborhoodID] {
 			return fmt.Errorf("two neighborhoods would have the ID %q", r.NeighborhoodID)
@@ -130,7 +136,8 @@ func checkUniqueness(rosters map[uint32]*roster.Roster) error {
 			key := roster.NormalizeKey(member.Key)
 			for _, other := range []*roster.Roster{rosterByID[member.ID], rosterByKey[key]} {
 				if other != nil {
-					return fmt.Errorf("the ID or key of meter %q would be in both neighborhood %q and %q", member.ID, other.NeighborhoodID, r.NeighborhoodID)
+					return fmt.Errorf("the ID or key of meter %q would be in both neighborhood %q and %q",
+						member.ID, other.NeighborhoodID, r.NeighborhoodID)
 				}
 			}
 			rosterByID[member.ID], rosterByKey[key] = r, r

@@ -101,7 +101,9 @@ func (s *adminServer) ListFogNodes(ctx context.Context, _ *rpc.ListFogNodesReque
 	})
 }
 
-func (s *adminServer) ListNeighborhoods(ctx context.Context, _ *rpc.ListNeighborhoodsRequest) (*rpc.ListNeighborhoodsResponse, error) {
+func (s *adminServer) ListNeighborhoods(
+	ctx context.Context, _ *rpc.ListNeighborhoodsRequest,
+) (*rpc.ListNeighborhoodsResponse, error) {
 	response := &rpc.ListNeighborhoodsResponse{}
 	return response, s.serveOperator(ctx, func() (err error) {
 		response.Neighborhoods, err = s.service.ListNeighborhoods(s.now())
@@ -109,7 +111,9 @@ func (s *adminServer) ListNeighborhoods(ctx context.Context, _ *rpc.ListNeighbor
 	})
 }
 
-func (s *adminServer) ListRosters(request *rpc.ListRostersRequest, stream grpc.ServerStreamingServer[rpc.ListRostersResponse]) error {
+func (s *adminServer) ListRosters(
+	request *rpc.ListRostersRequest, stream grpc.ServerStreamingServer[rpc.ListRostersResponse],
+) error {
 	return s.serveOperator(stream.Context(), func() error {
 		rosters, err := s.service.ListRosters(request.NeighborhoodIds)
 		for err == nil && len(rosters) > 0 {
@@ -135,7 +139,9 @@ func (s *adminServer) ListTokens(ctx context.Context, _ *rpc.ListTokensRequest) 
 	})
 }
 
-func (s *adminServer) AddCenterNode(ctx context.Context, request *rpc.AddCenterNodeRequest) (*rpc.AddCenterNodeResponse, error) {
+func (s *adminServer) AddCenterNode(
+	ctx context.Context, request *rpc.AddCenterNodeRequest,
+) (*rpc.AddCenterNodeResponse, error) {
 	return &rpc.AddCenterNodeResponse{}, s.serveOperator(ctx, func() error {
 		if _, _, err := config.SplitAddress(request.RpcAddress); err != nil {
 			return ledger.Rejectf("rpc_address: %v", err)
@@ -144,8 +150,12 @@ func (s *adminServer) AddCenterNode(ctx context.Context, request *rpc.AddCenterN
 	})
 }
 
-func (s *adminServer) RemoveCenterNode(ctx context.Context, request *rpc.RemoveCenterNodeRequest) (*rpc.RemoveCenterNodeResponse, error) {
-	return &rpc.RemoveCenterNodeResponse{}, s.serveOperator(ctx, func() error { return s.raft.RemoveMember(ctx, request.Node) })
+func (s *adminServer) RemoveCenterNode(
+	ctx context.Context, request *rpc.RemoveCenterNodeRequest,
+) (*rpc.RemoveCenterNodeResponse, error) {
+	return &rpc.RemoveCenterNodeResponse{}, s.serveOperator(ctx, func() error {
+		return s.raft.RemoveMember(ctx, request.Node)
+	})
 }
 
 func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusRequest) (*rpc.GetStatusResponse, error) {
@@ -163,12 +173,16 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 		response.Leader = &raftStatus.Leader
 	}
 	for _, member := range raftStatus.Members {
-		response.CenterNodes = append(response.CenterNodes, &rpc.CenterNode{Node: member.Node, RpcAddress: member.Address, Voter: member.Voter, Connected: member.Connected})
+		response.CenterNodes = append(response.CenterNodes, &rpc.CenterNode{
+			Node: member.Node, RpcAddress: member.Address, Voter: member.Voter, Connected: member.Connected,
+		})
 	}
 	return response, nil
 }
 
-func (s *adminServer) Explain(ctx context.Context, request *rpc.ExplainRequest) (response *rpc.ExplainResponse, err error) {
+func (s *adminServer) Explain(
+	ctx context.Context, request *rpc.ExplainRequest,
+) (response *rpc.ExplainResponse, err error) {
 	err = s.serveOperator(ctx, func() (err error) {
 		response, err = s.service.Explain(s.raft.Reader(), request.NeighborhoodId, request.Interval, s.now())
 		return err

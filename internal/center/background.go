@@ -79,7 +79,9 @@ func (n *node) reportClock(ctx context.Context) {
 		for _, member := range n.raft.Status().Members {
 			report.Members = append(report.Members, member.Node)
 		}
-		result, err := n.proposeCommand(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ReportClock{ReportClock: report}})
+		result, err := n.proposeCommand(ctx, &ledgerpb.Command{
+			Kind: &ledgerpb.Command_ReportClock{ReportClock: report},
+		})
 		if err != nil {
 			n.logger.Debug("clock report failed", "error", err)
 			return

@@ -30,10 +30,14 @@ func (w backupWriter) Write(data []byte) (writtenCount int, err error) {
 }
 
 func (s *adminServer) Backup(_ *rpc.BackupRequest, stream grpc.ServerStreamingServer[rpc.BackupResponse]) error {
-	return s.serveOperator(stream.Context(), func() error { return s.raft.Backup(stream.Context(), backupWriter{stream}) })
+	return s.serveOperator(stream.Context(), func() error {
+		return s.raft.Backup(stream.Context(), backupWriter{stream})
+	})
 }
 
-func (s *adminServer) ImportOutcomes(ctx context.Context, request *rpc.ImportOutcomesRequest) (*rpc.ImportOutcomesResponse, error) {
+func (s *adminServer) ImportOutcomes(
+	ctx context.Context, request *rpc.ImportOutcomesRequest,
+) (*rpc.ImportOutcomesResponse, error) {
 	response := &rpc.ImportOutcomesResponse{}
 	return response, s.serveOperator(ctx, func() error {
 		var exported []service.ExportedOutcome
@@ -47,9 +51,12 @@ func (s *adminServer) ImportOutcomes(ctx context.Context, request *rpc.ImportOut
 			}
 			verified, err := export.VerifyTotal(s.config.Deployment, &total)
 			if err != nil {
-				return ledger.Rejectf("outcomes[%d]: neighborhood %q, interval %d: %v", index, total.Neighborhood, total.Interval, err)
+				return ledger.Rejectf("outcomes[%d]: neighborhood %q, interval %d: %v",
+					index, total.Neighborhood, total.Interval, err)
 			}
-			exported = append(exported, service.ExportedOutcome{NeighborhoodID: total.Neighborhood, Outcome: verified, IncludedIDs: total.Included})
+			exported = append(exported, service.ExportedOutcome{
+				NeighborhoodID: total.Neighborhood, Outcome: verified, IncludedIDs: total.Included,
+			})
 		}
 		count, err := s.service.ImportOutcomes(ctx, s.proposeCommand, s.raft.Reader(), exported)
 		response.NewOutcomeCount = uint32(count)

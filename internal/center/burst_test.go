@@ -56,7 +56,10 @@ func BenchmarkBurst(b *testing.B) {
 	schemetest.RunForEachScheme(b, func(b *testing.B, id scheme.ID) {
 		for _, neighborhoodCount := range []uint32{4800, 48000} {
 			b.Run(fmt.Sprint(neighborhoodCount), func(b *testing.B) {
-				r := &burst{cluster: newCluster(b), neighborhoodCount: neighborhoodCount, meters: schemetest.NewNeighborhood(b, id, burstMeterCount, 64)}
+				r := &burst{
+					cluster: newCluster(b), neighborhoodCount: neighborhoodCount,
+					meters: schemetest.NewNeighborhood(b, id, burstMeterCount, 64),
+				}
 				r.newEpoch = func(scheme.Params) (scheme.Epoch, error) { return sharedEpoch{r.meters}, nil }
 				r.bootstrap()
 				start := time.Now()
@@ -72,7 +75,10 @@ func BenchmarkBurst(b *testing.B) {
 }
 
 func listReplicas(neighborhood uint32) []uint32 {
-	return []uint32{neighborhood % burstFogNodeCount, (neighborhood + 1) % burstFogNodeCount, (neighborhood + 2) % burstFogNodeCount}
+	return []uint32{
+		neighborhood % burstFogNodeCount, (neighborhood + 1) % burstFogNodeCount,
+		(neighborhood + 2) % burstFogNodeCount,
+	}
 }
 
 func (r *burst) provisionFleet() {
@@ -83,18 +89,23 @@ func (r *burst) provisionFleet() {
 			number, spec := first+uint32(index), template
 			neighborhood := centertest.NewNeighborhood(number, listReplicas(number)...)
 			spec.Neighborhood, spec.NeighborhoodID = number, neighborhood.Id
-			parts[index] = &rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{neighborhood}, Rosters: [][]byte{r.SignRoster(spec)}}
+			parts[index] = &rpc.ApplyRequest{
+				Neighborhoods: []*rpc.Neighborhood{neighborhood}, Rosters: [][]byte{r.SignRoster(spec)},
+			}
 		})
 		r.applyChange(parts...)
 	}
 	for node := range uint32(burstFogNodeCount) {
-		r.fogNodes[node].client = rpc.NewCenterClient(r.dialNode(node%clusterSize, pki.Identity{Role: pki.RoleFog, Node: node}))
+		r.fogNodes[node].client = rpc.NewCenterClient(r.dialNode(node%clusterSize,
+			pki.Identity{Role: pki.RoleFog, Node: node}))
 	}
 	runOnFogNodes(func(node uint32) { r.fogNodes[node].incarnation = r.sendRequest(node, nil).Incarnation })
 	runOnFogNodes(func(node uint32) {
 		begin := &rpc.BeginView{}
 		for _, replica := range listReplicas(node) {
-			begin.Members = append(begin.Members, &rpc.Member{Node: replica, Incarnation: r.fogNodes[replica].incarnation})
+			begin.Members = append(begin.Members, &rpc.Member{
+				Node: replica, Incarnation: r.fogNodes[replica].incarnation,
+			})
 		}
 		r.runOnLedGroups(node, begin, &rpc.ActivateView{View: 1})
 	})
@@ -116,7 +127,9 @@ func runOnFogNodes(run func(node uint32)) {
 func (r *burst) sendRequest(node uint32, operations []*rpc.Operation) *rpc.ExchangeResponse {
 	fog := &r.fogNodes[node]
 	response := schemetest.Must(retryUnavailable(r.tb, func() (*rpc.ExchangeResponse, error) {
-		return fog.client.Exchange(r.tb.Context(), &rpc.ExchangeRequest{Incarnation: fog.incarnation, AssignmentVersion: fog.assignmentVersion, Operations: operations})
+		return fog.client.Exchange(r.tb.Context(), &rpc.ExchangeRequest{
+			Incarnation: fog.incarnation, AssignmentVersion: fog.assignmentVersion, Operations: operations,
+		})
 	}))
 	fog.assignmentVersion = max(fog.assignmentVersion, response.Assignment.GetVersion())
 	return response
@@ -150,8 +163,13 @@ func (r *burst) measureIntervals(b *testing.B) {
 			expectedWh += readings[slot]
 		}
 		aggregate := r.meters.CombineReports(r.meters.EncryptReadings(interval, readings), included)
-		freeze := &rpc.Freeze{View: 1, Interval: interval, Epoch: 1, Included: included, Aggregate: aggregate, AckHorizon: interval + 1}
-		publish := &rpc.Publish{Interval: interval, Unmasked: schemetest.Must(r.meters.Unmask(interval, aggregate, r.meters.CollectResponses(interval, included)))}
+		freeze := &rpc.Freeze{
+			View: 1, Interval: interval, Epoch: 1, Included: included, Aggregate: aggregate, AckHorizon: interval + 1,
+		}
+		publish := &rpc.Publish{
+			Interval: interval, Unmasked: schemetest.Must(r.meters.Unmask(interval, aggregate,
+				r.meters.CollectResponses(interval, included))),
+		}
 		r.setClock(interval, 0)
 		time.Sleep(collectionDuration)
 		r.setClock(interval, r.Deployment.Timing.Cutoff)

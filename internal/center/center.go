@@ -32,7 +32,9 @@ import (
 const gcPercent = 50
 
 func newConsensusConfig(c *config.Center, h host.Host, logger *slog.Logger) consensus.Config {
-	return consensus.Config{Node: c.Node, Directory: c.DataDirectory, Peers: c.Peers, TLS: c.TLS, Host: h, Logger: logger}
+	return consensus.Config{
+		Node: c.Node, Directory: c.DataDirectory, Peers: c.Peers, TLS: c.TLS, Host: h, Logger: logger,
+	}
 }
 
 func newServiceConfig(c *config.Center) service.Config {
@@ -51,11 +53,14 @@ func Bootstrap(c *config.Center, h host.Host) error {
 // Restore initializes the data directory of one node of a new center from a backup.
 // The other nodes start empty. The remaining parameters and the result are those
 // of ledger.Restore.
-func Restore(c *config.Center, h host.Host, backup io.Reader, change *rpc.ApplyRequest, stopped time.Time) (result *ledger.Result, err error) {
-	err = consensus.Restore(newConsensusConfig(c, h, nil), backup, func(tx consensus.Transaction, _ uint64) (err error) {
-		result, err = service.New(newServiceConfig(c)).Restore(tx, change, stopped, h.Now())
-		return err
-	})
+func Restore(
+	c *config.Center, h host.Host, backup io.Reader, change *rpc.ApplyRequest, stopped time.Time,
+) (result *ledger.Result, err error) {
+	err = consensus.Restore(newConsensusConfig(c, h, nil), backup,
+		func(tx consensus.Transaction, _ uint64) (err error) {
+			result, err = service.New(newServiceConfig(c)).Restore(tx, change, stopped, h.Now())
+			return err
+		})
 	return result, err
 }
 
@@ -72,7 +77,9 @@ func Run(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger
 	return runService(ctx, c, h, logger, newServiceConfig(c))
 }
 
-func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger, serviceConfig service.Config) error {
+func runService(
+	ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger, serviceConfig service.Config,
+) error {
 	credentials, err := c.TLS.Load()
 	if err != nil {
 		return err
@@ -96,7 +103,8 @@ func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog
 	}
 	defer apiListener.Close()
 
-	if serviceConfig.SecretCache, err = secretcache.New(h.FS, c.DataDirectory, c.Secrets.Agreement, logger); err != nil {
+	if serviceConfig.SecretCache, err = secretcache.New(h.FS, c.DataDirectory, c.Secrets.Agreement,
+		logger); err != nil {
 		return err
 	}
 	n := &node{config: c, now: h.Now, logger: logger, service: service.New(serviceConfig), queryGate: newQueryGate()}
@@ -107,7 +115,8 @@ func runService(ctx context.Context, c *config.Center, h host.Host, logger *slog
 	n.raft.Register(rpcServer)
 	rpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
 	rpc.RegisterAdminServer(rpcServer, &adminServer{node: n})
-	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address", apiListener.Addr().String())
+	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address",
+		apiListener.Addr().String())
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return rpcServer.Serve(rpcListener) })

@@ -32,7 +32,10 @@ func newPublishingCluster(t *testing.T) *cluster {
 	c.bootstrap()
 	c.applyChange(
 		&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(centertest.NewSpec(0, 10))}},
-		&rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(4), Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, 0, 1, 2)}},
+		&rpc.ApplyRequest{
+			FogNodes:      centertest.NewFogNodes(4),
+			Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, 0, 1, 2)},
+		},
 	)
 	c.RegisterNodes(0, 1, 2, 3)
 	c.StartView(0, 0, 1, 2)
@@ -46,7 +49,9 @@ func (c *cluster) publishAtCutoff(interval uint32) {
 }
 
 func (c *cluster) newQuery(end uint32) client.Query {
-	return client.Query{From: c.Deployment.Timing.StartTime(100), To: c.Deployment.Timing.StartTime(end), Included: true}
+	return client.Query{
+		From: c.Deployment.Timing.StartTime(100), To: c.Deployment.Timing.StartTime(end), Included: true,
+	}
 }
 
 // listTotals returns the totals from interval 100 up to end, as node serves them.
@@ -69,7 +74,8 @@ func (c *cluster) eraseDisks(nodes ...int) {
 func TestEveryNodeServesTheSignedTotal(t *testing.T) {
 	c := newPublishingCluster(t)
 	expected := c.listTotals(0, 102)
-	if len(expected) != 2 || *expected[0].TotalWh != 54 || len(expected[0].Included) != 9 || expected[1].Reason != "open" {
+	if len(expected) != 2 || *expected[0].TotalWh != 54 || len(expected[0].Included) != 9 ||
+		expected[1].Reason != "open" {
 		t.Fatalf("totals are %+v, expected 54 Wh of 9 meters and an open interval", expected)
 	}
 	if _, err := export.VerifyTotal(c.Deployment, &expected[0]); err != nil {
@@ -84,14 +90,18 @@ func TestEveryNodeServesTheSignedTotal(t *testing.T) {
 			t.Errorf("node %d (-expected +actual):\n%s", node, diff)
 		}
 		c.waitForStatus(node, func(s *rpc.GetStatusResponse) bool {
-			return s.Ready && s.CompleteGroupCount == 1 && s.UnpreparedEpochCount == 0 && len(s.CenterNodes) == clusterSize
+			return s.Ready && s.CompleteGroupCount == 1 && s.UnpreparedEpochCount == 0 &&
+				len(s.CenterNodes) == clusterSize
 		})
 	}
 
 	response := schemetest.Must(http.Get("http://" + c.configs[0].MetricsListen + "/metrics"))
 	defer response.Body.Close()
 	page := string(schemetest.Must(io.ReadAll(response.Body)))
-	for _, line := range []string{`outcomes_total{status="published"} 1`, `findings{kind="near_dropout_limit"} 1`, `findings{kind="overdue"} 0`, `operations_total{code="ok",operation="`} {
+	for _, line := range []string{
+		`outcomes_total{status="published"} 1`, `findings{kind="near_dropout_limit"} 1`, `findings{kind="overdue"} 0`,
+		`operations_total{code="ok",operation="`,
+	} {
 		if !strings.Contains(page, metricPrefix+line) {
 			t.Errorf("metrics lack %s", line)
 		}
@@ -108,7 +118,8 @@ func TestNodeWithoutQuorumIsUnavailable(t *testing.T) {
 	survivor := (leader + 2) % clusterSize
 	c.waitForStatus(survivor, func(s *rpc.GetStatusResponse) bool { return !s.Ready && s.Leader == nil })
 	fog := rpc.NewCenterClient(c.dialNode(uint32(survivor), pki.Identity{Role: pki.RoleFog}))
-	if _, err := fog.Exchange(t.Context(), &rpc.ExchangeRequest{Incarnation: c.Incarnations[0]}); status.Code(err) != codes.Unavailable {
+	if _, err := fog.Exchange(t.Context(),
+		&rpc.ExchangeRequest{Incarnation: c.Incarnations[0]}); status.Code(err) != codes.Unavailable {
 		t.Errorf("poll returned %v, expected Unavailable", err)
 	}
 }
@@ -117,7 +128,9 @@ func TestEveryMethodRequiresItsRole(t *testing.T) {
 	c := newPublishingCluster(t)
 	for _, role := range []pki.Role{pki.RoleFog, pki.RoleCenter, pki.RoleOperator} {
 		connection := c.dialNode(0, pki.Identity{Role: role, Node: 1})
-		for requiredRole, service := range map[pki.Role]grpc.ServiceDesc{pki.RoleFog: rpc.Center_ServiceDesc, pki.RoleOperator: rpc.Admin_ServiceDesc} {
+		for requiredRole, service := range map[pki.Role]grpc.ServiceDesc{
+			pki.RoleFog: rpc.Center_ServiceDesc, pki.RoleOperator: rpc.Admin_ServiceDesc,
+		} {
 			if role == requiredRole {
 				continue
 			}
@@ -130,7 +143,8 @@ func TestEveryMethodRequiresItsRole(t *testing.T) {
 			}
 			for _, method := range methods {
 				// An empty message is a valid encoding of every request.
-				err := connection.Invoke(t.Context(), "/"+service.ServiceName+"/"+method, &rpc.GetState{}, &rpc.GetState{})
+				err := connection.Invoke(t.Context(), "/"+service.ServiceName+"/"+method, &rpc.GetState{},
+					&rpc.GetState{})
 				if status.Code(err) != codes.PermissionDenied {
 					t.Errorf("%s with role %s returned %v, expected PermissionDenied", method, role, err)
 				}
@@ -140,7 +154,9 @@ func TestEveryMethodRequiresItsRole(t *testing.T) {
 	if result := c.RunOperation(3, 0, &rpc.GetConfig{}); result.Code != rpc.Code_CODE_NOT_ASSIGNED {
 		t.Errorf("the certificate of fog node 3 got %s in another node's group", result.Code)
 	}
-	_, err := c.admins[0].Apply(t.Context(), &rpc.ApplyRequest{Tokens: []*rpc.Token{{Name: "t", Hash: make([]byte, 32), Scopes: []string{"root"}}}})
+	_, err := c.admins[0].Apply(t.Context(), &rpc.ApplyRequest{
+		Tokens: []*rpc.Token{{Name: "t", Hash: make([]byte, 32), Scopes: []string{"root"}}},
+	})
 	if status.Code(err) != codes.InvalidArgument {
 		t.Errorf("a token with an unknown scope returned %v, expected InvalidArgument", err)
 	}
@@ -158,7 +174,8 @@ func TestOverloadIsBoundedAndStillPublishes(t *testing.T) {
 	for range cap(c.workers) {
 		c.workers <- struct{}{}
 	}
-	fog, errs := rpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog})), make(chan error, maxExchangesPerFogNode+1)
+	fog, errs := rpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog})),
+		make(chan error, maxExchangesPerFogNode+1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	for range cap(errs) {
 		go func() {
@@ -227,10 +244,13 @@ func TestOperatorReadsWhatItApplied(t *testing.T) {
 	if !cmp.Equal(rosters, [][]byte{c.SignRoster(centertest.NewSpec(0, 10))}) {
 		t.Error("ListRosters does not return the applied roster")
 	}
-	if listed := schemetest.Must(admin.ListNeighborhoods(ctx, &rpc.ListNeighborhoodsRequest{})).Neighborhoods[0]; listed.EnrolledCount != 10 || listed.EarliestChange != 104 {
+	if listed := schemetest.Must(admin.ListNeighborhoods(ctx,
+		&rpc.ListNeighborhoodsRequest{})).Neighborhoods[0]; listed.EnrolledCount != 10 || listed.EarliestChange != 104 {
 		t.Errorf("neighborhood is %v, expected 10 meters and earliest_change 104", listed)
 	}
-	if explained := schemetest.Must(admin.Explain(ctx, &rpc.ExplainRequest{NeighborhoodId: "n0", Interval: 100})); !slices.Equal(explained.MissingMeterIds, []string{"n0-m0"}) {
+	if explained := schemetest.Must(admin.Explain(ctx,
+		&rpc.ExplainRequest{NeighborhoodId: "n0", Interval: 100})); !slices.Equal(explained.MissingMeterIds,
+		[]string{"n0-m0"}) {
 		t.Errorf("explanation is %v, expected the missing meter n0-m0", explained)
 	}
 }
@@ -244,7 +264,8 @@ func TestRemovedCenterNodeRejoinsWithAnEmptyDisk(t *testing.T) {
 	c.eraseDisks(2)
 	c.publishAtCutoff(101)
 	schemetest.Must(retryUnavailable(t, func() (*rpc.AddCenterNodeResponse, error) {
-		return c.admins[0].AddCenterNode(t.Context(), &rpc.AddCenterNodeRequest{Node: 2, RpcAddress: c.configs[2].RPCListen})
+		return c.admins[0].AddCenterNode(t.Context(),
+			&rpc.AddCenterNodeRequest{Node: 2, RpcAddress: c.configs[2].RPCListen})
 	}))
 	c.startNodes(2)
 	c.waitForStatus(2, func(s *rpc.GetStatusResponse) bool {
@@ -284,14 +305,17 @@ func TestRestoreYieldsNoDifferentTotal(t *testing.T) {
 	c.StartView(0, 0, 1, 2)
 	c.PublishInterval(0, 0, 101, schemetest.NewSlotRange(0, 10))
 	c.publishAtCutoff(102)
-	if totals := c.listTotals(0, 103); totals[1].Reason != "restore_hold" || totals[2].Status != client.StatusPublished {
+	if totals := c.listTotals(0, 103); totals[1].Reason != "restore_hold" ||
+		totals[2].Status != client.StatusPublished {
 		t.Fatalf("totals are %+v, expected interval 101 held and 102 published", totals)
 	}
 
 	importLines := func(text []byte) (*rpc.ImportOutcomesResponse, error) {
-		return c.admins[0].ImportOutcomes(t.Context(), &rpc.ImportOutcomesRequest{Outcomes: slices.Collect(bytes.Lines(text))})
+		return c.admins[0].ImportOutcomes(t.Context(),
+			&rpc.ImportOutcomesRequest{Outcomes: slices.Collect(bytes.Lines(text))})
 	}
-	if _, err := importLines(bytes.ReplaceAll(exported.Bytes(), []byte(`"total_wh":54`), []byte(`"total_wh":55`))); status.Code(err) != codes.InvalidArgument {
+	if _, err := importLines(bytes.ReplaceAll(exported.Bytes(), []byte(`"total_wh":54`),
+		[]byte(`"total_wh":55`))); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("importing an altered total returned %v, expected InvalidArgument", err)
 	}
 	if count := schemetest.Must(importLines(exported.Bytes())).NewOutcomeCount; count != 1 {

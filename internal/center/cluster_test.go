@@ -48,7 +48,9 @@ type cluster struct {
 
 func newCluster(tb testing.TB) *cluster {
 	c := &cluster{tb: tb, ca: pkitest.NewCA(tb), token: api.GenerateToken(), workers: newWorkerPool(countWorkers())}
-	c.FogClient = centertest.FogClient{Fleet: centertest.NewFleet(), Exchange: c.newRotatingExchange(), Incarnations: make(map[uint32]uint64)}
+	c.FogClient = centertest.FogClient{
+		Fleet: centertest.NewFleet(), Exchange: c.newRotatingExchange(), Incarnations: make(map[uint32]uint64),
+	}
 	c.setClock(centertest.FirstInterval-1, 0)
 	reservation := schemetest.Must(loopback.ReservePorts(3*clusterSize, nil))
 	tb.Cleanup(reservation.Release)
@@ -90,7 +92,9 @@ func (c *cluster) bootstrap() {
 }
 
 func (c *cluster) applyToken() {
-	c.applyChange(&rpc.ApplyRequest{Tokens: []*rpc.Token{{Name: "test", Hash: api.HashToken(c.token), Scopes: api.ListScopes()}}})
+	c.applyChange(&rpc.ApplyRequest{
+		Tokens: []*rpc.Token{{Name: "test", Hash: api.HashToken(c.token), Scopes: api.ListScopes()}},
+	})
 }
 
 func (c *cluster) startNodes(nodes ...int) {
@@ -124,7 +128,8 @@ func (c *cluster) stopNodes() {
 
 func (c *cluster) dialNode(node uint32, caller pki.Identity) *grpc.ClientConn {
 	files := pkitest.IssueFiles(c.tb, c.ca, caller)
-	connection := schemetest.Must(transport.Dial(host.System(), files, c.configs[node].RPCListen, pki.Identity{Role: pki.RoleCenter, Node: node}))
+	connection := schemetest.Must(transport.Dial(host.System(), files, c.configs[node].RPCListen,
+		pki.Identity{Role: pki.RoleCenter, Node: node}))
 	c.tb.Cleanup(func() { _ = connection.Close() })
 	return connection
 }
@@ -134,7 +139,8 @@ func (c *cluster) dialNode(node uint32, caller pki.Identity) *grpc.ClientConn {
 func (c *cluster) newRotatingExchange() func(uint32, *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
 	clients, centerNode := make(map[[2]uint32]rpc.CenterClient), uint32(0)
 	return func(fogNode uint32, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
-		if operations := request.Operations; len(operations) > 0 && (operations[0].GetGetState() != nil || operations[0].GetGetConfig() != nil) {
+		if operations := request.Operations; len(operations) > 0 &&
+			(operations[0].GetGetState() != nil || operations[0].GetGetConfig() != nil) {
 			// These reads may be stale, and FogClient does not retry as a fog node does.
 			// An assignment version ahead of the node's makes it wait for a read barrier.
 			request.AssignmentVersion = math.MaxUint64
@@ -143,7 +149,8 @@ func (c *cluster) newRotatingExchange() func(uint32, *rpc.ExchangeRequest) (*rpc
 			centerNode = (centerNode + 1) % clusterSize
 			key := [2]uint32{fogNode, centerNode}
 			if clients[key] == nil {
-				clients[key] = rpc.NewCenterClient(c.dialNode(centerNode, pki.Identity{Role: pki.RoleFog, Node: fogNode}))
+				clients[key] = rpc.NewCenterClient(c.dialNode(centerNode,
+					pki.Identity{Role: pki.RoleFog, Node: fogNode}))
 			}
 			return clients[key].Exchange(c.tb.Context(), request)
 		})
@@ -165,7 +172,9 @@ func (c *cluster) applyChange(parts ...*rpc.ApplyRequest) {
 }
 
 func (c *cluster) newAPIClient(node int) *client.Client {
-	apiClient := schemetest.Must(client.New(client.Config{URLs: []string{"https://" + c.configs[node].APIListen}, Token: c.token, CAFile: c.configs[node].TLS.CA}))
+	apiClient := schemetest.Must(client.New(client.Config{
+		URLs: []string{"https://" + c.configs[node].APIListen}, Token: c.token, CAFile: c.configs[node].TLS.CA,
+	}))
 	c.tb.Cleanup(apiClient.Close)
 	return apiClient
 }

@@ -47,12 +47,15 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	return response, nil
 }
 
-func (s *exchangeServer) serveExchange(ctx context.Context, fogNode uint32, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
+func (s *exchangeServer) serveExchange(
+	ctx context.Context, fogNode uint32, request *rpc.ExchangeRequest,
+) (*rpc.ExchangeResponse, error) {
 	entry, _ := s.requestCounts.LoadOrStore(fogNode, new(atomic.Int32))
 	requestCount := entry.(*atomic.Int32)
 	defer requestCount.Add(-1)
 	if requestCount.Add(1) > maxExchangesPerFogNode {
-		return nil, status.Errorf(codes.Unavailable, "fog node %d already has %d requests in progress", fogNode, maxExchangesPerFogNode)
+		return nil, status.Errorf(codes.Unavailable, "fog node %d already has %d requests in progress",
+			fogNode, maxExchangesPerFogNode)
 	}
 	if err := s.checkReady(); err != nil {
 		return nil, err

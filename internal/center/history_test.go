@@ -45,7 +45,10 @@ const (
 // row. It then times publication with and without concurrent exports.
 // Storing the month takes 10 to 15 minutes, so run it with -timeout 0.
 func BenchmarkHistory(b *testing.B) {
-	r := &burst{cluster: newCluster(b), neighborhoodCount: historyNeighborhoodCount, meters: schemetest.NewNeighborhood(b, scheme.ElGamal, burstMeterCount, 64)}
+	r := &burst{
+		cluster: newCluster(b), neighborhoodCount: historyNeighborhoodCount,
+		meters: schemetest.NewNeighborhood(b, scheme.ElGamal, burstMeterCount, 64),
+	}
 	r.newEpoch = func(scheme.Params) (scheme.Epoch, error) { return sharedEpoch{r.meters}, nil }
 	r.bootstrap()
 	r.provisionFleet()
@@ -70,7 +73,9 @@ func BenchmarkHistory(b *testing.B) {
 	b.Run("NeighborhoodMonth", func(b *testing.B) {
 		measureLatency(b, func() func() {
 			number := random.Uint32N(historyNeighborhoodCount)
-			query := client.Query{Neighborhoods: []string{fmt.Sprint("n", number)}, From: timing.StartTime(centertest.FirstInterval)}
+			query := client.Query{
+				Neighborhoods: []string{fmt.Sprint("n", number)}, From: timing.StartTime(centertest.FirstInterval),
+			}
 			totals := apitest.CollectRows(b, apiClient.ListTotals(b.Context(), query))
 			return func() { checkHistory(b, totals, number, 1, centertest.FirstInterval, historyEnd) }
 		})
@@ -146,8 +151,10 @@ func checkHistory(b *testing.B, totals []client.Total, firstNumber, neighborhood
 	}
 	for index, total := range totals {
 		number, interval := firstNumber+uint32(index)%neighborhoodCount, from+uint32(index)/neighborhoodCount
-		if total.Neighborhood != fmt.Sprint("n", number) || total.Interval != interval || total.TotalWh == nil || *total.TotalWh != computeHistoryWh(number, interval) {
-			b.Fatalf("row %d is %+v, expected %d Wh for neighborhood %d and interval %d", index, total, computeHistoryWh(number, interval), number, interval)
+		if total.Neighborhood != fmt.Sprint("n", number) || total.Interval != interval || total.TotalWh == nil ||
+			*total.TotalWh != computeHistoryWh(number, interval) {
+			b.Fatalf("row %d is %+v, expected %d Wh for neighborhood %d and interval %d",
+				index, total, computeHistoryWh(number, interval), number, interval)
 		}
 	}
 }
@@ -159,7 +166,9 @@ func parseHistoryCSV(input io.Reader) []client.Total {
 		parseInteger := func(column string) int64 {
 			return schemetest.Must(strconv.ParseInt(record[slices.Index(records[0], column)], 10, 64))
 		}
-		totals[index] = client.Total{Neighborhood: record[0], Interval: uint32(parseInteger("interval")), TotalWh: new(parseInteger("total_wh"))}
+		totals[index] = client.Total{
+			Neighborhood: record[0], Interval: uint32(parseInteger("interval")), TotalWh: new(parseInteger("total_wh")),
+		}
 	}
 	return totals
 }
@@ -173,7 +182,8 @@ func (c *cluster) storeHistory() {
 	for _, nodeConfig := range c.configs {
 		machine := ledger.New(outcome.Signer{Deployment: c.Deployment, Key: c.Secrets.Signing})
 		raftNode := schemetest.Must(consensus.Open(newConsensusConfig(nodeConfig, c.newHost(), nil), machine))
-		server, listener := schemetest.Must(transport.NewServer(nodeConfig.TLS)), schemetest.Must(net.Listen("tcp", nodeConfig.RPCListen))
+		server, listener := schemetest.Must(transport.NewServer(nodeConfig.TLS)),
+			schemetest.Must(net.Listen("tcp", nodeConfig.RPCListen))
 		raftNode.Register(server)
 		nodes.Go(func() error { return server.Serve(listener) })
 		nodes.Go(func() error {
@@ -184,7 +194,9 @@ func (c *cluster) storeHistory() {
 	}
 	entries := make([][]byte, 8)
 	for first := uint32(centertest.FirstInterval); first < historyEnd; first += uint32(len(entries)) {
-		c.workers.runEach(len(entries), func(index int) { entries[index] = c.encodeHistoryInterval(first + uint32(index)) })
+		c.workers.runEach(len(entries), func(index int) {
+			entries[index] = c.encodeHistoryInterval(first + uint32(index))
+		})
 		for _, entry := range entries {
 			schemetest.Must(ledger.UnwrapResult(schemetest.Must(retryUnavailable(c.tb, func() (any, error) {
 				applied, err := proposer.Propose(ctx, entry)
@@ -203,7 +215,8 @@ func (c *cluster) storeHistory() {
 // signatures are random bytes, which are as incompressible as real ones.
 func (c *cluster) encodeHistoryInterval(interval uint32) []byte {
 	source := rand.NewChaCha8([32]byte{byte(interval), byte(interval >> 8)})
-	settledAt, allSlots := c.Deployment.Timing.CloseTime(interval).Add(c.Deployment.Timing.Cutoff), schemetest.NewSlotRange(0, burstMeterCount)
+	settledAt, allSlots := c.Deployment.Timing.CloseTime(interval).Add(c.Deployment.Timing.Cutoff),
+		schemetest.NewSlotRange(0, burstMeterCount)
 	request := &ledgerpb.ImportOutcomes{}
 	for number := range uint32(historyNeighborhoodCount) {
 		slots := slices.Clone(allSlots)
@@ -212,12 +225,17 @@ func (c *cluster) encodeHistoryInterval(interval uint32) []byte {
 			slots[slot/8] &^= 1 << (slot % 8)
 		}
 		record := ledger.Record{Epoch: 1, RosterVersion: 1, Slots: slots, IsFrozen: true, Outcome: outcome.Outcome{
-			Status: outcome.Published, TotalWh: computeHistoryWh(number, interval), SettledUnixMs: settledAt.UnixMilli() + int64(source.Uint64()%1000),
+			Status: outcome.Published, TotalWh: computeHistoryWh(number, interval),
+			SettledUnixMs: settledAt.UnixMilli() + int64(source.Uint64()%1000),
 			ReportedCount: uint32(slots.Count()), EnrolledCount: burstMeterCount,
 		}}
 		schemetest.Must(source.Read(record.IncludedHash[:]))
 		schemetest.Must(source.Read(record.Signature[:]))
-		request.Outcomes = append(request.Outcomes, &ledgerpb.ImportedOutcome{Neighborhood: number, Interval: interval, Record: record.Encode()})
+		request.Outcomes = append(request.Outcomes, &ledgerpb.ImportedOutcome{
+			Neighborhood: number, Interval: interval, Record: record.Encode(),
+		})
 	}
-	return ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_ImportOutcomes{ImportOutcomes: request}}, settledAt)
+	return ledger.EncodeCommand(&ledgerpb.Command{
+		Kind: &ledgerpb.Command_ImportOutcomes{ImportOutcomes: request},
+	}, settledAt)
 }

@@ -31,12 +31,15 @@ func registerMetrics(registry *prometheus.Registry, n *node) *metrics {
 			Name: metricPrefix + "exchange_errors_total", Help: "Requests of fog nodes that failed, by gRPC code.",
 		}, []string{"code"}),
 		exchangeDuration: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: metricPrefix + "exchange_duration_seconds", Help: "Duration of the successful requests of fog nodes, except polls.",
+			Name: metricPrefix + "exchange_duration_seconds",
+			Help: "Duration of the successful requests of fog nodes, except polls.",
 		}),
 	}
 }
 
-func (m *metrics) observeExchange(request *rpc.ExchangeRequest, response *rpc.ExchangeResponse, duration time.Duration) {
+func (m *metrics) observeExchange(
+	request *rpc.ExchangeRequest, response *rpc.ExchangeResponse, duration time.Duration,
+) {
 	if len(response.Results) > 0 {
 		m.exchangeDuration.Observe(duration.Seconds())
 	}
@@ -51,7 +54,8 @@ func (m *metrics) observeExchange(request *rpc.ExchangeRequest, response *rpc.Ex
 
 func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 	emitMetric := func(valueType prometheus.ValueType, name, help string, value uint64, labels prometheus.Labels) {
-		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), valueType, float64(value))
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), valueType,
+			float64(value))
 	}
 	emitGauge := func(name, help string, value uint64) { emitMetric(prometheus.GaugeValue, name, help, value, nil) }
 
@@ -75,15 +79,19 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 	emitGauge("fog_nodes", "Fog nodes in the ledger.", uint64(status.FogNodeCount))
 	emitGauge("neighborhoods", "Neighborhoods in the ledger.", uint64(status.NeighborhoodCount))
 	emitGauge("active_groups", "Replica groups with an active view.", uint64(status.ActiveGroupCount))
-	emitGauge("complete_groups", "Replica groups whose active view has all replicas.", uint64(status.CompleteGroupCount))
-	emitGauge("unprepared_epochs", "Epochs whose meter keys this node has yet to precompute.", uint64(status.UnpreparedEpochCount))
+	emitGauge("complete_groups", "Replica groups whose active view has all replicas.",
+		uint64(status.CompleteGroupCount))
+	emitGauge("unprepared_epochs", "Epochs whose meter keys this node has yet to precompute.",
+		uint64(status.UnpreparedEpochCount))
 	emitGauge("overdue_intervals", "Intervals past their deadline without an outcome.", status.OverdueCount)
 	emitGauge("silent_meters", "Meters that missed each of the last four intervals.", uint64(status.SilentMeterCount))
 	for name, count := range map[string]uint64{"published": status.PublishedCount, "withheld": status.WithheldCount} {
-		emitMetric(prometheus.CounterValue, "outcomes_total", "Outcomes in the ledger.", count, prometheus.Labels{"status": name})
+		emitMetric(prometheus.CounterValue, "outcomes_total", "Outcomes in the ledger.", count,
+			prometheus.Labels{"status": name})
 	}
 	for kind, count := range status.FindingCounts {
-		emitMetric(prometheus.GaugeValue, "findings", "Neighborhoods with a finding of fogsum status.", uint64(count), prometheus.Labels{"kind": kind})
+		emitMetric(prometheus.GaugeValue, "findings", "Neighborhoods with a finding of fogsum status.", uint64(count),
+			prometheus.Labels{"kind": kind})
 	}
 }
 

@@ -29,8 +29,10 @@ func TestQueryGatePausesOnlyDuringABurst(t *testing.T) {
 				gate.waitUntilOpen(t.Context())
 				longestPause, totalPause = max(longestPause, time.Since(start)), totalPause+time.Since(start)
 			}
-			if longestPause < test.minPause || longestPause > test.maxPause || totalPause > test.maxPause+test.loadDuration/4 {
-				t.Errorf("%s: the longest pause is %v of %v in all, expected %v to %v", name, longestPause, totalPause, test.minPause, test.maxPause)
+			if longestPause < test.minPause || longestPause > test.maxPause ||
+				totalPause > test.maxPause+test.loadDuration/4 {
+				t.Errorf("%s: the longest pause is %v of %v in all, expected %v to %v",
+					name, longestPause, totalPause, test.minPause, test.maxPause)
 			}
 		})
 	}

@@ -35,7 +35,8 @@ func (s *apiStore) ListNeighborhoods() []api.Neighborhood {
 	current := &directory{revision: state.Metadata.DirectoryRevision}
 	for number, group := range state.Groups() {
 		current.neighborhoods = append(current.neighborhoods, api.Neighborhood{
-			Number: number, ID: group.Id, Feeder: group.Feeder, FirstInterval: group.FirstInterval, Replicas: group.State.Replicas,
+			Number: number, ID: group.Id, Feeder: group.Feeder, FirstInterval: group.FirstInterval,
+			Replicas: group.State.Replicas,
 		})
 	}
 	s.directory.Store(current)
@@ -56,7 +57,9 @@ func (s *apiStore) ListIncluded(neighborhood, interval uint32) ([]string, error)
 
 func (s *apiStore) GetFeedHead() api.FeedHead {
 	state := s.getState()
-	return api.FeedHead{History: state.Metadata.History, Sequence: state.CountOutcomes(), LatestInterval: state.Metadata.LatestInterval}
+	return api.FeedHead{
+		History: state.Metadata.History, Sequence: state.CountOutcomes(), LatestInterval: state.Metadata.LatestInterval,
+	}
 }
 
 func (s *apiStore) ReadFeed(after uint64, limit int) ([]outcome.Outcome, error) {

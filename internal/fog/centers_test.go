@@ -54,7 +54,8 @@ func startCenterPool(t *testing.T, centers ...*scriptedCenter) *centerPool {
 	}
 	for index, center := range centers {
 		center.incarnation, center.nonces = uint64(index+1), make(chan uint64, 8)
-		nodeConfig.Centers = append(nodeConfig.Centers, startService(t, ca, pki.RoleCenter, &rpc.Center_ServiceDesc, center))
+		nodeConfig.Centers = append(nodeConfig.Centers,
+			startService(t, ca, pki.RoleCenter, &rpc.Center_ServiceDesc, center))
 	}
 	pool, err := newCenterPool(nodeConfig, host.System(), slog.New(slog.DiscardHandler))
 	if err != nil {
@@ -79,15 +80,18 @@ func TestPoolFailsOverFromAFailedOrSilentCenterNode(t *testing.T) {
 			healthy := &scriptedCenter{}
 			pool := startCenterPool(t, faulty, healthy)
 			for range 2 {
-				if response := pool.exchange(t.Context(), &rpc.ExchangeRequest{}); response.GetIncarnation() != healthy.incarnation {
+				if response := pool.exchange(t.Context(),
+					&rpc.ExchangeRequest{}); response.GetIncarnation() != healthy.incarnation {
 					t.Fatalf("response is %v, expected that of the healthy node", response)
 				}
 			}
 			if count := len(faulty.nonces); count != 1 {
 				t.Fatalf("the faulty node got %d requests, expected only the first", count)
 			}
-			if original, copied, next := <-faulty.nonces, <-healthy.nonces, <-healthy.nonces; copied != original || next == original {
-				t.Errorf("nonces are %d, %d for its copy and %d for the next registration, expected only the first two equal", original, copied, next)
+			if original, copied, next := <-faulty.nonces, <-healthy.nonces, <-healthy.nonces; copied != original ||
+				next == original {
+				t.Errorf("nonces are %d, %d for its copy and %d for the next registration, expected only the "+
+					"first two equal", original, copied, next)
 			}
 		})
 	}
@@ -98,7 +102,8 @@ func TestPoolDoesNotCopyARequestWhileABusyNodeAnswersPolls(t *testing.T) {
 	busy, idle := &scriptedCenter{requestDelay: 3 * time.Second}, &scriptedCenter{}
 	response := startCenterPool(t, busy, idle).exchange(t.Context(), &rpc.ExchangeRequest{})
 	if response.GetIncarnation() != busy.incarnation || len(busy.nonces) != 1 || len(idle.nonces) != 0 {
-		t.Errorf("response is %v after %d requests to the busy node and %d to the idle one, expected 1 and 0", response, len(busy.nonces), len(idle.nonces))
+		t.Errorf("response is %v after %d requests to the busy node and %d to the idle one, expected 1 and 0",
+			response, len(busy.nonces), len(idle.nonces))
 	}
 }
 
@@ -107,6 +112,7 @@ func TestPoolFailsAfterOneRequestToEachFaultyNode(t *testing.T) {
 	silent, failed := newSilentCenter(), newFailedCenter()
 	response := startCenterPool(t, silent, failed).exchange(t.Context(), &rpc.ExchangeRequest{})
 	if response != nil || len(silent.nonces) != 1 || len(failed.nonces) != 1 {
-		t.Errorf("response is %v after %d and %d requests, expected nil after 1 and 1", response, len(silent.nonces), len(failed.nonces))
+		t.Errorf("response is %v after %d and %d requests, expected nil after 1 and 1",
+			response, len(silent.nonces), len(failed.nonces))
 	}
 }

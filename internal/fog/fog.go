@@ -55,7 +55,8 @@ type server struct {
 func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (err error) {
 	s := &server{
 		config: c, host: h, logger: logger, senders: map[uint32]*peerSender{},
-		events: make(chan func(*replica.Node), eventQueueLength), stopped: make(chan struct{}), writes: make(chan *store.Write, 1),
+		events: make(chan func(*replica.Node), eventQueueLength), stopped: make(chan struct{}),
+		writes: make(chan *store.Write, 1),
 	}
 	registry, err := telemetry.NewRegistry(c.TLS)
 	if err != nil {
@@ -68,7 +69,8 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 	}
 	rpc.RegisterFogServer(rpcServer, &peerReceiver{server: s})
 
-	log, state, err := store.Open(h.FS, c.DataDirectory, fmt.Sprintf("node %d of deployment %x", c.Node, []byte(c.Deployment.ID)))
+	log, state, err := store.Open(h.FS, c.DataDirectory,
+		fmt.Sprintf("node %d of deployment %x", c.Node, []byte(c.Deployment.ID)))
 	if err != nil {
 		return err
 	}

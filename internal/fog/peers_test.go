@@ -44,7 +44,8 @@ func (p *fakePeer) Deliver(stream rpc.Fog_DeliverServer) error {
 
 func (p *fakePeer) waitForStreamCount(t *testing.T, expected int32) {
 	t.Helper()
-	for deadline := time.Now().Add(10 * time.Second); p.streamCount.Load() != expected; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(10 * time.Second); p.streamCount.Load() !=
+		expected; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("the peer has %d streams, expected %d", p.streamCount.Load(), expected)
 		}
@@ -73,7 +74,9 @@ func TestConnectionToAFormerPeerIsClosed(t *testing.T) {
 	peers := []*rpc.FogPeer{{Node: 1, RpcAddress: startService(t, ca, pki.RoleFog, &rpc.Fog_ServiceDesc, peer)}}
 	center.assignment.Store(&rpc.Assignment{Version: 1, Peers: peers})
 	nodeConfig := &config.Fog{
-		Deployment:    &deployment.Deployment{Timing: deployment.Timing{Interval: 3 * time.Second, Cutoff: time.Second, Deadline: 3 * time.Second}},
+		Deployment: &deployment.Deployment{
+			Timing: deployment.Timing{Interval: 3 * time.Second, Cutoff: time.Second, Deadline: 3 * time.Second},
+		},
 		TLS:           pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleFog}),
 		DataDirectory: t.TempDir(), MeterListen: "127.0.0.1:0", RPCListen: "127.0.0.1:0",
 		Centers: []string{startService(t, ca, pki.RoleCenter, &rpc.Center_ServiceDesc, center)},

@@ -59,7 +59,9 @@ func (i *injector) listLiveCenters() (nodes []int) {
 	defer i.mutex.Unlock()
 	for index := range i.run.Scenario.CenterNodes {
 		if !slices.ContainsFunc(i.active, func(fault *nodeFault) bool {
-			isOutage := slices.Contains([]scenario.Action{scenario.Kill, scenario.Pause, scenario.DiskFull}, fault.Action) ||
+			isOutage := slices.Contains([]scenario.Action{
+				scenario.Kill, scenario.Pause, scenario.DiskFull,
+			}, fault.Action) ||
 				slices.Contains(fault.From, scenario.TierCenter)
 			return isOutage && slices.Contains(fault.targets, scenario.Node{Tier: scenario.TierCenter, Index: index})
 		}) {

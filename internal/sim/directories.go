@@ -25,7 +25,10 @@ const (
 // listOwnedPaths returns all that a run creates in its output or data directory.
 func listOwnedPaths(directory string) (paths []string) {
 	names := []string{clusterName, logsName, recordName, record.TopologyFile, record.SummaryFile, record.UsageFile}
-	for _, name := range []string{record.MetersFile, record.TotalsFile, record.FaultsFile, record.MeterFaultsFile, record.ResultsFile, record.SamplesFile} {
+	for _, name := range []string{
+		record.MetersFile, record.TotalsFile, record.FaultsFile, record.MeterFaultsFile, record.ResultsFile,
+		record.SamplesFile,
+	} {
 		names = append(names, name, name+record.CompressedSuffix)
 	}
 	for _, name := range names {
@@ -100,5 +103,6 @@ func (r *run) removePreviousRun() (err error) {
 // FormatTotalsCommand returns the command that queries a running simulation.
 func FormatTotalsCommand(dataDirectory string) string {
 	cluster := provision.Directory{Path: filepath.Join(dataDirectory, clusterName)}
-	return fmt.Sprintf("fogsum totals --config %s --token-file %s", cluster.OperatorConfigPath(), filepath.Join(cluster.Path, tokenName))
+	return fmt.Sprintf("fogsum totals --config %s --token-file %s",
+		cluster.OperatorConfigPath(), filepath.Join(cluster.Path, tokenName))
 }

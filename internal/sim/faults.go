@@ -44,7 +44,8 @@ func newInjector(r *run) (i *injector, err error) {
 	if i.nodeFaults, err = record.NewWriter[record.Fault](r.recordDirectory, record.FaultsFile, false); err != nil {
 		return nil, err
 	}
-	if i.meterFaults, err = record.NewWriter[record.MeterFault](r.recordDirectory, record.MeterFaultsFile, false); err != nil {
+	if i.meterFaults, err = record.NewWriter[record.MeterFault](r.recordDirectory, record.MeterFaultsFile,
+		false); err != nil {
 		return nil, errors.Join(err, i.nodeFaults.Close())
 	}
 	// Faults that are active stay so, and are recorded with their scheduled end.
@@ -114,7 +115,10 @@ func (i *injector) runFault(ctx context.Context, fault *nodeFault, start time.Ti
 		endMs = new(end.UnixMilli())
 	}
 	for index, node := range fault.targets {
-		line := record.Fault{Action: fault.Action, Tier: node.Tier, Node: node.Index, Disk: scenario.DiskKeep, StartMs: startMs, EndMs: endMs}
+		line := record.Fault{
+			Action: fault.Action, Tier: node.Tier, Node: node.Index, Disk: scenario.DiskKeep, StartMs: startMs,
+			EndMs: endMs,
+		}
 		if fault.Action == scenario.Kill {
 			line.Disk = fault.Disk
 		}
@@ -149,21 +153,30 @@ func describeFault(fault *nodeFault, meterEffects []record.MeterFault) string {
 
 func (i *injector) resolveTargets(ctx context.Context, fault *nodeFault) (err error) {
 	var response coordination.Response
-	if slices.Contains(fault.Center, scenario.Leader) || fault.Peers != nil && slices.Contains(fault.Peers.Center, scenario.Leader) {
-		response, err = i.run.callCoordinator(ctx, coordination.Request{Kind: coordination.FindLeader, FaultIndex: fault.index})
+	if slices.Contains(fault.Center, scenario.Leader) ||
+		fault.Peers != nil && slices.Contains(fault.Peers.Center, scenario.Leader) {
+		response, err = i.run.callCoordinator(ctx, coordination.Request{
+			Kind: coordination.FindLeader, FaultIndex: fault.index,
+		})
 	}
 	fault.targets = fault.ListNodes(response.Leader)
 	if fault.Peers != nil {
 		fault.peers = fault.Peers.ListNodes(response.Leader)
 	} else if fault.Action == scenario.Partition {
-		fault.peers = slices.DeleteFunc(listNodes(i.run.Scenario), func(node scenario.Node) bool { return !slices.Contains(fault.From, node.Tier) })
+		fault.peers = slices.DeleteFunc(listNodes(i.run.Scenario), func(node scenario.Node) bool {
+			return !slices.Contains(fault.From, node.Tier)
+		})
 	}
-	fault.peers = slices.DeleteFunc(fault.peers, func(node scenario.Node) bool { return slices.Contains(fault.targets, node) })
+	fault.peers = slices.DeleteFunc(fault.peers, func(node scenario.Node) bool {
+		return slices.Contains(fault.targets, node)
+	})
 	return err
 }
 
 // applyFault starts a fault, and returns the function that ends it.
-func (i *injector) applyFault(ctx context.Context, fault *nodeFault) (meterEffects []record.MeterFault, heal func() error, err error) {
+func (i *injector) applyFault(
+	ctx context.Context, fault *nodeFault,
+) (meterEffects []record.MeterFault, heal func() error, err error) {
 	r, processes := i.run, i.listLocalProcesses(fault.targets)
 	hasMeters := len(r.neighborhoods) > 0
 	stop := func() {}
@@ -196,7 +209,9 @@ func (i *injector) applyFault(ctx context.Context, fault *nodeFault) (meterEffec
 	i.updateConditions(func() { i.active = append(i.active, fault) })
 	return meterEffects, func() error {
 		stop()
-		i.updateConditions(func() { i.active = slices.DeleteFunc(i.active, func(other *nodeFault) bool { return other == fault }) })
+		i.updateConditions(func() {
+			i.active = slices.DeleteFunc(i.active, func(other *nodeFault) bool { return other == fault })
+		})
 		return launcher.ApplyConcurrently(processes, healProcess)
 	}, err
 }
@@ -214,7 +229,8 @@ func (i *injector) floodNodes(ctx context.Context, fault *nodeFault) {
 	var floods sync.WaitGroup
 	for _, node := range fault.targets {
 		floods.Go(func() {
-			if err := i.run.fleet.FloodNode(ctx, node.Index, i.run.plan.Fogs[node.Index].MeterAddress, fault.Rate); err != nil {
+			if err := i.run.fleet.FloodNode(ctx, node.Index, i.run.plan.Fogs[node.Index].MeterAddress,
+				fault.Rate); err != nil {
 				i.run.fail(err)
 			}
 		})

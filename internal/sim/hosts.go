@@ -46,7 +46,8 @@ func (h *Hosts) validate(s *scenario.Scenario) error {
 	case len(slices.Compact(slices.Sorted(slices.Values(h.Meter)))) != len(h.Meter):
 		return errors.New("--meter-hosts names a host twice")
 	case len(h.Meter) > len(s.ListNeighborhoods()):
-		return fmt.Errorf("--meter-hosts has %d hosts, expected at most one for each of the %d neighborhoods", len(h.Meter), len(s.ListNeighborhoods()))
+		return fmt.Errorf("--meter-hosts has %d hosts, expected at most one for each of the %d neighborhoods",
+			len(h.Meter), len(s.ListNeighborhoods()))
 	}
 	return nil
 }

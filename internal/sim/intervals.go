@@ -30,7 +30,8 @@ func (r *run) runIntervals(ctx context.Context) (usage record.Usage, err error) 
 	if err := r.writeTopology(); err != nil {
 		return usage, err
 	}
-	r.printProgress("key setup is complete; interval 0 closes at %s (Unix ms %d)", r.firstClose.Format(time.TimeOnly), r.firstClose.UnixMilli())
+	r.printProgress("key setup is complete; interval 0 closes at %s (Unix ms %d)",
+		r.firstClose.Format(time.TimeOnly), r.firstClose.UnixMilli())
 	if r.SamplePeriod > 0 {
 		samples, createErr := record.NewWriter[record.Sample](r.OutputDirectory, record.SamplesFile, false)
 		if createErr != nil {
@@ -96,7 +97,8 @@ func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage reco
 	o.readAllCenters(ctx, r.faults.listLiveCenters())
 	usage.Merge(r.fleet.Close())
 	usage.SetupS, usage.UnreadCenters = r.setupDuration.Seconds(), o.unreadCenters
-	return usage, errors.Join(o.writer.Close(), r.readings.Close(), r.waitForOtherHosts(ctx, coordination.Finished, latestEnd))
+	return usage, errors.Join(o.writer.Close(), r.readings.Close(),
+		r.waitForOtherHosts(ctx, coordination.Finished, latestEnd))
 }
 
 // waitForOtherHosts is waitAtBarrier, except that the loss of a meter host does
@@ -123,7 +125,8 @@ func (r *run) measureUsage(ctx context.Context, wait func() error) (usage record
 	usage.FogCPUS -= nodesBefore.FogCPUS
 	usage.CenterCPUS -= nodesBefore.CenterCPUS
 	if own := launcher.ReadProcessUsage(os.Getpid()); len(r.neighborhoods) > 0 {
-		usage.SimulatorCPUS, usage.SimulatorPeakRSSBytes, usage.EndMs = own.CPUS-ownBefore.CPUS, own.PeakRSSBytes, time.Now().UnixMilli()
+		usage.SimulatorCPUS, usage.SimulatorPeakRSSBytes, usage.EndMs = own.CPUS-ownBefore.CPUS, own.PeakRSSBytes,
+			time.Now().UnixMilli()
 	}
 	return usage, err
 }
@@ -132,7 +135,8 @@ func (r *run) printIntervalProgress(o *observer) {
 	interval := min(int(time.Since(r.firstClose)/r.Scenario.Timing.Interval), r.Scenario.Intervals-1)
 	publishedCount, withheldCount := o.countOutcomes()
 	r.printProgress("interval %d %+.0fs: %d readings acked; %d published and %d withheld of %d totals", interval,
-		time.Since(r.getCloseTime(interval)).Seconds(), r.fleet.CountAcked(), publishedCount, withheldCount, len(r.neighborhoods)*r.Scenario.Intervals)
+		time.Since(r.getCloseTime(interval)).Seconds(), r.fleet.CountAcked(), publishedCount, withheldCount,
+		len(r.neighborhoods)*r.Scenario.Intervals)
 }
 
 // profileSimulator calls task and, if asked, profiles this process meanwhile.

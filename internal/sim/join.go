@@ -108,7 +108,9 @@ func (r *run) startCoordinator(ctx context.Context, address string) error {
 
 // startCenters prepares all of this host's nodes, and starts the center nodes.
 func (r *run) startCenters(ctx context.Context, bootstrap bool) (err error) {
-	nodes := slices.DeleteFunc(listNodes(r.Scenario), func(node scenario.Node) bool { return r.Hosts.getNodeHost(node) != r.Hosts.Self })
+	nodes := slices.DeleteFunc(listNodes(r.Scenario), func(node scenario.Node) bool {
+		return r.Hosts.getNodeHost(node) != r.Hosts.Self
+	})
 	configs := make([]launcher.NodeConfig, len(nodes))
 	for index, node := range nodes {
 		if configs[index], err = r.buildNodeConfig(node, len(nodes)); err != nil {
@@ -153,6 +155,7 @@ func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.
 		err = config.ReadYAML(c.Parameters.ConfigPath, &fogFile)
 		c.MaxProcs = r.FogMaxProcs
 	}
-	c.DataDirectory = filepath.Join(filepath.Dir(c.Parameters.ConfigPath), cmp.Or(centerFile.DataDirectory, fogFile.DataDirectory))
+	c.DataDirectory = filepath.Join(filepath.Dir(c.Parameters.ConfigPath),
+		cmp.Or(centerFile.DataDirectory, fogFile.DataDirectory))
 	return c, err
 }

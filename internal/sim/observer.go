@@ -59,7 +59,9 @@ func newObserver(r *run) (o *observer, err error) {
 	for _, n := range r.neighborhoods {
 		o.neighborhoodIDs[n.ID] = true
 	}
-	if o.client, err = client.New(client.Config{URLs: r.operator.config.APIURLs, Token: r.plan.Token, CAFile: r.operator.config.TLS.CA}); err != nil {
+	if o.client, err = client.New(client.Config{
+		URLs: r.operator.config.APIURLs, Token: r.plan.Token, CAFile: r.operator.config.TLS.CA,
+	}); err != nil {
 		return nil, err
 	}
 	r.addCleanup(o.client.Close)
@@ -112,7 +114,8 @@ func (o *observer) followFeed(ctx context.Context, center int) {
 		o.mutex.Lock()
 		for _, total := range batch.Totals {
 			key := totalKey{total.Neighborhood, total.Interval}
-			if o.neighborhoodIDs[key.neighborhood] && key.interval-firstInterval < uint32(o.run.Scenario.Intervals) && !o.seen[key] {
+			if o.neighborhoodIDs[key.neighborhood] && key.interval-firstInterval < uint32(o.run.Scenario.Intervals) &&
+				!o.seen[key] {
 				o.seen[key], o.unrecorded = true, append(o.unrecorded, sighting{total, observedMs, center})
 			}
 		}
@@ -136,7 +139,9 @@ func (o *observer) recordSightings(ctx context.Context, sightings []sighting) {
 			return
 		}
 		queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
-		query := client.Query{Neighborhoods: slices.Sorted(maps.Keys(missing)), From: first.Start, To: first.End, Included: true}
+		query := client.Query{
+			Neighborhoods: slices.Sorted(maps.Keys(missing)), From: first.Start, To: first.End, Included: true,
+		}
 		for total, err := range o.client.SelectNode(center%o.run.Scenario.CenterNodes).ListTotals(queryContext, query) {
 			if s, isMissing := missing[total.Neighborhood]; err == nil && isMissing {
 				delete(missing, total.Neighborhood)
@@ -171,8 +176,9 @@ func (o *observer) convertTotal(total client.Total, observedMs int64) record.Tot
 		total.Included = []string{}
 	}
 	return record.Total{
-		Neighborhood: total.Neighborhood, Interval: int(total.Interval - o.run.plan.FirstInterval), ObservedMs: observedMs,
-		Status: total.Status, TotalWh: total.TotalWh, Included: total.Included, Reason: total.Reason,
+		Neighborhood: total.Neighborhood, Interval: int(total.Interval - o.run.plan.FirstInterval),
+		ObservedMs: observedMs,
+		Status:     total.Status, TotalWh: total.TotalWh, Included: total.Included, Reason: total.Reason,
 	}
 }
 
@@ -195,7 +201,8 @@ func (o *observer) readAllCenters(ctx context.Context, centers []int) {
 					err = o.readCenter(ctx, center, ids)
 				}
 				if err != nil {
-					o.run.printProgress("center node %d did not answer the final read: %v", center, cmp.Or(context.Cause(ctx), err))
+					o.run.printProgress("center node %d did not answer the final read: %v",
+						center, cmp.Or(context.Cause(ctx), err))
 					o.mutex.Lock()
 					defer o.mutex.Unlock()
 					o.unreadCenters = append(o.unreadCenters, center)

@@ -45,10 +45,14 @@ func newOperator(r *run) (*operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &operator{run: r, config: operatorConfig, client: admin.NewClient(operatorConfig, stallTimeout), rosters: map[int]*roster.Roster{}}
+	o := &operator{
+		run: r, config: operatorConfig, client: admin.NewClient(operatorConfig, stallTimeout),
+		rosters: map[int]*roster.Roster{},
+	}
 	r.addCleanup(func() { _ = o.client.Close() })
 	for _, center := range r.plan.Centers {
-		connection, err := transport.Dial(host.System(), operatorConfig.TLS, center.RPCAddress, pki.Identity{Role: pki.RoleCenter, Node: center.Node})
+		connection, err := transport.Dial(host.System(), operatorConfig.TLS, center.RPCAddress,
+			pki.Identity{Role: pki.RoleCenter, Node: center.Node})
 		if err != nil {
 			return nil, err
 		}
@@ -71,19 +75,24 @@ func (o *operator) fetchRoutes(ctx context.Context) (routes map[uint32][]byte, e
 
 // placeNeighborhoods registers all fog nodes and neighborhoods, and the API token.
 func (o *operator) placeNeighborhoods(ctx context.Context) error {
-	request := &rpc.ApplyRequest{Tokens: []*rpc.Token{{Name: "simulator", Hash: api.HashToken(o.run.plan.Token), Scopes: api.ListScopes()}}}
+	request := &rpc.ApplyRequest{
+		Tokens: []*rpc.Token{{Name: "simulator", Hash: api.HashToken(o.run.plan.Token), Scopes: api.ListScopes()}},
+	}
 	for _, fog := range o.run.plan.Fogs {
 		key, err := o.run.cluster.LoadFogPublicKey(fog.Node)
 		if err != nil {
 			return err
 		}
 		request.FogNodes = append(request.FogNodes, &rpc.FogNode{
-			Node: fog.Node, Name: fmt.Sprintf("fog-%d", fog.Node), FailureDomain: fmt.Sprintf("substation-%d", fog.Node),
-			MeterAddress: fog.MeterAddress.String(), RpcAddress: fog.RPCAddress, Key: key[:],
+			Node: fog.Node, Name: fmt.Sprintf("fog-%d", fog.Node),
+			FailureDomain: fmt.Sprintf("substation-%d", fog.Node),
+			MeterAddress:  fog.MeterAddress.String(), RpcAddress: fog.RPCAddress, Key: key[:],
 		})
 	}
 	for _, n := range o.run.Scenario.ListNeighborhoods() {
-		placed := &rpc.Neighborhood{Number: uint32(n.Number), Id: n.ID, Feeder: fmt.Sprintf("f%d", n.Number/neighborhoodsPerFeeder)}
+		placed := &rpc.Neighborhood{
+			Number: uint32(n.Number), Id: n.ID, Feeder: fmt.Sprintf("f%d", n.Number/neighborhoodsPerFeeder),
+		}
 		for _, node := range n.Fog {
 			placed.Replicas = append(placed.Replicas, uint32(node))
 		}
@@ -108,7 +117,8 @@ func (o *operator) replaceFogNodes(ctx context.Context, oldNodes, newNodes []int
 	for _, listed := range topology.Neighborhoods {
 		n := listed.GetNeighborhood()
 		for index, oldNode := range oldNodes {
-			if position := slices.Index(n.Replicas, uint32(oldNode)); position >= 0 && !slices.Contains(n.Replicas, uint32(newNodes[index])) {
+			if position := slices.Index(n.Replicas, uint32(oldNode)); position >= 0 &&
+				!slices.Contains(n.Replicas, uint32(newNodes[index])) {
 				n.Replicas[position] = uint32(newNodes[index])
 			}
 		}
@@ -145,7 +155,8 @@ func (o *operator) checkServing(ctx context.Context, needsMeterKeys bool) error 
 		case response.CompleteGroupCount < groupCount:
 			return fmt.Errorf("%d of %d replica groups are complete", response.CompleteGroupCount, groupCount)
 		case needsMeterKeys && response.UnpreparedEpochCount > 0:
-			return fmt.Errorf("center node %d has yet to derive the keys of %d neighborhoods", node, response.UnpreparedEpochCount)
+			return fmt.Errorf("center node %d has yet to derive the keys of %d neighborhoods",
+				node, response.UnpreparedEpochCount)
 		}
 	}
 	return nil
@@ -169,7 +180,8 @@ func (o *operator) findLeader(ctx context.Context) (int, error) {
 	for _, center := range o.centers {
 		go func() {
 			for isActive := true; isActive; isActive = sleepUntil(ctx, time.Now().Add(pollPeriod/4)) {
-				if response, err := center.GetStatus(ctx, &rpc.GetStatusRequest{}); err == nil && response.Leader != nil {
+				if response, err := center.GetStatus(ctx, &rpc.GetStatusRequest{}); err == nil &&
+					response.Leader != nil {
 					votes <- int(response.GetLeader())
 					return
 				}

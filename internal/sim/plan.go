@@ -63,7 +63,8 @@ func computeFingerprint(values ...any) (string, error) {
 }
 
 func (r *run) reserveLoopbackPorts() ([]uint16, error) {
-	reservation, err := loopback.ReservePorts(portsPerCenter*r.Scenario.CenterNodes+portsPerFog*r.Scenario.CountFogProcesses(), r.plan.PortBlocks)
+	reservation, err := loopback.ReservePorts(portsPerCenter*r.Scenario.CenterNodes+
+		portsPerFog*r.Scenario.CountFogProcesses(), r.plan.PortBlocks)
 	if err != nil {
 		return nil, err
 	}
@@ -94,11 +95,13 @@ func (r *run) assignAddresses() error {
 		rpcAddress, metricsAddress := takeAddress(), takeAddress().String()
 		if node.Tier == scenario.TierCenter {
 			r.plan.Centers = append(r.plan.Centers, provision.CenterNode{
-				Node: uint32(node.Index), RPCAddress: rpcAddress.String(), MetricsAddress: metricsAddress, APIAddress: takeAddress().String(),
+				Node: uint32(node.Index), RPCAddress: rpcAddress.String(), MetricsAddress: metricsAddress,
+				APIAddress: takeAddress().String(),
 			})
 		} else {
 			r.plan.Fogs = append(r.plan.Fogs, provision.FogNode{
-				Node: uint32(node.Index), RPCAddress: rpcAddress.String(), MetricsAddress: metricsAddress, MeterAddress: rpcAddress,
+				Node: uint32(node.Index), RPCAddress: rpcAddress.String(), MetricsAddress: metricsAddress,
+				MeterAddress: rpcAddress,
 			})
 		}
 	}
@@ -119,7 +122,9 @@ func (r *run) createPlan() error {
 	if err := r.assignAddresses(); err != nil {
 		return err
 	}
-	_, err = provision.Create(r.cluster.Path, provision.Spec{Timing: timing, AuthorityKey: authorityPublicKey, Centers: r.plan.Centers, Fogs: r.plan.Fogs})
+	_, err = provision.Create(r.cluster.Path, provision.Spec{
+		Timing: timing, AuthorityKey: authorityPublicKey, Centers: r.plan.Centers, Fogs: r.plan.Fogs,
+	})
 	if err != nil {
 		return err
 	}
@@ -146,7 +151,8 @@ func (r *run) encodePlan(host string) ([]byte, error) {
 		entries, err := os.ReadDir(directory)
 		for _, entry := range entries {
 			if err == nil && !entry.IsDir() {
-				share.Files[filepath.Join(filepath.Base(directory), entry.Name())], err = os.ReadFile(filepath.Join(directory, entry.Name()))
+				share.Files[filepath.Join(filepath.Base(directory),
+					entry.Name())], err = os.ReadFile(filepath.Join(directory, entry.Name()))
 			}
 		}
 		if err != nil {

@@ -20,7 +20,8 @@ func (r *run) writeTopology() error {
 	topology := record.Topology{
 		FormatVersion: record.FormatVersion, Scheme: r.schemeID.String(), FirstInterval: r.plan.FirstInterval,
 		CutoffMs: s.Timing.Cutoff.Milliseconds(), DeadlineMs: s.Timing.Deadline.Milliseconds(),
-		CenterNodes: s.CenterNodes, NeighborhoodCount: len(s.ListNeighborhoods()), Neighborhoods: []record.Neighborhood{},
+		CenterNodes: s.CenterNodes, NeighborhoodCount: len(s.ListNeighborhoods()),
+		Neighborhoods: []record.Neighborhood{},
 	}
 	for interval := range s.Intervals {
 		topology.IntervalCloseMs = append(topology.IntervalCloseMs, r.getCloseTime(interval).UnixMilli())
@@ -28,10 +29,12 @@ func (r *run) writeTopology() error {
 	for _, n := range r.neighborhoods {
 		committeeSize := min(n.MeterCount, roster.MaxCommitteeSize)
 		topology.Neighborhoods = append(topology.Neighborhoods, record.Neighborhood{
-			ID: n.ID, MeterCount: n.MeterCount, Fog: n.Fog, SpareHolders: committeeSize - roster.ComputeThreshold(committeeSize),
+			ID: n.ID, MeterCount: n.MeterCount, Fog: n.Fog,
+			SpareHolders: committeeSize - roster.ComputeThreshold(committeeSize),
 		})
 	}
-	if err := record.WriteJSON(r.recordDirectory, record.TopologyFile, topology); err != nil || r.recordDirectory == r.OutputDirectory {
+	if err := record.WriteJSON(r.recordDirectory, record.TopologyFile, topology); err != nil ||
+		r.recordDirectory == r.OutputDirectory {
 		return err
 	}
 	topology.ResultsOnly = true
@@ -62,19 +65,24 @@ func (r *run) finishRecord(usage record.Usage) (*record.Summary, error) {
 // PrintSummary writes the main figures and the violations for a reader.
 func PrintSummary(output io.Writer, s *record.Summary) {
 	const megabyte = 1e6
-	fmt.Fprintf(output, "totals    %d published, %d withheld, %d pending (%d meters, %s)\n", s.Published, s.Withheld, s.Pending, s.Meters, s.Scheme)
-	fmt.Fprintf(output, "included  %.2f%% of enrolled meters; %d reports acked, p99 %d ms\n", 100*s.IncludedFraction, s.ReportsAcked, s.AckP99Ms)
+	fmt.Fprintf(output, "totals    %d published, %d withheld, %d pending (%d meters, %s)\n",
+		s.Published, s.Withheld, s.Pending, s.Meters, s.Scheme)
+	fmt.Fprintf(output, "included  %.2f%% of enrolled meters; %d reports acked, p99 %d ms\n",
+		100*s.IncludedFraction, s.ReportsAcked, s.AckP99Ms)
 	fmt.Fprintf(output, "on time   %.2f%% of %d eligible totals\n", 100*s.OnTimeFraction, s.Eligible)
 	fmt.Fprintf(output, "latency   from close p50 %d, p99 %d, max %d ms; added p50 %d, p99 %d, max %d ms\n",
 		s.PublishP50Ms, s.PublishP99Ms, s.PublishMaxMs, s.AddedP50Ms, s.AddedP99Ms, s.AddedMaxMs)
-	fmt.Fprintf(output, "CPU       fog %.2f s (%.0f µs per report), center %.2f s, simulator %.2f s (at most %d ms behind)\n",
+	fmt.Fprintf(output, "CPU       fog %.2f s (%.0f µs per report), center %.2f s, simulator %.2f s (at most "+
+		"%d ms behind)\n",
 		s.FogCPUS, s.FogCPUUsPerReport, s.CenterCPUS, s.SimulatorCPUS, s.SimulatorLagMaxMs)
 	fmt.Fprintf(output, "memory    largest fog node %.0f MB, largest center node %.0f MB, simulator %.0f MB\n",
-		float64(s.FogPeakRSSBytes)/megabyte, float64(s.CenterPeakRSSBytes)/megabyte, float64(s.SimulatorPeakRSSBytes)/megabyte)
+		float64(s.FogPeakRSSBytes)/megabyte, float64(s.CenterPeakRSSBytes)/megabyte,
+		float64(s.SimulatorPeakRSSBytes)/megabyte)
 	fmt.Fprintf(output, "radio     reports %.2f MB, recovery %.2f MB, key setup %.2f MB in %.1f s\n",
 		float64(s.ReportBytes)/megabyte, float64(s.RecoveryBytes)/megabyte, float64(s.SetupBytes)/megabyte, s.SetupS)
 	if s.UncheckedNeighborhoods > 0 {
-		fmt.Fprintf(output, "partial   %d more neighborhoods are in the records of other hosts\n", s.UncheckedNeighborhoods)
+		fmt.Fprintf(output, "partial   %d more neighborhoods are in the records of other hosts\n",
+			s.UncheckedNeighborhoods)
 	}
 	for _, v := range s.FirstViolations {
 		if v.Neighborhood != "" {
@@ -107,7 +115,8 @@ func CheckSummary(s *record.Summary, expected scenario.Expectation) error {
 		compareCount("reasons."+reason, s.WithheldReasons[reason], new(expected.Reasons[reason]))
 	}
 	if s.IncludedFraction < expected.MinIncludedFraction {
-		problems = append(problems, fmt.Errorf("expect.min_included_fraction is %g, but the run gave %g", expected.MinIncludedFraction, s.IncludedFraction))
+		problems = append(problems, fmt.Errorf("expect.min_included_fraction is %g, but the run gave %g",
+			expected.MinIncludedFraction, s.IncludedFraction))
 	}
 	return errors.Join(problems...)
 }

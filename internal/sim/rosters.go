@@ -115,6 +115,8 @@ func (o *operator) signRotation(previous *roster.Roster, schemeName string, inte
 	return o.signEpoch(roster.Spec{
 		Neighborhood: previous.Neighborhood, NeighborhoodID: previous.NeighborhoodID,
 		Epoch: previous.Epoch + 1, Version: previous.Version + 1, Scheme: schemeID, FirstInterval: interval,
-		Members: slices.DeleteFunc(slices.Clone(previous.Members), func(member roster.Member) bool { return member.Until != 0 }),
+		Members: slices.DeleteFunc(slices.Clone(previous.Members), func(member roster.Member) bool {
+			return member.Until != 0
+		}),
 	})
 }

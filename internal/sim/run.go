@@ -102,7 +102,9 @@ func Run(ctx context.Context, options Options) (summary *record.Summary, err err
 		return nil, fmt.Errorf("--state applies only to a run on one machine")
 	}
 	if _, err := os.Stat(filepath.Join(options.StateDirectory, stateName)); options.StateDirectory != "" && err != nil {
-		if err := executeRun(ctx, options, func(ctx context.Context, r *run) error { return r.createState(ctx) }); err != nil {
+		if err := executeRun(ctx, options, func(ctx context.Context, r *run) error {
+			return r.createState(ctx)
+		}); err != nil {
 			return nil, err
 		}
 	}
@@ -137,7 +139,8 @@ func executeRun(ctx context.Context, options Options, body func(context.Context,
 	if r.schemeID, err = scheme.ParseID(cmp.Or(r.Scheme, r.Scenario.Scheme, scheme.Default.String())); err != nil {
 		return err
 	}
-	if r.fingerprint, err = computeFingerprint(r.Scenario, r.schemeID.String(), r.Hosts.Center, r.Hosts.Fog, r.Hosts.Meter); err != nil {
+	if r.fingerprint, err = computeFingerprint(r.Scenario, r.schemeID.String(), r.Hosts.Center, r.Hosts.Fog,
+		r.Hosts.Meter); err != nil {
 		return err
 	}
 	ctx, r.fail = context.WithCancelCause(ctx)
@@ -173,7 +176,8 @@ func (r *run) setStart(readyTime time.Time) {
 			earliestFault = min(earliestFault, s.GetStartOffset(&s.Faults[index]))
 		}
 	}
-	lead := 1500*time.Millisecond + time.Duration(len(s.ListNeighborhoods()))*time.Millisecond + max(s.ClockSkew, s.NodeClockSkew, -earliestFault)
+	lead := 1500*time.Millisecond + time.Duration(len(s.ListNeighborhoods()))*time.Millisecond +
+		max(s.ClockSkew, s.NodeClockSkew, -earliestFault)
 	if r.isDistributed {
 		lead += 3 * time.Second
 	}

@@ -131,7 +131,8 @@ func (r *run) enrollMeters(ctx context.Context) (err error) {
 	if err := r.operator.applyRosters(ctx, rosters); err != nil {
 		return err
 	}
-	r.printProgress("enrolled %d meters in %d neighborhoods, with scheme %s", r.fleet.CountMeters(), len(rosters), r.schemeID)
+	r.printProgress("enrolled %d meters in %d neighborhoods, with scheme %s",
+		r.fleet.CountMeters(), len(rosters), r.schemeID)
 	return nil
 }
 
@@ -140,7 +141,8 @@ func (r *run) createFleet() error {
 	if err != nil {
 		return err
 	}
-	if r.readings, err = record.NewWriter[record.Reading](r.recordDirectory, record.MetersFile, r.Compress); err != nil {
+	if r.readings, err = record.NewWriter[record.Reading](r.recordDirectory, record.MetersFile,
+		r.Compress); err != nil {
 		return err
 	}
 	r.addCleanup(func() { _ = r.readings.Close() })
@@ -218,7 +220,8 @@ func (r *run) waitUntil(ctx context.Context, check func() error) error {
 		case err.Error() != lastState || time.Now().Before(r.setupFaultsEnd):
 			lastState, lastChange = err.Error(), time.Now()
 		case time.Since(lastChange) > stallTimeout:
-			return fmt.Errorf("no progress for %s: %w; the nodes' logs are in %s", stallTimeout, err, r.getLogDirectory())
+			return fmt.Errorf("no progress for %s: %w; the nodes' logs are in %s",
+				stallTimeout, err, r.getLogDirectory())
 		}
 		if time.Since(r.startTime) > maxSetupDuration/2 {
 			return fmt.Errorf("setup has taken over %s: %w", maxSetupDuration/2, err)

@@ -56,7 +56,8 @@ func TestMeterHostsDivideTheNeighborhoods(t *testing.T) {
 			counts, union = append(counts, len(share)), append(union, share...)
 		}
 		if !slices.Equal(counts, test.expectedCounts) || !cmp.Equal(union, s.ListNeighborhoods()) {
-			t.Errorf("shares of %v have sizes %v, expected a partition into %v", test.groups, counts, test.expectedCounts)
+			t.Errorf("shares of %v have sizes %v, expected a partition into %v",
+				test.groups, counts, test.expectedCounts)
 		}
 	}
 }

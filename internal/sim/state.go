@@ -44,7 +44,8 @@ type savedNeighborhood struct {
 
 func (r *run) computeFleetFingerprint() (string, error) {
 	s := r.Scenario
-	return computeFingerprint(s.ListNeighborhoods(), s.CountFogProcesses(), s.CenterNodes, s.Timing, s.Readings.File, r.schemeID.String())
+	return computeFingerprint(s.ListNeighborhoods(), s.CountFogProcesses(), s.CenterNodes, s.Timing, s.Readings.File,
+		r.schemeID.String())
 }
 
 // createState runs key setup, stops everything and writes the state directory.
@@ -66,7 +67,9 @@ func (r *run) createState(ctx context.Context) error {
 		state.SimulatedTime = time.Now().Add(r.plan.SetupClockOffset)
 		return errors.Join(
 			launcher.CopyDirectory(filepath.Join(directory, clusterName), r.cluster.Path),
-			r.forEachNeighborhood(ctx, func(_ int, n *scenario.Neighborhood) error { return r.saveMeters(directory, n) }),
+			r.forEachNeighborhood(ctx, func(_ int, n *scenario.Neighborhood) error {
+				return r.saveMeters(directory, n)
+			}),
 			record.WriteJSON(directory, stateName, state))
 	})
 }
@@ -92,11 +95,13 @@ func (r *run) loadState() (*savedState, error) {
 		return nil, err
 	}
 	if state.FormatVersion != stateFormatVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d", r.StateDirectory, state.FormatVersion, stateFormatVersion)
+		return nil, fmt.Errorf("%s has format version %d, expected %d",
+			r.StateDirectory, state.FormatVersion, stateFormatVersion)
 	}
 	fingerprint, err := r.computeFleetFingerprint()
 	if err == nil && fingerprint != state.Fingerprint {
-		err = fmt.Errorf("%s holds a fleet with other neighborhoods, nodes, timing or scheme: use another --state directory", r.StateDirectory)
+		err = fmt.Errorf("%s holds a fleet with other neighborhoods, nodes, timing or scheme: use another "+
+			"--state directory", r.StateDirectory)
 	}
 	return &state, err
 }

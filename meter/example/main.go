@@ -41,7 +41,9 @@ func main() {
 	exitOnError(err)
 	socket, err := net.ListenUDP("udp", nil)
 	exitOnError(err)
-	config := meter.Config{Deployment: deployment, Route: route, Storage: storage, ReportSpread: deployment.Timing.Cutoff * 2 / 3}
+	config := meter.Config{
+		Deployment: deployment, Route: route, Storage: storage, ReportSpread: deployment.Timing.Cutoff * 2 / 3,
+	}
 	client, err := meter.NewClient(config, socket, func(event meter.Event) { log.Printf("%+v", event) })
 	exitOnError(err)
 	go recordReadings(client, deployment.Timing)
@@ -58,7 +60,9 @@ func recordReadings(client *meter.Client, timing meter.Timing) {
 		duration := end.Sub(start) // on the monotonic clock
 		start = end
 		// The meter refuses the first, partial interval with ErrDuration.
-		if err := client.Record(meter.Reading{Interval: interval, Wh: int64(loadWatts * duration.Hours()), Duration: duration}); err != nil {
+		if err := client.Record(meter.Reading{
+			Interval: interval, Wh: int64(loadWatts * duration.Hours()), Duration: duration,
+		}); err != nil {
 			log.Printf("interval %d: %v", interval, err)
 		}
 	}

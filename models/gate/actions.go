@@ -52,7 +52,8 @@ func (m Model) listSteps() (steps []Step) {
 		}
 		for peer := range m.NodeCount {
 			if peer != i {
-				steps = append(steps, Step{Action: GetVote, Node: i, Peer: peer}, Step{Action: GetReply, Node: i, Peer: peer})
+				steps = append(steps, Step{Action: GetVote, Node: i, Peer: peer},
+					Step{Action: GetReply, Node: i, Peer: peer})
 			}
 		}
 		for term := range m.MaxTerm + 1 {
@@ -175,7 +176,8 @@ func (m Model) restartNode(s *state, step Step) bool {
 	}
 	if step.Action == RollBack {
 		othersRolledBack := m.countNodes(s, func(other *node) bool { return other != n && other.rolledBack })
-		if m.isMajority(othersRolledBack+1) || step.Term > n.peakTerm || step.LastTerm > 0 && s.leaderLogs[step.LastTerm] == 0 {
+		if m.isMajority(othersRolledBack+1) || step.Term > n.peakTerm ||
+			step.LastTerm > 0 && s.leaderLogs[step.LastTerm] == 0 {
 			return false
 		}
 		n.term, n.voted, n.log, n.rolledBack = step.Term, false, s.leaderLogs[step.LastTerm], true

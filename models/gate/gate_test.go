@@ -10,7 +10,8 @@ import (
 var runsLong = flag.Bool("long", false, "also check the configurations that take minutes and gigabytes")
 
 func describeModel(m Model) string {
-	return fmt.Sprintf("nodes=%d,terms=%d,restarts=%d,campaigns=%d", m.NodeCount, m.MaxTerm, m.MaxRestarts, m.MaxCampaigns)
+	return fmt.Sprintf("nodes=%d,terms=%d,restarts=%d,campaigns=%d",
+		m.NodeCount, m.MaxTerm, m.MaxRestarts, m.MaxCampaigns)
 }
 
 func TestGateIsSafe(t *testing.T) {
@@ -68,7 +69,10 @@ func listRoundSteps(node int, peers ...int) (steps []Step) {
 }
 
 func listElectionSteps(node, firstVoter, secondVoter int) []Step {
-	return []Step{{Action: Campaign, Node: node}, {Action: GetVote, Node: node, Peer: firstVoter}, {Action: GetVote, Node: node, Peer: secondVoter}}
+	return []Step{
+		{Action: Campaign, Node: node}, {Action: GetVote, Node: node, Peer: firstVoter},
+		{Action: GetVote, Node: node, Peer: secondVoter},
+	}
 }
 
 // checkCounterexample replays a trace that a search would take too long to find.

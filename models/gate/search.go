@@ -104,7 +104,9 @@ func (m Model) sortNodes(s *state) state {
 
 // computeSortKey packs the fields that do not depend on node numbers.
 func (n *node) computeSortKey() (key uint64) {
-	for _, field := range [...]uint8{uint8(n.phase), uint8(n.role), n.term, n.peakTerm, n.log.findLastTerm(), n.fenceTerm, n.floor, n.highestReply} {
+	for _, field := range [...]uint8{
+		uint8(n.phase), uint8(n.role), n.term, n.peakTerm, n.log.findLastTerm(), n.fenceTerm, n.floor, n.highestReply,
+	} {
 		key = key*termLimit + uint64(field)
 	}
 	for _, flag := range [...]bool{n.voted, n.rolledBack, n.pollsAll} {

@@ -103,7 +103,9 @@ func (e *expansion) addActivation(current int) {
 // resolveDoubt removes the doubt about the view earlier, if the members of the
 // view current hold all that it acked, or if no disk does.
 func (m *Model) resolveDoubt(s *state, earlier, current int) {
-	survivorCount, _ := s.countMembers(current, func(r *replica) bool { return r.views[current].sameIncarnation.contains(earlier) })
+	survivorCount, _ := s.countMembers(current, func(r *replica) bool {
+		return r.views[current].sameIncarnation.contains(earlier)
+	})
 	presentCount, memberCount := s.countMembers(earlier, func(r *replica) bool { return r.memberOf.contains(current) })
 	areDisksTrusted := presentCount == memberCount || m.Weakening == TrustOneRestartedDisk ||
 		m.Weakening == TrustRestartedMajority && m.isMajority(presentCount)

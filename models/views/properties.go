@@ -52,7 +52,8 @@ func (m *Model) isValidFinalState(s *state) bool {
 	}
 	pending := m.getAllIntervals() &^ s.center.decided
 	for view := range current {
-		if s.center.doubts.contains(view) && !s.holdsForAllMembers(view, func(r *replica) bool { return r.memberOf.contains(current) }) {
+		if s.center.doubts.contains(view) &&
+			!s.holdsForAllMembers(view, func(r *replica) bool { return r.memberOf.contains(current) }) {
 			pending &^= s.views[view].leased
 		}
 	}

@@ -94,7 +94,8 @@ func clearUnless[T any](field *T, isLive bool) {
 // sortReplicas selects one representative of the permutations of s.
 func (m *Model) sortReplicas(s *state) {
 	for end := 1; end < m.ReplicaCount; end++ {
-		for index := end; index > 0 && bytes.Compare(getBytes(&s.replicas[index-1]), getBytes(&s.replicas[index])) > 0; index-- {
+		for index := end; index > 0 &&
+			bytes.Compare(getBytes(&s.replicas[index-1]), getBytes(&s.replicas[index])) > 0; index-- {
 			s.replicas[index-1], s.replicas[index] = s.replicas[index], s.replicas[index-1]
 		}
 	}

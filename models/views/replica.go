@@ -84,7 +84,8 @@ func (e *expansion) addLeaderSteps(index int) {
 	if !leader.leaderOf.contains(number) || !leader.participatesIn(number) {
 		return
 	}
-	if !e.from.views[number].isUnionComplete && e.from.holdsForAllMembers(number, func(r *replica) bool { return r.replied.contains(number) }) {
+	if !e.from.views[number].isUnionComplete &&
+		e.from.holdsForAllMembers(number, func(r *replica) bool { return r.replied.contains(number) }) {
 		// Receiving only some replies has the same effect as receiving their reports from meters.
 		next := e.addStep("receive every SyncReply", index, number)
 		v, union := &next.views[number], leader.memory|next.views[number].replies.reports
@@ -116,8 +117,11 @@ func (e *expansion) addReportSteps(index, number int, report intervalSet) {
 	} else if e.Weakening == AckBeforeActivation && !isActivated {
 		leased = e.from.center.horizon
 	}
-	confirmCount, memberCount := e.from.countMembers(number, func(r *replica) bool { return r.views[number].confirmed&report != 0 })
-	if leased&report != 0 && (confirmCount == memberCount || e.Weakening == AckAtMajority && e.isMajority(confirmCount)) {
+	confirmCount, memberCount := e.from.countMembers(number, func(r *replica) bool {
+		return r.views[number].confirmed&report != 0
+	})
+	if leased&report != 0 &&
+		(confirmCount == memberCount || e.Weakening == AckAtMajority && e.isMajority(confirmCount)) {
 		e.addStep("ack the report", index, number).views[number].acked |= report
 	}
 }

@@ -12,7 +12,8 @@ var checkLargeModels = flag.Bool("large", false, "also check the models that tak
 func checkModels(t *testing.T, models []Model) {
 	for _, model := range models {
 		name := fmt.Sprintf("replicas=%d,intervals=%d,view_changes=%d,restarts=%d,minority_views=%t",
-			model.ReplicaCount, model.IntervalCount, model.ViewChangeCount, model.RestartCount, model.AllowMinorityViews)
+			model.ReplicaCount, model.IntervalCount, model.ViewChangeCount, model.RestartCount,
+			model.AllowMinorityViews)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			result := model.Check()

@@ -39,7 +39,9 @@ var dataSets = map[string]dataSet{
 	"solar": {
 		homeColumn: "Customer", dateColumn: "date", channelColumn: "Consumption Category", step: 30 * time.Minute,
 		// A column is named for the end of its interval.
-		getColumnName: func(interval int) string { return fmt.Sprintf("%d:%02d", (interval+1)/2%24, (interval+1)%2*30) },
+		getColumnName: func(interval int) string {
+			return fmt.Sprintf("%d:%02d", (interval+1)/2%24, (interval+1)%2*30)
+		},
 	},
 }
 
@@ -67,7 +69,9 @@ func convertFile(arguments []string, output io.Writer) error {
 	rows := [][]string{{"meter", "interval_start", "wh"}}
 	for _, home := range homes {
 		for interval, wh := range netWh[home] {
-			rows = append(rows, []string{home, dayStart.Add(time.Duration(interval) * set.step).Format(time.RFC3339), strconv.Itoa(wh)})
+			rows = append(rows, []string{
+				home, dayStart.Add(time.Duration(interval) * set.step).Format(time.RFC3339), strconv.Itoa(wh),
+			})
 		}
 	}
 	return csv.NewWriter(output).WriteAll(rows)

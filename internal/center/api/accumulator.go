@@ -38,7 +38,9 @@ type member struct {
 }
 
 func newAccumulator(neighborhoods []Neighborhood, groupBy string, periods calendar) *accumulator {
-	a := &accumulator{periods: periods, members: make([]member, len(neighborhoods)), memberByNumber: map[uint32]*member{}}
+	a := &accumulator{
+		periods: periods, members: make([]member, len(neighborhoods)), memberByNumber: map[uint32]*member{},
+	}
 	type groupKey struct{ neighborhood, feeder string }
 	groupByKey := map[groupKey]*group{}
 	for index := range neighborhoods {
@@ -116,7 +118,8 @@ func (a *accumulator) addGap(m *member, from, to uint32, reason outcome.Reason) 
 	if m.gapEnd != from || rollup.Missing[m.gapIndex].Reason != reason.String() {
 		m.gapIndex = len(rollup.Missing)
 		rollup.Missing = append(rollup.Missing, client.Gap{
-			Neighborhood: m.ID, Start: a.periods.getStartTime(from), Status: reason.Status().String(), Reason: reason.String(),
+			Neighborhood: m.ID, Start: a.periods.getStartTime(from), Status: reason.Status().String(),
+			Reason: reason.String(),
 		})
 	}
 	m.gapEnd, rollup.Missing[m.gapIndex].End = to, a.periods.getStartTime(to)
@@ -126,7 +129,8 @@ func (a *accumulator) addGap(m *member, from, to uint32, reason outcome.Reason) 
 func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
 	for _, g := range a.groups {
 		rollup := &g.rollup
-		if rollup.ExpectedCount = rollup.PublishedCount + rollup.WithheldCount + rollup.PendingCount; rollup.ExpectedCount == 0 {
+		if rollup.ExpectedCount = rollup.PublishedCount + rollup.WithheldCount +
+			rollup.PendingCount; rollup.ExpectedCount == 0 {
 			continue
 		}
 		if rollup.PublishedCount > 0 {

@@ -13,13 +13,15 @@ import (
 func (s *server) authenticate(request *http.Request) (*rpc.Token, error) {
 	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
-		return nil, newError(http.StatusUnauthorized, "unauthenticated", "expected the header Authorization: Bearer TOKEN")
+		return nil, newError(http.StatusUnauthorized, "unauthenticated",
+			"expected the header Authorization: Bearer TOKEN")
 	}
 	hash := HashToken(secret)
 	token := s.Store.FindToken(hash)
 	if token == nil {
 		if !s.unknownTokenLimiter.Allow() {
-			return nil, newError(http.StatusTooManyRequests, "too_many_requests", "over %d requests a second have an unknown token", unknownTokensPerSecond)
+			return nil, newError(http.StatusTooManyRequests, "too_many_requests",
+				"over %d requests a second have an unknown token", unknownTokensPerSecond)
 		}
 		// A node that is catching up must not call a valid token invalid.
 		if err := s.passBarrier(request.Context()); err != nil {
@@ -30,7 +32,8 @@ func (s *server) authenticate(request *http.Request) (*rpc.Token, error) {
 		}
 	}
 	if expiry := time.UnixMilli(token.ExpiryUnixMs).UTC(); token.ExpiryUnixMs != 0 && !s.Now().Before(expiry) {
-		return nil, newError(http.StatusUnauthorized, "unauthenticated", "token %q expired at %s", token.Name, expiry.Format(time.RFC3339))
+		return nil, newError(http.StatusUnauthorized, "unauthenticated", "token %q expired at %s",
+			token.Name, expiry.Format(time.RFC3339))
 	}
 	return token, nil
 }

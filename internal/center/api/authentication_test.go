@@ -19,7 +19,9 @@ func TestEveryEndpointNeedsValidToken(t *testing.T) {
 	expired.ExpiryUnixMs, state.Tokens = state.Now.UnixMilli(), append(state.Tokens, expired)
 	cluster := apitest.StartCluster(t, 1, state)
 	for path := range api.ListParametersByPath() {
-		for token, expectedText := range map[string]string{"": "Bearer TOKEN", "other": "unknown or revoked", "old": "expired at"} {
+		for token, expectedText := range map[string]string{
+			"": "Bearer TOKEN", "other": "unknown or revoked", "old": "expired at",
+		} {
 			checkResponse(t, cluster, token, path, http.StatusUnauthorized, expectedText)
 		}
 	}
@@ -32,7 +34,8 @@ func TestScopesAreIndependent(t *testing.T) {
 	}
 	cluster := apitest.StartCluster(t, 1, state)
 	for target, sufficientScope := range map[string]string{
-		"/v1/totals": "totals", "/v1/rollups": "totals", "/v1/feed": "totals", "/v1/neighborhoods": "totals", "/v1/fog-nodes": "health",
+		"/v1/totals": "totals", "/v1/rollups": "totals", "/v1/feed": "totals", "/v1/neighborhoods": "totals",
+		"/v1/fog-nodes":            "health",
 		"/v1/totals?included=true": "", "/v1/totals?included=TRUE&format=parquet": "", "/v1/feed?included=true": "",
 	} {
 		for _, scope := range api.ListScopes() {
@@ -64,5 +67,6 @@ func TestStaleNodeGivesNoIncludedListsToARevokedToken(t *testing.T) {
 	target := "/v1/feed?included=true&cursor=" + api.FormatFeedCursor(cluster.Stores[0].GetFeedHead().History, 0)
 	checkResponse(t, cluster, apitest.Token, target, http.StatusUnauthorized, "revoked")
 	state.HasNoQuorum = true
-	checkResponse(t, apitest.StartCluster(t, 1, state), apitest.Token, target, http.StatusServiceUnavailable, "no quorum")
+	checkResponse(t, apitest.StartCluster(t, 1, state), apitest.Token, target, http.StatusServiceUnavailable,
+		"no quorum")
 }

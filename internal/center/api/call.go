@@ -137,7 +137,10 @@ func sendPage[Row any](c *call, source rowSource[Row]) error {
 }
 
 // sendFile streams rows in an export format.
-func sendFile[Row any](c *call, format *export.Format, baseName string, newWriter func(io.Writer) export.Writer[Row], source rowSource[Row]) error {
+func sendFile[Row any](
+	c *call, format *export.Format, baseName string, newWriter func(io.Writer) export.Writer[Row],
+	source rowSource[Row],
+) error {
 	c.response.Header().Set("Content-Disposition", "attachment; filename="+baseName+format.Extension)
 	return c.sendBody(format.ContentType, func(output io.Writer) error {
 		writer := newWriter(output)

@@ -51,7 +51,8 @@ func (s *server) serveFogNodes(c *call) error {
 	return sendList(c, s.Store.ListFogNodes(), func(status *rpc.FogNodeStatus) *client.FogNode {
 		node := status.GetNode()
 		return &client.FogNode{
-			Node: node.GetNode(), Name: node.GetName(), FailureDomain: node.GetFailureDomain(), State: classifyFogNode(status),
+			Node: node.GetNode(), Name: node.GetName(), FailureDomain: node.GetFailureDomain(),
+			State:         classifyFogNode(status),
 			Neighborhoods: append([]string{}, neighborhoodsByNode[node.GetNode()]...),
 			MemberCount:   int(status.MemberCount), LeaderCount: int(status.LeaderCount),
 		}

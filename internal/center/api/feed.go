@@ -26,7 +26,8 @@ func (s *server) serveFeed(c *call) error {
 	}
 	wait, err := time.ParseDuration(cmp.Or(c.parameters.Get("wait"), "0s"))
 	if err != nil || wait < 0 || wait > maxFeedWait {
-		return newParameterError("wait is %.100q, expected a duration from 0s to %s", c.parameters.Get("wait"), maxFeedWait)
+		return newParameterError("wait is %.100q, expected a duration from 0s to %s",
+			c.parameters.Get("wait"), maxFeedWait)
 	}
 	cursor, err := s.parseFeedCursor(c)
 	if err != nil {
@@ -70,7 +71,8 @@ func (s *server) parseFeedCursor(c *call) (cursor feedCursor, err error) {
 	}
 	if !isContained() {
 		return cursor, newError(http.StatusGone, "cursor_expired",
-			"cursor is from another deployment, or from before the center was restored: take feed_cursor from /v1/info, then reread the recent range from /v1/totals")
+			"cursor is from another deployment, or from before the center was restored: take feed_cursor from "+
+				"/v1/info, then reread the recent range from /v1/totals")
 	}
 	return cursor, nil
 }
@@ -84,7 +86,8 @@ func (s *server) scanFeed(after uint64, limit int, visit visitor) (rowCount int,
 	for index := range outcomes {
 		directoryIndex, exists := findNeighborhood(directory, outcomes[index].Neighborhood)
 		if !exists {
-			return 0, fmt.Errorf("neighborhood %d has an outcome but is not in the directory", outcomes[index].Neighborhood)
+			return 0, fmt.Errorf("neighborhood %d has an outcome but is not in the directory",
+				outcomes[index].Neighborhood)
 		}
 		if err := visit(&directory[directoryIndex], &outcomes[index]); err != nil {
 			return 0, err
@@ -94,5 +97,7 @@ func (s *server) scanFeed(after uint64, limit int, visit visitor) (rowCount int,
 }
 
 func findNeighborhood(neighborhoods []Neighborhood, number uint32) (index int, exists bool) {
-	return slices.BinarySearchFunc(neighborhoods, number, func(n Neighborhood, number uint32) int { return cmp.Compare(n.Number, number) })
+	return slices.BinarySearchFunc(neighborhoods, number, func(n Neighborhood, number uint32) int {
+		return cmp.Compare(n.Number, number)
+	})
 }

@@ -60,7 +60,10 @@ type pool struct {
 
 func newPool(capacity int, yield func(context.Context)) *pool {
 	workerCount := max(1, runtime.GOMAXPROCS(0)/4)
-	return &pool{capacity: capacity, yield: yield, workers: semaphore.NewWeighted(int64(workerCount)), countByToken: map[string]int{}}
+	return &pool{
+		capacity: capacity, yield: yield, workers: semaphore.NewWeighted(int64(workerCount)),
+		countByToken: map[string]int{},
+	}
 }
 
 // lease is one request's share of a pool.

@@ -49,7 +49,9 @@ func TestQueriesYieldToPublicationAndTheFeedDoesNot(t *testing.T) {
 	state := newLargeState(1, 1)
 	state.OnYield = func() { hasYielded.Store(true) }
 	cluster := apitest.StartCluster(t, 1, state)
-	for path, expected := range map[string]bool{"/v1/feed": false, "/v1/feed?included=true": true, "/v1/totals": true, "/v1/rollups": true} {
+	for path, expected := range map[string]bool{
+		"/v1/feed": false, "/v1/feed?included=true": true, "/v1/totals": true, "/v1/rollups": true,
+	} {
 		checkResponse(t, cluster, apitest.Token, path, http.StatusOK, "published")
 		if actual := hasYielded.Swap(false); actual != expected {
 			t.Errorf("%s: yielded is %t, expected %t", path, actual, expected)
@@ -81,7 +83,8 @@ func TestExportsStreamInBoundedMemory(t *testing.T) {
 	for _, format := range export.ListFormatNames() {
 		initialHeap := measureLiveHeap()
 		sampler := heapSampler{peakHeap: initialHeap}
-		apitest.RequireNoError(t, cluster.Client.ExportTotals(t.Context(), client.Query{From: firstStart}, format, &sampler))
+		apitest.RequireNoError(t,
+			cluster.Client.ExportTotals(t.Context(), client.Query{From: firstStart}, format, &sampler))
 		t.Logf("%s: %d bytes, heap grew by %d", format, sampler.byteCount, sampler.peakHeap-initialHeap)
 		if sampler.peakHeap-initialHeap > maxHeapGrowth {
 			t.Errorf("%s: heap grew by more than %d bytes", format, maxHeapGrowth)

@@ -56,8 +56,10 @@ func sendRequest(t *testing.T, cluster *apitest.Cluster, token, target string) (
 	apitest.RequireNoError(t, err)
 	if item := document.Paths.Value(request.URL.Path); item != nil {
 		input := &openapi3filter.ResponseValidationInput{
-			RequestValidationInput: &openapi3filter.RequestValidationInput{Request: request, Route: &routers.Route{Spec: document, PathItem: item, Operation: item.Get}},
-			Status:                 response.StatusCode, Header: response.Header,
+			RequestValidationInput: &openapi3filter.RequestValidationInput{
+				Request: request, Route: &routers.Route{Spec: document, PathItem: item, Operation: item.Get},
+			},
+			Status: response.StatusCode, Header: response.Header,
 		}
 		if err := openapi3filter.ValidateResponse(t.Context(), input.SetBodyBytes(content)); err != nil {
 			t.Errorf("%s: response violates openapi.yaml: %v", target, err)
@@ -66,10 +68,14 @@ func sendRequest(t *testing.T, cluster *apitest.Cluster, token, target string) (
 	return response.StatusCode, string(content)
 }
 
-func checkResponse(t *testing.T, cluster *apitest.Cluster, token, target string, expectedStatus int, expectedText string) {
+func checkResponse(
+	t *testing.T, cluster *apitest.Cluster, token, target string, expectedStatus int, expectedText string,
+) {
 	t.Helper()
-	if statusCode, body := sendRequest(t, cluster, token, target); statusCode != expectedStatus || !strings.Contains(body, expectedText) {
-		t.Errorf("%.100s: status %d with body %.300q, expected %d with %q", target, statusCode, body, expectedStatus, expectedText)
+	if statusCode, body := sendRequest(t, cluster, token, target); statusCode != expectedStatus ||
+		!strings.Contains(body, expectedText) {
+		t.Errorf("%.100s: status %d with body %.300q, expected %d with %q",
+			target, statusCode, body, expectedStatus, expectedText)
 	}
 }
 
@@ -147,8 +153,10 @@ func TestInvalidRequestNamesItsCause(t *testing.T) {
 	} {
 		checkResponse(t, cluster, apitest.Token, target, http.StatusBadRequest, expectedText)
 	}
-	checkResponse(t, cluster, apitest.Token, "/v1/totals?neighborhood=n0&neighborhood=n9", http.StatusNotFound, `neighborhood \"n9\"`)
+	checkResponse(t, cluster, apitest.Token, "/v1/totals?neighborhood=n0&neighborhood=n9", http.StatusNotFound,
+		`neighborhood \"n9\"`)
 	checkResponse(t, cluster, apitest.Token, "/v1/rollups?feeder=f9", http.StatusNotFound, `feeder \"f9\"`)
 	checkResponse(t, cluster, apitest.Token, "/v1/total", http.StatusNotFound, "not_found")
-	checkResponse(t, cluster, apitest.Token, "/?"+strings.Repeat("x", 70<<10), http.StatusRequestHeaderFieldsTooLarge, "")
+	checkResponse(t, cluster, apitest.Token, "/?"+strings.Repeat("x", 70<<10), http.StatusRequestHeaderFieldsTooLarge,
+		"")
 }

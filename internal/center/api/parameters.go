@@ -73,7 +73,8 @@ func (c *call) parseOutput() (format *export.Format, limit int, err error) {
 		limit, err = c.parseLimit()
 		return nil, limit, err
 	case c.parameters.Has("limit") || c.parameters.Has("cursor"):
-		return nil, 0, newParameterError("limit and cursor apply only to format json: format %s contains the whole range", name)
+		return nil, 0,
+			newParameterError("limit and cursor apply only to format json: format %s contains the whole range", name)
 	}
 	if format, err = export.FindFormat(name); err == nil && c.withIncluded && !format.HoldsIncluded {
 		err = newParameterError("format %s cannot hold included meter lists: use jsonl or parquet", name)
@@ -88,7 +89,8 @@ func (c *call) parseTime(name string) (*time.Time, error) {
 	}
 	instant, err := time.Parse(time.RFC3339, c.parameters.Get(name))
 	if err != nil {
-		return nil, newParameterError("%s is %.100q, expected an RFC 3339 time such as 2027-01-31T23:45:00Z (write + as %%2B)", name, c.parameters.Get(name))
+		return nil, newParameterError("%s is %.100q, expected an RFC 3339 time such as 2027-01-31T23:45:00Z "+
+			"(write + as %%2B)", name, c.parameters.Get(name))
 	}
 	return &instant, nil
 }

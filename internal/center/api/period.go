@@ -45,7 +45,9 @@ func (c calendar) findPeriod(interval uint32) (from, to uint32) {
 		return interval, interval + 1
 	}
 	key, maxCount := c.getPeriodKey(interval), uint32(maxPeriod/c.timing.Interval)+1
-	earlierCount := sort.Search(int(min(maxCount, interval)), func(n int) bool { return c.getPeriodKey(interval-1-uint32(n)) != key })
+	earlierCount := sort.Search(int(min(maxCount, interval)), func(n int) bool {
+		return c.getPeriodKey(interval-1-uint32(n)) != key
+	})
 	laterCount := sort.Search(int(maxCount), func(n int) bool { return c.getPeriodKey(interval+1+uint32(n)) != key })
 	return interval - uint32(earlierCount), interval + 1 + uint32(laterCount)
 }

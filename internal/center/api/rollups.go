@@ -32,7 +32,8 @@ func (s *server) serveRollups(c *call) error {
 		return err
 	}
 	// A row that is labelled with a group must cover all of it.
-	if groupBy != "neighborhood" && c.parameters.Has("neighborhood") || groupBy == "fleet" && c.parameters.Has("feeder") {
+	if groupBy != "neighborhood" && c.parameters.Has("neighborhood") ||
+		groupBy == "fleet" && c.parameters.Has("feeder") {
 		return newParameterError("group_by %s sums the whole %[1]s, so the request cannot select a part of it", groupBy)
 	}
 	sums := newAccumulator(selected.neighborhoods, groupBy, periods)
@@ -48,13 +49,18 @@ func (s *server) serveRollups(c *call) error {
 
 // scanRollups emits every period that overlaps the selection. A page ends with
 // the first period that brings it to limit rows, so no period is read twice.
-func (s *server) scanRollups(c *call, selected selection, sums *accumulator, limit int, emit func(*client.Rollup) error) (nextCursor string, err error) {
+func (s *server) scanRollups(
+	c *call, selected selection, sums *accumulator, limit int, emit func(*client.Rollup) error,
+) (nextCursor string, err error) {
 	if selected.from >= selected.to {
 		return "", nil
 	}
 	sums.beginPeriod(selected.from)
 	_, periodEnd := sums.periods.findPeriod(selected.to - 1)
-	scanned := selection{neighborhoods: selected.neighborhoods, from: sums.from, to: min(periodEnd, max(selected.to, s.getOpenInterval()))}
+	scanned := selection{
+		neighborhoods: selected.neighborhoods, from: sums.from,
+		to: min(periodEnd, max(selected.to, s.getOpenInterval())),
+	}
 	err = s.scanByInterval(c, scanned, func(_ *Neighborhood, row *outcome.Outcome) error {
 		if row.Interval >= sums.to {
 			if err := sums.emitPeriod(emit); err != nil {

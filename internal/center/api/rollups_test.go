@@ -31,10 +31,15 @@ func TestLocalDaysFollowClockChanges(t *testing.T) {
 	} {
 		start, err := time.Parse(time.RFC3339, day.start)
 		apitest.RequireNoError(t, err)
-		days := apitest.CollectRows(t, cluster.Client.ListRollups(t.Context(), client.Query{To: start.Add(12 * time.Hour), Period: "day", TimeZone: day.timeZone}))
+		days := apitest.CollectRows(t, cluster.Client.ListRollups(t.Context(), client.Query{
+			To: start.Add(12 * time.Hour), Period: "day", TimeZone: day.timeZone,
+		}))
 		checkEqual(t, day.timeZone, fmt.Sprintln(1, day.start, day.intervalCount, day.intervalCount),
-			fmt.Sprintln(len(days), days[0].Start.Format(time.RFC3339), days[0].IntervalCount, formatNullable(days[0].TotalWh)))
-		hours := apitest.CollectRows(t, cluster.Client.ListRollups(t.Context(), client.Query{From: start, To: days[0].End, Period: "hour", TimeZone: day.timeZone}))
+			fmt.Sprintln(len(days), days[0].Start.Format(time.RFC3339), days[0].IntervalCount,
+				formatNullable(days[0].TotalWh)))
+		hours := apitest.CollectRows(t, cluster.Client.ListRollups(t.Context(), client.Query{
+			From: start, To: days[0].End, Period: "hour", TimeZone: day.timeZone,
+		}))
 		checkEqual(t, "hours from "+day.start, day.hourCount, len(hours))
 	}
 }
@@ -69,7 +74,10 @@ func TestRollupsAccountForEveryTotal(t *testing.T) {
 		cluster := apitest.StartCluster(t, 1, state)
 		for _, period := range []string{"interval", "hour", "day"} {
 			for _, groupBy := range []string{"neighborhood", "feeder", "fleet"} {
-				query := client.Query{From: firstStart, Period: period, GroupBy: groupBy, TimeZone: "America/New_York", PageSize: 2 * int(seed)}
+				query := client.Query{
+					From: firstStart, Period: period, GroupBy: groupBy, TimeZone: "America/New_York",
+					PageSize: 2 * int(seed),
+				}
 				var sumWh int64
 				for _, rollup := range apitest.CollectRows(t, cluster.Client.ListRollups(t.Context(), query)) {
 					sumWh += checkRollup(t, &state, rollup)
@@ -94,11 +102,13 @@ func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup) (sumW
 		}
 	}
 	expected := client.Rollup{
-		Neighborhood: actual.Neighborhood, Feeder: actual.Feeder, Start: actual.Start, End: actual.End, IntervalCount: int(to - from), Missing: actual.Missing,
+		Neighborhood: actual.Neighborhood, Feeder: actual.Feeder, Start: actual.Start, End: actual.End,
+		IntervalCount: int(to - from), Missing: actual.Missing,
 	}
 	expectedGaps, actualGaps := map[cell]string{}, map[cell]string{}
 	for _, n := range state.Neighborhoods {
-		if actual.Neighborhood != "" && actual.Neighborhood != n.ID || actual.Feeder != "" && actual.Feeder != n.Feeder || n.FirstInterval >= to {
+		if actual.Neighborhood != "" && actual.Neighborhood != n.ID ||
+			actual.Feeder != "" && actual.Feeder != n.Feeder || n.FirstInterval >= to {
 			continue
 		}
 		for key := (cell{n.ID, from}); key.Interval < to; key.Interval++ {
@@ -106,7 +116,8 @@ func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup) (sumW
 			case key.Interval < n.FirstInterval:
 				expectedGaps[key] = "unenrolled no_roster"
 			case o.Status == outcome.Published:
-				sumWh, expected.PublishedWh, expected.PublishedCount = sumWh+o.TotalWh, &sumWh, expected.PublishedCount+1
+				sumWh, expected.PublishedWh, expected.PublishedCount = sumWh+o.TotalWh, &sumWh,
+					expected.PublishedCount+1
 			case o.Status == outcome.Withheld:
 				expectedGaps[key], expected.WithheldCount = "withheld "+o.Reason.String(), expected.WithheldCount+1
 			case apitest.Timing.CloseTime(key.Interval).After(state.Now):

@@ -45,7 +45,8 @@ func (s *server) scanByInterval(c *call, selected selection, visit visitor) erro
 		}
 		for cellIndex := range width * int(to-from) {
 			neighborhood, interval := &selected.neighborhoods[cellIndex%width], from+uint32(cellIndex/width)
-			if interval < neighborhood.FirstInterval || interval == selected.from && neighborhood.Number < selected.firstNeighborhood {
+			if interval < neighborhood.FirstInterval ||
+				interval == selected.from && neighborhood.Number < selected.firstNeighborhood {
 				continue
 			}
 			cell := &tile[cellIndex]
@@ -74,7 +75,9 @@ func (s *server) loadTile(tile []outcome.Outcome, numbers []uint32, from, to uin
 // scanByNeighborhood visits the selected rows by neighborhood, then by interval.
 func (s *server) scanByNeighborhood(c *call, selected selection, visit visitor) error {
 	for single := range slices.Chunk(selected.neighborhoods, 1) {
-		if err := s.scanByInterval(c, selection{neighborhoods: single, from: selected.from, to: selected.to}, visit); err != nil {
+		if err := s.scanByInterval(c, selection{
+			neighborhoods: single, from: selected.from, to: selected.to,
+		}, visit); err != nil {
 			return err
 		}
 	}
@@ -106,7 +109,8 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 		}
 		if row.Status == outcome.Published && c.withIncluded {
 			if total.Included, err = s.Store.ListIncluded(row.Neighborhood, row.Interval); err != nil {
-				return fmt.Errorf("list included meters of neighborhood %q, interval %d: %w", neighborhood.ID, row.Interval, err)
+				return fmt.Errorf("list included meters of neighborhood %q, interval %d: %w",
+					neighborhood.ID, row.Interval, err)
 			}
 			salt := s.Signer.DeriveSalt(row.Neighborhood, row.Interval)
 			total.IncludedSalt = hex.EncodeToString(salt[:])

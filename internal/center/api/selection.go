@@ -27,7 +27,8 @@ func (s *server) getOpenInterval() uint32 {
 }
 
 func (s *server) parseSelection(c *call) (selected selection, err error) {
-	if selected.neighborhoods, err = selectNeighborhoods(s.Store.ListNeighborhoods(), c.parameters["neighborhood"], c.parameters["feeder"]); err != nil {
+	if selected.neighborhoods, err = selectNeighborhoods(s.Store.ListNeighborhoods(), c.parameters["neighborhood"],
+		c.parameters["feeder"]); err != nil {
 		return selected, err
 	}
 	openInterval := s.getOpenInterval()
@@ -64,7 +65,8 @@ func (s *server) parseRange(c *call, openInterval uint32) (from, to uint32, err 
 		return to - 1, to, nil
 	}
 	if toTime != nil && !fromTime.Before(*toTime) {
-		return 0, 0, newParameterError("from is %s, expected a time before to (%s)", c.parameters.Get("from"), c.parameters.Get("to"))
+		return 0, 0, newParameterError("from is %s, expected a time before to (%s)",
+			c.parameters.Get("from"), c.parameters.Get("to"))
 	}
 	return s.timing.IntervalAt(*fromTime), to, nil
 }

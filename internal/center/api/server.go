@@ -67,7 +67,10 @@ var endpoints = []endpoint{
 	{"/v1/neighborhoods", ScopeTotals, nil, (*server).serveNeighborhoods},
 	{"/v1/fog-nodes", ScopeHealth, nil, (*server).serveFogNodes},
 	{"/v1/totals", ScopeTotals, append([]string{"included"}, rangeParameters...), (*server).serveTotals},
-	{"/v1/rollups", ScopeTotals, append([]string{"period", "group_by", "time_zone", "missing"}, rangeParameters...), (*server).serveRollups},
+	{
+		"/v1/rollups", ScopeTotals, append([]string{"period", "group_by", "time_zone", "missing"}, rangeParameters...),
+		(*server).serveRollups,
+	},
 	{feedPath, ScopeTotals, []string{"cursor", "limit", "wait", "included"}, (*server).serveFeed},
 }
 
@@ -85,7 +88,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		WriteTimeout:      maxFeedWait + writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: writeTimeout},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: writeTimeout,
+		},
 	}
 	context.AfterFunc(ctx, func() { _ = httpServer.Close() }) // Clients fail over, so nothing is drained.
 	err := httpServer.ServeTLS(netutil.LimitListener(listener, maxConnections), "", "")
@@ -120,7 +125,8 @@ func (s *server) newHandler() http.Handler {
 	})
 	mux.HandleFunc("GET /v1/", func(response http.ResponseWriter, request *http.Request) {
 		s.reportError(&call{ctx: request.Context(), response: response},
-			newError(http.StatusNotFound, "not_found", "path %.100q does not exist: see /v1/openapi.yaml", request.URL.Path))
+			newError(http.StatusNotFound, "not_found", "path %.100q does not exist: see /v1/openapi.yaml",
+				request.URL.Path))
 	})
 	for _, e := range endpoints {
 		mux.HandleFunc("GET "+e.path, func(response http.ResponseWriter, request *http.Request) {
@@ -183,7 +189,8 @@ func (s *server) passBarrier(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	if err := s.Store.Barrier(ctx); err != nil {
-		return newError(http.StatusServiceUnavailable, "unavailable", "this center node has no quorum or is catching up: %v", err)
+		return newError(http.StatusServiceUnavailable, "unavailable",
+			"this center node has no quorum or is catching up: %v", err)
 	}
 	return nil
 }

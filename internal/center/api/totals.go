@@ -44,7 +44,8 @@ func (s *server) serveTotals(c *call) error {
 		return sendPage(c, source)
 	}
 	if format.Name == "espi" && s.timing.Interval%time.Second != 0 {
-		return newParameterError("format espi counts whole seconds, but the deployment's interval is %s", s.timing.Interval)
+		return newParameterError("format espi counts whole seconds, but the deployment's interval is %s",
+			s.timing.Interval)
 	}
 	return sendFile(c, format, "totals", func(output io.Writer) export.Writer[client.Total] {
 		return format.NewTotalWriter(output, s.Signer.Deployment.ID)

@@ -24,7 +24,9 @@ func newSampleState() apitest.State {
 	state := apitest.NewState(4, 2, firstInterval)
 	state.Neighborhoods[2].FirstInterval, state.Neighborhoods[3].FirstInterval = firstInterval+1, 0
 	state.Neighborhoods[0].Replicas, state.Neighborhoods[1].Replicas = []uint32{0}, []uint32{0}
-	state.FogNodes = []*rpc.FogNodeStatus{{Incarnation: 1, ReplicaCount: 2, MemberCount: 1}, {Node: &rpc.FogNode{Node: 1}}}
+	state.FogNodes = []*rpc.FogNodeStatus{
+		{Incarnation: 1, ReplicaCount: 2, MemberCount: 1}, {Node: &rpc.FogNode{Node: 1}},
+	}
 	state.Publish(0, firstInterval, -7)
 	state.Withhold(1, firstInterval, outcome.ReasonDropout)
 	state.Publish(1, firstInterval+1, 0)
@@ -67,15 +69,19 @@ func TestEveryIntervalHasOneRow(t *testing.T) {
 		"since":        {client.Query{From: firstStart.AddDate(-1, 0, 0)}, rows[:5]},
 		"future":       {client.Query{From: firstStart, To: firstStart.AddDate(1, 0, 0)}, rows},
 		"exclusive to": {client.Query{To: firstStart.Add(15 * time.Minute)}, rows[:2]},
-		"overlap":      {client.Query{From: firstStart.Add(14 * time.Minute), To: firstStart.Add(16 * time.Minute)}, rows[:5]},
-		"union":        {client.Query{Neighborhoods: []string{"n2", "n1", "n1"}, Feeders: []string{"f1"}}, rows[3:5]},
-		"no roster":    {client.Query{Neighborhoods: []string{"n3"}}, nil},
+		"overlap": {
+			client.Query{From: firstStart.Add(14 * time.Minute), To: firstStart.Add(16 * time.Minute)}, rows[:5],
+		},
+		"union":     {client.Query{Neighborhoods: []string{"n2", "n1", "n1"}, Feeders: []string{"f1"}}, rows[3:5]},
+		"no roster": {client.Query{Neighborhoods: []string{"n3"}}, nil},
 	} {
 		for testCase.query.PageSize = range 5 {
 			var actual []string
 			for _, total := range apitest.CollectRows(t, cluster.Client.ListTotals(t.Context(), testCase.query)) {
-				actual = append(actual, fmt.Sprintf("%s %s %s(%s) %s %d/%d", total.Neighborhood, total.Start.Format("15:04"),
-					total.Status, total.Reason, formatNullable(total.TotalWh), total.IncludedCount, total.EnrolledCount))
+				actual = append(actual,
+					fmt.Sprintf("%s %s %s(%s) %s %d/%d", total.Neighborhood, total.Start.Format("15:04"),
+						total.Status, total.Reason, formatNullable(total.TotalWh), total.IncludedCount,
+						total.EnrolledCount))
 			}
 			checkEqual(t, fmt.Sprint(name, " with page size ", testCase.query.PageSize), testCase.expected, actual)
 		}

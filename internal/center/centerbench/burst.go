@@ -29,7 +29,8 @@ type burstResult struct {
 }
 
 func (r burstResult) String() string {
-	text := fmt.Sprintf("p50 %v, max %v, %d new terms", r.median.Round(time.Millisecond), r.maximum.Round(time.Millisecond), r.electionCount)
+	text := fmt.Sprintf("p50 %v, max %v, %d new terms",
+		r.median.Round(time.Millisecond), r.maximum.Round(time.Millisecond), r.electionCount)
 	if r.cpuPerTotal > 0 {
 		text += fmt.Sprintf(", CPU %v per total on all nodes", r.cpuPerTotal.Round(time.Microsecond))
 	}
@@ -52,8 +53,13 @@ func (f *fleet) buildOperations(interval uint32) (freezes, publishes []proto.Mes
 		// The center stores the masked aggregate without interpreting it.
 		aggregate := make([]byte, n.epoch.Sizes().Report+n.epoch.Sizes().Offsets)
 		schemetest.Must(rand.Read(aggregate))
-		freezes[number] = &rpc.Freeze{View: 1, Interval: interval, Epoch: 1, Included: n.included, Aggregate: aggregate, AckHorizon: interval + 1}
-		publishes[number] = &rpc.Publish{Interval: interval, Unmasked: schemetest.Must(n.epoch.Encrypt(nil, n.state, interval, computeTotalWh(number, interval)))}
+		freezes[number] = &rpc.Freeze{
+			View: 1, Interval: interval, Epoch: 1, Included: n.included, Aggregate: aggregate, AckHorizon: interval + 1,
+		}
+		publishes[number] = &rpc.Publish{
+			Interval: interval,
+			Unmasked: schemetest.Must(n.epoch.Encrypt(nil, n.state, interval, computeTotalWh(number, interval))),
+		}
 	})
 	return freezes, publishes
 }
@@ -106,7 +112,10 @@ func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func(
 	group.Wait()
 	cpuTime := readCPUTime() - startCPUTime
 	slices.Sort(latencies)
-	return burstResult{latencies[observedCount/2], latencies[observedCount-1], cpuTime / time.Duration(observedCount), observer.waitUntilReady(ctx).Term - term}
+	return burstResult{
+		latencies[observedCount/2], latencies[observedCount-1], cpuTime / time.Duration(observedCount),
+		observer.waitUntilReady(ctx).Term - term,
+	}
 }
 
 func (f *fleet) measureLeaderFailure(ctx context.Context) {
@@ -140,7 +149,8 @@ func (f *fleet) measureEmptyNode(ctx context.Context) {
 		results = append(results, f.runBurst(ctx, leader, nil))
 	}
 	slices.SortFunc(results, func(a, b burstResult) int { return cmp.Compare(a.maximum, b.maximum) })
-	fmt.Printf("  median of %d bursts meanwhile: %v\n  slowest: %v\n", len(results), results[len(results)/2], results[len(results)-1])
+	fmt.Printf("  median of %d bursts meanwhile: %v\n  slowest: %v\n",
+		len(results), results[len(results)/2], results[len(results)-1])
 	follower.waitForKeys(ctx)
 	fmt.Println("  burst read from that node:", f.runBurst(ctx, follower, nil))
 	f.measureQueries(ctx, follower)

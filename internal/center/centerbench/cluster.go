@@ -56,7 +56,9 @@ func newCluster(directory string, ports []uint16) *cluster {
 			DataDirectory: filepath.Join(directory, fmt.Sprint("center", node)),
 			TLS:           c.issueFiles(pki.Identity{Role: pki.RoleCenter, Node: node}),
 		}}
-		n.api = schemetest.Must(client.New(client.Config{URLs: []string{"https://" + n.config.APIListen}, Token: c.token, CAFile: c.operator.CA}))
+		n.api = schemetest.Must(client.New(client.Config{
+			URLs: []string{"https://" + n.config.APIListen}, Token: c.token, CAFile: c.operator.CA,
+		}))
 		c.nodes = append(c.nodes, n)
 	}
 	return c
@@ -69,11 +71,15 @@ func (c *cluster) issueFiles(identity pki.Identity) pki.Files {
 		requireNoError(os.WriteFile(path, content, 0o600))
 		return path
 	}
-	return pki.Files{CA: writeFile("ca", c.ca.Certificate), Certificate: writeFile("certificate", pair.Certificate), Key: writeFile("key", pair.Key)}
+	return pki.Files{
+		CA: writeFile("ca", c.ca.Certificate), Certificate: writeFile("certificate", pair.Certificate),
+		Key: writeFile("key", pair.Key),
+	}
 }
 
 func dialNode(n *nodeProcess, caller pki.Files) *grpc.ClientConn {
-	return schemetest.Must(transport.Dial(host.System(), caller, n.config.RPCListen, pki.Identity{Role: pki.RoleCenter, Node: n.config.Node}))
+	return schemetest.Must(transport.Dial(host.System(), caller, n.config.RPCListen,
+		pki.Identity{Role: pki.RoleCenter, Node: n.config.Node}))
 }
 
 // callUntilAvailable panics on any other error.
@@ -86,7 +92,9 @@ func callUntilAvailable[T any](call func() (T, error)) T {
 	}
 }
 
-func (n *nodeProcess) waitForStatus(ctx context.Context, condition func(*rpc.GetStatusResponse) bool) *rpc.GetStatusResponse {
+func (n *nodeProcess) waitForStatus(
+	ctx context.Context, condition func(*rpc.GetStatusResponse) bool,
+) *rpc.GetStatusResponse {
 	return callUntilAvailable(func() (*rpc.GetStatusResponse, error) {
 		response, err := n.admin.GetStatus(ctx, &rpc.GetStatusRequest{})
 		if err == nil && !condition(response) {
@@ -135,13 +143,17 @@ func (c *cluster) bootstrapFirstNode(ctx context.Context) {
 	founder.Peers = map[uint32]string{0: founder.RPCListen}
 	requireNoError(center.Bootstrap(&founder, host.System()))
 	c.startNode(ctx, c.nodes[0])
-	c.applyChange(ctx, &rpc.ApplyRequest{Tokens: []*rpc.Token{{Name: "benchmark", Hash: api.HashToken(c.token), Scopes: api.ListScopes()}}})
+	c.applyChange(ctx, &rpc.ApplyRequest{
+		Tokens: []*rpc.Token{{Name: "benchmark", Hash: api.HashToken(c.token), Scopes: api.ListScopes()}},
+	})
 }
 
 func (c *cluster) addOtherNodes(ctx context.Context) {
 	for _, n := range c.nodes[1:] {
 		callUntilAvailable(func() (*rpc.AddCenterNodeResponse, error) {
-			return c.nodes[0].admin.AddCenterNode(ctx, &rpc.AddCenterNodeRequest{Node: n.config.Node, RpcAddress: n.config.RPCListen})
+			return c.nodes[0].admin.AddCenterNode(ctx, &rpc.AddCenterNodeRequest{
+				Node: n.config.Node, RpcAddress: n.config.RPCListen,
+			})
 		})
 		c.startNode(ctx, n)
 	}
@@ -167,5 +179,6 @@ func (c *cluster) measureBackup(ctx context.Context) {
 		}
 	}()
 	summary := schemetest.Must(consensus.VerifyBackup(source))
-	fmt.Printf("backup of %d records, %d MB: %v\n", summary.RecordCount, size/1e6, time.Since(start).Round(time.Millisecond))
+	fmt.Printf("backup of %d records, %d MB: %v\n",
+		summary.RecordCount, size/1e6, time.Since(start).Round(time.Millisecond))
 }

@@ -41,7 +41,10 @@ type fogNode struct {
 }
 
 func newFleet(c *cluster) *fleet {
-	f := &fleet{Fleet: centertest.NewFleet(), cluster: c, neighborhoods: make([]neighborhood, *neighborhoodCount), nextInterval: centertest.FirstInterval}
+	f := &fleet{
+		Fleet: centertest.NewFleet(), cluster: c, neighborhoods: make([]neighborhood, *neighborhoodCount),
+		nextInterval: centertest.FirstInterval,
+	}
 	for number := range uint32(*neighborhoodCount) {
 		leader := &f.fogNodes[chooseLeader(number)]
 		leader.led = append(leader.led, number)
@@ -81,17 +84,20 @@ func (f *fleet) enrollNeighborhoods(ctx context.Context) {
 		secrets = append(secrets, schemetest.Must(f.Secrets.Agreement.Agree(member.Key)))
 	}
 	const concurrentRequests = 8
-	runInParallel((*neighborhoodCount+batchLength-1)/batchLength, min(concurrentRequests, runtime.NumCPU()), func(batch uint32) {
-		change, spec := &rpc.ApplyRequest{}, template
-		for number := batch * batchLength; number < min((batch+1)*batchLength, uint32(*neighborhoodCount)); number++ {
-			definition := centertest.NewNeighborhood(number, listReplicas(chooseLeader(number))...)
-			spec.Neighborhood, spec.NeighborhoodID = number, definition.Id
-			signed := f.SignRoster(spec)
-			f.neighborhoods[number] = newNeighborhood(f.Fleet, schemetest.Must(roster.Parse(signed)), secrets)
-			change.Neighborhoods, change.Rosters = append(change.Neighborhoods, definition), append(change.Rosters, signed)
-		}
-		f.cluster.applyChange(ctx, change)
-	})
+	runInParallel((*neighborhoodCount+batchLength-1)/batchLength, min(concurrentRequests, runtime.NumCPU()),
+		func(batch uint32) {
+			change, spec := &rpc.ApplyRequest{}, template
+			for number := batch * batchLength; number < min((batch+1)*batchLength,
+				uint32(*neighborhoodCount)); number++ {
+				definition := centertest.NewNeighborhood(number, listReplicas(chooseLeader(number))...)
+				spec.Neighborhood, spec.NeighborhoodID = number, definition.Id
+				signed := f.SignRoster(spec)
+				f.neighborhoods[number] = newNeighborhood(f.Fleet, schemetest.Must(roster.Parse(signed)), secrets)
+				change.Neighborhoods, change.Rosters = append(change.Neighborhoods, definition),
+					append(change.Rosters, signed)
+			}
+			f.cluster.applyChange(ctx, change)
+		})
 }
 
 func (f *fleet) activateViews(ctx context.Context) {
@@ -106,7 +112,9 @@ func (f *fleet) activateViews(ctx context.Context) {
 	runInParallel(fogNodeCount, fogNodeCount, func(node uint32) {
 		begin := &rpc.BeginView{}
 		for _, replica := range listReplicas(node) {
-			begin.Members = append(begin.Members, &rpc.Member{Node: replica, Incarnation: f.fogNodes[replica].incarnation})
+			begin.Members = append(begin.Members, &rpc.Member{
+				Node: replica, Incarnation: f.fogNodes[replica].incarnation,
+			})
 		}
 		f.fogNodes[node].runSteps(ctx,
 			func(uint32) proto.Message { return begin },
@@ -115,7 +123,9 @@ func (f *fleet) activateViews(ctx context.Context) {
 }
 
 func (fog *fogNode) sendRequest(ctx context.Context, operations []*rpc.Operation) *rpc.ExchangeResponse {
-	request := &rpc.ExchangeRequest{Incarnation: fog.incarnation, AssignmentVersion: fog.assignmentVersion, Operations: operations}
+	request := &rpc.ExchangeRequest{
+		Incarnation: fog.incarnation, AssignmentVersion: fog.assignmentVersion, Operations: operations,
+	}
 	response := callUntilAvailable(func() (*rpc.ExchangeResponse, error) {
 		response, err := fog.clients[fog.clientIndex%len(fog.clients)].Exchange(ctx, request)
 		if err != nil {

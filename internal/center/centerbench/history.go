@@ -26,7 +26,9 @@ import (
 // their hashes and signatures are random bytes.
 func (f *fleet) storeHistory(ctx context.Context) {
 	machine := ledger.New(outcome.Signer{Deployment: f.Deployment, Key: f.Secrets.Signing})
-	node := schemetest.Must(consensus.Open(consensus.Config{Directory: f.cluster.nodes[0].config.DataDirectory, Host: host.System()}, machine))
+	node := schemetest.Must(consensus.Open(consensus.Config{
+		Directory: f.cluster.nodes[0].config.DataDirectory, Host: host.System(),
+	}, machine))
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -54,12 +56,15 @@ func (f *fleet) encodeImport(interval uint32) []byte {
 	for number := range uint32(len(f.neighborhoods)) {
 		record := ledger.Record{Epoch: 1, RosterVersion: 1, IsFrozen: true, Slots: drawIncluded(number, interval)}
 		record.Outcome = outcome.Outcome{
-			Status: outcome.Published, TotalWh: computeTotalWh(number, interval), SettledUnixMs: now.UnixMilli() + int64(number),
+			Status: outcome.Published, TotalWh: computeTotalWh(number, interval),
+			SettledUnixMs: now.UnixMilli() + int64(number),
 			ReportedCount: uint32(record.Slots.Count()), EnrolledCount: meterCount,
 		}
 		schemetest.Must(rand.Read(record.IncludedHash[:]))
 		schemetest.Must(rand.Read(record.Signature[:]))
-		request.Outcomes = append(request.Outcomes, &ledgerpb.ImportedOutcome{Neighborhood: number, Interval: interval, Record: record.Encode()})
+		request.Outcomes = append(request.Outcomes, &ledgerpb.ImportedOutcome{
+			Neighborhood: number, Interval: interval, Record: record.Encode(),
+		})
 	}
 	return ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_ImportOutcomes{ImportOutcomes: request}}, now)
 }
@@ -109,18 +114,23 @@ func (f *fleet) measureQueries(ctx context.Context, n *nodeProcess) {
 			durations = append(durations, time.Since(start).Round(time.Millisecond))
 		}
 		slices.Sort(durations)
-		fmt.Printf("read and check %s (%d rows): median %v, max %v\n", query.label, query.expectedRowCount, durations[repeatCount/2], durations[repeatCount-1])
+		fmt.Printf("read and check %s (%d rows): median %v, max %v\n",
+			query.label, query.expectedRowCount, durations[repeatCount/2], durations[repeatCount-1])
 	}
 }
 
 func checkCSV(source io.Reader) (rowCount int) {
 	reader := csv.NewReader(source)
 	header := schemetest.Must(reader.Read())
-	neighborhood, interval, total := slices.Index(header, "neighborhood"), slices.Index(header, "interval"), slices.Index(header, "total_wh")
+	neighborhood, interval, total := slices.Index(header, "neighborhood"), slices.Index(header, "interval"),
+		slices.Index(header, "total_wh")
 	reader.ReuseRecord = true
 	for row, err := reader.Read(); !errors.Is(err, io.EOF); row, err = reader.Read() {
 		requireNoError(err)
-		checkTotal(client.Total{Neighborhood: row[neighborhood], Interval: uint32(parseField(row[interval], 0)), TotalWh: new(parseField(row[total], 0))})
+		checkTotal(client.Total{
+			Neighborhood: row[neighborhood], Interval: uint32(parseField(row[interval], 0)),
+			TotalWh: new(parseField(row[total], 0)),
+		})
 		rowCount++
 	}
 	return rowCount

@@ -22,11 +22,12 @@ var (
 	neighborhoodCount  = flag.Int("neighborhoods", 4800, "number of neighborhoods, of 500 meters each")
 	historyLength      = flag.Int("history", 0, "intervals of outcomes stored beforehand; 2976 is 31 days")
 	burstCount         = flag.Int("bursts", 5, "intervals to publish without a fault")
-	collectionDuration = flag.Duration("collection", 2*time.Second, "real time between the close of an interval and its cutoff")
-	nodeCount          = flag.Int("nodes", 3, "number of center nodes, at least 3")
-	processorCount     = flag.Int("processors", 8, "GOMAXPROCS of each center node")
-	injectsFaults      = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
-	childConfigPath    = flag.String("run-node", "", "internal: run the center node with this configuration")
+	collectionDuration = flag.Duration("collection", 2*time.Second,
+		"real time between the close of an interval and its cutoff")
+	nodeCount       = flag.Int("nodes", 3, "number of center nodes, at least 3")
+	processorCount  = flag.Int("processors", 8, "GOMAXPROCS of each center node")
+	injectsFaults   = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
+	childConfigPath = flag.String("run-node", "", "internal: run the center node with this configuration")
 )
 
 func main() {
@@ -55,7 +56,9 @@ func runBenchmark(ctx context.Context, directory string) {
 	printDuration("enroll the fleet", func() { f.enrollNeighborhoods(ctx) })
 	if *historyLength > 0 {
 		c.nodes[0].kill()
-		printDuration(fmt.Sprintf("store %d outcomes", *historyLength**neighborhoodCount), func() { f.storeHistory(ctx) })
+		printDuration(fmt.Sprintf("store %d outcomes", *historyLength**neighborhoodCount), func() {
+			f.storeHistory(ctx)
+		})
 		c.startNode(ctx, c.nodes[0])
 	}
 	printDuration("add the other nodes", func() { c.addOtherNodes(ctx) })
@@ -74,7 +77,8 @@ func runBenchmark(ctx context.Context, directory string) {
 	}
 	c.killNodes()
 	for _, n := range c.nodes {
-		fmt.Printf("node %d: peak RSS %d MB, disk %d MB\n", n.config.Node, n.peakResidentBytes/1e6, n.measureDiskBytes()/1e6)
+		fmt.Printf("node %d: peak RSS %d MB, disk %d MB\n",
+			n.config.Node, n.peakResidentBytes/1e6, n.measureDiskBytes()/1e6)
 	}
 }
 

@@ -32,14 +32,17 @@ type neighborhood struct {
 func newNeighborhood(fleet *centertest.Fleet, r *roster.Roster, secrets []keys.Secret) neighborhood {
 	params := r.SchemeParams(fleet.Deployment)
 	n := neighborhood{epoch: schemetest.Must(elgamal.NewEpoch(params)), included: drawIncluded(r.Neighborhood, 0)}
-	deriver := masking.Deriver{Params: &params, Reduce: func(m masking.Material) masking.Pad { return masking.Pad(curve.ReduceScalar(m).Bytes()) }}
+	deriver := masking.Deriver{Params: &params, Reduce: func(m masking.Material) masking.Pad {
+		return masking.Pad(curve.ReduceScalar(m).Bytes())
+	}}
 	key := edwards25519.NewScalar()
 	for slot := range n.included.All() {
 		pad := deriver.DeriveCenterPad(secrets[slot], slot)
 		key.Add(key, schemetest.Must(edwards25519.NewScalar().SetCanonicalBytes(pad[:])))
 	}
 	state, _, err := n.epoch.SetUpMeter(scheme.MeterSecrets{
-		Key: centertest.DeriveKey(r.Members[0].ID), Scale: centerlink.DeriveScaleSeed(fleet.Secrets.Agreement, params.Context),
+		Key:   centertest.DeriveKey(r.Members[0].ID),
+		Scale: centerlink.DeriveScaleSeed(fleet.Secrets.Agreement, params.Context),
 	})
 	n.state = schemetest.Must(state, err)
 	copy(n.state, key.Bytes())

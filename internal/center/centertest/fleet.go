@@ -43,11 +43,15 @@ func DeriveKey(name string) *keys.Private { return schemetest.Must(keys.NewPriva
 func NewFleet() *Fleet {
 	paillierPublic, paillierPrivate := schemetest.PaillierKeys()
 	f := &Fleet{
-		Secrets:   config.CenterSecrets{Agreement: DeriveKey("center"), Signing: ed25519.NewKeyFromSeed(deriveSeed("signing")), Paillier: paillierPrivate},
+		Secrets: config.CenterSecrets{
+			Agreement: DeriveKey("center"), Signing: ed25519.NewKeyFromSeed(deriveSeed("signing")),
+			Paillier: paillierPrivate,
+		},
 		authority: ed25519.NewKeyFromSeed(deriveSeed("authority")),
 	}
 	f.Deployment = &deployment.Deployment{
-		FormatVersion: deployment.FormatVersion, ID: deriveSeed("deployment")[:deployment.IDSize], Timing: deployment.DefaultTiming(),
+		FormatVersion: deployment.FormatVersion, ID: deriveSeed("deployment")[:deployment.IDSize],
+		Timing:             deployment.DefaultTiming(),
 		AuthorityKey:       deployment.Hex(f.authority.Public().(ed25519.PublicKey)),
 		CenterSigningKey:   deployment.Hex(f.Secrets.Signing.Public().(ed25519.PublicKey)),
 		CenterAgreementKey: f.Secrets.Agreement.Public(), CenterPaillierKey: paillierPublic,
@@ -72,7 +76,9 @@ func NewSpec(neighborhood uint32, meterCount int) roster.Spec {
 
 // NewNeighborhood returns the definition of neighborhood "nN".
 func NewNeighborhood(number uint32, replicas ...uint32) *rpc.Neighborhood {
-	return &rpc.Neighborhood{Number: number, Id: fmt.Sprintf("n%d", number), Feeder: fmt.Sprintf("f%d", number/12), Replicas: replicas}
+	return &rpc.Neighborhood{
+		Number: number, Id: fmt.Sprintf("n%d", number), Feeder: fmt.Sprintf("f%d", number/12), Replicas: replicas,
+	}
 }
 
 // NewFogNodes returns the definitions of the fog nodes below count. Nothing
@@ -82,7 +88,9 @@ func NewFogNodes(count uint32) []*rpc.FogNode {
 	for node := range count {
 		name, address := fmt.Sprintf("fog%d", node), fmt.Sprintf("127.0.0.1:%d", node+1)
 		key := DeriveKey(name).Public()
-		nodes = append(nodes, &rpc.FogNode{Node: node, Name: name, MeterAddress: address, RpcAddress: address, Key: key[:]})
+		nodes = append(nodes, &rpc.FogNode{
+			Node: node, Name: name, MeterAddress: address, RpcAddress: address, Key: key[:],
+		})
 	}
 	return nodes
 }
@@ -107,7 +115,9 @@ func GetReadingWh(slot int) int64 { return int64(slot + 1) }
 // RunInterval acts as the meters, holders and fog nodes of one interval, from the
 // roster and grants that a center served. It returns the Freeze's aggregate and
 // the Publish's unmasked ciphertext.
-func (f *Fleet) RunInterval(served *rpc.EpochConfig, interval uint32, included slotset.Set) (aggregate, unmasked []byte) {
+func (f *Fleet) RunInterval(
+	served *rpc.EpochConfig, interval uint32, included slotset.Set,
+) (aggregate, unmasked []byte) {
 	r := schemetest.Must(roster.Parse(served.Roster))
 	params := r.SchemeParams(f.Deployment)
 	epoch := schemetest.Must(schemes.NewEpoch(params))
@@ -115,7 +125,10 @@ func (f *Fleet) RunInterval(served *rpc.EpochConfig, interval uint32, included s
 		key := DeriveKey(r.Members[slot].ID)
 		secret := schemetest.Must(key.Agree(f.Deployment.CenterAgreementKey))
 		grant := served.Grants[slot*centerlink.GrantSize:][:centerlink.GrantSize]
-		return scheme.MeterSecrets{Slot: slot, Key: key, Center: secret, Scale: schemetest.Must(centerlink.OpenGrant(secret, params.Context, slot, grant))}
+		return scheme.MeterSecrets{
+			Slot: slot, Key: key, Center: secret,
+			Scale: schemetest.Must(centerlink.OpenGrant(secret, params.Context, slot, grant)),
+		}
 	}
 	aggregator, random := epoch.NewAggregator(), rand.NewChaCha8([32]byte{})
 	for slot := range included.All() {
@@ -126,7 +139,9 @@ func (f *Fleet) RunInterval(served *rpc.EpochConfig, interval uint32, included s
 	var responses []scheme.Response
 	for holder, slot := range r.Committee[:r.Threshold] {
 		state := schemetest.Must(epoch.SetUpHolder(getSecrets(slot), holder, r.MemberKeys(), nil))
-		responses = append(responses, scheme.Response{Holder: holder, Value: schemetest.Must(epoch.Respond(state, interval, included))})
+		responses = append(responses, scheme.Response{
+			Holder: holder, Value: schemetest.Must(epoch.Respond(state, interval, included)),
+		})
 	}
 	aggregate = aggregator.Bytes()
 	return aggregate, schemetest.Must(epoch.Unmask(interval, aggregate, responses))

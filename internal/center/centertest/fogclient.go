@@ -49,7 +49,9 @@ func (c *FogClient) RegisterNodes(nodes ...uint32) {
 
 // NewRequest returns a request of node with one operation.
 func (c *FogClient) NewRequest(node, neighborhood uint32, kind proto.Message) *rpc.ExchangeRequest {
-	return &rpc.ExchangeRequest{Incarnation: c.Incarnations[node], Operations: []*rpc.Operation{NewOperation(neighborhood, kind)}}
+	return &rpc.ExchangeRequest{
+		Incarnation: c.Incarnations[node], Operations: []*rpc.Operation{NewOperation(neighborhood, kind)},
+	}
 }
 
 // RunOperation sends one operation of node, and returns its result.
@@ -71,15 +73,21 @@ func (c *FogClient) StartView(neighborhood uint32, nodes ...uint32) {
 	state := c.RunOperation(nodes[0], neighborhood, &rpc.GetState{}).State
 	previous := state.View.GetNumber()
 	markers := []*rpc.DiskMarkers{{Node: nodes[0], Views: []uint64{state.LastActiveView.GetNumber()}}}
-	RequireOK(c.RunOperation(nodes[0], neighborhood, &rpc.BeginView{PreviousView: previous, Members: c.ListMembers(nodes...)}))
+	RequireOK(c.RunOperation(nodes[0], neighborhood, &rpc.BeginView{
+		PreviousView: previous, Members: c.ListMembers(nodes...),
+	}))
 	RequireOK(c.RunOperation(nodes[0], neighborhood, &rpc.ActivateView{View: previous + 1, Markers: markers}))
 }
 
 // BuildInterval returns the operations with which leader publishes the readings
 // of included.
-func (c *FogClient) BuildInterval(leader, neighborhood, interval uint32, included slotset.Set) (*rpc.Freeze, *rpc.Publish) {
+func (c *FogClient) BuildInterval(
+	leader, neighborhood, interval uint32, included slotset.Set,
+) (*rpc.Freeze, *rpc.Publish) {
 	result := RequireOK(c.RunOperation(leader, neighborhood, &rpc.GetConfig{}))
-	freeze, publish := &rpc.Freeze{View: result.State.View.GetNumber(), Interval: interval, Included: included}, &rpc.Publish{Interval: interval}
+	freeze, publish := &rpc.Freeze{
+		View: result.State.View.GetNumber(), Interval: interval, Included: included,
+	}, &rpc.Publish{Interval: interval}
 	var inForce *rpc.EpochConfig
 	for _, epoch := range result.Config.Epochs {
 		if r := schemetest.Must(roster.Parse(epoch.Roster)); r.FirstInterval <= interval {

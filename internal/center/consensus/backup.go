@@ -81,7 +81,9 @@ func Restore(config Config, source io.Reader, mark func(tx Transaction, index ui
 		}
 		checkpoint := core.NewInitialCheckpoint(rand.Uint64()|1, original.Index+restoreIndexGap, config.Peers)
 		// The restore is incomplete until the membership is committed with the mark.
-		if err := tables.install(&rpc.RaftCheckpoint{Index: checkpoint.Index, Term: checkpoint.Term}, &raftpb.HardState{}); err != nil {
+		if err := tables.install(&rpc.RaftCheckpoint{
+			Index: checkpoint.Index, Term: checkpoint.Term,
+		}, &raftpb.HardState{}); err != nil {
 			return err
 		}
 		return d.updateState(checkpoint, pebble.Sync, func(tx Transaction) error {

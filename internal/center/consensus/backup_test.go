@@ -70,7 +70,9 @@ func TestFailedRestoreCanBeRepeated(t *testing.T) {
 		t.Errorf("a truncated backup left applied index and key count %v", state)
 	}
 	markErr := errors.New("mark failed")
-	if err := Restore(n.config, bytes.NewReader(backup), func(Transaction, uint64) error { return markErr }); !errors.Is(err, markErr) {
+	if err := Restore(n.config, bytes.NewReader(backup), func(Transaction, uint64) error {
+		return markErr
+	}); !errors.Is(err, markErr) {
 		t.Errorf("Restore returned %v, expected the error of mark", err)
 	}
 	if err := n.start(); !errors.Is(err, errIncompleteRestore) {
@@ -92,7 +94,8 @@ func TestBackupIgnoresConcurrentWrites(t *testing.T) {
 	_, err := io.ReadFull(source, start)
 	requireNoError(t, err)
 	c.writeKeys(n, 1200, 1210)
-	if summary, err := VerifyBackup(io.MultiReader(bytes.NewReader(start), source)); err != nil || summary.RecordCount != 1200 {
+	if summary, err := VerifyBackup(io.MultiReader(bytes.NewReader(start), source)); err != nil ||
+		summary.RecordCount != 1200 {
 		t.Errorf("VerifyBackup returned %+v and %v, expected 1200 records", summary, err)
 	}
 
@@ -111,7 +114,8 @@ func TestEveryDamageToBackupIsDetected(t *testing.T) {
 		flipped := bytes.Clone(backup)
 		flipped[offset] ^= 1 << (offset % 8)
 		for name, damaged := range map[string][]byte{
-			"flipped": flipped, "truncated": backup[:offset], "extended": slices.Insert(bytes.Clone(backup), offset+1, 0),
+			"flipped": flipped, "truncated": backup[:offset],
+			"extended": slices.Insert(bytes.Clone(backup), offset+1, 0),
 		} {
 			if _, err := VerifyBackup(bytes.NewReader(damaged)); !errors.Is(err, ErrInvalidBackup) {
 				t.Fatalf("%s at offset %d: error %v, expected ErrInvalidBackup", name, offset, err)

@@ -28,7 +28,8 @@ var (
 	// ErrStopped means that the node is no longer running.
 	ErrStopped = errors.New("the center node has stopped")
 	// ErrCorrupt means that the data directory is damaged.
-	ErrCorrupt = errors.New("the center's data directory is corrupt; start the node with an empty one, and it copies its peers' state")
+	ErrCorrupt = errors.New("the center's data directory is corrupt; start the node with an empty one, and it " +
+		"copies its peers' state")
 )
 
 // database is the Pebble instance that holds the log and the state machine.
@@ -50,7 +51,9 @@ type database struct {
 }
 
 func openDatabase(config Config) (*database, error) {
-	d := &database{fs: config.Host.FS, directory: config.Directory, logger: config.getLogger(), stuck: make(chan struct{})}
+	d := &database{
+		fs: config.Host.FS, directory: config.Directory, logger: config.getLogger(), stuck: make(chan struct{}),
+	}
 	d.health, d.fail = context.WithCancelCause(context.Background())
 	d.options = &pebble.Options{
 		FS:                          d.fs,
@@ -62,7 +65,9 @@ func openDatabase(config Config) (*database, error) {
 		EventListener: &pebble.EventListener{
 			// Pebble would retry a failed flush forever, and stall all writes.
 			BackgroundError: func(err error) { d.abandon(classifyError(err)) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				d.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details))
+			},
 		},
 	}
 	d.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

@@ -149,7 +149,8 @@ func TestPowerLossDuringSnapshotLeavesOldOrNewState(t *testing.T) {
 	for i, image := range images {
 		state := inspectDisk(t, n.config, image)
 		if imageCounts[state[1]]++; state != oldState && (state[0] < minNewIndex || state[1] != 400) {
-			t.Errorf("image %d has applied index and key count %v, expected %v or at least [%d 400]", i, state, oldState, minNewIndex)
+			t.Errorf("image %d has applied index and key count %v, expected %v or at least [%d 400]",
+				i, state, oldState, minNewIndex)
 		}
 	}
 	if t.Logf("images by key count: %v", imageCounts); imageCounts[10] == 0 || imageCounts[400] == 0 {

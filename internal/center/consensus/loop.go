@@ -53,7 +53,8 @@ func (l *eventLoop) proposeQueued(first *request) {
 	requests, commands, size := []*request{first}, [][]byte{first.command}, len(first.command)
 	for size < core.MaxMessageBytes && len(l.node.proposals) > 0 {
 		r := <-l.node.proposals
-		requests, commands, size = append(requests, r), append(commands, r.command), size+len(r.command)+proposalOverheadBytes
+		requests, commands, size = append(requests, r), append(commands, r.command),
+			size+len(r.command)+proposalOverheadBytes
 	}
 	firstID, err := l.core.Propose(commands...)
 	for i, r := range requests {

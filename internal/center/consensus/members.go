@@ -37,7 +37,9 @@ func (n *Node) Status() Status {
 	published := n.published.Load()
 	status := Status{Status: published.status, Node: n.config.Node}
 	for _, m := range published.membership.GetMembers() {
-		status.Members = append(status.Members, Member{m.Node, n.peers.resolveAddress(m.Node, published.membership), m.Voter, n.peers.isConnected(m.Node)})
+		status.Members = append(status.Members, Member{
+			m.Node, n.peers.resolveAddress(m.Node, published.membership), m.Voter, n.peers.isConnected(m.Node),
+		})
 	}
 	return status
 }
@@ -54,7 +56,9 @@ func (n *Node) AddMember(ctx context.Context, node uint32, address string) error
 		if member.GetAddress() == address {
 			return nil, nil
 		}
-		return &rpc.RaftMemberChange{Member: &rpc.RaftMember{Node: node, Address: address, Voter: member.GetVoter()}}, nil
+		return &rpc.RaftMemberChange{
+			Member: &rpc.RaftMember{Node: node, Address: address, Voter: member.GetVoter()},
+		}, nil
 	})
 }
 
@@ -93,7 +97,8 @@ func (n *Node) changeMembership(ctx context.Context, plan changePlanner) error {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err := n.attemptChange(attemptCtx, plan)
 		cancel()
-		isRetryable := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, core.ErrMembershipChanged) || errors.Is(err, ErrOutcomeUnknown)
+		isRetryable := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, core.ErrMembershipChanged) ||
+			errors.Is(err, ErrOutcomeUnknown)
 		if !isRetryable || ctx.Err() != nil {
 			return err
 		}

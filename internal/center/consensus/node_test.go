@@ -41,7 +41,8 @@ func TestConcurrentProposalsGetTheirOwnResults(t *testing.T) {
 				_, isDuplicate := indexes.LoadOrStore(index, true)
 				_, found, _ := n.Reader().Get(fmt.Appendf(nil, "key%06d", i))
 				if err != nil || isDuplicate || !found {
-					t.Errorf("proposal %d: index %v, duplicate %t, readable %t, error %v", i, index, isDuplicate, found, err)
+					t.Errorf("proposal %d: index %v, duplicate %t, readable %t, error %v",
+						i, index, isDuplicate, found, err)
 				}
 			})
 		}
@@ -102,7 +103,8 @@ func requireUnavailable(t *testing.T, nodes ...*testNode) {
 		for _, n := range nodes {
 			_, err := n.Propose(t.Context(), []byte("other=value"))
 			if readErr := n.ReadBarrier(t.Context()); !IsUnavailable(err) || !IsUnavailable(readErr) {
-				t.Fatalf("node %d: Propose returned %v and ReadBarrier %v, expected unavailability", n.config.Node, err, readErr)
+				t.Fatalf("node %d: Propose returned %v and ReadBarrier %v, expected unavailability",
+					n.config.Node, err, readErr)
 			}
 		}
 	}

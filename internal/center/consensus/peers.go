@@ -25,7 +25,9 @@ type peerSet struct {
 }
 
 func newPeerSet(n *Node) *peerSet {
-	return &peerSet{node: n, senders: map[uint32]*sender{}, inboundCounts: map[uint32]int{}, advertised: map[uint32]string{}}
+	return &peerSet{
+		node: n, senders: map[uint32]*sender{}, inboundCounts: map[uint32]int{}, advertised: map[uint32]string{},
+	}
 }
 
 // resolveAddress returns "" for an unknown node.

@@ -24,7 +24,8 @@ func runRandomOperations(tx Transaction) (results []string) {
 	}
 	for i := range 500 {
 		value, found, err := tx.Get(drawKey())
-		results = append(results, fmt.Sprint(string(value), found, err, tx.Set(drawKey(), make([]byte, i%3)), tx.Delete(drawKey())))
+		results = append(results,
+			fmt.Sprint(string(value), found, err, tx.Set(drawKey(), make([]byte, i%3)), tx.Delete(drawKey())))
 		err = tx.Scan(drawKey(), drawKey(), func(key, value []byte) bool {
 			results = append(results, fmt.Sprintf("%x %x %v", key, value, tx.Set(drawKey(), []byte{byte(i)})))
 			return random.IntN(5) > 0

@@ -34,7 +34,8 @@ var (
 // IsUnavailable reports whether a request that failed with err may succeed
 // later, or on another node.
 func IsUnavailable(err error) bool {
-	return errors.Is(err, ErrNoLeader) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrStopped)
+	return errors.Is(err, ErrNoLeader) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrOutcomeUnknown) ||
+		errors.Is(err, ErrStopped)
 }
 
 // request is a proposal or a read barrier. It is resolved at most once.

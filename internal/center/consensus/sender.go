@@ -43,7 +43,8 @@ type sender struct {
 }
 
 func newSender(n *Node, peer uint32, address, ownAddress string) (*sender, error) {
-	connection, err := transport.Dial(n.config.Host, n.config.TLS, address, pki.Identity{Role: pki.RoleCenter, Node: peer})
+	connection, err := transport.Dial(n.config.Host, n.config.TLS, address,
+		pki.Identity{Role: pki.RoleCenter, Node: peer})
 	if err != nil {
 		return nil, err
 	}

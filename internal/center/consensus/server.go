@@ -80,7 +80,10 @@ func (s raftServer) stepBatch(peer uint32, batch *rpc.RaftBatch) (err error) {
 }
 
 func (s raftServer) decodeMessage(peer uint32, encoded *rpc.RaftMessage) (core.Message, error) {
-	m := core.Message{From: peer, To: s.node.config.Node, Cluster: encoded.GetCluster(), Poll: encoded.GetPoll(), Reply: encoded.GetReply()}
+	m := core.Message{
+		From: peer, To: s.node.config.Node, Cluster: encoded.GetCluster(), Poll: encoded.GetPoll(),
+		Reply: encoded.GetReply(),
+	}
 	if m.Poll == nil && m.Reply == nil {
 		m.Raft = &raftpb.Message{}
 		if err := proto.Unmarshal(encoded.GetRaft(), m.Raft); err != nil {

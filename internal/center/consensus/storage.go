@@ -78,17 +78,19 @@ func setRecord(batch *pebble.Batch, key []byte, record proto.Message) error {
 func (d *database) loadState() (core.State, error) {
 	state := core.State{HardState: &raftpb.HardState{}, Applied: &rpc.RaftCheckpoint{}}
 	var compacted raftpb.Entry
-	err := errors.Join(d.readRecord(hardStateKey, state.HardState), d.readRecord(appliedKey, state.Applied), d.readRecord(compactedKey, &compacted))
+	err := errors.Join(d.readRecord(hardStateKey, state.HardState), d.readRecord(appliedKey, state.Applied),
+		d.readRecord(compactedKey, &compacted))
 	if err != nil {
 		return state, err
 	}
 	state.Compacted = core.Position{Term: compacted.GetTerm(), Index: compacted.GetIndex()}
-	scanErr := d.newReader().scanRange(makeEntryKey(state.Compacted.Index+1), []byte{entryPrefix + 1}, func(key, value []byte) bool {
-		entry := &raftpb.Entry{}
-		state.Entries = append(state.Entries, entry)
-		err = decodeRecord(key, value, entry)
-		return err == nil
-	})
+	scanErr := d.newReader().scanRange(makeEntryKey(state.Compacted.Index+1), []byte{entryPrefix + 1},
+		func(key, value []byte) bool {
+			entry := &raftpb.Entry{}
+			state.Entries = append(state.Entries, entry)
+			err = decodeRecord(key, value, entry)
+			return err == nil
+		})
 	return state, errors.Join(err, scanErr)
 }
 
@@ -132,10 +134,13 @@ func (w *logWriter) addWrite(batch *pebble.Batch, write core.Write) error {
 }
 
 // updateState commits the writes of update atomically with checkpoint.
-func (d *database) updateState(checkpoint *rpc.RaftCheckpoint, options *pebble.WriteOptions, update func(Transaction) error) error {
+func (d *database) updateState(
+	checkpoint *rpc.RaftCheckpoint, options *pebble.WriteOptions, update func(Transaction) error,
+) error {
 	return d.use(func() error {
 		batch := d.pebble.NewIndexedBatch()
-		if err := errors.Join(update(transaction{reader{d, batch}, batch}), setRecord(batch, appliedKey, checkpoint)); err != nil {
+		if err := errors.Join(update(transaction{reader{d, batch}, batch}),
+			setRecord(batch, appliedKey, checkpoint)); err != nil {
 			return err
 		}
 		return d.mutate(func() error { return errors.Join(batch.Commit(options), batch.Close()) })

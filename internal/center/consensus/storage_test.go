@@ -67,7 +67,9 @@ func TestSnapshotReplacesKeysAndLog(t *testing.T) {
 		n := newCluster(t, 1).nodes[0]
 		d := openTestDatabase(t, n.config)
 		requireNoError(t, (&logWriter{database: d}).commitWrites([]core.Write{makeWrite(1, 1, 100)}))
-		requireNoError(t, d.updateState(&rpc.RaftCheckpoint{}, pebble.NoSync, func(tx Transaction) error { return tx.Set([]byte("key9"), nil) }))
+		requireNoError(t, d.updateState(&rpc.RaftCheckpoint{}, pebble.NoSync, func(tx Transaction) error {
+			return tx.Set([]byte("key9"), nil)
+		}))
 		if isFlushed {
 			requireNoError(t, d.pebble.Flush())
 		}
@@ -93,14 +95,16 @@ func TestUnknownStorageFormatIsRefused(t *testing.T) {
 func TestOnlyALargeMemTableIsFlushedEarly(t *testing.T) {
 	d := openTestDatabase(t, newCluster(t, 1).nodes[0].config)
 	for range 8 { // Pebble starts with a small memtable, and doubles it after each flush.
-		requireNoError(t, errors.Join(d.pebble.Set([]byte("key"), make([]byte, minFlushBytes), pebble.NoSync), d.pebble.Flush()))
+		requireNoError(t, errors.Join(d.pebble.Set([]byte("key"), make([]byte, minFlushBytes), pebble.NoSync),
+			d.pebble.Flush()))
 	}
 	for _, size := range []int{minFlushBytes / 2, minFlushBytes} {
 		requireNoError(t, d.pebble.Set([]byte("key"), make([]byte, size), pebble.Sync))
 		flushCount := d.pebble.Metrics().Flush.Count
 		requireNoError(t, d.flushMemTable())
 		metrics := d.pebble.Metrics()
-		if isFlushing := metrics.MemTable.Count > 1 || metrics.Flush.Count > flushCount; isFlushing != (size == minFlushBytes) {
+		if isFlushing := metrics.MemTable.Count > 1 ||
+			metrics.Flush.Count > flushCount; isFlushing != (size == minFlushBytes) {
 			t.Errorf("after a write of %d bytes, flushing is %t", size, isFlushing)
 		}
 	}

@@ -78,7 +78,8 @@ func (d *database) writeStream(destination io.Writer) error {
 		if key[0] < MinKeyPrefix {
 			w.frame = append(w.frame, value...)
 			err = w.flushFrame()
-		} else if w.frame = protowire.AppendBytes(protowire.AppendBytes(w.frame, key), value); len(w.frame) >= targetFrameBytes {
+		} else if w.frame = protowire.AppendBytes(protowire.AppendBytes(w.frame, key),
+			value); len(w.frame) >= targetFrameBytes {
 			err = w.flushFrame()
 		}
 		return err == nil
@@ -119,7 +120,8 @@ func (r *frameReader) readFrame() ([]byte, error) {
 	header := [frameHeaderBytes]byte(data)
 	size := binary.BigEndian.Uint32(header[:])
 	if size > maxFrameBytes {
-		return nil, fmt.Errorf("%w: the frame at offset %d has %d bytes, above the limit of %d", ErrInvalidBackup, offset, size, maxFrameBytes)
+		return nil, fmt.Errorf("%w: the frame at offset %d has %d bytes, above the limit of %d",
+			ErrInvalidBackup, offset, size, maxFrameBytes)
 	}
 	payload, err := r.readBytes(int(size))
 	if err != nil {
@@ -174,7 +176,8 @@ func readStream(source io.Reader, add func(key, value []byte) error) (*rpc.RaftC
 			key, keySize := protowire.ConsumeBytes(payload)
 			value, valueSize := protowire.ConsumeBytes(payload[max(keySize, 0):])
 			if keySize < 0 || valueSize < 0 || validateKey(key) != nil || bytes.Compare(key, previousKey) <= 0 {
-				return nil, fmt.Errorf("%w: malformed record at offset %d", ErrInvalidBackup, r.offset-int64(len(payload)))
+				return nil, fmt.Errorf("%w: malformed record at offset %d",
+					ErrInvalidBackup, r.offset-int64(len(payload)))
 			}
 			if err := add(key, value); err != nil {
 				return nil, err

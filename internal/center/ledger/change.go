@@ -27,7 +27,9 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := u.putNeighborhoods(change.Neighborhoods); err != nil {
 		return err
 	}
-	if err := applyEach(change.Rosters, func(data []byte) error { return u.putRoster(data, findEarliestChange) }); err != nil {
+	if err := applyEach(change.Rosters, func(data []byte) error {
+		return u.putRoster(data, findEarliestChange)
+	}); err != nil {
 		return err
 	}
 	if err := applyEach(change.LostFogNodes, u.declareLost); err != nil {
@@ -106,9 +108,12 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	group := u.GetGroup(neighborhood.Number)
 	switch {
 	case group == nil:
-		group = &Group{Group: &ledgerpb.Group{Number: neighborhood.Number, Id: neighborhood.Id, State: &rpc.GroupState{}}}
+		group = &Group{
+			Group: &ledgerpb.Group{Number: neighborhood.Number, Id: neighborhood.Id, State: &rpc.GroupState{}},
+		}
 	case group.Id != neighborhood.Id:
-		return Rejectf("neighborhood %d has the id %q, which cannot change to %q", group.Number, group.Id, neighborhood.Id)
+		return Rejectf("neighborhood %d has the id %q, which cannot change to %q",
+			group.Number, group.Id, neighborhood.Id)
 	case group.Feeder == neighborhood.Feeder && slices.Equal(group.State.Replicas, neighborhood.Replicas):
 		return nil
 	default:
@@ -137,7 +142,8 @@ func (s *State) validateNeighborhood(neighborhood *rpc.Neighborhood) error {
 		return Rejectf("neighborhood %q: feeder: %v", neighborhood.Id, err)
 	}
 	if count := len(neighborhood.Replicas); count == 0 || count > roster.MaxRouteLength {
-		return Rejectf("neighborhood %q has %d replicas, expected 1 to %d", neighborhood.Id, count, roster.MaxRouteLength)
+		return Rejectf("neighborhood %q has %d replicas, expected 1 to %d",
+			neighborhood.Id, count, roster.MaxRouteLength)
 	}
 	for index, node := range neighborhood.Replicas {
 		if s.GetFogNode(node) == nil {

@@ -59,17 +59,20 @@ func TestInvalidChangeNamesItsCauseAndChangesNothing(t *testing.T) {
 		"signature is not valid":           func(r *rpc.ApplyRequest) { r.Rosters[0][roster.SignedHeaderSize-9] ^= 1 },
 		"rosters[0]":                       func(r *rpc.ApplyRequest) { r.Rosters[0][len(r.Rosters[0])-1] = 'x' },
 		"takes effect at interval 99":      func(r *rpc.ApplyRequest) { r.Rosters[0] = c.SignRoster(closed) },
-		"is not above the current version": func(r *rpc.ApplyRequest) { r.Rosters[0] = c.SignRoster(centertest.NewSpec(0, 6)) },
-		"lost_fog_nodes: 9":                func(r *rpc.ApplyRequest) { r.LostFogNodes[0] = 9 },
-		"node 6 still participates":        func(r *rpc.ApplyRequest) { r.RemovedFogNodes[0] = 6 },
-		"hash has 0 bytes":                 func(r *rpc.ApplyRequest) { r.Tokens[0].Hash = nil },
+		"is not above the current version": func(r *rpc.ApplyRequest) {
+			r.Rosters[0] = c.SignRoster(centertest.NewSpec(0, 6))
+		},
+		"lost_fog_nodes: 9":         func(r *rpc.ApplyRequest) { r.LostFogNodes[0] = 9 },
+		"node 6 still participates": func(r *rpc.ApplyRequest) { r.RemovedFogNodes[0] = 6 },
+		"hash has 0 bytes":          func(r *rpc.ApplyRequest) { r.Tokens[0].Hash = nil },
 		"the hash of another token": func(r *rpc.ApplyRequest) {
 			r.Tokens = append(r.Tokens, &rpc.Token{Name: "copy", Hash: r.Tokens[0].Hash})
 		},
 	} {
 		change := newValidChange(c)
 		corrupt(change)
-		if _, err := c.CommitChange(change); ledger.AsRejection(err) == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := c.CommitChange(change); ledger.AsRejection(err) == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected a rejection with %q", err, expected)
 		}
 		if !cmp.Equal(expectedState, dumpState(c)) || !cmp.Equal(expectedRecords, dumpStore(c.Store)) {
@@ -81,7 +84,8 @@ func TestInvalidChangeNamesItsCauseAndChangesNothing(t *testing.T) {
 func TestRepeatedChangeHasNoEffect(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
 	change := newValidChange(c)
-	amended := c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{Interval: 103, Remove: []string{"n0-m0"}})
+	amended := c.SignAmendment(c.GetGroup(0).GetLatestRoster(),
+		roster.Amendment{Interval: 103, Remove: []string{"n0-m0"}})
 	change.Rosters = append(change.Rosters, amended, amended, c.SignRoster(centertest.NewSpec(0, 20)))
 	if count := schemetest.Must(c.CommitChange(change)); count != 2 {
 		t.Errorf("stored %d rosters, expected 2", count)
@@ -103,7 +107,8 @@ func TestChangeOfSeveralLogEntriesIsAtomic(t *testing.T) {
 	for number := range uint32(100) {
 		neighborhood := centertest.NewNeighborhood(number, 0, 1, 2)
 		spec.Neighborhood, spec.NeighborhoodID = number, neighborhood.Id
-		change.Neighborhoods, change.Rosters = append(change.Neighborhoods, neighborhood), append(change.Rosters, c.SignRoster(spec))
+		change.Neighborhoods, change.Rosters = append(change.Neighborhoods, neighborhood),
+			append(change.Rosters, c.SignRoster(spec))
 	}
 	errLost := errors.New("the last entry was lost")
 	_, err := c.ApplyChange(t.Context(), func(ctx context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
@@ -132,7 +137,10 @@ func TestChangeOfSeveralLogEntriesIsAtomic(t *testing.T) {
 // listCounters returns every value that a fog node or meter requires to increase.
 func listCounters(c *centertest.Center, neighborhood uint32) []uint64 {
 	group, node := c.GetGroup(neighborhood), c.Ledger().GetState().GetFogNode(0)
-	return []uint64{node.Incarnation, node.AssignmentVersion, group.State.View.GetNumber(), group.State.Revision, group.ConfigVersion, uint64(group.RouteVersion)}
+	return []uint64{
+		node.Incarnation, node.AssignmentVersion, group.State.View.GetNumber(), group.State.Revision,
+		group.ConfigVersion, uint64(group.RouteVersion),
+	}
 }
 
 func TestRestoreExceedsEveryIssuedCounter(t *testing.T) {
@@ -140,7 +148,9 @@ func TestRestoreExceedsEveryIssuedCounter(t *testing.T) {
 	backup := c.Store.Clone()
 	// Neighborhood 1 is not in the backup.
 	putReplicas := func(replicas ...uint32) {
-		neighborhoods := []*rpc.Neighborhood{centertest.NewNeighborhood(0, replicas...), centertest.NewNeighborhood(1, replicas...)}
+		neighborhoods := []*rpc.Neighborhood{
+			centertest.NewNeighborhood(0, replicas...), centertest.NewNeighborhood(1, replicas...),
+		}
 		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Neighborhoods: neighborhoods}))
 	}
 	for range 2 {
@@ -166,25 +176,30 @@ func TestRestoreExceedsEveryIssuedCounter(t *testing.T) {
 func TestRestoreReplaysLaterRosters(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
 	change := newValidChange(c)
-	change.Rosters = append(change.Rosters, c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{Interval: 103, Remove: []string{"n0-m0"}}))
+	change.Rosters = append(change.Rosters,
+		c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{Interval: 103, Remove: []string{"n0-m0"}}))
 	c.SetClock(109, 0)
 	if _, err := c.CommitChange(change); err == nil {
 		t.Fatal("the running center accepted a retroactive change")
 	}
-	change.FogNodes, change.Neighborhoods = centertest.NewFogNodes(8), append(change.Neighborhoods, centertest.NewNeighborhood(0, 7))
+	change.FogNodes, change.Neighborhoods = centertest.NewFogNodes(8),
+		append(change.Neighborhoods, centertest.NewNeighborhood(0, 7))
 	result := schemetest.Must(c.Restore(c.Store, change, c.Now, c.Now))
 	if replicas := c.GetGroup(0).State.Replicas; len(replicas) != 3 || result.State.GetFogNode(7) != nil {
-		t.Errorf("replicas are %v and fog node 7 is %v, expected the backup's placement", replicas, result.State.GetFogNode(7))
+		t.Errorf("replicas are %v and fog node 7 is %v, expected the backup's placement",
+			replicas, result.State.GetFogNode(7))
 	}
 	if version := c.GetGroup(0).GetLatestRoster().Version; version != 2 || result.Count != 20 {
-		t.Errorf("roster version is %d and %d intervals are held, expected 2 and 10 in each neighborhood", version, result.Count)
+		t.Errorf("roster version is %d and %d intervals are held, expected 2 and 10 in each neighborhood",
+			version, result.Count)
 	}
 	checkReload(t, c)
 }
 
 func TestForeignDataStopsTheNode(t *testing.T) {
 	c := centertest.NewProvisionedCenter()
-	if _, err := c.Ledger().Apply(c.Store, 9, []byte{2}); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := c.Ledger().Apply(c.Store, 9, []byte{2}); err == nil ||
+		!strings.Contains(err.Error(), "format version 2") {
 		t.Errorf("a command of a later release returned %v", err)
 	}
 	c.Deployment.ID[0]++

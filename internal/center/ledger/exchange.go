@@ -34,7 +34,8 @@ func (u *update) applyExchange(exchange *ledgerpb.Exchange) error {
 	case 0:
 		if exchange.RegistrationNonce == 0 || exchange.RegistrationNonce != record.RegistrationNonce {
 			record = record.CloneVT()
-			record.Incarnation, record.RegisteredUnixMs, record.RegistrationNonce = u.issueNodeCounter(), u.now.UnixMilli(), exchange.RegistrationNonce
+			record.Incarnation, record.RegisteredUnixMs, record.RegistrationNonce = u.issueNodeCounter(),
+				u.now.UnixMilli(), exchange.RegistrationNonce
 			u.storeFogNode(record)
 		}
 		response.Incarnation = record.Incarnation

@@ -51,7 +51,8 @@ func (g *Group) findExpired(timing deployment.Timing, now time.Time) (interval u
 		return first, true
 	}
 	for _, r := range g.Rosters {
-		for interval = max(r.ExpiryInterval, first); interval < overdueBefore && g.FindRoster(interval) == r; interval++ {
+		for interval = max(r.ExpiryInterval, first); interval < overdueBefore &&
+			g.FindRoster(interval) == r; interval++ {
 			if !g.IsSettled(interval) {
 				return interval, true
 			}

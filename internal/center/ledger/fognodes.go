@@ -16,7 +16,9 @@ import (
 func ParseEndpoint(definition *rpc.FogNode) (roster.Endpoint, error) {
 	address, err := netip.ParseAddrPort(definition.MeterAddress)
 	if err != nil || address.Port() == 0 || address.Addr().IsUnspecified() || address.Addr().Zone() != "" {
-		return roster.Endpoint{}, fmt.Errorf("meter_address is %q, expected an IP address and port such as 192.0.2.1:4059", definition.MeterAddress)
+		return roster.Endpoint{},
+			fmt.Errorf("meter_address is %q, expected an IP address and port such as 192.0.2.1:4059",
+				definition.MeterAddress)
 	}
 	if len(definition.Key) != keys.Size {
 		return roster.Endpoint{}, fmt.Errorf("key has %d bytes, expected %d", len(definition.Key), keys.Size)
@@ -87,7 +89,8 @@ func (u *update) declareLost(node uint32) error {
 
 func (u *update) removeFogNode(node uint32) error {
 	if groups := u.ListAssignedGroups(node); len(groups) > 0 {
-		return Rejectf("removed_fog_nodes: node %d still participates in %d neighborhoods, such as %q", node, len(groups), groups[0].Id)
+		return Rejectf("removed_fog_nodes: node %d still participates in %d neighborhoods, such as %q",
+			node, len(groups), groups[0].Id)
 	}
 	u.fogNodes.Delete(node)
 	u.deleteKey(makeKey(prefixFogNode, node))

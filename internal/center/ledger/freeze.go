@@ -27,7 +27,9 @@ type proposal interface {
 
 // decideInterval makes the checks that Freeze and Withhold share, and calls decide
 // with the roster in force if the proposal is the one to decide its interval.
-func (u *update) decideInterval(group *Group, caller *rpc.Member, request proposal, slots slotset.Set, decide func(*roster.Roster) *rpc.Result) *rpc.Result {
+func (u *update) decideInterval(
+	group *Group, caller *rpc.Member, request proposal, slots slotset.Set, decide func(*roster.Roster) *rpc.Result,
+) *rpc.Result {
 	if failure := checkActiveLeader(group, caller, request.GetView()); failure != nil {
 		return failure
 	}
@@ -46,11 +48,13 @@ func (u *update) decideInterval(group *Group, caller *rpc.Member, request propos
 	case interval < group.LostBefore:
 		u.storeWithheld(group, interval, outcome.ReasonDataLost, nil, false)
 	case doubt != nil:
-		return Failf(rpc.Code_CODE_IN_DOUBT, "view %d may have acked reports up to interval %d", doubt.View.GetNumber(), doubt.AckHorizon)
+		return Failf(rpc.Code_CODE_IN_DOUBT, "view %d may have acked reports up to interval %d",
+			doubt.View.GetNumber(), doubt.AckHorizon)
 	case !current.Covers(interval):
 		u.storeWithheld(group, interval, outcome.ReasonExpired, nil, false)
 	case request.GetEpoch() != uint32(current.Epoch):
-		return Failf(rpc.Code_CODE_INVALID, "epoch is %d, expected %d for interval %d", request.GetEpoch(), current.Epoch, interval)
+		return Failf(rpc.Code_CODE_INVALID, "epoch is %d, expected %d for interval %d",
+			request.GetEpoch(), current.Epoch, interval)
 	default:
 		enrolled := group.FindEnrolled(current, interval)
 		for slot := range slots.All() {
@@ -97,7 +101,8 @@ func (u *update) withholdInterval(group *Group, caller *rpc.Member, request *rpc
 		reason := outcome.ReasonDropout
 		switch reportedCount, enrolledCount := reported.Count(), group.FindEnrolled(current, interval).Count(); {
 		case current.Limits.Permit(reportedCount, enrolledCount):
-			return Failf(rpc.Code_CODE_INVALID, "reported has %d of %d enrolled meters, which meets the limits", reportedCount, enrolledCount)
+			return Failf(rpc.Code_CODE_INVALID, "reported has %d of %d enrolled meters, which meets the limits",
+				reportedCount, enrolledCount)
 		case !u.hasElapsed(interval, u.timing.WithholdDelay()):
 			return u.failTooEarly(interval, "withhold delay")
 		case reportedCount < current.Limits.MinIncluded:
@@ -115,7 +120,8 @@ func (u *update) hasElapsed(interval uint32, delay time.Duration) bool {
 }
 
 func (u *update) failTooEarly(interval uint32, event string) *rpc.Result {
-	return Failf(rpc.Code_CODE_TOO_EARLY, "the %s of interval %d has not passed at %s", event, interval, u.now.UTC().Format(time.RFC3339))
+	return Failf(rpc.Code_CODE_TOO_EARLY, "the %s of interval %d has not passed at %s",
+		event, interval, u.now.UTC().Format(time.RFC3339))
 }
 
 func (u *update) settleFrozen(group *Group, request *ledgerpb.Settle) *rpc.Result {
@@ -125,7 +131,8 @@ func (u *update) settleFrozen(group *Group, request *ledgerpb.Settle) *rpc.Resul
 	case !group.IsFrozen(request.Interval):
 		return Failf(rpc.Code_CODE_NOT_FOUND, "interval %d is not frozen", request.Interval)
 	case request.DecryptionFailed:
-		return Failf(rpc.Code_CODE_UNDECODABLE, "unmasked does not decrypt to a total of the frozen set of interval %d", request.Interval)
+		return Failf(rpc.Code_CODE_UNDECODABLE, "unmasked does not decrypt to a total of the frozen set of interval %d",
+			request.Interval)
 	case len(request.Record) == 0:
 		return Failf(rpc.Code_CODE_TOO_EARLY, "interval %d was not decrypted: repeat the operation", request.Interval)
 	}

@@ -24,22 +24,27 @@ import (
 func checkTransition(t *testing.T, before, after *centertest.Center) {
 	t.Helper()
 	checkReload(t, after)
-	previousFeed, feed := schemetest.Must(ledger.ReadFeed(before.Store, 0, math.MaxInt)), schemetest.Must(ledger.ReadFeed(after.Store, 0, math.MaxInt))
+	previousFeed, feed := schemetest.Must(ledger.ReadFeed(before.Store, 0, math.MaxInt)),
+		schemetest.Must(ledger.ReadFeed(after.Store, 0, math.MaxInt))
 	distinct := make(map[[2]uint32]bool)
 	for _, settled := range feed {
 		distinct[[2]uint32{settled.Neighborhood, settled.Interval}] = true
 	}
-	if len(distinct) != len(feed) || uint64(len(feed)) != after.Ledger().GetState().CountOutcomes() || !slices.Equal(previousFeed, feed[:len(previousFeed)]) {
+	if len(distinct) != len(feed) || uint64(len(feed)) != after.Ledger().GetState().CountOutcomes() ||
+		!slices.Equal(previousFeed, feed[:len(previousFeed)]) {
 		t.Fatalf("the feed changed from %v to %v", previousFeed, feed)
 	}
 	for number, previous := range before.Ledger().GetState().Groups() {
 		a, b := previous.State, after.GetGroup(number).State
-		if b.AckHorizon < a.AckHorizon || b.SettledBefore < a.SettledBefore || b.View.GetNumber() < a.View.GetNumber() ||
-			b.Revision <= a.Revision && !proto.Equal(a, b) || slices.ContainsFunc(b.Frozen, after.GetGroup(number).IsSettled) {
+		if b.AckHorizon < a.AckHorizon || b.SettledBefore < a.SettledBefore ||
+			b.View.GetNumber() < a.View.GetNumber() ||
+			b.Revision <= a.Revision && !proto.Equal(a, b) ||
+			slices.ContainsFunc(b.Frozen, after.GetGroup(number).IsSettled) {
 			t.Fatalf("the state changed from %v to %v", a, b)
 		}
 		for _, interval := range a.Frozen {
-			expected, actual := schemetest.Must(ledger.ReadFrozen(before.Store, number, interval)), schemetest.Must(ledger.ReadFrozen(after.Store, number, interval))
+			expected, actual := schemetest.Must(ledger.ReadFrozen(before.Store, number, interval)),
+				schemetest.Must(ledger.ReadFrozen(after.Store, number, interval))
 			if !distinct[[2]uint32{number, interval}] && !proto.Equal(expected, actual) {
 				t.Fatalf("the frozen set changed from %v to %v", expected, actual)
 			}
@@ -58,10 +63,17 @@ func drawRequest(random *rand.Rand, c *centertest.Center) (node uint32, request 
 		node = state.View.Members[0].Node
 	}
 	kinds := []proto.Message{
-		&rpc.BeginView{PreviousView: view, Members: c.ListMembers(node, (node+1)%4, (node+2)%4, (node+3)%4)[:2+random.IntN(3)]},
-		&rpc.ActivateView{View: view, AckHorizon: interval, Markers: []*rpc.DiskMarkers{{Node: node, Views: []uint64{view - random.Uint64N(3)}}}},
+		&rpc.BeginView{
+			PreviousView: view, Members: c.ListMembers(node, (node+1)%4, (node+2)%4, (node+3)%4)[:2+random.IntN(3)],
+		},
+		&rpc.ActivateView{
+			View: view, AckHorizon: interval,
+			Markers: []*rpc.DiskMarkers{{Node: node, Views: []uint64{view - random.Uint64N(3)}}},
+		},
 		&rpc.ExtendHorizon{View: view, AckHorizon: interval},
-		&rpc.Freeze{View: view, Interval: interval, Epoch: 1, Included: slots, Aggregate: []byte{byte(random.Uint32())}},
+		&rpc.Freeze{
+			View: view, Interval: interval, Epoch: 1, Included: slots, Aggregate: []byte{byte(random.Uint32())},
+		},
 		&rpc.Withhold{View: view, Interval: interval, Epoch: 1, Reported: slots},
 		&rpc.Publish{Interval: interval, Conclusive: random.IntN(2) == 0, FaultyHolders: []uint32{random.Uint32N(99)}},
 		&rpc.GetFrozen{Interval: interval}, &rpc.GetConfig{}, &rpc.LocateMeter{MeterKey: make([]byte, 32)},
@@ -78,7 +90,9 @@ func runRandomStep(random *rand.Rand, c *centertest.Center) {
 	case 0, 1:
 		c.RegisterNodes(node, random.Uint32N(4))
 	case 2:
-		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, node, (node+1)%4, (node+2)%4)}}))
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{
+			Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, node, (node+1)%4, (node+2)%4)},
+		}))
 	case 3:
 		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{LostFogNodes: []uint32{node}}))
 	case 4, 5, 6:
@@ -146,13 +160,20 @@ func FuzzApply(f *testing.F) {
 	for _, command := range []*ledgerpb.Command{
 		{Kind: &ledgerpb.Command_Stage{Stage: &ledgerpb.Upload{Id: 1, Part: []byte{1}}}},
 		{Kind: &ledgerpb.Command_ReportClock{ReportClock: &ledgerpb.ReportClock{Members: []uint32{0}}}},
-		{Kind: &ledgerpb.Command_ImportOutcomes{ImportOutcomes: &ledgerpb.ImportOutcomes{Outcomes: []*ledgerpb.ImportedOutcome{{Interval: 103, Record: record}}}}},
+		{
+			Kind: &ledgerpb.Command_ImportOutcomes{
+				ImportOutcomes: &ledgerpb.ImportOutcomes{
+					Outcomes: []*ledgerpb.ImportedOutcome{{Interval: 103, Record: record}},
+				},
+			},
+		},
 	} {
 		f.Add(ledger.EncodeCommand(command, base.Deployment.Timing.CloseTime(776))[1:])
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
 		c := centertest.NewCenter(base.Store.Clone())
-		if _, err := ledger.UnwrapResult(c.CommitEntry(append([]byte{1}, command...))); err != nil && !cmp.Equal(dumpStore(base.Store), dumpStore(c.Store)) {
+		if _, err := ledger.UnwrapResult(c.CommitEntry(append([]byte{1}, command...))); err != nil &&
+			!cmp.Equal(dumpStore(base.Store), dumpStore(c.Store)) {
 			t.Fatalf("the command rejected with %q modified a record", err)
 		}
 		checkTransition(t, base, c)
@@ -173,7 +194,8 @@ func FuzzExchange(f *testing.F) {
 			return
 		}
 		response, err := c.Exchange(node, request)
-		if err != nil && ledger.AsRejection(err) == nil || err == nil && !response.StaleIncarnation && len(response.Results) != len(request.Operations) {
+		if err != nil && ledger.AsRejection(err) == nil ||
+			err == nil && !response.StaleIncarnation && len(response.Results) != len(request.Operations) {
 			t.Fatalf("response is %v with error %v", response, err)
 		}
 		checkTransition(t, base, c)

@@ -190,11 +190,15 @@ func (g *Group) dropObsolete() {
 	if !g.IsFrozen(g.latestFrozen.GetInterval()) {
 		g.latestFrozen = nil
 	}
-	g.State.Doubts = slices.DeleteFunc(g.State.Doubts, func(doubt *rpc.Doubt) bool { return !g.hasUndecided(doubt.AckHorizon) })
+	g.State.Doubts = slices.DeleteFunc(g.State.Doubts, func(doubt *rpc.Doubt) bool {
+		return !g.hasUndecided(doubt.AckHorizon)
+	})
 	for len(g.Rosters) > len(g.ListUnsettledRosters())+1 {
 		epoch := uint32(g.Rosters[0].Epoch)
 		g.Rosters = slices.Delete(g.Rosters, 0, 1)
-		g.RosterVersions = slices.DeleteFunc(g.RosterVersions, func(version *ledgerpb.RosterVersion) bool { return version.Epoch == epoch })
+		g.RosterVersions = slices.DeleteFunc(g.RosterVersions, func(version *ledgerpb.RosterVersion) bool {
+			return version.Epoch == epoch
+		})
 	}
 	for index := len(g.RosterVersions) - 1; index > 0; index-- {
 		previous, next := g.RosterVersions[index-1], g.RosterVersions[index]

@@ -106,7 +106,8 @@ func (l *Ledger) WatchState() (*State, <-chan struct{}) {
 func (l *Ledger) Apply(tx consensus.Transaction, index uint64, entry []byte) (any, error) {
 	if len(entry) > 0 && entry[0] > formatVersion {
 		// Skipping an entry that upgraded nodes apply would make this copy diverge.
-		return nil, fmt.Errorf("log entry %d has format version %d, expected %d: upgrade this node", index, entry[0], formatVersion)
+		return nil, fmt.Errorf("log entry %d has format version %d, expected %d: upgrade this node",
+			index, entry[0], formatVersion)
 	}
 	result, err := l.runUpdate(tx, func(u *update) error { return u.applyEntry(entry) })
 	if rejection := AsRejection(err); rejection != nil {

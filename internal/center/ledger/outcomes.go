@@ -62,14 +62,17 @@ func ReadRecord(reader consensus.Reader, neighborhood, interval uint32) (*Record
 // ScanOutcomes calls visit for each outcome of neighborhoods, which is ascending,
 // with from <= Interval < to. The intervals of one neighborhood are visited in
 // ascending order. visit must not retain its argument.
-func ScanOutcomes(reader consensus.Reader, neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error {
+func ScanOutcomes(
+	reader consensus.Reader, neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome),
+) error {
 	var parsed outcome.Outcome
-	return scanEncodedRecords(reader, neighborhoods, from, to, func(neighborhood, interval uint32, value []byte) (err error) {
-		if parsed, err = outcome.Parse(neighborhood, interval, value); err == nil {
-			visit(&parsed)
-		}
-		return err
-	})
+	return scanEncodedRecords(reader, neighborhoods, from, to,
+		func(neighborhood, interval uint32, value []byte) (err error) {
+			if parsed, err = outcome.Parse(neighborhood, interval, value); err == nil {
+				visit(&parsed)
+			}
+			return err
+		})
 }
 
 // ScanRecords is ScanOutcomes for whole records, which visit may retain.
@@ -83,7 +86,10 @@ func ScanRecords(reader consensus.Reader, neighborhoods []uint32, from, to uint3
 	})
 }
 
-func scanEncodedRecords(reader consensus.Reader, neighborhoods []uint32, from, to uint32, visit func(neighborhood, interval uint32, value []byte) error) error {
+func scanEncodedRecords(
+	reader consensus.Reader, neighborhoods []uint32, from, to uint32,
+	visit func(neighborhood, interval uint32, value []byte) error,
+) error {
 	for len(neighborhoods) > 0 && from < to {
 		runLength := 1
 		for runLength < len(neighborhoods) && neighborhoods[runLength]-neighborhoods[runLength-1] <= maxScanGap {

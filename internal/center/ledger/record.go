@@ -71,7 +71,8 @@ func decodeSlots(detail *ledgerpb.OutcomeDetail) (slotset.Set, error) {
 		return detail.Bitmap, nil
 	}
 	if detail.SlotCount > roster.MaxSlotCount {
-		return nil, fmt.Errorf("outcome detail has slot_count %d, expected at most %d", detail.SlotCount, roster.MaxSlotCount)
+		return nil, fmt.Errorf("outcome detail has slot_count %d, expected at most %d",
+			detail.SlotCount, roster.MaxSlotCount)
 	}
 	slots := bytes.Repeat([]byte{0xff}, int(detail.SlotCount+7)/8)
 	slots[len(slots)-1] >>= 8*len(slots) - int(detail.SlotCount)

@@ -52,7 +52,8 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 		record = record.CloneVT()
 		isLost := record.Incarnation < record.LostBefore
 		// No process has this incarnation, so every node learns that its own is stale.
-		record.Incarnation, record.AssignmentVersion, record.RegistrationNonce = u.issueNodeCounter(), u.issueNodeCounter(), 0
+		record.Incarnation, record.AssignmentVersion, record.RegistrationNonce = u.issueNodeCounter(),
+			u.issueNodeCounter(), 0
 		// Members of the substitute view have incarnation 0, so only a node that is
 		// still lost may keep a LostBefore.
 		if record.LostBefore = 0; isLost {
@@ -129,7 +130,8 @@ func fenceGroup(group *Group, history uint64) {
 	state := group.State
 	view := &rpc.View{Number: max(state.View.GetNumber()+1, history)}
 	for _, node := range group.ListParticipants() {
-		if slices.Contains(state.Replicas, node) || findMember(state.View, node) != nil || findMember(state.LastActiveView, node) != nil {
+		if slices.Contains(state.Replicas, node) || findMember(state.View, node) != nil ||
+			findMember(state.LastActiveView, node) != nil {
 			view.Members = append(view.Members, &rpc.Member{Node: node})
 		}
 	}
@@ -169,7 +171,8 @@ func (u *update) importOutcomes(request *ledgerpb.ImportOutcomes) error {
 			imported[key] = record
 			u.result.Count++
 		case stored.Signature != record.Signature:
-			return Rejectf("neighborhood %q already has a different outcome for the interval at %s", group.Id, startTime)
+			return Rejectf("neighborhood %q already has a different outcome for the interval at %s",
+				group.Id, startTime)
 		}
 	}
 	return nil

@@ -18,12 +18,14 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 	}
 	group := u.GetGroup(next.Neighborhood)
 	if group == nil || group.Id != next.NeighborhoodID {
-		return Rejectf("roster of neighborhood %q: no neighborhood has that id and the number %d", next.NeighborhoodID, next.Neighborhood)
+		return Rejectf("roster of neighborhood %q: no neighborhood has that id and the number %d",
+			next.NeighborhoodID, next.Neighborhood)
 	}
 	signatureKey := makeKey(prefixSignature, group.Number, uint32(next.Version))
 	storedSignature, _, err := u.tx.Get(signatureKey)
 	previous := group.GetLatestRoster()
-	if err != nil || bytes.Equal(storedSignature, next.Signature) || previous != nil && bytes.Equal(previous.Signature, next.Signature) {
+	if err != nil || bytes.Equal(storedSignature, next.Signature) ||
+		previous != nil && bytes.Equal(previous.Signature, next.Signature) {
 		return err
 	}
 	earliestChange := findEarliestChange(group)
@@ -32,7 +34,9 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 	}
 
 	group = group.clone()
-	version := &ledgerpb.RosterVersion{Epoch: uint32(next.Epoch), Version: uint32(next.Version), FirstInterval: next.FirstInterval}
+	version := &ledgerpb.RosterVersion{
+		Epoch: uint32(next.Epoch), Version: uint32(next.Version), FirstInterval: next.FirstInterval,
+	}
 	switch {
 	case previous == nil:
 		// Without a roster no report was acked, so no earlier view can have lost one.
@@ -66,13 +70,14 @@ func (g *Group) ReadRosterInForce(reader consensus.Reader, interval uint32) (inF
 	if cached := g.FindRoster(interval); cached != nil {
 		return cached, nil
 	}
-	err = scanRange(reader, makeKey(prefixRoster, g.Number), makeKey(prefixRoster, g.Number, math.MaxUint32), func(_, value []byte) error {
-		stored, err := roster.Parse(value)
-		if err == nil && stored.FirstInterval <= interval {
-			inForce = stored
-		}
-		return err
-	})
+	err = scanRange(reader, makeKey(prefixRoster, g.Number), makeKey(prefixRoster, g.Number, math.MaxUint32),
+		func(_, value []byte) error {
+			stored, err := roster.Parse(value)
+			if err == nil && stored.FirstInterval <= interval {
+				inForce = stored
+			}
+			return err
+		})
 	return inForce, err
 }
 

@@ -70,7 +70,8 @@ func runScript(t *testing.T, body string) {
 			s.arguments[key] = value
 		}
 		actual := s.runCommand(fields[0])
-		if prefix, isPrefix := strings.CutSuffix(expected, "..."); actual != expected && (!isPrefix || !strings.HasPrefix(actual, prefix)) {
+		if prefix, isPrefix := strings.CutSuffix(expected, "..."); actual != expected &&
+			(!isPrefix || !strings.HasPrefix(actual, prefix)) {
 			t.Fatalf("%s\n  actual: %s\nexpected: %s", command, actual, expected)
 		}
 		if len(s.arguments) > 0 {
@@ -90,13 +91,16 @@ func checkReload(t *testing.T, c *centertest.Center) {
 
 func dumpState(c *centertest.Center) []string {
 	state := c.Ledger().GetState()
-	lines := []string{fmt.Sprint(state.CountOutcomes(), state.Metadata.NodeCounter, state.Metadata.Clocks, state.Tokens)}
+	lines := []string{
+		fmt.Sprint(state.CountOutcomes(), state.Metadata.NodeCounter, state.Metadata.Clocks, state.Tokens),
+	}
 	for node, record := range state.FogNodes() {
 		lines = append(lines, fmt.Sprint(record, len(state.ListAssignedGroups(node))))
 	}
 	for _, group := range state.Groups() {
 		lines = append(lines, group.String())
-		for _, interval := range slices.Concat(group.State.Frozen, group.State.Settled, []uint32{group.State.SettledBefore - 1}) {
+		for _, interval := range slices.Concat(group.State.Frozen, group.State.Settled,
+			[]uint32{group.State.SettledBefore - 1}) {
 			lines = append(lines, schemetest.Must(group.ReadFrozen(c.Store, interval)).String())
 		}
 		for _, r := range group.Rosters {
@@ -132,7 +136,9 @@ func (s *script) takeCounter(key string, defaultValue uint64) uint64 {
 }
 
 func (s *script) takeList(key, defaultValue string) (list []uint32) {
-	for text := range strings.FieldsFuncSeq(s.takeText(key, defaultValue), func(r rune) bool { return r == ',' || r == ':' }) {
+	for text := range strings.FieldsFuncSeq(s.takeText(key, defaultValue), func(r rune) bool {
+		return r == ',' || r == ':'
+	}) {
 		list = append(list, uint32(schemetest.Must(strconv.ParseUint(text, 10, 32))))
 	}
 	return list
@@ -140,7 +146,8 @@ func (s *script) takeList(key, defaultValue string) (list []uint32) {
 
 // takeTime reads "close=INTERVAL offset=DURATION".
 func (s *script) takeTime() time.Time {
-	return s.Deployment.Timing.CloseTime(s.takeNumber("close", 0)).Add(schemetest.Must(time.ParseDuration(s.takeText("offset", "0s"))))
+	return s.Deployment.Timing.CloseTime(s.takeNumber("close",
+		0)).Add(schemetest.Must(time.ParseDuration(s.takeText("offset", "0s"))))
 }
 
 func (s *script) runCommand(name string) string {
@@ -218,7 +225,9 @@ func (s *script) buildChange(name string) *rpc.ApplyRequest {
 	latest := s.GetGroup(0).GetLatestRoster()
 	switch name {
 	case "replicas":
-		return &rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, s.takeList("nodes", "")...)}}
+		return &rpc.ApplyRequest{
+			Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, s.takeList("nodes", "")...)},
+		}
 	case "declare-lost":
 		return &rpc.ApplyRequest{LostFogNodes: s.takeList("nodes", "")}
 	case "remove":
@@ -228,7 +237,8 @@ func (s *script) buildChange(name string) *rpc.ApplyRequest {
 		return &rpc.ApplyRequest{Rosters: [][]byte{s.SignAmendment(latest, amendment)}}
 	default:
 		spec := centertest.NewSpec(0, int(s.takeNumber("meters", scriptMeterCount)))
-		spec.Epoch, spec.Version, spec.Scheme = latest.Epoch+1, latest.Version+1, schemetest.Must(scheme.ParseID(s.takeText("scheme", "elgamal")))
+		spec.Epoch, spec.Version, spec.Scheme = latest.Epoch+1, latest.Version+1,
+			schemetest.Must(scheme.ParseID(s.takeText("scheme", "elgamal")))
 		spec.FirstInterval, spec.ExpiryInterval = s.takeNumber("from", 0), s.takeNumber("expiry", spec.ExpiryInterval)
 		return &rpc.ApplyRequest{Rosters: [][]byte{s.SignRoster(spec)}}
 	}
@@ -268,13 +278,18 @@ func (s *script) buildOperation(name string, leader uint32, view uint64) proto.M
 		activate := &rpc.ActivateView{View: view, AckHorizon: horizon}
 		// The argument is markers=NODE:VIEW,NODE:VIEW.
 		for list := s.takeList("markers", ""); len(list) > 0; list = list[2:] {
-			activate.Markers = append(activate.Markers, &rpc.DiskMarkers{Node: list[0], Views: []uint64{uint64(list[1])}})
+			activate.Markers = append(activate.Markers, &rpc.DiskMarkers{
+				Node: list[0], Views: []uint64{uint64(list[1])},
+			})
 		}
 		return activate
 	case "extend":
 		return &rpc.ExtendHorizon{View: view, AckHorizon: horizon}
 	case "freeze":
-		return &rpc.Freeze{View: view, Interval: interval, Epoch: epoch, Included: slots, Aggregate: []byte("opaque"), AckHorizon: horizon}
+		return &rpc.Freeze{
+			View: view, Interval: interval, Epoch: epoch, Included: slots, Aggregate: []byte("opaque"),
+			AckHorizon: horizon,
+		}
 	case "withhold":
 		return &rpc.Withhold{View: view, Interval: interval, Epoch: epoch, Reported: slots, AckHorizon: horizon}
 	case "get-frozen":
@@ -296,11 +311,13 @@ func (s *script) formatOutcome(interval uint32) string {
 	if explained.Reason != "" {
 		return explained.Status + " " + explained.Reason
 	}
-	return fmt.Sprintf("%s %d Wh, %d of %d", explained.Status, explained.TotalWh, explained.ReportedCount, explained.EnrolledCount)
+	return fmt.Sprintf("%s %d Wh, %d of %d",
+		explained.Status, explained.TotalWh, explained.ReportedCount, explained.EnrolledCount)
 }
 
 func formatState(state *rpc.GroupState) string {
-	text := fmt.Sprintf("view=%d active=%d horizon=%d settled_before=%d", state.View.GetNumber(), state.LastActiveView.GetNumber(), state.AckHorizon, state.SettledBefore)
+	text := fmt.Sprintf("view=%d active=%d horizon=%d settled_before=%d",
+		state.View.GetNumber(), state.LastActiveView.GetNumber(), state.AckHorizon, state.SettledBefore)
 	if len(state.Settled) > 0 {
 		text += fmt.Sprint(" settled=", state.Settled)
 	}

@@ -93,7 +93,8 @@ func (s *State) Groups() iter.Seq2[uint32, *Group] {
 // ListAssignedGroups returns the groups in which node participates, ascending.
 func (s *State) ListAssignedGroups(node uint32) []*Group {
 	var groups []*Group
-	for key := range s.assignments.Ascend(btreemap.GE(makeAssignmentKey(node, 0)), btreemap.LE(makeAssignmentKey(node, math.MaxUint32))) {
+	for key := range s.assignments.Ascend(btreemap.GE(makeAssignmentKey(node, 0)),
+		btreemap.LE(makeAssignmentKey(node, math.MaxUint32))) {
 		groups = append(groups, s.GetGroup(uint32(key)))
 	}
 	return groups

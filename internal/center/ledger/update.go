@@ -139,7 +139,9 @@ func (u *update) storeGroup(group *Group) {
 		if previous.ConfigVersion == group.ConfigVersion && slices.Equal(previousParticipants, participants) {
 			return
 		}
-		removed := slices.DeleteFunc(previousParticipants, func(node uint32) bool { return containsSorted(participants, node) })
+		removed := slices.DeleteFunc(previousParticipants, func(node uint32) bool {
+			return containsSorted(participants, node)
+		})
 		for _, node := range removed {
 			u.assignments.Delete(makeAssignmentKey(node, group.Number))
 		}

@@ -24,14 +24,16 @@ const MaxHorizonLead = 4
 func (u *update) beginView(group *Group, caller *rpc.Member, request *rpc.BeginView) *rpc.Result {
 	view := &rpc.View{Number: request.PreviousView + 1, Members: request.Members}
 	if !isLeader(view, caller) {
-		return Failf(rpc.Code_CODE_INVALID, "members[0] is not the caller, node %d at incarnation %d", caller.Node, caller.Incarnation)
+		return Failf(rpc.Code_CODE_INVALID, "members[0] is not the caller, node %d at incarnation %d",
+			caller.Node, caller.Incarnation)
 	}
 	current := group.State.View
 	if current.GetNumber() == view.Number && slices.EqualFunc(current.GetMembers(), view.Members, isSameMember) {
 		return nil
 	}
 	if current.GetNumber() != request.PreviousView {
-		return Failf(rpc.Code_CODE_STALE_VIEW, "previous_view is %d, but the current view is %d", request.PreviousView, current.GetNumber())
+		return Failf(rpc.Code_CODE_STALE_VIEW, "previous_view is %d, but the current view is %d",
+			request.PreviousView, current.GetNumber())
 	}
 	replicaCount := 0
 	for _, member := range view.Members {
@@ -45,7 +47,8 @@ func (u *update) beginView(group *Group, caller *rpc.Member, request *rpc.BeginV
 		}
 	}
 	if replicaCount <= len(group.State.Replicas)/2 {
-		return Failf(rpc.Code_CODE_INVALID, "members include %d of the replicas %v, expected a majority", replicaCount, group.State.Replicas)
+		return Failf(rpc.Code_CODE_INVALID, "members include %d of the replicas %v, expected a majority",
+			replicaCount, group.State.Replicas)
 	}
 	if failure := u.checkIncarnations(view); failure != nil {
 		return failure
@@ -179,7 +182,8 @@ func (u *update) getSkewTolerance() time.Duration { return u.timing.Cutoff / 4 }
 
 func (s *State) checkIncarnations(view *rpc.View) *rpc.Result {
 	if member := s.FindRestartedMember(view); member != nil {
-		return Failf(rpc.Code_CODE_STALE_VIEW, "incarnation %d of member %d is not current", member.Incarnation, member.Node)
+		return Failf(rpc.Code_CODE_STALE_VIEW, "incarnation %d of member %d is not current",
+			member.Incarnation, member.Node)
 	}
 	return nil
 }
@@ -189,7 +193,8 @@ func checkLeader(group *Group, caller *rpc.Member, view uint64) *rpc.Result {
 	case current.GetNumber() != view:
 		return Failf(rpc.Code_CODE_STALE_VIEW, "view is %d, but the current view is %d", view, current.GetNumber())
 	case !isLeader(current, caller):
-		return Failf(rpc.Code_CODE_STALE_VIEW, "node %d at incarnation %d does not lead view %d", caller.Node, caller.Incarnation, view)
+		return Failf(rpc.Code_CODE_STALE_VIEW, "node %d at incarnation %d does not lead view %d",
+			caller.Node, caller.Incarnation, view)
 	}
 	return nil
 }

@@ -50,7 +50,10 @@ func New(fileSystem vfs.FS, dataDirectory string, agreementKey *keys.Private, lo
 	if err != nil {
 		return nil, err
 	}
-	c := &Cache{fs: fileSystem, directory: fileSystem.PathJoin(dataDirectory, directoryName), logger: logger, failureLog: rate.Sometimes{Interval: time.Minute}}
+	c := &Cache{
+		fs: fileSystem, directory: fileSystem.PathJoin(dataDirectory, directoryName), logger: logger,
+		failureLog: rate.Sometimes{Interval: time.Minute},
+	}
 	c.aead, err = cipher.NewGCMWithRandomNonce(block)
 	return c, err
 }
@@ -104,7 +107,8 @@ func (c *Cache) SaveSecrets(r *roster.Roster, secrets []keys.Secret) {
 		plaintext = append(plaintext, secrets[slot][:]...)
 	}
 	path := c.getPath(r)
-	c.logFailure(path, c.writeFile(path, c.aead.Seal([]byte{formatVersion}, nil, plaintext, encodeAssociatedData(r.Members))))
+	c.logFailure(path, c.writeFile(path,
+		c.aead.Seal([]byte{formatVersion}, nil, plaintext, encodeAssociatedData(r.Members))))
 }
 
 func (c *Cache) writeFile(path string, data []byte) error {
@@ -126,7 +130,8 @@ func (c *Cache) DeleteSecrets(isObsolete func(neighborhood uint32, epoch uint16)
 	for _, name := range names {
 		var neighborhood uint32
 		var epoch uint16
-		if _, err := fmt.Sscanf(name, fileNameFormat, &neighborhood, &epoch); err == nil && isObsolete(neighborhood, epoch) {
+		if _, err := fmt.Sscanf(name, fileNameFormat, &neighborhood, &epoch); err == nil &&
+			isObsolete(neighborhood, epoch) {
 			path := c.fs.PathJoin(c.directory, name)
 			c.logFailure(path, c.fs.Remove(path))
 		}

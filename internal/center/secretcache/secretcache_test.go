@@ -35,7 +35,8 @@ func newRoster(neighborhood uint32) *roster.Roster {
 func prepareAfterRestart(t *testing.T, cache *Cache, r *roster.Roster) []byte {
 	t.Helper()
 	schemetest.Must(r, newService(cache).PrepareKeys(r))
-	if expected := schemetest.Must(fleet.Secrets.Agreement.AgreeAll(r.MemberKeys())); !slices.Equal(cache.LoadSecrets(r), expected) {
+	if expected := schemetest.Must(fleet.Secrets.Agreement.AgreeAll(r.MemberKeys())); !slices.Equal(
+		cache.LoadSecrets(r), expected) {
 		t.Fatal("the cached secrets differ from the key agreements")
 	}
 	return schemetest.Must(os.ReadFile(cache.getPath(r)))
@@ -101,7 +102,8 @@ func TestEvictionDeletesOnlyObsoleteFiles(t *testing.T) {
 	schemetest.Must(s, s.Ledger().Reload(centertest.NewProvisionedCenter(centertest.NewSpec(0, 20)).Store))
 	schemetest.Must(s, s.PrepareKeys(current, otherEpoch, newRoster(1)))
 	s.EvictKeys()
-	if paths := schemetest.Must(filepath.Glob(filepath.Join(cache.directory, "*"))); !slices.Equal(paths, []string{cache.getPath(current)}) {
+	if paths := schemetest.Must(filepath.Glob(filepath.Join(cache.directory, "*"))); !slices.Equal(paths,
+		[]string{cache.getPath(current)}) {
 		t.Errorf("files are %q, expected only %q", paths, cache.getPath(current))
 	}
 }

@@ -15,7 +15,9 @@ const partSize = 1 << 20
 
 // ApplyChange verifies an operator's change and commits it atomically. It returns
 // the number of new rosters. uploadID is as ledgerpb.Upload describes.
-func (s *Service) ApplyChange(ctx context.Context, propose ProposeFunc, change *rpc.ApplyRequest, uploadID uint64) (int, error) {
+func (s *Service) ApplyChange(
+	ctx context.Context, propose ProposeFunc, change *rpc.ApplyRequest, uploadID uint64,
+) (int, error) {
 	upload := &ledgerpb.Upload{Id: uploadID, ExpectedChangeCount: new(s.ledger.GetState().Metadata.ChangeCount)}
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return 0, err

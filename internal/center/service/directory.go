@@ -64,8 +64,11 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 	var list []*rpc.NeighborhoodStatus
 	for number, group := range state.Groups() {
 		status := &rpc.NeighborhoodStatus{
-			Neighborhood: &rpc.Neighborhood{Number: number, Id: group.Id, Feeder: group.Feeder, Replicas: group.State.Replicas},
-			State:        group.State, EarliestChange: group.FindEarliestChange(timing, now), ReplicaSince: group.ListReplicaSince(),
+			Neighborhood: &rpc.Neighborhood{
+				Number: number, Id: group.Id, Feeder: group.Feeder, Replicas: group.State.Replicas,
+			},
+			State: group.State, EarliestChange: group.FindEarliestChange(timing, now),
+			ReplicaSince: group.ListReplicaSince(),
 		}
 		if latest := group.GetLatestRoster(); latest != nil {
 			interval := max(timing.IntervalAt(now), group.Rosters[0].FirstInterval)

@@ -39,12 +39,14 @@ func TestOperationOutsideTheCallersGroupsRevealsNothing(t *testing.T) {
 		&rpc.BeginView{PreviousView: 1, Members: c.ListMembers(3, 0, 1)}, &rpc.ActivateView{View: 1},
 		&rpc.ExtendHorizon{View: 1, AckHorizon: 102}, freeze, &rpc.Withhold{View: 1, Interval: 100, Epoch: 1}, publish,
 	}
-	if kindCount := (&rpc.Operation{}).ProtoReflect().Descriptor().Oneofs().Get(0).Fields().Len(); len(kinds) != kindCount {
+	if kindCount := (&rpc.Operation{}).ProtoReflect().Descriptor().Oneofs().Get(0).Fields().Len(); len(kinds) !=
+		kindCount {
 		t.Fatalf("the test covers %d of %d operations", len(kinds), kindCount)
 	}
 	for _, kind := range kinds {
 		for _, neighborhood := range []uint32{0, 7} {
-			if result := c.RunOperation(3, neighborhood, kind); !proto.Equal(result, ledger.NewNotAssignedResult(3, neighborhood)) {
+			if result := c.RunOperation(3, neighborhood, kind); !proto.Equal(result,
+				ledger.NewNotAssignedResult(3, neighborhood)) {
 				t.Errorf("%T returned %v", kind, result)
 			}
 		}
@@ -73,7 +75,8 @@ func TestHoldersAreAuthorizedOnlyForTheSetThatWon(t *testing.T) {
 	context := r.ComputeContext(c.Deployment.ID)
 	for holder, slot := range r.Committee {
 		secret := schemetest.Must(centertest.DeriveKey(r.Members[slot].ID).Agree(c.Deployment.CenterAgreementKey))
-		key, tag := centerlink.DeriveAuthorizationKey(secret, context), keys.Tag(frozen.Authorizations[holder*keys.TagSize:])
+		key, tag := centerlink.DeriveAuthorizationKey(secret, context),
+			keys.Tag(frozen.Authorizations[holder*keys.TagSize:])
 		if !centerlink.VerifySet(&key, 100, centerlink.HashIncludedSet(context, r.MemberKeys(), first), tag) {
 			t.Errorf("the authorization of holder %d is not for the first set", holder)
 		}
@@ -109,7 +112,8 @@ func TestRequestDecryptsEachIntervalOnce(t *testing.T) {
 	centertest.RequireOK(c.RunOperation(0, 0, freeze))
 	request := c.NewRequest(0, 0, &rpc.Publish{Interval: 100})
 	request.Operations = slices.Repeat(request.Operations, 2)
-	if results := schemetest.Must(c.Exchange(0, request)).Results; results[0].Code != rpc.Code_CODE_UNDECODABLE || results[1].Code != rpc.Code_CODE_TOO_EARLY {
+	if results := schemetest.Must(c.Exchange(0, request)).Results; results[0].Code != rpc.Code_CODE_UNDECODABLE ||
+		results[1].Code != rpc.Code_CODE_TOO_EARLY {
 		t.Errorf("results are %v, expected one failed decryption", results)
 	}
 }
@@ -120,7 +124,9 @@ func TestPollCarriesEachNewAssignmentWithoutALogEntry(t *testing.T) {
 	checkPoll := func(expected string) {
 		t.Helper()
 		logLength, actual := len(c.Log), "unchanged"
-		if next := schemetest.Must(c.Exchange(2, &rpc.ExchangeRequest{Incarnation: c.Incarnations[2], AssignmentVersion: held.Version})).Assignment; next != nil {
+		if next := schemetest.Must(c.Exchange(2, &rpc.ExchangeRequest{
+			Incarnation: c.Incarnations[2], AssignmentVersion: held.Version,
+		})).Assignment; next != nil {
 			var fields []any
 			for _, assigned := range next.Neighborhoods {
 				fields = append(fields, "config", assigned.ConfigVersion)
@@ -131,7 +137,8 @@ func TestPollCarriesEachNewAssignmentWithoutALogEntry(t *testing.T) {
 			held, actual = next, fmt.Sprint(fields)
 		}
 		if actual != expected || len(c.Log) != logLength {
-			t.Errorf("assignment is %s with %d log entries, expected %s with none", actual, len(c.Log)-logLength, expected)
+			t.Errorf("assignment is %s with %d log entries, expected %s with none",
+				actual, len(c.Log)-logLength, expected)
 		}
 	}
 	checkPoll("[config 2 127.0.0.1:1 127.0.0.1:2]")
@@ -150,21 +157,26 @@ func TestPollCarriesEachNewAssignmentWithoutALogEntry(t *testing.T) {
 		t.Errorf("route is %+v with error %v, expected version 2 with the new address", route, err)
 	}
 
-	amended := c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{Interval: 110, Remove: []string{"n0-m0"}})
+	amended := c.SignAmendment(c.GetGroup(0).GetLatestRoster(),
+		roster.Amendment{Interval: 110, Remove: []string{"n0-m0"}})
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{amended}}))
 	checkPoll("[config 4 127.0.0.1:9 127.0.0.1:2]")
-	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, 0, 1, 3)}}))
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{
+		Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, 0, 1, 3)},
+	}))
 	checkPoll("[config 5 127.0.0.1:9 127.0.0.1:2 127.0.0.1:4]")
 	c.StartView(0, 0, 1, 3)
 	checkPoll("[]")
 }
 
 func TestLocateMeterFindsOnlyMetersThatLeftTheCallersNeighborhood(t *testing.T) {
-	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 40), centertest.NewSpec(1, 40), centertest.NewSpec(2, 40))
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 40), centertest.NewSpec(1, 40),
+		centertest.NewSpec(2, 40))
 	checkDestination := func(source uint32, meterID string, expected int) {
 		t.Helper()
 		key, actual := centertest.NewMember(meterID).Key, -1
-		if result := c.RunOperation(2, source, &rpc.LocateMeter{MeterKey: key[:]}); result.Code != rpc.Code_CODE_NOT_FOUND {
+		if result := c.RunOperation(2, source,
+			&rpc.LocateMeter{MeterKey: key[:]}); result.Code != rpc.Code_CODE_NOT_FOUND {
 			actual = int(schemetest.Must(roster.ParseRoute(result.Route)).Neighborhood)
 		}
 		if actual != expected {
@@ -175,8 +187,12 @@ func TestLocateMeterFindsOnlyMetersThatLeftTheCallersNeighborhood(t *testing.T) 
 	rotated := centertest.NewSpec(2, 39)
 	rotated.Epoch, rotated.Version, rotated.FirstInterval = 2, 2, 105
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{
-		c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{Interval: 105, Remove: []string{"n0-m0", "n0-m1"}}),
-		c.SignAmendment(c.GetGroup(1).GetLatestRoster(), roster.Amendment{Interval: 105, Add: []roster.Member{centertest.NewMember("n0-m0"), centertest.NewMember("n2-m39")}}),
+		c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{
+			Interval: 105, Remove: []string{"n0-m0", "n0-m1"},
+		}),
+		c.SignAmendment(c.GetGroup(1).GetLatestRoster(), roster.Amendment{
+			Interval: 105, Add: []roster.Member{centertest.NewMember("n0-m0"), centertest.NewMember("n2-m39")},
+		}),
 		c.SignRoster(rotated),
 	}}))
 	checkDestination(0, "n0-m0", 1)
@@ -192,11 +208,14 @@ func TestRequestsAndResponsesAreBounded(t *testing.T) {
 	request := c.NewRequest(0, 0, &rpc.GetConfig{})
 	request.Operations = slices.Repeat(request.Operations, service.MaxOperationCount)
 	response := schemetest.Must(c.Exchange(0, request))
-	if last := response.Results[service.MaxOperationCount-1]; response.SizeVT() > transport.MaxMessageSize || response.Results[0].Config == nil || last.Code != rpc.Code_CODE_TOO_EARLY {
+	if last := response.Results[service.MaxOperationCount-1]; response.SizeVT() > transport.MaxMessageSize ||
+		response.Results[0].Config == nil || last.Code != rpc.Code_CODE_TOO_EARLY {
 		t.Errorf("response has %d bytes, and its last code is %s", response.SizeVT(), last.Code)
 	}
 	request.Operations = append(request.Operations, request.Operations[0])
-	for _, oversized := range []*rpc.ExchangeRequest{request, c.NewRequest(0, 0, &rpc.Freeze{Aggregate: make([]byte, service.MaxOperationSize)})} {
+	for _, oversized := range []*rpc.ExchangeRequest{
+		request, c.NewRequest(0, 0, &rpc.Freeze{Aggregate: make([]byte, service.MaxOperationSize)}),
+	} {
 		if _, err := c.Exchange(0, oversized); ledger.AsRejection(err) == nil {
 			t.Errorf("a request of %d bytes returned %v, expected a rejection", oversized.SizeVT(), err)
 		}
@@ -220,7 +239,9 @@ func TestKeysArePreparedForUnsettledEpochs(t *testing.T) {
 	prepareKeys()
 	rotated := centertest.NewSpec(0, 20)
 	rotated.Epoch, rotated.Version, rotated.FirstInterval = 2, 3, 105
-	amended := c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{Interval: 104, Add: []roster.Member{centertest.NewMember("new")}})
+	amended := c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{
+		Interval: 104, Add: []roster.Member{centertest.NewMember("new")},
+	})
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{amended, c.SignRoster(rotated)}}))
 	prepareKeys(2, 3)
 

@@ -18,17 +18,25 @@ const repairRemedy = "Repair the missing meters, and retire those that will not 
 
 // remedies says what an operator can do about each reason.
 var remedies = map[outcome.Reason]string{
-	outcome.ReasonTooFewMeters: "The outcome is final. Repair the missing meters, or merge the neighborhood with another.",
-	outcome.ReasonDropout:      "The outcome is final. " + repairRemedy,
-	outcome.ReasonUndecodable:  "The outcome is final. If it recurs, check the logs of the leading fog node and any recent change of meter firmware.",
-	outcome.ReasonDataLost:     "The outcome is final. Later intervals are not affected.",
-	outcome.ReasonExpired:      "The outcome is final. If the roster has expired, apply a new one.",
-	outcome.ReasonCollecting:   "If the deadline has passed, check the meter link of the fog nodes: without it they wait instead of withholding.",
-	outcome.ReasonRecovering:   "If the deadline has passed, check the meter link of the fog nodes, and the meters of the committee.",
-	outcome.ReasonNoActiveView: "Start a majority of the replicas, and check that they reach each other and the center.",
-	outcome.ReasonInDoubt:      "Start the absent fog nodes with their disks. If a disk is destroyed, run fogsum node declare-lost, which withholds the intervals in doubt.",
-	outcome.ReasonNoRoster:     "Propose a roster (fogsum roster renew), have the enrollment authority sign it, and apply it.",
-	outcome.ReasonRestoreHold:  "Import the signed outcomes from an export of the previous center (fogsum backup import). Without one the intervals stay pending.",
+	outcome.ReasonTooFewMeters: "The outcome is final. Repair the missing meters, or merge the " +
+		"neighborhood with another.",
+	outcome.ReasonDropout: "The outcome is final. " + repairRemedy,
+	outcome.ReasonUndecodable: "The outcome is final. If it recurs, check the logs of the leading fog node and any " +
+		"recent change of meter firmware.",
+	outcome.ReasonDataLost: "The outcome is final. Later intervals are not affected.",
+	outcome.ReasonExpired:  "The outcome is final. If the roster has expired, apply a new one.",
+	outcome.ReasonCollecting: "If the deadline has passed, check the meter link of the fog nodes: without it they " +
+		"wait instead of withholding.",
+	outcome.ReasonRecovering: "If the deadline has passed, check the meter link of the fog nodes, and the meters " +
+		"of the committee.",
+	outcome.ReasonNoActiveView: "Start a majority of the replicas, and check that they reach each other " +
+		"and the center.",
+	outcome.ReasonInDoubt: "Start the absent fog nodes with their disks. If a disk is destroyed, run fogsum " +
+		"node declare-lost, which withholds the intervals in doubt.",
+	outcome.ReasonNoRoster: "Propose a roster (fogsum roster renew), have the enrollment authority sign " +
+		"it, and apply it.",
+	outcome.ReasonRestoreHold: "Import the signed outcomes from an export of the previous center (fogsum backup " +
+		"import). Without one the intervals stay pending.",
 }
 
 // DescribePending returns why an interval without an outcome is pending, and its
@@ -46,7 +54,9 @@ func (s *Service) DescribePending(neighborhood, interval uint32, now time.Time) 
 	return s.findPendingReason(state, group, interval, now), uint32(enrolledCount)
 }
 
-func (s *Service) findPendingReason(state *ledger.State, group *ledger.Group, interval uint32, now time.Time) outcome.Reason {
+func (s *Service) findPendingReason(
+	state *ledger.State, group *ledger.Group, interval uint32, now time.Time,
+) outcome.Reason {
 	switch r := group.FindRoster(interval); {
 	case interval >= group.FirstInterval && interval < group.HeldBefore:
 		return outcome.ReasonRestoreHold
@@ -86,7 +96,9 @@ func (s *Service) ListIncluded(reader consensus.Reader, neighborhood, interval u
 }
 
 // Explain describes the state of one neighborhood's interval to an operator.
-func (s *Service) Explain(reader consensus.Reader, neighborhoodID string, interval uint32, now time.Time) (*rpc.ExplainResponse, error) {
+func (s *Service) Explain(
+	reader consensus.Reader, neighborhoodID string, interval uint32, now time.Time,
+) (*rpc.ExplainResponse, error) {
 	state := s.ledger.GetState()
 	group, err := indexGroups(state).findGroup(neighborhoodID)
 	if err != nil {
@@ -107,7 +119,8 @@ func (s *Service) Explain(reader consensus.Reader, neighborhoodID string, interv
 	}
 	response := &rpc.ExplainResponse{
 		Status: record.Status.String(), Reason: record.Reason.String(), Remedy: remedies[record.Reason],
-		TotalWh: record.TotalWh, EnrolledCount: record.EnrolledCount, ReportedCount: record.ReportedCount, State: group.State,
+		TotalWh: record.TotalWh, EnrolledCount: record.EnrolledCount, ReportedCount: record.ReportedCount,
+		State: group.State,
 	}
 	if interval < group.FirstInterval {
 		response.Remedy = fmt.Sprintf("None: the neighborhood's first interval starts at %s.",
@@ -155,7 +168,8 @@ func describeCounts(record *ledger.Record, r *roster.Roster) string {
 func describeInactiveView(state *ledger.State, group *ledger.Group) string {
 	view, cause := group.State.View, "No view has begun."
 	if member := state.FindRestartedMember(view); member != nil {
-		cause = fmt.Sprintf("Fog node %s has restarted since view %d began.", formatNodes(state, member.Node), view.Number)
+		cause = fmt.Sprintf("Fog node %s has restarted since view %d began.",
+			formatNodes(state, member.Node), view.Number)
 	} else if view != nil {
 		cause = fmt.Sprintf("The members of view %d have not merged.", view.Number)
 	}

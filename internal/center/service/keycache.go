@@ -131,7 +131,9 @@ func (s *Service) computeKeys(r *roster.Roster, previous *epochKeys) (*epochKeys
 	if err != nil {
 		return nil, err
 	}
-	k.decrypter, err = epoch.NewDecrypter(scheme.CenterSecrets{PaillierKey: s.config.Secrets.Paillier, Meters: k.secrets, Scale: k.scale})
+	k.decrypter, err = epoch.NewDecrypter(scheme.CenterSecrets{
+		PaillierKey: s.config.Secrets.Paillier, Meters: k.secrets, Scale: k.scale,
+	})
 	return k, err
 }
 
@@ -161,12 +163,16 @@ func (s *Service) PrepareKeys(rosters ...*roster.Roster) error {
 func (s *Service) EvictKeys() {
 	isObsolete := func(neighborhood uint32, epoch uint16) bool {
 		group := s.ledger.GetState().GetGroup(neighborhood)
-		return group == nil || !slices.ContainsFunc(group.ListUnsettledRosters(), func(r *roster.Roster) bool { return r.Epoch == epoch })
+		return group == nil || !slices.ContainsFunc(group.ListUnsettledRosters(), func(r *roster.Roster) bool {
+			return r.Epoch == epoch
+		})
 	}
 	if s.config.SecretCache != nil {
 		s.config.SecretCache.DeleteSecrets(isObsolete)
 	}
 	s.keys.mutex.Lock()
 	defer s.keys.mutex.Unlock()
-	maps.DeleteFunc(s.keys.entries, func(id epochID, _ *keyCacheEntry) bool { return isObsolete(id.neighborhood, id.epoch) })
+	maps.DeleteFunc(s.keys.entries, func(id epochID, _ *keyCacheEntry) bool {
+		return isObsolete(id.neighborhood, id.epoch)
+	})
 }

@@ -35,7 +35,8 @@ func (m *moveIndex) findDestination(state *ledger.State, source uint32, key []by
 		m.revision, m.moves = state.Metadata.DirectoryRevision, findMoves(state)
 	}
 	found := m.moves[keys.Public(key)]
-	if found == nil || found.enrolledFrom == 0 || found.destination == source || !slices.Contains(found.sources, source) {
+	if found == nil || found.enrolledFrom == 0 || found.destination == source ||
+		!slices.Contains(found.sources, source) {
 		return nil
 	}
 	return state.GetGroup(found.destination)

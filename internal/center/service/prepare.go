@@ -32,18 +32,23 @@ func (s *Service) IsBehind(node uint32, request *rpc.ExchangeRequest) bool {
 			return false
 		}
 		group := state.GetAssignedGroup(node, operation.Neighborhood)
-		return group == nil || !group.IsDecided(max(operation.GetPublish().GetInterval(), operation.GetGetFrozen().GetInterval()))
+		return group == nil || !group.IsDecided(max(operation.GetPublish().GetInterval(),
+			operation.GetGetFrozen().GetInterval()))
 	})
 }
 
 // Prepare returns the log entry for the registration and the writes of a request
 // from the authenticated fog node, or nil if it has neither. It decrypts each
 // Publish. now is this node's wall clock.
-func (s *Service) Prepare(reader consensus.Reader, node uint32, request *rpc.ExchangeRequest, now time.Time) ([]byte, error) {
+func (s *Service) Prepare(
+	reader consensus.Reader, node uint32, request *rpc.ExchangeRequest, now time.Time,
+) ([]byte, error) {
 	if count := len(request.Operations); count > MaxOperationCount {
 		return nil, ledger.Rejectf("request has %d operations, expected at most %d", count, MaxOperationCount)
 	}
-	exchange := &ledgerpb.Exchange{Node: node, Incarnation: request.Incarnation, RegistrationNonce: request.RegistrationNonce}
+	exchange := &ledgerpb.Exchange{
+		Node: node, Incarnation: request.Incarnation, RegistrationNonce: request.RegistrationNonce,
+	}
 	state := s.ledger.GetState()
 	var decryptions []func() error
 	for index, operation := range request.Operations {
@@ -55,7 +60,8 @@ func (s *Service) Prepare(reader consensus.Reader, node uint32, request *rpc.Exc
 		}
 		write := convertWrite(operation)
 		exchange.Writes = append(exchange.Writes, write)
-		if group := state.GetAssignedGroup(node, write.Neighborhood); group != nil && isFirstSettle(exchange.Writes, write) {
+		if group := state.GetAssignedGroup(node, write.Neighborhood); group != nil &&
+			isFirstSettle(exchange.Writes, write) {
 			decryptions = append(decryptions, func() error {
 				return s.decryptFrozen(reader, group, operation.GetPublish(), now, write.GetSettle())
 			})
@@ -75,7 +81,8 @@ func (s *Service) Prepare(reader consensus.Reader, node uint32, request *rpc.Exc
 // of totals.
 func isFirstSettle(writes []*ledgerpb.Write, write *ledgerpb.Write) bool {
 	for _, other := range writes {
-		if other.Neighborhood == write.Neighborhood && other.GetSettle() != nil && other.GetSettle().Interval == write.GetSettle().GetInterval() {
+		if other.Neighborhood == write.Neighborhood && other.GetSettle() != nil &&
+			other.GetSettle().Interval == write.GetSettle().GetInterval() {
 			return other == write
 		}
 	}
@@ -113,7 +120,9 @@ func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
 // decryptFrozen sets the result of request in settle. It leaves settle without a
 // result if this node does not see the interval as frozen. A frozen set never
 // changes, so a result is valid whenever the ledger comes to apply it.
-func (s *Service) decryptFrozen(reader consensus.Reader, group *ledger.Group, request *rpc.Publish, now time.Time, settle *ledgerpb.Settle) error {
+func (s *Service) decryptFrozen(
+	reader consensus.Reader, group *ledger.Group, request *rpc.Publish, now time.Time, settle *ledgerpb.Settle,
+) error {
 	if !group.IsFrozen(settle.Interval) {
 		return nil
 	}
@@ -130,7 +139,8 @@ func (s *Service) decryptFrozen(reader consensus.Reader, group *ledger.Group, re
 		Epoch: frozen.Epoch, RosterVersion: frozen.RosterVersion, Slots: frozen.Included, IsFrozen: true,
 		Outcome: outcome.Outcome{Neighborhood: group.Number, Interval: settle.Interval, SettledUnixMs: now.UnixMilli()},
 	}
-	record.ReportedCount, record.EnrolledCount = uint32(record.Slots.Count()), uint32(group.FindEnrolled(r, settle.Interval).Count())
+	record.ReportedCount, record.EnrolledCount = uint32(record.Slots.Count()),
+		uint32(group.FindEnrolled(r, settle.Interval).Count())
 	switch totalWh, err := k.decrypter.Decrypt(settle.Interval, record.Slots, request.Unmasked, group.LastTotalWh); {
 	case err == nil:
 		record.Status, record.TotalWh = outcome.Published, totalWh

@@ -24,7 +24,9 @@ const maxConfigBytes = 8 << 20
 //
 // Group states and assignment come from one ledger state. A response therefore
 // never carries an ack horizon without the config versions that precede it.
-func (s *Service) Respond(reader consensus.Reader, node uint32, request *rpc.ExchangeRequest, applied any) (*rpc.ExchangeResponse, error) {
+func (s *Service) Respond(
+	reader consensus.Reader, node uint32, request *rpc.ExchangeRequest, applied any,
+) (*rpc.ExchangeResponse, error) {
 	state, written := s.ledger.GetState(), &rpc.ExchangeResponse{}
 	if applied != nil {
 		result, err := ledger.UnwrapResult(applied)
@@ -44,7 +46,9 @@ func (s *Service) Respond(reader consensus.Reader, node uint32, request *rpc.Exc
 		return &rpc.ExchangeResponse{StaleIncarnation: true}, nil
 	}
 
-	response := &rpc.ExchangeResponse{Incarnation: written.Incarnation, Results: make([]*rpc.Result, len(request.Operations))}
+	response := &rpc.ExchangeResponse{
+		Incarnation: written.Incarnation, Results: make([]*rpc.Result, len(request.Operations)),
+	}
 	if record.AssignmentVersion > request.AssignmentVersion {
 		response.Assignment = buildAssignment(state, node)
 	}
@@ -79,13 +83,17 @@ func buildAssignment(state *ledger.State, node uint32) *rpc.Assignment {
 	assignment := &rpc.Assignment{Version: state.GetFogNode(node).AssignmentVersion}
 	var peers []uint32
 	for _, group := range state.ListAssignedGroups(node) {
-		assignment.Neighborhoods = append(assignment.Neighborhoods, &rpc.AssignedNeighborhood{Neighborhood: group.Number, ConfigVersion: group.ConfigVersion})
+		assignment.Neighborhoods = append(assignment.Neighborhoods, &rpc.AssignedNeighborhood{
+			Neighborhood: group.Number, ConfigVersion: group.ConfigVersion,
+		})
 		peers = append(peers, group.ListParticipants()...)
 	}
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
 		if peer != node {
-			assignment.Peers = append(assignment.Peers, &rpc.FogPeer{Node: peer, RpcAddress: state.GetFogNode(peer).Definition.RpcAddress})
+			assignment.Peers = append(assignment.Peers, &rpc.FogPeer{
+				Node: peer, RpcAddress: state.GetFogNode(peer).Definition.RpcAddress,
+			})
 		}
 	}
 	return assignment
@@ -114,13 +122,16 @@ func admitRead(state *ledger.State, node uint32, operation *rpc.Operation, confi
 
 func hasPayload(operation *rpc.Operation) bool {
 	switch operation.Kind.(type) {
-	case *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_Freeze, *rpc.Operation_Withhold, *rpc.Operation_LocateMeter:
+	case *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_Freeze, *rpc.Operation_Withhold,
+		*rpc.Operation_LocateMeter:
 		return true
 	}
 	return false
 }
 
-func (s *Service) addPayload(reader consensus.Reader, state *ledger.State, operation *rpc.Operation, result *rpc.Result) (err error) {
+func (s *Service) addPayload(
+	reader consensus.Reader, state *ledger.State, operation *rpc.Operation, result *rpc.Result,
+) (err error) {
 	group := state.GetGroup(operation.Neighborhood)
 	switch kind := operation.Kind.(type) {
 	case *rpc.Operation_GetConfig:
@@ -132,7 +143,8 @@ func (s *Service) addPayload(reader consensus.Reader, state *ledger.State, opera
 	case *rpc.Operation_Withhold:
 		err = s.addFrozen(reader, group, kind.Withhold.GetInterval(), result)
 	case *rpc.Operation_LocateMeter:
-		if destination := s.moves.findDestination(state, group.Number, kind.LocateMeter.GetMeterKey()); destination != nil {
+		if destination := s.moves.findDestination(state, group.Number,
+			kind.LocateMeter.GetMeterKey()); destination != nil {
 			result.Route, err = s.signRoute(state, destination)
 		} else {
 			result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "meter_key has not moved to another neighborhood"

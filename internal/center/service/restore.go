@@ -13,7 +13,9 @@ import (
 )
 
 // Restore verifies the rosters of change, and calls ledger.Restore.
-func (s *Service) Restore(tx consensus.Transaction, change *rpc.ApplyRequest, stopped, now time.Time) (*ledger.Result, error) {
+func (s *Service) Restore(
+	tx consensus.Transaction, change *rpc.ApplyRequest, stopped, now time.Time,
+) (*ledger.Result, error) {
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return nil, err
 	}
@@ -35,7 +37,9 @@ type ExportedOutcome struct {
 
 // ImportOutcomes atomically stores the outcomes that the ledger lacks, and returns
 // their number.
-func (s *Service) ImportOutcomes(ctx context.Context, propose ProposeFunc, reader consensus.Reader, exported []ExportedOutcome) (int, error) {
+func (s *Service) ImportOutcomes(
+	ctx context.Context, propose ProposeFunc, reader consensus.Reader, exported []ExportedOutcome,
+) (int, error) {
 	groups := indexGroups(s.ledger.GetState())
 	request := &ledgerpb.ImportOutcomes{Outcomes: make([]*ledgerpb.ImportedOutcome, len(exported))}
 	err := s.runEach(len(exported), func(index int) error {
@@ -55,10 +59,13 @@ func (s *Service) ImportOutcomes(ctx context.Context, propose ProposeFunc, reade
 	return result.Count, nil
 }
 
-func convertExported(reader consensus.Reader, group *ledger.Group, exported *ExportedOutcome) (*ledgerpb.ImportedOutcome, error) {
+func convertExported(
+	reader consensus.Reader, group *ledger.Group, exported *ExportedOutcome,
+) (*ledgerpb.ImportedOutcome, error) {
 	record := ledger.Record{Outcome: exported.Outcome, IncludedIDs: exported.IncludedIDs}
 	if len(record.IncludedIDs) != int(record.IncludedCount()) {
-		return nil, ledger.Rejectf("neighborhood %q, interval %d: included has %d meters, expected %d: export the outcomes with their included lists",
+		return nil, ledger.Rejectf("neighborhood %q, interval %d: included has %d meters, expected %d: export the "+
+			"outcomes with their included lists",
 			group.Id, record.Interval, len(record.IncludedIDs), record.IncludedCount())
 	}
 	r, err := group.ReadRosterInForce(reader, record.Interval)
@@ -79,5 +86,7 @@ func convertExported(reader consensus.Reader, group *ledger.Group, exported *Exp
 			record.Slots, record.IsFrozen, record.IncludedIDs = slots, true, nil
 		}
 	}
-	return &ledgerpb.ImportedOutcome{Neighborhood: group.Number, Interval: record.Interval, Record: record.Encode()}, nil
+	return &ledgerpb.ImportedOutcome{
+		Neighborhood: group.Number, Interval: record.Interval, Record: record.Encode(),
+	}, nil
 }

@@ -65,7 +65,10 @@ func New(c Config) *Service {
 		c.NewEpoch = schemes.NewEpoch
 	}
 	signer := outcome.Signer{Deployment: c.Deployment, Key: c.Secrets.Signing}
-	return &Service{config: c, signer: signer, ledger: ledger.New(signer), keys: keyCache{entries: make(map[epochID]*keyCacheEntry)}}
+	return &Service{
+		config: c, signer: signer, ledger: ledger.New(signer),
+		keys: keyCache{entries: make(map[epochID]*keyCacheEntry)},
+	}
 }
 
 // Ledger returns the state machine to which the node's log is applied.

@@ -49,7 +49,9 @@ type statusBuilder struct {
 
 // GetStatus returns the fields of the status that derive from the ledger, with up
 // to findingLimit findings of each kind. FindingCounts has every kind.
-func (s *Service) GetStatus(reader consensus.Reader, findingLimit uint32, now time.Time) (*rpc.GetStatusResponse, error) {
+func (s *Service) GetStatus(
+	reader consensus.Reader, findingLimit uint32, now time.Time,
+) (*rpc.GetStatusResponse, error) {
 	state := s.ledger.GetState()
 	b := statusBuilder{Service: s, state: state, now: now, findingLimit: findingLimit, response: &rpc.GetStatusResponse{
 		NowUnixMs:            now.UnixMilli(),
@@ -86,17 +88,21 @@ func readRecentRecords(reader consensus.Reader, state *ledger.State) (map[uint32
 	}
 	// The range has one extra interval, because the latest may be incomplete.
 	latest, records := state.Metadata.LatestInterval, make(map[uint32][]*ledger.Record)
-	return records, ledger.ScanRecords(reader, numbers, latest-min(latest, recentIntervalCount), latest+1, func(record *ledger.Record) {
-		if hasReportedSlots(record) {
-			records[record.Neighborhood] = append(records[record.Neighborhood], record)
-		}
-	})
+	return records, ledger.ScanRecords(reader, numbers, latest-min(latest, recentIntervalCount), latest+1,
+		func(record *ledger.Record) {
+			if hasReportedSlots(record) {
+				records[record.Neighborhood] = append(records[record.Neighborhood], record)
+			}
+		})
 }
 
-func (b *statusBuilder) addFinding(kind string, group *ledger.Group, meterIDs []string, format string, arguments ...any) {
+func (b *statusBuilder) addFinding(
+	kind string, group *ledger.Group, meterIDs []string, format string, arguments ...any,
+) {
 	if b.response.FindingCounts[kind]++; b.response.FindingCounts[kind] <= b.findingLimit {
 		b.response.Findings = append(b.response.Findings, &rpc.Finding{
-			Kind: kind, NeighborhoodId: group.Id, Detail: fmt.Sprintf(format, arguments...), Remedy: findingRemedies[kind], MeterIds: meterIDs,
+			Kind: kind, NeighborhoodId: group.Id, Detail: fmt.Sprintf(format, arguments...),
+			Remedy: findingRemedies[kind], MeterIds: meterIDs,
 		})
 	}
 }
@@ -114,11 +120,14 @@ func (b *statusBuilder) checkReplicas(group *ledger.Group) {
 		return
 	}
 	b.response.ActiveGroupCount++
-	absent := slices.DeleteFunc(slices.Clone(group.State.Replicas), func(node uint32) bool { return findMemberIndex(group, node) >= 0 })
+	absent := slices.DeleteFunc(slices.Clone(group.State.Replicas), func(node uint32) bool {
+		return findMemberIndex(group, node) >= 0
+	})
 	if len(absent) == 0 {
 		b.response.CompleteGroupCount++
 	} else {
-		b.addFinding("degraded_group", group, nil, "The active view lacks fog node %s.", formatNodes(b.state, absent...))
+		b.addFinding("degraded_group", group, nil, "The active view lacks fog node %s.",
+			formatNodes(b.state, absent...))
 	}
 }
 
@@ -127,11 +136,13 @@ func (b *statusBuilder) checkProgress(group *ledger.Group) {
 	if count := group.CountUnsettled(timing.IntervalAt(b.now.Add(-timing.Deadline))); count > 0 {
 		oldest := group.State.SettledBefore
 		b.response.OverdueCount += uint64(count)
-		b.addFinding("overdue", group, nil, "Intervals pending past their deadline: %d. The oldest starts at %s, with the reason %s.",
+		b.addFinding("overdue", group, nil,
+			"Intervals pending past their deadline: %d. The oldest starts at %s, with the reason %s.",
 			count, b.formatStart(oldest), b.findPendingReason(b.state, group, oldest, b.now))
 	}
 	if group.HeldCount > 0 {
-		b.addFinding("restore_hold", group, nil, "Intervals before %s without an outcome: %d.", b.formatStart(group.HeldBefore), group.HeldCount)
+		b.addFinding("restore_hold", group, nil, "Intervals before %s without an outcome: %d.",
+			b.formatStart(group.HeldBefore), group.HeldCount)
 	}
 }
 
@@ -150,9 +161,11 @@ func (b *statusBuilder) checkMeters(group *ledger.Group, records []*ledger.Recor
 	records = slices.DeleteFunc(records, func(record *ledger.Record) bool { return record.Epoch != latest.Epoch })
 
 	enrolledCount := int(latest.EnrolledCount)
-	missingCount, permittedCount := enrolledCount-int(latest.ReportedCount), enrolledCount-r.Limits.CountRequired(enrolledCount)
+	missingCount, permittedCount := enrolledCount-int(latest.ReportedCount),
+		enrolledCount-r.Limits.CountRequired(enrolledCount)
 	if missingCount > 0 && 100*missingCount >= dropoutWarningPercent*permittedCount {
-		b.addFinding("near_dropout_limit", group, nil, "At %s, %s", b.formatStart(latest.Interval), describeCounts(latest, r))
+		b.addFinding("near_dropout_limit", group, nil, "At %s, %s",
+			b.formatStart(latest.Interval), describeCounts(latest, r))
 	}
 	var faultyHolders []uint32
 	for _, record := range records {
@@ -166,7 +179,8 @@ func (b *statusBuilder) checkMeters(group *ledger.Group, records []*ledger.Recor
 	}
 	if ids := ledger.ListMeterIDs(r, silent); len(ids) > 0 {
 		b.response.SilentMeterCount += uint32(len(ids))
-		b.addFinding("silent_meters", group, ids, "Meters that missed each of the last %d intervals: %d.", recentIntervalCount, len(ids))
+		b.addFinding("silent_meters", group, ids, "Meters that missed each of the last %d intervals: %d.",
+			recentIntervalCount, len(ids))
 	}
 	if r != group.GetLatestRoster() {
 		return nil
@@ -181,9 +195,11 @@ func (b *statusBuilder) checkRoster(group *ledger.Group, silent slotset.Set) {
 		b.addFinding("no_roster", group, nil, "The neighborhood has no roster.")
 		return
 	case interval >= r.ExpiryInterval:
-		b.addFinding("no_roster", group, nil, "Roster version %d expired at %s.", r.Version, b.formatStart(r.ExpiryInterval))
+		b.addFinding("no_roster", group, nil, "Roster version %d expired at %s.",
+			r.Version, b.formatStart(r.ExpiryInterval))
 	case r.ExpiryInterval-interval <= min(expiryWarningIntervalCount, (r.ExpiryInterval-r.FirstInterval)/4):
-		b.addFinding("roster_expiring", group, nil, "Roster version %d expires at %s.", r.Version, b.formatStart(r.ExpiryInterval))
+		b.addFinding("roster_expiring", group, nil, "Roster version %d expires at %s.",
+			r.Version, b.formatStart(r.ExpiryInterval))
 	}
 	unavailableCount := 0
 	for _, slot := range r.Committee {
@@ -192,6 +208,8 @@ func (b *statusBuilder) checkRoster(group *ledger.Group, silent slotset.Set) {
 		}
 	}
 	if r.IsCommitteeThin(r.CommitteeSize - unavailableCount) {
-		b.addFinding("thin_committee", group, nil, "%d of %d share holders are retired or silent, and a total needs %d.", unavailableCount, r.CommitteeSize, r.Threshold)
+		b.addFinding("thin_committee", group, nil,
+			"%d of %d share holders are retired or silent, and a total needs %d.",
+			unavailableCount, r.CommitteeSize, r.Threshold)
 	}
 }

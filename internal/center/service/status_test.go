@@ -20,7 +20,8 @@ func checkFindings(t *testing.T, c *centertest.Center, expected ...string) {
 	for _, finding := range status.Findings {
 		actual = append(actual, fmt.Sprint(finding.Kind, ": ", finding.Detail, " ", finding.MeterIds))
 		if finding.Remedy == "" || status.FindingCounts[finding.Kind] != 1 {
-			t.Errorf("finding %s has the remedy %q and the count %d", finding.Kind, finding.Remedy, status.FindingCounts[finding.Kind])
+			t.Errorf("finding %s has the remedy %q and the count %d",
+				finding.Kind, finding.Remedy, status.FindingCounts[finding.Kind])
 		}
 	}
 	if diff := cmp.Diff(expected, actual); diff != "" {
@@ -30,18 +31,21 @@ func checkFindings(t *testing.T, c *centertest.Center, expected ...string) {
 
 func TestStatusFollowsTheReplicaGroup(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10))
-	checkFindings(t, c, "no_active_view: No view has begun. The replicas are fog nodes 0 (fog0), 1 (fog1), 2 (fog2). []")
+	checkFindings(t, c, "no_active_view: No view has begun. The replicas are fog nodes 0 (fog0), 1 "+
+		"(fog1), 2 (fog2). []")
 	c.StartView(0, 0, 1, 2)
 	centertest.RequireOK(c.RunOperation(0, 0, &rpc.ExtendHorizon{View: 1, AckHorizon: 100}))
 	checkFindings(t, c)
 	c.RegisterNodes(1, 2)
-	checkFindings(t, c, "no_active_view: Fog node 1 (fog1) has restarted since view 1 began. The replicas are fog nodes 0 (fog0), 1 (fog1), 2 (fog2). []")
+	checkFindings(t, c, "no_active_view: Fog node 1 (fog1) has restarted since view 1 began. The replicas are fog "+
+		"nodes 0 (fog0), 1 (fog1), 2 (fog2). []")
 	c.StartView(0, 2, 1)
 	c.SetClock(102, 119*time.Second)
 	checkFindings(t, c,
 		"in_doubt: Intervals up to 100 wait for fog node 0 (fog0). []",
 		"degraded_group: The active view lacks fog node 0 (fog0). []",
-		"overdue: Intervals pending past their deadline: 2. The oldest starts at 1970-01-02T01:00:00Z, with the reason in_doubt. []")
+		"overdue: Intervals pending past their deadline: 2. The oldest starts at 1970-01-02T01:00:00Z, with the "+
+			"reason in_doubt. []")
 
 	var counts [][4]uint32
 	for _, node := range c.ListFogNodes()[:4] {
@@ -50,7 +54,8 @@ func TestStatusFollowsTheReplicaGroup(t *testing.T) {
 	if expected := [][4]uint32{{1, 1, 0, 0}, {1, 1, 1, 0}, {1, 1, 1, 1}, {}}; !slices.Equal(counts, expected) {
 		t.Errorf("fog node counts are %v, expected %v", counts, expected)
 	}
-	if status := schemetest.Must(c.GetStatus(c.Store, 0, c.Now)); len(status.Findings) > 0 || status.OverdueCount != 2 || status.ActiveGroupCount != 1 || status.CompleteGroupCount != 0 {
+	if status := schemetest.Must(c.GetStatus(c.Store, 0, c.Now)); len(status.Findings) > 0 ||
+		status.OverdueCount != 2 || status.ActiveGroupCount != 1 || status.CompleteGroupCount != 0 {
 		t.Errorf("status without findings is %v", status)
 	}
 }
@@ -62,12 +67,15 @@ func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
 	centertest.RequireOK(c.RunOperation(0, 0, freeze))
 	centertest.RequireOK(c.RunOperation(0, 0, publish))
 	r := c.GetGroup(0).GetLatestRoster()
-	faulty := fmt.Sprintf("faulty_holders: Share holders that sent wrong responses: 1. [%s]", r.Members[r.Committee[7]].ID)
+	faulty := fmt.Sprintf("faulty_holders: Share holders that sent wrong responses: 1. [%s]",
+		r.Members[r.Committee[7]].ID)
 	checkFindings(t, c, faulty)
 
 	withholdInterval := func(interval uint32) {
 		c.SetClock(interval, 2*time.Minute)
-		centertest.RequireOK(c.RunOperation(0, 0, &rpc.Withhold{View: 1, Interval: interval, Epoch: 1, Reported: schemetest.NewSlotRange(5, 30)}))
+		centertest.RequireOK(c.RunOperation(0, 0, &rpc.Withhold{
+			View: 1, Interval: interval, Epoch: 1, Reported: schemetest.NewSlotRange(5, 30),
+		}))
 	}
 	withholdInterval(101)
 	withholdInterval(102)
@@ -93,10 +101,14 @@ func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
 func TestStatusWarnsThirtyDaysBeforeARosterExpires(t *testing.T) {
 	c := newServingCenter(10)
 	expiry := c.GetGroup(0).GetLatestRoster().ExpiryInterval
-	for remainingCount, expected := range map[uint32][2]uint32{30*96 + 1: {0, 0}, 30 * 96: {1, 0}, 1: {1, 0}, 0: {0, 1}} {
-		counts := schemetest.Must(c.GetStatus(c.Store, 0, c.Deployment.Timing.StartTime(expiry-remainingCount))).FindingCounts
+	for remainingCount, expected := range map[uint32][2]uint32{
+		30*96 + 1: {0, 0}, 30 * 96: {1, 0}, 1: {1, 0}, 0: {0, 1},
+	} {
+		counts := schemetest.Must(c.GetStatus(c.Store, 0,
+			c.Deployment.Timing.StartTime(expiry-remainingCount))).FindingCounts
 		if actual := [2]uint32{counts["roster_expiring"], counts["no_roster"]}; actual != expected {
-			t.Errorf("%d intervals before the expiry, roster_expiring and no_roster are %v, expected %v", remainingCount, actual, expected)
+			t.Errorf("%d intervals before the expiry, roster_expiring and no_roster are %v, expected %v",
+				remainingCount, actual, expected)
 		}
 	}
 }
@@ -109,7 +121,9 @@ func TestReplicaKeepsTheIntervalOfItsAddition(t *testing.T) {
 		{[]uint32{2, 0, 3}, []uint32{0, 103, 102}},
 	} {
 		c.SetClock(uint32(100+index), 0)
-		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, step.replicas...)}}))
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{
+			Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, step.replicas...)},
+		}))
 		if actual := schemetest.Must(c.ListNeighborhoods(c.Now))[0].ReplicaSince; !slices.Equal(actual, step.expected) {
 			t.Errorf("replica_since of %v is %v, expected %v", step.replicas, actual, step.expected)
 		}

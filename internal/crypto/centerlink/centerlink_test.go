@@ -18,7 +18,8 @@ var (
 
 func TestGrantOpensOnlyForItsMeterAndEpoch(t *testing.T) {
 	grant := SealGrant(testSecret, testContext, 3, testSeed)
-	if seed, err := OpenGrant(testSecret, testContext, 3, grant); err != nil || seed != testSeed || bytes.Contains(grant, seed[:]) {
+	if seed, err := OpenGrant(testSecret, testContext, 3, grant); err != nil || seed != testSeed ||
+		bytes.Contains(grant, seed[:]) {
 		t.Fatalf("OpenGrant(%x) = %x, %v, expected %x", grant, seed, err, testSeed)
 	}
 	expectRefusal := func(name string, secret keys.Secret, context [32]byte, slot int, grant []byte) {
@@ -58,14 +59,16 @@ func TestSetHashIdentifiesEpochSlotsAndKeys(t *testing.T) {
 	if HashIncludedSet(testContext, append(members, keys.Public{7}), append(included, 0, 0)) != expected {
 		t.Error("hash depends on excluded members or on the bitmap's length")
 	}
-	if HashIncludedSet([32]byte{9}, members, included) == expected || HashIncludedSet(testContext, members[:99], included) == expected {
+	if HashIncludedSet([32]byte{9}, members, included) == expected ||
+		HashIncludedSet(testContext, members[:99], included) == expected {
 		t.Error("hash ignores the epoch or an unknown slot")
 	}
 	for slot := range members {
 		otherMembers, otherSet := slices.Clone(members), slices.Clone(included)
 		otherMembers[slot][31]++
 		otherSet[slot/8] ^= 1 << (slot % 8)
-		if HashIncludedSet(testContext, otherMembers, included) == expected || HashIncludedSet(testContext, members, otherSet) == expected {
+		if HashIncludedSet(testContext, otherMembers, included) == expected ||
+			HashIncludedSet(testContext, members, otherSet) == expected {
 			t.Errorf("hash ignores slot %d or its key", slot)
 		}
 	}
@@ -78,7 +81,8 @@ func TestAuthorizationBindsEpochIntervalAndSet(t *testing.T) {
 	if !VerifySet(&key, 7, setHash, tag) {
 		t.Error("valid authorization was refused")
 	}
-	if VerifySet(&otherKey, 7, setHash, tag) || VerifySet(&key, 8, setHash, tag) || VerifySet(&key, 7, [32]byte{6}, tag) {
+	if VerifySet(&otherKey, 7, setHash, tag) || VerifySet(&key, 8, setHash, tag) ||
+		VerifySet(&key, 7, [32]byte{6}, tag) {
 		t.Error("authorization was accepted for another epoch, interval or set")
 	}
 }

@@ -43,7 +43,8 @@ func drawPoint(random *rand.ChaCha8) *edwards25519.Point {
 func TestDecodePointAcceptsOnlyCanonicalEncodings(t *testing.T) {
 	for _, edge := range edgeEncodings {
 		encoded, _ := hex.DecodeString(edge.text)
-		if point, err := DecodePoint(encoded); (err == nil) != edge.isValid || err == nil && !bytes.Equal(point.Bytes(), encoded) {
+		if point, err := DecodePoint(encoded); (err == nil) != edge.isValid ||
+			err == nil && !bytes.Equal(point.Bytes(), encoded) {
 			t.Errorf("DecodePoint(%s) returned error %v, expected validity %t", edge.text, err, edge.isValid)
 		}
 	}
@@ -60,7 +61,8 @@ func convertPoint(tb testing.TB, point *edwards25519.Point) *Point {
 
 func checkPoint(t *testing.T, operation string, actual *Point, expected *edwards25519.Point) {
 	t.Helper()
-	if !bytes.Equal(actual.Bytes(), expected.Bytes()) || actual.IsIdentity() != (expected.Equal(edwards25519.NewIdentityPoint()) == 1) {
+	if !bytes.Equal(actual.Bytes(), expected.Bytes()) ||
+		actual.IsIdentity() != (expected.Equal(edwards25519.NewIdentityPoint()) == 1) {
 		t.Fatalf("%s = %x, expected %x", operation, actual.Bytes(), expected.Bytes())
 	}
 }
@@ -69,7 +71,8 @@ func checkPoint(t *testing.T, operation string, actual *Point, expected *edwards
 func listScalars(random *rand.ChaCha8) (scalars []*edwards25519.Scalar) {
 	for value := range 256 {
 		repeated := new(big.Int).SetBytes(bytes.Repeat([]byte{byte(value)}, 31))
-		scalars = append(scalars, ConvertInteger(big.NewInt(int64(value-128))), ConvertInteger(repeated), drawScalar(random))
+		scalars = append(scalars, ConvertInteger(big.NewInt(int64(value-128))), ConvertInteger(repeated),
+			drawScalar(random))
 	}
 	return scalars
 }
@@ -100,7 +103,8 @@ func FuzzPointMatchesLibrary(f *testing.F) {
 			}
 		}
 		checkPoint(t, "Add", new(points[0]).Add(&points[1]), new(edwards25519.Point).Add(&expected[0], &expected[1]))
-		checkPoint(t, "Subtract", new(points[0]).Subtract(&points[1]), new(edwards25519.Point).Subtract(&expected[0], &expected[1]))
+		checkPoint(t, "Subtract", new(points[0]).Subtract(&points[1]),
+			new(edwards25519.Point).Subtract(&expected[0], &expected[1]))
 		checkPoint(t, "ClearCofactor", points[0].ClearCofactor(), expected[0].MultByCofactor(&expected[0]))
 	})
 }
@@ -121,7 +125,8 @@ func TestCoordinateEncodingsMatchLibrary(t *testing.T) {
 		if !bytes.Equal(u[:], expected[index].BytesMontgomery()) || !bytes.Equal(yCoordinates[index][:], y.Bytes()) {
 			t.Fatalf("point %d has u = %x and y = %x, which differ from the library's", index, u, yCoordinates[index])
 		}
-		if point, err := DecodeMontgomery(u); err != nil || AppendYCoordinates(nil, []Point{point})[0] != yCoordinates[index] {
+		if point, err := DecodeMontgomery(u); err != nil ||
+			AppendYCoordinates(nil, []Point{point})[0] != yCoordinates[index] {
 			t.Fatalf("DecodeMontgomery(%x) returned another y, or error %v", u, err)
 		}
 		point, err := DecodeAffine(affine)
@@ -148,7 +153,8 @@ func TestTableMatchesLibrary(t *testing.T) {
 	for _, scalar := range listScalars(random) {
 		expected := new(edwards25519.Point).ScalarMult(scalar, base)
 		for index, product := range AppendProducts(nil, scalar, tables...) {
-			checkPoint(t, fmt.Sprintf("product of %d rows and %x", rowCounts[index], scalar.Bytes()), &product, expected)
+			checkPoint(t, fmt.Sprintf("product of %d rows and %x", rowCounts[index], scalar.Bytes()), &product,
+				expected)
 		}
 	}
 }
@@ -165,7 +171,9 @@ func TestSumTermsMatchesLibrary(t *testing.T) {
 		first, second := drawPoint(random), drawPoint(random)
 		checkPoint(t, fmt.Sprintf("sum with factors %x and %d", scalar.Bytes(), factor),
 			SumTerms(NewTerm(scalar, convertPoint(t, first)), NewShortTerm(factor, convertPoint(t, second))),
-			edwards25519.NewIdentityPoint().MultiScalarMult([]*edwards25519.Scalar{scalar, ConvertInteger(big.NewInt(factor))}, []*edwards25519.Point{first, second}))
+			edwards25519.NewIdentityPoint().MultiScalarMult([]*edwards25519.Scalar{
+				scalar, ConvertInteger(big.NewInt(factor)),
+			}, []*edwards25519.Point{first, second}))
 	}
 }
 
@@ -174,7 +182,9 @@ func TestSumPublicTermsMatchesLibrary(t *testing.T) {
 	for bitCount := range uint(254) {
 		power, drawn := new(big.Int).Lsh(big.NewInt(-1), bitCount), ConvertScalar(drawScalar(random))
 		drawn.Rsh(drawn, 253-bitCount)
-		for _, factors := range [][]*big.Int{{new(big.Int).Not(power)}, {power, drawn, new(big.Int).Neg(drawn), new(big.Int)}} {
+		for _, factors := range [][]*big.Int{
+			{new(big.Int).Not(power)}, {power, drawn, new(big.Int).Neg(drawn), new(big.Int)},
+		} {
 			var points []Point
 			expected := edwards25519.NewIdentityPoint()
 			for _, factor := range factors {

@@ -80,7 +80,8 @@ func (elements *packedElements) selectColumn(result *fp.Elt, column byte) {
 		words := &elements[index]
 		a, b := selectWord(bit0, words[0], words[1]), selectWord(bit0, words[2], words[3])
 		c, d := selectWord(bit0, words[4], words[5]), selectWord(bit0, words[6], words[7])
-		binary.LittleEndian.PutUint64(result[8*index:], selectWord(bit2, selectWord(bit1, a, b), selectWord(bit1, c, d)))
+		binary.LittleEndian.PutUint64(result[8*index:],
+			selectWord(bit2, selectWord(bit1, a, b), selectWord(bit1, c, d)))
 	}
 }
 

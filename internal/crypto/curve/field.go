@@ -49,7 +49,9 @@ func invertElements(elements []fp.Elt) {
 }
 
 // appendQuotients appends the reduced value of each point's fraction to dst.
-func appendQuotients[E ~[fp.Size]byte](dst []E, points []Point, getFraction func(Point) (numerator, denominator fp.Elt)) []E {
+func appendQuotients[E ~[fp.Size]byte](
+	dst []E, points []Point, getFraction func(Point) (numerator, denominator fp.Elt),
+) []E {
 	denominators := make([]fp.Elt, 0, BatchSize)
 	for _, point := range points {
 		_, denominator := getFraction(point)

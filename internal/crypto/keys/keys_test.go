@@ -73,7 +73,9 @@ func TestKeyAgreementMatchesStandardLibrary(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{2})
 	_, peers := drawKeys(t, random, 60)
 	peers = append(peers, Public(bytes.Repeat([]byte{0xff}, Size)), Public{9})
-	onCurve := slices.DeleteFunc(slices.Clone(peers), func(peer Public) bool { return len(buildTables([]Public{peer})) == 0 })
+	onCurve := slices.DeleteFunc(slices.Clone(peers), func(peer Public) bool {
+		return len(buildTables([]Public{peer})) == 0
+	})
 	if len(onCurve) < len(peers)/4 {
 		t.Fatalf("only %d of %d peers have a table", len(onCurve), len(peers))
 	}

@@ -69,8 +69,10 @@ func TestLocateErrorsFindsExactlyTheWrongShares(t *testing.T) {
 		}
 		slices.Sort(expected)
 		isLocatable := len(expected) <= min(redundancy/2, MaxErrorCount)
-		if indexes, ok := LocateErrors(group, shares, threshold); ok != isLocatable || ok && !slices.Equal(indexes, expected) {
-			t.Fatalf("trial %d: LocateErrors = %v, %t with redundancy %d and errors at %v", trial, indexes, ok, redundancy, expected)
+		if indexes, ok := LocateErrors(group, shares, threshold); ok != isLocatable ||
+			ok && !slices.Equal(indexes, expected) {
+			t.Fatalf("trial %d: LocateErrors = %v, %t with redundancy %d and errors at %v",
+				trial, indexes, ok, redundancy, expected)
 		}
 	}
 }

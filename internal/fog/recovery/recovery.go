@@ -146,7 +146,8 @@ func (s *Session) selectResponses(overdue bool) *Attempt {
 		s.checkedCount, s.exclusions = len(s.responses), nil
 		if spareCount < 2*maxFaultyHolders {
 			s.exclusions = s.listExclusions(spareCount)
-		} else if faulty, err := s.config.Epoch.FindFaultyHolders(s.config.Interval, s.config.Aggregate, s.responses); err == nil {
+		} else if faulty, err := s.config.Epoch.FindFaultyHolders(s.config.Interval, s.config.Aggregate,
+			s.responses); err == nil {
 			return &Attempt{Conclusive: true, FaultyHolders: faulty}
 		}
 	}

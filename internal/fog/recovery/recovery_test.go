@@ -28,7 +28,8 @@ func runRecovery(t *testing.T, id scheme.ID, committeeSize int, silent, wrong []
 	neighborhood := schemetest.NewNeighborhood(t, id, committeeSize, committeeSize)
 	included := schemetest.NewSlotRange(0, committeeSize)
 	reports := neighborhood.EncryptReadings(interval, slices.Repeat([]int64{readingWh}, committeeSize))
-	responses, wrongResponses := neighborhood.CollectResponses(interval, included), neighborhood.CollectResponses(interval+1, included)
+	responses, wrongResponses := neighborhood.CollectResponses(interval, included),
+		neighborhood.CollectResponses(interval+1, included)
 	for _, holder := range wrong {
 		responses[holder] = wrongResponses[holder]
 	}
@@ -77,22 +78,36 @@ func TestRecovery(t *testing.T) {
 		// Zero counts are not checked.
 		roundCount, requestCount int
 	}{
-		{name: "all answer", committeeSize: 64, status: "published", roundCount: 1, requestCount: 43 + recovery.SpareHolderCount},
-		{name: "spares cover the loss", committeeSize: 64, silent: listHolders(0, recovery.SpareHolderCount), status: "published", roundCount: 1},
-		{name: "exactly the threshold answers", committeeSize: 64, silent: listHolders(0, 21), status: "published", roundCount: 2},
+		{
+			name: "all answer", committeeSize: 64, status: "published", roundCount: 1,
+			requestCount: 43 + recovery.SpareHolderCount,
+		},
+		{
+			name: "spares cover the loss", committeeSize: 64, silent: listHolders(0, recovery.SpareHolderCount),
+			status: "published", roundCount: 1,
+		},
+		{
+			name: "exactly the threshold answers", committeeSize: 64, silent: listHolders(0, 21), status: "published",
+			roundCount: 2,
+		},
 		{name: "below the threshold", committeeSize: 64, silent: listHolders(0, 22), status: "pending"},
 		{name: "two wrong", committeeSize: 64, wrong: []int{3, 40}, status: "published"},
 		{name: "two wrong with two spare", committeeSize: 9, wrong: []int{1, 7}, status: "published"},
 		{name: "one wrong with one spare", committeeSize: 5, wrong: []int{2}, status: "published"},
 		{name: "two wrong with one spare", committeeSize: 5, wrong: []int{0, 2}, status: "withheld"},
-		{name: "one wrong while the spares are dark", committeeSize: 9, silent: []int{7, 8}, wrong: []int{2}, status: "pending"},
+		{
+			name: "one wrong while the spares are dark", committeeSize: 9, silent: []int{7, 8}, wrong: []int{2},
+			status: "pending",
+		},
 	}
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
 		for _, c := range cases {
 			t.Run(c.name, func(t *testing.T) {
 				actual := runRecovery(t, id, c.committeeSize, c.silent, c.wrong)
-				if actual.status != c.status || c.status == "published" && !slices.Equal(actual.faultyHolders, c.wrong) ||
-					c.roundCount != 0 && actual.roundCount != c.roundCount || c.requestCount != 0 && actual.requestCount != c.requestCount {
+				if actual.status != c.status ||
+					c.status == "published" && !slices.Equal(actual.faultyHolders, c.wrong) ||
+					c.roundCount != 0 && actual.roundCount != c.roundCount ||
+					c.requestCount != 0 && actual.requestCount != c.requestCount {
 					t.Errorf("result is %+v, expected %+v", actual, c)
 				}
 			})

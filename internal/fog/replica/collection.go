@@ -45,7 +45,9 @@ func (c *collection) setEpoch(e *epoch) {
 }
 
 func (g *group) searchCollections(interval uint32) (index int, found bool) {
-	return slices.BinarySearchFunc(g.collections, interval, func(c *collection, interval uint32) int { return cmp.Compare(c.interval, interval) })
+	return slices.BinarySearchFunc(g.collections, interval, func(c *collection, interval uint32) int {
+		return cmp.Compare(c.interval, interval)
+	})
 }
 
 // findCollection returns the collection of interval, or nil.
@@ -71,8 +73,11 @@ func (n *Node) hasReachedAge(interval uint32, age time.Duration) bool {
 
 func (g *group) updateCollections(elapsed time.Duration) {
 	n := g.node
-	g.collections = slices.DeleteFunc(g.collections, func(c *collection) bool { return c.epoch == nil || g.isSettled(c.interval) })
-	oldest := max(g.state.SettledBefore, g.config.epochs[0].roster.FirstInterval, max(n.openInterval, deployment.RetainedIntervals)-deployment.RetainedIntervals)
+	g.collections = slices.DeleteFunc(g.collections, func(c *collection) bool {
+		return c.epoch == nil || g.isSettled(c.interval)
+	})
+	oldest := max(g.state.SettledBefore, g.config.epochs[0].roster.FirstInterval,
+		max(n.openInterval, deployment.RetainedIntervals)-deployment.RetainedIntervals)
 	for interval := oldest; interval < n.openInterval; interval++ {
 		if index, found := g.searchCollections(interval); !found && !g.isSettled(interval) {
 			c := &collection{interval: interval, dueAt: never}

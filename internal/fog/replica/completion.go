@@ -23,7 +23,8 @@ func (c *collection) isComplete(n *Node, reportCount int) bool {
 	}
 	// After an outage the remaining meters get time for another attempt, as the
 	// deadline allows. A backoff is never longer than the retries before it.
-	return c.service.sinceClose.duration >= timing.Cutoff*requiredServicePercent/100 || c.service.sinceOutage.duration >= n.getAge(c.interval)/2 ||
+	return c.service.sinceClose.duration >= timing.Cutoff*requiredServicePercent/100 ||
+		c.service.sinceOutage.duration >= n.getAge(c.interval)/2 ||
 		n.hasReachedAge(c.interval, (timing.Cutoff+timing.Deadline)/2)
 }
 
@@ -42,7 +43,8 @@ func (g *group) isAbandoned(c *collection) bool {
 	case n.getAge(c.interval) > n.timing.Deadline:
 		// Meters resume their backlog with a jitter of up to MaxBackoff/2.
 		quiet := c.service.sinceBacklog
-		return g.isInService() && quiet.duration >= window && quiet.backlogDuration >= n.getRetryCycle(quiet.unavailableMask)+n.timing.MaxBackoff()/2
+		return g.isInService() && quiet.duration >= window &&
+			quiet.backlogDuration >= n.getRetryCycle(quiet.unavailableMask)+n.timing.MaxBackoff()/2
 	}
 	hasRetryCycle := func(w serviceWindow) bool { return w.duration >= n.getRetryCycle(w.unavailableMask) }
 	return g.isInService() && c.service.sinceClose.duration >= window*requiredServicePercent/100 &&

@@ -98,7 +98,8 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 	}
 	if g.config != nil {
 		for _, e := range config.epochs {
-			if previous := g.config.findEpoch(e.roster.Epoch); previous != nil && previous.roster.Seed == e.roster.Seed {
+			if previous := g.config.findEpoch(e.roster.Epoch); previous != nil &&
+				previous.roster.Seed == e.roster.Seed {
 				e.derivedCount = min(previous.derivedCount, copy(e.linkKeys, previous.linkKeys))
 			}
 		}
@@ -110,7 +111,9 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 		c.setEpoch(config.findEpochInForce(c.interval))
 	}
 	if g.leader != nil {
-		g.leader.acks = slices.DeleteFunc(g.leader.acks, func(ack pendingAck) bool { return ack.interval > g.configHorizon })
+		g.leader.acks = slices.DeleteFunc(g.leader.acks, func(ack pendingAck) bool {
+			return ack.interval > g.configHorizon
+		})
 	}
 	g.deleteObsoleteRecords()
 }
@@ -120,7 +123,10 @@ func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig
 	if err != nil {
 		return nil, err
 	}
-	config := &neighborhoodConfig{version: encoded.Version, route: route, located: map[keys.Public]bool{}, deferredSyncs: map[keys.Public]deferredSync{}}
+	config := &neighborhoodConfig{
+		version: encoded.Version, route: route, located: map[keys.Public]bool{},
+		deferredSyncs: map[keys.Public]deferredSync{},
+	}
 	var served []rostersync.Epoch
 	for _, encodedEpoch := range encoded.Epochs {
 		parsed, err := roster.Parse(encodedEpoch.Roster)
@@ -132,7 +138,8 @@ func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig
 			return nil, fmt.Errorf("epoch %d: %w", parsed.Epoch, err)
 		}
 		config.epochs = append(config.epochs, &epoch{
-			roster: parsed, scheme: instance, sizes: instance.Sizes(), linkKeys: make([]keys.Symmetric, len(parsed.Members)),
+			roster: parsed, scheme: instance, sizes: instance.Sizes(),
+			linkKeys: make([]keys.Symmetric, len(parsed.Members)),
 		})
 		served = append(served, rostersync.Epoch{Roster: parsed, Grants: encodedEpoch.Grants})
 	}
@@ -166,7 +173,8 @@ func (n *Node) deriveLinkKeys() bool {
 	}
 	for _, isLed := range []bool{true, false} {
 		for _, g := range n.groups {
-			if g.config != nil && (g.leader != nil) == isLed && slices.ContainsFunc(g.config.epochs, n.deriveLinkKeyBatch) {
+			if g.config != nil && (g.leader != nil) == isLed &&
+				slices.ContainsFunc(g.config.epochs, n.deriveLinkKeyBatch) {
 				return true
 			}
 		}

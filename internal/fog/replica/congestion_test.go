@@ -42,7 +42,8 @@ func TestCongestedMeterLinkDelaysATotal(t *testing.T) {
 		h := newSizedLeaderHarness(t, 200)
 		h.runUntilProposal([]arrivalPeriod{{200, 0, endSecond}})
 		if len(h.withholds) != 0 || slotset.Set(h.freezes[0].Included).Count() < minIncluded {
-			t.Errorf("burst of %d s: %d withholdings and %d freezes at %s, expected a freeze of at least %d meters", endSecond, len(h.withholds), len(h.freezes), h.now, minIncluded)
+			t.Errorf("burst of %d s: %d withholdings and %d freezes at %s, expected a freeze of at least %d meters",
+				endSecond, len(h.withholds), len(h.freezes), h.now, minIncluded)
 		}
 	}
 }
@@ -60,7 +61,8 @@ func TestOverloadPostponesTheSeal(t *testing.T) {
 		h.isOverloaded = false
 		h.runUntilProposal([]arrivalPeriod{{185, 0, 30}, {14, 50, 60}})
 		if count := slotset.Set(h.freezes[0].Included).Count(); count != expectedCount || h.now > h.timing.Deadline {
-			t.Errorf("isOverloaded=%t: a freeze of %d meters at %s, expected %d before the deadline", isOverloaded, count, h.now, expectedCount)
+			t.Errorf("isOverloaded=%t: a freeze of %d meters at %s, expected %d before the deadline",
+				isOverloaded, count, h.now, expectedCount)
 		}
 	}
 }
@@ -86,7 +88,8 @@ func TestDropoutIsWithheldDespiteLateReports(t *testing.T) {
 				earliest, latest = earliest+h.timing.Deadline, latest+h.timing.Deadline
 			}
 			if len(h.withholds) != 1 || h.now < earliest || h.now > latest {
-				t.Errorf("%d withholdings at %s, expected 1 between %s and %s", len(h.withholds), h.now, earliest, latest)
+				t.Errorf("%d withholdings at %s, expected 1 between %s and %s",
+					len(h.withholds), h.now, earliest, latest)
 			}
 		})
 	}

@@ -136,7 +136,8 @@ func (g *group) isFailbackDue() bool {
 	if g.isClockBehind() {
 		return false
 	}
-	return g.state.Replicas[0] == n.Node && g.isViewActive() && len(g.collections) == 0 && n.now >= g.election.failbackAt &&
+	return g.state.Replicas[0] == n.Node && g.isViewActive() && len(g.collections) == 0 &&
+		n.now >= g.election.failbackAt &&
 		!slices.ContainsFunc(g.state.View.Members, func(member *rpc.Member) bool { return !n.isRunning(member) }) &&
 		findMember(g.state.View.Members, n.Node) != nil &&
 		n.timing.CloseTime(n.openInterval).Sub(n.wall) > n.tuning.failureTimeout
@@ -258,6 +259,8 @@ func (g *group) isNeeded(node uint32) bool {
 func (g *group) proposeView(members []*rpc.Member) {
 	if members != nil {
 		begin := &rpc.BeginView{PreviousView: g.state.View.GetNumber(), Members: members}
-		g.request(operationKey{kind: operationBeginView}, &rpc.Operation{Kind: &rpc.Operation_BeginView{BeginView: begin}})
+		g.request(operationKey{kind: operationBeginView}, &rpc.Operation{
+			Kind: &rpc.Operation_BeginView{BeginView: begin},
+		})
 	}
 }

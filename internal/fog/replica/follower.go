@@ -35,7 +35,9 @@ func (g *group) handleSync(p *peer, sync *rpc.Sync) {
 		return
 	}
 	g.follower = follower{session: sync.Session}
-	reply := &rpc.SyncReply{View: sync.View, Session: sync.Session, Inventory: g.listInventory(), Markers: g.records.Markers()}
+	reply := &rpc.SyncReply{
+		View: sync.View, Session: sync.Session, Inventory: g.listInventory(), Markers: g.records.Markers(),
+	}
 	for reply.Records, reply.Truncated = range g.encodeMissingRecords(sync.Inventory) {
 		break
 	}

@@ -38,9 +38,11 @@ func (l *leader) settleIntervals() {
 		}
 		// A refused withholding is repeated only while it remains justified.
 		reportCount := c.included.Count()
-		if meetsFloor := reportCount >= c.requiredCount; meetsFloor && (c.sealed || c.isComplete(l.node, reportCount)) || !meetsFloor && l.isAbandoned(c) {
+		if meetsFloor := reportCount >= c.requiredCount; meetsFloor &&
+			(c.sealed || c.isComplete(l.node, reportCount)) || !meetsFloor && l.isAbandoned(c) {
 			l.proposeFreeze(c)
-		} else if c.enrolledCount-reportCount <= unbatchedReportCount || l.node.getAge(c.interval) >= l.node.timing.Cutoff {
+		} else if c.enrolledCount-reportCount <= unbatchedReportCount ||
+			l.node.getAge(c.interval) >= l.node.timing.Cutoff {
 			l.node.activity.awaitsDatagram = true
 		}
 	}
@@ -65,7 +67,8 @@ func (l *leader) aggregateReports(c *collection) {
 		// Its mask is then missing, and the total is withheld as undecodable.
 		c.included.Add(slot)
 		if err := c.aggregator.Add(reports.Get(slot), offsets.Get(slot)); err != nil {
-			l.logger.Warn("malformed report", "interval", c.interval, "meter", c.epoch.roster.Members[slot].ID, "error", err)
+			l.logger.Warn("malformed report", "interval", c.interval, "meter", c.epoch.roster.Members[slot].ID, "error",
+				err)
 		}
 	}
 }
@@ -82,16 +85,23 @@ func (l *leader) proposeFreeze(c *collection) {
 	view, epoch, included := l.view.Number, uint32(c.epoch.roster.Epoch), slices.Clone(c.included)
 	horizon := l.node.openInterval
 	if included.Count() < c.requiredCount {
-		withhold := &rpc.Withhold{View: view, Interval: c.interval, Epoch: epoch, Reported: included, AckHorizon: horizon}
+		withhold := &rpc.Withhold{
+			View: view, Interval: c.interval, Epoch: epoch, Reported: included, AckHorizon: horizon,
+		}
 		l.request(key, &rpc.Operation{Kind: &rpc.Operation_Withhold{Withhold: withhold}})
 		return
 	}
-	freeze := &rpc.Freeze{View: view, Interval: c.interval, Epoch: epoch, Included: included, Aggregate: c.aggregator.Bytes(), AckHorizon: horizon}
+	freeze := &rpc.Freeze{
+		View: view, Interval: c.interval, Epoch: epoch, Included: included, Aggregate: c.aggregator.Bytes(),
+		AckHorizon: horizon,
+	}
 	l.request(key, &rpc.Operation{Kind: &rpc.Operation_Freeze{Freeze: freeze}})
 }
 
 func (l *leader) requestFrozen(interval uint32) {
-	l.request(operationKey{kind: operationGetFrozen, interval: interval}, &rpc.Operation{Kind: &rpc.Operation_GetFrozen{GetFrozen: &rpc.GetFrozen{Interval: interval}}})
+	l.request(operationKey{kind: operationGetFrozen, interval: interval}, &rpc.Operation{
+		Kind: &rpc.Operation_GetFrozen{GetFrozen: &rpc.GetFrozen{Interval: interval}},
+	})
 }
 
 func (l *leader) applyFrozen(frozen *rpc.Frozen) {

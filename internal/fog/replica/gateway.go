@@ -106,7 +106,9 @@ func (g *group) serveRoster(source netip.AddrPort, header wire.Header, body []by
 	isLeaving := member.Until != 0 || e != g.config.getLatestEpoch()
 	if isLeaving && !g.config.located[member.Key] {
 		locate := &rpc.LocateMeter{MeterKey: slices.Clone(member.Key[:])}
-		g.request(operationKey{kind: operationLocateMeter, interval: uint32(slot)}, &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: locate}})
+		g.request(operationKey{kind: operationLocateMeter, interval: uint32(slot)}, &rpc.Operation{
+			Kind: &rpc.Operation_LocateMeter{LocateMeter: locate},
+		})
 		// The meter's retry goes to another replica, which would defer it again.
 		g.config.deferredSyncs[member.Key] = deferredSync{source: source, header: header, body: slices.Clone(body)}
 		return Unavailable
@@ -149,7 +151,9 @@ func (g *group) relayUplink(from path, header wire.Header, untagged []byte) Disp
 		g.election.relayedAt, g.election.lastRelayedAt = min(g.election.relayedAt, n.now), n.now
 	}
 	encoded := from.encode()
-	g.send(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Uplink{Uplink: &rpc.Relay{Address: encoded[:], Datagram: slices.Clone(untagged)}}})
+	g.send(p, &rpc.GroupMessage{
+		Kind: &rpc.GroupMessage_Uplink{Uplink: &rpc.Relay{Address: encoded[:], Datagram: slices.Clone(untagged)}},
+	})
 	if header.Type == wire.TypeShareResponse {
 		p.expedite()
 	}
@@ -178,7 +182,8 @@ func (l *leader) handleRelayedUplink(p *peer, relay *rpc.Relay) {
 
 func (g *group) handleDownlink(relay *rpc.Relay) {
 	g.election.relayedAt = never
-	if to, header, body, ok := g.parseRelay(relay); ok && (header.Type == wire.TypeAck || header.Type == wire.TypeShareRequest) {
+	if to, header, body, ok := g.parseRelay(relay); ok &&
+		(header.Type == wire.TypeAck || header.Type == wire.TypeShareRequest) {
 		if to.gateway = g.node.Node; header.Type == wire.TypeShareRequest {
 			g.node.batching.relaysSharesUntil = g.node.now + g.node.timing.RadioTimeout()
 		}

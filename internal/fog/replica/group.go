@@ -77,7 +77,9 @@ func (g *group) advance(elapsed time.Duration) {
 	}
 	maps.DeleteFunc(g.requests, func(_ operationKey, retryAt time.Duration) bool { return retryAt <= g.node.now })
 	if !g.hasCurrentConfig() {
-		g.request(operationKey{kind: operationGetConfig}, &rpc.Operation{Kind: &rpc.Operation_GetConfig{GetConfig: &rpc.GetConfig{}}})
+		g.request(operationKey{kind: operationGetConfig}, &rpc.Operation{
+			Kind: &rpc.Operation_GetConfig{GetConfig: &rpc.GetConfig{}},
+		})
 	}
 	if g.config == nil {
 		return
@@ -108,7 +110,9 @@ func (g *group) isStateStale() bool {
 }
 
 func (g *group) refreshState() {
-	g.request(operationKey{kind: operationGetState}, &rpc.Operation{Kind: &rpc.Operation_GetState{GetState: &rpc.GetState{}}})
+	g.request(operationKey{kind: operationGetState}, &rpc.Operation{
+		Kind: &rpc.Operation_GetState{GetState: &rpc.GetState{}},
+	})
 }
 
 func (g *group) applyState(state *rpc.GroupState) {
@@ -175,7 +179,9 @@ func (g *group) deleteObsoleteRecords() {
 func (g *group) addMarker(view uint64) {
 	g.records.AddMarker(view, func(marker uint64) bool {
 		return marker < g.state.View.GetNumber() && marker != g.state.LastActiveView.GetNumber() &&
-			!slices.ContainsFunc(g.state.Doubts, func(doubt *rpc.Doubt) bool { return doubt.View.GetNumber() == marker })
+			!slices.ContainsFunc(g.state.Doubts, func(doubt *rpc.Doubt) bool {
+				return doubt.View.GetNumber() == marker
+			})
 	})
 	g.node.batching.flushAt = g.node.now
 }

@@ -64,7 +64,10 @@ func newHarness(tb testing.TB, leader uint32) *harness {
 func newSizedHarness(tb testing.TB, leader uint32, meterCount int) *harness {
 	random := rand.NewChaCha8([32]byte{})
 	signingKey, fogKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), schemetest.Must(keys.Generate(random))
-	d := &deployment.Deployment{ID: make([]byte, deployment.IDSize), Timing: deployment.DefaultTiming(), CenterSigningKey: deployment.Hex(signingKey[ed25519.SeedSize:])}
+	d := &deployment.Deployment{
+		ID: make([]byte, deployment.IDSize), Timing: deployment.DefaultTiming(),
+		CenterSigningKey: deployment.Hex(signingKey[ed25519.SeedSize:]),
+	}
 	h := &harness{TB: tb, timing: d.Timing, now: time.Second, messages: map[uint32][]*rpc.GroupMessage{}}
 	spec := roster.Spec{
 		Neighborhood: neighborhood, NeighborhoodID: "n7", Epoch: 1, Version: 1, Scheme: scheme.ElGamal,
@@ -73,22 +76,29 @@ func newSizedHarness(tb testing.TB, leader uint32, meterCount int) *harness {
 	for slot := range meterCount {
 		meterKey := schemetest.Must(keys.Generate(random)).Public()
 		spec.Members = append(spec.Members, roster.Member{ID: fmt.Sprint("m", slot), Key: meterKey})
-		h.linkKeys = append(h.linkKeys, wire.DeriveLinkKey(schemetest.Must(fogKey.Agree(meterKey)), d.ID, meterKey, fogKey.Public()))
+		h.linkKeys = append(h.linkKeys,
+			wire.DeriveLinkKey(schemetest.Must(fogKey.Agree(meterKey)), d.ID, meterKey, fogKey.Public()))
 	}
 	signed := schemetest.Must(roster.New(spec, random))
-	route := &roster.Route{Neighborhood: neighborhood, Version: 1, Replicas: []roster.Endpoint{{Address: meterAddress, Key: fogKey.Public()}}}
+	route := &roster.Route{
+		Neighborhood: neighborhood, Version: 1,
+		Replicas: []roster.Endpoint{{Address: meterAddress, Key: fogKey.Public()}},
+	}
 	schemetest.Must(0, signed.Sign(d.ID, signingKey))
 	schemetest.Must(0, route.Sign(d.ID, signingKey))
 	h.sizes = schemetest.Must(schemes.NewEpoch(signed.SchemeParams(d))).Sizes()
-	h.config = &rpc.NeighborhoodConfig{Version: 1, Route: schemetest.Must(route.MarshalBinary()), Epochs: []*rpc.EpochConfig{
-		{Roster: schemetest.Must(signed.MarshalBinary()), Grants: make([]byte, meterCount*centerlink.GrantSize)},
-	}}
+	h.config = &rpc.NeighborhoodConfig{Version: 1, Route: schemetest.Must(route.MarshalBinary()),
+		Epochs: []*rpc.EpochConfig{
+			{Roster: schemetest.Must(signed.MarshalBinary()), Grants: make([]byte, meterCount*centerlink.GrantSize)},
+		}}
 	view := &rpc.View{Number: 1}
 	for offset := range uint32(3) {
 		view.Members = append(view.Members, &rpc.Member{Node: (leader + offset) % 3, Incarnation: incarnation})
 	}
 	h.state = &rpc.GroupState{Revision: 1, Replicas: []uint32{0, 1, 2}, View: view, SettledBefore: interval}
-	h.Node = replica.New(replica.Config{Deployment: d, Key: fogKey, Logger: slog.New(slog.NewTextHandler(tb.Output(), nil))}, store.NewState())
+	h.Node = replica.New(replica.Config{
+		Deployment: d, Key: fogKey, Logger: slog.New(slog.NewTextHandler(tb.Output(), nil)),
+	}, store.NewState())
 	h.advanceTime(0)
 	return h
 }
@@ -100,7 +110,9 @@ func newSizedLeaderHarness(tb testing.TB, meterCount int) *harness {
 	h := newSizedHarness(tb, 0, meterCount)
 	for _, peer := range []uint32{1, 2} {
 		sync := h.takeMessage(peer).GetSync()
-		h.deliverMessage(peer, &rpc.GroupMessage{Kind: &rpc.GroupMessage_SyncReply{SyncReply: &rpc.SyncReply{View: 1, Session: sync.Session}}})
+		h.deliverMessage(peer, &rpc.GroupMessage{
+			Kind: &rpc.GroupMessage_SyncReply{SyncReply: &rpc.SyncReply{View: 1, Session: sync.Session}},
+		})
 	}
 	for slot := range meterCount {
 		h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeOffsets, slot, make([]byte, h.sizes.Offsets)))
@@ -153,7 +165,8 @@ func (h *harness) runSteps() {
 // leaves freezes, withholdings and horizon extensions unanswered.
 func (h *harness) answerExchange(exchange replica.Exchange) bool {
 	response := &rpc.ExchangeResponse{Incarnation: incarnation, Assignment: &rpc.Assignment{
-		Version: 1, Neighborhoods: []*rpc.AssignedNeighborhood{{Neighborhood: neighborhood, ConfigVersion: 1}}, Peers: []*rpc.FogPeer{{Node: 1}, {Node: 2}},
+		Version: 1, Neighborhoods: []*rpc.AssignedNeighborhood{{Neighborhood: neighborhood, ConfigVersion: 1}},
+		Peers: []*rpc.FogPeer{{Node: 1}, {Node: 2}},
 	}}
 	for _, operation := range exchange.Request.Operations {
 		result := &rpc.Result{}
@@ -185,7 +198,10 @@ func (h *harness) deliverMessage(peer uint32, messages ...*rpc.GroupMessage) {
 	for _, message := range messages {
 		message.Neighborhood = neighborhood
 	}
-	h.HandleEnvelope(peer, &rpc.Envelope{Incarnation: incarnation, ReceiverIncarnation: incarnation, NextWithinMs: 300, MeterLinkDown: h.isOverloaded, Messages: messages})
+	h.HandleEnvelope(peer, &rpc.Envelope{
+		Incarnation: incarnation, ReceiverIncarnation: incarnation, NextWithinMs: 300, MeterLinkDown: h.isOverloaded,
+		Messages: messages,
+	})
 	h.runSteps()
 }
 
@@ -228,7 +244,8 @@ func (h *harness) buildDatagram(datagramType wire.Type, slot int, body []byte) [
 }
 
 func (h *harness) buildReport(slot int, reportInterval uint32) []byte {
-	return h.buildDatagram(wire.TypeReport, slot, wire.Report{Interval: reportInterval, Payload: make([]byte, h.sizes.Report)}.Append(nil))
+	return h.buildDatagram(wire.TypeReport, slot,
+		wire.Report{Interval: reportInterval, Payload: make([]byte, h.sizes.Report)}.Append(nil))
 }
 
 func (h *harness) requireAcks(expected ...wire.Status) {

@@ -32,12 +32,15 @@ func (l *leader) handleUplink(from path, header wire.Header, body []byte) Dispos
 	e, meter := l.config.findEpoch(header.Epoch), meterID{epoch: header.Epoch, slot: header.Slot}
 	switch header.Type {
 	case wire.TypeReport:
-		if report, err := wire.ParseReport(body); err == nil && len(report.Payload) == e.sizes.Report && report.Interval != 0 {
+		if report, err := wire.ParseReport(body); err == nil && len(report.Payload) == e.sizes.Report &&
+			report.Interval != 0 {
 			return l.handleReport(e, pendingAck{meter: meter, to: from, interval: report.Interval}, report.Payload)
 		}
 	case wire.TypeOffsets:
-		if offsets, err := wire.ParseOffsets(body); err == nil && len(offsets.Payload) == e.sizes.Offsets && e.sizes.Offsets > 0 {
-			return l.acceptRecord(store.TableKey{Kind: store.KindOffsets, Epoch: meter.epoch}, pendingAck{meter: meter, to: from}, offsets.Payload)
+		if offsets, err := wire.ParseOffsets(body); err == nil && len(offsets.Payload) == e.sizes.Offsets &&
+			e.sizes.Offsets > 0 {
+			return l.acceptRecord(store.TableKey{Kind: store.KindOffsets, Epoch: meter.epoch},
+				pendingAck{meter: meter, to: from}, offsets.Payload)
 		}
 	case wire.TypeShareResponse:
 		if response, err := wire.ParseShareResponse(body); err == nil {
@@ -106,7 +109,9 @@ func (l *leader) acceptRecord(key store.TableKey, ack pendingAck, value []byte) 
 	if isNew {
 		// Only a new record moves the address: anyone can replay an old one.
 		encoded := ack.to.encode()
-		_, err = l.storeRecord(store.Record{TableKey: store.TableKey{Kind: store.KindAddress, Epoch: key.Epoch}, Slot: slot, Value: encoded[:]})
+		_, err = l.storeRecord(store.Record{
+			TableKey: store.TableKey{Kind: store.KindAddress, Epoch: key.Epoch}, Slot: slot, Value: encoded[:],
+		})
 		if ack.to.gateway == l.node.Node {
 			l.recordContact(ack.meter, ack.to.address)
 		}
@@ -158,7 +163,9 @@ func (l *leader) releaseAcks() {
 
 func (l *leader) extendHorizon(interval uint32) {
 	extend := &rpc.ExtendHorizon{View: l.view.Number, AckHorizon: max(interval, l.node.openInterval)}
-	l.request(operationKey{kind: operationExtendHorizon}, &rpc.Operation{Kind: &rpc.Operation_ExtendHorizon{ExtendHorizon: extend}})
+	l.request(operationKey{kind: operationExtendHorizon}, &rpc.Operation{
+		Kind: &rpc.Operation_ExtendHorizon{ExtendHorizon: extend},
+	})
 }
 
 // deferIfCenterUnreachable tells the meter to spare the radio while its answer
@@ -200,8 +207,13 @@ func (l *leader) sendAck(ack pendingAck, status wire.Status) {
 	if status == wire.StatusAcked {
 		n.stats.Acks++
 	}
-	leaderIndex := slices.IndexFunc(l.config.route.Replicas, func(endpoint roster.Endpoint) bool { return endpoint.Node == n.Node })
+	leaderIndex := slices.IndexFunc(l.config.route.Replicas, func(endpoint roster.Endpoint) bool {
+		return endpoint.Node == n.Node
+	})
 	var buffer [8]byte
-	body := wire.Ack{Interval: ack.interval, Status: status, Leader: uint8(max(leaderIndex, 0)), Generation: l.config.syncServer.Generation()}
+	body := wire.Ack{
+		Interval: ack.interval, Status: status, Leader: uint8(max(leaderIndex, 0)),
+		Generation: l.config.syncServer.Generation(),
+	}
 	l.sendToMeter(ack.meter, ack.to, wire.TypeAck, body.Append(buffer[:0]))
 }

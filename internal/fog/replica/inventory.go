@@ -25,7 +25,9 @@ func (g *group) listInventory() []*rpc.Inventory {
 func (g *group) encodeMissingRecords(inventory []*rpc.Inventory) iter.Seq2[[]byte, bool] {
 	held := make(map[store.TableKey]slotset.Set, len(inventory))
 	for _, entry := range inventory {
-		held[store.TableKey{Kind: store.Kind(entry.Kind), Epoch: uint16(entry.Epoch), Interval: entry.Interval}] = entry.Slots
+		held[store.TableKey{
+			Kind: store.Kind(entry.Kind), Epoch: uint16(entry.Epoch), Interval: entry.Interval,
+		}] = entry.Slots
 	}
 	return func(yield func(chunk []byte, truncated bool) bool) {
 		var chunk []byte

@@ -77,7 +77,8 @@ func newLeader(g *group, view *rpc.View, previous *leader) *leader {
 		includedSets: map[uint32]slotset.Set{}, polledPaths: map[meterID]path{},
 	}
 	if previous != nil {
-		l.acks, l.sealedAcks, l.recoveries, l.polledPaths = previous.acks, previous.sealedAcks, previous.recoveries, previous.polledPaths
+		l.acks, l.sealedAcks, l.recoveries, l.polledPaths = previous.acks, previous.sealedAcks, previous.recoveries,
+			previous.polledPaths
 		for index := range l.acks {
 			l.acks[index].position = l.position
 		}
@@ -119,7 +120,9 @@ func (l *leader) updateSessions() {
 	for _, node := range l.participants {
 		if p := n.findPeer(node); p.isReachable() && l.findSession(node) == nil {
 			isMember := findMember(l.view.Members, node).GetIncarnation() == p.getIncarnation()
-			l.sessions = append(l.sessions, &session{peer: p, incarnation: p.getIncarnation(), isMember: isMember, waitingSince: n.now})
+			l.sessions = append(l.sessions, &session{
+				peer: p, incarnation: p.getIncarnation(), isMember: isMember, waitingSince: n.now,
+			})
 		}
 	}
 	for _, s := range l.sessions {
@@ -236,7 +239,8 @@ func (l *leader) holdsForMembers(condition func(*session) bool) bool {
 // isReplicated reports whether the other members have fsynced batch position,
 // and this node has fsynced write.
 func (l *leader) isReplicated(position, write uint64) bool {
-	return l.merged && l.holdsForMembers(func(s *session) bool { return s.durablePosition >= position }) && l.isDurable(write)
+	return l.merged && l.holdsForMembers(func(s *session) bool { return s.durablePosition >= position }) &&
+		l.isDurable(write)
 }
 
 func (l *leader) requestActivation() {
@@ -249,7 +253,9 @@ func (l *leader) requestActivation() {
 			activate.Markers = append(activate.Markers, &rpc.DiskMarkers{Node: s.peer.node, Views: s.markers})
 		}
 	}
-	l.request(operationKey{kind: operationActivateView}, &rpc.Operation{Kind: &rpc.Operation_ActivateView{ActivateView: activate}})
+	l.request(operationKey{kind: operationActivateView}, &rpc.Operation{
+		Kind: &rpc.Operation_ActivateView{ActivateView: activate},
+	})
 }
 
 // storeRecord stores record and batches it for the followers. isNew is false if

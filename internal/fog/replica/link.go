@@ -124,7 +124,8 @@ func (n *Node) monitorLink(elapsed time.Duration) {
 	body := wire.Probe{Nonce: m.nonce}.Append(nil)
 	m.probeCount++
 	if g := m.lastGroup; g != nil && !g.closed {
-		if g.sendToMeter(m.lastMeter, path{address: m.lastAddress, gateway: n.Node}, wire.TypeProbe, body); m.probeCount == 1 {
+		if g.sendToMeter(m.lastMeter, path{address: m.lastAddress, gateway: n.Node}, wire.TypeProbe,
+			body); m.probeCount == 1 {
 			return
 		}
 	}

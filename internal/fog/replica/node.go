@@ -122,7 +122,10 @@ func New(config Config, state *store.State) *Node {
 	t := newTuning(timing)
 	return &Node{
 		Config: config, timing: timing, tuning: t, state: state, batching: batching{flushAt: never},
-		disk:   disk{snapshotSize: state.Size(), wait: waitTimer{slowThreshold: t.failureTimeout / 2, slowPeriod: t.progressTimeout / 2}},
+		disk: disk{
+			snapshotSize: state.Size(),
+			wait:         waitTimer{slowThreshold: t.failureTimeout / 2, slowPeriod: t.progressTimeout / 2},
+		},
 		center: centerClient{wait: waitTimer{slowThreshold: t.failureTimeout, slowPeriod: t.progressTimeout}},
 	}
 }

@@ -44,7 +44,9 @@ func (p *peer) canLead() bool {
 
 // findPeer returns the peer with the given node number, or nil.
 func (n *Node) findPeer(node uint32) *peer {
-	index, found := slices.BinarySearchFunc(n.peers, node, func(p *peer, node uint32) int { return cmp.Compare(p.node, node) })
+	index, found := slices.BinarySearchFunc(n.peers, node, func(p *peer, node uint32) int {
+		return cmp.Compare(p.node, node)
+	})
 	if !found {
 		return nil
 	}
@@ -67,12 +69,14 @@ func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 	} else if n.now >= p.expiresAt {
 		p.expedite()
 	}
-	if !slices.Equal(envelope.Reachable, p.heartbeat.GetReachable()) || envelope.CenterUnreachable != p.heartbeat.GetCenterUnreachable() {
+	if !slices.Equal(envelope.Reachable, p.heartbeat.GetReachable()) ||
+		envelope.CenterUnreachable != p.heartbeat.GetCenterUnreachable() {
 		n.scheduleTick(n.now)
 	}
 	p.heartbeat = &rpc.Envelope{
 		Incarnation: envelope.Incarnation, Reachable: envelope.Reachable,
-		CenterUnreachable: envelope.CenterUnreachable, DiskStalled: envelope.DiskStalled, MeterLinkDown: envelope.MeterLinkDown,
+		CenterUnreachable: envelope.CenterUnreachable, DiskStalled: envelope.DiskStalled,
+		MeterLinkDown:     envelope.MeterLinkDown,
 		MeterLinkUnstable: envelope.MeterLinkUnstable,
 	}
 	period := min(time.Duration(envelope.NextWithinMs)*time.Millisecond, n.tuning.idleHeartbeat)
@@ -156,7 +160,9 @@ type health struct{ centerUnreachable, diskStalled, meterLinkDown, meterLinkUnst
 // emitEnvelopes sends queued messages and due heartbeats, and returns the time
 // of the next heartbeat.
 func (n *Node) emitEnvelopes() time.Duration {
-	if current := (health{n.isCenterUnreachable(), n.isDiskStalled(), n.isLosingDatagrams(), n.isLinkUnstable()}); current != n.health {
+	if current := (health{
+		n.isCenterUnreachable(), n.isDiskStalled(), n.isLosingDatagrams(), n.isLinkUnstable(),
+	}); current != n.health {
 		n.health = current
 		n.announceStatus()
 	}
@@ -180,7 +186,9 @@ func (n *Node) emitEnvelopes() time.Duration {
 				size += p.outbox[count].SizeVT()
 			}
 			envelope.Messages, p.outbox = p.outbox[:count:count], p.outbox[count:]
-			n.output.Envelopes = append(n.output.Envelopes, Envelope{Node: p.node, Address: p.address, Message: envelope})
+			n.output.Envelopes = append(n.output.Envelopes, Envelope{
+				Node: p.node, Address: p.address, Message: envelope,
+			})
 			p.sendAt = n.now + period
 		}
 		nextAt = min(nextAt, p.sendAt)

@@ -38,7 +38,8 @@ func (l *leader) findRecovery(interval uint32) *activeRecovery {
 
 func (l *leader) beginRecovery(frozen *rpc.Frozen) {
 	e := l.config.findEpoch(uint16(frozen.Epoch))
-	if e == nil || uint32(e.roster.Version) < frozen.RosterVersion || len(frozen.Authorizations) != len(e.roster.Committee)*keys.TagSize {
+	if e == nil || uint32(e.roster.Version) < frozen.RosterVersion ||
+		len(frozen.Authorizations) != len(e.roster.Committee)*keys.TagSize {
 		return
 	}
 	included := slotset.Set(frozen.Included)
@@ -51,7 +52,9 @@ func (l *leader) beginRecovery(frozen *rpc.Frozen) {
 			others = append(others, holder)
 		}
 	}
-	request := wire.ShareRequest{Interval: frozen.Interval, RosterVersion: uint16(frozen.RosterVersion), Included: included}
+	request := wire.ShareRequest{
+		Interval: frozen.Interval, RosterVersion: uint16(frozen.RosterVersion), Included: included,
+	}
 	for slot := range included.All() {
 		request.SlotCount = slot + 1
 	}
@@ -59,15 +62,21 @@ func (l *leader) beginRecovery(frozen *rpc.Frozen) {
 		Epoch: e.scheme, Timing: l.node.timing, Threshold: e.roster.Threshold,
 		Interval: frozen.Interval, Aggregate: frozen.Aggregate, Holders: append(reported, others...),
 	})
-	l.recoveries = append(l.recoveries, &activeRecovery{Session: session, frozen: frozen, roster: e.roster, requestBody: request.Append(nil), lastRound: -1})
-	slices.SortFunc(l.recoveries, func(a, b *activeRecovery) int { return cmp.Compare(b.frozen.Interval, a.frozen.Interval) })
+	l.recoveries = append(l.recoveries, &activeRecovery{
+		Session: session, frozen: frozen, roster: e.roster, requestBody: request.Append(nil), lastRound: -1,
+	})
+	slices.SortFunc(l.recoveries, func(a, b *activeRecovery) int {
+		return cmp.Compare(b.frozen.Interval, a.frozen.Interval)
+	})
 }
 
 // advanceRecoveries asks holders and submits results, newest interval first.
 // Recovery needs no view: the frozen set is final.
 func (l *leader) advanceRecoveries() {
 	n := l.node
-	l.recoveries = slices.DeleteFunc(l.recoveries, func(r *activeRecovery) bool { return l.isSettled(r.frozen.Interval) })
+	l.recoveries = slices.DeleteFunc(l.recoveries, func(r *activeRecovery) bool {
+		return l.isSettled(r.frozen.Interval)
+	})
 	firstRoundCount := 0
 	for _, r := range l.recoveries {
 		if r.lastRound <= 0 {
@@ -143,7 +152,9 @@ func (l *leader) listPaths(r *activeRecovery, holder, round int) (paths []path) 
 		}
 	}
 	for _, e := range l.config.epochs {
-		if slot := slices.IndexFunc(e.roster.Members, func(member roster.Member) bool { return member.Key == key }); slot >= 0 {
+		if slot := slices.IndexFunc(e.roster.Members, func(member roster.Member) bool {
+			return member.Key == key
+		}); slot >= 0 {
 			meter := meterID{epoch: e.roster.Epoch, slot: uint16(slot)}
 			polled, hasPolled := l.polledPaths[meter]
 			addPath(l.findPath(meter))

@@ -80,8 +80,14 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 		expected replica.Disposition
 	}{
 		{"empty", nil, replica.Malformed},
-		{"short payload", h.buildDatagram(wire.TypeReport, 1, wire.Report{Interval: interval, Payload: []byte{1}}.Append(nil)), replica.Malformed},
-		{"reflected ack", h.buildDatagram(wire.TypeAck, 1, wire.Ack{Status: wire.StatusAcked}.Append(nil)), replica.Malformed},
+		{
+			"short payload", h.buildDatagram(wire.TypeReport, 1,
+				wire.Report{Interval: interval, Payload: []byte{1}}.Append(nil)), replica.Malformed,
+		},
+		{
+			"reflected ack", h.buildDatagram(wire.TypeAck, 1, wire.Ack{Status: wire.StatusAcked}.Append(nil)),
+			replica.Malformed,
+		},
 		{"oversized", h.buildDatagram(wire.TypeReport, 1, make([]byte, wire.MaxBodySize+1)), replica.Oversized},
 		{"altered", forged, replica.Forged},
 		{"unknown slot", h.buildReport(meterCount, interval), replica.UnknownMeter},
@@ -103,8 +109,15 @@ func newSync(view uint64) *rpc.GroupMessage {
 }
 
 func newAppend(view, sequence uint64) *rpc.GroupMessage {
-	record := store.Record{TableKey: store.TableKey{Kind: store.KindReport, Epoch: 1, Interval: interval}, Slot: int(sequence), Value: make([]byte, 32)}
-	return &rpc.GroupMessage{Kind: &rpc.GroupMessage_Append{Append: &rpc.Append{View: view, Session: 1, Sequence: sequence, Records: record.Append(nil)}}}
+	record := store.Record{
+		TableKey: store.TableKey{Kind: store.KindReport, Epoch: 1, Interval: interval}, Slot: int(sequence),
+		Value: make([]byte, 32),
+	}
+	return &rpc.GroupMessage{
+		Kind: &rpc.GroupMessage_Append{
+			Append: &rpc.Append{View: view, Session: 1, Sequence: sequence, Records: record.Append(nil)},
+		},
+	}
 }
 
 func TestFollowerConfirmsOnlyDurableAppendsOfItsView(t *testing.T) {
@@ -125,7 +138,8 @@ func TestFollowerConfirmsOnlyDurableAppendsOfItsView(t *testing.T) {
 	}
 	requireReject("gap", 1, newAppend(1, 3))
 	requireReject("not the leader", 2, newAppend(1, 2))
-	if h.deliverMessage(2, newSync(2)); !slices.Equal(h.takeMessage(2).GetSyncReply().GetRecords(), newAppend(1, 1).GetAppend().Records) {
+	if h.deliverMessage(2, newSync(2)); !slices.Equal(h.takeMessage(2).GetSyncReply().GetRecords(),
+		newAppend(1, 1).GetAppend().Records) {
 		t.Error("the new leader did not get exactly the confirmed record")
 	}
 	requireReject("older view", 1, newAppend(1, 2))
@@ -134,8 +148,14 @@ func TestFollowerConfirmsOnlyDurableAppendsOfItsView(t *testing.T) {
 // FuzzInputs passes one authenticated datagram and one peer message to a leader.
 func FuzzInputs(f *testing.F) {
 	report := wire.Report{Interval: interval, Payload: make([]byte, 32)}.Append(nil)
-	relay := &rpc.Relay{Address: make([]byte, 22), Datagram: append(wire.AppendHeader(nil, wire.Header{Type: wire.TypeReport, Epoch: 1}), report...)}
-	for index, message := range []*rpc.GroupMessage{newSync(2), newAppend(1, 1), {Kind: &rpc.GroupMessage_Uplink{Uplink: relay}}, {Kind: &rpc.GroupMessage_Downlink{Downlink: relay}}} {
+	relay := &rpc.Relay{
+		Address:  make([]byte, 22),
+		Datagram: append(wire.AppendHeader(nil, wire.Header{Type: wire.TypeReport, Epoch: 1}), report...),
+	}
+	for index, message := range []*rpc.GroupMessage{
+		newSync(2), newAppend(1, 1), {Kind: &rpc.GroupMessage_Uplink{Uplink: relay}},
+		{Kind: &rpc.GroupMessage_Downlink{Downlink: relay}},
+	} {
 		f.Add(uint8(1+2*index), report, schemetest.Must(message.MarshalVT()))
 	}
 	f.Fuzz(func(t *testing.T, datagramType uint8, body, encodedMessage []byte) {

@@ -69,7 +69,10 @@ func (g *group) updateServiceWindows(inService bool, elapsed time.Duration) {
 		if inService && w.sinceReplicaReturn.unavailableMask&^period.unavailableMask != 0 {
 			w.sinceReplicaReturn = serviceWindow{}
 		}
-		for _, window := range []*serviceWindow{&w.sinceClose, &w.sinceOutage, &w.sinceReplicaReturn, &w.sinceNewReport, &w.sinceBacklog, &w.sinceNewBacklog} {
+		for _, window := range []*serviceWindow{
+			&w.sinceClose, &w.sinceOutage, &w.sinceReplicaReturn, &w.sinceNewReport, &w.sinceBacklog,
+			&w.sinceNewBacklog,
+		} {
 			window.extend(served)
 			window.truncate(age)
 		}
@@ -94,7 +97,8 @@ func (g *group) isInService() bool {
 		return false
 	}
 	// A leader can look healthy and still drop reports, as when its clock is behind.
-	if g.leader == nil && (!n.findPeer(g.adoptedLeader).canLead() || n.now-g.election.relayedAt > n.tuning.stallTimeout) {
+	if g.leader == nil && (!n.findPeer(g.adoptedLeader).canLead() ||
+		n.now-g.election.relayedAt > n.tuning.stallTimeout) {
 		return false
 	}
 	return g.hasMajority(n.isServingMeters)

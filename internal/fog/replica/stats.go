@@ -27,7 +27,8 @@ const (
 
 func (d Disposition) String() string {
 	return [dispositionCount]string{
-		"accepted", "relayed", "replayed", "late", "out_of_range", "unavailable", "malformed", "oversized", "unknown_meter", "forged",
+		"accepted", "relayed", "replayed", "late", "out_of_range", "unavailable", "malformed", "oversized",
+		"unknown_meter", "forged",
 	}[d]
 }
 

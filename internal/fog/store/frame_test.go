@@ -34,7 +34,8 @@ func TestFlippedBitInTheLastFrameIsDamageAtEveryAlignment(t *testing.T) {
 		for bit := 8 * frameOffset; bit < 8*len(file); bit++ {
 			file[bit/8] ^= 1 << (bit % 8)
 			if _, damaged := splitFrames(file); !damaged {
-				t.Errorf("frame at offset %d: a flipped bit at offset %d counts as an interrupted write", frameOffset, bit/8)
+				t.Errorf("frame at offset %d: a flipped bit at offset %d counts as an interrupted write",
+					frameOffset, bit/8)
 				return
 			}
 			file[bit/8] ^= 1 << (bit % 8)
@@ -49,7 +50,8 @@ func TestInterruptedWriteIsNotDamageAtAnyAlignment(t *testing.T) {
 			clear(unwritten[max(frameOffset, sectorStart):min(len(file), sectorStart+sectorSize)])
 			for _, interrupted := range [][]byte{file[:offset], unwritten} {
 				if payloads, damaged := splitFrames(interrupted); len(payloads) != 1 || damaged {
-					t.Fatalf("frame at offset %d, interrupted at %d: %d payloads and damaged %t, expected 1 and false", frameOffset, offset, len(payloads), damaged)
+					t.Fatalf("frame at offset %d, interrupted at %d: %d payloads and damaged %t, expected 1 and false",
+						frameOffset, offset, len(payloads), damaged)
 				}
 			}
 		}

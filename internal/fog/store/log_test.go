@@ -115,11 +115,14 @@ func TestConfirmedWritesSurviveFailureAndCrash(t *testing.T) {
 		}
 		completed = err == nil
 		for _, keptPercent := range []int{0, 30, 70, 100} {
-			crashed := memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(1, uint64(failingIndex)))})
+			crashed := memory.CrashClone(vfs.CrashCloneCfg{
+				UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(1, uint64(failingIndex))),
+			})
 			log, state := openLog(t, crashed)
 			requireRecords(t, state, durableCount)
 			if log.WasDamaged() || durableCount > 0 && !slices.Equal(state.Group(7).Markers(), []uint64{3}) {
-				t.Fatalf("operation %d failed, %d%% kept: damaged %t, markers %v", failingIndex, keptPercent, log.WasDamaged(), state.Group(7).Markers())
+				t.Fatalf("operation %d failed, %d%% kept: damaged %t, markers %v",
+					failingIndex, keptPercent, log.WasDamaged(), state.Group(7).Markers())
 			}
 		}
 	}
@@ -127,7 +130,8 @@ func TestConfirmedWritesSurviveFailureAndCrash(t *testing.T) {
 
 func TestEveryFlippedBitRemovesTheMarkers(t *testing.T) {
 	content := buildLogFile(t)
-	if log, state := openLog(t, newFileSystemWithLog(t, content)); log.WasDamaged() || len(state.Group(7).Markers()) != 1 {
+	if log, state := openLog(t, newFileSystemWithLog(t, content)); log.WasDamaged() ||
+		len(state.Group(7).Markers()) != 1 {
 		t.Fatal("the undamaged log has lost its marker")
 	}
 	for offset := range content {
@@ -136,7 +140,8 @@ func TestEveryFlippedBitRemovesTheMarkers(t *testing.T) {
 		content[offset] ^= 1 << (offset % 8)
 		log, state := openLog(t, fileSystem)
 		if !log.WasDamaged() || state.Group(7).Table(testKey).Count() < 10 {
-			t.Fatalf("offset %d: damaged %t, %d records salvaged", offset, log.WasDamaged(), state.Group(7).Table(testKey).Count())
+			t.Fatalf("offset %d: damaged %t, %d records salvaged",
+				offset, log.WasDamaged(), state.Group(7).Table(testKey).Count())
 		}
 		requireNoError(t, log.Close())
 		if _, reopened := openLog(t, fileSystem); len(state.Group(7).Markers())+len(reopened.Group(7).Markers()) > 0 {
@@ -192,7 +197,8 @@ func FuzzPutEncoded(f *testing.F) {
 		_ = state.Group(1).PutEncoded(records)
 		requireNoError(t, replayed.replayFrame(state.TakeChanges().Frames[0]))
 		if replayed.Size() != state.Size() || len(replayed.Group(1).Markers()) > 0 {
-			t.Errorf("replayed size %d and markers %v, expected %d and none", replayed.Size(), replayed.Group(1).Markers(), state.Size())
+			t.Errorf("replayed size %d and markers %v, expected %d and none",
+				replayed.Size(), replayed.Group(1).Markers(), state.Size())
 		}
 	})
 }

@@ -78,7 +78,8 @@ func parseRecord(data []byte) (record Record, rest []byte, err error) {
 	case record.Slot >= maxSlotCount:
 		return Record{}, nil, fmt.Errorf("record slot is %d, expected under %d", record.Slot, maxSlotCount)
 	case valueSize == 0 || valueSize > min(len(data), maxValueSize):
-		return Record{}, nil, fmt.Errorf("record value length is %d, expected 1 to %d", valueSize, min(len(data), maxValueSize))
+		return Record{}, nil, fmt.Errorf("record value length is %d, expected 1 to %d",
+			valueSize, min(len(data), maxValueSize))
 	}
 	record.Value = data[:valueSize]
 	return record, data[valueSize:], nil

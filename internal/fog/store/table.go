@@ -45,7 +45,8 @@ func (t *Table) Count() int {
 // first value wins, which is what makes a retried report count once.
 func (t *Table) put(record Record) (changed bool, err error) {
 	if len(record.Value) != t.valueSize {
-		return false, fmt.Errorf("value of slot %d has %d bytes, expected %d", record.Slot, len(record.Value), t.valueSize)
+		return false, fmt.Errorf("value of slot %d has %d bytes, expected %d",
+			record.Slot, len(record.Value), t.valueSize)
 	}
 	if previous := t.Get(record.Slot); previous == nil {
 		if missingBytes := (record.Slot+1)*t.valueSize - len(t.values); missingBytes > 0 {

@@ -15,7 +15,9 @@ import (
 func newRing(nodeCount uint32, down ...uint32) (topology Topology) {
 	for number := range nodeCount {
 		name := strconv.Itoa(int(number))
-		fog := &rpc.FogNodeStatus{Node: &rpc.FogNode{Node: number, FailureDomain: name}, Incarnation: 1, ReplicaCount: 3}
+		fog := &rpc.FogNodeStatus{
+			Node: &rpc.FogNode{Node: number, FailureDomain: name}, Incarnation: 1, ReplicaCount: 3,
+		}
 		if !slices.Contains(down, number) {
 			fog.MemberCount = 3
 		}
@@ -45,7 +47,8 @@ func TestChooseBatch(t *testing.T) {
 		{[]uint32{1}, []uint32{1, 4, 7}, 9},
 		{[]uint32{1, 2}, []uint32{5}, 9},
 	} {
-		if batch := chooseBatch(newRing(9, test.down...), pending, test.batchSize); !slices.Equal(batch, test.expected) {
+		if batch := chooseBatch(newRing(9, test.down...), pending, test.batchSize); !slices.Equal(batch,
+			test.expected) {
 			t.Errorf("with %v down the batch is %v, expected %v", test.down, batch, test.expected)
 		}
 	}
@@ -58,7 +61,8 @@ func TestPlaceReplicasAvoidsUnavailableNodes(t *testing.T) {
 	n := &rpc.Neighborhood{Number: 9, Id: "new", Replicas: []uint32{0}}
 	warnings, err := topology.PlaceReplicas([]Unplaced{{n, 500, 3}}, 3)
 	if err != nil || !slices.Equal(n.Replicas, []uint32{0, 5, 4}) || len(warnings) != 1 {
-		t.Errorf("replicas are %v with warnings %q and error %v, expected [0 5 4] and a warning of domain 0", n.Replicas, warnings, err)
+		t.Errorf("replicas are %v with warnings %q and error %v, expected [0 5 4] and a warning of domain 0",
+			n.Replicas, warnings, err)
 	}
 }
 
@@ -75,8 +79,10 @@ func TestFindUnroutable(t *testing.T) {
 		{[]uint32{3, 1, 2}, 103, ""},
 		{[]uint32{3, 4, 5}, 999, "0"},
 	} {
-		if id := topology.findUnroutable([]*rpc.Neighborhood{{Id: "0", Replicas: test.replicas}}, test.interval); id != test.expectedID {
-			t.Errorf("replicas %v at interval %d give %q, expected %q", test.replicas, test.interval, id, test.expectedID)
+		if id := topology.findUnroutable([]*rpc.Neighborhood{{Id: "0", Replicas: test.replicas}},
+			test.interval); id != test.expectedID {
+			t.Errorf("replicas %v at interval %d give %q, expected %q",
+				test.replicas, test.interval, id, test.expectedID)
 		}
 	}
 }

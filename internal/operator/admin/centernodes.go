@@ -50,7 +50,8 @@ func (c *Client) FetchStatus(ctx context.Context, findingLimit uint32) (*rpc.Get
 		switch candidate := probe.status; {
 		case probe.err != nil:
 			failures += fmt.Sprintf("\n  %s: %s", c.Centers[index], status.Convert(probe.err).Message())
-		case best == nil, candidate.Ready && !best.Ready, candidate.Ready == best.Ready && candidate.AppliedIndex > best.AppliedIndex:
+		case best == nil, candidate.Ready && !best.Ready, candidate.Ready == best.Ready &&
+			candidate.AppliedIndex > best.AppliedIndex:
 			best = candidate
 		}
 	}
@@ -101,7 +102,9 @@ func (c *Client) findUnreadyCenter(ctx context.Context, isRequired func(*rpc.Cen
 
 // AddCenterNode creates a center node at address, and adds it to the cluster.
 // It gets a vote once it has started and caught up.
-func (c *Client) AddCenterNode(ctx context.Context, directory *provision.Directory, address string, output io.Writer) error {
+func (c *Client) AddCenterNode(
+	ctx context.Context, directory *provision.Directory, address string, output io.Writer,
+) error {
 	// The directory stays unchanged unless the center has a quorum.
 	if _, err := c.ListTokens(ctx); err != nil {
 		return err
@@ -110,23 +113,29 @@ func (c *Client) AddCenterNode(ctx context.Context, directory *provision.Directo
 	if err != nil {
 		return err
 	}
-	if _, err := callUnary(ctx, c, rpc.AdminClient.AddCenterNode, &rpc.AddCenterNodeRequest{Node: node.Node, RpcAddress: node.RPCAddress}); err != nil {
+	if _, err := callUnary(ctx, c, rpc.AdminClient.AddCenterNode, &rpc.AddCenterNodeRequest{
+		Node: node.Node, RpcAddress: node.RPCAddress,
+	}); err != nil {
 		return err
 	}
 	identity := newCenterIdentity(node.Node)
-	fmt.Fprintf(output, "Registered %s. Its files are in %s. Start it without a bootstrap.\n", identity, directory.IdentityPath(identity))
+	fmt.Fprintf(output, "Registered %s. Its files are in %s. Start it without a bootstrap.\n",
+		identity, directory.IdentityPath(identity))
 	return nil
 }
 
 // ReplaceCenterNode is AddCenterNode for the successor of node.
-func (c *Client) ReplaceCenterNode(ctx context.Context, directory *provision.Directory, node uint32, address string, output io.Writer) error {
+func (c *Client) ReplaceCenterNode(
+	ctx context.Context, directory *provision.Directory, node uint32, address string, output io.Writer,
+) error {
 	replacement, err := provision.NewCenterNode(0, address)
 	if err != nil {
 		return err
 	}
 	for _, old := range directory.Centers {
 		if old.Node == node && old.RPCAddress == replacement.RPCAddress {
-			return fmt.Errorf("%s already has the address %s; start its files on the new machine with an empty data directory", newCenterIdentity(node), old.RPCAddress)
+			return fmt.Errorf("%s already has the address %s; start its files on the new machine with an empty "+
+				"data directory", newCenterIdentity(node), old.RPCAddress)
 		} else if old.Node == node {
 			return c.AddCenterNode(ctx, directory, address, output)
 		}
@@ -137,12 +146,15 @@ func (c *Client) ReplaceCenterNode(ctx context.Context, directory *provision.Dir
 // DrainCenterNode removes node from the cluster, once every new member votes.
 func (c *Client) DrainCenterNode(ctx context.Context, directory *provision.Directory, node uint32) error {
 	err := c.waitUntil(ctx, func() (string, error) {
-		return c.findUnreadyCenter(ctx, func(member *rpc.CenterNode) bool { return !member.Voter && member.Node != node }), nil
+		return c.findUnreadyCenter(ctx, func(member *rpc.CenterNode) bool {
+			return !member.Voter && member.Node != node
+		}), nil
 	})
 	if err != nil {
 		return err
 	}
-	if _, err := callUnary(ctx, c, rpc.AdminClient.RemoveCenterNode, &rpc.RemoveCenterNodeRequest{Node: node}); err != nil {
+	if _, err := callUnary(ctx, c, rpc.AdminClient.RemoveCenterNode,
+		&rpc.RemoveCenterNodeRequest{Node: node}); err != nil {
 		return err
 	}
 	return directory.RemoveCenter(node)

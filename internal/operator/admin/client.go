@@ -57,7 +57,8 @@ func (c *Client) Close() (err error) {
 
 func (c *Client) dialNode(address string) (rpc.AdminClient, error) {
 	if c.connections[address] == nil {
-		connection, err := transport.Dial(host.System(), c.TLS, address, pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
+		connection, err := transport.Dial(host.System(), c.TLS, address,
+			pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
 		if err != nil {
 			return nil, err
 		}

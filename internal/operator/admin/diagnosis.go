@@ -25,7 +25,8 @@ func (c *Client) WaitUntilHealthy(ctx context.Context) error {
 		if err != nil || status.CompleteGroupCount == status.NeighborhoodCount {
 			return "", err
 		}
-		return fmt.Sprintf("%d of %d neighborhoods have all their replicas", status.CompleteGroupCount, status.NeighborhoodCount), nil
+		return fmt.Sprintf("%d of %d neighborhoods have all their replicas",
+			status.CompleteGroupCount, status.NeighborhoodCount), nil
 	})
 }
 
@@ -34,18 +35,22 @@ func (c *Client) WriteStatus(ctx context.Context, output io.Writer, status *rpc.
 	var problems []string
 	for index, state := range c.describeCenterStates(ctx, status.CenterNodes) {
 		if member := status.CenterNodes[index]; state != centerStateReady {
-			problems = append(problems, fmt.Sprintf("  %s at %s is %s\n", newCenterIdentity(member.Node), member.RpcAddress, state))
+			problems = append(problems,
+				fmt.Sprintf("  %s at %s is %s\n", newCenterIdentity(member.Node), member.RpcAddress, state))
 		}
 	}
 	leader := "NO QUORUM: no total is published, and what follows may be stale"
 	if status.Ready {
 		leader = "the leader is " + newCenterIdentity(status.GetLeader()).String()
 	}
-	fmt.Fprintf(output, "Center nodes:   %d of %d ready; %s\n%s", len(status.CenterNodes)-len(problems), len(status.CenterNodes), leader, strings.Join(problems, ""))
+	fmt.Fprintf(output, "Center nodes:   %d of %d ready; %s\n%s",
+		len(status.CenterNodes)-len(problems), len(status.CenterNodes), leader, strings.Join(problems, ""))
 	fmt.Fprintf(output, "Fog nodes:      %d\n", status.FogNodeCount)
 	fmt.Fprintf(output, "Neighborhoods:  %d with all replicas, %d degraded, %d without service\n",
-		status.CompleteGroupCount, status.ActiveGroupCount-status.CompleteGroupCount, status.NeighborhoodCount-status.ActiveGroupCount)
-	fmt.Fprintf(output, "Totals:         %d published, %d withheld, %d overdue\n", status.PublishedCount, status.WithheldCount, status.OverdueCount)
+		status.CompleteGroupCount, status.ActiveGroupCount-status.CompleteGroupCount,
+		status.NeighborhoodCount-status.ActiveGroupCount)
+	fmt.Fprintf(output, "Totals:         %d published, %d withheld, %d overdue\n",
+		status.PublishedCount, status.WithheldCount, status.OverdueCount)
 	fmt.Fprintf(output, "Silent meters:  %d\n", status.SilentMeterCount)
 	for _, kind := range slices.Sorted(maps.Keys(status.FindingCounts)) {
 		if count := status.FindingCounts[kind]; count > 0 {
@@ -59,7 +64,8 @@ func writeFindings(output io.Writer, kind string, count uint32, findings []*rpc.
 	remedy := ""
 	for _, finding := range findings {
 		if finding.Kind == kind {
-			fmt.Fprintf(output, "  %s: %s\n", finding.NeighborhoodId, strings.TrimSpace(finding.Detail+" "+formatMeterIDs(finding.MeterIds)))
+			fmt.Fprintf(output, "  %s: %s\n",
+				finding.NeighborhoodId, strings.TrimSpace(finding.Detail+" "+formatMeterIDs(finding.MeterIds)))
 			count, remedy = count-1, finding.Remedy
 		}
 	}
@@ -71,12 +77,15 @@ func writeFindings(output io.Writer, kind string, count uint32, findings []*rpc.
 
 // Explain returns the state of one interval of a neighborhood.
 func (c *Client) Explain(ctx context.Context, neighborhoodID string, interval uint32) (*rpc.ExplainResponse, error) {
-	return callUnary(ctx, c, rpc.AdminClient.Explain, &rpc.ExplainRequest{NeighborhoodId: neighborhoodID, Interval: interval})
+	return callUnary(ctx, c, rpc.AdminClient.Explain, &rpc.ExplainRequest{
+		NeighborhoodId: neighborhoodID, Interval: interval,
+	})
 }
 
 // WriteExplanation writes the result of Explain as text.
 func (c *Client) WriteExplanation(output io.Writer, interval uint32, explanation *rpc.ExplainResponse) {
-	writeField(output, "Interval:", fmt.Sprintf("%s to %s (number %d)", c.formatInterval(interval), c.formatInterval(interval+1), interval))
+	writeField(output, "Interval:",
+		fmt.Sprintf("%s to %s (number %d)", c.formatInterval(interval), c.formatInterval(interval+1), interval))
 	if explanation.Reason == "" {
 		writeField(output, "Status:", fmt.Sprintf("%s, %d Wh", explanation.Status, explanation.TotalWh))
 	} else {
@@ -98,7 +107,8 @@ func writeField(output io.Writer, label, value string) {
 
 func formatMeterIDs(ids []string) string {
 	if len(ids) > maxListedMeters {
-		return fmt.Sprintf("%s and %d more (--json lists all)", strings.Join(ids[:maxListedMeters], ", "), len(ids)-maxListedMeters)
+		return fmt.Sprintf("%s and %d more (--json lists all)",
+			strings.Join(ids[:maxListedMeters], ", "), len(ids)-maxListedMeters)
 	}
 	return strings.Join(ids, ", ")
 }

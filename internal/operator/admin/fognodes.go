@@ -29,12 +29,17 @@ func DefineFogNodes(directory *provision.Directory, nodes []provision.FogNode) (
 
 // AddFogNodes numbers and creates those of nodes that directory lacks, and
 // registers all of them with the center.
-func (c *Client) AddFogNodes(ctx context.Context, directory *provision.Directory, nodes []provision.FogNode, output io.Writer) error {
+func (c *Client) AddFogNodes(
+	ctx context.Context, directory *provision.Directory, nodes []provision.FogNode, output io.Writer,
+) error {
 	return c.addFogNodes(ctx, directory, nodes, pki.AnyNode, output)
 }
 
 // addFogNodes lets a new node share the substation and address of replacedNode.
-func (c *Client) addFogNodes(ctx context.Context, directory *provision.Directory, nodes []provision.FogNode, replacedNode uint32, output io.Writer) error {
+func (c *Client) addFogNodes(
+	ctx context.Context, directory *provision.Directory, nodes []provision.FogNode, replacedNode uint32,
+	output io.Writer,
+) error {
 	topology, err := c.FetchTopology(ctx)
 	if err != nil {
 		return err
@@ -48,7 +53,8 @@ func (c *Client) addFogNodes(ctx context.Context, directory *provision.Directory
 		return err
 	}
 	if topology.findFogNode(nextNumber) != nil {
-		return fmt.Errorf("the center has %s, which %s lacks; use the latest copy of the deployment directory", newFogIdentity(nextNumber), directory.Path)
+		return fmt.Errorf("the center has %s, which %s lacks; use the latest copy of the deployment directory",
+			newFogIdentity(nextNumber), directory.Path)
 	}
 	existing = slices.DeleteFunc(existing, func(node provision.FogNode) bool { return node.Node == replacedNode })
 	missing, err := numberFogNodes(nodes, existing, nextNumber)
@@ -69,7 +75,8 @@ func (c *Client) addFogNodes(ctx context.Context, directory *provision.Directory
 	}
 	for _, node := range nodes {
 		identity := newFogIdentity(node.Node)
-		fmt.Fprintf(output, "Registered %s for substation %q. Its files are in %s.\n", identity, node.Name, directory.IdentityPath(identity))
+		fmt.Fprintf(output, "Registered %s for substation %q. Its files are in %s.\n",
+			identity, node.Name, directory.IdentityPath(identity))
 	}
 	return nil
 }
@@ -85,11 +92,14 @@ func numberFogNodes(nodes, existing []provision.FogNode, nextNumber uint32) (mis
 		if match < 0 {
 			node.Node, nextNumber = nextNumber, nextNumber+1
 			missing = append(missing, *node)
-		} else if other := existing[match]; other.Name == node.Name && other.RPCAddress == node.RPCAddress && other.FailureDomain == node.FailureDomain {
+		} else if other := existing[match]; other.Name == node.Name && other.RPCAddress == node.RPCAddress &&
+			other.FailureDomain == node.FailureDomain {
 			node.Node = other.Node
 		} else {
-			return nil, fmt.Errorf("substation %q at %s conflicts with %s (substation %q at %s, failure domain %q); to change a substation's machine, use fogsum node replace",
-				node.Name, node.RPCAddress, newFogIdentity(other.Node), other.Name, other.RPCAddress, other.FailureDomain)
+			return nil, fmt.Errorf("substation %q at %s conflicts with %s (substation %q at %s, failure domain %q); "+
+				"to change a substation's machine, use fogsum node replace",
+				node.Name, node.RPCAddress, newFogIdentity(other.Node), other.Name, other.RPCAddress,
+				other.FailureDomain)
 		}
 	}
 	return missing, nil
@@ -97,7 +107,9 @@ func numberFogNodes(nodes, existing []provision.FogNode, nextNumber uint32) (mis
 
 // ReplaceFogNode adds a second node, at address, to the substation of node.
 // DrainFogNode then moves the replicas to it.
-func (c *Client) ReplaceFogNode(ctx context.Context, directory *provision.Directory, node uint32, address string, output io.Writer) error {
+func (c *Client) ReplaceFogNode(
+	ctx context.Context, directory *provision.Directory, node uint32, address string, output io.Writer,
+) error {
 	replacement, err := provision.NewFogNode(address)
 	if err != nil {
 		return err
@@ -121,7 +133,9 @@ func (c *Client) fetchFogNode(ctx context.Context, node uint32) (Topology, *rpc.
 
 // DrainFogNode moves the replicas of node to its replacement, or else to other
 // nodes. It removes node once those serve, and no report can depend on its disk.
-func (c *Client) DrainFogNode(ctx context.Context, directory *provision.Directory, node uint32, output io.Writer) error {
+func (c *Client) DrainFogNode(
+	ctx context.Context, directory *provision.Directory, node uint32, output io.Writer,
+) error {
 	before, err := c.FetchTopology(ctx)
 	if err != nil {
 		return err
@@ -130,7 +144,9 @@ func (c *Client) DrainFogNode(ctx context.Context, directory *provision.Director
 		if err := c.waitUntil(ctx, func() (string, error) { return c.moveReplicas(ctx, node, output) }); err != nil {
 			return err
 		}
-		if err := c.waitUntil(ctx, func() (string, error) { return c.describeHandover(ctx, node, before) }); err != nil {
+		if err := c.waitUntil(ctx, func() (string, error) {
+			return c.describeHandover(ctx, node, before)
+		}); err != nil {
 			return err
 		}
 		if err := c.Apply(ctx, &rpc.ApplyRequest{RemovedFogNodes: []uint32{node}}); err != nil {
@@ -184,7 +200,8 @@ func (c *Client) describeHandover(ctx context.Context, node uint32, before Topol
 		return "", err
 	}
 	if status.ParticipantCount > 0 {
-		return fmt.Sprintf("%d neighborhoods may still need reports from %s; see fogsum status, and if its disk will never return, run fogsum node declare-lost %[2]s",
+		return fmt.Sprintf("%d neighborhoods may still need reports from %s; see fogsum status, and if its disk "+
+			"will never return, run fogsum node declare-lost %[2]s",
 			status.ParticipantCount, newFogIdentity(node)), nil
 	}
 	previousReplicas := map[uint32][]uint32{}
@@ -194,8 +211,10 @@ func (c *Client) describeHandover(ctx context.Context, node uint32, before Topol
 	for _, group := range after.Neighborhoods {
 		previous := previousReplicas[group.Neighborhood.Number]
 		for _, replica := range group.Neighborhood.Replicas {
-			if slices.Contains(previous, node) && !slices.Contains(previous, replica) && !slices.Contains(listActiveMembers(group.State), replica) {
-				return fmt.Sprintf("%s does not serve neighborhood %q yet", newFogIdentity(replica), group.Neighborhood.Id), nil
+			if slices.Contains(previous, node) && !slices.Contains(previous, replica) &&
+				!slices.Contains(listActiveMembers(group.State), replica) {
+				return fmt.Sprintf("%s does not serve neighborhood %q yet",
+					newFogIdentity(replica), group.Neighborhood.Id), nil
 			}
 		}
 	}

@@ -33,14 +33,16 @@ func (c *Client) WriteNodes(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	table := newTable(output, "NODE", "STATE", "ADDRESS", "SUBSTATION", "FAILURE DOMAIN", "REPLICAS", "SERVING", "LEADING")
+	table := newTable(output, "NODE", "STATE", "ADDRESS", "SUBSTATION", "FAILURE DOMAIN", "REPLICAS", "SERVING",
+		"LEADING")
 	for index, state := range c.describeCenterStates(ctx, status.CenterNodes) {
 		member := status.CenterNodes[index]
 		fmt.Fprintf(table, "%s\t%s\t%s\t-\t-\t-\t-\t-\n", newCenterIdentity(member.Node), state, member.RpcAddress)
 	}
 	for _, fog := range topology.FogNodes {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\n", newFogIdentity(fog.Node.Node), describeFogState(fog),
-			fog.Node.RpcAddress, fog.Node.Name, fog.Node.FailureDomain, fog.ReplicaCount, fog.MemberCount, fog.LeaderCount)
+			fog.Node.RpcAddress, fog.Node.Name, fog.Node.FailureDomain, fog.ReplicaCount, fog.MemberCount,
+			fog.LeaderCount)
 	}
 	return table.Flush()
 }
@@ -70,14 +72,16 @@ func (c *Client) WriteRoster(ctx context.Context, output io.Writer, neighborhood
 	}
 	r := rosters[0]
 	fmt.Fprintf(output, "Version %d, epoch %d, scheme %s, from %s until %s. A total needs %d of %d share holders.\n\n",
-		r.Version, r.Epoch, r.Scheme, c.formatInterval(r.FirstInterval), c.formatInterval(r.ExpiryInterval), r.Threshold, r.CommitteeSize)
+		r.Version, r.Epoch, r.Scheme, c.formatInterval(r.FirstInterval), c.formatInterval(r.ExpiryInterval),
+		r.Threshold, r.CommitteeSize)
 	table := newTable(output, "METER", "FROM", "UNTIL", "HOLDER", "PUBLIC KEY")
 	for slot, member := range r.Members {
 		until := "-"
 		if member.Until != 0 {
 			until = c.formatInterval(member.Until)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%s\n", member.ID, c.formatInterval(member.From), until, slices.Contains(r.Committee, slot), member.Key)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%s\n",
+			member.ID, c.formatInterval(member.From), until, slices.Contains(r.Committee, slot), member.Key)
 	}
 	return table.Flush()
 }
@@ -134,7 +138,9 @@ func WriteScrapeTargets(output io.Writer, directory *provision.Directory) error 
 		addTarget(newCenterIdentity(center.Node), center.MetricsAddress, map[string]string{})
 	}
 	for _, fog := range fogNodes {
-		addTarget(newFogIdentity(fog.Node), fog.MetricsAddress, map[string]string{"substation": fog.Name, "failure_domain": fog.FailureDomain})
+		addTarget(newFogIdentity(fog.Node), fog.MetricsAddress, map[string]string{
+			"substation": fog.Name, "failure_domain": fog.FailureDomain,
+		})
 	}
 	return json.NewEncoder(output).Encode(groups)
 }

@@ -56,7 +56,9 @@ func (c *Client) RestartNodes(ctx context.Context, restart RollingRestart) error
 	return nil
 }
 
-func (c *Client) selectNodes(ctx context.Context, selected []pki.Identity) (centers []*rpc.CenterNode, fogNodes []uint32, err error) {
+func (c *Client) selectNodes(
+	ctx context.Context, selected []pki.Identity,
+) (centers []*rpc.CenterNode, fogNodes []uint32, err error) {
 	topology, err := c.FetchTopology(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -95,7 +97,9 @@ func (c *Client) selectNodes(ctx context.Context, selected []pki.Identity) (cent
 func (c *Client) restartCenter(ctx context.Context, restart RollingRestart, target *rpc.CenterNode) error {
 	waitUntilReady := func(includesTarget bool) error {
 		return c.waitUntil(ctx, func() (string, error) {
-			return c.findUnreadyCenter(ctx, func(member *rpc.CenterNode) bool { return includesTarget || member.Node != target.Node }), nil
+			return c.findUnreadyCenter(ctx, func(member *rpc.CenterNode) bool {
+				return includesTarget || member.Node != target.Node
+			}), nil
 		})
 	}
 	identity := newCenterIdentity(target.Node)
@@ -112,7 +116,9 @@ func (c *Client) restartCenter(ctx context.Context, restart RollingRestart, targ
 	return nil
 }
 
-func (c *Client) restartFogBatch(ctx context.Context, restart RollingRestart, pending []uint32, batchSize int) (batch []uint32, err error) {
+func (c *Client) restartFogBatch(
+	ctx context.Context, restart RollingRestart, pending []uint32, batchSize int,
+) (batch []uint32, err error) {
 	var before Topology
 	err = c.waitUntil(ctx, func() (obstacle string, err error) {
 		before, err = c.FetchTopology(ctx)
@@ -137,7 +143,8 @@ func (c *Client) restartFogBatch(ctx context.Context, restart RollingRestart, pe
 		after, err := c.FetchTopology(ctx)
 		for _, node := range batch {
 			status := after.findFogNode(node)
-			if status.GetIncarnation() <= before.findFogNode(node).GetIncarnation() || describeFogState(status) != fogStateUp {
+			if status.GetIncarnation() <= before.findFogNode(node).GetIncarnation() ||
+				describeFogState(status) != fogStateUp {
 				return fmt.Sprintf("%s has not restarted and rejoined its groups", newFogIdentity(node)), err
 			}
 		}
@@ -175,7 +182,8 @@ func (r RollingRestart) runCommand(ctx context.Context, identity pki.Identity, a
 		return fmt.Errorf("address of %s: %w", identity, err)
 	}
 	command := exec.CommandContext(ctx, "sh", "-c", r.Command)
-	command.Env = append(os.Environ(), "FOGSUM_NODE="+identity.String(), "FOGSUM_ROLE="+string(identity.Role), "FOGSUM_HOST="+host)
+	command.Env = append(os.Environ(), "FOGSUM_NODE="+identity.String(), "FOGSUM_ROLE="+string(identity.Role),
+		"FOGSUM_HOST="+host)
 	command.Stdout, command.Stderr = r.Output, r.Output
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("restart command for %s: %w", identity, err)

@@ -23,11 +23,14 @@ func (c *Client) hasToken(ctx context.Context, name string) (bool, error) {
 
 // CreateToken returns a new API token. The center receives only its hash. The
 // name must be unused, because replacing a token would cut off its users at once.
-func (c *Client) CreateToken(ctx context.Context, name string, scopes []string, validity time.Duration) (string, error) {
+func (c *Client) CreateToken(
+	ctx context.Context, name string, scopes []string, validity time.Duration,
+) (string, error) {
 	if exists, err := c.hasToken(ctx, name); err != nil {
 		return "", err
 	} else if exists {
-		return "", fmt.Errorf("token %q exists; create one with another name, hand it out, and then revoke this one", name)
+		return "", fmt.Errorf("token %q exists; create one with another name, hand it out, and then revoke this one",
+			name)
 	}
 	token := api.GenerateToken()
 	return token, c.Apply(ctx, &rpc.ApplyRequest{Tokens: []*rpc.Token{{

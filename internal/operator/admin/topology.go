@@ -65,18 +65,24 @@ func (t Topology) PlaceReplicas(unplaced []Unplaced, excludedNodes ...uint32) (w
 	for _, status := range t.FogNodes {
 		number := status.Node.Node
 		isExcluded := slices.Contains(excludedNodes, number) || isInService && describeFogState(status) != fogStateUp
-		nodes = append(nodes, placement.Node{Number: number, FailureDomain: status.Node.FailureDomain, IsExcluded: isExcluded})
+		nodes = append(nodes, placement.Node{
+			Number: number, FailureDomain: status.Node.FailureDomain, IsExcluded: isExcluded,
+		})
 		domainByNode[number] = status.Node.FailureDomain
 	}
 	var groups []*placement.Group
 	isUnplaced := map[uint32]bool{}
 	for _, u := range unplaced {
-		groups = append(groups, &placement.Group{MeterCount: u.MeterCount, Replicas: u.Neighborhood.Replicas, ReplicaCount: u.ReplicaCount})
+		groups = append(groups, &placement.Group{
+			MeterCount: u.MeterCount, Replicas: u.Neighborhood.Replicas, ReplicaCount: u.ReplicaCount,
+		})
 		isUnplaced[u.Neighborhood.Number] = true
 	}
 	for _, status := range t.Neighborhoods {
 		if !isUnplaced[status.Neighborhood.Number] {
-			groups = append(groups, &placement.Group{MeterCount: int(status.EnrolledCount), Replicas: status.Neighborhood.Replicas})
+			groups = append(groups, &placement.Group{
+				MeterCount: int(status.EnrolledCount), Replicas: status.Neighborhood.Replicas,
+			})
 		}
 	}
 	if err := placement.Complete(nodes, groups); err != nil {
@@ -98,8 +104,10 @@ func (t Topology) PlaceReplicas(unplaced []Unplaced, excludedNodes ...uint32) (w
 		}
 	}
 	for _, domain := range exposedDomains {
-		warnings = append(warnings, fmt.Sprintf("too few failure domains: an outage of %q would delay the totals of %d neighborhoods, such as %q",
-			domain, len(exposedIDs[domain]), exposedIDs[domain][0]))
+		warnings = append(warnings,
+			fmt.Sprintf("too few failure domains: an outage of %q would delay the totals of %d "+
+				"neighborhoods, such as %q",
+				domain, len(exposedIDs[domain]), exposedIDs[domain][0]))
 	}
 	return warnings, nil
 }
@@ -148,12 +156,16 @@ func formatFogNodes(nodes []uint32) string {
 
 // UpdateNeighborhood sets a neighborhood's feeder, substation and number of
 // replicas. A zero value leaves its field unchanged.
-func (c *Client) UpdateNeighborhood(ctx context.Context, id, feeder, substation string, replicaCount int) (warnings []string, err error) {
+func (c *Client) UpdateNeighborhood(
+	ctx context.Context, id, feeder, substation string, replicaCount int,
+) (warnings []string, err error) {
 	topology, err := c.FetchTopology(ctx)
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(topology.Neighborhoods, func(status *rpc.NeighborhoodStatus) bool { return status.Neighborhood.Id == id })
+	index := slices.IndexFunc(topology.Neighborhoods, func(status *rpc.NeighborhoodStatus) bool {
+		return status.Neighborhood.Id == id
+	})
 	if index < 0 {
 		return nil, fmt.Errorf("neighborhood %q does not exist", id)
 	}
@@ -169,10 +181,14 @@ func (c *Client) UpdateNeighborhood(ctx context.Context, id, feeder, substation 
 		if !ok {
 			return nil, fmt.Errorf("substation %q has no fog node", substation)
 		}
-		n.Replicas = slices.Insert(slices.DeleteFunc(n.Replicas, func(node uint32) bool { return node == primary }), 0, primary)
+		n.Replicas = slices.Insert(slices.DeleteFunc(n.Replicas, func(node uint32) bool {
+			return node == primary
+		}), 0, primary)
 	}
 	n.Replicas = n.Replicas[:min(len(n.Replicas), replicaCount)]
-	if warnings, err = topology.PlaceReplicas([]Unplaced{{n, int(topology.Neighborhoods[index].EnrolledCount), replicaCount}}); err != nil {
+	if warnings, err = topology.PlaceReplicas([]Unplaced{
+		{n, int(topology.Neighborhoods[index].EnrolledCount), replicaCount},
+	}); err != nil {
 		return nil, err
 	}
 	return warnings, c.applyPlacement(ctx, topology, []*rpc.Neighborhood{n})
@@ -184,8 +200,10 @@ const routeDelay = 3
 
 // applyPlacement stores neighborhoods, whose previous replicas are in topology.
 func (c *Client) applyPlacement(ctx context.Context, topology Topology, neighborhoods []*rpc.Neighborhood) error {
-	if id := topology.findUnroutable(neighborhoods, c.Deployment.Timing.IntervalAt(time.Now())); id != "" && !c.ForcesPlacement {
-		return fmt.Errorf("neighborhood %q would keep no replica that its meters know; wait %s after its previous change, or pass --force and give its meters a new route file",
+	if id := topology.findUnroutable(neighborhoods, c.Deployment.Timing.IntervalAt(time.Now())); id != "" &&
+		!c.ForcesPlacement {
+		return fmt.Errorf("neighborhood %q would keep no replica that its meters know; wait %s after its previous "+
+			"change, or pass --force and give its meters a new route file",
 			id, routeDelay*c.Deployment.Timing.Interval)
 	}
 	return c.Apply(ctx, &rpc.ApplyRequest{Neighborhoods: neighborhoods})
@@ -203,7 +221,9 @@ func (t Topology) findUnroutable(changed []*rpc.Neighborhood, interval uint32) s
 		}
 	}
 	for _, n := range changed {
-		if !slices.ContainsFunc(n.Replicas, func(node uint32) bool { return slices.Contains(knownReplicas[n.Number], node) }) {
+		if !slices.ContainsFunc(n.Replicas, func(node uint32) bool {
+			return slices.Contains(knownReplicas[n.Number], node)
+		}) {
 			return n.Id
 		}
 	}

@@ -100,7 +100,9 @@ func (p *changePlanner) applyChange(change *inventory.Change) (err error) {
 }
 
 // removeMeter checks the meter's neighborhood unless expectedID is "".
-func (p *changePlanner) removeMeter(id, expectedID string, rowNumber int) (member roster.Member, neighborhoodID string, err error) {
+func (p *changePlanner) removeMeter(
+	id, expectedID string, rowNumber int,
+) (member roster.Member, neighborhoodID string, err error) {
 	entry := p.meters[id]
 	n := entry.neighborhood
 	switch {
@@ -138,11 +140,13 @@ func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighbor
 	primary, hasFogNode := p.fogByName[site.Substation]
 	switch {
 	case n == nil && (site.Feeder == "" || site.Substation == ""):
-		return nil, fmt.Errorf("neighborhood %q does not exist; to create it, give its feeder and substation", site.Neighborhood)
+		return nil, fmt.Errorf("neighborhood %q does not exist; to create it, give its feeder and substation",
+			site.Neighborhood)
 	case site.Substation != "" && !hasFogNode && (n == nil || n.isNew):
 		return nil, fmt.Errorf("substation %q has no fog node", site.Substation)
 	case n == nil:
-		if err := cmp.Or(p.neighborhoodSpellings.addID("neighborhood", site.Neighborhood), p.feederSpellings.addID("feeder", site.Feeder)); err != nil {
+		if err := cmp.Or(p.neighborhoodSpellings.addID("neighborhood", site.Neighborhood),
+			p.feederSpellings.addID("feeder", site.Feeder)); err != nil {
 			return nil, err
 		}
 		n = &neighborhood{isNew: true, Neighborhood: &rpc.Neighborhood{
@@ -153,7 +157,8 @@ func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighbor
 	case site.Feeder != "" && site.Feeder != n.Feeder:
 		return nil, fmt.Errorf("neighborhood %q is on feeder %q, not %q", n.Id, n.Feeder, site.Feeder)
 	case n.isNew && site.Substation != "" && primary != n.Replicas[0]:
-		return nil, fmt.Errorf("neighborhood %q has substation %q here, and another in an earlier row", n.Id, site.Substation)
+		return nil, fmt.Errorf("neighborhood %q has substation %q here, and another in an earlier row",
+			n.Id, site.Substation)
 	}
 	return n, nil
 }

@@ -68,7 +68,8 @@ func buildRequest(topology admin.Topology, signed *rpc.SignedRosters) (*rpc.Appl
 		case entry.BaseVersion:
 			request.Rosters = append(request.Rosters, entry.Roster)
 		default:
-			return nil, fmt.Errorf("roster version %d of neighborhood %q was planned against version %d, but the center holds version %d; apply signed files in order, or plan the change again",
+			return nil, fmt.Errorf("roster version %d of neighborhood %q was planned against version %d, but the "+
+				"center holds version %d; apply signed files in order, or plan the change again",
 				r.Version, r.NeighborhoodID, entry.BaseVersion, current)
 		}
 	}

@@ -32,10 +32,12 @@ func TestReadFileRejectsDamageAndOtherTypes(t *testing.T) {
 	expectedDigest, err := WriteFile(path, &rpc.RosterProposal{EffectiveInterval: 7})
 	requireSuccess(t, err)
 	proposal := &rpc.RosterProposal{}
-	if digest, err := ReadFile(path, proposal); err != nil || digest != expectedDigest || proposal.EffectiveInterval != 7 {
+	if digest, err := ReadFile(path, proposal); err != nil || digest != expectedDigest ||
+		proposal.EffectiveInterval != 7 {
 		t.Fatalf("read %v with digest %x and error %v", proposal, digest, err)
 	}
-	if _, err := ReadFile(path, &rpc.SignedRosters{}); err == nil || !strings.Contains(err.Error(), `expected "fogsum signed rosters v1"`) {
+	if _, err := ReadFile(path, &rpc.SignedRosters{}); err == nil ||
+		!strings.Contains(err.Error(), `expected "fogsum signed rosters v1"`) {
 		t.Errorf("reading a proposal as signed rosters gave error %v", err)
 	}
 	content, err := os.ReadFile(path)
@@ -62,16 +64,21 @@ func TestBuildRequestRequiresTheBaseVersion(t *testing.T) {
 	encoded, err := r.MarshalBinary()
 	requireSuccess(t, err)
 	signed := &rpc.SignedRosters{
-		Rosters: []*rpc.SignedRoster{{Roster: encoded, BaseVersion: 1}}, FogNodes: []*rpc.FogNode{{}}, Neighborhoods: []*rpc.Neighborhood{{}},
+		Rosters: []*rpc.SignedRoster{{Roster: encoded, BaseVersion: 1}}, FogNodes: []*rpc.FogNode{{}},
+		Neighborhoods: []*rpc.Neighborhood{{}},
 	}
 	for version, expected := range map[uint32]struct {
 		rosterCount int
 		fails       bool
 	}{1: {1, false}, 2: {0, true}, 3: {0, false}, 4: {0, true}} {
-		topology := admin.Topology{Neighborhoods: []*rpc.NeighborhoodStatus{{Neighborhood: &rpc.Neighborhood{}, RosterVersion: version}}}
+		topology := admin.Topology{
+			Neighborhoods: []*rpc.NeighborhoodStatus{{Neighborhood: &rpc.Neighborhood{}, RosterVersion: version}},
+		}
 		request, err := buildRequest(topology, signed)
-		if (err != nil) != expected.fails || len(request.GetRosters()) != expected.rosterCount || len(request.GetFogNodes())+len(request.GetNeighborhoods()) > 0 {
-			t.Errorf("at version %d the request is %v with error %v, expected %+v and no placement", version, request, err, expected)
+		if (err != nil) != expected.fails || len(request.GetRosters()) != expected.rosterCount ||
+			len(request.GetFogNodes())+len(request.GetNeighborhoods()) > 0 {
+			t.Errorf("at version %d the request is %v with error %v, expected %+v and no placement",
+				version, request, err, expected)
 		}
 	}
 }

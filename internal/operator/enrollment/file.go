@@ -66,7 +66,8 @@ func ReadFile[C Content](path string, content C) (Digest, error) {
 	body, ok := bytes.CutPrefix(data, getFirstLine(content))
 	if !ok {
 		firstLine, _, _ := bytes.Cut(data, []byte("\n"))
-		return Digest{}, fmt.Errorf("%s starts with %.40q, expected %q", path, firstLine, bytes.TrimSpace(getFirstLine(content)))
+		return Digest{}, fmt.Errorf("%s starts with %.40q, expected %q",
+			path, firstLine, bytes.TrimSpace(getFirstLine(content)))
 	}
 	encoded := body[:max(len(body)-sha256.Size, 0)]
 	digest := sha256.Sum256(encoded)

@@ -14,7 +14,9 @@ const InitialProposalName = "initial.proposal"
 
 // CreateDeployment writes a deployment directory that also holds the proposal
 // of the first rosters. After an error, path is unchanged.
-func CreateDeployment(path string, spec provision.Spec, meters *inventory.ChangeFile, options Options) (plan *Plan, err error) {
+func CreateDeployment(
+	path string, spec provision.Spec, meters *inventory.ChangeFile, options Options,
+) (plan *Plan, err error) {
 	err = provision.CreateAtomically(path, func(temporaryPath string) error {
 		directory, err := provision.Create(temporaryPath, spec)
 		if err != nil {

@@ -99,15 +99,18 @@ func (p *planner) buildPlan() (*Plan, error) {
 		return nil, errors.New("the rosters would expire before they take effect")
 	}
 	plan := &Plan{Proposal: &rpc.RosterProposal{
-		Deployment: config.EncodeYAML(p.Deployment), EffectiveInterval: p.EffectiveInterval, ExpiryInterval: p.ExpiryInterval,
-		HeldVersions: map[uint32]uint32{},
+		Deployment: config.EncodeYAML(p.Deployment), EffectiveInterval: p.EffectiveInterval,
+		ExpiryInterval: p.ExpiryInterval,
+		HeldVersions:   map[uint32]uint32{},
 	}}
 	for _, r := range p.Rosters {
 		plan.Proposal.HeldVersions[r.Neighborhood] = uint32(r.Version)
 	}
 	var planErrors inventory.ErrorList
 	var unplaced []admin.Unplaced
-	for _, n := range slices.SortedFunc(maps.Values(p.neighborhoods), func(a, b *neighborhood) int { return cmp.Compare(a.Number, b.Number) }) {
+	for _, n := range slices.SortedFunc(maps.Values(p.neighborhoods), func(a, b *neighborhood) int {
+		return cmp.Compare(a.Number, b.Number)
+	}) {
 		if !n.isChanged {
 			continue
 		}
@@ -121,7 +124,9 @@ func (p *planner) buildPlan() (*Plan, error) {
 		}
 		if n.isNew {
 			plan.Proposal.Neighborhoods = append(plan.Proposal.Neighborhoods, n.Neighborhood)
-			unplaced = append(unplaced, admin.Unplaced{Neighborhood: n.Neighborhood, MeterCount: len(n.members), ReplicaCount: p.ReplicaCount})
+			unplaced = append(unplaced, admin.Unplaced{
+				Neighborhood: n.Neighborhood, MeterCount: len(n.members), ReplicaCount: p.ReplicaCount,
+			})
 		}
 	}
 	if err := planErrors.Join(); err != nil {
@@ -174,9 +179,11 @@ func DescribeFragility(proposed *rpc.ProposedRoster) string {
 	count := len(proposed.MeterIds)
 	switch required := GetLimits(proposed).CountRequired(count); {
 	case required > count:
-		return fmt.Sprintf("neighborhood %q has %d meters and a total needs %d: every total will be withheld", proposed.NeighborhoodId, count, required)
+		return fmt.Sprintf("neighborhood %q has %d meters and a total needs %d: every total will be withheld",
+			proposed.NeighborhoodId, count, required)
 	case required == count:
-		return fmt.Sprintf("neighborhood %q has %d meters and a total needs all of them: one dropout withholds it", proposed.NeighborhoodId, count)
+		return fmt.Sprintf("neighborhood %q has %d meters and a total needs all of them: one dropout withholds it",
+			proposed.NeighborhoodId, count)
 	}
 	return ""
 }

@@ -58,7 +58,10 @@ var (
 		{Name: "action", Optional: true},
 		{Name: "public_key", Optional: true},
 		{Name: "replaces", Aliases: []string{"old_meter"}, Optional: true},
-		{Name: "neighborhood", Aliases: []string{"neighborhood_id", "neighbourhood", "neighbourhood_id"}, Optional: true},
+		{
+			Name: "neighborhood", Aliases: []string{"neighborhood_id", "neighbourhood", "neighbourhood_id"},
+			Optional: true,
+		},
 		{Name: "feeder", Aliases: []string{"feeder_id"}, Optional: true},
 		{Name: "substation", Aliases: substationAliases, Optional: true},
 	}
@@ -147,7 +150,8 @@ func parseKey(row table.Row, keyByMeter map[string]keys.Public) (key keys.Public
 		return key, err
 	}
 	if isListed && key != listedKey {
-		return key, fmt.Errorf("meter %q has public_key %s here and %s in the keys file", getID(row, "meter"), key, listedKey)
+		return key, fmt.Errorf("meter %q has public_key %s here and %s in the keys file",
+			getID(row, "meter"), key, listedKey)
 	}
 	return key, roster.ValidateKey(key)
 }
@@ -170,7 +174,8 @@ func checkID(column, id string) error {
 		return errors.New(column + " is missing")
 	}
 	if strings.Contains(id, "E+") && roundedNumberPattern.MatchString(id) {
-		return fmt.Errorf("%s is %q, a number that a spreadsheet has rounded; format the column as text and export it again", column, id)
+		return fmt.Errorf("%s is %q, a number that a spreadsheet has rounded; format the column as text and "+
+			"export it again", column, id)
 	}
 	if err := roster.ValidateID(id); err != nil {
 		return fmt.Errorf("%s %w", column, err)

@@ -7,7 +7,8 @@ import (
 	"testing"
 )
 
-var keyReplacer = strings.NewReplacer("KEY0", strings.Repeat("00", 32), "KEY1", strings.Repeat("1a", 32), "KEY2", strings.Repeat("2B", 32))
+var keyReplacer = strings.NewReplacer("KEY0", strings.Repeat("00", 32), "KEY1", strings.Repeat("1a", 32), "KEY2",
+	strings.Repeat("2B", 32))
 
 func writeCSV(t *testing.T, content string) string {
 	t.Helper()
@@ -27,13 +28,15 @@ func checkError(t *testing.T, input string, err error, expected string) {
 
 func TestReadChangesJoinsKeys(t *testing.T) {
 	file, err := ReadChanges(
-		writeCSV(t, "Work orders\n\nAction;Meter ID;Old meter;Neighbourhood;Public Key\nSwap;007;006;;\nADD;008;;Alte\u00a0 Mu\u0308hle;KEY2\n"),
+		writeCSV(t, "Work orders\n\nAction;Meter ID;Old meter;Neighbourhood;Public "+
+			"Key\nSwap;007;006;;\nADD;008;;Alte\u00a0 Mu\u0308hle;KEY2\n"),
 		writeCSV(t, "meter,public_key\n007,KEY1\nmeter,public_key\n008,KEY2\n"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	swap, add := file.Changes[0], file.Changes[1]
-	if swap.Action != ActionSwap || swap.Meter != "007" || swap.Replaces != "006" || swap.Key[0] != 0x1a || swap.RowNumber != 4 {
+	if swap.Action != ActionSwap || swap.Meter != "007" || swap.Replaces != "006" || swap.Key[0] != 0x1a ||
+		swap.RowNumber != 4 {
 		t.Errorf("the first change is %+v", swap)
 	}
 	if add.Action != ActionAdd || add.Key[0] != 0x2b || add.Site.Value().Neighborhood != "Alte Mühle" {
@@ -66,7 +69,8 @@ func TestReadChangesNamesRowAndCause(t *testing.T) {
 }
 
 func TestReadSubstations(t *testing.T) {
-	nodes, err := ReadSubstations(writeCSV(t, "meter,substation,IP address\n1,a,192.0.2.1\n2,b,[2001:db8::1]:9000\n3,a,192.0.2.1\n"))
+	nodes, err := ReadSubstations(writeCSV(t,
+		"meter,substation,IP address\n1,a,192.0.2.1\n2,b,[2001:db8::1]:9000\n3,a,192.0.2.1\n"))
 	if err != nil || len(nodes) != 2 || nodes[0].RPCAddress != "192.0.2.1:7400" || nodes[1].Node != 1 ||
 		nodes[1].FailureDomain != "b" || nodes[1].MetricsAddress != "[2001:db8::1]:9001" {
 		t.Errorf("nodes are %+v with error %v", nodes, err)

@@ -32,18 +32,21 @@ func ReadSubstations(path string) ([]provision.FogNode, error) {
 		}
 		if index, ok := indexByName[node.Name]; ok {
 			if node.Node = uint32(index); node != nodes[index] {
-				return fmt.Errorf("substation %q has another ip_address or failure_domain in row %d", node.Name, rowNumbers[index])
+				return fmt.Errorf("substation %q has another ip_address or failure_domain in row %d",
+					node.Name, rowNumbers[index])
 			}
 			return nil
 		}
 		for _, address := range []string{node.RPCAddress, node.MetricsAddress} {
 			if index, ok := indexByAddress[address]; ok {
-				return fmt.Errorf("%s is in use by substation %q in row %d; a fog node uses its port and the next", address, nodes[index].Name, rowNumbers[index])
+				return fmt.Errorf("%s is in use by substation %q in row %d; a fog node uses its port and the next",
+					address, nodes[index].Name, rowNumbers[index])
 			}
 		}
 		index := len(nodes)
 		node.Node = uint32(index)
-		indexByName[node.Name], indexByAddress[node.RPCAddress], indexByAddress[node.MetricsAddress] = index, index, index
+		indexByName[node.Name], indexByAddress[node.RPCAddress], indexByAddress[node.MetricsAddress] = index, index,
+			index
 		nodes, rowNumbers = append(nodes, node), append(rowNumbers, row.Number)
 		return nil
 	})
@@ -51,7 +54,8 @@ func ReadSubstations(path string) ([]provision.FogNode, error) {
 		return nil, err
 	}
 	if !hasFailureDomains {
-		slog.Warn("the file has no failure_domain column, so each substation is assumed to fail independently", "path", path)
+		slog.Warn("the file has no failure_domain column, so each substation is assumed to fail independently", "path",
+			path)
 	}
 	return nodes, nil
 }

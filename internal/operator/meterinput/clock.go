@@ -40,7 +40,9 @@ func (c *clockMonitor) addSample(now meter.Time) {
 		// Treat all time spanned by the two oldest steps as skipped, so that a
 		// flood of small steps cannot hide a large one.
 		bounds := []time.Time{c.steps[0].from, c.steps[0].to, c.steps[1].from, c.steps[1].to}
-		merged := clockStep{from: slices.MinFunc(bounds, time.Time.Compare), to: slices.MaxFunc(bounds, time.Time.Compare)}
+		merged := clockStep{
+			from: slices.MinFunc(bounds, time.Time.Compare), to: slices.MaxFunc(bounds, time.Time.Compare),
+		}
 		c.steps = slices.Replace(c.steps, 0, 2, merged)
 	}
 }

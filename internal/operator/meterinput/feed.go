@@ -72,7 +72,8 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader, handleRefusal f
 		}
 		if strings.Contains(strings.ToLower(line), "wh") {
 			// The lines below a header such as interval_start,kwh would be misread.
-			return fmt.Errorf("line %d: header is %.60q, expected interval_start,wh; pass a CSV file with --readings", lineNumber, line)
+			return fmt.Errorf("line %d: header is %.60q, expected interval_start,wh; pass a CSV file with --readings",
+				lineNumber, line)
 		}
 		reading, err := parseLine(line, f.timing, f.clock.measureDuration)
 		if err == nil {

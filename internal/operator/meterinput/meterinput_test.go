@@ -32,10 +32,14 @@ func readText(t *testing.T, text string) (readings []meter.Reading, err error) {
 
 func TestReadFileAcceptsEquivalentSpellings(t *testing.T) {
 	first := timing.IntervalAt(testStart)
-	expected := []meter.Reading{{Interval: first, Wh: 1001, Duration: timing.Interval}, {Interval: first + 2, Wh: -35, Duration: timing.Interval}}
+	expected := []meter.Reading{
+		{Interval: first, Wh: 1001, Duration: timing.Interval},
+		{Interval: first + 2, Wh: -35, Duration: timing.Interval},
+	}
 	for _, text := range []string{
 		"interval_start,wh\n2027-01-18T10:30:00Z,-35\n2027-01-18T10:15:00Z,\n2027-01-18T10:00:00Z,1001\n2027-01-18T10:00:00Z,1001\n",
-		"Export\r\n\r\nkWh;Interval Start;Meter;Duration (s)\r\n1,001;18.01.2027 11:00;a;900\r\n-0,035;18.01.2027 11:30;a;900\r\n",
+		"Export\r\n\r\nkWh;Interval Start;Meter;Duration (s)\r\n1,001;18.01.2027 11:00;a;900\r\n-0,035;18.01.2027 " +
+			"11:30;a;900\r\n",
 	} {
 		if readings, err := readText(t, text); err != nil || !slices.Equal(readings, expected) {
 			t.Errorf("%q gave %v and error %v, expected %v", text, readings, err, expected)
@@ -89,7 +93,9 @@ func TestClockMonitorMeasuresSteppedIntervals(t *testing.T) {
 		advanceClocks(0, minStep)
 	}
 	advanceClocks(timing.Interval, 0)
-	if minutes := measureMinutes(); minutes[1] != 0 || clock.measureDuration(now.Wall.Add(-timing.Interval), now.Wall) != timing.Interval || len(clock.steps) != maxStepCount {
+	if minutes := measureMinutes(); minutes[1] != 0 ||
+		clock.measureDuration(now.Wall.Add(-timing.Interval), now.Wall) != timing.Interval ||
+		len(clock.steps) != maxStepCount {
 		t.Errorf("after many small steps, durations are %v minutes with %d logged steps", minutes, len(clock.steps))
 	}
 }
@@ -117,7 +123,8 @@ func FuzzParseLine(f *testing.F) {
 			return
 		}
 		field, _, _ := strings.Cut(line, ",")
-		if start, _ := time.Parse(time.RFC3339, strings.TrimSpace(field)); !start.Equal(timing.StartTime(reading.Interval)) || reading.Duration < 0 {
+		if start, _ := time.Parse(time.RFC3339,
+			strings.TrimSpace(field)); !start.Equal(timing.StartTime(reading.Interval)) || reading.Duration < 0 {
 			t.Errorf("%q parsed as %+v", line, reading)
 		}
 	})
@@ -128,7 +135,8 @@ func FuzzReadFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		readings, _ := readText(t, text)
 		for index, reading := range readings {
-			if max(reading.Wh, -reading.Wh) > meter.MaxReadingWh || index > 0 && reading.Interval <= readings[index-1].Interval {
+			if max(reading.Wh, -reading.Wh) > meter.MaxReadingWh ||
+				index > 0 && reading.Interval <= readings[index-1].Interval {
 				t.Errorf("reading %d is out of range or order: %v", index, readings)
 			}
 		}

@@ -65,7 +65,9 @@ func ReadFile(path string, timing meter.Timing, location *time.Location) ([]File
 	if len(readings) == 0 {
 		return nil, fmt.Errorf("%s has no readings", path)
 	}
-	return slices.SortedFunc(maps.Values(readings), func(a, b FileReading) int { return cmp.Compare(a.Interval, b.Interval) }), nil
+	return slices.SortedFunc(maps.Values(readings), func(a, b FileReading) int {
+		return cmp.Compare(a.Interval, b.Interval)
+	}), nil
 }
 
 func parseRow(row table.Row, timing meter.Timing, location *time.Location) (reading meter.Reading, err error) {
@@ -104,7 +106,8 @@ func parseEnergy(row table.Row) (int64, error) {
 	const representationErrorWh = 1e-6
 	wh := math.Round(1000 * kwh)
 	if math.Abs(wh) > meter.MaxReadingWh || math.Abs(1000*kwh-wh) > representationErrorWh {
-		return 0, row.Errorf("kwh is %q, expected at most 3 decimals and a magnitude of at most %.3f", row.Text("kwh"), meter.MaxReadingWh/1000.0)
+		return 0, row.Errorf("kwh is %q, expected at most 3 decimals and a magnitude of at most %.3f",
+			row.Text("kwh"), meter.MaxReadingWh/1000.0)
 	}
 	return int64(wh), nil
 }
@@ -127,23 +130,28 @@ func convertSeconds(seconds float64) (time.Duration, error) {
 
 // parseLine decodes "interval_start,wh[,duration_s]". Programs write this
 // format, so it has one spelling. measureDuration supplies an absent duration.
-func parseLine(line string, timing meter.Timing, measureDuration func(start, end time.Time) time.Duration) (reading meter.Reading, err error) {
+func parseLine(
+	line string, timing meter.Timing, measureDuration func(start, end time.Time) time.Duration,
+) (reading meter.Reading, err error) {
 	fields := strings.Split(line, ",")
 	if len(fields) != 2 && len(fields) != 3 {
-		return reading, fmt.Errorf("%d comma-separated fields, expected interval_start,wh or interval_start,wh,duration_s", len(fields))
+		return reading, fmt.Errorf("%d comma-separated fields, expected interval_start,wh or "+
+			"interval_start,wh,duration_s", len(fields))
 	}
 	for index := range fields {
 		fields[index] = strings.TrimSpace(fields[index])
 	}
 	start, err := time.Parse(time.RFC3339, fields[0])
 	if err != nil {
-		return reading, fmt.Errorf("interval_start is %.40q, expected an RFC 3339 time such as 2027-01-08T10:15:00Z", fields[0])
+		return reading, fmt.Errorf("interval_start is %.40q, expected an RFC 3339 time such as 2027-01-08T10:15:00Z",
+			fields[0])
 	}
 	if reading.Interval, err = convertStartTime(start, timing); err != nil {
 		return reading, err
 	}
 	if reading.Wh, err = strconv.ParseInt(fields[1], 10, 64); err != nil {
-		return reading, fmt.Errorf("wh is %.40q, expected a whole number from %d to %d", fields[1], -meter.MaxReadingWh, meter.MaxReadingWh)
+		return reading, fmt.Errorf("wh is %.40q, expected a whole number from %d to %d",
+			fields[1], -meter.MaxReadingWh, meter.MaxReadingWh)
 	}
 	if len(fields) == 2 {
 		reading.Duration = measureDuration(start, timing.CloseTime(reading.Interval))

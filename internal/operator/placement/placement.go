@@ -59,7 +59,8 @@ func Complete(nodes []Node, groups []*Group) error {
 			}
 			index := chooseNode(nodes, loads, set.Replicas, domainCounts)
 			if index < 0 {
-				return fmt.Errorf("a neighborhood needs %d replicas, but only %d fog nodes are available", set.ReplicaCount, len(set.Replicas))
+				return fmt.Errorf("a neighborhood needs %d replicas, but only %d fog nodes are available",
+					set.ReplicaCount, len(set.Replicas))
 			}
 			set.Replicas = append(set.Replicas, nodes[index].Number)
 			loads[index] += set.MeterCount

@@ -54,7 +54,8 @@ func TestCompleteSpreadsAndBalances(t *testing.T) {
 		}
 		maxPrimaryLoad, _ := computeLoads(len(nodes), original)
 		if maxLoad, meanLoad := computeLoads(len(nodes), groups); maxLoad > max(maxPrimaryLoad, meanLoad*11/10) {
-			t.Errorf("%+v: the highest load is %d, with a mean of %d and a highest primary load of %d", test, maxLoad, meanLoad, maxPrimaryLoad)
+			t.Errorf("%+v: the highest load is %d, with a mean of %d and a highest primary load of %d",
+				test, maxLoad, meanLoad, maxPrimaryLoad)
 		}
 	}
 }

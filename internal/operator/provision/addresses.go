@@ -31,10 +31,14 @@ func NewFogNode(address string) (FogNode, error) {
 	host, port, err := splitBaseAddress(address, defaultFogPort)
 	ip, parseErr := netip.ParseAddr(host)
 	if err != nil || parseErr != nil {
-		return FogNode{}, fmt.Errorf("ip_address is %q, expected the address to which meters send, such as 192.0.2.1 or 192.0.2.1:%d", address, defaultFogPort)
+		return FogNode{}, fmt.Errorf("ip_address is %q, expected the address to which meters send, such as "+
+			"192.0.2.1 or 192.0.2.1:%d", address, defaultFogPort)
 	}
 	meterAddress := netip.AddrPortFrom(ip, port)
-	return FogNode{MeterAddress: meterAddress, RPCAddress: meterAddress.String(), MetricsAddress: joinAddress(ip.String(), port+metricsPortOffset)}, nil
+	return FogNode{
+		MeterAddress: meterAddress, RPCAddress: meterAddress.String(),
+		MetricsAddress: joinAddress(ip.String(), port+metricsPortOffset),
+	}, nil
 }
 
 // NewCenterNode returns a center node at address, which is HOST or HOST:BASE_PORT.
@@ -78,7 +82,8 @@ func checkPortsUnused(node CenterNode, others []CenterNode) error {
 	for _, other := range others {
 		for _, address := range []string{node.RPCAddress, node.MetricsAddress, node.APIAddress} {
 			if address == other.RPCAddress || address == other.MetricsAddress || address == other.APIAddress {
-				return fmt.Errorf("%s is in use by center-%d; a center node uses its port and the next two", address, other.Node)
+				return fmt.Errorf("%s is in use by center-%d; a center node uses its port and the next two",
+					address, other.Node)
 			}
 		}
 	}
@@ -94,7 +99,8 @@ func splitBaseAddress(address string, defaultPort uint16) (host string, port uin
 		isValidHost = !ip.IsUnspecified() && !ip.IsMulticast() && ip.Zone() == ""
 	}
 	if !isValidHost || port == 0 || port > math.MaxUint16-apiPortOffset {
-		return "", 0, fmt.Errorf("address is %q, expected the HOST or HOST:PORT at which other nodes reach this one", address)
+		return "", 0, fmt.Errorf("address is %q, expected the HOST or HOST:PORT at which other nodes reach this one",
+			address)
 	}
 	return host, port, nil
 }

@@ -28,7 +28,8 @@ func (d *Directory) RotateCertificates(validity time.Duration) error {
 		if err != nil {
 			return err
 		}
-		return writeFiles(d.IdentityPath(identity), newSecretFile(keyName, pair.Key), newPublicFile(certificateName, pair.Certificate))
+		return writeFiles(d.IdentityPath(identity), newSecretFile(keyName, pair.Key),
+			newPublicFile(certificateName, pair.Certificate))
 	})
 }
 
@@ -56,8 +57,11 @@ func (d *Directory) DropOldCAs() error {
 		if err != nil {
 			return err
 		}
-		if _, err := certificate.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err != nil {
-			return fmt.Errorf("%s has no valid certificate from the current CA, so run fogsum certificate rotate first: %w", identity, err)
+		if _, err := certificate.Verify(x509.VerifyOptions{
+			Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
+		}); err != nil {
+			return fmt.Errorf("%s has no valid certificate from the current CA, so run fogsum certificate "+
+				"rotate first: %w", identity, err)
 		}
 		return nil
 	})

@@ -54,7 +54,8 @@ func StreamFile(path string, mode fs.FileMode, write func(io.Writer) error) erro
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s exists and is not a regular file", path)
 	}
-	pending, err := renameio.NewPendingFile(path, renameio.WithPermissions(mode), renameio.WithTempDir(filepath.Dir(path)))
+	pending, err := renameio.NewPendingFile(path, renameio.WithPermissions(mode),
+		renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
 	}

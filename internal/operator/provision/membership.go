@@ -52,7 +52,8 @@ func (d *Directory) ListFogNodes() (nodes []FogNode, err error) {
 			continue
 		}
 		var file substationFile
-		if err := readVersionedFile(filepath.Join(d.IdentityPath(identity), substationName), &file, &file.FormatVersion); err != nil {
+		if err := readVersionedFile(filepath.Join(d.IdentityPath(identity), substationName), &file,
+			&file.FormatVersion); err != nil {
 			return nil, err
 		}
 		nodes = append(nodes, file.FogNode)

@@ -26,7 +26,8 @@ func (d *Directory) AddFog(node FogNode) error {
 
 // LoadFogPublicKey returns the key under which the center registers a fog node.
 func (d *Directory) LoadFogPublicKey(node uint32) (keys.Public, error) {
-	key, err := config.LoadFogKey(filepath.Join(d.IdentityPath(pki.Identity{Role: pki.RoleFog, Node: node}), secretsName))
+	key, err := config.LoadFogKey(filepath.Join(d.IdentityPath(pki.Identity{Role: pki.RoleFog, Node: node}),
+		secretsName))
 	if err != nil {
 		return keys.Public{}, err
 	}

@@ -138,7 +138,8 @@ func generateDirectory(spec Spec) (d *Directory, err error) {
 	if d.Secrets.Agreement, err = keys.Generate(rand.Reader); err != nil {
 		return nil, err
 	}
-	d.Deployment.CenterSigningKey, d.Deployment.CenterAgreementKey = deployment.Hex(signingKey), d.Secrets.Agreement.Public()
+	d.Deployment.CenterSigningKey, d.Deployment.CenterAgreementKey = deployment.Hex(signingKey),
+		d.Secrets.Agreement.Public()
 	if d.Deployment.CenterPaillierKey, d.Secrets.Paillier, err = paillier.GenerateKey(rand.Reader); err != nil {
 		return nil, err
 	}

@@ -28,7 +28,9 @@ func requireSuccess(t testing.TB, err error) {
 func newSpec(t testing.TB, fogCount int) Spec {
 	centers, err := NewCenterNodes(DefaultCenterCount, nil)
 	requireSuccess(t, err)
-	spec := Spec{Timing: deployment.DefaultTiming(), AuthorityKey: make([]byte, ed25519.PublicKeySize), Centers: centers}
+	spec := Spec{
+		Timing: deployment.DefaultTiming(), AuthorityKey: make([]byte, ed25519.PublicKeySize), Centers: centers,
+	}
 	for number := range fogCount {
 		node, err := NewFogNode(fmt.Sprintf("192.0.2.1:%d", 1000+2*number))
 		requireSuccess(t, err)
@@ -64,7 +66,8 @@ func TestCreateIsAtomic(t *testing.T) {
 
 func TestCenterChangesKeepEditsAndNumbers(t *testing.T) {
 	d := createDirectory(t, 1)
-	edited := strings.Replace(readText(t, d.FogConfigPath(0)), "data_directory: data", "data_directory: /srv/fog # second disk", 1)
+	edited := strings.Replace(readText(t, d.FogConfigPath(0)), "data_directory: data",
+		"data_directory: /srv/fog # second disk", 1)
 	requireSuccess(t, os.WriteFile(d.FogConfigPath(0), []byte(edited), 0o600))
 	requireSuccess(t, d.RemoveCenter(4))
 	for range 2 {
@@ -74,7 +77,8 @@ func TestCenterChangesKeepEditsAndNumbers(t *testing.T) {
 	}
 	fog, err := config.LoadFog(d.FogConfigPath(0))
 	requireSuccess(t, err)
-	if !slices.Equal(fog.Centers[4:], []string{"center.example:7410"}) || !strings.Contains(readText(t, d.FogConfigPath(0)), "/srv/fog # second disk") {
+	if !slices.Equal(fog.Centers[4:], []string{"center.example:7410"}) ||
+		!strings.Contains(readText(t, d.FogConfigPath(0)), "/srv/fog # second disk") {
 		t.Errorf("the fog node's file is:\n%s", readText(t, d.FogConfigPath(0)))
 	}
 	center, err := config.LoadCenter(d.CenterConfigPath(0))
@@ -106,12 +110,14 @@ func TestConsecutiveRotationStepsTrustEachOther(t *testing.T) {
 		requireSuccess(t, err)
 		credentials, err := center.TLS.Load()
 		requireSuccess(t, err)
-		snapshots, roots = append(snapshots, credentials.Leaf()), append(roots, credentials.NewClientConfig(pki.Identity{}).RootCAs)
+		snapshots, roots = append(snapshots, credentials.Leaf()),
+			append(roots, credentials.NewClientConfig(pki.Identity{}).RootCAs)
 	}
 	for serverStep, certificate := range snapshots {
 		for clientStep, pool := range roots {
 			_, err := certificate.Verify(x509.VerifyOptions{Roots: pool, DNSName: "127.0.0.1"})
-			if expectsFailure := clientStep == 0 && serverStep >= 2 || clientStep == 3 && serverStep < 2; (err != nil) != expectsFailure {
+			if expectsFailure := clientStep == 0 && serverStep >= 2 ||
+				clientStep == 3 && serverStep < 2; (err != nil) != expectsFailure {
 				t.Errorf("a client at step %d verifies a server at step %d with error %v", clientStep, serverStep, err)
 			}
 		}

@@ -161,7 +161,8 @@ func (f *FogFile) resolve(directory string) (*Fog, error) {
 
 func (f *CenterFile) resolve(directory string) (*Center, error) {
 	d, err := f.NodeFile.resolve(directory, pki.RoleCenter)
-	err = errors.Join(err, checkAddresses("api_listen", f.APIListen), checkAddresses("peers", slices.Sorted(maps.Values(f.Peers))...))
+	err = errors.Join(err, checkAddresses("api_listen", f.APIListen),
+		checkAddresses("peers", slices.Sorted(maps.Values(f.Peers))...))
 	if err != nil {
 		return nil, err
 	}

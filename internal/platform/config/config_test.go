@@ -30,9 +30,12 @@ func TestLoadNamesTheInvalidKey(t *testing.T) {
 		path string
 		load func(string) error
 	}{
-		"fog":      {d.FogConfigPath(0), func(path string) error { _, err := config.LoadFog(path); return err }},
-		"center":   {d.CenterConfigPath(0), func(path string) error { _, err := config.LoadCenter(path); return err }},
-		"operator": {d.OperatorConfigPath(), func(path string) error { _, err := config.LoadOperator(path); return err }},
+		"fog":    {d.FogConfigPath(0), func(path string) error { _, err := config.LoadFog(path); return err }},
+		"center": {d.CenterConfigPath(0), func(path string) error { _, err := config.LoadCenter(path); return err }},
+		"operator": {d.OperatorConfigPath(), func(path string) error {
+			_, err := config.LoadOperator(path)
+			return err
+		}},
 	}
 	for _, test := range []struct{ sample, old, replacement, expectedError string }{
 		{"fog", "", "", ""},
@@ -53,13 +56,16 @@ func TestLoadNamesTheInvalidKey(t *testing.T) {
 		loader := loaders[test.sample]
 		sample, err := os.ReadFile("../../../deploy/config/" + test.sample + ".yaml")
 		if err == nil {
-			err = os.WriteFile(loader.path, []byte(strings.Replace(string(sample), test.old, test.replacement, 1)), 0o600)
+			err = os.WriteFile(loader.path, []byte(strings.Replace(string(sample), test.old, test.replacement, 1)),
+				0o600)
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := loader.load(loader.path); (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
-			t.Errorf("%s with %.40q gives error %v, expected %q", test.sample, test.replacement, err, test.expectedError)
+		if err := loader.load(loader.path); (err == nil) != (test.expectedError == "") ||
+			err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%s with %.40q gives error %v, expected %q",
+				test.sample, test.replacement, err, test.expectedError)
 		}
 	}
 }

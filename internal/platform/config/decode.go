@@ -18,10 +18,19 @@ var typeErrorRewrites = []struct {
 	replacement string
 }{
 	{regexp.MustCompile(`field (.*) not found in type .*`), "unknown key $1"},
-	{regexp.MustCompile("cannot unmarshal !!float `.inf` into u?int.*"), "expected a whole number without a decimal point"},
-	{regexp.MustCompile(`cannot unmarshal !!(.*) into u?int\d*$`), "found $1, expected an unquoted whole number in the key's range"},
+	{
+		regexp.MustCompile("cannot unmarshal !!float `.inf` into u?int.*"),
+		"expected a whole number without a decimal point",
+	},
+	{
+		regexp.MustCompile(`cannot unmarshal !!(.*) into u?int\d*$`),
+		"found $1, expected an unquoted whole number in the key's range",
+	},
 	{regexp.MustCompile(`cannot unmarshal !!(.*) into float64$`), "found $1, expected an unquoted number such as 0.08"},
-	{regexp.MustCompile(`cannot unmarshal !!(.*) into time.Duration$`), "found $1, expected a duration such as 90s or 1h30m"},
+	{
+		regexp.MustCompile(`cannot unmarshal !!(.*) into time.Duration$`),
+		"found $1, expected a duration such as 90s or 1h30m",
+	},
 	{regexp.MustCompile(`cannot unmarshal !!(.*) into \[\].*`), "found $1, expected a list"},
 }
 

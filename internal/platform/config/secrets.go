@@ -56,7 +56,8 @@ func LoadCenterSecrets(path string, d *deployment.Deployment) (secrets CenterSec
 	if secrets.Paillier, err = loadSecret(path, SecretCenterPaillier); err != nil {
 		return CenterSecrets{}, err
 	}
-	if secrets.Agreement.Public() != d.CenterAgreementKey || !ed25519.PublicKey(d.CenterSigningKey).Equal(secrets.Signing.Public()) {
+	if secrets.Agreement.Public() != d.CenterAgreementKey ||
+		!ed25519.PublicKey(d.CenterSigningKey).Equal(secrets.Signing.Public()) {
 		return CenterSecrets{}, fmt.Errorf("the keys in %s do not belong to deployment %x", path, []byte(d.ID))
 	}
 	return secrets, nil

@@ -86,7 +86,8 @@ func (ca *CA) Issue(identity Identity, hosts []string, validity time.Duration) (
 		case address != nil:
 			template.IPAddresses = append(template.IPAddresses, address)
 		case isServerName(host):
-			return KeyPair{}, fmt.Errorf("host %q: the suffix %s is reserved for node identities", host, serverNameSuffix)
+			return KeyPair{}, fmt.Errorf("host %q: the suffix %s is reserved for node identities",
+				host, serverNameSuffix)
 		default:
 			template.DNSNames = append(template.DNSNames, host)
 		}

@@ -47,9 +47,11 @@ func findHeader(sample []byte, columns []Column) (header, error) {
 	}
 	switch {
 	case len(best.indexes) == 0:
-		return header{}, fmt.Errorf("none of the first %d rows is a header with the columns %s", maxHeaderRow, strings.Join(missing, ", "))
+		return header{}, fmt.Errorf("none of the first %d rows is a header with the columns %s",
+			maxHeaderRow, strings.Join(missing, ", "))
 	case len(missing) > 0:
-		return header{}, fmt.Errorf("the header in row %d has no column %s", best.rowNumber, strings.Join(missing, ", "))
+		return header{}, fmt.Errorf("the header in row %d has no column %s",
+			best.rowNumber, strings.Join(missing, ", "))
 	}
 	return best, best.duplicateError
 }
@@ -64,7 +66,8 @@ func matchHeader(fields []string, columns []Column) header {
 				continue
 			}
 			if previous, ok := result.indexes[column.Name]; ok {
-				result.duplicateError = fmt.Errorf("the headers %q and %q both mean %s; remove or rename one", fields[previous], field, column.Name)
+				result.duplicateError = fmt.Errorf("the headers %q and %q both mean %s; remove or rename one",
+					fields[previous], field, column.Name)
 			}
 			result.indexes[column.Name] = index
 		}

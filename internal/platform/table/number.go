@@ -36,7 +36,8 @@ func (r Row) ParseNumber(column string) (float64, error) {
 	case mark == '.' || r.source.header.separator == ',' && strings.Contains(text, "."):
 		return withPoint, nil
 	}
-	return 0, r.Errorf("%s is %q, which can mean %v or %v; write it without a thousands separator, or with a fourth decimal",
+	return 0, r.Errorf("%s is %q, which can mean %v or %v; write it without a thousands separator, or with a "+
+		"fourth decimal",
 		column, text, withPoint, withComma)
 }
 

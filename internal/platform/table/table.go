@@ -81,7 +81,9 @@ func Read(name string, input io.Reader, columns []Column, visit func(Row) error)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return describeReadError(name, 1+bytes.Count(sample, []byte("\n")), err)
 	}
-	file := &source{name: name, sample: bytes.Clone(sample), decimalMarks: map[string]rune{}, dateOrders: map[string]dateOrder{}}
+	file := &source{
+		name: name, sample: bytes.Clone(sample), decimalMarks: map[string]rune{}, dateOrders: map[string]dateOrder{},
+	}
 	var lines io.Reader = text
 	if !bytes.Contains(sample, []byte("\n")) {
 		// Excel's "CSV (Macintosh)" ends each row with a carriage return alone.

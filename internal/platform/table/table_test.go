@@ -10,7 +10,9 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-var testColumns = []Column{{Name: "meter", Aliases: []string{"meter_id"}}, {Name: "value"}, {Name: "note", Optional: true}}
+var testColumns = []Column{
+	{Name: "meter", Aliases: []string{"meter_id"}}, {Name: "value"}, {Name: "note", Optional: true},
+}
 
 // formatRows returns the results of parse joined by "|", or the first error.
 func formatRows(text string, parse func(Row) (any, error)) string {
@@ -31,7 +33,8 @@ func checkFiles(t *testing.T, parse func(Row) (any, error), expectedByText map[s
 	t.Helper()
 	for text, expected := range expectedByText {
 		actual := formatRows(text, parse)
-		if isError := strings.HasPrefix(expected, "input.csv"); actual != expected && (!isError || !strings.HasPrefix(actual, expected)) {
+		if isError := strings.HasPrefix(expected, "input.csv"); actual != expected &&
+			(!isError || !strings.HasPrefix(actual, expected)) {
 			t.Errorf("%.80q gives %q, expected %q", text, actual, expected)
 		}
 	}
@@ -39,7 +42,8 @@ func checkFiles(t *testing.T, parse func(Row) (any, error), expectedByText map[s
 
 func TestLayouts(t *testing.T) {
 	const expected = "007=x|Müller=y"
-	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("meter\tvalue\r\n007\tx\r\nMüller\ty\r\n")
+	utf16, err := unicode.UTF16(unicode.LittleEndian,
+		unicode.UseBOM).NewEncoder().String("meter\tvalue\r\n007\tx\r\nMüller\ty\r\n")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,8 @@ func NewRegistry(files pki.Files) (*prometheus.Registry, error) {
 			ConstLabels: prometheus.Labels{"version": GetVersion()},
 		}, func() float64 { return 1 }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "fogsum_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate expires.",
+			Name: "fogsum_certificate_expiry_timestamp_seconds",
+			Help: "Unix time at which the node's certificate expires.",
 		}, func() float64 { return float64(credentials.Expiry().Unix()) }),
 	)
 	return registry, nil
@@ -66,7 +67,8 @@ func Serve(ctx context.Context, address string, registry *prometheus.Registry, r
 func newHandler(registry *prometheus.Registry, ready func() error) http.Handler {
 	mux := http.NewServeMux()
 	// A gzip writer takes about 1 MB, which is more than the response.
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
+	mux.Handle("GET /metrics",
+		promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := ready(); err != nil {

@@ -29,9 +29,12 @@ func TestEndpoints(t *testing.T) {
 		{"/metrics", errNotReady, http.StatusOK, "fogsum_certificate_expiry_timestamp_seconds"},
 	} {
 		recorder := httptest.NewRecorder()
-		newHandler(registry, func() error { return test.readiness }).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
+		newHandler(registry, func() error {
+			return test.readiness
+		}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
 		if recorder.Code != test.expectedCode || !strings.Contains(recorder.Body.String(), test.expectedText) {
-			t.Errorf("%s returned %d %.80q, expected %d with %q", test.path, recorder.Code, recorder.Body, test.expectedCode, test.expectedText)
+			t.Errorf("%s returned %d %.80q, expected %d with %q",
+				test.path, recorder.Code, recorder.Body, test.expectedCode, test.expectedText)
 		}
 	}
 }
@@ -44,7 +47,8 @@ func TestNewLogger(t *testing.T) {
 	}
 	logger.Info("omitted")
 	logger.Warn("written", "node", 3)
-	if text := output.String(); strings.Contains(text, "omitted") || !strings.Contains(text, `"msg":"written","node":3`) {
+	if text := output.String(); strings.Contains(text, "omitted") ||
+		!strings.Contains(text, `"msg":"written","node":3`) {
 		t.Errorf("log is %q, expected only the warning, as JSON", text)
 	}
 	for _, arguments := range [][2]string{{"xml", "info"}, {"text", "verbose"}} {

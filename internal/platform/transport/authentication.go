@@ -40,8 +40,11 @@ type clientCredentials struct {
 	expected pki.Identity
 }
 
-func (c clientCredentials) ClientHandshake(ctx context.Context, _ string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(c.source.NewClientConfig(c.expected)).ClientHandshake(ctx, c.expected.ServerName(), connection)
+func (c clientCredentials) ClientHandshake(
+	ctx context.Context, _ string, connection net.Conn,
+) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(c.source.NewClientConfig(c.expected)).ClientHandshake(ctx, c.expected.ServerName(),
+		connection)
 }
 
 func (c clientCredentials) Clone() credentials.TransportCredentials { return c }

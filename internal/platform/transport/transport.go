@@ -84,7 +84,8 @@ func Dial(h host.Host, files pki.Files, address string, expected pki.Identity) (
 		}),
 		grpc.WithTransportCredentials(clientCredentials{credentials.NewTLS(nil), source, expected}),
 		grpc.WithDefaultCallOptions(
-			grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
+			grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize),
+			grpc.MaxCallSendMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithReadBufferSize(readBufferSize),

@@ -38,7 +38,11 @@ func (echoServer) Exchange(ctx context.Context, request *rpc.ExchangeRequest) (*
 }
 
 func newEchoRequest(payload []byte) *rpc.ExchangeRequest {
-	return &rpc.ExchangeRequest{Operations: []*rpc.Operation{{Kind: &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: payload}}}}}
+	return &rpc.ExchangeRequest{
+		Operations: []*rpc.Operation{
+			{Kind: &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: payload}}},
+		},
+	}
 }
 
 func serveEcho(t testing.TB, server *grpc.Server) (address string) {
@@ -93,16 +97,24 @@ func TestAuthentication(t *testing.T) {
 		server       pki.Identity
 		expectedCode codes.Code
 	}{
-		"exact server":         {fog, serverIdentity, codes.OK},
-		"any center":           {fog, pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode}, codes.OK},
-		"other server node":    {fog, pki.Identity{Role: pki.RoleCenter, Node: 1}, codes.Unavailable},
-		"other server role":    {fog, pki.Identity{Role: pki.RoleFog, Node: pki.AnyNode}, codes.Unavailable},
-		"other client role":    {pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleOperator}), serverIdentity, codes.PermissionDenied},
-		"client of another CA": {pki.Files{CA: fog.CA, Certificate: foreign.Certificate, Key: foreign.Key}, serverIdentity, codes.Unavailable},
-		"server of another CA": {pki.Files{CA: foreign.CA, Certificate: fog.Certificate, Key: fog.Key}, serverIdentity, codes.Unavailable},
+		"exact server":      {fog, serverIdentity, codes.OK},
+		"any center":        {fog, pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode}, codes.OK},
+		"other server node": {fog, pki.Identity{Role: pki.RoleCenter, Node: 1}, codes.Unavailable},
+		"other server role": {fog, pki.Identity{Role: pki.RoleFog, Node: pki.AnyNode}, codes.Unavailable},
+		"other client role": {
+			pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleOperator}), serverIdentity, codes.PermissionDenied,
+		},
+		"client of another CA": {
+			pki.Files{CA: fog.CA, Certificate: foreign.Certificate, Key: foreign.Key}, serverIdentity,
+			codes.Unavailable,
+		},
+		"server of another CA": {
+			pki.Files{CA: foreign.CA, Certificate: fog.Certificate, Key: fog.Key}, serverIdentity, codes.Unavailable,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			response, err := dialServer(t, host.System(), test.files, address, test.server).Exchange(t.Context(), &rpc.ExchangeRequest{})
+			response, err := dialServer(t, host.System(), test.files, address, test.server).Exchange(t.Context(),
+				&rpc.ExchangeRequest{})
 			if status.Code(err) != test.expectedCode {
 				t.Fatalf("error is %v, expected code %s", err, test.expectedCode)
 			}
@@ -118,7 +130,8 @@ func TestServerReloadsRotatedFiles(t *testing.T) {
 	files, rotated := pkitest.IssueFiles(t, oldCA, serverIdentity), pkitest.IssueFiles(t, newCA, serverIdentity)
 	address := startServer(t, files)
 	callWith := func(ca *pki.CA) error {
-		_, err := dialServer(t, host.System(), pkitest.IssueFiles(t, ca, clientIdentity), address, serverIdentity).Exchange(t.Context(), &rpc.ExchangeRequest{})
+		_, err := dialServer(t, host.System(), pkitest.IssueFiles(t, ca, clientIdentity), address,
+			serverIdentity).Exchange(t.Context(), &rpc.ExchangeRequest{})
 		return err
 	}
 	copyFile(t, rotated.CA, files.CA)
@@ -179,7 +192,8 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for step, expectedCode := range []codes.Code{codes.OK, codes.Unavailable, codes.OK} {
-		if _, err := client.Exchange(ctx, &rpc.ExchangeRequest{}, grpc.WaitForReady(true)); status.Code(err) != expectedCode {
+		if _, err := client.Exchange(ctx, &rpc.ExchangeRequest{},
+			grpc.WaitForReady(true)); status.Code(err) != expectedCode {
 			t.Fatalf("call %d returned %v, expected code %s", step, err, expectedCode)
 		}
 		if step == 0 {

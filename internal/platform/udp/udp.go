@@ -83,7 +83,9 @@ func (s *Socket) duplicateDescriptor(conn *net.UDPConn) error {
 		return err
 	}
 	var descriptor int
-	if controlErr := original.Control(func(source uintptr) { descriptor, err = unix.FcntlInt(source, unix.F_DUPFD_CLOEXEC, 0) }); controlErr != nil || err != nil {
+	if controlErr := original.Control(func(source uintptr) {
+		descriptor, err = unix.FcntlInt(source, unix.F_DUPFD_CLOEXEC, 0)
+	}); controlErr != nil || err != nil {
 		return errors.Join(controlErr, err)
 	}
 	bufferSize, sizeErr := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)

@@ -12,7 +12,8 @@ func listen(t *testing.T, address string) (*udp.Socket, netip.AddrPort) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return socket, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), netip.MustParseAddrPort(socket.LocalAddr().String()).Port())
+	return socket, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"),
+		netip.MustParseAddrPort(socket.LocalAddr().String()).Port())
 }
 
 // The wildcard address gives a dual-stack socket, if the system has IPv6.

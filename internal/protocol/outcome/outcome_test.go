@@ -16,9 +16,13 @@ import (
 func newSignedOutcome() (Signer, Outcome) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	signer := Signer{Key: key, Deployment: &deployment.Deployment{
-		ID: []byte("0123456789abcdef"), Timing: deployment.DefaultTiming(), CenterSigningKey: []byte(key.Public().(ed25519.PublicKey)),
+		ID: []byte("0123456789abcdef"), Timing: deployment.DefaultTiming(),
+		CenterSigningKey: []byte(key.Public().(ed25519.PublicKey)),
 	}}
-	o := Outcome{Neighborhood: 3, Interval: 1, Status: Published, ReportedCount: 2, EnrolledCount: 3, TotalWh: -2, SettledUnixMs: 99}
+	o := Outcome{
+		Neighborhood: 3, Interval: 1, Status: Published, ReportedCount: 2, EnrolledCount: 3, TotalWh: -2,
+		SettledUnixMs: 99,
+	}
 	signer.Sign(&o, "n3", slices.Values([]string{"a", "bc"}))
 	return signer, o
 }
@@ -27,8 +31,10 @@ func newSignedOutcome() (Signer, Outcome) {
 func TestSignatureFollowsSpecification(t *testing.T) {
 	signer, o := newSignedOutcome()
 	salt := signer.DeriveSalt(3, 1)
-	hash := sha256.Sum256([]byte("\x00\x00\x00\x1afogsum/v1/outcome-included" + string(salt[:]) + "\x00\x00\x00\x01a\x00\x00\x00\x02bc"))
-	numbers, _ := hex.DecodeString("000000d18c2e2800" + "000001a3185c5000" + "0100" + "00000002" + "00000003" + "fffffffffffffffe")
+	hash := sha256.Sum256([]byte("\x00\x00\x00\x1afogsum/v1/outcome-included" + string(salt[:]) +
+		"\x00\x00\x00\x01a\x00\x00\x00\x02bc"))
+	numbers, _ := hex.DecodeString("000000d18c2e2800" + "000001a3185c5000" + "0100" + "00000002" + "00000003" +
+		"fffffffffffffffe")
 	message := "\x00\x00\x00\x11fogsum/v1/outcome0123456789abcdef\x00\x00\x00\x02n3" + string(numbers) + string(hash[:])
 	if !bytes.Equal(o.Signature[:], ed25519.Sign(signer.Key, []byte(message))) {
 		t.Errorf("signed message is %x, expected %x", o.encodeMessage(signer.Deployment, "n3"), message)
@@ -43,7 +49,8 @@ func TestVerifyRejectsOtherContext(t *testing.T) {
 	otherID, otherTiming := *signer.Deployment, *signer.Deployment
 	otherID.ID, otherTiming.Timing.Interval = make([]byte, deployment.IDSize), time.Hour
 	for name, err := range map[string]error{
-		"neighborhood": o.Verify(signer.Deployment, "n4"), "deployment": o.Verify(&otherID, "n3"), "timing": o.Verify(&otherTiming, "n3"),
+		"neighborhood": o.Verify(signer.Deployment, "n4"), "deployment": o.Verify(&otherID, "n3"),
+		"timing": o.Verify(&otherTiming, "n3"),
 	} {
 		if !errors.Is(err, ErrSignature) {
 			t.Errorf("other %s: error is %v, expected ErrSignature", name, err)
@@ -54,7 +61,10 @@ func TestVerifyRejectsOtherContext(t *testing.T) {
 func TestSaltDependsOnKeyNeighborhoodAndInterval(t *testing.T) {
 	signer, _ := newSignedOutcome()
 	other := Signer{Key: ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))}
-	salts := map[Salt]bool{signer.DeriveSalt(1, 1): true, signer.DeriveSalt(1, 2): true, signer.DeriveSalt(2, 1): true, other.DeriveSalt(1, 1): true}
+	salts := map[Salt]bool{
+		signer.DeriveSalt(1, 1): true, signer.DeriveSalt(1, 2): true, signer.DeriveSalt(2, 1): true,
+		other.DeriveSalt(1, 1): true,
+	}
 	if len(salts) != 4 {
 		t.Errorf("%d distinct salts, expected 4", len(salts))
 	}
@@ -75,7 +85,8 @@ func FuzzParse(f *testing.F) {
 	f.Add(o.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := Parse(0, 0, data)
-		if err == nil && (!bytes.Equal(parsed.Append(nil), data[:EncodedSize]) || parsed.Reason.Status() != parsed.Status) {
+		if err == nil && (!bytes.Equal(parsed.Append(nil), data[:EncodedSize]) ||
+			parsed.Reason.Status() != parsed.Status) {
 			t.Errorf("%x was parsed as %+v", data, parsed)
 		}
 	})

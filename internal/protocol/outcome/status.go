@@ -64,17 +64,25 @@ var reasons = []struct {
 }{
 	ReasonNone:         {Published, "", ""},
 	ReasonTooFewMeters: {Withheld, "too_few_meters", "Fewer meters reported than the privacy floor requires."},
-	ReasonDropout:      {Withheld, "dropout", "More of the enrolled meters were missing than the dropout limit permits."},
-	ReasonUndecodable:  {Withheld, "undecodable", "The aggregate did not decrypt to a valid total, so a report was corrupt."},
-	ReasonDataLost:     {Withheld, "data_lost", "Acknowledged reports may have been lost with the fog nodes' disks."},
-	ReasonExpired:      {Withheld, "expired", "The total stayed pending for longer than meters keep their records."},
-	ReasonOpen:         {Pending, "open", "The interval has not closed."},
-	ReasonCollecting:   {Pending, "collecting", "The fog nodes have not frozen the set of included meters."},
-	ReasonRecovering:   {Pending, "recovering", "The included set is frozen, and the share holders' responses are outstanding."},
+	ReasonDropout: {
+		Withheld, "dropout", "More of the enrolled meters were missing than the dropout limit permits.",
+	},
+	ReasonUndecodable: {
+		Withheld, "undecodable", "The aggregate did not decrypt to a valid total, so a report was corrupt.",
+	},
+	ReasonDataLost:   {Withheld, "data_lost", "Acknowledged reports may have been lost with the fog nodes' disks."},
+	ReasonExpired:    {Withheld, "expired", "The total stayed pending for longer than meters keep their records."},
+	ReasonOpen:       {Pending, "open", "The interval has not closed."},
+	ReasonCollecting: {Pending, "collecting", "The fog nodes have not frozen the set of included meters."},
+	ReasonRecovering: {
+		Pending, "recovering", "The included set is frozen, and the share holders' responses are outstanding.",
+	},
 	ReasonNoActiveView: {Pending, "no_active_view", "No majority of the neighborhood's fog replicas is serving."},
 	ReasonInDoubt:      {Pending, "in_doubt", "An absent fog node may hold acknowledged reports that the others lack."},
 	ReasonNoRoster:     {Pending, "no_roster", "No unexpired roster covers the interval."},
-	ReasonRestoreHold:  {Pending, "restore_hold", "The center was restored from a backup, and may have settled the interval before."},
+	ReasonRestoreHold: {
+		Pending, "restore_hold", "The center was restored from a backup, and may have settled the interval before.",
+	},
 }
 
 // String returns the name that the API uses, which is empty for ReasonNone.

@@ -44,7 +44,8 @@ func hashCommittee(committee []keys.Public) Hash {
 // VerifyCommittee checks that committee is the holders' keys, by committee index.
 func (h *Header) VerifyCommittee(committee []keys.Public) error {
 	if len(committee) != h.CommitteeSize || hashCommittee(committee) != h.CommitteeHash {
-		return fmt.Errorf("the %d committee keys do not match the committee hash of roster version %d", len(committee), h.Version)
+		return fmt.Errorf("the %d committee keys do not match the committee hash of roster version %d",
+			len(committee), h.Version)
 	}
 	return nil
 }

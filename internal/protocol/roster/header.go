@@ -154,10 +154,12 @@ func ParseSignedHeader(data []byte) (*SignedHeader, error) {
 		CommitteeSize:      int(data[19]),
 		MemberCount:        int(binary.BigEndian.Uint16(data[20:])),
 		InitialMemberCount: int(binary.BigEndian.Uint16(data[22:])),
-		Limits:             Limits{MinIncluded: int(binary.BigEndian.Uint16(data[24:])), MaxMissingPermille: int(data[26])},
-		CommitteeHash:      Hash(data[27:]),
-		MembersRoot:        Hash(data[59:]),
-		MetadataHash:       Hash(data[91:]),
+		Limits: Limits{
+			MinIncluded: int(binary.BigEndian.Uint16(data[24:])), MaxMissingPermille: int(data[26]),
+		},
+		CommitteeHash: Hash(data[27:]),
+		MembersRoot:   Hash(data[59:]),
+		MetadataHash:  Hash(data[91:]),
 	}
 	if err := header.validateFields(); err != nil {
 		return nil, fmt.Errorf("roster header: %w", err)

@@ -81,7 +81,8 @@ func (h *Header) VerifyMember(slot int, member Member, proof []byte) error {
 		case index^1 >= nodeCount:
 			continue
 		case len(remaining) < sha256.Size:
-			return fmt.Errorf("membership proof of %d bytes is too short for slot %d of %d", len(proof), slot, h.MemberCount)
+			return fmt.Errorf("membership proof of %d bytes is too short for slot %d of %d",
+				len(proof), slot, h.MemberCount)
 		case index%2 == 0:
 			node = hashChildren(node, Hash(remaining))
 		default:
@@ -90,7 +91,8 @@ func (h *Header) VerifyMember(slot int, member Member, proof []byte) error {
 		remaining = remaining[sha256.Size:]
 	}
 	if len(remaining) != 0 || node != h.MembersRoot {
-		return fmt.Errorf("membership proof for slot %d does not match the members root of roster version %d", slot, h.Version)
+		return fmt.Errorf("membership proof for slot %d does not match the members root of roster version %d",
+			slot, h.Version)
 	}
 	return nil
 }

@@ -68,7 +68,8 @@ func TestCommitteeSizeAndThreshold(t *testing.T) {
 	} {
 		r := buildRoster(t, buildSpec(test.memberCount), 0)
 		requireNoError(t, r.Verify(testDeployment))
-		if params := r.SchemeParams(testDeployment); len(params.Committee) != test.committeeSize || params.Threshold != test.threshold {
+		if params := r.SchemeParams(testDeployment); len(params.Committee) != test.committeeSize ||
+			params.Threshold != test.threshold {
 			t.Errorf("threshold is %d of %d, expected %+v", params.Threshold, len(params.Committee), test)
 		}
 	}
@@ -117,11 +118,14 @@ func TestNewRejectsInvalidSpecs(t *testing.T) {
 		"neighborhood ID":             func(s *Spec) { s.NeighborhoodID = "" },
 		`duplicate meter ID "m0"`:     func(s *Spec) { s.Members[3].ID = "m0" },
 		`meters "m0" and "m3"`:        func(s *Spec) { s.Members[3].Key = s.Members[0].Key },
-		`meters "m1" and "m3"`:        func(s *Spec) { s.Members[3].Key = s.Members[1].Key; s.Members[3].Key[31] ^= 0x80 },
-		"low order":                   func(s *Spec) { s.Members[3].Key = keys.Public{} },
-		"not printable":               func(s *Spec) { s.Members[3].ID = "a\nb" },
-		"trailing space":              func(s *Spec) { s.Members[3].ID = "m0 " },
-		"129 bytes":                   func(s *Spec) { s.Members[3].ID = strings.Repeat("x", 129) },
+		`meters "m1" and "m3"`: func(s *Spec) {
+			s.Members[3].Key = s.Members[1].Key
+			s.Members[3].Key[31] ^= 0x80
+		},
+		"low order":      func(s *Spec) { s.Members[3].Key = keys.Public{} },
+		"not printable":  func(s *Spec) { s.Members[3].ID = "a\nb" },
+		"trailing space": func(s *Spec) { s.Members[3].ID = "m0 " },
+		"129 bytes":      func(s *Spec) { s.Members[3].ID = strings.Repeat("x", 129) },
 	} {
 		spec := buildSpec(10)
 		modify(&spec)
@@ -152,9 +156,12 @@ func TestSignRejectsAChosenCommittee(t *testing.T) {
 
 func TestContextSeparatesEpochs(t *testing.T) {
 	base := buildRoster(t, buildSpec(100), 0).Header
-	contexts := map[Hash]bool{base.ComputeContext(testDeployment.ID): true, base.ComputeContext([]byte("other deployment")): true}
+	contexts := map[Hash]bool{
+		base.ComputeContext(testDeployment.ID): true, base.ComputeContext([]byte("other deployment")): true,
+	}
 	for _, modify := range []func(*Header){
-		func(h *Header) { h.Neighborhood++ }, func(h *Header) { h.Epoch++ }, func(h *Header) { h.Scheme = scheme.Paillier },
+		func(h *Header) { h.Neighborhood++ }, func(h *Header) { h.Epoch++ },
+		func(h *Header) { h.Scheme = scheme.Paillier },
 		func(h *Header) { h.Threshold++ }, func(h *Header) { h.CommitteeHash[0]++ },
 	} {
 		header := base

@@ -75,7 +75,8 @@ func (r *Route) validateReplicas() error {
 	}
 	for index, replica := range r.Replicas {
 		if !replica.Address.IsValid() || replica.Address.Addr().Zone() != "" {
-			return fmt.Errorf("route address of fog node %d is %q, expected an IP address without a zone, and a port", replica.Node, replica.Address)
+			return fmt.Errorf("route address of fog node %d is %q, expected an IP address without a zone, and a port",
+				replica.Node, replica.Address)
 		}
 		if slices.ContainsFunc(r.Replicas[:index], func(other Endpoint) bool { return other.Node == replica.Node }) {
 			return fmt.Errorf("route lists fog node %d twice", replica.Node)
@@ -106,7 +107,8 @@ func (r *Route) encodeFields() ([]byte, error) {
 func ParseRoute(data []byte) (*Route, error) {
 	signatureOffset := len(data) - ed25519.SignatureSize
 	if signatureOffset < routePrefixSize {
-		return nil, fmt.Errorf("route has %d bytes, expected at least %d", len(data), routePrefixSize+ed25519.SignatureSize)
+		return nil, fmt.Errorf("route has %d bytes, expected at least %d",
+			len(data), routePrefixSize+ed25519.SignatureSize)
 	}
 	if data[0] != FormatVersion {
 		return nil, fmt.Errorf("route format version is %d, expected %d", data[0], FormatVersion)

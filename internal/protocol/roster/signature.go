@@ -37,7 +37,8 @@ func signMessage(key ed25519.PrivateKey, label string, deploymentID, fields []by
 }
 
 func isSignatureValid(key []byte, label string, deploymentID, fields, signature []byte) bool {
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, labelMessage(label, deploymentID, fields), signature)
+	return len(key) == ed25519.PublicKeySize &&
+		ed25519.Verify(key, labelMessage(label, deploymentID, fields), signature)
 }
 
 func appendSignature(dst, signature []byte) ([]byte, error) {

@@ -18,11 +18,13 @@ func CheckHeaderSuccessor(previous, next *Header) error {
 	case next.Epoch < previous.Epoch:
 		return fmt.Errorf("epoch %d is below the current epoch %d", next.Epoch, previous.Epoch)
 	case next.Epoch > previous.Epoch && next.FirstInterval <= previous.FirstInterval:
-		return fmt.Errorf("first interval %d is not after the first interval %d of epoch %d", next.FirstInterval, previous.FirstInterval, previous.Epoch)
+		return fmt.Errorf("first interval %d is not after the first interval %d of epoch %d",
+			next.FirstInterval, previous.FirstInterval, previous.Epoch)
 	case next.Epoch > previous.Epoch:
 		return nil
 	case next.ExpiryInterval < previous.ExpiryInterval:
-		return fmt.Errorf("expiry interval %d is before the current expiry interval %d", next.ExpiryInterval, previous.ExpiryInterval)
+		return fmt.Errorf("expiry interval %d is before the current expiry interval %d",
+			next.ExpiryInterval, previous.ExpiryInterval)
 	}
 	for _, field := range []struct {
 		name    string
@@ -47,7 +49,8 @@ func CheckHeaderSuccessor(previous, next *Header) error {
 func CheckSuccessor(previous, next *Roster, earliestChange uint32) error {
 	firstChange, err := findFirstChange(previous, next)
 	if err == nil && firstChange < earliestChange {
-		err = fmt.Errorf("takes effect at interval %d, but the earliest interval that can change is %d", firstChange, earliestChange)
+		err = fmt.Errorf("takes effect at interval %d, but the earliest interval that can change is %d",
+			firstChange, earliestChange)
 	}
 	if err != nil {
 		return next.wrapError(err)
@@ -70,7 +73,8 @@ func findFirstChange(previous, next *Roster) (uint32, error) {
 	case next.Epoch > previous.Epoch:
 		return next.FirstInterval, nil
 	case next.MemberCount < previous.MemberCount:
-		return 0, fmt.Errorf("member count %d is below the current member count %d", next.MemberCount, previous.MemberCount)
+		return 0, fmt.Errorf("member count %d is below the current member count %d",
+			next.MemberCount, previous.MemberCount)
 	}
 	firstChange := uint32(math.MaxUint32)
 	for slot, expected := range previous.Members {
@@ -79,7 +83,8 @@ func findFirstChange(previous, next *Roster) (uint32, error) {
 			firstChange = min(firstChange, until)
 		}
 		if next.Members[slot] != expected {
-			return 0, fmt.Errorf("slot %d (meter %q) changed within epoch %d, other than by removal", slot, expected.ID, next.Epoch)
+			return 0, fmt.Errorf("slot %d (meter %q) changed within epoch %d, other than by removal",
+				slot, expected.ID, next.Epoch)
 		}
 	}
 	for _, member := range next.Members[previous.MemberCount:] {

@@ -68,7 +68,9 @@ func TestCheckSuccessor(t *testing.T) {
 	requireNoError(t, CheckSuccessor(nil, previous, 100))
 	expectError(t, CheckSuccessor(nil, previous, 101), "takes effect at interval 100")
 	for expectedText, modify := range map[string]func(*Roster){
-		"":                             func(r *Roster) { r.Epoch, r.FirstInterval, r.Scheme = 2, 200, scheme.Paillier },
+		"": func(r *Roster) {
+			r.Epoch, r.FirstInterval, r.Scheme = 2, 200, scheme.Paillier
+		},
 		"neighborhood number is 8":     func(r *Roster) { r.Neighborhood = 8 },
 		`has the ID "n7"`:              func(r *Roster) { r.NeighborhoodID = "renamed" },
 		"version 1 is not above":       func(r *Roster) { r.Version = 1 },

@@ -100,7 +100,8 @@ func (r *Roster) validateMembers() error {
 		}
 		key := NormalizeKey(member.Key)
 		if otherSlot, isDuplicate := slotByKey[key]; isDuplicate {
-			return fmt.Errorf("duplicate public key %s for meters %q and %q", member.Key, r.Members[otherSlot].ID, member.ID)
+			return fmt.Errorf("duplicate public key %s for meters %q and %q",
+				member.Key, r.Members[otherSlot].ID, member.ID)
 		}
 		slotByID[member.ID], slotByKey[key] = slot, slot
 	}
@@ -110,9 +111,11 @@ func (r *Roster) validateMembers() error {
 func (r *Roster) validateMember(slot int, member Member) error {
 	switch {
 	case member.From < r.FirstInterval:
-		return fmt.Errorf("enrollment starts at interval %d, before the epoch's first interval %d", member.From, r.FirstInterval)
+		return fmt.Errorf("enrollment starts at interval %d, before the epoch's first interval %d",
+			member.From, r.FirstInterval)
 	case slot < r.InitialMemberCount && member.From != r.FirstInterval:
-		return fmt.Errorf("enrollment of an initial member starts at interval %d, expected %d", member.From, r.FirstInterval)
+		return fmt.Errorf("enrollment of an initial member starts at interval %d, expected %d",
+			member.From, r.FirstInterval)
 	case member.Until != 0 && member.Until < member.From:
 		return fmt.Errorf("enrollment ends at interval %d, before it starts at interval %d", member.Until, member.From)
 	}
@@ -132,7 +135,8 @@ func (r *Roster) CountChanges() int {
 
 func (h *Header) checkChangeCount(changeCount int) error {
 	if changeCount > h.GetChangeLimit() {
-		return fmt.Errorf("%w: %d changes, at most %d for %d meters", ErrChangeLimit, changeCount, h.GetChangeLimit(), h.InitialMemberCount)
+		return fmt.Errorf("%w: %d changes, at most %d for %d meters",
+			ErrChangeLimit, changeCount, h.GetChangeLimit(), h.InitialMemberCount)
 	}
 	return nil
 }

@@ -48,11 +48,14 @@ func (m *Manifest) Append(dst []byte) []byte {
 
 // ParseManifest decodes SectionManifest.
 func ParseManifest(section []byte) (*Manifest, error) {
-	if len(section) < manifestPrefixSize || len(section) > ChunkSize || (len(section)-manifestPrefixSize)%manifestEntrySize != 0 {
+	if len(section) < manifestPrefixSize || len(section) > ChunkSize ||
+		(len(section)-manifestPrefixSize)%manifestEntrySize != 0 {
 		return nil, fmt.Errorf("manifest has %d bytes, expected %d plus a multiple of %d, in one chunk",
 			len(section), manifestPrefixSize, manifestEntrySize)
 	}
-	manifest := &Manifest{Generation: section[0], RouteVersion: binary.BigEndian.Uint32(section[1:]), HasForward: section[5] != 0}
+	manifest := &Manifest{
+		Generation: section[0], RouteVersion: binary.BigEndian.Uint32(section[1:]), HasForward: section[5] != 0,
+	}
 	for entry := range slices.Chunk(section[manifestPrefixSize:], manifestEntrySize) {
 		manifest.Epochs = append(manifest.Epochs, ManifestEntry{
 			Epoch:         binary.BigEndian.Uint16(entry),

@@ -61,7 +61,9 @@ func (a chunkAddress) append(dst []byte) []byte {
 }
 
 func parseChunkAddress(data []byte) chunkAddress {
-	return chunkAddress{section: Section(data[0]), id: binary.BigEndian.Uint16(data[1:]), offset: binary.BigEndian.Uint32(data[3:])}
+	return chunkAddress{
+		section: Section(data[0]), id: binary.BigEndian.Uint16(data[1:]), offset: binary.BigEndian.Uint32(data[3:]),
+	}
 }
 
 // RequestKey returns the public key of the meter that claims to have sent the
@@ -91,7 +93,8 @@ func parseReply(body []byte) (address chunkAddress, sectionSize int, chunk []byt
 		return address, 0, nil, fmt.Errorf("section has %d bytes, expected at most %d", size, MaxSectionSize)
 	}
 	if expected := int(min(size-min(address.offset, size), ChunkSize)); len(chunk) != expected {
-		return address, 0, nil, fmt.Errorf("chunk at offset %d has %d bytes, expected %d", address.offset, len(chunk), expected)
+		return address, 0, nil, fmt.Errorf("chunk at offset %d has %d bytes, expected %d",
+			address.offset, len(chunk), expected)
 	}
 	return address, int(size), chunk, nil
 }

@@ -26,20 +26,30 @@ func newTestServer(t testing.TB, memberCount int) (*Server, *roster.Roster) {
 	}
 	signingKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	d := &deployment.Deployment{ID: make([]byte, deployment.IDSize), CenterSigningKey: []byte(signingKey[32:])}
-	spec := roster.Spec{NeighborhoodID: "n", Epoch: 1, Version: 1, Scheme: scheme.ElGamal, FirstInterval: 10, ExpiryInterval: 99}
+	spec := roster.Spec{
+		NeighborhoodID: "n", Epoch: 1, Version: 1, Scheme: scheme.ElGamal, FirstInterval: 10, ExpiryInterval: 99,
+	}
 	for slot := range memberCount {
-		spec.Members = append(spec.Members, roster.Member{ID: fmt.Sprint(slot), Key: keys.Public{9, byte(slot), byte(slot >> 8)}})
+		spec.Members = append(spec.Members, roster.Member{
+			ID: fmt.Sprint(slot), Key: keys.Public{9, byte(slot), byte(slot >> 8)},
+		})
 	}
 	r, err := roster.New(spec, rand.NewChaCha8([32]byte{}))
 	requireNoError(err)
 	r, err = r.Amend(roster.Amendment{Interval: 20, Remove: []string{"1"}})
 	requireNoError(err)
 	requireNoError(r.Sign(d.ID, signingKey))
-	route := roster.Route{Version: 255, Replicas: []roster.Endpoint{{Address: netip.MustParseAddrPort("127.0.0.1:1"), Key: keys.Public{9}}}}
+	route := roster.Route{
+		Version: 255, Replicas: []roster.Endpoint{
+			{Address: netip.MustParseAddrPort("127.0.0.1:1"), Key: keys.Public{9}},
+		},
+	}
 	requireNoError(route.Sign(d.ID, signingKey))
 	encodedRoute, err := route.MarshalBinary()
 	requireNoError(err)
-	server, err := NewServer(d, encodedRoute, []Epoch{{Roster: r, Grants: make([]byte, centerlink.GrantSize*memberCount)}})
+	server, err := NewServer(d, encodedRoute, []Epoch{
+		{Roster: r, Grants: make([]byte, centerlink.GrantSize*memberCount)},
+	})
 	requireNoError(err)
 	return server, r
 }
@@ -82,7 +92,8 @@ func TestUnknownVersionCompletesWithAnEmptySection(t *testing.T) {
 	if err == nil {
 		_, err = download.HandleReply(reply)
 	}
-	if section, isComplete := download.GetResult(), download.IsComplete(); err != nil || !isComplete || len(section) != 0 {
+	if section, isComplete := download.GetResult(), download.IsComplete(); err != nil || !isComplete ||
+		len(section) != 0 {
 		t.Errorf("section has %d bytes (complete: %t, error: %v), expected an empty one", len(section), isComplete, err)
 	}
 }
@@ -111,12 +122,14 @@ func FuzzRespond(f *testing.F) {
 
 func FuzzHandleReply(f *testing.F) {
 	section := make([]byte, 1300)
-	f.Add(makeReply(chunkAddress{SectionMembers, 1, 32}, section), makeReply(chunkAddress{SectionMembers, 1, 32 + ChunkSize}, section))
+	f.Add(makeReply(chunkAddress{SectionMembers, 1, 32}, section),
+		makeReply(chunkAddress{SectionMembers, 1, 32 + ChunkSize}, section))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		download := NewDownload(SectionMembers, 1, section[:32])
 		for _, reply := range [][]byte{first, second} {
 			isNew, _ := download.HandleReply(reply)
-			if isNewAgain, _ := download.HandleReply(reply); isNew && isNewAgain || len(download.data) > MaxSectionSize {
+			if isNewAgain, _ := download.HandleReply(reply); isNew && isNewAgain ||
+				len(download.data) > MaxSectionSize {
 				t.Errorf("a reply counted twice, or the section has %d bytes", len(download.data))
 			}
 		}
@@ -133,14 +146,17 @@ func FuzzParseSections(f *testing.F) {
 		if manifest, err := ParseManifest(section); err == nil && len(manifest.Append(nil)) != len(section) {
 			t.Error("the manifest ignored some bytes")
 		}
-		if enrollment, err := ParseEnrollment(section); err == nil && enrollment.IsMember() == (len(section) == roster.SignedHeaderSize) {
+		if enrollment, err := ParseEnrollment(section); err == nil &&
+			enrollment.IsMember() == (len(section) == roster.SignedHeaderSize) {
 			t.Error("the enrollment's membership does not match its length")
 		}
-		if committee, err := ParseCommittee(&r.Header, section); err == nil && !slices.Equal(committee, r.CommitteeKeys()) {
+		if committee, err := ParseCommittee(&r.Header, section); err == nil &&
+			!slices.Equal(committee, r.CommitteeKeys()) {
 			t.Error("another committee was accepted")
 		}
 		if members, err := ParseMembers(&r.Header, section); err == nil {
-			if !slices.Equal(members.Keys, r.MemberKeys()) || members.CheckIncluded(r.Limits, 20, r.Enrolled(20)) != nil ||
+			if !slices.Equal(members.Keys, r.MemberKeys()) ||
+				members.CheckIncluded(r.Limits, 20, r.Enrolled(20)) != nil ||
 				members.CheckIncluded(r.Limits, 20, r.Enrolled(19)) == nil {
 				t.Error("other members were accepted")
 			}

@@ -26,7 +26,10 @@ func appendPeriod(dst []byte, slot int, member roster.Member) []byte {
 }
 
 func parsePeriod(data []byte) Period {
-	return Period{Slot: int(binary.BigEndian.Uint16(data)), From: binary.BigEndian.Uint32(data[2:]), Until: binary.BigEndian.Uint32(data[6:])}
+	return Period{
+		Slot: int(binary.BigEndian.Uint16(data)), From: binary.BigEndian.Uint32(data[2:]),
+		Until: binary.BigEndian.Uint32(data[6:]),
+	}
 }
 
 // MakeMember returns the roster entry that key has if p is its period.
@@ -58,7 +61,8 @@ func ParseEnrollment(section []byte) (*Enrollment, error) {
 		return &Enrollment{Header: section}, nil
 	}
 	if len(section) < proofOffset {
-		return nil, fmt.Errorf("enrollment section has %d bytes, expected %d or at least %d", len(section), roster.SignedHeaderSize, proofOffset)
+		return nil, fmt.Errorf("enrollment section has %d bytes, expected %d or at least %d",
+			len(section), roster.SignedHeaderSize, proofOffset)
 	}
 	return &Enrollment{
 		Header:   section[:roster.SignedHeaderSize],
@@ -124,9 +128,12 @@ func ParseMembers(header *roster.Header, section []byte) (*Members, error) {
 	committeeOffset := keys.Size * header.MemberCount
 	periodsOffset := committeeOffset + 2*header.CommitteeSize
 	if len(section) < periodsOffset || (len(section)-periodsOffset)%periodSize != 0 {
-		return nil, fmt.Errorf("members section has %d bytes, expected %d plus a multiple of %d", len(section), periodsOffset, periodSize)
+		return nil, fmt.Errorf("members section has %d bytes, expected %d plus a multiple of %d",
+			len(section), periodsOffset, periodSize)
 	}
-	members := &Members{Keys: parseKeys(section[:committeeOffset]), Committee: make([]keys.Public, header.CommitteeSize)}
+	members := &Members{
+		Keys: parseKeys(section[:committeeOffset]), Committee: make([]keys.Public, header.CommitteeSize),
+	}
 	for index := range members.Committee {
 		slot := int(binary.BigEndian.Uint16(section[committeeOffset+2*index:]))
 		if slot >= header.MemberCount {
@@ -144,7 +151,8 @@ func ParseMembers(header *roster.Header, section []byte) (*Members, error) {
 		// others could lower the enrolled count.
 		period := parsePeriod(encoded)
 		if period.Slot <= previousSlot || period.Slot >= header.MemberCount {
-			return nil, fmt.Errorf("period has slot %d, expected %d to %d", period.Slot, previousSlot+1, header.MemberCount-1)
+			return nil, fmt.Errorf("period has slot %d, expected %d to %d",
+				period.Slot, previousSlot+1, header.MemberCount-1)
 		}
 		previousSlot, entries[period.Slot] = period.Slot, period.MakeMember(members.Keys[period.Slot])
 		members.partialPeriods = append(members.partialPeriods, period)
@@ -174,7 +182,8 @@ func (m *Members) CheckIncluded(limits roster.Limits, interval uint32, included 
 		enrolledCount--
 	}
 	if includedCount := included.Count(); !limits.Permit(includedCount, enrolledCount) {
-		return fmt.Errorf("set includes %d of %d enrolled meters, expected at least %d", includedCount, enrolledCount, limits.CountRequired(enrolledCount))
+		return fmt.Errorf("set includes %d of %d enrolled meters, expected at least %d",
+			includedCount, enrolledCount, limits.CountRequired(enrolledCount))
 	}
 	return nil
 }

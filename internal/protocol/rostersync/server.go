@@ -49,11 +49,13 @@ func NewServer(d *deployment.Deployment, route []byte, epochs []Epoch) (*Server,
 	for _, epoch := range epochs[max(len(epochs)-maxManifestEpochs, 0):] {
 		r := epoch.Roster
 		if r.Neighborhood != parsedRoute.Neighborhood || r.Version <= server.getLatestVersion() {
-			return nil, fmt.Errorf("roster has neighborhood %d and version %d, expected neighborhood %d and a version above %d",
+			return nil, fmt.Errorf("roster has neighborhood %d and version %d, expected neighborhood %d and a "+
+				"version above %d",
 				r.Neighborhood, r.Version, parsedRoute.Neighborhood, server.getLatestVersion())
 		}
 		if expected := centerlink.GrantSize * len(r.Members); len(epoch.Grants) != expected {
-			return nil, fmt.Errorf("grants of epoch %d have %d bytes, expected %d", r.Epoch, len(epoch.Grants), expected)
+			return nil, fmt.Errorf("grants of epoch %d have %d bytes, expected %d",
+				r.Epoch, len(epoch.Grants), expected)
 		}
 		header, err := r.GetSignedHeader().MarshalBinary()
 		if err != nil {
@@ -132,11 +134,14 @@ func (s *Server) Respond(key keys.Public, requestBody []byte) (replyBody []byte,
 }
 
 func (s *Server) makeManifest(key keys.Public) *Manifest {
-	manifest := &Manifest{Generation: s.Generation(), RouteVersion: s.routeVersion, HasForward: len(s.getForward(key)) > 0}
+	manifest := &Manifest{
+		Generation: s.Generation(), RouteVersion: s.routeVersion, HasForward: len(s.getForward(key)) > 0,
+	}
 	for index := range s.epochs {
 		r := s.epochs[index].Roster
 		manifest.Epochs = append(manifest.Epochs, ManifestEntry{
-			Epoch: r.Epoch, Version: r.Version, FirstInterval: r.FirstInterval, IsMember: s.epochs[index].findSlot(key) >= 0,
+			Epoch: r.Epoch, Version: r.Version, FirstInterval: r.FirstInterval,
+			IsMember: s.epochs[index].findSlot(key) >= 0,
 		})
 	}
 	return manifest

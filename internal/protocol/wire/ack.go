@@ -64,7 +64,10 @@ func ParseAck(body []byte) (Ack, error) {
 	if err := checkExactSize(TypeAck, body, ackSize); err != nil {
 		return Ack{}, err
 	}
-	ack := Ack{Interval: binary.BigEndian.Uint32(body), Status: Status(body[4] & 0x0f), Leader: body[4] >> 4, Generation: body[5]}
+	ack := Ack{
+		Interval: binary.BigEndian.Uint32(body), Status: Status(body[4] & 0x0f), Leader: body[4] >> 4,
+		Generation: body[5],
+	}
 	if !ack.Status.isValid() {
 		return Ack{}, fmt.Errorf("ack status %d is unknown", ack.Status)
 	}

@@ -49,7 +49,8 @@ func ParseShareRequest(body []byte) (ShareRequest, error) {
 	}
 	slotCount := int(binary.BigEndian.Uint16(body[18:]))
 	if slotCount > MaxSlotCount {
-		return ShareRequest{}, fmt.Errorf("share_request slot count is %d, expected at most %d", slotCount, MaxSlotCount)
+		return ShareRequest{}, fmt.Errorf("share_request slot count is %d, expected at most %d",
+			slotCount, MaxSlotCount)
 	}
 	included, err := parseRiceSet(body[shareRequestPrefixSize:], slotCount)
 	if err != nil {

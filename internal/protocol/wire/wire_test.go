@@ -118,7 +118,8 @@ func TestEveryIncludedSetRoundTripsWithinOneDatagram(t *testing.T) {
 			SetAuthorization(body, expected.Authorization)
 			actual, err := ParseShareRequest(body)
 			if err != nil || len(body) > MaxBodySize || !cmp.Equal(actual, expected, cmpopts.EquateEmpty()) {
-				t.Fatalf("%d%% of %d slots absent: %d bytes, error %v, parsed %+v", absentPercent, slotCount, len(body), err, actual)
+				t.Fatalf("%d%% of %d slots absent: %d bytes, error %v, parsed %+v",
+					absentPercent, slotCount, len(body), err, actual)
 			}
 		}
 	}

@@ -42,7 +42,8 @@ func newFaultHistory(r *run) (*faultHistory, error) {
 	slices.SortStableFunc(r.faults, func(a, b record.Fault) int { return cmp.Compare(a.StartMs, b.StartMs) })
 	for _, fault := range r.faults {
 		if fault.Tier != scenario.TierFog && fault.Tier != scenario.TierCenter {
-			return nil, fmt.Errorf("the fault with start_ms %d has tier %q, expected fog or center", fault.StartMs, fault.Tier)
+			return nil, fmt.Errorf("the fault with start_ms %d has tier %q, expected fog or center",
+				fault.StartMs, fault.Tier)
 		}
 		if fault.Replacement != nil {
 			h.replacements = append(h.replacements, fault)
@@ -58,7 +59,8 @@ func newFaultHistory(r *run) (*faultHistory, error) {
 		}
 		// Each host records the same fault with slightly different times.
 		if known := h.outages[node]; len(known) > 0 {
-			if last := &known[len(known)-1]; last.overlaps(added.period) && last.restarted == added.restarted && last.diskDamaged == added.diskDamaged {
+			if last := &known[len(known)-1]; last.overlaps(added.period) && last.restarted == added.restarted &&
+				last.diskDamaged == added.diskDamaged {
 				last.endMs = max(last.endMs, added.endMs)
 				continue
 			}
@@ -75,7 +77,8 @@ func newFaultHistory(r *run) (*faultHistory, error) {
 func (h *faultHistory) listReplicas(neighborhood *record.Neighborhood, timeMs int64) []scenario.Node {
 	indexes := slices.Clone(neighborhood.Fog)
 	for _, fault := range h.replacements {
-		if position := slices.Index(indexes, fault.Node); position >= 0 && fault.StartMs <= timeMs && !slices.Contains(indexes, *fault.Replacement) {
+		if position := slices.Index(indexes, fault.Node); position >= 0 && fault.StartMs <= timeMs &&
+			!slices.Contains(indexes, *fault.Replacement) {
 			indexes[position] = *fault.Replacement
 		}
 	}
@@ -144,13 +147,17 @@ func (h *faultHistory) hasThreshold(neighborhood *record.Neighborhood, window pe
 		}
 		return len(holders)
 	}
-	darkCount, wrongCount := countHolders(scenario.MetersDark, scenario.MetersReboot), countHolders(scenario.WrongHolders)
+	darkCount, wrongCount := countHolders(scenario.MetersDark, scenario.MetersReboot),
+		countHolders(scenario.WrongHolders)
 	return wrongCount <= maxWrongHolders && darkCount+2*wrongCount <= neighborhood.SpareHolders
 }
 
-func (h *faultHistory) listMeterFaults(neighborhood *record.Neighborhood, window period, actions ...scenario.Action) (faults []record.MeterFault) {
+func (h *faultHistory) listMeterFaults(
+	neighborhood *record.Neighborhood, window period, actions ...scenario.Action,
+) (faults []record.MeterFault) {
 	for _, fault := range h.meterFaults[neighborhood.ID] {
-		if slices.Contains(actions, fault.Action) && fault.MeterCount > 0 && window.overlaps(period{fault.StartMs, getTime(fault.EndMs)}) {
+		if slices.Contains(actions, fault.Action) && fault.MeterCount > 0 &&
+			window.overlaps(period{fault.StartMs, getTime(fault.EndMs)}) {
 			faults = append(faults, fault)
 		}
 	}

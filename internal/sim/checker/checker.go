@@ -93,7 +93,8 @@ func (r *run) addRecord(directory string) error {
 	var usage record.Usage
 	usageErr := record.ReadJSON(directory, record.UsageFile, &usage)
 	faults, faultsErr := record.ReadAllLines[record.Fault](filepath.Join(directory, record.FaultsFile))
-	meterFaults, meterFaultsErr := record.ReadAllLines[record.MeterFault](filepath.Join(directory, record.MeterFaultsFile))
+	meterFaults, meterFaultsErr := record.ReadAllLines[record.MeterFault](filepath.Join(directory,
+		record.MeterFaultsFile))
 	for _, err := range []error{usageErr, faultsErr, meterFaultsErr} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -113,7 +114,8 @@ func validateTopology(topology *record.Topology) error {
 	case len(topology.IntervalCloseMs) == 0:
 		return errors.New("interval_close_ms is empty")
 	case topology.CutoffMs <= 0 || topology.DeadlineMs <= topology.CutoffMs:
-		return fmt.Errorf("cutoff_ms is %d and deadline_ms is %d, expected 0 < cutoff_ms < deadline_ms", topology.CutoffMs, topology.DeadlineMs)
+		return fmt.Errorf("cutoff_ms is %d and deadline_ms is %d, expected 0 < cutoff_ms < deadline_ms",
+			topology.CutoffMs, topology.DeadlineMs)
 	case topology.CenterNodes < 1 || topology.CenterNodes > 99:
 		return fmt.Errorf("center_nodes is %d, expected 1 to 99", topology.CenterNodes)
 	}
@@ -127,7 +129,8 @@ func indexNeighborhoods(topology *record.Topology) (map[string]int, error) {
 			return nil, fmt.Errorf("%s: neighborhood %q appears twice", record.TopologyFile, neighborhood.ID)
 		}
 		if neighborhood.MeterCount < 1 || len(neighborhood.Fog) == 0 {
-			return nil, fmt.Errorf("%s: neighborhood %q needs a positive meter_count and a fog list", record.TopologyFile, neighborhood.ID)
+			return nil, fmt.Errorf("%s: neighborhood %q needs a positive meter_count and a fog list",
+				record.TopologyFile, neighborhood.ID)
 		}
 		indexes[neighborhood.ID] = index
 	}
@@ -153,9 +156,11 @@ func loadResults(directory string, topology *record.Topology) ([]record.Result, 
 		return nil, fmt.Errorf("%s has %d results, expected %d", path, len(results), expected)
 	}
 	for index, result := range results {
-		if result.Neighborhood != topology.Neighborhoods[index/intervalCount].ID || result.Interval != index%intervalCount ||
+		if result.Neighborhood != topology.Neighborhoods[index/intervalCount].ID ||
+			result.Interval != index%intervalCount ||
 			(result.Status == record.StatusPending) != (result.ObservedMs == nil) {
-			return nil, fmt.Errorf("%s: result %d is out of order, or its status contradicts its observed_ms", path, index+1)
+			return nil, fmt.Errorf("%s: result %d is out of order, or its status contradicts its observed_ms",
+				path, index+1)
 		}
 	}
 	return results, nil

@@ -39,9 +39,14 @@ func newFixture(id string, meterCount int) *fixture {
 		IntervalCloseMs: []int64{closeMs}, CutoffMs: cutoffMs, DeadlineMs: deadlineMs, CenterNodes: 3,
 		Neighborhoods: []record.Neighborhood{{ID: id, MeterCount: meterCount, Fog: []int{0, 1, 2}, SpareHolders: 4}},
 	}}
-	total := record.Total{Neighborhood: id, ObservedMs: closeMs + 2000, Status: record.StatusPublished, TotalWh: new(int64)}
+	total := record.Total{
+		Neighborhood: id, ObservedMs: closeMs + 2000, Status: record.StatusPublished, TotalWh: new(int64),
+	}
 	for index := range int64(meterCount) {
-		reading := record.Reading{Neighborhood: id, Meter: fmt.Sprint("m", index), Wh: index - 3, FirstSentMs: offsetTime(index), AckedMs: offsetTime(index + 40)}
+		reading := record.Reading{
+			Neighborhood: id, Meter: fmt.Sprint("m", index), Wh: index - 3, FirstSentMs: offsetTime(index),
+			AckedMs: offsetTime(index + 40),
+		}
 		f.readings, total.Included = append(f.readings, reading), append(total.Included, reading.Meter)
 		*total.TotalWh += reading.Wh
 	}
@@ -65,7 +70,10 @@ func (f *fixture) silenceMeters(count int) {
 }
 
 func (f *fixture) withholdTotal(reason string) {
-	f.totals[0] = record.Total{Neighborhood: f.totals[0].Neighborhood, ObservedMs: closeMs + 110_000, Status: record.StatusWithheld, Reason: reason}
+	f.totals[0] = record.Total{
+		Neighborhood: f.totals[0].Neighborhood, ObservedMs: closeMs + 110_000, Status: record.StatusWithheld,
+		Reason: reason,
+	}
 }
 
 // observeAgain adds a copy of the first observation, and returns it.
@@ -80,7 +88,9 @@ func (f *fixture) delayTotal() { f.totals[0].ObservedMs = closeMs + deadlineMs +
 
 func (f *fixture) killNodes(tier scenario.Tier, disk scenario.Disk, startMs int64, endMs *int64, nodes ...int) {
 	for _, node := range nodes {
-		f.faults = append(f.faults, record.Fault{Action: scenario.Kill, Tier: tier, Node: node, Disk: disk, StartMs: closeMs + startMs, EndMs: endMs})
+		f.faults = append(f.faults, record.Fault{
+			Action: scenario.Kill, Tier: tier, Node: node, Disk: disk, StartMs: closeMs + startMs, EndMs: endMs,
+		})
 	}
 }
 
@@ -117,16 +127,25 @@ func TestViolations(t *testing.T) {
 	}{
 		{"correct record", func(f *fixture) { f.observeAgain() }, nil},
 		{"total off by 1 Wh", func(f *fixture) { *f.totals[0].TotalWh++ }, []string{WrongTotal}},
-		{"meter of 0 Wh counted twice", func(f *fixture) { f.totals[0].Included = append(f.totals[0].Included, "m3") }, []string{DuplicateMeter}},
-		{"unknown meter included", func(f *fixture) { f.totals[0].Included = append(f.totals[0].Included, "x") }, []string{UnsentReading}},
-		{"unsent reading included", func(f *fixture) { f.readings[3].FirstSentMs, f.readings[3].AckedMs = nil, nil }, []string{UnsentReading}},
+		{"meter of 0 Wh counted twice", func(f *fixture) {
+			f.totals[0].Included = append(f.totals[0].Included, "m3")
+		}, []string{DuplicateMeter}},
+		{"unknown meter included", func(f *fixture) {
+			f.totals[0].Included = append(f.totals[0].Included, "x")
+		}, []string{UnsentReading}},
+		{"unsent reading included", func(f *fixture) {
+			f.readings[3].FirstSentMs, f.readings[3].AckedMs = nil, nil
+		}, []string{UnsentReading}},
 		{"total changes", func(f *fixture) { *f.observeAgain().TotalWh++ }, []string{WrongTotal, ChangedOutcome}},
 		{"list changes under an equal total", func(f *fixture) {
 			f.readings[3].AckedMs = nil
 			again := f.observeAgain()
 			again.Included = slices.Delete(slices.Clone(again.Included), 3, 4)
 		}, []string{ChangedOutcome}},
-		{"withheld total is published later", func(f *fixture) { f.observeAgain(); f.withholdTotal("dropout") }, []string{ChangedOutcome, WronglyWithheld}},
+		{"withheld total is published later", func(f *fixture) {
+			f.observeAgain()
+			f.withholdTotal("dropout")
+		}, []string{ChangedOutcome, WronglyWithheld}},
 		{"a center forgets the outcome", func(f *fixture) {
 			*f.observeAgain() = record.Total{Neighborhood: "n0", Status: record.StatusPending}
 		}, []string{ChangedOutcome}},
@@ -135,7 +154,10 @@ func TestViolations(t *testing.T) {
 		{"450 of 500 published", func(f *fixture) { f.silenceMeters(50) }, nil},
 		{"449 of 500 published", func(f *fixture) { f.silenceMeters(51) }, []string{BelowPrivacyFloor}},
 		{"449 of 500 withheld", func(f *fixture) { f.silenceMeters(51); f.withholdTotal("dropout") }, nil},
-		{"450 of 500 withheld", func(f *fixture) { f.silenceMeters(50); f.withholdTotal("dropout") }, []string{WronglyWithheld}},
+		{"450 of 500 withheld", func(f *fixture) {
+			f.silenceMeters(50)
+			f.withholdTotal("dropout")
+		}, []string{WronglyWithheld}},
 		{"5 of 5 published", func(f *fixture) { *f = *newFixture("n0", 5) }, nil},
 		{"4 of 4 published", func(f *fixture) { *f = *newFixture("n0", 4) }, []string{BelowPrivacyFloor}},
 		{"withheld total disclosed", func(f *fixture) {
@@ -145,28 +167,57 @@ func TestViolations(t *testing.T) {
 		}, []string{BelowPrivacyFloor}},
 		{"published at the deadline", func(f *fixture) { f.totals[0].ObservedMs = closeMs + deadlineMs }, nil},
 		{"published late", (*fixture).delayTotal, []string{LateOutcome}},
-		{"withheld late", func(f *fixture) { f.silenceMeters(51); f.withholdTotal("dropout"); f.delayTotal() }, []string{LateOutcome}},
-		{"late with one replica down", func(f *fixture) { f.delayTotal(); f.killNodes(fog, keep, 0, nil, 1, 3, 4) }, []string{LateOutcome}},
+		{"withheld late", func(f *fixture) {
+			f.silenceMeters(51)
+			f.withholdTotal("dropout")
+			f.delayTotal()
+		}, []string{LateOutcome}},
+		{"late with one replica down", func(f *fixture) {
+			f.delayTotal()
+			f.killNodes(fog, keep, 0, nil, 1, 3, 4)
+		}, []string{LateOutcome}},
 		{"late with two replicas down in turn", func(f *fixture) {
 			f.delayTotal()
 			f.killNodes(fog, keep, 0, offsetTime(1000), 0)
 			f.killNodes(fog, keep, 9000, offsetTime(10_000), 1)
 		}, []string{LateOutcome}},
-		{"late with two replicas down at once", func(f *fixture) { f.delayTotal(); f.killNodes(fog, keep, 0, offsetTime(9000), 0, 1) }, nil},
-		{"late with one center node down", func(f *fixture) { f.delayTotal(); f.killNodes(center, keep, 0, nil, 0) }, []string{LateOutcome}},
-		{"late without a center quorum", func(f *fixture) { f.delayTotal(); f.killNodes(center, keep, 0, offsetTime(9000), 0, 1) }, nil},
+		{"late with two replicas down at once", func(f *fixture) {
+			f.delayTotal()
+			f.killNodes(fog, keep, 0, offsetTime(9000), 0, 1)
+		}, nil},
+		{"late with one center node down", func(f *fixture) {
+			f.delayTotal()
+			f.killNodes(center, keep, 0, nil, 0)
+		}, []string{LateOutcome}},
+		{"late without a center quorum", func(f *fixture) {
+			f.delayTotal()
+			f.killNodes(center, keep, 0, offsetTime(9000), 0, 1)
+		}, nil},
 		{"late with all spare holders dark", func(f *fixture) {
 			f.delayTotal()
-			f.meterFaults = []record.MeterFault{{Action: scenario.MetersDark, Neighborhood: "n0", MeterCount: 4, Holders: []int{0, 1, 2, 3}}}
+			f.meterFaults = []record.MeterFault{
+				{Action: scenario.MetersDark, Neighborhood: "n0", MeterCount: 4, Holders: []int{0, 1, 2, 3}},
+			}
 		}, []string{LateOutcome}},
 		{"late below the threshold of holders", func(f *fixture) {
 			f.delayTotal()
-			f.meterFaults = []record.MeterFault{{Action: scenario.MetersDark, Neighborhood: "n0", MeterCount: 5, Holders: []int{0, 1, 2, 3, 4}}}
+			f.meterFaults = []record.MeterFault{
+				{Action: scenario.MetersDark, Neighborhood: "n0", MeterCount: 5, Holders: []int{0, 1, 2, 3, 4}},
+			}
 		}, nil},
 		{"pending without a fault", func(f *fixture) { f.totals = nil }, []string{NeverSettled}},
-		{"pending after the outage healed", func(f *fixture) { f.totals = nil; f.killNodes(fog, keep, 0, offsetTime(300_000), 0, 1) }, []string{NeverSettled}},
-		{"pending in a permanent outage", func(f *fixture) { f.totals = nil; f.killNodes(fog, keep, 0, nil, 0, 1) }, nil},
-		{"withheld because of an outage", func(f *fixture) { f.withholdTotal("dropout"); f.killNodes(fog, keep, 0, offsetTime(99_000), 0, 1, 2) }, []string{WronglyWithheld}},
+		{"pending after the outage healed", func(f *fixture) {
+			f.totals = nil
+			f.killNodes(fog, keep, 0, offsetTime(300_000), 0, 1)
+		}, []string{NeverSettled}},
+		{"pending in a permanent outage", func(f *fixture) {
+			f.totals = nil
+			f.killNodes(fog, keep, 0, nil, 0, 1)
+		}, nil},
+		{"withheld because of an outage", func(f *fixture) {
+			f.withholdTotal("dropout")
+			f.killNodes(fog, keep, 0, offsetTime(99_000), 0, 1, 2)
+		}, []string{WronglyWithheld}},
 		{"data lost with one disk", func(f *fixture) {
 			f.withholdTotal(reasonDataLost)
 			f.killNodes(fog, scenario.DiskEmpty, 0, offsetTime(9000), 0)
@@ -175,7 +226,9 @@ func TestViolations(t *testing.T) {
 			f.withholdTotal(reasonDataLost)
 			f.killNodes(fog, scenario.DiskEmpty, 0, offsetTime(9000), 0, 1, 2)
 		}, nil},
-		{"undecodable without a corrupt report", func(f *fixture) { f.withholdTotal(reasonUndecodable) }, []string{WronglyWithheld}},
+		{"undecodable without a corrupt report", func(f *fixture) {
+			f.withholdTotal(reasonUndecodable)
+		}, []string{WronglyWithheld}},
 		{"undecodable with a corrupt report", func(f *fixture) {
 			f.withholdTotal(reasonUndecodable)
 			f.meterFaults = []record.MeterFault{{Action: scenario.CorruptReports, Neighborhood: "n0", MeterCount: 1}}
@@ -199,11 +252,13 @@ func TestViolations(t *testing.T) {
 func TestUnexpectedExitIsAViolation(t *testing.T) {
 	const exit = "fog-1: exit status 2"
 	directories := []string{newFixture("n0", 5).writeRecord(t, false), newFixture("n1", 5).writeRecord(t, false)}
-	if err := record.WriteJSON(directories[1], record.UsageFile, record.Usage{UnexpectedExits: []string{exit}}); err != nil {
+	if err := record.WriteJSON(directories[1], record.UsageFile,
+		record.Usage{UnexpectedExits: []string{exit}}); err != nil {
 		t.Fatal(err)
 	}
 	expected := []record.Violation{{Kind: NodeExited, Detail: exit}}
-	if summary := checkRecords(t, nil, directories...).Summary; summary.Violations != 1 || !cmp.Equal(summary.FirstViolations, expected) {
+	if summary := checkRecords(t, nil, directories...).Summary; summary.Violations != 1 ||
+		!cmp.Equal(summary.FirstViolations, expected) {
 		t.Errorf("violations are %+v, expected %+v", summary.FirstViolations, expected)
 	}
 }
@@ -217,14 +272,19 @@ func TestAddedLatencyRunsFromTheReadyTime(t *testing.T) {
 		{"last meter has sent", func(*fixture) {}, 499},
 		{"cutoff with a dropout", func(f *fixture) { f.silenceMeters(1) }, cutoffMs},
 		{"cutoff with a straggler", func(f *fixture) { f.readings[0].FirstSentMs = offsetTime(70_000) }, cutoffMs},
-		{"floor met after the cutoff", func(f *fixture) { f.silenceMeters(50); f.readings[0].FirstSentMs = offsetTime(70_000) }, 70_000},
+		{"floor met after the cutoff", func(f *fixture) {
+			f.silenceMeters(50)
+			f.readings[0].FirstSentMs = offsetTime(70_000)
+		}, 70_000},
 	} {
 		f := newFixture("n0", 500)
 		test.mutate(f)
 		f.totals[0].ObservedMs = closeMs + 100_000
 		summary := checkRecords(t, nil, f.writeRecord(t, false)).Summary
-		if summary.AddedMaxMs != 100_000-test.expectedReadyMs || summary.PublishMaxMs != 100_000 || summary.AckP50Ms != 40 {
-			t.Errorf("%s: figures are %+v, expected a ready time of %d ms", test.name, summary.Figures, test.expectedReadyMs)
+		if summary.AddedMaxMs != 100_000-test.expectedReadyMs || summary.PublishMaxMs != 100_000 ||
+			summary.AckP50Ms != 40 {
+			t.Errorf("%s: figures are %+v, expected a ready time of %d ms",
+				test.name, summary.Figures, test.expectedReadyMs)
 		}
 	}
 }
@@ -234,7 +294,8 @@ func TestMergedRecords(t *testing.T) {
 	pending.totals = nil
 	directories := []string{published.writeRecord(t, true), pending.writeRecord(t, false)}
 	full := checkRecords(t, nil, directories...).Summary
-	if full.OnTimeFraction != 0.5 || full.PublishP50Ms != 2000 || full.PublishMaxMs != 2*deadlineMs || full.Violations != 1 {
+	if full.OnTimeFraction != 0.5 || full.PublishP50Ms != 2000 || full.PublishMaxMs != 2*deadlineMs ||
+		full.Violations != 1 {
 		t.Errorf("summary is %+v, expected the unpublished total to be late and to rank slowest", full)
 	}
 
@@ -249,10 +310,12 @@ func TestMergedRecords(t *testing.T) {
 	}
 
 	pending.killNodes(scenario.TierFog, scenario.DiskKeep, 5000, nil, 0, 1)
-	if summary := checkRecords(t, pending.faults, directories...).Summary; summary.Eligible != 0 || summary.Violations != 0 {
+	if summary := checkRecords(t, pending.faults, directories...).Summary; summary.Eligible != 0 ||
+		summary.Violations != 0 {
 		t.Errorf("summary is %+v, expected the external outage to leave no eligible total", summary)
 	}
-	if _, err := Check([]string{directories[1], directories[1]}, nil); err == nil || !strings.Contains(err.Error(), `"n1" appears twice`) {
+	if _, err := Check([]string{directories[1], directories[1]}, nil); err == nil ||
+		!strings.Contains(err.Error(), `"n1" appears twice`) {
 		t.Errorf("error for a repeated record is %v", err)
 	}
 }
@@ -269,7 +332,8 @@ func TestMalformedRecordNamesFileAndLine(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(directory, record.TotalsFile), []byte("\n"+line+"\n"), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := Check([]string{directory}, nil); err == nil || !strings.Contains(err.Error(), "totals.jsonl: line 2") || !strings.Contains(err.Error(), expected) {
+		if _, err := Check([]string{directory}, nil); err == nil ||
+			!strings.Contains(err.Error(), "totals.jsonl: line 2") || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error for %s is %v, expected line 2 and %q", line, err, expected)
 		}
 	}

@@ -47,14 +47,17 @@ func judgeFreshness(r *run, history *faultHistory, neighborhood *record.Neighbor
 	// withheld, or published after the deadline.
 	hasDeadline := readyInTime || getTime(result.ReadyMs) > window.endMs
 	switch {
-	case result.Status == record.StatusWithheld && !isWithholdingJustified(r, history, neighborhood, result, readyInTime):
-		v.violation = new(newViolation(result, WronglyWithheld, "withheld as %q although %d of %d meters sent a reading",
+	case result.Status == record.StatusWithheld &&
+		!isWithholdingJustified(r, history, neighborhood, result, readyInTime):
+		v.violation = new(newViolation(result, WronglyWithheld,
+			"withheld as %q although %d of %d meters sent a reading",
 			result.Reason, result.SentCount, neighborhood.MeterCount))
 	case observedMs <= window.endMs:
 	case result.Status == record.StatusPending:
 		finalWindow := period{max(closeMs, r.usage.EndMs-topology.DeadlineMs), never}
 		if (hasDeadline && history.canPublish(neighborhood, window)) || history.canPublish(neighborhood, finalWindow) {
-			v.violation = new(newViolation(result, NeverSettled, "no outcome by the end of the run, although replicas, center and holders were available"))
+			v.violation = new(newViolation(result, NeverSettled,
+				"no outcome by the end of the run, although replicas, center and holders were available"))
 		}
 	case hasDeadline && history.canPublish(neighborhood, window):
 		v.violation = new(newViolation(result, LateOutcome, "%s %d ms after the close, expected at most %d ms",
@@ -63,7 +66,9 @@ func judgeFreshness(r *run, history *faultHistory, neighborhood *record.Neighbor
 	return v
 }
 
-func isWithholdingJustified(r *run, history *faultHistory, neighborhood *record.Neighborhood, result *record.Result, readyInTime bool) bool {
+func isWithholdingJustified(
+	r *run, history *faultHistory, neighborhood *record.Neighborhood, result *record.Result, readyInTime bool,
+) bool {
 	closeTimes := r.topology.IntervalCloseMs
 	unsettled := period{closeTimes[result.Interval], *result.ObservedMs}
 	switch result.Reason {

@@ -60,7 +60,9 @@ func checkSafety(directory string, topology *record.Topology) ([]record.Result, 
 	for index, neighborhood := range topology.Neighborhoods {
 		totals := make([]totalState, len(topology.IntervalCloseMs))
 		for interval := range totals {
-			totals[interval].result = record.Result{Neighborhood: neighborhood.ID, Interval: interval, Status: record.StatusPending}
+			totals[interval].result = record.Result{
+				Neighborhood: neighborhood.ID, Interval: interval, Status: record.StatusPending,
+			}
 		}
 		states[index] = neighborhoodState{Neighborhood: neighborhood, meterIndexes: map[string]int32{}, totals: totals}
 	}
@@ -147,7 +149,8 @@ func (n *neighborhoodState) addObservation(line *record.Total) error {
 		result.Status, result.Reason, result.TotalWh = line.Status, line.Reason, line.TotalWh
 		result.IncludedCount, result.ObservedMs, total.included = len(included), new(line.ObservedMs), included
 	case line.Status != result.Status || line.Reason != result.Reason:
-		total.addViolation(ChangedOutcome, "status changed from %s %q to %s %q", result.Status, result.Reason, line.Status, line.Reason)
+		total.addViolation(ChangedOutcome, "status changed from %s %q to %s %q",
+			result.Status, result.Reason, line.Status, line.Reason)
 	case line.Status == record.StatusPublished && *line.TotalWh != *result.TotalWh:
 		total.addViolation(ChangedOutcome, "total changed from %d Wh to %d Wh", *result.TotalWh, *line.TotalWh)
 	case !slices.Equal(included, total.included):
@@ -166,7 +169,8 @@ func (n *neighborhoodState) checkPublished(total *totalState, included []int32, 
 		switch {
 		case position > 0 && included[position-1] == index:
 			total.addViolation(DuplicateMeter, "meter %q is included more than once", n.meterIDs[index])
-		case int(index) >= len(total.readings) || !total.readings[index].taken || total.readings[index].firstSentMs == never:
+		case int(index) >= len(total.readings) || !total.readings[index].taken ||
+			total.readings[index].firstSentMs == never:
 			total.addViolation(UnsentReading, "meter %q is included but sent no reading", n.meterIDs[index])
 		default:
 			expectedWh += total.readings[index].wh
@@ -177,12 +181,14 @@ func (n *neighborhoodState) checkPublished(total *totalState, included []int32, 
 		total.addViolation(WrongTotal, "total is %d Wh, but the included readings sum to %d Wh", totalWh, expectedWh)
 	}
 	if required := countRequired(n.MeterCount); distinctCount < required {
-		total.addViolation(BelowPrivacyFloor, "%d of %d meters are included, expected at least %d", distinctCount, n.MeterCount, required)
+		total.addViolation(BelowPrivacyFloor, "%d of %d meters are included, expected at least %d",
+			distinctCount, n.MeterCount, required)
 	}
 	for index, r := range total.readings {
 		if r.taken && r.ackedMs != never {
 			if _, found := slices.BinarySearch(included, int32(index)); !found {
-				total.addViolation(AckedReadingMissing, "meter %q was acked at %d but is not included", n.meterIDs[index], r.ackedMs)
+				total.addViolation(AckedReadingMissing, "meter %q was acked at %d but is not included",
+					n.meterIDs[index], r.ackedMs)
 			}
 		}
 	}
@@ -196,7 +202,10 @@ func (t *totalState) addViolation(kind, format string, arguments ...any) {
 }
 
 func newViolation(result *record.Result, kind, format string, arguments ...any) record.Violation {
-	return record.Violation{Kind: kind, Neighborhood: result.Neighborhood, Interval: result.Interval, Detail: fmt.Sprintf(format, arguments...)}
+	return record.Violation{
+		Kind: kind, Neighborhood: result.Neighborhood, Interval: result.Interval,
+		Detail: fmt.Sprintf(format, arguments...),
+	}
 }
 
 // measureArrivals counts transmissions and acks, and finds when the total was ready.

@@ -39,7 +39,8 @@ func TestOnlyHostsWithTheSecretAndTheScenarioJoin(t *testing.T) {
 		}
 		timeout := time.Minute
 		if test.omitsCertificate {
-			client.http.Transport.(*http.Transport).TLSClientConfig.Certificates, timeout = []tls.Certificate{}, time.Second
+			client.http.Transport.(*http.Transport).TLSClientConfig.Certificates, timeout = []tls.Certificate{},
+				time.Second
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		response, err := client.Call(ctx, Request{Kind: Join, Fingerprint: test.fingerprint})
@@ -59,7 +60,8 @@ func TestAbortFailsAClosedBarrier(t *testing.T) {
 	if _, err := coordinator.Call(t.Context(), Request{Kind: Abort, Host: "b", Reason: "disk full"}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := coordinator.Call(t.Context(), Request{Kind: Ready, Host: "a"}); err == nil || !strings.Contains(err.Error(), "disk full") {
+	if _, err := coordinator.Call(t.Context(), Request{Kind: Ready, Host: "a"}); err == nil ||
+		!strings.Contains(err.Error(), "disk full") {
 		t.Errorf("barrier returned %v, expected the reason of the abort", err)
 	}
 }

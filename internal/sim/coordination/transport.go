@@ -34,7 +34,8 @@ const (
 
 func newTLSConfig(secret string) (*tls.Config, error) {
 	if len(secret) < minSecretLength {
-		return nil, fmt.Errorf("the hosts' shared secret ($FOGSUM_SIM_SECRET) has %d characters, expected at least %d", len(secret), minSecretLength)
+		return nil, fmt.Errorf("the hosts' shared secret ($FOGSUM_SIM_SECRET) has %d characters, expected at least %d",
+			len(secret), minSecretLength)
 	}
 	seed := sha256.Sum256([]byte("fogsum/v1/simulation-hosts\x00" + secret))
 	key := ed25519.NewKeyFromSeed(seed[:])
@@ -70,7 +71,10 @@ func (c *Coordinator) Serve(listener net.Listener, secret string) (stop func(), 
 	}
 	routes := http.NewServeMux()
 	routes.Handle("POST "+requestPath, http.MaxBytesHandler(http.HandlerFunc(c.serveRequest), maxRequestSize))
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: connectTimeout, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)}
+	server := &http.Server{
+		Handler: routes, ReadHeaderTimeout: connectTimeout,
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
 	go func() { _ = server.Serve(tls.NewListener(listener, tlsConfig)) }() // returns after stop
 	return func() {
 		ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)

@@ -29,17 +29,26 @@ func NewScenario(isEndless bool) (*scenario.Scenario, error) {
 	s.Seed, s.FogNodes, s.Neighborhoods = 1, 4, []scenario.NeighborhoodGroup{{Count: 4, Meters: 250}}
 	cycleCount := 1
 	if isEndless {
-		cycleCount, s.FogNodes, s.Neighborhoods = endlessCycleCount, 8, []scenario.NeighborhoodGroup{{Count: 24, Meters: 100}}
+		cycleCount, s.FogNodes, s.Neighborhoods = endlessCycleCount, 8,
+			[]scenario.NeighborhoodGroup{{Count: 24, Meters: 100}}
 	}
 	s.Intervals = cycleCount * len(phases)
-	s.Timing = deployment.Timing{Interval: 8 * time.Second, Cutoff: 3500 * time.Millisecond, Deadline: 7500 * time.Millisecond}
+	s.Timing = deployment.Timing{
+		Interval: 8 * time.Second, Cutoff: 3500 * time.Millisecond, Deadline: 7500 * time.Millisecond,
+	}
 	s.Arrivals.Burst = 1500 * time.Millisecond
 	s.Radio = scenario.Radio{Loss: 0.01, Duplicate: 0.01, Delay: 10 * time.Millisecond, Jitter: 30 * time.Millisecond}
 	const beforeClose = -200 * time.Millisecond
 	s.Faults = []scenario.Fault{
 		{Interval: 1, At: beforeClose, For: &s.Timing.Interval, Action: scenario.MetersDark, Fraction: new(0.08)},
-		{Interval: 2, At: s.Arrivals.Burst / 2, For: new(4 * time.Second), Action: scenario.Kill, NodeSet: scenario.NodeSet{Fog: []int{1}}},
-		{Interval: 3, At: beforeClose, For: &s.Timing.Interval, Action: scenario.MetersDark, Fraction: new(0.2), Neighborhoods: []int{2}},
+		{
+			Interval: 2, At: s.Arrivals.Burst / 2, For: new(4 * time.Second), Action: scenario.Kill,
+			NodeSet: scenario.NodeSet{Fog: []int{1}},
+		},
+		{
+			Interval: 3, At: beforeClose, For: &s.Timing.Interval, Action: scenario.MetersDark, Fraction: new(0.2),
+			Neighborhoods: []int{2},
+		},
 	}
 	for index := range s.Faults {
 		s.Faults[index].Repeat, s.Faults[index].Every = cycleCount, time.Duration(len(phases))*s.Timing.Interval

@@ -54,10 +54,14 @@ func (f *Fleet) StartFault(faultIndex int) (effects []record.MeterFault, heal fu
 		if n := f.neighborhoods[uint32(number)]; n != nil {
 			targets, holders := f.listTargets(n, faultIndex)
 			allTargets = append(allTargets, targets...)
-			effects = append(effects, record.MeterFault{Action: fault.Action, Neighborhood: n.ID, MeterCount: len(targets), Holders: holders})
+			effects = append(effects, record.MeterFault{
+				Action: fault.Action, Neighborhood: n.ID, MeterCount: len(targets), Holders: holders,
+			})
 		}
 	}
-	postToMeters(allTargets, func(m *simulatedMeter) { m.faults = append(m.faults, &activeFault{fault, fault.AfterAck}) })
+	postToMeters(allTargets, func(m *simulatedMeter) {
+		m.faults = append(m.faults, &activeFault{fault, fault.AfterAck})
+	})
 	return effects, func() {
 		postToMeters(allTargets, func(m *simulatedMeter) {
 			m.faults = slices.DeleteFunc(m.faults, func(active *activeFault) bool { return active.Fault == fault })
@@ -109,7 +113,8 @@ func (m *simulatedMeter) damagePayload(datagram []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if linkKey := wire.DeriveLinkKey(secret, m.shard.fleet.Deployment.ID, key.Public(), replica.Key); wire.Verify(datagram, &linkKey) {
+		if linkKey := wire.DeriveLinkKey(secret, m.shard.fleet.Deployment.ID, key.Public(),
+			replica.Key); wire.Verify(datagram, &linkKey) {
 			const intervalSize, damagedIndex = 4, 8
 			untagged := slices.Clone(wire.StripTag(datagram))
 			untagged[wire.HeaderSize+intervalSize+damagedIndex] ^= 1

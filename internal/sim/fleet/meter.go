@@ -125,7 +125,8 @@ func (m *simulatedMeter) findReading(interval uint32) int {
 }
 
 func (m *simulatedMeter) sendDatagram(datagram meter.Datagram) {
-	if index := m.findReading(datagram.Interval); datagram.IsReport && index >= 0 && m.readings[index].firstSentMs == 0 {
+	if index := m.findReading(datagram.Interval); datagram.IsReport && index >= 0 &&
+		m.readings[index].firstSentMs == 0 {
 		m.readings[index].firstSentMs = time.Now().UnixMilli()
 	}
 	s := m.shard
@@ -140,7 +141,8 @@ func (m *simulatedMeter) sendDatagram(datagram meter.Datagram) {
 
 func (m *simulatedMeter) handleEvent(event meter.Event) {
 	if event.Err != nil {
-		slog.Debug("meter dropped a reading or refused a request", "meter", m.id, "interval", event.Interval, "error", event.Err)
+		slog.Debug("meter dropped a reading or refused a request", "meter", m.id, "interval", event.Interval, "error",
+			event.Err)
 	}
 	switch event.Kind {
 	case meter.EventAcked, meter.EventTooLate, meter.EventDropped:
@@ -159,7 +161,9 @@ func (m *simulatedMeter) handleEvent(event meter.Event) {
 func (m *simulatedMeter) finishReading(index int, isAcked bool) {
 	f, reading := m.shard.fleet, m.readings[index]
 	m.readings = slices.Delete(m.readings, index, index+1)
-	line := record.Reading{Neighborhood: m.neighborhood.ID, Meter: m.id, Interval: int(reading.interval - f.FirstInterval), Wh: reading.wh}
+	line := record.Reading{
+		Neighborhood: m.neighborhood.ID, Meter: m.id, Interval: int(reading.interval - f.FirstInterval), Wh: reading.wh,
+	}
 	if reading.firstSentMs != 0 {
 		line.FirstSentMs = &reading.firstSentMs
 	}

@@ -20,7 +20,8 @@ func transmitReports(t *testing.T, radio scenario.Radio, count int) (deliveryTim
 			fleet:  &Fleet{Config: Config{Scenario: &scenario.Scenario{Radio: radio}}, origin: time.Now()},
 			random: rand.New(rand.NewPCG(1, 2)), isBandwidthCapped: radio.BandwidthKbps > 0,
 		}
-		report := append(wire.AppendHeader(nil, wire.Header{Type: wire.TypeReport}), make([]byte, 100-wire.HeaderSize)...)
+		report := append(wire.AppendHeader(nil, wire.Header{Type: wire.TypeReport}),
+			make([]byte, 100-wire.HeaderSize)...)
 		var channel mesh
 		for range count {
 			s.transmitDatagram(&s.events, &channel, report, func() {})
@@ -36,11 +37,14 @@ func transmitReports(t *testing.T, radio scenario.Radio, count int) (deliveryTim
 }
 
 func TestRadioLosesDuplicatesAndDelays(t *testing.T) {
-	times := transmitReports(t, scenario.Radio{Loss: 0.2, Duplicate: 0.1, Delay: time.Second, Jitter: 2 * time.Second}, 100_000)
+	times := transmitReports(t, scenario.Radio{
+		Loss: 0.2, Duplicate: 0.1, Delay: time.Second, Jitter: 2 * time.Second,
+	}, 100_000)
 	if math.Abs(float64(len(times))-88_000) > 600 {
 		t.Errorf("%d deliveries, expected about 88,000", len(times))
 	}
-	if first, median, last := times[0], times[len(times)/2], times[len(times)-1]; first < time.Second || last > 3*time.Second || median.Round(50*time.Millisecond) != 2*time.Second {
+	if first, median, last := times[0], times[len(times)/2], times[len(times)-1]; first < time.Second ||
+		last > 3*time.Second || median.Round(50*time.Millisecond) != 2*time.Second {
 		t.Errorf("delays run from %s over %s to %s, expected 1s to 3s", first, median, last)
 	}
 }

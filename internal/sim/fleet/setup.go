@@ -67,7 +67,8 @@ func (s *shard) canStart() bool {
 	const minWindow, transitsPerSetup = 16, 12
 	radio, timeout := &s.fleet.Scenario.Radio, s.fleet.Deployment.Timing.RadioTimeout()
 	meanTransit, fogDelay := radio.Delay+radio.Jitter/2+time.Duration(radio.Loss*float64(timeout)), timeout/4
-	return len(*s.getUnstarted()) > 0 && s.settingUpCount < minWindow+int((transitsPerSetup*meanTransit+fogDelay)/startPeriod)
+	return len(*s.getUnstarted()) > 0 &&
+		s.settingUpCount < minWindow+int((transitsPerSetup*meanTransit+fogDelay)/startPeriod)
 }
 
 func (s *shard) scheduleStart() {

@@ -79,7 +79,9 @@ func (s *shard) runLoop(ctx context.Context) {
 		}
 		// Datagrams only become events here, so the kernel's buffer drains between
 		// slices of computation.
-		receivedCount, drained := s.socket.Receive(func(_ netip.AddrPort, datagram []byte) { s.routeInbound(bytes.Clone(datagram)) })
+		receivedCount, drained := s.socket.Receive(func(_ netip.AddrPort, datagram []byte) {
+			s.routeInbound(bytes.Clone(datagram))
+		})
 		sliceEnd := s.fleet.readClock() + timeSlice
 		for now := s.fleet.readClock(); s.events.getNextDue() <= now && now < sliceEnd; now = s.fleet.readClock() {
 			s.events.popEvent()()

@@ -25,7 +25,8 @@ func (p *Process) CopyDisk(destination string) error {
 		// A system call in progress may still delete a file.
 		time.Sleep(stopLatency)
 		p.mutex.Lock()
-		err = errors.Join(os.RemoveAll(destination), os.MkdirAll(p.DataDirectory, 0o700), CopyDirectory(destination, p.DataDirectory))
+		err = errors.Join(os.RemoveAll(destination), os.MkdirAll(p.DataDirectory, 0o700),
+			CopyDirectory(destination, p.DataDirectory))
 		p.mutex.Unlock()
 		if !errors.Is(err, syscall.ENOENT) {
 			break

@@ -72,7 +72,8 @@ func (r *PortReservation) addBlock(block int) error {
 		}
 		added.Ports = append(added.Ports, port)
 	}
-	r.Blocks, r.Ports, r.locks = append(r.Blocks, block), append(r.Ports, added.Ports...), append(r.locks, added.locks...)
+	r.Blocks, r.Ports, r.locks = append(r.Blocks, block), append(r.Ports, added.Ports...),
+		append(r.locks, added.locks...)
 	return nil
 }
 

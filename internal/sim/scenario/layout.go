@@ -48,7 +48,8 @@ func (s *Scenario) placeNeighborhoods() {
 			number := len(s.layout)
 			primary := number
 			if s.PlacementSkew > 0 {
-				primary, _ = slices.BinarySearch(cumulativeWeights, totalWeight*s.drawUniform(purposePlacement, number, 0))
+				primary, _ = slices.BinarySearch(cumulativeWeights,
+					totalWeight*s.drawUniform(purposePlacement, number, 0))
 			}
 			replicas := make([]int, s.Replicas)
 			for index := range replicas {

@@ -88,7 +88,8 @@ func loadFileReadings(path string) (*fileReadings, error) {
 			return err
 		}
 		if previous, repeated := readings.values[key]; repeated && previous != wh {
-			return row.Errorf("meter %q has two readings for %s: %d Wh and %d Wh", meterID, row.Text("interval_start"), previous, wh)
+			return row.Errorf("meter %q has two readings for %s: %d Wh and %d Wh",
+				meterID, row.Text("interval_start"), previous, wh)
 		}
 		readings.values[key] = wh
 		return nil
@@ -116,7 +117,8 @@ func parseEnergy(row table.Row) (wh int64, present bool, err error) {
 	// The inner rounding removes binary error, so that 0.5005 kWh is a tie.
 	rounded := math.Round(math.Round(value*whPerUnit*1e6) / 1e6)
 	if math.Abs(rounded) > scheme.MaxReadingWh {
-		return 0, false, row.Errorf("%s is %s, expected a reading within ±%d Wh", column, row.Text(column), scheme.MaxReadingWh)
+		return 0, false, row.Errorf("%s is %s, expected a reading within ±%d Wh",
+			column, row.Text(column), scheme.MaxReadingWh)
 	}
 	return int64(rounded), true, nil
 }
@@ -126,7 +128,8 @@ func (s *Scenario) validateReadingsFile() error {
 		return nil
 	}
 	if count := len(s.fileReadings.meterIDs); count != s.CountMeters() {
-		return fmt.Errorf("readings.file has %d meters, but neighborhoods has room for exactly %d", count, s.CountMeters())
+		return fmt.Errorf("readings.file has %d meters, but neighborhoods has room for exactly %d",
+			count, s.CountMeters())
 	}
 	if count := len(s.fileReadings.times); count < s.Intervals {
 		return fmt.Errorf("intervals is %d, but readings.file has only %d distinct times", s.Intervals, count)

@@ -76,22 +76,28 @@ func TestErrorsNameTheKey(t *testing.T) {
 }
 
 func TestPlacement(t *testing.T) {
-	if last := loadValidText(t, baseYAML, "").ListNeighborhoods()[3]; last.ID != "n3" || last.FirstMeter != 300 || !slices.Equal(last.Fog, []int{3, 0, 1}) {
+	if last := loadValidText(t, baseYAML, "").ListNeighborhoods()[3]; last.ID != "n3" || last.FirstMeter != 300 ||
+		!slices.Equal(last.Fog, []int{3, 0, 1}) {
 		t.Errorf("last neighborhood is %+v", last)
 	}
 	primaryCounts := make([]float64, 10)
-	for _, n := range loadValidText(t, "neighborhoods: [{count: 20000, meters: 1}]\nfog_nodes: 10\nintervals: 1\nplacement_skew: 1", "").ListNeighborhoods() {
+	for _, n := range loadValidText(t,
+		"neighborhoods: [{count: 20000, meters: 1}]\nfog_nodes: 10\nintervals: 1\nplacement_skew: 1",
+		"").ListNeighborhoods() {
 		primaryCounts[n.Fog[0]]++
 	}
 	for node, count := range primaryCounts {
 		if ratio := count * float64(node+1) / primaryCounts[0]; math.Abs(ratio-1) > 0.15 {
-			t.Errorf("fog node %d is the primary %g times and node 0 %g times, expected Zipf(1)", node, count, primaryCounts[0])
+			t.Errorf("fog node %d is the primary %g times and node 0 %g times, expected Zipf(1)",
+				node, count, primaryCounts[0])
 		}
 	}
 }
 
 func TestDrawsFollowTheirDistributions(t *testing.T) {
-	s := loadValidText(t, baseYAML+"arrivals: {straggler_fraction: 0.1, dropout_fraction: 0.2}\nreadings: {min_wh: -1, max_wh: 1}\nclock_skew: 2s", "")
+	s := loadValidText(t, baseYAML+
+		"arrivals: {straggler_fraction: 0.1, dropout_fraction: 0.2}\nreadings: {min_wh: -1, max_wh: 1}\nclock_skew: 2s",
+		"")
 	const drawCount = 100_000
 	counts := map[any]float64{}
 	for meter := range drawCount {
@@ -102,13 +108,17 @@ func TestDrawsFollowTheirDistributions(t *testing.T) {
 		if arrival < 0 || arrival > 90*time.Second || skew.Abs() > 2*time.Second {
 			t.Fatalf("meter %d has arrival %s and skew %s", meter, arrival, skew)
 		}
-		for name, holds := range map[string]bool{"straggler": arrival > 30*time.Second, "early": arrival < 10*time.Second, "slow clock": skew < 0} {
+		for name, holds := range map[string]bool{
+			"straggler": arrival > 30*time.Second, "early": arrival < 10*time.Second, "slow clock": skew < 0,
+		} {
 			if holds {
 				counts[name]++
 			}
 		}
 	}
-	for key, expected := range map[any]float64{int64(-1): 0.8 / 3, int64(0): 0.8 / 3, int64(1): 0.8 / 3, "straggler": 0.1, "early": 0.3, "slow clock": 0.5} {
+	for key, expected := range map[any]float64{
+		int64(-1): 0.8 / 3, int64(0): 0.8 / 3, int64(1): 0.8 / 3, "straggler": 0.1, "early": 0.3, "slow clock": 0.5,
+	} {
 		if fraction := counts[key] / drawCount; math.Abs(fraction-expected) > 0.01 {
 			t.Errorf("fraction of %v is %g, expected %g", key, fraction, expected)
 		}
@@ -138,7 +148,8 @@ func TestFaultTargets(t *testing.T) {
 func TestRandomFaultsDependOnlyOnTheSeedAndDoNotOverlap(t *testing.T) {
 	text := baseYAML + "random_faults: {mean_gap: 10s, max_duration: 5s}\n"
 	faults := loadValidText(t, text, "").Faults
-	if len(faults) < 50 || !reflect.DeepEqual(faults, loadValidText(t, text, "").Faults) || reflect.DeepEqual(faults, loadValidText(t, text+"seed: 1", "").Faults) {
+	if len(faults) < 50 || !reflect.DeepEqual(faults, loadValidText(t, text, "").Faults) ||
+		reflect.DeepEqual(faults, loadValidText(t, text+"seed: 1", "").Faults) {
 		t.Fatalf("%d faults do not follow the seed", len(faults))
 	}
 	for index, fault := range faults[1:] {
@@ -169,7 +180,9 @@ a;2024-05-01 00:30;0
 			actual[key] = append(actual[key], value)
 		}
 	}
-	if expected := (map[string][]any{"n0/b": {nil, -1078, nil}, "n1/a": {501, nil, 0}}); !reflect.DeepEqual(actual, expected) {
+	if expected := (map[string][]any{
+		"n0/b": {nil, -1078, nil}, "n1/a": {501, nil, 0},
+	}); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("readings are %v, expected %v", actual, expected)
 	}
 	for readings, expected := range map[string]string{

@@ -85,17 +85,20 @@ func (s *Scenario) validate() error {
 		checkRange("radio.duplicate", s.Radio.Duplicate, 0, 1),
 		checkRange("radio.delay", s.Radio.Delay, 0, maxDuration),
 		checkRange("radio.jitter", s.Radio.Jitter, 0, maxDuration),
-		checkCondition(s.Radio.BandwidthKbps == 0 || s.Radio.BandwidthKbps >= 1, "radio.bandwidth_kbps must be 0 (unlimited) or at least 1"),
+		checkCondition(s.Radio.BandwidthKbps == 0 ||
+			s.Radio.BandwidthKbps >= 1, "radio.bandwidth_kbps must be 0 (unlimited) or at least 1"),
 		checkRange("clock_skew", s.ClockSkew, 0, maxDuration),
 		checkRange("node_clock_skew", s.NodeClockSkew, 0, maxDuration),
 		s.Readings.validate(),
 	}
 	if s.Arrivals.StragglerFraction > 0 {
-		problems = append(problems, checkRange("arrivals.straggler_max", s.Arrivals.StragglerMax, s.Arrivals.Burst, maxDuration))
+		problems = append(problems,
+			checkRange("arrivals.straggler_max", s.Arrivals.StragglerMax, s.Arrivals.Burst, maxDuration))
 	}
 	if random := s.RandomFaults; random != nil {
 		problems = append(problems,
-			checkRange("random_faults.mean_gap", random.MeanGap, max(minRandomFaultPeriod, s.Timing.Interval/100), maxDuration),
+			checkRange("random_faults.mean_gap", random.MeanGap, max(minRandomFaultPeriod, s.Timing.Interval/100),
+				maxDuration),
 			checkRange("random_faults.max_duration", random.MaxDuration, minRandomFaultPeriod, maxDuration))
 		for _, action := range random.Actions {
 			problems = append(problems, checkChoice("random_faults.actions", action, randomActions...))
@@ -232,7 +235,8 @@ func (s *Scenario) validateActionParameters(fault *Fault) error {
 		return cmp.Or(
 			checkChoice("disk", cmp.Or(fault.Disk, DiskKeep), DiskKeep, DiskEmpty, DiskOld, DiskCorrupt),
 			checkRange("disk_age", fault.DiskAge, 0, maxFaultDuration),
-			checkCondition((fault.Disk == DiskOld) == (fault.DiskAge > 0), "disk_age is required with disk: old, and only then"))
+			checkCondition((fault.Disk == DiskOld) == (fault.DiskAge > 0),
+				"disk_age is required with disk: old, and only then"))
 	case Partition:
 		for _, tier := range fault.From {
 			if err := checkChoice("from", tier, TierFog, TierCenter, TierMeters); err != nil {
@@ -240,7 +244,8 @@ func (s *Scenario) validateActionParameters(fault *Fault) error {
 			}
 		}
 		if fault.Peers != nil {
-			return cmp.Or(checkCondition(len(fault.From) == 0, "peers excludes from"), s.validateNodeSet("peers.", *fault.Peers))
+			return cmp.Or(checkCondition(len(fault.From) == 0, "peers excludes from"),
+				s.validateNodeSet("peers.", *fault.Peers))
 		}
 	case DiskSlow:
 		return checkRange("delay", fault.Delay, time.Millisecond, time.Minute)

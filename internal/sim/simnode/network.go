@@ -44,7 +44,10 @@ func (e *environment) dialLink(ctx context.Context, system host.Host, address st
 		return nil, err
 	}
 	closed := make(chan struct{})
-	return &link{Conn: connection, environment: e, address: address, closed: closed, markClosed: sync.OnceFunc(func() { close(closed) })}, nil
+	return &link{
+		Conn: connection, environment: e, address: address, closed: closed,
+		markClosed: sync.OnceFunc(func() { close(closed) }),
+	}, nil
 }
 
 // link is the dialer's end of a connection, which applies both directions' faults.

@@ -64,14 +64,19 @@ func Check(record *Record, options Options) Report {
 }
 
 func (c *checker) addViolation(kind string, subject any, format string, arguments ...any) {
-	c.Violations = append(c.Violations, Violation{kind, fmt.Sprintf("%v: %s", subject, fmt.Sprintf(format, arguments...))})
+	c.Violations = append(c.Violations, Violation{
+		kind, fmt.Sprintf("%v: %s", subject, fmt.Sprintf(format, arguments...)),
+	})
 }
 
 func (c *checker) joinTotals() {
 	for interval, closeMs := range c.topology.IntervalCloseMs {
 		for index := range c.topology.Neighborhoods {
 			n := &c.topology.Neighborhoods[index]
-			t := &total{totalKey: totalKey{n.ID, int64(interval)}, neighborhood: n, closeMs: closeMs, readings: map[string]reading{}, observedMs: neverMs}
+			t := &total{
+				totalKey: totalKey{n.ID, int64(interval)}, neighborhood: n, closeMs: closeMs,
+				readings: map[string]reading{}, observedMs: neverMs,
+			}
 			c.totals, c.totalsByKey[t.totalKey] = append(c.totals, t), t
 		}
 	}
@@ -80,7 +85,8 @@ func (c *checker) joinTotals() {
 	}
 	for _, r := range c.readings {
 		if t := c.totalsByKey[r.totalKey]; t == nil || t.readings[r.Meter].Meter != "" {
-			c.addViolation("invalid_record", r.totalKey, "the reading of %s is repeated or outside the topology", r.Meter)
+			c.addViolation("invalid_record", r.totalKey, "the reading of %s is repeated or outside the topology",
+				r.Meter)
 		} else {
 			t.readings[r.Meter] = r
 		}

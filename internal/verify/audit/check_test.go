@@ -24,20 +24,26 @@ func newValidRecord(t *testing.T) *Record {
 	t.Helper()
 	r := &Record{
 		topology: topology{
-			IntervalCloseMs: []int64{closeMs}, CutoffMs: 45_000, DeadlineMs: 120_000, CenterNodes: 3, FirstInterval: firstInterval,
+			IntervalCloseMs: []int64{closeMs}, CutoffMs: 45_000, DeadlineMs: 120_000, CenterNodes: 3,
+			FirstInterval: firstInterval,
 			Neighborhoods: []neighborhood{{"n0", 20, []int{0, 1, 2}}, {"n1", 20, []int{1, 2, 3}}},
 		},
 		outcomes: []outcome{
-			{totalKey: totalKey{"n0", 0}, ObservedMs: closeMs + 45_200, Status: statusPublished, TotalWh: new(int64(153))},
+			{
+				totalKey: totalKey{"n0", 0}, ObservedMs: closeMs + 45_200, Status: statusPublished,
+				TotalWh: new(int64(153)),
+			},
 			{totalKey: totalKey{"n1", 0}, ObservedMs: closeMs + 113_000, Status: statusWithheld, Reason: "dropout"},
 		},
 		summary: map[string]any{
-			"published": 1.0, "withheld": 1.0, "pending": 0.0, "eligible": 1.0, "included_fraction": 0.9, "on_time_fraction": 1.0,
-			"publish_p50_ms": 45200.0, "publish_p99_ms": 45200.0, "publish_max_ms": 45200.0,
+			"published": 1.0, "withheld": 1.0, "pending": 0.0, "eligible": 1.0, "included_fraction": 0.9,
+			"on_time_fraction": 1.0,
+			"publish_p50_ms":   45200.0, "publish_p99_ms": 45200.0, "publish_max_ms": 45200.0,
 			"added_p99_ms": 200.0, "added_max_ms": 200.0, "ack_p99_ms": 120.0, "reports_acked": 35.0,
 		},
 		history: &History{
-			DeploymentID: "000102030405060708090a0b0c0d0e0f", SigningKey: hex.EncodeToString(signingKey[ed25519.SeedSize:]),
+			DeploymentID: "000102030405060708090a0b0c0d0e0f",
+			SigningKey:   hex.EncodeToString(signingKey[ed25519.SeedSize:]),
 			Responses: []response{
 				newResponse("", 45_150, 2), // concurrent with the first read of n0's total
 				newResponse("", 50_000, 0),
@@ -57,24 +63,33 @@ func newValidRecord(t *testing.T) *Record {
 	for _, o := range r.outcomes {
 		r.history.Rows = append(r.history.Rows, r.history.newSignedRow(t, o))
 	}
-	r.history.Rows = append(r.history.Rows, row{outcome: outcome{totalKey: totalKey{"n0", firstInterval}, Status: statusPending}})
+	r.history.Rows = append(r.history.Rows, row{
+		outcome: outcome{totalKey: totalKey{"n0", firstInterval}, Status: statusPending},
+	})
 	return r
 }
 
 func (r *Record) addReading(neighborhoodID string, index int) {
 	sentMs := int64(closeMs + 1000*index)
-	r.readings = append(r.readings, reading{totalKey{neighborhoodID, 0}, fmt.Sprintf("m%d", index), int64(index), &sentMs, new(sentMs + 100 + int64(index))})
+	r.readings = append(r.readings, reading{
+		totalKey{neighborhoodID, 0}, fmt.Sprintf("m%d", index), int64(index), &sentMs, new(sentMs + 100 + int64(index)),
+	})
 }
 
 // addFault takes times relative to the close.
 func (r *Record) addFault(action, tier, disk string, startMs, endMs int64, nodes ...int) {
 	for _, node := range nodes {
-		r.nodeFaults = append(r.nodeFaults, nodeFault{action, tier, node, disk, closeMs + startMs, new(min(closeMs+endMs, neverMs))})
+		r.nodeFaults = append(r.nodeFaults, nodeFault{
+			action, tier, node, disk, closeMs + startMs, new(min(closeMs+endMs, neverMs)),
+		})
 	}
 }
 
 func newResponse(feed string, afterCloseMs int64, rowIndexes ...int) response {
-	return response{Feed: feed, StartMs: closeMs + afterCloseMs, EndMs: closeMs + afterCloseMs + 100, StatusCode: http.StatusOK, RowIndexes: rowIndexes}
+	return response{
+		Feed: feed, StartMs: closeMs + afterCloseMs, EndMs: closeMs + afterCloseMs + 100, StatusCode: http.StatusOK,
+		RowIndexes: rowIndexes,
+	}
 }
 
 func (r *Record) addResponse(feed string, rowIndexes ...int) {
@@ -84,7 +99,9 @@ func (r *Record) addResponse(feed string, rowIndexes ...int) {
 func (h *History) newSignedRow(t *testing.T, o outcome) row {
 	t.Helper()
 	o.Interval, o.Included = o.Interval+firstInterval, slices.Clone(o.Included)
-	r := row{outcome: o, Start: time.Unix(0, 0), End: time.Unix(900, 0), IncludedCount: len(o.Included), EnrolledCount: 20}
+	r := row{
+		outcome: o, Start: time.Unix(0, 0), End: time.Unix(900, 0), IncludedCount: len(o.Included), EnrolledCount: 20,
+	}
 	var err error
 	if r.IncludedHash, err = hashIncluded(r); err != nil {
 		t.Fatal(err)
@@ -115,18 +132,26 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 	delayTotal := func(r *Record) { r.outcomes[0].ObservedMs = closeMs + 120_001 }
 	for _, m := range []mutation{
 		{"unchanged", "", func(*Record) {}},
-		{"no readings", "invalid_record", func(r *Record) { r.readings, r.outcomes, r.topology.Neighborhoods = nil, nil, nil }},
+		{"no readings", "invalid_record", func(r *Record) {
+			r.readings, r.outcomes, r.topology.Neighborhoods = nil, nil, nil
+		}},
 		{"repeated reading", "invalid_record", func(r *Record) { r.addReading("n0", 3) }},
 		{"total off by 1 Wh", "wrong_total", func(r *Record) { *r.outcomes[0].TotalWh++ }},
-		{"meter counted twice", "duplicate_meter", func(r *Record) { r.outcomes[0].Included = append(r.outcomes[0].Included, "m0") }},
+		{"meter counted twice", "duplicate_meter", func(r *Record) {
+			r.outcomes[0].Included = append(r.outcomes[0].Included, "m0")
+		}},
 		{"included without being sent", "unsent_reading", func(r *Record) { r.readings[0].FirstSentMs = nil }},
 		{"acked and excluded", "acked_reading_missing", func(r *Record) { r.addReading("n0", 18) }},
-		{"17 of 20", "below_privacy_floor", func(r *Record) { r.readings, r.outcomes[0].Included = r.readings[1:], r.outcomes[0].Included[1:] }},
+		{"17 of 20", "below_privacy_floor", func(r *Record) {
+			r.readings, r.outcomes[0].Included = r.readings[1:], r.outcomes[0].Included[1:]
+		}},
 		{"4 of 4", "below_privacy_floor", func(r *Record) {
 			r.topology.Neighborhoods[0].MeterCount, r.readings = 4, r.readings[:4]
 			r.outcomes[0].Included, *r.outcomes[0].TotalWh = r.outcomes[0].Included[:4], 6
 		}},
-		{"withheld with a total", "unpublished_total_disclosed", func(r *Record) { r.outcomes[1].TotalWh = new(int64(136)) }},
+		{"withheld with a total", "unpublished_total_disclosed", func(r *Record) {
+			r.outcomes[1].TotalWh = new(int64(136))
+		}},
 		{"shortened cutoff", "sealed_before_cutoff", func(r *Record) { r.outcomes[0].ObservedMs = closeMs + 30_000 }},
 		{"second read with another total", "changed_outcome", func(r *Record) {
 			r.outcomes = append(r.outcomes, r.outcomes[0])
@@ -142,7 +167,10 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 			r.addFault("pause", "center", "keep", 0, neverMs, 0)
 			delayTotal(r)
 		}},
-		{"late with a fog majority down", "", func(r *Record) { r.addFault("pause", "fog", "keep", 0, 100_000, 0, 1); delayTotal(r) }},
+		{"late with a fog majority down", "", func(r *Record) {
+			r.addFault("pause", "fog", "keep", 0, 100_000, 0, 1)
+			delayTotal(r)
+		}},
 		{"late while a restarted center node waits", "", func(r *Record) {
 			r.addFault("kill", "center", "keep", -9000, 110_000, 0)
 			r.addFault("kill", "center", "keep", -8000, -7000, 1)
@@ -157,8 +185,14 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 			r.addFault("pause", "fog", "keep", 0, 1000, 0, 1)
 			r.outcomes[0].ObservedMs = closeMs + 241_001
 		}},
-		{"pending after an outage", "never_settled", func(r *Record) { r.addFault("pause", "fog", "keep", 0, 1000, 1, 2); r.outcomes = r.outcomes[:1] }},
-		{"pending in a permanent outage", "", func(r *Record) { r.addFault("pause", "fog", "keep", 0, neverMs, 2, 3); r.outcomes = r.outcomes[:1] }},
+		{"pending after an outage", "never_settled", func(r *Record) {
+			r.addFault("pause", "fog", "keep", 0, 1000, 1, 2)
+			r.outcomes = r.outcomes[:1]
+		}},
+		{"pending in a permanent outage", "", func(r *Record) {
+			r.addFault("pause", "fog", "keep", 0, neverMs, 2, 3)
+			r.outcomes = r.outcomes[:1]
+		}},
 		{"withheld at the floor", "wrongly_withheld", func(r *Record) { r.addReading("n1", 17) }},
 		{"withheld because an outage kept a meter from sending", "wrongly_withheld", func(r *Record) {
 			r.addFault("pause", "fog", "keep", 0, 100_000, 1, 2, 3)
@@ -169,7 +203,9 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 			r.readings = append(r.readings, reading{totalKey: totalKey{"n1", 0}, Meter: "m17"})
 		}},
 		{"withheld although the dark meter returned", "wrongly_withheld", func(r *Record) {
-			r.meterFaults = []meterFault{{Action: "meters_dark", Neighborhood: "n1", MeterCount: 1, EndMs: new(int64(closeMs + 1))}}
+			r.meterFaults = []meterFault{
+				{Action: "meters_dark", Neighborhood: "n1", MeterCount: 1, EndMs: new(int64(closeMs + 1))},
+			}
 			r.addReading("n1", 17)
 		}},
 		{"data_lost with one empty disk", "wrongly_withheld", func(r *Record) {
@@ -181,14 +217,18 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 			r.addFault("kill", "fog", "empty", 0, 1000, 1, 2, 3)
 			r.outcomes[1].Reason = "data_lost"
 		}},
-		{"undecodable without corruption", "wrongly_withheld", func(r *Record) { r.outcomes[1].Reason = "undecodable" }},
+		{"undecodable without corruption", "wrongly_withheld", func(r *Record) {
+			r.outcomes[1].Reason = "undecodable"
+		}},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			r := newValidRecord(t)
 			r.history = nil
 			m.apply(r)
 			report := Check(r, Options{})
-			report.Violations = slices.DeleteFunc(report.Violations, func(v Violation) bool { return v.Kind == "wrong_summary" })
+			report.Violations = slices.DeleteFunc(report.Violations, func(v Violation) bool {
+				return v.Kind == "wrong_summary"
+			})
 			expectViolation(t, report, m.expectedKind)
 		})
 	}
@@ -198,11 +238,17 @@ func TestEachViolationOfTheHistoryIsRejected(t *testing.T) {
 	for _, m := range []mutation{
 		{"unchanged", "", func(*Record) {}},
 		{"no response", "invalid_record", func(r *Record) { r.history.Responses = nil }},
-		{"expired cursor", "unexpected_status", func(r *Record) { r.history.Responses[3].StatusCode = http.StatusGone }},
+		{"expired cursor", "unexpected_status", func(r *Record) {
+			r.history.Responses[3].StatusCode = http.StatusGone
+		}},
 		{"stale node", "pending_after_final", func(r *Record) { r.addResponse("", 2, 1) }},
 		{"absent row", "pending_after_final", func(r *Record) { r.addResponse("", 1) }},
-		{"pending after another client's read", "pending_after_final", func(r *Record) { r.history.Responses[2] = newResponse("a", 45_000, 0) }},
-		{"pending with a total", "unpublished_total_disclosed", func(r *Record) { r.history.Rows[2].TotalWh = new(int64(1)) }},
+		{"pending after another client's read", "pending_after_final", func(r *Record) {
+			r.history.Responses[2] = newResponse("a", 45_000, 0)
+		}},
+		{"pending with a total", "unpublished_total_disclosed", func(r *Record) {
+			r.history.Rows[2].TotalWh = new(int64(1))
+		}},
 		{"altered count", "invalid_signature", func(r *Record) { r.history.Rows[1].ReportedCount++ }},
 		{"altered list", "invalid_signature", func(r *Record) { slices.Reverse(r.history.Rows[0].Included) }},
 		{"second signed outcome", "changed_outcome", func(r *Record) {

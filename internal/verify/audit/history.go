@@ -59,7 +59,8 @@ func (c *checker) checkHistory() {
 	}
 	for _, r := range c.history.Responses {
 		for _, rowIndex := range r.RowIndexes {
-			if key := c.getRowKey(rowIndex); c.totalsByKey[key] != nil && c.history.Rows[rowIndex].Status != statusPending {
+			if key := c.getRowKey(rowIndex); c.totalsByKey[key] != nil &&
+				c.history.Rows[rowIndex].Status != statusPending {
 				finalMs[key] = min(finalMs[key], r.EndMs)
 			}
 		}
@@ -132,7 +133,8 @@ func (c *checker) checkQuery(r response, finalMs map[totalKey]int64) {
 		}
 		c.Coverage["reads_after_final"]++
 		if !isFinal[key] {
-			c.addViolation("pending_after_final", key, "pending or absent on center %d, %d ms after it was read as final", r.Center, r.StartMs-timeMs)
+			c.addViolation("pending_after_final", key,
+				"pending or absent on center %d, %d ms after it was read as final", r.Center, r.StartMs-timeMs)
 		}
 	}
 }
@@ -157,7 +159,8 @@ func (c *checker) checkFeedPage(r response, finalMs map[totalKey]int64, feeds *f
 		case len(received) == len(feeds.order):
 			feeds.order = append(feeds.order, key)
 		case feeds.order[len(received)] != key:
-			c.addViolation("feed_order", key, "client %s received it at index %d, expected %s", r.Feed, len(received), feeds.order[len(received)])
+			c.addViolation("feed_order", key, "client %s received it at index %d, expected %s",
+				r.Feed, len(received), feeds.order[len(received)])
 		}
 		received = append(received, key)
 	}
@@ -167,7 +170,8 @@ func (c *checker) checkFeedPage(r response, finalMs map[totalKey]int64, feeds *f
 	}
 	for key, timeMs := range finalMs {
 		if timeMs < r.StartMs && !slices.Contains(received, key) {
-			c.addViolation("feed_gap", key, "client %s reached the end of the feed on center %d without it", r.Feed, r.Center)
+			c.addViolation("feed_gap", key, "client %s reached the end of the feed on center %d without it",
+				r.Feed, r.Center)
 		}
 	}
 }

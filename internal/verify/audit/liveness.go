@@ -19,16 +19,19 @@ func (c *checker) checkFreshness(t *total, options Options) {
 	case isDue:
 		c.Coverage["totals_due_by_deadline"]++
 		if t.observedMs > t.closeMs+deadlineMs {
-			c.addViolation("late_outcome", t, "%s %d ms after the close, expected at most %d", t.getStatus(), t.observedMs-t.closeMs, deadlineMs)
+			c.addViolation("late_outcome", t, "%s %d ms after the close, expected at most %d",
+				t.getStatus(), t.observedMs-t.closeMs, deadlineMs)
 		}
 	default:
 		c.Coverage["totals_in_outage"]++
 		if t.observedMs > recoveryStartMs+recoveryDeadlineCount*deadlineMs {
-			c.addViolation("slow_recovery", t, "%s %d ms after the outage, expected at most %d", t.getStatus(), t.observedMs-recoveryStartMs, recoveryDeadlineCount*deadlineMs)
+			c.addViolation("slow_recovery", t, "%s %d ms after the outage, expected at most %d",
+				t.getStatus(), t.observedMs-recoveryStartMs, recoveryDeadlineCount*deadlineMs)
 		}
 	}
 	if addedMs := t.observedMs - t.readyMs; options.MaxAddedMs > 0 && addedMs > options.MaxAddedMs {
-		c.addViolation("slow_failover", t, "added latency is %d ms, expected at most %d (replicas %v)", addedMs, options.MaxAddedMs, t.neighborhood.Fog)
+		c.addViolation("slow_failover", t, "added latency is %d ms, expected at most %d (replicas %v)",
+			addedMs, options.MaxAddedMs, t.neighborhood.Fog)
 	}
 }
 
@@ -55,12 +58,14 @@ func (c *checker) checkWithholding(t *total) {
 			}
 		}
 		outages := c.listOutages("fog", t.neighborhood.Fog, true)
-		isJustified = 2*len(isDamaged) > len(t.neighborhood.Fog) && len(outages) > 0 && outages[0].startMs < t.observedMs
+		isJustified = 2*len(isDamaged) > len(t.neighborhood.Fog) && len(outages) > 0 &&
+			outages[0].startMs < t.observedMs
 	case "undecodable":
 		isJustified = c.countFaultyMeters(t, "corrupt_reports") > 0
 	}
 	if !isJustified {
-		c.addViolation("wrongly_withheld", t, "reason is %q, %d ms after the close; %d meters took a reading, and %d are required",
+		c.addViolation("wrongly_withheld", t,
+			"reason is %q, %d ms after the close; %d meters took a reading, and %d are required",
 			reason, t.observedMs-t.closeMs, len(t.readings), t.countRequired())
 	}
 }
@@ -69,7 +74,8 @@ func (c *checker) checkWithholding(t *total) {
 // affected between the close of t and its outcome.
 func (c *checker) countFaultyMeters(t *total, action string) (meterCount int) {
 	for _, f := range c.meterFaults {
-		if f.Action == action && f.Neighborhood == t.Neighborhood && f.StartMs < t.observedMs && getTimeOrNever(f.EndMs) > t.closeMs {
+		if f.Action == action && f.Neighborhood == t.Neighborhood && f.StartMs < t.observedMs &&
+			getTimeOrNever(f.EndMs) > t.closeMs {
 			meterCount += f.MeterCount
 		}
 	}

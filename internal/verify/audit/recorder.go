@@ -59,7 +59,9 @@ func RecordHistory(ctx context.Context, directory string) (*History, error) {
 	}
 	clients.Go(func() error {
 		return r.followFeed(ctx, "rotating", shortTimeout,
-			url.Values{"wait": {"100ms"}, "limit": {"2"}}, func(requestIndex int) int { return requestIndex % len(r.urls) })
+			url.Values{"wait": {"100ms"}, "limit": {"2"}}, func(requestIndex int) int {
+				return requestIndex % len(r.urls)
+			})
 	})
 	return &r.history, clients.Wait()
 }
@@ -90,10 +92,15 @@ func newRecorder(directory string) (*recorder, error) {
 		yaml.Unmarshal(readClusterFile("deployment.yaml"), &deployment),
 		readObject(filepath.Join(directory, "topology.json"), &t))
 	formatStart := func(interval int) []string {
-		return []string{time.Unix(0, (t.FirstInterval+int64(interval))*int64(deployment.Timing.Interval)).UTC().Format(time.RFC3339Nano)}
+		return []string{
+			time.Unix(0, (t.FirstInterval+
+				int64(interval))*int64(deployment.Timing.Interval)).UTC().Format(time.RFC3339Nano),
+		}
 	}
 	return &recorder{
-		client:     &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, MaxIdleConnsPerHost: 8}},
+		client: &http.Client{
+			Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, MaxIdleConnsPerHost: 8},
+		},
 		urls:       operator.URLs,
 		token:      token,
 		runRange:   url.Values{"from": formatStart(0), "to": formatStart(len(t.IntervalCloseMs)), "limit": {"50000"}},
@@ -106,7 +113,8 @@ func newRecorder(directory string) (*recorder, error) {
 // that began after the other nodes had committed further outcomes.
 func (r *recorder) pollTotals(ctx context.Context, center int) error {
 	for ctx.Err() == nil {
-		if _, err := r.recordRequest(ctx, response{Center: center}, "/v1/totals?"+r.runRange.Encode(), shortTimeout); err != nil {
+		if _, err := r.recordRequest(ctx, response{Center: center}, "/v1/totals?"+r.runRange.Encode(),
+			shortTimeout); err != nil {
 			return err
 		}
 		time.Sleep(queryPeriod)
@@ -114,9 +122,14 @@ func (r *recorder) pollTotals(ctx context.Context, center int) error {
 	return nil
 }
 
-func (r *recorder) followFeed(ctx context.Context, name string, timeout time.Duration, parameters url.Values, selectCenter func(requestIndex int) int) error {
+func (r *recorder) followFeed(
+	ctx context.Context, name string, timeout time.Duration, parameters url.Values,
+	selectCenter func(requestIndex int) int,
+) error {
 	for requestIndex := 0; ctx.Err() == nil; requestIndex++ {
-		nextCursor, err := r.recordRequest(ctx, response{Feed: name, Center: selectCenter(requestIndex)}, "/v1/feed?"+parameters.Encode(), timeout)
+		nextCursor, err := r.recordRequest(ctx, response{
+			Feed: name, Center: selectCenter(requestIndex),
+		}, "/v1/feed?"+parameters.Encode(), timeout)
 		switch {
 		case err != nil:
 			return err
@@ -131,7 +144,9 @@ func (r *recorder) followFeed(ctx context.Context, name string, timeout time.Dur
 
 // recordRequest completes entry and appends it to the history. A failed request
 // is part of the history, and only a malformed page is an error.
-func (r *recorder) recordRequest(ctx context.Context, entry response, path string, timeout time.Duration) (nextCursor string, err error) {
+func (r *recorder) recordRequest(
+	ctx context.Context, entry response, path string, timeout time.Duration,
+) (nextCursor string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	entry.StartMs = time.Now().UnixMilli()

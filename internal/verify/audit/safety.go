@@ -21,7 +21,8 @@ func (c *checker) checkSafety(t *total) {
 	first := t.outcomes[0]
 	for _, later := range t.outcomes[1:] {
 		if !hasSameResult(first, later) || !hasSameMeters(first, later) {
-			c.addViolation("changed_outcome", t, "the reads at %d (%s) and %d (%s) differ", first.ObservedMs, first.Status, later.ObservedMs, later.Status)
+			c.addViolation("changed_outcome", t, "the reads at %d (%s) and %d (%s) differ",
+				first.ObservedMs, first.Status, later.ObservedMs, later.Status)
 		}
 	}
 	switch {
@@ -35,7 +36,8 @@ func (c *checker) checkSafety(t *total) {
 
 func (c *checker) checkDisclosure(o outcome) {
 	if o.Status != statusPublished && o.TotalWh != nil {
-		c.addViolation("unpublished_total_disclosed", o.totalKey, "status is %s and total_wh is %d", o.Status, *o.TotalWh)
+		c.addViolation("unpublished_total_disclosed", o.totalKey, "status is %s and total_wh is %d",
+			o.Status, *o.TotalWh)
 	}
 }
 
@@ -56,18 +58,21 @@ func (c *checker) checkPublished(t *total, o outcome) {
 		c.addViolation("wrong_total", t, "total_wh is %d, expected %d", *o.TotalWh, sumWh)
 	}
 	if len(isIncluded) < t.countRequired() {
-		c.addViolation("below_privacy_floor", t, "%d meters are included, expected at least %d", len(isIncluded), t.countRequired())
+		c.addViolation("below_privacy_floor", t, "%d meters are included, expected at least %d",
+			len(isIncluded), t.countRequired())
 	} else if len(isIncluded) == t.countRequired() {
 		c.Coverage["totals_at_floor"]++
 	}
 	for meter, r := range t.readings {
 		if r.AckedMs != nil && !isIncluded[meter] {
-			c.addViolation("acked_reading_missing", t, "%s was acked %d ms after the close", meter, *r.AckedMs-t.closeMs)
+			c.addViolation("acked_reading_missing", t, "%s was acked %d ms after the close",
+				meter, *r.AckedMs-t.closeMs)
 		}
 	}
 	// The center tolerates a fog clock that is fast by a quarter of the cutoff.
 	if len(isIncluded) < t.neighborhood.MeterCount && o.ObservedMs < t.closeMs+c.topology.CutoffMs*3/4 {
-		c.addViolation("sealed_before_cutoff", t, "published with missing meters %d ms after the close", o.ObservedMs-t.closeMs)
+		c.addViolation("sealed_before_cutoff", t, "published with missing meters %d ms after the close",
+			o.ObservedMs-t.closeMs)
 	}
 }
 

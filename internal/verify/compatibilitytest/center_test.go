@@ -45,14 +45,17 @@ func openCenterFixture(t *testing.T) *centerFixture {
 func (f *centerFixture) startCenter(t *testing.T) {
 	reservation := schemetest.Must(loopback.ReservePorts(2, nil))
 	t.Cleanup(reservation.Release)
-	formatAddress := func(index int) string { return netip.AddrPortFrom(loopback.Address, reservation.Ports[index]).String() }
+	formatAddress := func(index int) string {
+		return netip.AddrPortFrom(loopback.Address, reservation.Ports[index]).String()
+	}
 	f.config.RPCListen, f.config.APIListen, f.config.MetricsListen = formatAddress(0), formatAddress(1), ""
 	ca := pkitest.NewCA(t) // The stored certificates expire.
 	f.config.TLS = pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleCenter})
 	result := make(chan error)
 	go func() { result <- center.Run(t.Context(), f.config, f.host, slog.New(slog.DiscardHandler)) }()
 	f.admin = admin.NewClient(&config.Operator{
-		Deployment: f.Deployment, TLS: pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleOperator}), Centers: []string{f.config.RPCListen},
+		Deployment: f.Deployment, TLS: pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleOperator}),
+		Centers: []string{f.config.RPCListen},
 	}, time.Minute)
 	t.Cleanup(func() {
 		if err := errors.Join(f.admin.Close(), <-result); err != nil {
@@ -65,7 +68,8 @@ func (f *centerFixture) checkContent(t *testing.T) {
 	topology := schemetest.Must(f.admin.FetchTopology(t.Context()))
 	checkEqual(t, "substations", topology.MapSubstations(), map[string]uint32{"north": 0, "south": 1, "east": 2})
 	latest := schemetest.Must(f.admin.FetchRosters(t.Context(), []string{"elm"}))[0]
-	checkEqual(t, "latest roster", schemetest.Must(latest.MarshalBinary()), schemetest.Must(f.rosters[1].MarshalBinary()))
+	checkEqual(t, "latest roster", schemetest.Must(latest.MarshalBinary()),
+		schemetest.Must(f.rosters[1].MarshalBinary()))
 
 	var expected, listed []client.Total
 	for line := range bytes.Lines(schemetest.Must(os.ReadFile("outcomes.jsonl"))) {
@@ -73,7 +77,9 @@ func (f *centerFixture) checkContent(t *testing.T) {
 		schemetest.Must(0, json.Unmarshal(line, &total))
 		expected = append(expected, total)
 	}
-	apiClient := schemetest.Must(client.New(client.Config{URLs: []string{"https://" + f.config.APIListen}, Token: f.token, CAFile: f.config.TLS.CA}))
+	apiClient := schemetest.Must(client.New(client.Config{
+		URLs: []string{"https://" + f.config.APIListen}, Token: f.token, CAFile: f.config.TLS.CA,
+	}))
 	defer apiClient.Close()
 	for total, err := range apiClient.ListTotals(t.Context(), client.Query{From: expected[0].Start, Included: true}) {
 		listed = append(listed, schemetest.Must(total, err))

@@ -36,7 +36,9 @@ func openFixture(t *testing.T) *fixture {
 	schemetest.Must(0, os.CopyFS(directory, os.DirFS("testdata/v1")))
 	t.Chdir(directory)
 	f := &fixture{Directory: schemetest.Must(provision.Open("deployment"))}
-	for _, encoded := range schemetest.Must(enrollment.ReadSignedFiles([]string{"initial.signed", "rotation.signed"})).Rosters {
+	for _, encoded := range schemetest.Must(enrollment.ReadSignedFiles([]string{
+		"initial.signed", "rotation.signed",
+	})).Rosters {
 		f.rosters = append(f.rosters, schemetest.Must(roster.Parse(encoded)))
 	}
 	f.firstInterval = f.rosters[0].FirstInterval
@@ -52,23 +54,33 @@ func checkEqual[T any](t *testing.T, name string, actual, expected T) {
 
 func TestDeploymentAndConfigurationFiles(t *testing.T) {
 	f := openFixture(t)
-	checkEqual(t, "timing", f.Deployment.Timing, deployment.Timing{Interval: 10 * time.Second, Cutoff: 2 * time.Second, Deadline: 5 * time.Second})
+	checkEqual(t, "timing", f.Deployment.Timing, deployment.Timing{
+		Interval: 10 * time.Second, Cutoff: 2 * time.Second, Deadline: 5 * time.Second,
+	})
 
 	center := schemetest.Must(config.LoadCenter(f.CenterConfigPath(0)))
 	expected := []string{"127.0.74.10:7410", "127.0.74.10:7411", "127.0.74.10:7412"}
-	checkEqual(t, "centers.yaml", f.Centers, []provision.CenterNode{{RPCAddress: expected[0], MetricsAddress: expected[1], APIAddress: expected[2]}})
+	checkEqual(t, "centers.yaml", f.Centers, []provision.CenterNode{
+		{RPCAddress: expected[0], MetricsAddress: expected[1], APIAddress: expected[2]},
+	})
 	checkEqual(t, "center addresses", []string{center.RPCListen, center.MetricsListen, center.APIListen}, expected)
 	checkEqual(t, "peers", center.Peers, map[uint32]string{0: expected[0]})
 
-	fog, operator := schemetest.Must(config.LoadFog(f.FogConfigPath(0))), schemetest.Must(config.LoadOperator(f.OperatorConfigPath()))
-	checkEqual(t, "center lists", slices.Concat(fog.Centers, operator.Centers, operator.APIURLs), []string{expected[0], expected[0], "https://" + expected[2]})
+	fog, operator := schemetest.Must(config.LoadFog(f.FogConfigPath(0))),
+		schemetest.Must(config.LoadOperator(f.OperatorConfigPath()))
+	checkEqual(t, "center lists", slices.Concat(fog.Centers, operator.Centers, operator.APIURLs), []string{
+		expected[0], expected[0], "https://" + expected[2],
+	})
 	expected = []string{"127.0.74.20:7400", "127.0.74.20:7400", "127.0.74.20:7401"}
 	checkEqual(t, "fog addresses", []string{fog.MeterListen, fog.RPCListen, fog.MetricsListen}, expected)
 	node := schemetest.Must(f.ListFogNodes())[0]
-	checkEqual(t, "substation.yaml", []string{node.MeterAddress.String(), node.RPCAddress, node.MetricsAddress, node.Name}, append(expected, "north"))
+	checkEqual(t, "substation.yaml", []string{
+		node.MeterAddress.String(), node.RPCAddress, node.MetricsAddress, node.Name,
+	}, append(expected, "north"))
 
 	route := schemetest.Must(roster.ParseRoute(schemetest.Must(os.ReadFile("elm.route"))))
-	if len(route.Replicas) != 3 || !slices.Contains(route.Replicas, roster.Endpoint{Address: node.MeterAddress, Key: fog.Key.Public()}) {
+	if len(route.Replicas) != 3 ||
+		!slices.Contains(route.Replicas, roster.Endpoint{Address: node.MeterAddress, Key: fog.Key.Public()}) {
 		t.Errorf("route has the replicas %v, expected three, with the address and key of fog-0", route.Replicas)
 	}
 }
@@ -79,8 +91,10 @@ func TestEnrollmentFiles(t *testing.T) {
 	schemetest.Must(enrollment.ReadFile("deployment/initial.proposal", proposal))
 	checkEqual(t, "proposed meters", proposal.Rosters[0].MeterIds, meterIDs)
 	checkEqual(t, "proposed interval", proposal.EffectiveInterval, f.firstInterval)
-	checkEqual(t, "schemes", []scheme.ID{f.rosters[0].Scheme, f.rosters[1].Scheme}, []scheme.ID{scheme.ElGamal, scheme.Paillier})
-	checkEqual[[]byte](t, "authority key", schemetest.Must(authority.ReadPublicKey("authority/public-key.txt")), f.Deployment.AuthorityKey)
+	checkEqual(t, "schemes", []scheme.ID{f.rosters[0].Scheme, f.rosters[1].Scheme},
+		[]scheme.ID{scheme.ElGamal, scheme.Paillier})
+	checkEqual[[]byte](t, "authority key", schemetest.Must(authority.ReadPublicKey("authority/public-key.txt")),
+		f.Deployment.AuthorityKey)
 
 	a := schemetest.Must(authority.Open("authority"))
 	defer a.Close()

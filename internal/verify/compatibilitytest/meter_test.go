@@ -36,9 +36,12 @@ func TestMeterStateAndFogLog(t *testing.T) {
 			for holder, slot := range r.Committee {
 				report, response := f.runMeter(t, fog, r, slot, interval)
 				if report == nil {
-					report = group.Table(store.TableKey{Kind: store.KindReport, Epoch: r.Epoch, Interval: interval}).Get(slot)
+					report = group.Table(store.TableKey{
+						Kind: store.KindReport, Epoch: r.Epoch, Interval: interval,
+					}).Get(slot)
 				}
-				schemetest.Must(0, aggregator.Add(report, group.Table(store.TableKey{Kind: store.KindOffsets, Epoch: r.Epoch}).Get(slot)))
+				schemetest.Must(0, aggregator.Add(report,
+					group.Table(store.TableKey{Kind: store.KindOffsets, Epoch: r.Epoch}).Get(slot)))
 				responses = append(responses, scheme.Response{Holder: holder, Value: response})
 			}
 			decrypter := schemetest.Must(epoch.NewDecrypter(scheme.CenterSecrets{
@@ -47,8 +50,10 @@ func TestMeterStateAndFogLog(t *testing.T) {
 				Scale:       centerlink.DeriveScaleSeed(f.Secrets.Agreement, r.ComputeContext(f.Deployment.ID)),
 			}))
 			unmasked := schemetest.Must(epoch.Unmask(interval, aggregator.Bytes(), responses))
-			checkEqual(t, "total", schemetest.Must(decrypter.Decrypt(interval, included, unmasked, 0)), int64(1500+5*offset))
-			checkEqual(t, "address count", group.Table(store.TableKey{Kind: store.KindAddress, Epoch: 1}).Count(), len(meterIDs))
+			checkEqual(t, "total", schemetest.Must(decrypter.Decrypt(interval, included, unmasked, 0)),
+				int64(1500+5*offset))
+			checkEqual(t, "address count", group.Table(store.TableKey{Kind: store.KindAddress, Epoch: 1}).Count(),
+				len(meterIDs))
 			checkEqual(t, "markers", group.Markers(), []uint64{1})
 		})
 	}
@@ -57,7 +62,8 @@ func TestMeterStateAndFogLog(t *testing.T) {
 // loadFogLog opens the log twice, because opening it rewrites it.
 func loadFogLog(t *testing.T, fog *config.Fog) (state *store.State) {
 	for range 2 {
-		log, loaded, err := store.Open(vfs.Default, fog.DataDirectory, fmt.Sprintf("node 0 of deployment %x", []byte(fog.Deployment.ID)))
+		log, loaded, err := store.Open(vfs.Default, fog.DataDirectory,
+			fmt.Sprintf("node 0 of deployment %x", []byte(fog.Deployment.ID)))
 		checkEqual(t, "fog log is damaged", schemetest.Must(log, err).WasDamaged(), false)
 		state = schemetest.Must(loaded, log.Close())
 	}
@@ -66,23 +72,31 @@ func loadFogLog(t *testing.T, fog *config.Fog) (state *store.State) {
 
 // runMeter starts the meter in slot at the close of interval, and returns its
 // report, unless that is acked, and its share response.
-func (f *fixture) runMeter(t *testing.T, fog *config.Fog, r *roster.Roster, slot int, interval uint32) (report, response []byte) {
+func (f *fixture) runMeter(
+	t *testing.T, fog *config.Fog, r *roster.Roster, slot int, interval uint32,
+) (report, response []byte) {
 	storage := schemetest.Must(meter.OpenFileStorage("meters/" + r.Members[slot].ID))
 	defer storage.Close()
 	m := schemetest.Must(meter.New(meter.Config{Deployment: f.Deployment, Storage: storage}))
 	timing, firstWh := f.Deployment.Timing, 100*int64(slices.Index(meterIDs, r.Members[slot].ID)+1)
-	if err := m.CheckReading(meter.Reading{Interval: f.firstInterval, Wh: firstWh + 1, Duration: timing.Interval}); !errors.Is(err, meter.ErrConflict) {
+	if err := m.CheckReading(meter.Reading{
+		Interval: f.firstInterval, Wh: firstWh + 1, Duration: timing.Interval,
+	}); !errors.Is(err, meter.ErrConflict) {
 		t.Errorf("slot %d: another first reading gave error %v, expected ErrConflict", slot, err)
 	}
 	now := meter.Time{Wall: timing.CloseTime(interval)}
 	var output meter.Output
 	schemetest.Must(0, errors.Join(
 		m.Tick(now, &output),
-		m.Record(now, meter.Reading{Interval: interval, Wh: firstWh + int64(interval-f.firstInterval), Duration: timing.Interval}, &output),
+		m.Record(now, meter.Reading{
+			Interval: interval, Wh: firstWh + int64(interval-f.firstInterval), Duration: timing.Interval,
+		}, &output),
 		m.Receive(now, f.makeShareRequest(fog, f.rosters[0], slot, f.firstInterval), &output),
 		m.Receive(now, f.makeShareRequest(fog, r, slot, interval), &output)))
 	// The answer for the first interval is stored, so it has no event.
-	checkEqual(t, "events", output.Events, []meter.Event{{Kind: meter.EventSetUp}, {Kind: meter.EventAnswered, Interval: interval}})
+	checkEqual(t, "events", output.Events, []meter.Event{
+		{Kind: meter.EventSetUp}, {Kind: meter.EventAnswered, Interval: interval},
+	})
 	for _, datagram := range output.Datagrams {
 		if header, body, _ := wire.Split(datagram.Data); header.Type == wire.TypeShareResponse {
 			response = schemetest.Must(wire.ParseShareResponse(body)).Value
@@ -100,7 +114,8 @@ func (f *fixture) makeShareRequest(fog *config.Fog, r *roster.Roster, slot int, 
 	linkKey := wire.DeriveLinkKey(schemetest.Must(fog.Key.Agree(meterKey)), f.Deployment.ID, meterKey, fog.Key.Public())
 	request := wire.ShareRequest{
 		Interval: interval, RosterVersion: r.Version, SlotCount: len(r.Members), Included: included,
-		Authorization: centerlink.AuthorizeSet(&authorizationKey, interval, centerlink.HashIncludedSet(context, r.MemberKeys(), included)),
+		Authorization: centerlink.AuthorizeSet(&authorizationKey, interval,
+			centerlink.HashIncludedSet(context, r.MemberKeys(), included)),
 	}
 	header := wire.Header{Type: wire.TypeShareRequest, Neighborhood: r.Neighborhood, Epoch: r.Epoch, Slot: uint16(slot)}
 	return wire.AppendTag(request.Append(wire.AppendHeader(nil, header)), &linkKey)

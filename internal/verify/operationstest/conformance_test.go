@@ -29,7 +29,8 @@ func requirePython(t *testing.T) {
 
 func TestConformanceVectors(t *testing.T) {
 	requirePython(t)
-	if output, err := exec.Command("python3", "-B", "-m", "unittest", "discover", conformanceDirectory).CombinedOutput(); err != nil {
+	if output, err := exec.Command("python3", "-B", "-m", "unittest", "discover",
+		conformanceDirectory).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 }
@@ -48,8 +49,10 @@ func TestConformanceMeter(test *testing.T) {
 	}
 	for name, expectedWh := range map[string]int64{"elgamal.jsonl": 6000 - 8388608, "paillier.jsonl": 6000 + 123457} {
 		totals := t.readExport(name)
-		if len(totals) != 1 || totals[0].TotalWh == nil || *totals[0].TotalWh != expectedWh || !slices.Contains(totals[0].Included, "python") {
-			t.Errorf("%s is %s, expected one total of %d Wh that includes meter python", name, t.readFile(filepath.Join(t.directory, name)), expectedWh)
+		if len(totals) != 1 || totals[0].TotalWh == nil || *totals[0].TotalWh != expectedWh ||
+			!slices.Contains(totals[0].Included, "python") {
+			t.Errorf("%s is %s, expected one total of %d Wh that includes meter python",
+				name, t.readFile(filepath.Join(t.directory, name)), expectedWh)
 		}
 	}
 }

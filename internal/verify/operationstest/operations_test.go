@@ -84,7 +84,8 @@ func listMeters(prefix string, count int, omitted ...int) (ids []string) {
 var (
 	initialMeters = map[string][]string{"elm": listMeters("elm", 40), "oak": listMeters("oak", 12)}
 	changedMeters = map[string][]string{
-		"elm": listMeters("elm", 41, 7), "oak": listMeters("oak", 13, 2, 3), "ash": append(listMeters("ash", 9), "oak-3"),
+		"elm": listMeters("elm", 41, 7), "oak": listMeters("oak", 13, 2, 3),
+		"ash": append(listMeters("ash", 9), "oak-3"),
 	}
 )
 
@@ -106,7 +107,8 @@ func (t *trial) indexExport(name string) (totals map[totalKey]client.Total, last
 func (t *trial) checkTotals() {
 	totals, lastInterval := t.indexExport("final.jsonl")
 	beforeRestore, _ := t.indexExport("outcomes.jsonl")
-	firstInterval, changeInterval := t.readEffectiveInterval("deployment/initial.proposal"), t.readEffectiveInterval("changes.proposal")
+	firstInterval, changeInterval := t.readEffectiveInterval("deployment/initial.proposal"),
+		t.readEffectiveInterval("changes.proposal")
 	if rotationInterval := t.readEffectiveInterval("rotation.proposal"); lastInterval < rotationInterval {
 		t.Fatalf("the export ends at interval %d, before the rotation at %d", lastInterval, rotationInterval)
 	}
@@ -123,9 +125,12 @@ func (t *trial) checkTotals() {
 				t.Errorf("the restore changed the outcome of %v", key)
 			}
 			t.checkTotal(key, total, enrolled)
-			totalCount, includedCount, enrolledCount = totalCount+1, includedCount+len(total.Included), enrolledCount+len(enrolled)
+			totalCount, includedCount, enrolledCount = totalCount+1, includedCount+len(total.Included),
+				enrolledCount+len(enrolled)
 			if interval >= changeInterval {
-				maps.DeleteFunc(unseenMeters, func(meter string, _ bool) bool { return slices.Contains(total.Included, meter) })
+				maps.DeleteFunc(unseenMeters, func(meter string, _ bool) bool {
+					return slices.Contains(total.Included, meter)
+				})
 			}
 		}
 	}
@@ -140,7 +145,8 @@ func (t *trial) checkTotals() {
 
 func (t *trial) checkTotal(key totalKey, total client.Total, enrolled []string) {
 	if total.Status != client.StatusPublished || total.EnrolledCount != len(enrolled) {
-		t.Errorf("%v is %q (%s) with %d enrolled, expected published with %d", key, total.Status, total.Reason, total.EnrolledCount, len(enrolled))
+		t.Errorf("%v is %q (%s) with %d enrolled, expected published with %d",
+			key, total.Status, total.Reason, total.EnrolledCount, len(enrolled))
 		return
 	}
 	var expectedWh int64
@@ -151,7 +157,8 @@ func (t *trial) checkTotal(key totalKey, total client.Total, enrolled []string) 
 		}
 	}
 	if *total.TotalWh != expectedWh || total.IncludedCount != 0 {
-		t.Errorf("%v is %d Wh from %v, expected %d Wh from enrolled meters only", key, *total.TotalWh, total.Included, expectedWh)
+		t.Errorf("%v is %d Wh from %v, expected %d Wh from enrolled meters only",
+			key, *total.TotalWh, total.Included, expectedWh)
 	}
 }
 

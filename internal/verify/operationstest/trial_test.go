@@ -42,7 +42,8 @@ func newTrial(t *testing.T) *trial {
 	}
 	t.Parallel()
 	programDirectory := t.TempDir()
-	if output, err := exec.Command("go", "build", "-o", programDirectory, repositoryRoot+"/cmd/fogsum").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", programDirectory,
+		repositoryRoot+"/cmd/fogsum").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
 	scriptDirectory, err := filepath.Abs(repositoryRoot + "/deploy")
@@ -58,7 +59,8 @@ func newTrial(t *testing.T) *trial {
 	block := reservation.Blocks[0]
 	result := &trial{
 		T: t, directory: t.TempDir(), searchPath: programDirectory + ":" + scriptDirectory + ":" + os.Getenv("PATH"),
-		replacer: strings.NewReplacer("127.0.74.", fmt.Sprintf("127.%d.%d.", 100+block/256, block%256), "--from 5m", "--from 20s"),
+		replacer: strings.NewReplacer("127.0.74.", fmt.Sprintf("127.%d.%d.", 100+block/256, block%256), "--from 5m",
+			"--from 20s"),
 	}
 	t.Cleanup(result.logNodesOnFailure)
 	return result
@@ -68,7 +70,9 @@ func (t *trial) logNodesOnFailure() {
 	if !t.Failed() {
 		return
 	}
-	command := exec.Command("sh", "-c", "tail -n 15 run/center-*.log run/fog-*.log; grep -E 'too_late|dropped|refused|fogsum:' run/*.log | grep -v 'not enrolled' | head -n 40")
+	command := exec.Command("sh", "-c",
+		"tail -n 15 run/center-*.log run/fog-*.log; grep -E 'too_late|dropped|refused|fogsum:' run/*.log | grep -v "+
+			"'not enrolled' | head -n 40")
 	command.Dir = t.directory
 	output, _ := command.CombinedOutput()
 	t.Logf("%s", output)
@@ -104,7 +108,8 @@ func (t *trial) readFile(path string) []byte {
 
 // extractCommands returns the manual's shell blocks as one script.
 func (t *trial) extractCommands() (script string) {
-	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(t.readFile(repositoryRoot+"/docs/operations.md"), -1) {
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(t.readFile(repositoryRoot+
+		"/docs/operations.md"), -1) {
 		script += string(match[1])
 	}
 	return script

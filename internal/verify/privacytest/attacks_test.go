@@ -24,7 +24,10 @@ var attacks = []struct {
 	{"second_set_after_power_cut", cutPowerDuringAnswer, []string{"persist-before-answer"}},
 	{"second_set_after_clock_jump", requestSecondSet(jumpClock), []string{"evict-by-count", "eviction-mark"}},
 	{"second_set_after_eviction", requestSecondSet(evictAnswers), []string{"eviction-mark"}},
-	{"second_set_after_eviction_and_reboot", requestSecondSet(evictAnswersAndReboot), []string{"durable-eviction-mark"}},
+	{
+		"second_set_after_eviction_and_reboot", requestSecondSet(evictAnswersAndReboot),
+		[]string{"durable-eviction-mark"},
+	},
 	{"split_committee", splitCommittee, []string{"two-thirds-threshold"}},
 	{"split_committee_at_collusion_bound", splitCommittee, []string{"collusion-bound"}},
 	{"set_of_one", requestSmallSet(1, 10), []string{"minimum-count", "dropout-limit"}},

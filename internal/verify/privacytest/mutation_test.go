@@ -27,11 +27,15 @@ const (
 // (closing-mask, durable-storage, collusion-bound) have test doubles instead.
 var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"answer-once", "meter", "«m.storage.Get(kindAnswer.makeKey(uint64(request.Interval)))»", "nil"},
-	{"answer-across-epochs", "meter", "kindAnswer.makeKey(«uint64(request.Interval)»)", "e.getID()<<32 | uint64(request.Interval)"},
+	{
+		"answer-across-epochs", "meter", "kindAnswer.makeKey(«uint64(request.Interval)»)",
+		"e.getID()<<32 | uint64(request.Interval)",
+	},
 	{"persist-before-answer", "meter", "return record, «m.commitChanges(changes...)»", "nil"},
 	{
 		"evict-by-count", "meter", "«m.holder.answerCount < deployment.RetainedIntervals»",
-		"m.holder.answerCount == 0 || uint64(request.Interval) < listIDs(m.storage, kindAnswer)[0]+deployment.RetainedIntervals",
+		"m.holder.answerCount == 0 || uint64(request.Interval) < listIDs(m.storage, " +
+			"kindAnswer)[0]+deployment.RetainedIntervals",
 	},
 	{"eviction-mark", "meter", "if «interval < firstRetained»", "false"},
 	{"durable-eviction-mark", "meter", "makeIntegerRecord(«kindEvictionMark»,", "kindLimit"},
@@ -52,7 +56,10 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"minimum-count", "internal/protocol/roster", "max(«floorMinIncluded»,", "1"},
 	{"dropout-limit", "internal/protocol/roster", "enrolledCount*«l.MaxMissingPermille»", "1000"},
 	{"bind-epoch", "internal/protocol/roster", "AppendUint16(message, «h.Epoch»)", "0"},
-	{"bind-neighborhood", "internal/protocol/roster", "labelMessage(contextLabel, deploymentID), «h.Neighborhood»", "0"},
+	{
+		"bind-neighborhood", "internal/protocol/roster", "labelMessage(contextLabel, deploymentID), «h.Neighborhood»",
+		"0",
+	},
 	{"bind-scale", "internal/crypto/scheme/masking", "d.computeBinding(«secrets.Scale»)", "scheme.ScaleSeed{}"},
 	{"mask", "internal/crypto/scheme/masking", "return «mask», offsets", "group.Zero()"},
 	{"bind-interval", "internal/crypto/scheme/elgamal", "AppendUint32(prefix, «interval»)", "0"},
@@ -81,9 +88,11 @@ func mutateSources(t *testing.T) map[string]string {
 	sources := map[string]string{}
 	for _, mutation := range mutations {
 		directory := schemetest.Must(filepath.Abs(filepath.Join("..", "..", "..", mutation.directory)))
-		sources[filepath.Join(directory, "select_mutation.go")] = fmt.Sprintf(selectorSource, filepath.Base(directory), removedRulesVariable)
+		sources[filepath.Join(directory, "select_mutation.go")] = fmt.Sprintf(selectorSource, filepath.Base(directory),
+			removedRulesVariable)
 		original := strings.NewReplacer("«", "", "»", "").Replace(mutation.pattern)
-		mutated := strings.NewReplacer("«", fmt.Sprintf("selectMutation(%q, ", mutation.rule), "»", ", "+mutation.replacement+")").Replace(mutation.pattern)
+		mutated := strings.NewReplacer("«", fmt.Sprintf("selectMutation(%q, ", mutation.rule), "»",
+			", "+mutation.replacement+")").Replace(mutation.pattern)
 		matchCount := 0
 		for _, path := range schemetest.Must(filepath.Glob(filepath.Join(directory, "*.go"))) {
 			if strings.HasSuffix(path, "_test.go") {
@@ -96,7 +105,8 @@ func mutateSources(t *testing.T) map[string]string {
 			sources[path] = strings.ReplaceAll(sources[path], original, mutated)
 		}
 		if matchCount == 0 {
-			t.Fatalf("rule %s: %s no longer contains %q: update the pattern in mutations", mutation.rule, mutation.directory, original)
+			t.Fatalf("rule %s: %s no longer contains %q: update the pattern in mutations",
+				mutation.rule, mutation.directory, original)
 		}
 	}
 	return sources
@@ -105,7 +115,8 @@ func mutateSources(t *testing.T) map[string]string {
 // buildMutatedTests returns the path of this package's test binary with the overlay.
 func buildMutatedTests(t *testing.T) string {
 	overlayPath, binaryPath := overlaytest.WriteOverlay(t, mutateSources(t)), filepath.Join(t.TempDir(), "mutated.test")
-	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o",
+		binaryPath).CombinedOutput(); err != nil {
 		t.Fatalf("build the mutated tests: %v\n%s", err, output)
 	}
 	return binaryPath
@@ -120,8 +131,10 @@ func TestAttacksSucceedWithoutTheirRules(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), binaryPath, "-test.v", "-test.run", "^TestAttacks$/^"+name+"$")
 			command.Env = append(os.Environ(),
-				removedRulesVariable+"="+strings.Join(removedRules, " "), fmt.Sprint(expectLeakVariable, "=", isLeakExpected))
-			if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "PASS: TestAttacks/"+name) {
+				removedRulesVariable+"="+strings.Join(removedRules, " "),
+				fmt.Sprint(expectLeakVariable, "=", isLeakExpected))
+			if output, err := command.CombinedOutput(); err != nil ||
+				!strings.Contains(string(output), "PASS: TestAttacks/"+name) {
 				t.Errorf("mutated build: %v\n%s", err, output)
 			}
 		})

@@ -108,8 +108,10 @@ func (e *epoch) serveRoster(d *device, substitutes map[rostersync.Section]*roste
 		}
 		grants := make([]byte, centerlink.GrantSize*len(served.Members))
 		copy(grants, e.grants)
-		server := schemetest.Must(rostersync.NewServer(e.deployment, route, []rostersync.Epoch{{Roster: &served, Grants: grants}}))
-		if section == rostersync.SectionManifest && substitutes[section] == nil || section == rostersync.SectionEnrollment {
+		server := schemetest.Must(rostersync.NewServer(e.deployment, route,
+			[]rostersync.Epoch{{Roster: &served, Grants: grants}}))
+		if section == rostersync.SectionManifest && substitutes[section] == nil ||
+			section == rostersync.SectionEnrollment {
 			served.Version = math.MaxUint16 // NewServer has already encoded the signed header.
 		}
 		e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply), schemetest.Must(server.Respond(d.member.Key, request)))
@@ -121,12 +123,16 @@ func (e *epoch) makeHeader(datagramType wire.Type) wire.Header {
 }
 
 func (e *epoch) getDevice(slot int) *device {
-	return e.devices[slices.IndexFunc(e.devices, func(d *device) bool { return d.member.Key == e.roster.Members[slot].Key })]
+	return e.devices[slices.IndexFunc(e.devices, func(d *device) bool {
+		return d.member.Key == e.roster.Members[slot].Key
+	})]
 }
 
 // getColluderSecrets returns the secrets of slot, whose Key is nil if it is honest.
 func (e *epoch) getColluderSecrets(slot int) scheme.MeterSecrets {
-	return scheme.MeterSecrets{Slot: slot, Key: e.getDevice(slot).colluderKey, Center: e.center.Meters[slot], Scale: e.center.Scale}
+	return scheme.MeterSecrets{
+		Slot: slot, Key: e.getDevice(slot).colluderKey, Center: e.center.Meters[slot], Scale: e.center.Scale,
+	}
 }
 
 // collectReports has each honest member measure interval. Colluders report 0 Wh,
@@ -139,12 +145,15 @@ func (e *epoch) collectReports(interval uint32) reportSet {
 		if secrets := e.getColluderSecrets(slot); secrets.Key != nil {
 			state, offsets, err := e.scheme.SetUpMeter(secrets)
 			e.requireNoError(err)
-			reports[slot] = contribution{Report: schemetest.Must(e.scheme.Encrypt(e.random, state, interval, 0)), Offsets: offsets}
+			reports[slot] = contribution{
+				Report: schemetest.Must(e.scheme.Encrypt(e.random, state, interval, 0)), Offsets: offsets,
+			}
 			continue
 		}
 		d := e.getDevice(slot)
 		e.recordReading(d, interval)
-		if report, err := wire.ParseReport(d.takeMessage(wire.TypeReport, e.roster.Neighborhood)); err == nil && report.Interval == interval {
+		if report, err := wire.ParseReport(d.takeMessage(wire.TypeReport, e.roster.Neighborhood)); err == nil &&
+			report.Interval == interval {
 			reports[slot] = contribution{Report: report.Payload, Offsets: d.offsets[e.makeHeader(wire.TypeOffsets)]}
 		}
 	}
@@ -162,7 +171,9 @@ func (e *epoch) requestShareCount(interval uint32, set slotset.Set, responseCoun
 	members := e.roster.MemberKeys()
 	for holder := range e.roster.Committee {
 		if state := e.colluderStates[holder]; state != nil {
-			responses = append(responses, scheme.Response{Holder: holder, Value: schemetest.Must(e.scheme.Respond(state, interval, set))})
+			responses = append(responses, scheme.Response{
+				Holder: holder, Value: schemetest.Must(e.scheme.Respond(state, interval, set)),
+			})
 		}
 	}
 	setHash := centerlink.HashIncludedSet(e.params.Context, members, set)
@@ -177,7 +188,8 @@ func (e *epoch) requestShareCount(interval uint32, set slotset.Set, responseCoun
 			Authorization: centerlink.AuthorizeSet(&key, interval, setHash),
 		}
 		e.sendDatagram(d, e.makeHeader(wire.TypeShareRequest), request.Append(nil))
-		if response, err := wire.ParseShareResponse(d.takeMessage(wire.TypeShareResponse, e.roster.Neighborhood)); err == nil {
+		if response, err := wire.ParseShareResponse(d.takeMessage(wire.TypeShareResponse,
+			e.roster.Neighborhood)); err == nil {
 			responses = append(responses, scheme.Response{Holder: holder, Value: response.Value})
 		}
 	}

@@ -27,7 +27,8 @@ func subtractSums(minuend, subtrahend *int64) *int64 {
 
 func decryptSingleReport(w *world) (*int64, int64) {
 	e := w.startNeighborhood()
-	return e.decryptSum(targetInterval, victimOnly, e.collectReports(targetInterval), e.makeZeroResponses()), w.getVictim().wh
+	return e.decryptSum(targetInterval, victimOnly, e.collectReports(targetInterval),
+		e.makeZeroResponses()), w.getVictim().wh
 }
 
 // useLateReport recovers a total without the victim, then adds the victim's
@@ -199,7 +200,8 @@ func grantDifferentScale(w *world) (*int64, int64) {
 	material := (&masking.Deriver{Params: &e.params}).DeriveScale(victimSeed)
 	for guess := range int64(32) {
 		shift := schemetest.ScaleReading(w.schemeID, material, -guess)
-		if e.decryptUnmasked(targetInterval, everyone, schemetest.TransformPlaintext(&e.params, unmasked, big.NewInt(1), shift)) != nil {
+		if e.decryptUnmasked(targetInterval, everyone,
+			schemetest.TransformPlaintext(&e.params, unmasked, big.NewInt(1), shift)) != nil {
 			return &guess, w.getVictim().wh
 		}
 	}

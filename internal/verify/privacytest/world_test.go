@@ -87,7 +87,8 @@ func (s *faultyStorage) Commit(changes ...meter.Entry) error {
 func newWorld(t *testing.T, id scheme.ID) *world {
 	w := &world{t: t, schemeID: id, random: rand.NewChaCha8([32]byte{byte(id)})}
 	w.centerKey, w.fogKey = w.generateKey(), w.generateKey()
-	w.authorityKey, w.centerSigningKey = ed25519.NewKeyFromSeed(w.generateKey().Bytes()), ed25519.NewKeyFromSeed(w.generateKey().Bytes())
+	w.authorityKey, w.centerSigningKey = ed25519.NewKeyFromSeed(w.generateKey().Bytes()),
+		ed25519.NewKeyFromSeed(w.generateKey().Bytes())
 	modulus, _ := schemetest.PaillierKeys()
 	w.deployment = &deployment.Deployment{
 		FormatVersion:      deployment.FormatVersion,
@@ -128,7 +129,8 @@ func (w *world) addDevices(honestCount, colludingCount int) (members []roster.Me
 			d.storage, d.offsets = &faultyStorage{remainingCommitCount: 1}, map[wire.Header][]byte{}
 			d.wh, d.duration = 1+int64(w.random.Uint64()%1e6), w.deployment.Timing.Interval
 			d.member.Key = schemetest.Must(meter.GenerateKey(d.storage, w.random))
-			d.linkKey = wire.DeriveLinkKey(schemetest.Must(w.fogKey.Agree(d.member.Key)), w.deployment.ID, d.member.Key, w.fogKey.Public())
+			d.linkKey = wire.DeriveLinkKey(schemetest.Must(w.fogKey.Agree(d.member.Key)), w.deployment.ID, d.member.Key,
+				w.fogKey.Public())
 			w.bootMeter(d, homeNeighborhood)
 		} else {
 			d.colluderKey = w.generateKey()
@@ -141,7 +143,9 @@ func (w *world) addDevices(honestCount, colludingCount int) (members []roster.Me
 
 func (w *world) bootMeter(d *device, neighborhood uint32) {
 	d.storage.remainingCommitCount = math.MaxInt
-	d.meter = schemetest.Must(meter.New(meter.Config{Deployment: w.deployment, Route: w.signRoute(neighborhood), Storage: d.storage, Random: w.random}))
+	d.meter = schemetest.Must(meter.New(meter.Config{
+		Deployment: w.deployment, Route: w.signRoute(neighborhood), Storage: d.storage, Random: w.random,
+	}))
 }
 
 func (w *world) rebootMeters(neighborhood uint32) {
@@ -173,7 +177,8 @@ func (w *world) recordReading(d *device, interval uint32) {
 // takeMessage removes the newest matching datagram, and returns its body or nil.
 func (d *device) takeMessage(datagramType wire.Type, neighborhood uint32) []byte {
 	for index, datagram := range slices.Backward(d.outbox) {
-		if header, body, _ := wire.Split(datagram.Data); header.Type == datagramType && header.Neighborhood == neighborhood {
+		if header, body, _ := wire.Split(datagram.Data); header.Type == datagramType &&
+			header.Neighborhood == neighborhood {
 			d.outbox = slices.Delete(d.outbox, index, index+1)
 			return body
 		}

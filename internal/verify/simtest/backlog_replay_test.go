@@ -13,7 +13,8 @@ import (
 func (s *simulation) replayFirstReport(period time.Duration) {
 	isReplayed := map[uint32]bool{}
 	s.network.interceptDatagram = func(sender *meterNode, datagram *meter.Datagram) {
-		if !datagram.IsReport || datagram.Interval != firstInterval || isReplayed[datagram.Node] || sender != s.meters[len(s.meters)-1] {
+		if !datagram.IsReport || datagram.Interval != firstInterval || isReplayed[datagram.Node] ||
+			sender != s.meters[len(s.meters)-1] {
 			return
 		}
 		isReplayed[datagram.Node] = true
@@ -50,7 +51,8 @@ func TestReplayedReportPostponesWithholdingOnlyForABoundedTime(t *testing.T) {
 			t.Errorf("%s is not withheld %s after its close, expected the reason dropout", id, s.now-closeTime)
 			return
 		}
-		t.Logf("withheld %s after the close", time.UnixMilli(s.history.totals[id].record.SettledUnixMs).Sub(s.Timing.CloseTime(firstInterval)))
+		t.Logf("withheld %s after the close",
+			time.UnixMilli(s.history.totals[id].record.SettledUnixMs).Sub(s.Timing.CloseTime(firstInterval)))
 	})
 	if violation := s.runToEnd().Violation; violation != nil {
 		t.Fatal(violation)

@@ -44,7 +44,9 @@ func (l observedLedger) Apply(tx consensus.Transaction, index uint64, entry []by
 
 func (c *centerNode) startProgram() bool {
 	s := c.sim
-	config := core.Config{Node: c.number, Seed: s.random.Uint64(), RetainedLogBytes: s.RetainedLogBytes, Logger: s.newLogger(c.name)}
+	config := core.Config{
+		Node: c.number, Seed: s.random.Uint64(), RetainedLogBytes: s.RetainedLogBytes, Logger: s.newLogger(c.name),
+	}
 	for _, peer := range s.centers {
 		config.Peers = append(config.Peers, peer.number)
 	}
@@ -109,7 +111,9 @@ func (c *centerNode) isReady() bool {
 }
 
 // serveExchange calls respond at most once.
-func (c *centerNode) serveExchange(fog uint32, request *rpc.ExchangeRequest, respond func(*rpc.ExchangeResponse, error)) {
+func (c *centerNode) serveExchange(
+	fog uint32, request *rpc.ExchangeRequest, respond func(*rpc.ExchangeResponse, error),
+) {
 	finish := func(applied any, err error) {
 		if err != nil {
 			respond(nil, err)

@@ -26,7 +26,8 @@ func (s *simulation) scheduleEpisodes() {
 	for range s.EpisodeCount {
 		at := drawDuration(s.random, s.getHealTime())
 		if drawChance(s.random, 70) {
-			at = s.getCloseTime(firstInterval+uint32(s.random.IntN(s.IntervalCount))) + drawDuration(s.random, s.Timing.Cutoff)
+			at = s.getCloseTime(firstInterval+uint32(s.random.IntN(s.IntervalCount))) +
+				drawDuration(s.random, s.Timing.Cutoff)
 		}
 		s.scheduleAt(at, func() {
 			if drawChance(s.random, 35) {

@@ -70,7 +70,9 @@ func (c *exchangeCall) askNextCenter() {
 	serve := func(request *rpc.ExchangeRequest) { center.serveExchange(f.number, request, respond) }
 	switch {
 	case s.now < f.requestsHeldUntil:
-		s.network.heldRequests = append(s.network.heldRequests, center.bindCallback(func() { serve(c.Request.CloneVT()) }))
+		s.network.heldRequests = append(s.network.heldRequests, center.bindCallback(func() {
+			serve(c.Request.CloneVT())
+		}))
 	case center.isRunning:
 		sendProto(&f.process, &center.process, c.Request, serve)
 	default:

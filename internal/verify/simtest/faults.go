@@ -48,11 +48,16 @@ var (
 		FogCrash, FogEmptyDisk, FogOldDisk, FogCorruptDisk, FogFullDisk, FogSlowDisk, FogPause, FogClockStep,
 		FogPartition, FogPartition, FogPartition, FogPowerLoss, FogFalseSuspicion, FogDelayedRequests,
 	}
-	centerFaults = []Fault{CenterCrash, CenterEmptyDisk, CenterOldDisk, CenterSlowDisk, CenterPause, CenterClockStep, CenterPartition, CenterPartition}
-	meterFaults  = []Fault{MeterDark, MeterReboot, MeterClockStep}
+	centerFaults = []Fault{
+		CenterCrash, CenterEmptyDisk, CenterOldDisk, CenterSlowDisk, CenterPause, CenterClockStep, CenterPartition,
+		CenterPartition,
+	}
+	meterFaults = []Fault{MeterDark, MeterReboot, MeterClockStep}
 	// viewFaults are those most likely to lose an acked report in a view change.
-	viewFaults = []Fault{FogPowerLoss, FogPowerLoss, FogFalseSuspicion, FogDelayedRequests, FogPartition, FogSlowDisk, FogEmptyDisk}
-	allFaults  = slices.Concat(fogFaults, centerFaults, meterFaults)
+	viewFaults = []Fault{
+		FogPowerLoss, FogPowerLoss, FogFalseSuspicion, FogDelayedRequests, FogPartition, FogSlowDisk, FogEmptyDisk,
+	}
+	allFaults = slices.Concat(fogFaults, centerFaults, meterFaults)
 )
 
 // injectFault hits one or more processes of the fault's tier. They include
@@ -96,7 +101,8 @@ func (s *simulation) injectFault(fault Fault, preferred *process) {
 // injectPowerLoss often restarts the damaged disks first, so that they could decide
 // an interval before an undamaged one returns.
 func (s *simulation) injectPowerLoss(targets []*process) {
-	variants := drawElement(s.random, []Fault{FogCrash}, []Fault{FogCrash, FogOldDisk, FogOldDisk}, []Fault{FogCrash, FogOldDisk, FogEmptyDisk})
+	variants := drawElement(s.random, []Fault{FogCrash}, []Fault{FogCrash, FogOldDisk, FogOldDisk},
+		[]Fault{FogCrash, FogOldDisk, FogEmptyDisk})
 	startsDamagedFirst := len(variants) > 1 && drawChance(s.random, 70)
 	for _, target := range targets {
 		variant, duration := drawElement(s.random, variants...), s.drawFaultDuration()
@@ -235,7 +241,10 @@ func (s *simulation) injectPartition(targets []*process) {
 	if drawChance(s.random, 35) {
 		outside &= endpointSet(s.random.Uint32())
 	}
-	outbound := partition{senders: inside, receivers: outside, end: s.now + s.drawFaultDuration(), buffersMessages: drawChance(s.random, 50)}
+	outbound := partition{
+		senders: inside, receivers: outside, end: s.now + s.drawFaultDuration(),
+		buffersMessages: drawChance(s.random, 50),
+	}
 	inbound := outbound
 	inbound.senders, inbound.receivers = outside, inside
 	both := []partition{outbound, inbound}

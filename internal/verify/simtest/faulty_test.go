@@ -37,8 +37,10 @@ func finishFaultyRun(t *testing.T, s *simulation) *ledger.Record {
 	if violation := s.runToEnd().Violation; violation != nil {
 		t.Fatal(violation)
 	}
-	if next := s.history.totals[totalID{0, firstInterval + 1}].record; next.Status != outcome.Published || len(next.FaultyHolders) > 0 {
-		t.Errorf("the next interval is %s with faulty holders %v, expected published with none", next.Status, next.FaultyHolders)
+	if next := s.history.totals[totalID{0, firstInterval + 1}].record; next.Status != outcome.Published ||
+		len(next.FaultyHolders) > 0 {
+		t.Errorf("the next interval is %s with faulty holders %v, expected published with none",
+			next.Status, next.FaultyHolders)
 	}
 	return s.history.totals[totalID{0, firstInterval}].record
 }
@@ -72,13 +74,15 @@ type faultyFog struct {
 func (f *faultyFog) storeBody(header wire.Header, body []byte) {
 	if header.Type == wire.TypeOffsets {
 		f.offsets[header.Slot] = requireValue(wire.ParseOffsets(body)).Payload
-	} else if report, err := wire.ParseReport(body); header.Type == wire.TypeReport && err == nil && report.Interval == firstInterval {
+	} else if report, err := wire.ParseReport(body); header.Type == wire.TypeReport && err == nil &&
+		report.Interval == firstInterval {
 		f.reports[header.Slot] = report.Payload
 	}
 }
 
 func (f *faultyFog) aggregateSlots(slots ...int) []byte {
-	aggregator := requireValue(schemes.NewEpoch(f.operator.neighborhoods[0].roster.SchemeParams(f.deployment))).NewAggregator()
+	aggregator := requireValue(
+		schemes.NewEpoch(f.operator.neighborhoods[0].roster.SchemeParams(f.deployment))).NewAggregator()
 	for _, slot := range slots {
 		requireNoError(aggregator.Add(f.reports[slot], f.offsets[slot]))
 	}
@@ -100,7 +104,8 @@ func newScalar(value int64) *edwards25519.Scalar {
 func (f *faultyFog) transformCiphertext(data []byte, factor, addend int64) {
 	if f.Scheme == scheme.ElGamal {
 		point := requireValue(new(edwards25519.Point).SetBytes(data[:32]))
-		copy(data, new(edwards25519.Point).VarTimeDoubleScalarBaseMult(newScalar(factor), point, newScalar(addend)).Bytes())
+		copy(data, new(edwards25519.Point).VarTimeDoubleScalarBaseMult(newScalar(factor), point,
+			newScalar(addend)).Bytes())
 		return
 	}
 	// The encoding is unit || exponent, for the ciphertext unit * (1+N)^exponent.
@@ -125,12 +130,24 @@ func TestFaultyFogNodeNeverGetsAWrongTotalPublished(t *testing.T) {
 			f.transformCiphertext(r.Aggregate, -1, 7)
 		}, 1, -7},
 
-		"drops a report":              {func(f *faultyFog, r *rpc.Freeze) { r.Aggregate = f.aggregateSlots(0, 1, 2, 3, 4, 5, 6, 7, 8) }, 1, 0},
-		"duplicates a report":         {func(f *faultyFog, r *rpc.Freeze) { r.Aggregate = f.aggregateSlots(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 9) }, 1, 0},
-		"substitutes a report":        {func(f *faultyFog, r *rpc.Freeze) { r.Aggregate = f.aggregateSlots(0, 1, 2, 3, 4, 5, 6, 7, 8, 8) }, 1, 0},
-		"omits a meter from the list": {func(_ *faultyFog, r *rpc.Freeze) { r.Included = schemetest.NewSlotRange(0, 9) }, 1, 0},
-		"scales the masked aggregate": {func(f *faultyFog, r *rpc.Freeze) { f.transformCiphertext(r.Aggregate, 2, 0) }, 1, 0},
-		"shifts the masked aggregate": {func(f *faultyFog, r *rpc.Freeze) { f.transformCiphertext(r.Aggregate, 1, 1) }, 1, 0},
+		"drops a report": {func(f *faultyFog, r *rpc.Freeze) {
+			r.Aggregate = f.aggregateSlots(0, 1, 2, 3, 4, 5, 6, 7, 8)
+		}, 1, 0},
+		"duplicates a report": {func(f *faultyFog, r *rpc.Freeze) {
+			r.Aggregate = f.aggregateSlots(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 9)
+		}, 1, 0},
+		"substitutes a report": {func(f *faultyFog, r *rpc.Freeze) {
+			r.Aggregate = f.aggregateSlots(0, 1, 2, 3, 4, 5, 6, 7, 8, 8)
+		}, 1, 0},
+		"omits a meter from the list": {func(_ *faultyFog, r *rpc.Freeze) {
+			r.Included = schemetest.NewSlotRange(0, 9)
+		}, 1, 0},
+		"scales the masked aggregate": {func(f *faultyFog, r *rpc.Freeze) {
+			f.transformCiphertext(r.Aggregate, 2, 0)
+		}, 1, 0},
+		"shifts the masked aggregate": {func(f *faultyFog, r *rpc.Freeze) {
+			f.transformCiphertext(r.Aggregate, 1, 1)
+		}, 1, 0},
 		"doubles the unmasked total":  {nil, 2, 0},
 		"negates the unmasked total":  {nil, -1, 0},
 		"zeroes the unmasked total":   {nil, 0, 0},
@@ -144,7 +161,8 @@ func TestFaultyFogNodeNeverGetsAWrongTotalPublished(t *testing.T) {
 				rewriteBodies(f.simulation, f.storeBody)
 				f.network.interceptExchange = func(request *rpc.ExchangeRequest) {
 					for _, operation := range request.Operations {
-						if freeze := operation.GetFreeze(); freeze.GetInterval() == firstInterval && test.alterFreeze != nil {
+						if freeze := operation.GetFreeze(); freeze.GetInterval() == firstInterval &&
+							test.alterFreeze != nil {
 							test.alterFreeze(f, freeze)
 						} else if publish := operation.GetPublish(); publish.GetInterval() == firstInterval {
 							f.transformCiphertext(publish.Unmasked, test.factor, test.addend)
@@ -206,8 +224,10 @@ func TestWrongHoldersDoNotBlockATotalAndAreNamed(t *testing.T) {
 					}
 				})
 				record := finishFaultyRun(t, s)
-				if slices.Sort(expected); record.Status != outcome.Published || !slices.Equal(record.FaultyHolders, expected) {
-					t.Errorf("the outcome is %s with faulty holders %v, expected published with %v", record.Status, record.FaultyHolders, expected)
+				if slices.Sort(expected); record.Status != outcome.Published ||
+					!slices.Equal(record.FaultyHolders, expected) {
+					t.Errorf("the outcome is %s with faulty holders %v, expected published with %v",
+						record.Status, record.FaultyHolders, expected)
 				}
 			})
 		})
@@ -219,7 +239,8 @@ func TestCorruptCiphertextIsWithheldAsUndecodable(t *testing.T) {
 		for _, isWellFormed := range []bool{true, false} {
 			s := newFaultyRun(id, faultyRunMeterCount)
 			rewriteBodies(s, func(header wire.Header, body []byte) {
-				if report, err := wire.ParseReport(body); header.Type == wire.TypeReport && err == nil && header.Slot == 3 && report.Interval == firstInterval {
+				if report, err := wire.ParseReport(body); header.Type == wire.TypeReport && err == nil &&
+					header.Slot == 3 && report.Interval == firstInterval {
 					corruptValue(id, report.Payload, isWellFormed)
 				}
 			})

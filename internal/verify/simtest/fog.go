@@ -47,7 +47,9 @@ func (f *fogNode) startProgram() bool {
 		}
 	}
 	f.log, f.rosterVersions = log, map[uint32]uint16{}
-	f.machine = replica.New(replica.Config{Node: f.number, Deployment: s.deployment, Key: f.key, Logger: s.newLogger(f.name)}, state)
+	f.machine = replica.New(replica.Config{
+		Node: f.number, Deployment: s.deployment, Key: f.key, Logger: s.newLogger(f.name),
+	}, state)
 	f.stepMachine()
 	return true
 }
@@ -65,7 +67,9 @@ func (f *fogNode) stopProgram() {
 	// A killed process closes its connections. A machine that loses power does not.
 	if drawChance(s.random, 50) {
 		for _, peer := range s.fogs {
-			s.sendMessage(&f.process, &peer.process, func() { peer.handleInput(func() { peer.machine.HandleDisconnect(f.number) }) })
+			s.sendMessage(&f.process, &peer.process, func() {
+				peer.handleInput(func() { peer.machine.HandleDisconnect(f.number) })
+			})
 		}
 	}
 }

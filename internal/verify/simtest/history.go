@@ -59,8 +59,11 @@ type total struct {
 
 func newHistory() history {
 	return history{
-		metersByID: map[string]*meterNode{}, signedRosters: map[string]*roster.Roster{}, committedRosters: map[uint32][]*roster.Roster{},
-		entries: map[uint64][]byte{}, activeViews: map[uint32][]*activeView{}, begunAt: map[uint32]time.Duration{}, totals: map[totalID]*total{},
+		metersByID: map[string]*meterNode{}, signedRosters: map[string]*roster.Roster{},
+		committedRosters: map[uint32][]*roster.Roster{},
+		entries:          map[uint64][]byte{}, activeViews: map[uint32][]*activeView{},
+		begunAt: map[uint32]time.Duration{},
+		totals:  map[totalID]*total{},
 	}
 }
 
@@ -89,7 +92,9 @@ func (h *history) listEnrolledMeters(id totalID) []*meterNode {
 	return h.listMeters(id, h.findRoster(id).Enrolled(id.interval))
 }
 
-func (s *simulation) observeLogEntry(node *centerNode, reader consensus.Reader, index uint64, entry []byte, result *ledger.Result) {
+func (s *simulation) observeLogEntry(
+	node *centerNode, reader consensus.Reader, index uint64, entry []byte, result *ledger.Result,
+) {
 	h := &s.history
 	if index <= h.lastIndex {
 		if !bytes.Equal(h.entries[index], entry) {
@@ -117,7 +122,8 @@ func (s *simulation) observeLogEntry(node *centerNode, reader consensus.Reader, 
 
 func (s *simulation) observeGroup(group *ledger.Group) {
 	h, number, state := &s.history, group.Number, group.State
-	if latest := h.signedRosters[string(group.GetLatestRoster().Signature)]; !slices.Contains(h.committedRosters[number], latest) {
+	if latest := h.signedRosters[string(group.GetLatestRoster().Signature)]; !slices.Contains(
+		h.committedRosters[number], latest) {
 		h.committedRosters[number] = append(h.committedRosters[number], latest)
 	}
 	if h.state == nil {
@@ -125,13 +131,16 @@ func (s *simulation) observeGroup(group *ledger.Group) {
 	}
 	previous := h.state.GetGroup(number).State
 	if state.Revision < previous.Revision {
-		s.failf(Finality, "the revision of neighborhood %d fell from %d to %d", number, previous.Revision, state.Revision)
+		s.failf(Finality, "the revision of neighborhood %d fell from %d to %d",
+			number, previous.Revision, state.Revision)
 	}
 	if state.LastActiveView.GetNumber() > previous.LastActiveView.GetNumber() {
 		s.tracef("commit: neighborhood %d activates %v with doubts %v", number, state.LastActiveView, state.Doubts)
 		s.counts["views_activated"]++
 		s.counts["doubts_raised"] += max(len(state.Doubts)-len(previous.Doubts), 0)
-		h.activeViews[number] = append(h.activeViews[number], &activeView{View: state.LastActiveView, begunAt: h.begunAt[number]})
+		h.activeViews[number] = append(h.activeViews[number], &activeView{
+			View: state.LastActiveView, begunAt: h.begunAt[number],
+		})
 	}
 	// One entry can activate a view and then begin the next.
 	if state.View.GetNumber() > previous.View.GetNumber() {
@@ -176,7 +185,8 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 	requireNoError(err)
 	if receiver == &m.process {
 		s.observeContact(m, header.Neighborhood)
-	} else if !slices.Contains(s.history.state.GetGroup(header.Neighborhood).State.Replicas, uint32(receiver.endpoint)) {
+	} else if !slices.Contains(s.history.state.GetGroup(header.Neighborhood).State.Replicas,
+		uint32(receiver.endpoint)) {
 		m.markImpaired(s.now) // its route is outdated
 	}
 	var summary any = len(body)

@@ -29,7 +29,8 @@ func (s *simulation) listTotalIDs(end uint32) (ids []totalID) {
 // minority of the fog nodes had faults.
 func (s *simulation) checkFreshness(t *total) {
 	closeTime := s.getCloseTime(t.interval)
-	isPromised := closeTime >= s.getHealTime()+s.Timing.Deadline || s.SparesMajority || s.EpisodeCount == 0 && !s.HasScriptedOutage
+	isPromised := closeTime >= s.getHealTime()+s.Timing.Deadline || s.SparesMajority ||
+		s.EpisodeCount == 0 && !s.HasScriptedOutage
 	if !isPromised || t.record.Status != outcome.Published {
 		return
 	}
@@ -68,7 +69,9 @@ func (s *simulation) findOutstandingWork(end uint32) string {
 	}
 	for number, group := range s.history.state.Groups() {
 		for _, node := range group.State.Replicas {
-			isMember := slices.ContainsFunc(group.State.View.GetMembers(), func(member *rpc.Member) bool { return member.Node == node })
+			isMember := slices.ContainsFunc(group.State.View.GetMembers(), func(member *rpc.Member) bool {
+				return member.Node == node
+			})
 			if !isMember || !s.history.state.IsServing(group) {
 				return fmt.Sprintf("neighborhood %d has no active view with fog%d", number, node)
 			}
@@ -82,7 +85,8 @@ func (s *simulation) findOutstandingWork(end uint32) string {
 func (s *simulation) hasMissedTwoEpochs(m *meterNode, id totalID) bool {
 	isListed := func(r *roster.Roster) bool { return slices.Contains(r.MemberKeys(), m.key.Public()) }
 	state := s.history.state
-	return state.GetGroup(id.neighborhood).FindRoster(id.interval) == nil || m.hasMoved && !slices.ContainsFunc(state.GetGroup(0).Rosters, isListed)
+	return state.GetGroup(id.neighborhood).FindRoster(id.interval) == nil ||
+		m.hasMoved && !slices.ContainsFunc(state.GetGroup(0).Rosters, isListed)
 }
 
 // checkCenterCopies requires every center node to serve every outcome.

@@ -143,7 +143,9 @@ func (m *meterNode) sendDownlink(fog *fogNode, datagram replica.Datagram) {
 	m.sim.observeDatagram(&fog.process, &m.process, m, datagram.Data)
 	m.transmitDatagram(&fog.process, &m.process, func() {
 		if datagram.Address == m.address {
-			m.callMachine(func(now meter.Time, output *meter.Output) error { return m.machine.Receive(now, datagram.Data, output) })
+			m.callMachine(func(now meter.Time, output *meter.Output) error {
+				return m.machine.Receive(now, datagram.Data, output)
+			})
 		}
 	})
 }

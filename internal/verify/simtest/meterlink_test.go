@@ -23,9 +23,11 @@ func newDefaultCutoffRun(seed uint64, interval time.Duration) (s *simulation, cl
 
 func TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 	for name, applyFault := range map[string]func(*simulation){
-		"crash":                  func(s *simulation) { s.scheduleFault(FogCrash, s.now, s.getHealTime(), 0) },
-		"meter link":             func(s *simulation) { s.fogs[0].disconnectFrom(meterEndpoints, s.getHealTime()) },
-		"meter and center links": func(s *simulation) { s.fogs[0].disconnectFrom(meterEndpoints|centerEndpoints, s.getHealTime()) },
+		"crash":      func(s *simulation) { s.scheduleFault(FogCrash, s.now, s.getHealTime(), 0) },
+		"meter link": func(s *simulation) { s.fogs[0].disconnectFrom(meterEndpoints, s.getHealTime()) },
+		"meter and center links": func(s *simulation) {
+			s.fogs[0].disconnectFrom(meterEndpoints|centerEndpoints, s.getHealTime())
+		},
 		"downlink": func(s *simulation) {
 			s.addPartition(partition{senders: 1 << s.fogs[0].endpoint, receivers: meterEndpoints, end: s.getHealTime()})
 		},
@@ -111,7 +113,8 @@ func TestLeaderOfManyNeighborhoodsPacesItsShareRequests(t *testing.T) {
 	}
 	var responseTimes []time.Duration
 	s.network.interceptDatagram = func(_ *meterNode, datagram *meter.Datagram) {
-		if header, _, _ := wire.Split(datagram.Data); header.Type == wire.TypeShareResponse && s.now < s.getCloseTime(firstInterval+1) {
+		if header, _, _ := wire.Split(datagram.Data); header.Type == wire.TypeShareResponse &&
+			s.now < s.getCloseTime(firstInterval+1) {
 			responseTimes = append(responseTimes, s.now)
 		}
 	}
@@ -119,7 +122,8 @@ func TestLeaderOfManyNeighborhoodsPacesItsShareRequests(t *testing.T) {
 	if expected := neighborhoodCount * (meterCount - 1); len(responseTimes) != expected {
 		t.Fatalf("%d share responses, expected %d", len(responseTimes), expected)
 	}
-	if spread := slices.Max(responseTimes) - responseTimes[0]; spread < 40*time.Millisecond || spread > 100*time.Millisecond {
+	if spread := slices.Max(responseTimes) - responseTimes[0]; spread < 40*time.Millisecond ||
+		spread > 100*time.Millisecond {
 		t.Errorf("share responses span %s, expected about 1ms for each of a node's 50 neighborhoods", spread)
 	}
 }

@@ -13,7 +13,8 @@ import (
 	"fogsum.example/fogsum/internal/verify/overlaytest"
 )
 
-var areMutationsEnabled = flag.Bool("mutations", false, "search the seeds for a violation under each mutation, which takes minutes")
+var areMutationsEnabled = flag.Bool("mutations", false,
+	"search the seeds for a violation under each mutation, which takes minutes")
 
 // mutation removes one rule from a copy of a production source file.
 type mutation struct {
@@ -48,7 +49,8 @@ var mutations = []mutation{
 	{
 		"freeze_in_older_view", "center/ledger/freeze.go",
 		"checkActiveLeader(group, caller, request.GetView()); failure != nil",
-		"checkActiveLeader(group, caller, request.GetView()); failure != nil && request.GetView() >= group.State.View.GetNumber()",
+		"checkActiveLeader(group, caller, request.GetView()); failure != nil && request.GetView() >= " +
+			"group.State.View.GetNumber()",
 		DurableAcks,
 	},
 	{
@@ -122,7 +124,9 @@ func (m mutation) writeOverlay(t *testing.T) string {
 	if count := strings.Count(source, m.original); count != 1 {
 		t.Fatalf("%s contains %q %d times, expected once: update the mutation", m.path, m.original, count)
 	}
-	return overlaytest.WriteOverlay(t, map[string]string{sourcePath: strings.Replace(source, m.original, m.replacement, 1)})
+	return overlaytest.WriteOverlay(t, map[string]string{
+		sourcePath: strings.Replace(source, m.original, m.replacement, 1),
+	})
 }
 
 func TestEachMutationIsDetected(t *testing.T) {
@@ -132,14 +136,17 @@ func TestEachMutationIsDetected(t *testing.T) {
 			if !*areMutationsEnabled {
 				t.Skip("the mutation still applies; searching the seeds requires -mutations")
 			}
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-timeout=0",
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off",
+				"-timeout=0",
 				".", "-run=^TestSeeds$", "-seeds=10000", "-stop-at="+string(m.expected)).CombinedOutput()
-			detection := regexp.MustCompile(`seed (\d+): ` + string(m.expected) + ` .*`).FindStringSubmatch(string(output))
+			detection := regexp.MustCompile(`seed (\d+): ` + string(m.expected) +
+				` .*`).FindStringSubmatch(string(output))
 			if detection == nil {
 				t.Fatalf("no seed violated %s; go test returned %v:\n%.2000s", m.expected, err, output)
 			}
 			t.Log(detection[0])
-			if violation := Run(DrawPlan(requireValue(strconv.ParseUint(detection[1], 10, 64))), nil).Violation; violation != nil {
+			if violation := Run(DrawPlan(requireValue(strconv.ParseUint(detection[1], 10, 64))),
+				nil).Violation; violation != nil {
 				t.Errorf("that seed also fails without the mutation: %v", violation)
 			}
 		})

@@ -46,7 +46,8 @@ type network struct {
 }
 
 func (s *simulation) addPartition(added partition) {
-	s.tracef("fault: partition from %s to %s until %s, buffering %t", added.senders, added.receivers, added.end, added.buffersMessages)
+	s.tracef("fault: partition from %s to %s until %s, buffering %t",
+		added.senders, added.receivers, added.end, added.buffersMessages)
 	n := &s.network
 	n.partitions = append(slices.DeleteFunc(n.partitions, func(p partition) bool { return p.end <= s.now }), added)
 }
@@ -77,7 +78,8 @@ func (s *simulation) sendMessage(sender, receiver *process, deliver func()) (isI
 	}
 	isLate := drawChance(s.random, link.LatePercent)
 	if isLate || drawChance(s.random, link.DuplicatePercent) {
-		s.scheduleAt(min(arrival+drawLogDuration(s.random, time.Millisecond, s.Timing.Deadline), s.getHealTime()), receive)
+		s.scheduleAt(min(arrival+drawLogDuration(s.random, time.Millisecond, s.Timing.Deadline), s.getHealTime()),
+			receive)
 	}
 	if isLate {
 		return true

@@ -29,7 +29,10 @@ const (
 	ReplaceLostFog Change = "replace_lost_fog"
 )
 
-var allChanges = []Change{SwapMeter, SwapMeter, MoveMeter, MoveMeter, RotateEpoch, ChangeScheme, DrainFog, DrainFog, ReplaceLostFog, ReplaceLostFog}
+var allChanges = []Change{
+	SwapMeter, SwapMeter, MoveMeter, MoveMeter, RotateEpoch, ChangeScheme, DrainFog, DrainFog, ReplaceLostFog,
+	ReplaceLostFog,
+}
 
 // operator acts as both the operator and the enrollment authority.
 type operator struct {
@@ -83,13 +86,16 @@ func (s *simulation) buildChange(change Change) *rpc.ApplyRequest {
 		s.history.metersByID[leaving.ID].hasMoved = true
 		rosters = append(rosters, s.amendRoster(current, removal))
 		for _, destination := range neighborhoods[1:] {
-			rosters = append(rosters, s.amendRoster(destination.roster, roster.Amendment{Interval: removal.Interval, Add: []roster.Member{leaving}}))
+			rosters = append(rosters, s.amendRoster(destination.roster, roster.Amendment{
+				Interval: removal.Interval, Add: []roster.Member{leaving},
+			}))
 		}
 	case RotateEpoch:
 		rosters = append(rosters, s.startEpoch(current, current.Scheme, roster.Amendment{Interval: interval}))
 	case ChangeScheme:
 		current = neighborhoods[len(neighborhoods)-1].roster
-		rosters = append(rosters, s.startEpoch(current, scheme.Paillier+scheme.ElGamal-current.Scheme, roster.Amendment{Interval: interval}))
+		rosters = append(rosters,
+			s.startEpoch(current, scheme.Paillier+scheme.ElGamal-current.Scheme, roster.Amendment{Interval: interval}))
 	}
 	request := &rpc.ApplyRequest{}
 	for _, r := range rosters {
@@ -115,8 +121,9 @@ func (s *simulation) amendRoster(current *roster.Roster, amendment roster.Amendm
 
 func (s *simulation) startEpoch(current *roster.Roster, schemeID scheme.ID, amendment roster.Amendment) *roster.Roster {
 	return requireValue(roster.New(roster.Spec{
-		Neighborhood: current.Neighborhood, NeighborhoodID: current.NeighborhoodID, Epoch: current.Epoch + 1, Version: current.Version + 1,
-		Scheme: schemeID, FirstInterval: amendment.Interval, ExpiryInterval: current.ExpiryInterval,
+		Neighborhood: current.Neighborhood, NeighborhoodID: current.NeighborhoodID, Epoch: current.Epoch + 1,
+		Version: current.Version + 1,
+		Scheme:  schemeID, FirstInterval: amendment.Interval, ExpiryInterval: current.ExpiryInterval,
 		Members: append(listRemainingMembers(current, amendment.Remove), amendment.Add...),
 	}, s.entropy))
 }
@@ -165,7 +172,8 @@ func (s *simulation) submitChange(request *rpc.ApplyRequest, done func(rejection
 		if err != nil || isDone {
 			return
 		}
-		if _, rejection := ledger.UnwrapResult(applied); rejection == nil || !ledger.AsRejection(rejection).IsTransient {
+		if _, rejection := ledger.UnwrapResult(applied); rejection == nil ||
+			!ledger.AsRejection(rejection).IsTransient {
 			isDone = true
 			s.scheduleAfter(0, func() { done(rejection) })
 		}

@@ -111,11 +111,13 @@ func (p *Plan) drawTopology(random *rand.Rand) {
 func (p *Plan) drawEnvironment(random *rand.Rand) {
 	p.Radio.MaxDelay = drawLogDuration(random, time.Millisecond, p.Timing.RadioTimeout()/3)
 	if drawChance(random, 40) {
-		p.Radio.LossPercent, p.Radio.DuplicatePercent, p.Radio.LatePercent = random.IntN(16), random.IntN(10), random.IntN(5)
+		p.Radio.LossPercent, p.Radio.DuplicatePercent, p.Radio.LatePercent = random.IntN(16), random.IntN(10),
+			random.IntN(5)
 	}
 	p.Backhaul.MaxDelay = drawLogDuration(random, 200*time.Microsecond, 20*time.Millisecond)
 	if drawChance(random, 20) {
-		p.Backhaul.LossPercent, p.Backhaul.DuplicatePercent, p.Backhaul.LatePercent = random.IntN(8), random.IntN(5), random.IntN(8)
+		p.Backhaul.LossPercent, p.Backhaul.DuplicatePercent, p.Backhaul.LatePercent = random.IntN(8), random.IntN(5),
+			random.IntN(8)
 	}
 	p.MaxClockSkew = drawElement(random, 0, p.Timing.Cutoff/20)
 	p.DropoutPercent, p.StragglerPercent = drawElement(random, 0, 0, 3, 10), drawElement(random, 0, 5, 10)
@@ -126,7 +128,8 @@ func (p *Plan) drawEnvironment(random *rand.Rand) {
 func (p *Plan) concentrateOnViews(random *rand.Rand) {
 	p.Timing, p.Scheme, p.CenterCount = shortTiming, scheme.ElGamal, 3
 	p.MeterCounts = []int{drawElement(random, 20, 30)}
-	p.Radio.MaxDelay, p.MaxClockSkew = min(p.Radio.MaxDelay, p.Timing.RadioTimeout()/3), min(p.MaxClockSkew, p.Timing.Cutoff/20)
+	p.Radio.MaxDelay, p.MaxClockSkew = min(p.Radio.MaxDelay, p.Timing.RadioTimeout()/3),
+		min(p.MaxClockSkew, p.Timing.Cutoff/20)
 	p.DropoutPercent, p.Radio.LossPercent = 3, random.IntN(12)
 	p.IntervalCount, p.EpisodeCount = 5, 2+random.IntN(5)
 	for len(p.Faults) == 0 {

@@ -105,7 +105,9 @@ func (s *simulation) addFog() *rpc.FogNode {
 	f.process = s.newProcess("fog", index, index, f)
 	s.fogs = append(s.fogs, f)
 	publicKey := f.key.Public()
-	return &rpc.FogNode{Node: f.number, MeterAddress: f.address.String(), RpcAddress: f.address.String(), Key: publicKey[:]}
+	return &rpc.FogNode{
+		Node: f.number, MeterAddress: f.address.String(), RpcAddress: f.address.String(), Key: publicKey[:],
+	}
 }
 
 func (s *simulation) addNeighborhood(meterCount int) *neighborhood {
@@ -121,7 +123,10 @@ func (s *simulation) addNeighborhood(meterCount int) *neighborhood {
 	for range meterCount {
 		spec.Members = append(spec.Members, s.addMeter().getMember())
 	}
-	n := &neighborhood{definition: definition, roster: requireValue(roster.New(spec, s.entropy)), routeVersion: 1, cache: meter.NewCache()}
+	n := &neighborhood{
+		definition: definition, roster: requireValue(roster.New(spec, s.entropy)), routeVersion: 1,
+		cache: meter.NewCache(),
+	}
 	s.operator.neighborhoods = append(s.operator.neighborhoods, n)
 	return n
 }
@@ -146,7 +151,9 @@ func (s *simulation) signRoster(r *roster.Roster) []byte {
 func (s *simulation) encodeRoute(n *neighborhood) []byte {
 	route := roster.Route{Neighborhood: n.definition.Number, Version: n.routeVersion}
 	for _, node := range n.definition.Replicas {
-		route.Replicas = append(route.Replicas, roster.Endpoint{Node: node, Address: s.fogs[node].address, Key: s.fogs[node].key.Public()})
+		route.Replicas = append(route.Replicas, roster.Endpoint{
+			Node: node, Address: s.fogs[node].address, Key: s.fogs[node].key.Public(),
+		})
 	}
 	requireNoError(route.Sign(s.deployment.ID, s.centerSecrets.Signing))
 	return requireValue(route.MarshalBinary())

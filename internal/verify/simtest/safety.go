@@ -85,7 +85,8 @@ func (s *simulation) checkOutcome(t *total) {
 		expectedWh += r.wh
 	}
 	enrolledCount := len(s.history.listEnrolledMeters(t.totalID))
-	if r := t.record; r.TotalWh != expectedWh || int(r.ReportedCount) != len(t.meters) || int(r.EnrolledCount) != enrolledCount {
+	if r := t.record; r.TotalWh != expectedWh || int(r.ReportedCount) != len(t.meters) ||
+		int(r.EnrolledCount) != enrolledCount {
 		s.failf(Exactness, "%s: published %d Wh of %d/%d meters, expected %d Wh of %d/%d",
 			t, r.TotalWh, r.ReportedCount, r.EnrolledCount, expectedWh, len(t.meters), enrolledCount)
 	}
@@ -123,7 +124,8 @@ func (s *simulation) readOutcomes(c *centerNode, done func()) {
 			return
 		}
 		for _, record := range expected {
-			if actual := requireValue(ledger.ReadRecord(c.raft.Reader(), record.Neighborhood, record.Interval)); !reflect.DeepEqual(actual, record) {
+			if actual := requireValue(ledger.ReadRecord(c.raft.Reader(), record.Neighborhood,
+				record.Interval)); !reflect.DeepEqual(actual, record) {
 				s.failf(Finality, "%s serves the outcome %+v, expected %+v", c.name, actual, record)
 			}
 		}

@@ -55,7 +55,8 @@ func TestBacklogOfADayDrainsWithoutDelayingCurrentTotals(t *testing.T) {
 			t.Parallel()
 			s := newScriptedRun(mediumTiming, 97)
 			s.HasScriptedOutage = true
-			s.scheduleFault(test.fault, s.getCloseTime(firstInterval)+s.Timing.Deadline, s.getHealTime(), test.indexes...)
+			s.scheduleFault(test.fault, s.getCloseTime(firstInterval)+s.Timing.Deadline, s.getHealTime(),
+				test.indexes...)
 			requireAllPublished(t, s)
 		})
 	}
@@ -79,7 +80,9 @@ func TestOneFogFailureDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 		for node := range 2 {
 			t.Run(fmt.Sprintf("%s of fog%d", fault, node), func(t *testing.T) {
 				t.Parallel()
-				for _, afterClose := range []time.Duration{15 * time.Second, 44990 * time.Millisecond, 45020 * time.Millisecond} {
+				for _, afterClose := range []time.Duration{
+					15 * time.Second, 44990 * time.Millisecond, 45020 * time.Millisecond,
+				} {
 					delay := measureDelay(t, fault, node, afterClose)
 					if t.Logf("at %s: %s", afterClose, delay); delay > 3*time.Second {
 						t.Errorf("published %s after the cutoff, expected at most 3s", delay)
@@ -93,7 +96,9 @@ func TestOneFogFailureDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 func TestFollowerRecoversFromADuplicateRegistration(t *testing.T) {
 	s := newScriptedRun(shortTiming, 2)
 	s.scheduleAt(5*time.Second, func() {
-		s.centers[0].serveExchange(2, &rpc.ExchangeRequest{}, func(_ *rpc.ExchangeResponse, err error) { requireNoError(err) })
+		s.centers[0].serveExchange(2, &rpc.ExchangeRequest{}, func(_ *rpc.ExchangeResponse, err error) {
+			requireNoError(err)
+		})
 	})
 	s.scheduleFault(FogCrash, 8*time.Second, 9*time.Second, 1)
 	requireAllPublished(t, s)

@@ -34,7 +34,8 @@ func (s *simulation) checkDropout(t *total) {
 		}
 	}
 	if meetsPrivacyFloor(len(t.meters)+len(omitted), len(enrolled)) {
-		s.failf(JustifiedWithholding, "%s: withheld with %d of %d reports, although %v had readings and working radios", t, len(t.meters), len(enrolled), omitted)
+		s.failf(JustifiedWithholding, "%s: withheld with %d of %d reports, although %v had readings and working radios",
+			t, len(t.meters), len(enrolled), omitted)
 	}
 }
 
@@ -88,7 +89,8 @@ func (s *simulation) areAllDisksDamaged(view *activeView, since time.Duration) b
 func (s *simulation) isDataLossPossible(id totalID) bool {
 	return slices.ContainsFunc(s.history.activeViews[id.neighborhood], func(view *activeView) bool {
 		return view.ackHorizon >= id.interval &&
-			(s.areAllDisksDamaged(view, view.begunAt) || s.hasMember(view, func(f *fogNode) bool { return f.isDecommissioned }))
+			(s.areAllDisksDamaged(view, view.begunAt) ||
+				s.hasMember(view, func(f *fogNode) bool { return f.isDecommissioned }))
 	})
 }
 

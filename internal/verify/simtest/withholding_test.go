@@ -17,7 +17,8 @@ func TestRefusedWithholdingIsRepeatedWhileAMeterRetries(t *testing.T) {
 	isRefused := false
 	s.network.interceptExchange = func(request *rpc.ExchangeRequest) {
 		for _, operation := range request.Operations {
-			if withhold := operation.GetWithhold(); withhold != nil && s.now < closeTime+s.Timing.Deadline+s.Timing.MaxBackoff() {
+			if withhold := operation.GetWithhold(); withhold != nil &&
+				s.now < closeTime+s.Timing.Deadline+s.Timing.MaxBackoff() {
 				isRefused, withhold.View = true, 0
 			}
 		}

@@ -35,7 +35,8 @@ var (
 	// Signer signs the outcomes of every State.
 	Signer = outcome.Signer{Key: signingKey, Deployment: &deployment.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: bytes.Repeat([]byte{1}, deployment.IDSize), Timing: Timing,
-		AuthorityKey: make([]byte, ed25519.PublicKeySize), CenterSigningKey: []byte(signingKey.Public().(ed25519.PublicKey)),
+		AuthorityKey:     make([]byte, ed25519.PublicKeySize),
+		CenterSigningKey: []byte(signingKey.Public().(ed25519.PublicKey)),
 	}}
 )
 
@@ -48,7 +49,8 @@ func NewState(neighborhoodCount, neighborhoodsPerFeeder int, firstInterval uint3
 	}
 	for number := range neighborhoodCount {
 		state.Neighborhoods = append(state.Neighborhoods, api.Neighborhood{
-			Number: uint32(number), ID: fmt.Sprint("n", number), Feeder: fmt.Sprint("f", number/neighborhoodsPerFeeder), FirstInterval: firstInterval,
+			Number: uint32(number), ID: fmt.Sprint("n", number), Feeder: fmt.Sprint("f", number/neighborhoodsPerFeeder),
+			FirstInterval: firstInterval,
 		})
 	}
 	return state
@@ -57,14 +59,16 @@ func NewState(neighborhoodCount, neighborhoodsPerFeeder int, firstInterval uint3
 // Publish commits a total that lacks one meter.
 func (s *State) Publish(neighborhood, interval uint32, totalWh int64) {
 	s.settle(outcome.Outcome{
-		Neighborhood: neighborhood, Interval: interval, Status: outcome.Published, TotalWh: totalWh, ReportedCount: s.EnrolledCount - 1,
+		Neighborhood: neighborhood, Interval: interval, Status: outcome.Published, TotalWh: totalWh,
+		ReportedCount: s.EnrolledCount - 1,
 	})
 }
 
 // Withhold commits an outcome for which half of the meters reported.
 func (s *State) Withhold(neighborhood, interval uint32, reason outcome.Reason) {
 	s.settle(outcome.Outcome{
-		Neighborhood: neighborhood, Interval: interval, Status: outcome.Withheld, Reason: reason, ReportedCount: s.EnrolledCount / 2,
+		Neighborhood: neighborhood, Interval: interval, Status: outcome.Withheld, Reason: reason,
+		ReportedCount: s.EnrolledCount / 2,
 	})
 }
 
@@ -122,7 +126,8 @@ func StartCluster(t testing.TB, nodeCount int, state State) *Cluster {
 		})
 		t.Cleanup(stop)
 		cluster.Stores, cluster.stops = append(cluster.Stores, store), append(cluster.stops, stop)
-		cluster.Config.URLs, cluster.Config.CAFile = append(cluster.Config.URLs, "https://"+listener.Addr().String()), files.CA
+		cluster.Config.URLs, cluster.Config.CAFile = append(cluster.Config.URLs, "https://"+listener.Addr().String()),
+			files.CA
 	}
 	cluster.Client = NewClient(t, cluster.Config)
 	return cluster

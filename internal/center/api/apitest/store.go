@@ -108,7 +108,9 @@ func (s *Store) DescribePending(_, interval uint32) (outcome.Reason, uint32) {
 
 // ListIncluded implements api.Store.
 func (s *Store) ListIncluded(neighborhood, interval uint32) (meterIDs []string, err error) {
-	err = s.ScanOutcomes([]uint32{neighborhood}, interval, interval+1, func(o *outcome.Outcome) { meterIDs = ListMeterIDs(o) })
+	err = s.ScanOutcomes([]uint32{neighborhood}, interval, interval+1, func(o *outcome.Outcome) {
+		meterIDs = ListMeterIDs(o)
+	})
 	return meterIDs, err
 }
 

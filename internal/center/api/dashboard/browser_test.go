@@ -40,15 +40,20 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 	state.Neighborhoods[1].ID = `<img src=x onerror=alert(1)>&"`
 	fogNodeCount := neighborhoodCount / 4
 	for node := range fogNodeCount {
-		state.FogNodes = append(state.FogNodes, &rpc.FogNodeStatus{Node: &rpc.FogNode{Node: uint32(node)}, Incarnation: 1, ReplicaCount: 12, MemberCount: 12})
+		state.FogNodes = append(state.FogNodes, &rpc.FogNodeStatus{
+			Node: &rpc.FogNode{Node: uint32(node)}, Incarnation: 1, ReplicaCount: 12, MemberCount: 12,
+		})
 	}
-	state.FogNodes[fogNodeCount-1].MemberCount, state.FogNodes[fogNodeCount-2].MemberCount, state.FogNodes[fogNodeCount/3].MemberCount = 0, 0, 9
+	state.FogNodes[fogNodeCount-1].MemberCount, state.FogNodes[fogNodeCount-2].MemberCount, state.FogNodes[fogNodeCount/
+		3].MemberCount = 0, 0, 9
 
 	random := rand.New(rand.NewPCG(1, 2))
 	stormSize := neighborhoodCount/32 + 4
 	for step := range uint32(96) {
 		hour := math.Mod(19.5+float64(step)/4, 24)
-		computePeak := func(center, width float64) float64 { return math.Exp(-(hour - center) * (hour - center) / width) }
+		computePeak := func(center, width float64) float64 {
+			return math.Exp(-(hour - center) * (hour - center) / width)
+		}
 		meterWh := 75 + 70*computePeak(7.5, 4) + 40*computePeak(12.5, 9) + 150*computePeak(18.7, 8)
 		for number := range neighborhoodCount {
 			missingCount := uint32(min(24, 5*random.ExpFloat64()))
@@ -56,15 +61,18 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 			switch {
 			case step >= 94 && number >= neighborhoodCount-3:
 				continue
-			case step >= 84 && stormIndex >= 0 && stormIndex < stormSize && stormIndex%7 == 0, number == 7 && step >= 56 && step < 62:
+			case step >= 84 && stormIndex >= 0 && stormIndex < stormSize &&
+				stormIndex%7 == 0, number == 7 && step >= 56 && step < 62:
 				missingCount = 51 + random.Uint32N(25)
 			case step >= 84 && stormIndex >= 0 && stormIndex < stormSize:
 				missingCount = 25 + random.Uint32N(26)
 			}
 			o := outcome.Outcome{
-				Neighborhood: uint32(number), Interval: firstInterval + step, Status: outcome.Withheld, Reason: outcome.ReasonDropout,
+				Neighborhood: uint32(number), Interval: firstInterval + step, Status: outcome.Withheld,
+				Reason:        outcome.ReasonDropout,
 				ReportedCount: 500 - missingCount, EnrolledCount: 500,
-				SettledUnixMs: apitest.Timing.CloseTime(firstInterval+step).UnixMilli() + 31000 + 15000*int64(min(missingCount, 1)) + int64(600*random.ExpFloat64()),
+				SettledUnixMs: apitest.Timing.CloseTime(firstInterval+step).UnixMilli() + 31000 +
+					15000*int64(min(missingCount, 1)) + int64(600*random.ExpFloat64()),
 			}
 			if missingCount <= 50 {
 				o.Status, o.Reason = outcome.Published, outcome.ReasonNone

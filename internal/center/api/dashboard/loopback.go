@@ -23,10 +23,13 @@ const headerTimeout = 10 * time.Second
 // listen must be a loopback address. API requests go to the center through c,
 // over TLS and with the browser's credentials only, so another local user or a
 // web page gains nothing by reaching the port.
-func ServeLoopback(ctx context.Context, listen string, c *client.Client, token string, announce func(url string)) error {
+func ServeLoopback(
+	ctx context.Context, listen string, c *client.Client, token string, announce func(url string),
+) error {
 	address, err := net.ResolveTCPAddr("tcp", listen)
 	if err != nil || !address.IP.IsLoopback() {
-		return fmt.Errorf("listen address is %q, expected a loopback address such as 127.0.0.1:8080, because the port has no TLS", listen)
+		return fmt.Errorf("listen address is %q, expected a loopback address such as 127.0.0.1:8080, because the "+
+			"port has no TLS", listen)
 	}
 	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
@@ -34,7 +37,9 @@ func ServeLoopback(ctx context.Context, listen string, c *client.Client, token s
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", NewHandler())
-	mux.HandleFunc("GET /v1/", func(response http.ResponseWriter, request *http.Request) { forwardRequest(c, response, request) })
+	mux.HandleFunc("GET /v1/", func(response http.ResponseWriter, request *http.Request) {
+		forwardRequest(c, response, request)
+	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	announce("http://" + listener.Addr().String() + "/#token=" + url.QueryEscape(token))
@@ -51,7 +56,9 @@ func forwardRequest(c *client.Client, response http.ResponseWriter, request *htt
 	if err != nil {
 		refusal, isRefusal := errors.AsType[*client.Error](err)
 		if !isRefusal {
-			refusal = &client.Error{StatusCode: http.StatusServiceUnavailable, Code: "unavailable", Message: err.Error()}
+			refusal = &client.Error{
+				StatusCode: http.StatusServiceUnavailable, Code: "unavailable", Message: err.Error(),
+			}
 		}
 		response.Header().Set("Content-Type", "application/json")
 		response.WriteHeader(refusal.StatusCode)

@@ -14,7 +14,9 @@ func startLoopback(t *testing.T, cluster *apitest.Cluster) string {
 	t.Helper()
 	urls, result := make(chan string), make(chan error, 1)
 	go func() {
-		result <- dashboard.ServeLoopback(t.Context(), "127.0.0.1:0", cluster.Client, apitest.Token, func(url string) { urls <- url })
+		result <- dashboard.ServeLoopback(t.Context(), "127.0.0.1:0", cluster.Client, apitest.Token, func(url string) {
+			urls <- url
+		})
 		close(urls)
 	}()
 	t.Cleanup(func() { apitest.RequireNoError(t, <-result) })
@@ -46,7 +48,9 @@ func TestLoopbackAddsNoCredentialAndFailsOver(t *testing.T) {
 
 func TestLoopbackRefusesWildcardAddress(t *testing.T) {
 	for _, listen := range []string{":0", "0.0.0.0:0", "[::]:0", "8080"} {
-		err := dashboard.ServeLoopback(t.Context(), listen, nil, "", func(url string) { t.Fatalf("listen %q was served at %s", listen, url) })
+		err := dashboard.ServeLoopback(t.Context(), listen, nil, "", func(url string) {
+			t.Fatalf("listen %q was served at %s", listen, url)
+		})
 		if err == nil || !strings.Contains(err.Error(), "expected a loopback address") {
 			t.Errorf("listen %q: error is %v", listen, err)
 		}

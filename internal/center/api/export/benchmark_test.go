@@ -48,9 +48,12 @@ func BenchmarkWriteTotal(b *testing.B) {
 		_, _ = source.Read(randomBytes[:]) // It cannot fail.
 		start := time.Unix(int64(2_000_000+index)*900, 0).UTC()
 		totals[index] = client.Total{
-			Neighborhood: fmt.Sprint("n", index/960), Feeder: "f1", Interval: uint32(2_000_000 + index), Start: start, End: start.Add(15 * time.Minute),
-			Status: client.StatusPublished, TotalWh: new(int64(source.Uint64() % 1e6)), IncludedCount: 495, ReportedCount: new(495), EnrolledCount: 500,
-			SettledAt: start.Add(945123 * time.Millisecond), IncludedHash: hex.EncodeToString(randomBytes[:32]), Signature: hex.EncodeToString(randomBytes[32:]),
+			Neighborhood: fmt.Sprint("n", index/960), Feeder: "f1", Interval: uint32(2_000_000 + index), Start: start,
+			End:    start.Add(15 * time.Minute),
+			Status: client.StatusPublished, TotalWh: new(int64(source.Uint64() % 1e6)), IncludedCount: 495,
+			ReportedCount: new(495), EnrolledCount: 500,
+			SettledAt: start.Add(945123 * time.Millisecond), IncludedHash: hex.EncodeToString(randomBytes[:32]),
+			Signature: hex.EncodeToString(randomBytes[32:]),
 		}
 	}
 	standard := Format{Name: "standard-csv", NewTotalWriter: func(output io.Writer, _ []byte) Writer[client.Total] {

@@ -31,7 +31,8 @@ func TestESPIOmitsUnpublishedIntervals(t *testing.T) {
 		if ids[entry.ID] = true; entry.UsagePoint != nil {
 			fmt.Fprintf(&summary, "\n%s:", entry.Title)
 		} else if offset := (entry.Start - firstStart.Unix()) / 900; len(entry.Values) > 0 {
-			fmt.Fprintf(&summary, " [%d,%d) %d*%d", offset, offset+entry.Duration/900, len(entry.Values), entry.Values[0])
+			fmt.Fprintf(&summary, " [%d,%d) %d*%d",
+				offset, offset+entry.Duration/900, len(entry.Values), entry.Values[0])
 		}
 	}
 	checkText(t, "blocks", `
@@ -45,12 +46,14 @@ n1: [0,1) 1*0 [3,99) 96*-1 [99,195) 96*-1 [195,200) 5*-1`, summary.String())
 func TestESPIMatchesSchema(t *testing.T) {
 	directory := os.Getenv("FOGSUM_ESPI_SCHEMA_DIRECTORY")
 	if directory == "" {
-		t.Skip("set FOGSUM_ESPI_SCHEMA_DIRECTORY to the absolute path of a directory with espi.xsd, atom.xsd and xml.xsd")
+		t.Skip("set FOGSUM_ESPI_SCHEMA_DIRECTORY to the absolute path of a directory with espi.xsd, " +
+			"atom.xsd and xml.xsd")
 	}
 	catalog := writeFile(t, "catalog.xml", `<catalog xmlns="urn:oasis:names:tc:entity:xmlns:xml:catalog">
 		<uri name="https://www.w3.org/2001/03/xml.xsd" uri="`+filepath.Join(directory, "xml.xsd")+`"/></catalog>`)
 	validateFeed := func(feed string) error {
-		command := exec.CommandContext(t.Context(), apitest.RequireProgram(t, "xmllint"), "--nonet", "--noout", "--schema", filepath.Join(directory, "espi.xsd"), "-")
+		command := exec.CommandContext(t.Context(), apitest.RequireProgram(t, "xmllint"), "--nonet", "--noout",
+			"--schema", filepath.Join(directory, "espi.xsd"), "-")
 		command.Stdin, command.Env = strings.NewReader(feed), append(os.Environ(), "XML_CATALOG_FILES="+catalog)
 		if output, err := command.CombinedOutput(); err != nil {
 			return fmt.Errorf("xmllint: %w\n%.2000s", err, output)

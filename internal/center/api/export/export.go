@@ -50,7 +50,9 @@ var formats = []Format{
 	},
 	{
 		Name: "jsonl", Extension: ".jsonl", ContentType: "application/jsonl", HoldsIncluded: true,
-		NewTotalWriter:  func(w io.Writer, _ []byte) Writer[client.Total] { return NewJSONLinesWriter[client.Total](w) },
+		NewTotalWriter: func(w io.Writer, _ []byte) Writer[client.Total] {
+			return NewJSONLinesWriter[client.Total](w)
+		},
 		NewRollupWriter: NewJSONLinesWriter[client.Rollup],
 	},
 	{

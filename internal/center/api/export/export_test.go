@@ -74,7 +74,8 @@ func checkText(t *testing.T, name, expected, actual string) {
 func queryDuckDB(t *testing.T, path, query string) string {
 	t.Helper()
 	script := fmt.Sprintf("SET autoinstall_known_extensions = false; CREATE TABLE export AS FROM '%s'; %s", path, query)
-	output, err := exec.CommandContext(t.Context(), apitest.RequireProgram(t, "duckdb"), "-list", "-noheader", "-c", script).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), apitest.RequireProgram(t, "duckdb"), "-list", "-noheader", "-c",
+		script).CombinedOutput()
 	if err != nil {
 		t.Fatalf("duckdb: %v\n%s", err, output)
 	}
@@ -90,10 +91,12 @@ n0|published|200|200|1717986918400|3800|200|1799020800
 n1|pending|1|0|NULL|0|0|1799022600
 n1|published|198|198|-197|3762|198|1799020800
 n1|withheld|1|0|NULL|0|1|1799021700`,
-			queryDuckDB(t, path, `SELECT neighborhood, status, count(*), count(total_wh), sum(total_wh), sum(included_count),
+			queryDuckDB(t, path,
+				`SELECT neighborhood, status, count(*), count(total_wh), sum(total_wh), sum(included_count),
 				count(settled_at), epoch(min(interval_start))::BIGINT FROM export GROUP BY ALL ORDER BY ALL`))
 		if format != "csv" {
-			checkText(t, format+" lists", "398|7562|meter-0-18", queryDuckDB(t, path, "SELECT count(included), sum(len(included)), min(included[19]) FROM export"))
+			checkText(t, format+" lists", "398|7562|meter-0-18",
+				queryDuckDB(t, path, "SELECT count(included), sum(len(included)), min(included[19]) FROM export"))
 		}
 	}
 }
@@ -102,9 +105,12 @@ func TestDuckDBReadsRollups(t *testing.T) {
 	c := startSample(t)
 	for _, format := range []string{"csv", "jsonl", "parquet"} {
 		var output bytes.Buffer
-		apitest.RequireNoError(t, c.ExportRollups(t.Context(), client.Query{From: firstStart, Period: "day", Neighborhoods: []string{"n1"}}, format, &output))
+		apitest.RequireNoError(t, c.ExportRollups(t.Context(), client.Query{
+			From: firstStart, Period: "day", Neighborhoods: []string{"n1"},
+		}, format, &output))
 		checkText(t, format, "false|NULL|-93|1|1|true\ntrue|-96|-96|0|0|false\nfalse|NULL|-8|0|88|false",
-			queryDuckDB(t, writeFile(t, "rollups."+format, output.String()), `SELECT complete, total_wh, published_wh, withheld_count,
+			queryDuckDB(t, writeFile(t, "rollups."+format, output.String()),
+				`SELECT complete, total_wh, published_wh, withheld_count,
 				pending_count, coalesce(missing::VARCHAR, '') LIKE '%dropout%' FROM export ORDER BY period_start`))
 	}
 }
@@ -113,9 +119,12 @@ func TestCSVKeepsNamesAsText(t *testing.T) {
 	content := exportTotals(t, startNamed(t, specialNames...), "csv", client.Query{})
 	records, err := csv.NewReader(strings.NewReader(content)).ReadAll()
 	apitest.RequireNoError(t, err)
-	for index, expected := range []string{"'=1+1", "'+1", "'-1", "'@SUM(A1)", "''s-Hertogenbosch", "a;=1", `a,"b"`, "Zürich <&>", "'\t=1"} {
+	for index, expected := range []string{
+		"'=1+1", "'+1", "'-1", "'@SUM(A1)", "''s-Hertogenbosch", "a;=1", `a,"b"`, "Zürich <&>", "'\t=1",
+	} {
 		record := records[1+index]
-		checkText(t, "neighborhood, feeder and total_wh", fmt.Sprintln(expected, expected, -5), fmt.Sprintln(record[0], record[1], record[7]))
+		checkText(t, "neighborhood, feeder and total_wh", fmt.Sprintln(expected, expected, -5),
+			fmt.Sprintln(record[0], record[1], record[7]))
 	}
 }
 
@@ -125,8 +134,11 @@ NEIGHBORHOOD  FEEDER  INTERVAL_START        STATUS     REASON          TOTAL_WH 
 n1            f0      2027-01-04T00:00:00Z  published  -                      0        19        20
 n1            f0      2027-01-04T00:15:00Z  withheld   dropout                -         0        20
 n1            f0      2027-01-04T00:30:00Z  pending    no_active_view         -         0        20`,
-		exportTotals(t, startSample(t), "table", client.Query{Neighborhoods: []string{"n1"}, To: firstStart.Add(45 * time.Minute)}))
-	if table := exportTotals(t, startNamed(t, "a\x1b[2J"), "table", client.Query{}); !strings.Contains(table, `"a\x1b[2J"`) {
+		exportTotals(t, startSample(t), "table", client.Query{
+			Neighborhoods: []string{"n1"}, To: firstStart.Add(45 * time.Minute),
+		}))
+	if table := exportTotals(t, startNamed(t, "a\x1b[2J"), "table", client.Query{}); !strings.Contains(table,
+		`"a\x1b[2J"`) {
 		t.Errorf("table is %q, expected an escaped control character", table)
 	}
 }

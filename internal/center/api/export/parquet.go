@@ -26,7 +26,8 @@ type parquetWriter[Row any] struct {
 
 func newParquetWriter[Row any](output io.Writer, countListValues func(*Row) int) Writer[Row] {
 	return &parquetWriter[Row]{
-		writer:          parquet.NewGenericWriter[Row](output, parquet.Compression(&parquet.Zstd), parquet.PageBufferSize(pageSize)),
+		writer: parquet.NewGenericWriter[Row](output, parquet.Compression(&parquet.Zstd),
+			parquet.PageBufferSize(pageSize)),
 		countListValues: countListValues,
 	}
 }

@@ -45,7 +45,9 @@ func readTotals(path, formatName string, visit totalVisitor) error {
 func readCSV(file *os.File, visit totalVisitor) error {
 	var columns []table.Column
 	for _, column := range totalColumns {
-		columns = append(columns, table.Column{Name: column.name, Optional: column.name == "feeder" || column.name == "settled_at"})
+		columns = append(columns, table.Column{
+			Name: column.name, Optional: column.name == "feeder" || column.name == "settled_at",
+		})
 	}
 	return table.Read(file.Name(), file, columns, func(row table.Row) error {
 		total, err := parseCSVRow(row)

@@ -41,7 +41,8 @@ func convertTotal(timing deployment.Timing, total *client.Total) (result outcome
 			total.Start.Format(time.RFC3339Nano), total.End.Format(time.RFC3339Nano),
 			start.Format(time.RFC3339Nano), end.Format(time.RFC3339Nano), total.Interval)
 	case (total.TotalWh != nil) != (result.Status == outcome.Published):
-		return result, fmt.Errorf("status is %s, but total_wh is present only and always with status published", total.Status)
+		return result, fmt.Errorf("status is %s, but total_wh is present only and always with status published",
+			total.Status)
 	case total.ReportedCount == nil || !fitsUint32(*total.ReportedCount) || !fitsUint32(total.EnrolledCount):
 		return result, errors.New("reported_count or enrolled_count is missing or out of range")
 	}

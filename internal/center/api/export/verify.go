@@ -98,7 +98,8 @@ func (v *verifier) verifyBatch() {
 			continue
 		}
 		if v.InvalidCount++; v.InvalidCount <= maxListedFailures {
-			v.Failures = append(v.Failures, fmt.Errorf("row %d (neighborhood %.100q): %w", row.number, row.total.Neighborhood, row.err))
+			v.Failures = append(v.Failures,
+				fmt.Errorf("row %d (neighborhood %.100q): %w", row.number, row.total.Neighborhood, row.err))
 		}
 	}
 	v.batch = v.batch[:0]

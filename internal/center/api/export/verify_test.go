@@ -27,7 +27,8 @@ func checkReport(t *testing.T, format, content string, expected export.Report) {
 func TestVerifyAcceptsExports(t *testing.T) {
 	sample, named := startSample(t), startNamed(t, specialNames...)
 	for _, format := range []string{"csv", "jsonl", "parquet"} {
-		checkReport(t, format, exportTotals(t, named, format, client.Query{}), export.Report{PublishedCount: len(specialNames)})
+		checkReport(t, format, exportTotals(t, named, format, client.Query{}),
+			export.Report{PublishedCount: len(specialNames)})
 		expected := export.Report{PublishedCount: 398, WithheldCount: 1, PendingCount: 1}
 		checkReport(t, format, exportTotals(t, sample, format, client.Query{}), expected)
 		if expected.IncludedListCount = 398; format != "csv" {
@@ -41,7 +42,9 @@ func TestVerifyAcceptsResavedCSVAndCountsDeletedRows(t *testing.T) {
 	lines = slices.Delete(lines, 100, 103)
 	slices.Reverse(lines[1:])
 	content := "\ufeffJanuary\r\n" + strings.ReplaceAll(strings.Join(lines, "\r\n"), ",", ";")
-	checkReport(t, "csv", content, export.Report{PublishedCount: 395, WithheldCount: 1, PendingCount: 1, AbsentCount: 3})
+	checkReport(t, "csv", content, export.Report{
+		PublishedCount: 395, WithheldCount: 1, PendingCount: 1, AbsentCount: 3,
+	})
 }
 
 func TestVerifyRejectsAlteredRows(t *testing.T) {
@@ -88,12 +91,15 @@ func TestVerifyChecksParquetThatDuckDBRewrote(t *testing.T) {
 func FuzzVerifyFile(f *testing.F) {
 	c := startSample(f)
 	for _, format := range []string{"csv", "jsonl", "parquet"} {
-		content := exportTotals(f, c, format, client.Query{Neighborhoods: []string{"n0"}, To: firstStart.Add(time.Minute)})
+		content := exportTotals(f, c, format, client.Query{
+			Neighborhoods: []string{"n0"}, To: firstStart.Add(time.Minute),
+		})
 		f.Add(format, content)
 		f.Add(format, content[:len(content)/2])
 	}
 	f.Fuzz(func(t *testing.T, format, content string) {
-		if report, err := verifyContent(t, format, content); err == nil && (report.PublishedCount != 1 || report.WithheldCount != 0) {
+		if report, err := verifyContent(t, format, content); err == nil &&
+			(report.PublishedCount != 1 || report.WithheldCount != 0) {
 			t.Errorf("report is %+v", report)
 		}
 	})

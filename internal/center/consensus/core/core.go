@@ -205,7 +205,8 @@ func (c *Core) checkCluster(m Message) bool {
 func (c *Core) logForeignCluster(peer uint32, cluster uint64) {
 	if c.foreignClusters[peer] != cluster {
 		c.foreignClusters[peer] = cluster
-		c.logger.Error("ignoring a center node of another cluster; after a restore, all other nodes must start with empty data directories",
+		c.logger.Error("ignoring a center node of another cluster; after a restore, all other nodes must start with "+
+			"empty data directories",
 			"peer", peer, "peer_cluster", cluster, "cluster", c.GetMembership().GetCluster())
 	}
 }

@@ -56,7 +56,8 @@ func (c *Core) tickElection() {
 	if c.isLeader() && c.isDiskStalled() {
 		// Its heartbeats would continue, but a leader that applies nothing
 		// eventually refuses every proposal.
-		c.logger.Warn("resigning as leader, because a disk write has not completed", "timeout", diskTimeoutTicks*TickInterval)
+		c.logger.Warn("resigning as leader, because a disk write has not completed", "timeout",
+			diskTimeoutTicks*TickInterval)
 		c.enterTerm(e.term + 1)
 	}
 	if c.isLeader() {

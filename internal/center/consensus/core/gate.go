@@ -113,7 +113,8 @@ func (c *Core) tickGate() {
 	}
 	g.ticks++
 	if g.ticks%gateWarningTicks == 0 {
-		c.logger.Warn("the restart gate is waiting for replies from a majority of voters that have caught up, or from all voters",
+		c.logger.Warn("the restart gate is waiting for replies from a majority of voters that have caught up, or "+
+			"from all voters",
 			"replied", slices.Sorted(maps.Keys(g.replies)),
 			"cluster_bootstrapped", c.GetMembership() != nil, "is_member", FindMember(c.GetMembership(), c.node) != nil)
 	}

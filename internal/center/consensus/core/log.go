@@ -41,17 +41,20 @@ func newStableLog(state State, retainedBytes int) (*stableLog, error) {
 	last := first + uint64(len(state.Entries))
 	commit := max(state.HardState.GetCommit(), applied)
 	if applied < first || commit > last {
-		return nil, fmt.Errorf("applied index %d or commit index %d is outside the log [%d, %d]", applied, commit, first, last)
+		return nil, fmt.Errorf("applied index %d or commit index %d is outside the log [%d, %d]",
+			applied, commit, first, last)
 	}
 	l := &stableLog{
 		MemoryStorage: raft.NewMemoryStorage(),
 		hardState: &raftpb.HardState{
-			Term: new(max(state.HardState.GetTerm(), state.Applied.GetTerm())), Vote: new(state.HardState.GetVote()), Commit: &commit,
+			Term: new(max(state.HardState.GetTerm(), state.Applied.GetTerm())), Vote: new(state.HardState.GetVote()),
+			Commit: &commit,
 		},
 		retainedBytes: cmp.Or(retainedBytes, defaultRetainedLogBytes),
 	}
 	if first > 0 {
-		if err := l.ApplySnapshot(toRaftSnapshot(&rpc.RaftCheckpoint{Index: first, Term: state.Compacted.Term})); err != nil {
+		if err := l.ApplySnapshot(toRaftSnapshot(&rpc.RaftCheckpoint{Index: first, Term: state.Compacted.Term})); err !=
+			nil {
 			return nil, err
 		}
 	}

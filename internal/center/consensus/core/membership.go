@@ -27,7 +27,9 @@ var (
 func NewInitialCheckpoint(cluster, index uint64, addresses map[uint32]string) *rpc.RaftCheckpoint {
 	membership := &rpc.RaftMembership{Cluster: cluster, Index: index}
 	for _, node := range slices.Sorted(maps.Keys(addresses)) {
-		membership.Members = append(membership.Members, &rpc.RaftMember{Node: node, Address: addresses[node], Voter: true})
+		membership.Members = append(membership.Members, &rpc.RaftMember{
+			Node: node, Address: addresses[node], Voter: true,
+		})
 	}
 	return &rpc.RaftCheckpoint{Index: index, Term: 1, Membership: membership}
 }
@@ -88,7 +90,9 @@ func (c *Core) applyChange(index uint64, change *rpc.RaftMemberChange) error {
 		return ErrMembershipChanged
 	}
 	node := change.Member.GetNode()
-	members := slices.DeleteFunc(slices.Clone(c.membership.Members), func(m *rpc.RaftMember) bool { return m.Node == node })
+	members := slices.DeleteFunc(slices.Clone(c.membership.Members), func(m *rpc.RaftMember) bool {
+		return m.Node == node
+	})
 	changeType := raftpb.ConfChangeRemoveNode
 	if !change.Remove {
 		members = append(members, change.Member)
@@ -119,7 +123,8 @@ func (c *Core) promoteLearner() {
 	}
 	var learner *rpc.RaftMember
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.IsLearner && progress.RecentActive && progress.State == tracker.StateReplicate && progress.Match >= c.promotionIndex {
+		if progress.IsLearner && progress.RecentActive && progress.State == tracker.StateReplicate &&
+			progress.Match >= c.promotionIndex {
 			learner = FindMember(c.membership, toNode(id)).CloneVT()
 		}
 	})

@@ -24,7 +24,8 @@ func (c *Core) encodeEnvelope(id uint64, payload []byte) []byte {
 // decodeEnvelope returns an id of zero for a request of another session.
 func (c *Core) decodeEnvelope(data []byte) (id uint64, payload []byte, err error) {
 	if len(data) < envelopeHeaderSize || data[0] != envelopeVersion {
-		return 0, nil, fmt.Errorf("header %x is not that of a version %d envelope", data[:min(len(data), envelopeHeaderSize)], envelopeVersion)
+		return 0, nil, fmt.Errorf("header %x is not that of a version %d envelope",
+			data[:min(len(data), envelopeHeaderSize)], envelopeVersion)
 	}
 	if binary.BigEndian.Uint64(data[1:]) == c.session {
 		id = binary.BigEndian.Uint64(data[9:])

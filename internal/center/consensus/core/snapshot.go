@@ -11,7 +11,8 @@ import (
 
 func toRaftSnapshot(checkpoint *rpc.RaftCheckpoint) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: new(checkpoint.GetIndex()), Term: new(checkpoint.GetTerm()), ConfState: toConfState(checkpoint.GetMembership()),
+		Index: new(checkpoint.GetIndex()), Term: new(checkpoint.GetTerm()),
+		ConfState: toConfState(checkpoint.GetMembership()),
 	}}
 }
 
@@ -31,7 +32,9 @@ func (c *Core) stepSnapshot(m Message) {
 }
 
 func (c *Core) isInstallingSnapshot() bool {
-	return slices.ContainsFunc(c.pendingWrites, func(pending pendingWrite) bool { return pending.write.Snapshot != nil })
+	return slices.ContainsFunc(c.pendingWrites, func(pending pendingWrite) bool {
+		return pending.write.Snapshot != nil
+	})
 }
 
 // ReportSnapshot reports the end of a transfer to peer. Until then the leader

@@ -21,21 +21,37 @@ func TestScenariosDetectEachRemovedRule(t *testing.T) {
 		replacements          []string
 		scenario, expectedLog string
 	}{
-		{"plain library", "gate.go", []string{"c.startRound(0)", "c.gate.phase = phaseOpen"}, "TestRollbackOfBareMajorityMember", lostEntry},
-		{"no floor", "gate.go", []string{"g.phase, g.floor = phaseCatchUp, floor", "g.phase = phaseCatchUp"}, "TestRollbackOfBareMajorityMember/nodes=3", lostEntry},
-		{"gated peers count", "gate.go", []string{"if reply.Open {", "if member.Node != c.node {"}, "TestRollbackOfBareMajorityMember", lostEntry},
+		{
+			"plain library", "gate.go", []string{"c.startRound(0)", "c.gate.phase = phaseOpen"},
+			"TestRollbackOfBareMajorityMember", lostEntry,
+		},
+		{
+			"no floor", "gate.go", []string{"g.phase, g.floor = phaseCatchUp, floor", "g.phase = phaseCatchUp"},
+			"TestRollbackOfBareMajorityMember/nodes=3", lostEntry,
+		},
+		{
+			"gated peers count", "gate.go", []string{"if reply.Open {", "if member.Node != c.node {"},
+			"TestRollbackOfBareMajorityMember", lostEntry,
+		},
 		{"no fence", "gate.go", []string{
 			"c.raiseTerm(poll.MinTerm)", "if from == c.node { c.raiseTerm(poll.MinTerm) }",
 			"Term: c.log.hardState.GetTerm()", "Term: max(poll.MinTerm, c.log.hardState.GetTerm())",
 		}, "TestAcknowledgmentOutlivesItsDisk", lostEntry},
-		{"no pre-vote term", "core.go", []string{"c.raiseTerm(max(m.GetTerm(), 1) - 1)", ""}, "TestVoteOutlivesItsDisk", "after it had voted in term"},
-		{"no repeated poll", "gate.go", []string{"g.phase == phaseOpen || c.hasLeader()", "g.phase >= phaseCatchUp"}, "TestUnreachableFloorIsLowered", "no progress"},
+		{
+			"no pre-vote term", "core.go", []string{"c.raiseTerm(max(m.GetTerm(), 1) - 1)", ""},
+			"TestVoteOutlivesItsDisk", "after it had voted in term",
+		},
+		{
+			"no repeated poll", "gate.go", []string{"g.phase == phaseOpen || c.hasLeader()", "g.phase >= phaseCatchUp"},
+			"TestUnreachableFloorIsLowered", "no progress",
+		},
 	} {
 		t.Run(mutation.name, func(t *testing.T) {
 			t.Parallel()
 			path, source := mutateSource(t, mutation.file, mutation.replacements)
 			overlay := overlaytest.WriteOverlay(t, map[string]string{path: source})
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", mutation.scenario, ".").CombinedOutput()
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run",
+				mutation.scenario, ".").CombinedOutput()
 			if err == nil || !regexp.MustCompile(mutation.expectedLog).Match(output) {
 				t.Errorf("%s did not fail with %q:\n%s", mutation.scenario, mutation.expectedLog, output)
 			}

@@ -117,7 +117,8 @@ func (s *faultSchedule) changeMember(proposer *Node) {
 	}
 	if otherVoterCount >= 3 {
 		_ = proposer.ProposeChange(&rpc.RaftMemberChange{
-			BaseIndex: membership.Index, Member: &rpc.RaftMember{Node: node}, Remove: core.FindMember(membership, node) != nil,
+			BaseIndex: membership.Index, Member: &rpc.RaftMember{Node: node},
+			Remove: core.FindMember(membership, node) != nil,
 		})
 	}
 }
@@ -146,7 +147,8 @@ func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(5) {
 		first, second, other := runSchedule(seed, 3, 3), runSchedule(seed, 3, 3), runSchedule(seed+100, 3, 3)
 		if first.traceDigest != second.traceDigest || first.traceDigest == other.traceDigest {
-			t.Errorf("seed %d has traces %x and %x; another seed has %x", seed, first.traceDigest, second.traceDigest, other.traceDigest)
+			t.Errorf("seed %d has traces %x and %x; another seed has %x",
+				seed, first.traceDigest, second.traceDigest, other.traceDigest)
 		}
 	}
 }

@@ -204,7 +204,10 @@ func TestUnavailabilityIsShort(t *testing.T) {
 	}{
 		{"killed leader", func(c *cluster, order []int) { c.killNode(order[0]) }, 3, 4},
 		{"silent leader", func(c *cluster, order []int) { c.nodes[order[0]] = nil }, 22, 30},
-		{"restarted follower", func(c *cluster, order []int) { c.restartNode(order[1], c.disks[order[1]]); c.runTick() }, 3, 6},
+		{"restarted follower", func(c *cluster, order []int) {
+			c.restartNode(order[1], c.disks[order[1]])
+			c.runTick()
+		}, 3, 6},
 	} {
 		for _, size := range []int{3, 5} {
 			var durations []int
@@ -220,7 +223,8 @@ func TestUnavailabilityIsShort(t *testing.T) {
 			slices.Sort(durations)
 			t.Logf("%s of %d: median %d ticks, maximum %d", fault.name, size, durations[50], durations[99])
 			if durations[0] < 0 || durations[50] > fault.medianTicks || durations[99] > fault.maxTicks {
-				t.Errorf("%s of %d: expected a median of at most %d ticks and a maximum of %d", fault.name, size, fault.medianTicks, fault.maxTicks)
+				t.Errorf("%s of %d: expected a median of at most %d ticks and a maximum of %d",
+					fault.name, size, fault.medianTicks, fault.maxTicks)
 			}
 		}
 	}
@@ -233,7 +237,8 @@ func TestVoteOutlivesItsDisk(t *testing.T) {
 		c, order := startCluster(t, 1, 5)
 		first, voter, third, others := order[0], order[1], order[2], order[3:]
 		isPreVote := func(m core.Message) bool {
-			return m.Raft.GetType() == raftpb.MsgPreVote && int(m.From) == first || m.Raft.GetType() == raftpb.MsgPreVoteResp
+			return m.Raft.GetType() == raftpb.MsgPreVote && int(m.From) == first ||
+				m.Raft.GetType() == raftpb.MsgPreVoteResp
 		}
 		c.isBlocked = func(m core.Message) bool { return !isPreVote(m) }
 		c.runTicks(failedElectionTicks)
@@ -260,7 +265,8 @@ func TestVoteOutlivesItsDisk(t *testing.T) {
 		c.isolateNodes(first, third)
 		c.runTicks(2)
 		if status := candidate.GetStatus(); status.Term >= c.nodes[others[0]].GetStatus().Term {
-			t.Errorf("the restarted node elected a leader in term %d, after it had voted in term %d", c.nodes[others[0]].GetStatus().Term, status.Term)
+			t.Errorf("the restarted node elected a leader in term %d, after it had voted in term %d",
+				c.nodes[others[0]].GetStatus().Term, status.Term)
 		}
 		c.isBlocked = nil
 		c.requireLiveness(t)

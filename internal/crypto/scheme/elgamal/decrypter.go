@@ -42,7 +42,8 @@ func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []by
 	padFactor.Negate(padFactor.Multiply(padFactor, d.inverseScale))
 	intervalPoint := hashToPoint(d.context, interval)
 	// 8 * (unmasked - padSum*H) / scale = total * 8*G.
-	target := curve.SumTerms(curve.NewTerm(d.inverseScale, point.ClearCofactor()), curve.NewTerm(padFactor, intervalPoint.ClearCofactor()))
+	target := curve.SumTerms(curve.NewTerm(d.inverseScale, point.ClearCofactor()),
+		curve.NewTerm(padFactor, intervalPoint.ClearCofactor()))
 	total, ok := d.logarithms.findLogarithm(target, hintWh, int64(included.Count())*scheme.MaxReadingWh)
 	if !ok {
 		return 0, scheme.ErrUndecodable

@@ -43,7 +43,9 @@ func NewEpoch(params scheme.Params) (scheme.Epoch, error) {
 }
 
 func (e *epoch) Sizes() scheme.Sizes {
-	return scheme.Sizes{Offsets: e.Params.OffsetCount() * scalarSize, Report: curve.PointSize, Response: curve.PointSize}
+	return scheme.Sizes{
+		Offsets: e.Params.OffsetCount() * scalarSize, Report: curve.PointSize, Response: curve.PointSize,
+	}
 }
 
 // SetUpMeter returns the state e + k || s*G.

@@ -24,7 +24,8 @@ func TestLogarithmIsFoundExactlyWithinTheBound(t *testing.T) {
 
 func TestLargestTotalIsFoundFromTheWorstHint(t *testing.T) {
 	const bound int64 = 8400 * scheme.MaxReadingWh
-	if logarithm, ok := getLogarithmTable().findLogarithm(multiplyBase(-bound), bound, bound); !ok || logarithm != -bound {
+	if logarithm, ok := getLogarithmTable().findLogarithm(multiplyBase(-bound), bound, bound); !ok ||
+		logarithm != -bound {
 		t.Errorf("logarithm = %d, %t, expected %d", logarithm, ok, -bound)
 	}
 }
@@ -39,13 +40,15 @@ func BenchmarkLogarithm(b *testing.B) {
 		})
 		for _, search := range []struct{ total, meterCount int64 }{{1e6, 500}, {1 << 40, 500}, {1 << 40, 8000}} {
 			target, bound := multiplyBase(search.total), search.meterCount*scheme.MaxReadingWh
-			b.Run(fmt.Sprintf("bits=%d/meters=%d/in_range=%t", stepBits, search.meterCount, search.total <= bound), func(b *testing.B) {
-				for b.Loop() {
-					if total, ok := table.findLogarithm(target, 0, bound); ok != (search.total <= bound) || ok && total != search.total {
-						b.Fatalf("logarithm = %d, %t", total, ok)
+			b.Run(fmt.Sprintf("bits=%d/meters=%d/in_range=%t", stepBits, search.meterCount, search.total <= bound),
+				func(b *testing.B) {
+					for b.Loop() {
+						if total, ok := table.findLogarithm(target, 0, bound); ok != (search.total <= bound) ||
+							ok && total != search.total {
+							b.Fatalf("logarithm = %d, %t", total, ok)
+						}
 					}
-				}
-			})
+				})
 		}
 	}
 }

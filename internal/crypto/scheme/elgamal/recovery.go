@@ -45,14 +45,15 @@ func (e *epoch) FindFaultyHolders(interval uint32, aggregate []byte, responses [
 		return nil, err
 	}
 	intervalPoint := hashToPoint(e.Params.Context, interval)
-	return masking.FindFaultyHolders(e.Params, pointGroup{}, responses, func(response scheme.Response) (curve.Point, error) {
-		share, err := curve.DecodePoint(response.Value)
-		if err != nil {
-			return share, err
-		}
-		if index := response.Holder - e.Params.Threshold; index >= 0 {
-			share.Subtract(curve.SumTerms(curve.NewTerm(&offsets[index], intervalPoint)))
-		}
-		return *share.ClearCofactor(), nil
-	})
+	return masking.FindFaultyHolders(e.Params, pointGroup{}, responses,
+		func(response scheme.Response) (curve.Point, error) {
+			share, err := curve.DecodePoint(response.Value)
+			if err != nil {
+				return share, err
+			}
+			if index := response.Holder - e.Params.Threshold; index >= 0 {
+				share.Subtract(curve.SumTerms(curve.NewTerm(&offsets[index], intervalPoint)))
+			}
+			return *share.ClearCofactor(), nil
+		})
 }

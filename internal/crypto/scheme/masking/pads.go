@@ -108,7 +108,9 @@ func (d *Deriver) DeriveMeterPads(secrets scheme.MeterSecrets) ([]Pad, error) {
 
 // SetUpHolder implements the method of scheme.Epoch. The state is a fingerprint
 // of the format version, epoch, seed and holder, then one pad for each slot.
-func (d *Deriver) SetUpHolder(secrets scheme.MeterSecrets, holder int, members []keys.Public, previousState []byte) ([]byte, error) {
+func (d *Deriver) SetUpHolder(
+	secrets scheme.MeterSecrets, holder int, members []keys.Public, previousState []byte,
+) ([]byte, error) {
 	if holder < 0 || holder >= len(d.Params.Committee) || d.Params.Committee[holder] != secrets.Key.Public() {
 		return nil, fmt.Errorf("key %s does not have committee index %d", secrets.Key.Public(), holder)
 	}
@@ -148,7 +150,8 @@ func (d *Deriver) SetUpHolder(secrets scheme.MeterSecrets, holder int, members [
 // GetHolderPads returns the pads in a holder's state.
 func GetHolderPads(state []byte) (SlotPads, error) {
 	if len(state) < keys.Size || (len(state)-keys.Size)%PadSize != 0 {
-		return nil, fmt.Errorf("holder state has %d bytes, expected %d plus a multiple of %d", len(state), keys.Size, PadSize)
+		return nil, fmt.Errorf("holder state has %d bytes, expected %d plus a multiple of %d",
+			len(state), keys.Size, PadSize)
 	}
 	return state[keys.Size:], nil
 }

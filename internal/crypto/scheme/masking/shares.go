@@ -22,7 +22,9 @@ func ComputeOffsets[E any](group shamir.Group[E], padValues []E, threshold int) 
 
 // ComputeCoefficients returns shamir.ComputeCoefficients for the holders of the
 // first params.Threshold responses.
-func ComputeCoefficients(params *scheme.Params, responses []scheme.Response) (numerators []*big.Int, denominator *big.Int, err error) {
+func ComputeCoefficients(
+	params *scheme.Params, responses []scheme.Response,
+) (numerators []*big.Int, denominator *big.Int, err error) {
 	if len(responses) < params.Threshold {
 		return nil, nil, fmt.Errorf("%d responses are fewer than the threshold of %d", len(responses), params.Threshold)
 	}
@@ -41,7 +43,8 @@ func ComputeCoefficients(params *scheme.Params, responses []scheme.Response) (nu
 // a response's value with the holder's summed offset applied. The holders of
 // malformed responses are returned even with scheme.ErrInconsistent.
 func FindFaultyHolders[E any](
-	params *scheme.Params, group shamir.Group[E], responses []scheme.Response, decodeShare func(scheme.Response) (E, error),
+	params *scheme.Params, group shamir.Group[E], responses []scheme.Response,
+	decodeShare func(scheme.Response) (E, error),
 ) ([]int, error) {
 	if err := checkHolders(params, responses); err != nil {
 		return nil, err

@@ -83,9 +83,10 @@ func (e *epoch) FindFaultyHolders(_ uint32, aggregate []byte, responses []scheme
 	if err != nil {
 		return nil, err
 	}
-	return masking.FindFaultyHolders(e.Params, fieldGroup{}, responses, func(response scheme.Response) (element, error) {
-		return e.decodeShare(response, offsets)
-	})
+	return masking.FindFaultyHolders(e.Params, fieldGroup{}, responses,
+		func(response scheme.Response) (element, error) {
+			return e.decodeShare(response, offsets)
+		})
 }
 
 // decodeShare returns a response's value minus the holder's summed offset.

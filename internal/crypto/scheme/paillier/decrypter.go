@@ -21,7 +21,10 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 		return nil, err
 	}
 	scale := e.DeriveScale(secrets.Scale)
-	return &decrypter{publicKey: e.key, key: key, pads: e.DeriveCenterPads(secrets.Meters), inverseScale: reduceBytes(scale[:]).invert()}, nil
+	return &decrypter{
+		publicKey: e.key, key: key, pads: e.DeriveCenterPads(secrets.Meters),
+		inverseScale: reduceBytes(scale[:]).invert(),
+	}, nil
 }
 
 // Decrypt returns the same error for every well-formed ciphertext that is out of

@@ -27,7 +27,10 @@ func must[T any](value T, err error) T {
 
 var getTestKey = sync.OnceValue(func() testKey {
 	public, private, _ := GenerateKey(rand.NewChaCha8([32]byte{1}))
-	key := testKey{public: must(loadPublicKey(public)), private: must(loadPrivateKey(private, public)), n: new(big.Int).SetBytes(public)}
+	key := testKey{
+		public: must(loadPublicKey(public)), private: must(loadPrivateKey(private, public)),
+		n: new(big.Int).SetBytes(public),
+	}
 	key.square = new(big.Int).Mul(key.n, key.n)
 	key.totient = new(big.Int).SetBytes(key.private.factors[0].exponent)
 	key.totient.Mul(key.totient, new(big.Int).SetBytes(key.private.factors[1].exponent))
@@ -47,7 +50,9 @@ func (k testKey) decryptTextbook(ciphertext *big.Int) *big.Int {
 }
 
 func drawEdgeWord(random *rand.ChaCha8) uint64 {
-	choices := []uint64{0, 1, math.MaxInt64, 1 << 63, math.MaxUint64 - 1, math.MaxUint64, math.MaxUint64, random.Uint64()}
+	choices := []uint64{
+		0, 1, math.MaxInt64, 1 << 63, math.MaxUint64 - 1, math.MaxUint64, math.MaxUint64, random.Uint64(),
+	}
 	return choices[random.Uint64()%uint64(len(choices))]
 }
 
@@ -79,12 +84,15 @@ func TestLazyProductMatchesBigIntegers(t *testing.T) {
 		key := must(loadPublicKey(encoded))
 		lazy, expected := key.newProduct(), big.NewInt(1)
 		for range 300 {
-			factor := []*big.Int{one, two, new(big.Int).Sub(key.square, one), must(cryptorand.Int(random, key.square))}[random.Uint64()%4]
+			factor := []*big.Int{
+				one, two, new(big.Int).Sub(key.square, one), must(cryptorand.Int(random, key.square)),
+			}[random.Uint64()%4]
 			if new(big.Int).ModInverse(factor, key.n) == nil {
 				continue
 			}
 			expected.Mul(expected, factor).Mod(expected, key.square)
-			if key.joinCiphertext(lazy.multiplyBy(key.splitCiphertext(factor)).reduceProduct()).Cmp(expected) != 0 || lazy.unit.BitLen() > foldBits+2 {
+			if key.joinCiphertext(lazy.multiplyBy(key.splitCiphertext(factor)).reduceProduct()).Cmp(expected) != 0 ||
+				lazy.unit.BitLen() > foldBits+2 {
 				t.Fatalf("product is wrong or has grown to %d bits after the factor %x", lazy.unit.BitLen(), factor)
 			}
 		}
@@ -95,7 +103,8 @@ func TestCiphertextsInteroperateWithTextbookPaillier(t *testing.T) {
 	key, random := getTestKey(), rand.NewChaCha8([32]byte{4})
 	for _, plaintext := range []element{{}, {0, 1}, convertInt64(-1)} {
 		first, second := must(key.public.encrypt(random, plaintext)), must(key.public.encrypt(random, plaintext))
-		if decrypted := key.decryptTextbook(key.public.joinCiphertext(first)); first.unit.Cmp(&second.unit) == 0 || decrypted.Cmp(plaintext.toInteger()) != 0 {
+		if decrypted := key.decryptTextbook(key.public.joinCiphertext(first)); first.unit.Cmp(&second.unit) == 0 ||
+			decrypted.Cmp(plaintext.toInteger()) != 0 {
 			t.Errorf("ciphertext of %x is deterministic, or decrypts to %x", plaintext, decrypted)
 		}
 	}
@@ -126,7 +135,8 @@ func TestCombUsesEveryExponentBit(t *testing.T) {
 		}
 	}
 	expected := new(big.Int).Exp(key.public.deriveBase(), exponent, key.square)
-	if key.public.joinCiphertext(must(key.public.encrypt(bytes.NewReader(digits), element{}))).Cmp(expected) != 0 || exponent.BitLen() < 1020 {
+	if key.public.joinCiphertext(must(key.public.encrypt(bytes.NewReader(digits), element{}))).Cmp(expected) != 0 ||
+		exponent.BitLen() < 1020 {
 		t.Errorf("ciphertext is not the base to the power of the %d-bit exponent", exponent.BitLen())
 	}
 }
@@ -173,5 +183,7 @@ func BenchmarkPaillier(b *testing.B) {
 
 	var decrypted element
 	run("Decrypt/textbook", func() { decryptInteger() }, decryptInteger)
-	run("Decrypt/tuned", func() { decrypted, _ = key.private.decrypt(key.public.joinCiphertext(pair)) }, func() *big.Int { return decrypted.toInteger() })
+	run("Decrypt/tuned", func() {
+		decrypted, _ = key.private.decrypt(key.public.joinCiphertext(pair))
+	}, func() *big.Int { return decrypted.toInteger() })
 }

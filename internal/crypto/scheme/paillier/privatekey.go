@@ -99,7 +99,9 @@ func loadPrivateKey(encoded, modulus []byte) (*privateKey, error) {
 	if err := errors.Join(firstErr, secondErr, squareErr); err != nil {
 		return nil, fmt.Errorf("paillier private key: %w", err)
 	}
-	key = &privateKey{encoded: bytes.Clone(encoded), modulus: modulus, square: square, factors: [2]*primeFactor{first, second}}
+	key = &privateKey{
+		encoded: bytes.Clone(encoded), modulus: modulus, square: square, factors: [2]*primeFactor{first, second},
+	}
 	cachedPrivateKey.Store(key)
 	return key, nil
 }

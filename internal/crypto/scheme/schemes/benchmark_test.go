@@ -48,7 +48,9 @@ func benchmarkMeter(b *testing.B, r *round) {
 			state, _, err := epoch.SetUpMeter(meter.Secrets)
 			return state, err
 		}},
-		{"SetUpHolder", meter.HolderState, func(epoch scheme.Epoch) ([]byte, error) { return epoch.SetUpHolder(meter.Secrets, 0, r.Members, nil) }},
+		{"SetUpHolder", meter.HolderState, func(epoch scheme.Epoch) ([]byte, error) {
+			return epoch.SetUpHolder(meter.Secrets, 0, r.Members, nil)
+		}},
 		{"Encrypt", schemetest.Must(encrypt(r.Epoch)), encrypt},
 		{"Respond", r.responses[0].Value, func(epoch scheme.Epoch) ([]byte, error) {
 			return epoch.Respond(meter.HolderState, testInterval, r.included)
@@ -58,12 +60,16 @@ func benchmarkMeter(b *testing.B, r *round) {
 		benchmarkResult(b, step.name+"/lone", step.expected, func() ([]byte, error) {
 			return step.operation(schemetest.Must(schemes.NewEpoch(r.Params)))
 		})
-		benchmarkResult(b, step.name+"/shared", step.expected, func() ([]byte, error) { return step.operation(r.Epoch) })
+		benchmarkResult(b, step.name+"/shared", step.expected, func() ([]byte, error) {
+			return step.operation(r.Epoch)
+		})
 	}
 }
 
 func benchmarkFog(b *testing.B, r *round) {
-	benchmarkResult(b, "Add/460", r.aggregate, func() ([]byte, error) { return r.CombineReports(r.reports, r.included), nil })
+	benchmarkResult(b, "Add/460", r.aggregate, func() ([]byte, error) {
+		return r.CombineReports(r.reports, r.included), nil
+	})
 	random := rand.New(rand.NewPCG(3, 3))
 	for _, selection := range []struct {
 		name      string
@@ -77,7 +83,8 @@ func benchmarkFog(b *testing.B, r *round) {
 	corrupted := r.corruptResponses(r.responses, 61, 63)
 	b.Run("FindFaultyHolders", func(b *testing.B) {
 		for b.Loop() {
-			if faulty, err := r.FindFaultyHolders(testInterval, r.aggregate, corrupted); !slices.Equal(faulty, []int{61, 63}) {
+			if faulty, err := r.FindFaultyHolders(testInterval, r.aggregate, corrupted); !slices.Equal(faulty,
+				[]int{61, 63}) {
 				b.Fatalf("faulty holders = %v, %v", faulty, err)
 			}
 		}
@@ -91,7 +98,8 @@ func benchmarkCenter(b *testing.B, r *round) {
 	}{{"1e4", 1e4}, {"1e6", 1e6}, {"1e8", 1e8}, {"3e9", 3e9}} {
 		b.Run("Decrypt/hint_error_"+hint.name, func(b *testing.B) {
 			for b.Loop() {
-				if total, err := r.Decrypt(testInterval, r.included, r.unmasked, r.total-hint.errorWh); err != nil || total != r.total {
+				if total, err := r.Decrypt(testInterval, r.included, r.unmasked, r.total-hint.errorWh); err != nil ||
+					total != r.total {
 					b.Fatalf("total = %d, %v, expected %d", total, err, r.total)
 				}
 			}
@@ -99,7 +107,8 @@ func benchmarkCenter(b *testing.B, r *round) {
 	}
 	b.Run("Decrypt/undecodable", func(b *testing.B) {
 		for b.Loop() {
-			if _, err := r.Decrypt(testInterval+1, r.included, r.unmasked, r.total); !errors.Is(err, scheme.ErrUndecodable) {
+			if _, err := r.Decrypt(testInterval+1, r.included, r.unmasked, r.total); !errors.Is(err,
+				scheme.ErrUndecodable) {
 				b.Fatalf("Decrypt returned %v, expected ErrUndecodable", err)
 			}
 		}

@@ -45,14 +45,17 @@ func TestTotalIsExactForAnySetAndAnyHolders(t *testing.T) {
 					}
 				}
 				reports, responses := n.EncryptReadings(interval, readings), n.CollectResponses(interval, included)
-				sizes := scheme.Sizes{Offsets: len(n.Meters[0].Offsets), Report: len(reports[0]), Response: len(responses[0].Value)}
+				sizes := scheme.Sizes{
+					Offsets: len(n.Meters[0].Offsets), Report: len(reports[0]), Response: len(responses[0].Value),
+				}
 				if sizes != n.Sizes() {
 					t.Errorf("%d meters: payload sizes are %+v, expected %+v", meterCount, sizes, n.Sizes())
 				}
 				shuffleResponses(random, responses)
 				total, err := n.RecoverTotal(interval, included, n.CombineReports(reports, included), responses)
 				if err != nil || total != expected {
-					t.Errorf("%d meters, interval %d: total = %d, %v, expected %d", meterCount, interval, total, err, expected)
+					t.Errorf("%d meters, interval %d: total = %d, %v, expected %d",
+						meterCount, interval, total, err, expected)
 				}
 			}
 		}
@@ -85,7 +88,8 @@ func TestHolderStateExtendsOnlyUnderTheSameSecrets(t *testing.T) {
 		n := schemetest.NewNeighborhood(t, id, 12, 7)
 		holder := n.Meters[3]
 		prefix := schemetest.Must(n.SetUpHolder(holder.Secrets, 3, n.Members[:9], nil))
-		if extended := schemetest.Must(n.SetUpHolder(holder.Secrets, 3, n.Members, prefix)); !bytes.Equal(extended, holder.HolderState) {
+		if extended := schemetest.Must(n.SetUpHolder(holder.Secrets, 3, n.Members, prefix)); !bytes.Equal(extended,
+			holder.HolderState) {
 			t.Error("extended state differs from the state derived at once")
 		}
 		otherSeed := holder.Secrets
@@ -95,8 +99,9 @@ func TestHolderStateExtendsOnlyUnderTheSameSecrets(t *testing.T) {
 			"another holder":        getError(n.SetUpHolder(n.Meters[4].Secrets, 4, n.Members, prefix)),
 			"wrong committee index": getError(n.SetUpHolder(holder.Secrets, 4, n.Members, nil)),
 			"fewer members":         getError(n.SetUpHolder(holder.Secrets, 3, n.Members[:8], prefix)),
-			"low-order member":      getError(n.SetUpHolder(holder.Secrets, 3, append(n.Members[:9:9], keys.Public{1}), nil)),
-			"unknown slot":          getError(n.Respond(prefix, testInterval, schemetest.NewSlotRange(0, 10))),
+			"low-order member": getError(n.SetUpHolder(holder.Secrets, 3, append(n.Members[:9:9], keys.Public{1}),
+				nil)),
+			"unknown slot": getError(n.Respond(prefix, testInterval, schemetest.NewSlotRange(0, 10))),
 		} {
 			if err == nil {
 				t.Errorf("%s: expected an error", name)
@@ -125,7 +130,8 @@ func TestMalformedReportLeavesAggregatorUnchanged(t *testing.T) {
 			"non-canonical report": {bytes.Repeat([]byte{0xff}, len(report)), offsets},
 			"non-canonical offset": {joined[:len(report)], joined[len(report):]},
 		} {
-			if err := aggregator.Add(payloads[0], payloads[1]); err == nil || !bytes.Equal(aggregator.Bytes(), expected) {
+			if err := aggregator.Add(payloads[0], payloads[1]); err == nil ||
+				!bytes.Equal(aggregator.Bytes(), expected) {
 				t.Errorf("%s: Add returned %v, expected an error and no change", name, err)
 			}
 		}

@@ -28,7 +28,10 @@ type round struct {
 // newRound includes the first includedCount of meterCount meters.
 func newRound(tb testing.TB, id scheme.ID, meterCount, includedCount int) *round {
 	tb.Helper()
-	r := &round{Neighborhood: schemetest.NewNeighborhood(tb, id, meterCount, 64), included: schemetest.NewSlotRange(0, includedCount)}
+	r := &round{
+		Neighborhood: schemetest.NewNeighborhood(tb, id, meterCount, 64),
+		included:     schemetest.NewSlotRange(0, includedCount),
+	}
 	readings := drawReadings(rand.New(rand.NewPCG(2, 2)), meterCount)
 	for _, wh := range readings[:includedCount] {
 		r.total += wh
@@ -57,14 +60,18 @@ func TestTransformedCiphertextIsUndecodable(t *testing.T) {
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
 		r := newRound(t, id, 12, 11)
 		decryptTransformed := func(factor int64, shift *big.Int) (int64, error) {
-			return r.Decrypt(testInterval, r.included, schemetest.TransformPlaintext(&r.Params, r.unmasked, big.NewInt(factor), shift), 0)
+			return r.Decrypt(testInterval, r.included,
+				schemetest.TransformPlaintext(&r.Params, r.unmasked, big.NewInt(factor), shift), 0)
 		}
 		// Control: with the secret scale, the same transformation alters the total.
 		scale := (&masking.Deriver{Params: &r.Params}).DeriveScale(r.Center.Scale)
-		if total, err := decryptTransformed(1, schemetest.ScaleReading(id, scale, 5)); err != nil || total != r.total+5 {
+		if total, err := decryptTransformed(1, schemetest.ScaleReading(id, scale, 5)); err != nil ||
+			total != r.total+5 {
 			t.Fatalf("shift at the true scale: total = %d, %v, expected %d", total, err, r.total+5)
 		}
-		for _, change := range [][2]int64{{1, 1}, {1, -1}, {1, 1000}, {2, 0}, {-1, 0}, {0, 0}, {0, r.total}, {2, -r.total}} {
+		for _, change := range [][2]int64{
+			{1, 1}, {1, -1}, {1, 1000}, {2, 0}, {-1, 0}, {0, 0}, {0, r.total}, {2, -r.total},
+		} {
 			total, err := decryptTransformed(change[0], big.NewInt(change[1]))
 			if !errors.Is(err, scheme.ErrUndecodable) {
 				t.Errorf("%d*m + %d: total = %d, %v, expected ErrUndecodable", change[0], change[1], total, err)
@@ -76,7 +83,8 @@ func TestTransformedCiphertextIsUndecodable(t *testing.T) {
 func TestMisstatedAggregateIsUndecodable(t *testing.T) {
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
 		r := newRound(t, id, 12, 11)
-		smaller, larger, swapped := schemetest.NewSlotRange(0, 10), schemetest.NewSlotRange(0, 12), schemetest.NewSlotRange(1, 12)
+		smaller, larger, swapped := schemetest.NewSlotRange(0, 10), schemetest.NewSlotRange(0, 12),
+			schemetest.NewSlotRange(1, 12)
 		duplicating := r.NewAggregator()
 		for _, slot := range append(slices.Collect(r.included.All()), 3) {
 			if err := duplicating.Add(r.reports[slot], r.Meters[slot].Offsets); err != nil {
@@ -91,18 +99,23 @@ func TestMisstatedAggregateIsUndecodable(t *testing.T) {
 			aggregate        []byte
 			answered, stated slotset.Set
 		}{
-			"dropped report":             {r.CombineReports(r.reports, smaller), r.included, r.included},
-			"unlisted report":            {r.CombineReports(r.reports, larger), r.included, r.included},
-			"duplicated report":          {duplicating.Bytes(), r.included, r.included},
-			"report of another meter":    {replaceReport(r.reports[1]), r.included, r.included},
-			"report of another interval": {replaceReport(r.EncryptReading(0, testInterval-1, 7)), r.included, r.included},
-			"report of another epoch":    {replaceReport(otherEpoch.EncryptReading(0, testInterval, 7)), r.included, r.included},
-			"list misstated to all":      {r.aggregate, swapped, swapped},
-			"list misstated to holders":  {r.aggregate, swapped, r.included},
-			"list misstated to center":   {r.aggregate, r.included, swapped},
-			"list extended to center":    {r.aggregate, r.included, larger},
+			"dropped report":          {r.CombineReports(r.reports, smaller), r.included, r.included},
+			"unlisted report":         {r.CombineReports(r.reports, larger), r.included, r.included},
+			"duplicated report":       {duplicating.Bytes(), r.included, r.included},
+			"report of another meter": {replaceReport(r.reports[1]), r.included, r.included},
+			"report of another interval": {
+				replaceReport(r.EncryptReading(0, testInterval-1, 7)), r.included, r.included,
+			},
+			"report of another epoch": {
+				replaceReport(otherEpoch.EncryptReading(0, testInterval, 7)), r.included, r.included,
+			},
+			"list misstated to all":     {r.aggregate, swapped, swapped},
+			"list misstated to holders": {r.aggregate, swapped, r.included},
+			"list misstated to center":  {r.aggregate, r.included, swapped},
+			"list extended to center":   {r.aggregate, r.included, larger},
 		} {
-			total, err := r.RecoverTotal(testInterval, test.stated, test.aggregate, r.CollectResponses(testInterval, test.answered))
+			total, err := r.RecoverTotal(testInterval, test.stated, test.aggregate,
+				r.CollectResponses(testInterval, test.answered))
 			if !errors.Is(err, scheme.ErrUndecodable) {
 				t.Errorf("%s: total = %d, %v, expected ErrUndecodable", name, total, err)
 			}
@@ -130,7 +143,8 @@ func TestCorruptReportIsRejectedOrUndecodable(t *testing.T) {
 				continue
 			}
 			undecodableCount++
-			if total, err := r.RecoverTotal(testInterval, r.included, aggregator.Bytes(), r.responses); !errors.Is(err, scheme.ErrUndecodable) {
+			if total, err := r.RecoverTotal(testInterval, r.included, aggregator.Bytes(), r.responses); !errors.Is(err,
+				scheme.ErrUndecodable) {
 				t.Fatalf("total = %d, %v, expected ErrUndecodable", total, err)
 			}
 		}
@@ -153,13 +167,16 @@ func TestWrongHoldersAreLocatedAndDoNotBlockTheTotal(t *testing.T) {
 					expected = append(expected, response.Holder)
 				}
 				slices.Sort(expected)
-				if faulty, err := r.FindFaultyHolders(testInterval, r.aggregate, responses); err != nil || !slices.Equal(faulty, expected) {
+				if faulty, err := r.FindFaultyHolders(testInterval, r.aggregate, responses); err != nil ||
+					!slices.Equal(faulty, expected) {
 					t.Errorf("%d responses: faulty holders = %v, %v, expected %v", responseCount, faulty, err, expected)
 				}
-				if _, err := r.RecoverTotal(testInterval, r.included, r.aggregate, responses[1:]); wrongCount > 0 && !errors.Is(err, scheme.ErrUndecodable) {
+				if _, err := r.RecoverTotal(testInterval, r.included, r.aggregate, responses[1:]); wrongCount > 0 &&
+					!errors.Is(err, scheme.ErrUndecodable) {
 					t.Errorf("with %d wrong responses: error = %v, expected ErrUndecodable", wrongCount, err)
 				}
-				if total, err := r.RecoverTotal(testInterval, r.included, r.aggregate, responses[1+wrongCount:]); err != nil || total != r.total {
+				if total, err := r.RecoverTotal(testInterval, r.included, r.aggregate,
+					responses[1+wrongCount:]); err != nil || total != r.total {
 					t.Errorf("without the faulty holders: total = %d, %v, expected %d", total, err, r.total)
 				}
 			}
@@ -168,7 +185,8 @@ func TestWrongHoldersAreLocatedAndDoNotBlockTheTotal(t *testing.T) {
 			"two errors, three spares": r.corruptResponses(r.responses[:r.Params.Threshold+3], 0, 9),
 			"five errors":              r.corruptResponses(r.responses, 0, 1, 2, 3, 4),
 		} {
-			if faulty, err := r.FindFaultyHolders(testInterval, r.aggregate, responses); !errors.Is(err, scheme.ErrInconsistent) || len(faulty) > 0 {
+			if faulty, err := r.FindFaultyHolders(testInterval, r.aggregate,
+				responses); !errors.Is(err, scheme.ErrInconsistent) || len(faulty) > 0 {
 				t.Errorf("%s: faulty holders = %v, %v, expected none and ErrInconsistent", name, faulty, err)
 			}
 		}

@@ -35,7 +35,8 @@ func fuzzPayloads(f *testing.F, id scheme.ID) {
 		checkTotal(r.RecoverTotal(testInterval, r.included, data, r.responses))
 		checkTotal(r.RecoverTotal(testInterval, r.included, r.aggregate, responses))
 		checkTotal(r.Decrypt(testInterval, r.included, data, 0))
-		if faulty, err := r.FindFaultyHolders(testInterval, r.aggregate, responses); err != nil || len(faulty) > 0 && !slices.Equal(faulty, []int{0}) {
+		if faulty, err := r.FindFaultyHolders(testInterval, r.aggregate, responses); err != nil ||
+			len(faulty) > 0 && !slices.Equal(faulty, []int{0}) {
 			t.Errorf("faulty holders = %v, %v, expected at most holder 0", faulty, err)
 		}
 		_, _ = r.FindFaultyHolders(testInterval, data, r.responses)

@@ -27,10 +27,11 @@ const vectorsPath = "../../../../docs/vectors/schemes.json"
 var shouldUpdateVectors = flag.Bool("update", false, "rewrite "+vectorsPath)
 
 var (
-	one             = big.NewInt(1)
-	maskOrder       = new(big.Int).Sub(new(big.Int).Lsh(one, 127), one)
-	curvePrime      = new(big.Int).Sub(new(big.Int).Lsh(one, 255), big.NewInt(19))
-	groupOrder, _   = new(big.Int).SetString("7237005577332262213973186563042994240857116359379907606001950938285454250989", 10)
+	one           = big.NewInt(1)
+	maskOrder     = new(big.Int).Sub(new(big.Int).Lsh(one, 127), one)
+	curvePrime    = new(big.Int).Sub(new(big.Int).Lsh(one, 255), big.NewInt(19))
+	groupOrder, _ = new(big.Int).SetString(
+		"7237005577332262213973186563042994240857116359379907606001950938285454250989", 10)
 	curveD          = divideModulo(big.NewInt(-121665), big.NewInt(121666), curvePrime)
 	encodedInterval = binary.BigEndian.AppendUint32(nil, testInterval)
 )
@@ -58,7 +59,8 @@ func hashWithLabel(label string, parts ...[]byte) []byte {
 }
 
 func deriveMaterial(secret []byte, label string, size int, parts ...[]byte) []byte {
-	return schemetest.Must(hkdf.Key(sha256.New, secret, nil, "fogsum/v1/"+label+"\x00"+string(slices.Concat(parts...)), size))
+	return schemetest.Must(hkdf.Key(sha256.New, secret, nil, "fogsum/v1/"+label+"\x00"+string(slices.Concat(parts...)),
+		size))
 }
 
 type affinePoint struct{ x, y *big.Int }
@@ -66,7 +68,8 @@ type affinePoint struct{ x, y *big.Int }
 func decodeAffinePoint(encoded []byte) (point affinePoint, ok bool) {
 	y, sign := decodeBigEndian(reverseBytes(encoded)), uint(encoded[31]>>7)
 	square := multiplyIntegers(y.SetBit(y, 255, 0), y)
-	x := new(big.Int).ModSqrt(divideModulo(subtractIntegers(square, one), addIntegers(multiplyIntegers(curveD, square), one), curvePrime), curvePrime)
+	x := new(big.Int).ModSqrt(divideModulo(subtractIntegers(square, one),
+		addIntegers(multiplyIntegers(curveD, square), one), curvePrime), curvePrime)
 	if x == nil || y.Cmp(curvePrime) >= 0 || x.Sign() == 0 && sign == 1 {
 		return point, false
 	}
@@ -84,7 +87,8 @@ func (p affinePoint) addPoint(q affinePoint) affinePoint {
 	xProduct, yProduct := multiplyIntegers(p.x, q.x), multiplyIntegers(p.y, q.y)
 	term := multiplyIntegers(curveD, multiplyIntegers(xProduct, yProduct))
 	return affinePoint{
-		divideModulo(addIntegers(multiplyIntegers(p.x, q.y), multiplyIntegers(q.x, p.y)), addIntegers(one, term), curvePrime),
+		divideModulo(addIntegers(multiplyIntegers(p.x, q.y), multiplyIntegers(q.x, p.y)), addIntegers(one, term),
+			curvePrime),
 		divideModulo(addIntegers(xProduct, yProduct), subtractIntegers(one, term), curvePrime),
 	}
 }
@@ -119,18 +123,22 @@ func (s *specification) computeBinding() []byte {
 func (s *specification) derivePadMaterial(slot, holder int) []byte {
 	key := schemetest.Must(ecdh.X25519().NewPrivateKey(s.Meters[slot].Secrets.Key.Bytes()))
 	secret := schemetest.Must(key.ECDH(schemetest.Must(ecdh.X25519().NewPublicKey(s.Params.Committee[holder][:]))))
-	return deriveMaterial(secret, "pad", 64, s.computeBinding(), []byte{0, byte(slot)}, s.Members[slot][:], []byte{0, byte(holder)}, s.Params.Committee[holder][:])
+	return deriveMaterial(secret, "pad", 64, s.computeBinding(), []byte{0, byte(slot)}, s.Members[slot][:],
+		[]byte{0, byte(holder)}, s.Params.Committee[holder][:])
 }
 
 // computeTerms returns s*x, the center pad plus the mask, the offsets and the share.
-func (s *specification) computeTerms(order *big.Int, convertPad, convertScale func([]byte) *big.Int) (scaled, key *big.Int, offsets []*big.Int, share *big.Int) {
+func (s *specification) computeTerms(
+	order *big.Int, convertPad, convertScale func([]byte) *big.Int,
+) (scaled, key *big.Int, offsets []*big.Int, share *big.Int) {
 	evaluatePolynomial := func(x int) *big.Int {
 		sum := new(big.Int)
 		for holder := range s.Params.Threshold {
 			term := convertPad(s.derivePadMaterial(s.slot, holder))
 			for other := range s.Params.Threshold {
 				if other != holder {
-					term = divideModulo(multiplyIntegers(term, big.NewInt(int64(x-other-1))), big.NewInt(int64(holder-other)), order)
+					term = divideModulo(multiplyIntegers(term, big.NewInt(int64(x-other-1))),
+						big.NewInt(int64(holder-other)), order)
 				}
 			}
 			sum.Add(sum, term)
@@ -138,7 +146,9 @@ func (s *specification) computeTerms(order *big.Int, convertPad, convertScale fu
 		return sum
 	}
 	for holder := s.Params.Threshold; holder < len(s.Params.Committee); holder++ {
-		offsets = append(offsets, reduceInteger(subtractIntegers(evaluatePolynomial(holder+1), convertPad(s.derivePadMaterial(s.slot, holder))), order))
+		offsets = append(offsets,
+			reduceInteger(subtractIntegers(evaluatePolynomial(holder+1),
+				convertPad(s.derivePadMaterial(s.slot, holder))), order))
 	}
 	share = new(big.Int)
 	for slot := range s.included.All() {
@@ -146,7 +156,8 @@ func (s *specification) computeTerms(order *big.Int, convertPad, convertScale fu
 	}
 	s.recordValue("pad_material_with_holder_0", s.derivePadMaterial(s.slot, 0))
 	centerSecret := s.recordValue("center_secret", s.Center.Meters[s.slot][:])
-	centerPad := convertPad(s.recordValue("center_material", deriveMaterial(centerSecret, "center-pad", 64, s.Params.Context[:], []byte{0, byte(s.slot)})))
+	centerPad := convertPad(s.recordValue("center_material",
+		deriveMaterial(centerSecret, "center-pad", 64, s.Params.Context[:], []byte{0, byte(s.slot)})))
 	scale := convertScale(s.recordValue("scale_material", deriveMaterial(s.computeBinding(), "scale", 64)))
 	mask := reduceInteger(evaluatePolynomial(0), order)
 	s.values["mask_decimal"] = mask.String()
@@ -161,12 +172,15 @@ func (s *specification) computeElGamalPayloads() (offsetsPayload, report, respon
 	}
 	var base affinePoint
 	for counter, ok := byte(0), false; !ok; counter++ {
-		base, ok = decodeAffinePoint(hashWithLabel("interval-point", s.Params.Context[:], encodedInterval, []byte{0, 0, 0, counter}))
+		base, ok = decodeAffinePoint(hashWithLabel("interval-point", s.Params.Context[:], encodedInterval,
+			[]byte{0, 0, 0, counter}))
 	}
 	base = base.multiplyPoint(big.NewInt(8))
 	s.recordValue("interval_point", base.encodePoint())
-	generator, _ := decodeAffinePoint(reverseBytes(encodeBigEndian(divideModulo(big.NewInt(4), big.NewInt(5), curvePrime), 32)))
-	return offsetsPayload, generator.multiplyPoint(scaled).addPoint(base.multiplyPoint(key)).encodePoint(), base.multiplyPoint(share).encodePoint()
+	generator, _ := decodeAffinePoint(reverseBytes(encodeBigEndian(divideModulo(big.NewInt(4), big.NewInt(5),
+		curvePrime), 32)))
+	return offsetsPayload, generator.multiplyPoint(scaled).addPoint(base.multiplyPoint(key)).encodePoint(),
+		base.multiplyPoint(share).encodePoint()
 }
 
 // computePaillierPayloads uses r = 2^1024-1, which has no byte order.
@@ -177,12 +191,15 @@ func (s *specification) computePaillierPayloads() (offsetsPayload, report, respo
 		mac.Write(encodedInterval)
 		return truncate(mac.Sum(nil))
 	}, truncate)
-	n, r := decodeBigEndian(s.recordValue("center_paillier_key", s.Params.PaillierKey)), s.recordValue("r", bytes.Repeat([]byte{0xff}, 128))
-	square, y := multiplyIntegers(n, n), decodeBigEndian(deriveMaterial(new(sha256.Sum256(s.Params.PaillierKey))[:], "paillier-base", 288))
+	n, r := decodeBigEndian(s.recordValue("center_paillier_key", s.Params.PaillierKey)),
+		s.recordValue("r", bytes.Repeat([]byte{0xff}, 128))
+	square, y := multiplyIntegers(n, n),
+		decodeBigEndian(deriveMaterial(new(sha256.Sum256(s.Params.PaillierKey))[:], "paillier-base", 288))
 	base := new(big.Int).Exp(reduceInteger(y.Neg(y.Mul(y, y)), n), n, square)
 	plaintext := reduceInteger(addIntegers(scaled, key), maskOrder)
 	s.values["m_decimal"] = plaintext.String()
-	ciphertext := multiplyIntegers(addIntegers(one, multiplyIntegers(plaintext, n)), base.Exp(base, decodeBigEndian(r), square))
+	ciphertext := multiplyIntegers(addIntegers(one, multiplyIntegers(plaintext, n)),
+		base.Exp(base, decodeBigEndian(r), square))
 	quotient, unit := new(big.Int).QuoRem(reduceInteger(ciphertext, square), n, new(big.Int))
 	report = slices.Concat(encodeBigEndian(unit, 256), encodeBigEndian(divideModulo(quotient, unit, n), 256))
 	for _, offset := range offsets {
@@ -196,8 +213,9 @@ func checkSpecification(t *testing.T, id scheme.ID) map[string]any {
 	s := &specification{round: newRound(t, id, 7, 6), slot: slot, wh: big.NewInt(wh)}
 	meter := s.Meters[slot]
 	s.values = map[string]any{
-		"committee": s.Params.Committee, "members": s.Members, "threshold": s.Params.Threshold, "slot": slot, "committee_index": slot,
-		"interval": testInterval, "reading_wh": wh, "included_slots": slices.Collect(s.included.All()),
+		"committee": s.Params.Committee, "members": s.Members, "threshold": s.Params.Threshold, "slot": slot,
+		"committee_index": slot,
+		"interval":        testInterval, "reading_wh": wh, "included_slots": slices.Collect(s.included.All()),
 	}
 	s.recordValue("context", s.Params.Context[:])
 	s.recordValue("scale_seed", s.Center.Scale[:])
@@ -208,8 +226,11 @@ func checkSpecification(t *testing.T, id scheme.ID) map[string]any {
 	}
 	offsets, report, response := computePayloads()
 	for name, pair := range map[string][2][]byte{
-		"offsets_payload":  {offsets, meter.Offsets},
-		"report_payload":   {report, schemetest.Must(s.Encrypt(bytes.NewReader(bytes.Repeat([]byte{0xff}, 128)), meter.State, testInterval, wh))},
+		"offsets_payload": {offsets, meter.Offsets},
+		"report_payload": {
+			report, schemetest.Must(s.Encrypt(bytes.NewReader(bytes.Repeat([]byte{0xff}, 128)), meter.State,
+				testInterval, wh)),
+		},
 		"response_payload": {response, s.responses[slot].Value},
 	} {
 		if !bytes.Equal(s.recordValue(name, pair[0]), pair[1]) {

@@ -85,7 +85,9 @@ func NewNeighborhood(tb testing.TB, id scheme.ID, meterCount, committeeSize int)
 		n.Meters[slot].Secrets = scheme.MeterSecrets{Slot: slot, Key: key, Center: secret, Scale: n.Center.Scale}
 		n.Members, n.Center.Meters = append(n.Members, key.Public()), append(n.Center.Meters, secret)
 	}
-	n.Params = scheme.Params{Scheme: id, Context: context, Threshold: 2*committeeSize/3 + 1, Committee: n.Members[:committeeSize]}
+	n.Params = scheme.Params{
+		Scheme: id, Context: context, Threshold: 2*committeeSize/3 + 1, Committee: n.Members[:committeeSize],
+	}
 	if id == scheme.Paillier {
 		n.Params.PaillierKey, n.Center.PaillierKey = PaillierKeys()
 	}
@@ -138,13 +140,17 @@ func (n *Neighborhood) CombineReports(reports [][]byte, included slotset.Set) []
 func (n *Neighborhood) CollectResponses(interval uint32, included slotset.Set) []scheme.Response {
 	responses := make([]scheme.Response, len(n.Params.Committee))
 	for holder := range responses {
-		responses[holder] = scheme.Response{Holder: holder, Value: Must(n.Respond(n.Meters[holder].HolderState, interval, included))}
+		responses[holder] = scheme.Response{
+			Holder: holder, Value: Must(n.Respond(n.Meters[holder].HolderState, interval, included)),
+		}
 	}
 	return responses
 }
 
 // RecoverTotal unmasks and decrypts aggregate.
-func (n *Neighborhood) RecoverTotal(interval uint32, included slotset.Set, aggregate []byte, responses []scheme.Response) (int64, error) {
+func (n *Neighborhood) RecoverTotal(
+	interval uint32, included slotset.Set, aggregate []byte, responses []scheme.Response,
+) (int64, error) {
 	unmasked, err := n.Unmask(interval, aggregate, responses)
 	if err != nil {
 		return 0, err

@@ -25,7 +25,8 @@ const readyMessage = "to query the cluster:"
 // directory. The seeded scenario and the simulator's output go beside directory.
 func runScenario(ctx context.Context, scenarioPath, scheme, directory string) error {
 	seededPath, logPath, historyPath := directory+".yaml", directory+".log", filepath.Join(directory, audit.HistoryFile)
-	if err := errors.Join(os.MkdirAll(directory, 0o755), os.RemoveAll(historyPath), writeSeededScenario(scenarioPath, seededPath)); err != nil {
+	if err := errors.Join(os.MkdirAll(directory, 0o755), os.RemoveAll(historyPath),
+		writeSeededScenario(scenarioPath, seededPath)); err != nil {
 		return err
 	}
 	logFile, err := os.Create(logPath)
@@ -33,7 +34,8 @@ func runScenario(ctx context.Context, scenarioPath, scheme, directory string) er
 		return err
 	}
 	defer logFile.Close()
-	command := exec.CommandContext(ctx, *executable, "sim", "run", seededPath, "--scheme", scheme, "--output", directory)
+	command := exec.CommandContext(ctx, *executable, "sim", "run", seededPath, "--scheme", scheme, "--output",
+		directory)
 	command.Env, command.Stdout = append(os.Environ(), "GOMAXPROCS=2"), logFile
 	progress, err := command.StderrPipe()
 	if err != nil {

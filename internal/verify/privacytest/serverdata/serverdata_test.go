@@ -71,7 +71,9 @@ func (s *scanner) scanContent(name string, content []byte) {
 		s.seen[name] = true
 	}
 	for wh, matches := range map[int64]map[string]bool{s.readingWh: s.withReading, s.totalWh: s.withTotal} {
-		if slices.ContainsFunc(listEncodings(wh), func(encoding []byte) bool { return bytes.Contains(content, encoding) }) {
+		if slices.ContainsFunc(listEncodings(wh), func(encoding []byte) bool {
+			return bytes.Contains(content, encoding)
+		}) {
 			matches[name] = true
 		}
 	}
@@ -104,8 +106,10 @@ func (s *scanner) scanMetrics(name, address string) error {
 func (s *scanner) scanContinuously(ctx context.Context, _ *client.Client, _ string) error {
 	cluster, addresses := provision.Directory{Path: filepath.Join(s.directory, "cluster")}, map[string]string{}
 	for node := range uint32(3) {
-		addresses[fmt.Sprint("metrics/fog-", node)] = schemetest.Must(config.LoadFog(cluster.FogConfigPath(node))).MetricsListen
-		addresses[fmt.Sprint("metrics/center-", node)] = schemetest.Must(config.LoadCenter(cluster.CenterConfigPath(node))).MetricsListen
+		addresses[fmt.Sprint("metrics/fog-",
+			node)] = schemetest.Must(config.LoadFog(cluster.FogConfigPath(node))).MetricsListen
+		addresses[fmt.Sprint("metrics/center-",
+			node)] = schemetest.Must(config.LoadCenter(cluster.CenterConfigPath(node))).MetricsListen
 	}
 	for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
 		s.scanFiles()
@@ -140,13 +144,17 @@ func TestNoReadingInLogsMetricsOrDisks(t *testing.T) {
 		for name := range s.withReading {
 			t.Errorf("%s contains the reading %d Wh", name, s.readingWh)
 		}
-		for _, name := range []string{"logs/fog-0.log", "logs/center-0.log", "metrics/fog-0", "metrics/center-0", "cluster/fog-0/data/records.log"} {
+		for _, name := range []string{
+			"logs/fog-0.log", "logs/center-0.log", "metrics/fog-0", "metrics/center-0",
+			"cluster/fog-0/data/records.log",
+		} {
 			if !s.seen[name] {
 				t.Errorf("%s was not scanned", name)
 			}
 		}
 		if len(s.withTotal) == 0 {
-			t.Errorf("the scan did not find the published total %d Wh, so it would not find a reading either", s.totalWh)
+			t.Errorf("the scan did not find the published total %d Wh, so it would not find a reading either",
+				s.totalWh)
 		}
 	})
 }
