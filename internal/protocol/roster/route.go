@@ -7,11 +7,13 @@ package roster
 //	signature (64)
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -32,7 +34,27 @@ type Route struct {
 	Version uint32
 	// Replicas is in order of preference for leadership.
 	Replicas  []Endpoint
+	Link      Link
 	Signature []byte
+}
+
+// Link tells the meters of a mesh when they may transmit.
+type Link struct {
+	// Cutoff and Deadline replace those of the deployment file, unless they are 0.
+	Cutoff, Deadline time.Duration
+	// ContentionWindow is the period over which meters spread the datagrams that no
+	// fog node has requested. If it is not 0, they send reports only on request.
+	ContentionWindow time.Duration
+	// HasNAT means that a fog node cannot reach a meter first.
+	HasNAT bool
+	// MulticastGroup is not valid if the mesh has no multicast.
+	MulticastGroup netip.AddrPort
+}
+
+// ApplyTiming returns timing with the link's cutoff and deadline.
+func (l Link) ApplyTiming(timing deployment.Timing) deployment.Timing {
+	timing.Cutoff, timing.Deadline = cmp.Or(l.Cutoff, timing.Cutoff), cmp.Or(l.Deadline, timing.Deadline)
+	return timing
 }
 
 // Endpoint is a fog node as meters reach it.
@@ -40,6 +62,8 @@ type Endpoint struct {
 	Node    uint32
 	Address netip.AddrPort
 	Key     keys.Public
+	// SigningKey verifies multicast datagrams. It is zero until the node has registered.
+	SigningKey [ed25519.PublicKeySize]byte
 }
 
 // Sign validates the route and sets Signature.

@@ -42,8 +42,10 @@ type ApplyRequest struct {
 	RemovedFogNodes   []uint32 `protobuf:"varint,5,rep,packed,name=removed_fog_nodes,json=removedFogNodes,proto3" json:"removed_fog_nodes,omitempty"`
 	Tokens            []*Token `protobuf:"bytes,6,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	RevokedTokenNames []string `protobuf:"bytes,7,rep,name=revoked_token_names,json=revokedTokenNames,proto3" json:"revoked_token_names,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Applied after fog_nodes and before neighborhoods.
+	Meshes        []*Mesh `protobuf:"bytes,8,rep,name=meshes,proto3" json:"meshes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplyRequest) Reset() {
@@ -121,6 +123,13 @@ func (x *ApplyRequest) GetTokens() []*Token {
 func (x *ApplyRequest) GetRevokedTokenNames() []string {
 	if x != nil {
 		return x.RevokedTokenNames
+	}
+	return nil
+}
+
+func (x *ApplyRequest) GetMeshes() []*Mesh {
+	if x != nil {
+		return x.Meshes
 	}
 	return nil
 }
@@ -265,6 +274,7 @@ type Neighborhood struct {
 	Feeder string `protobuf:"bytes,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// Distinct fog nodes, normally 3 or 5, in order of preference for leadership.
 	Replicas      []uint32 `protobuf:"varint,4,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Mesh          uint32   `protobuf:"varint,5,opt,name=mesh,proto3" json:"mesh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +335,13 @@ func (x *Neighborhood) GetReplicas() []uint32 {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *Neighborhood) GetMesh() uint32 {
+	if x != nil {
+		return x.Mesh
+	}
+	return 0
 }
 
 type Token struct {
@@ -1838,7 +1855,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\xc4\x02\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\xed\x02\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
@@ -1846,7 +1863,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0elost_fog_nodes\x18\x04 \x03(\rR\flostFogNodes\x12*\n" +
 	"\x11removed_fog_nodes\x18\x05 \x03(\rR\x0fremovedFogNodes\x12(\n" +
 	"\x06tokens\x18\x06 \x03(\v2\x10.fogsum.v1.TokenR\x06tokens\x12.\n" +
-	"\x13revoked_token_names\x18\a \x03(\tR\x11revokedTokenNames\"9\n" +
+	"\x13revoked_token_names\x18\a \x03(\tR\x11revokedTokenNames\x12'\n" +
+	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshes\"9\n" +
 	"\rApplyResponse\x12(\n" +
 	"\x10new_roster_count\x18\x01 \x01(\rR\x0enewRosterCount\"\xb0\x01\n" +
 	"\aFogNode\x12\x12\n" +
@@ -1856,12 +1874,13 @@ const file_admin_proto_rawDesc = "" +
 	"\rmeter_address\x18\x04 \x01(\tR\fmeterAddress\x12\x1f\n" +
 	"\vrpc_address\x18\x05 \x01(\tR\n" +
 	"rpcAddress\x12\x10\n" +
-	"\x03key\x18\x06 \x01(\fR\x03key\"j\n" +
+	"\x03key\x18\x06 \x01(\fR\x03key\"~\n" +
 	"\fNeighborhood\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06feeder\x18\x03 \x01(\tR\x06feeder\x12\x1a\n" +
-	"\breplicas\x18\x04 \x03(\rR\breplicas\"m\n" +
+	"\breplicas\x18\x04 \x03(\rR\breplicas\x12\x12\n" +
+	"\x04mesh\x18\x05 \x01(\rR\x04mesh\"m\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
@@ -2026,51 +2045,53 @@ var file_admin_proto_goTypes = []any{
 	(*ExplainRequest)(nil),            // 27: fogsum.v1.ExplainRequest
 	(*ExplainResponse)(nil),           // 28: fogsum.v1.ExplainResponse
 	nil,                               // 29: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*GroupState)(nil),                // 30: fogsum.v1.GroupState
+	(*Mesh)(nil),                      // 30: fogsum.v1.Mesh
+	(*GroupState)(nil),                // 31: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	2,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
 	3,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
 	4,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
-	7,  // 3: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
-	2,  // 4: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	10, // 5: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	3,  // 6: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	30, // 7: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
-	4,  // 8: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	25, // 9: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	29, // 10: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	26, // 11: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	30, // 12: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	0,  // 13: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
-	0,  // 14: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	5,  // 15: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	8,  // 16: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	11, // 17: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	13, // 18: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	15, // 19: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	17, // 20: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	19, // 21: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	21, // 22: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	23, // 23: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	27, // 24: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	1,  // 25: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
-	1,  // 26: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	6,  // 27: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	9,  // 28: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	12, // 29: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	14, // 30: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	16, // 31: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	18, // 32: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	20, // 33: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	22, // 34: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	24, // 35: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	28, // 36: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	25, // [25:37] is the sub-list for method output_type
-	13, // [13:25] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	30, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
+	7,  // 4: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
+	2,  // 5: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
+	10, // 6: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	3,  // 7: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	31, // 8: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
+	4,  // 9: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	25, // 10: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	29, // 11: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	26, // 12: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	31, // 13: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	0,  // 14: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
+	0,  // 15: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
+	5,  // 16: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
+	8,  // 17: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
+	11, // 18: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	13, // 19: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	15, // 20: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	17, // 21: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	19, // 22: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	21, // 23: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	23, // 24: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	27, // 25: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	1,  // 26: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
+	1,  // 27: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	6,  // 28: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	9,  // 29: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	12, // 30: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	14, // 31: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	16, // 32: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	18, // 33: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	20, // 34: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	22, // 35: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	24, // 36: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	28, // 37: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	26, // [26:38] is the sub-list for method output_type
+	14, // [14:26] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

@@ -69,6 +69,13 @@ func (m *ApplyRequest) CloneVT() *ApplyRequest {
 		copy(tmpContainer, rhs)
 		r.RevokedTokenNames = tmpContainer
 	}
+	if rhs := m.Meshes; rhs != nil {
+		tmpContainer := make([]*Mesh, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Meshes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -131,6 +138,7 @@ func (m *Neighborhood) CloneVT() *Neighborhood {
 	r.Number = m.Number
 	r.Id = m.Id
 	r.Feeder = m.Feeder
+	r.Mesh = m.Mesh
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -739,6 +747,18 @@ func (m *ApplyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Meshes) > 0 {
+		for iNdEx := len(m.Meshes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Meshes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if len(m.RevokedTokenNames) > 0 {
 		for iNdEx := len(m.RevokedTokenNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RevokedTokenNames[iNdEx])
@@ -976,6 +996,11 @@ func (m *Neighborhood) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Mesh != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mesh))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Replicas) > 0 {
 		var pksize2 int
@@ -2415,6 +2440,12 @@ func (m *ApplyRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Meshes) > 0 {
+		for _, e := range m.Meshes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2488,6 +2519,9 @@ func (m *Neighborhood) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Mesh != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mesh))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3367,6 +3401,40 @@ func (m *ApplyRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedTokenNames = append(m.RevokedTokenNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Meshes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Meshes = append(m.Meshes, &Mesh{})
+			if err := m.Meshes[len(m.Meshes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3878,6 +3946,25 @@ func (m *Neighborhood) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replicas", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mesh", wireType)
+			}
+			m.Mesh = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Mesh |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -39,6 +39,8 @@ const (
 	Code_CODE_UNDECODABLE Code = 5
 	Code_CODE_NOT_FOUND   Code = 6
 	Code_CODE_INVALID     Code = 7
+	// The fence is not current, or the caller does not lead the mesh.
+	Code_CODE_FENCED Code = 8
 )
 
 // Enum value maps for Code.
@@ -52,6 +54,7 @@ var (
 		5: "CODE_UNDECODABLE",
 		6: "CODE_NOT_FOUND",
 		7: "CODE_INVALID",
+		8: "CODE_FENCED",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":           0,
@@ -62,6 +65,7 @@ var (
 		"CODE_UNDECODABLE":  5,
 		"CODE_NOT_FOUND":    6,
 		"CODE_INVALID":      7,
+		"CODE_FENCED":       8,
 	}
 )
 
@@ -103,8 +107,14 @@ type ExchangeRequest struct {
 	// If not zero, copies of a registration with this random value get one
 	// incarnation between them.
 	RegistrationNonce uint64 `protobuf:"fixed64,4,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a registration: the Ed25519 key that verifies the node's multicast datagrams.
+	SigningKey []byte `protobuf:"bytes,5,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	// The node's wall clock, only so that the center can report a wrong one.
+	NowUnixMs int64 `protobuf:"varint,6,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	// In a registration: the node's software version.
+	Version       string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExchangeRequest) Reset() {
@@ -165,6 +175,27 @@ func (x *ExchangeRequest) GetRegistrationNonce() uint64 {
 	return 0
 }
 
+func (x *ExchangeRequest) GetSigningKey() []byte {
+	if x != nil {
+		return x.SigningKey
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
+}
+
+func (x *ExchangeRequest) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new incarnation, if the request registered the node.
@@ -176,7 +207,7 @@ type ExchangeResponse struct {
 	Assignment *Assignment `protobuf:"bytes,3,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// One for each operation, in order.
 	Results []*Result `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
-	// The responding center node's wall clock.
+	// The center's time, which a minority of wrong center clocks does not affect.
 	NowUnixMs     int64 `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -254,7 +285,9 @@ type Assignment struct {
 	Version       uint64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Neighborhoods []*AssignedNeighborhood `protobuf:"bytes,2,rep,name=neighborhoods,proto3" json:"neighborhoods,omitempty"`
 	// The other participants of those neighborhoods.
-	Peers         []*FogPeer `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers []*FogPeer `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	// Every change of one of these raises version.
+	Meshes        []*MeshState `protobuf:"bytes,4,rep,name=meshes,proto3" json:"meshes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,17 +343,259 @@ func (x *Assignment) GetPeers() []*FogPeer {
 	return nil
 }
 
+func (x *Assignment) GetMeshes() []*MeshState {
+	if x != nil {
+		return x.Meshes
+	}
+	return nil
+}
+
+// Mesh is the meters of one substation. They share a radio channel and fog replicas.
+type Mesh struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1.
+	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Distinct fog nodes, normally 3 or 5, in order of preference for leadership.
+	Replicas []uint32 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Radio    *Radio   `protobuf:"bytes,4,opt,name=radio,proto3" json:"radio,omitempty"`
+	// Zero: the value of the deployment file.
+	CutoffMs      uint32 `protobuf:"varint,5,opt,name=cutoff_ms,json=cutoffMs,proto3" json:"cutoff_ms,omitempty"`
+	DeadlineMs    uint32 `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mesh) Reset() {
+	*x = Mesh{}
+	mi := &file_center_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mesh) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mesh) ProtoMessage() {}
+
+func (x *Mesh) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mesh.ProtoReflect.Descriptor instead.
+func (*Mesh) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Mesh) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Mesh) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Mesh) GetReplicas() []uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Mesh) GetRadio() *Radio {
+	if x != nil {
+		return x.Radio
+	}
+	return nil
+}
+
+func (x *Mesh) GetCutoffMs() uint32 {
+	if x != nil {
+		return x.CutoffMs
+	}
+	return 0
+}
+
+func (x *Mesh) GetDeadlineMs() uint32 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+// Radio is what the operator knows of a mesh's meter link.
+type Radio struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nominal rate, for both directions together. Zero: not a bottleneck.
+	BitsPerSecond uint32 `protobuf:"varint,1,opt,name=bits_per_second,json=bitsPerSecond,proto3" json:"bits_per_second,omitempty"`
+	// What the link adds to each UDP payload.
+	FrameOverheadBytes uint32 `protobuf:"varint,2,opt,name=frame_overhead_bytes,json=frameOverheadBytes,proto3" json:"frame_overhead_bytes,omitempty"`
+	// The IP address and UDP port that reach all meters. Empty without multicast.
+	MulticastGroup string `protobuf:"bytes,3,opt,name=multicast_group,json=multicastGroup,proto3" json:"multicast_group,omitempty"`
+	// The airtime of a multicast datagram, as a multiple of a unicast one's.
+	MulticastCost uint32 `protobuf:"varint,4,opt,name=multicast_cost,json=multicastCost,proto3" json:"multicast_cost,omitempty"`
+	// True if a datagram reaches a meter only soon after that meter has sent one.
+	Nat           bool `protobuf:"varint,5,opt,name=nat,proto3" json:"nat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Radio) Reset() {
+	*x = Radio{}
+	mi := &file_center_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Radio) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Radio) ProtoMessage() {}
+
+func (x *Radio) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Radio.ProtoReflect.Descriptor instead.
+func (*Radio) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Radio) GetBitsPerSecond() uint32 {
+	if x != nil {
+		return x.BitsPerSecond
+	}
+	return 0
+}
+
+func (x *Radio) GetFrameOverheadBytes() uint32 {
+	if x != nil {
+		return x.FrameOverheadBytes
+	}
+	return 0
+}
+
+func (x *Radio) GetMulticastGroup() string {
+	if x != nil {
+		return x.MulticastGroup
+	}
+	return ""
+}
+
+func (x *Radio) GetMulticastCost() uint32 {
+	if x != nil {
+		return x.MulticastCost
+	}
+	return 0
+}
+
+func (x *Radio) GetNat() bool {
+	if x != nil {
+		return x.Nat
+	}
+	return false
+}
+
+// MeshState is the center's record of who leads a mesh.
+type MeshState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mesh  *Mesh                  `protobuf:"bytes,1,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	// Increases with every new leader, and in a restore.
+	Fence uint64 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// members[0] is the leader, and the others are the replicas that it last
+	// reported as holding all its records. Empty without a leader.
+	Members       []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeshState) Reset() {
+	*x = MeshState{}
+	mi := &file_center_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeshState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeshState) ProtoMessage() {}
+
+func (x *MeshState) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeshState.ProtoReflect.Descriptor instead.
+func (*MeshState) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MeshState) GetMesh() *Mesh {
+	if x != nil {
+		return x.Mesh
+	}
+	return nil
+}
+
+func (x *MeshState) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *MeshState) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 type AssignedNeighborhood struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Neighborhood  uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	ConfigVersion uint64                 `protobuf:"varint,2,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	Mesh          uint32                 `protobuf:"varint,3,opt,name=mesh,proto3" json:"mesh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AssignedNeighborhood) Reset() {
 	*x = AssignedNeighborhood{}
-	mi := &file_center_proto_msgTypes[3]
+	mi := &file_center_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +607,7 @@ func (x *AssignedNeighborhood) String() string {
 func (*AssignedNeighborhood) ProtoMessage() {}
 
 func (x *AssignedNeighborhood) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[3]
+	mi := &file_center_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +620,7 @@ func (x *AssignedNeighborhood) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignedNeighborhood.ProtoReflect.Descriptor instead.
 func (*AssignedNeighborhood) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{3}
+	return file_center_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AssignedNeighborhood) GetNeighborhood() uint32 {
@@ -362,6 +637,13 @@ func (x *AssignedNeighborhood) GetConfigVersion() uint64 {
 	return 0
 }
 
+func (x *AssignedNeighborhood) GetMesh() uint32 {
+	if x != nil {
+		return x.Mesh
+	}
+	return 0
+}
+
 type FogPeer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -372,7 +654,7 @@ type FogPeer struct {
 
 func (x *FogPeer) Reset() {
 	*x = FogPeer{}
-	mi := &file_center_proto_msgTypes[4]
+	mi := &file_center_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +666,7 @@ func (x *FogPeer) String() string {
 func (*FogPeer) ProtoMessage() {}
 
 func (x *FogPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[4]
+	mi := &file_center_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +679,7 @@ func (x *FogPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogPeer.ProtoReflect.Descriptor instead.
 func (*FogPeer) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{4}
+	return file_center_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FogPeer) GetNode() uint32 {
@@ -429,6 +711,7 @@ type Operation struct {
 	//	*Operation_Withhold
 	//	*Operation_Publish
 	//	*Operation_LocateMeter
+	//	*Operation_Lead
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -436,7 +719,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_center_proto_msgTypes[5]
+	mi := &file_center_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +731,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[5]
+	mi := &file_center_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +744,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{5}
+	return file_center_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Operation) GetNeighborhood() uint32 {
@@ -568,6 +851,15 @@ func (x *Operation) GetLocateMeter() *LocateMeter {
 	return nil
 }
 
+func (x *Operation) GetLead() *Lead {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Lead); ok {
+			return x.Lead
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -615,6 +907,11 @@ type Operation_LocateMeter struct {
 	LocateMeter *LocateMeter `protobuf:"bytes,11,opt,name=locate_meter,json=locateMeter,proto3,oneof"`
 }
 
+type Operation_Lead struct {
+	// A write that ignores neighborhood. Its Result has no state.
+	Lead *Lead `protobuf:"bytes,12,opt,name=lead,proto3,oneof"`
+}
+
 func (*Operation_GetState) isOperation_Kind() {}
 
 func (*Operation_GetConfig) isOperation_Kind() {}
@@ -635,6 +932,71 @@ func (*Operation_Publish) isOperation_Kind() {}
 
 func (*Operation_LocateMeter) isOperation_Kind() {}
 
+func (*Operation_Lead) isOperation_Kind() {}
+
+// Lead applies only if fence is the mesh's current one, and the caller, members[0],
+// is a replica. It stores members, and raises the fence unless the caller already
+// leads at this incarnation. The response's Assignment has the result.
+type Lead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mesh          uint32                 `protobuf:"varint,1,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	Fence         uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	Members       []*Member              `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lead) Reset() {
+	*x = Lead{}
+	mi := &file_center_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lead) ProtoMessage() {}
+
+func (x *Lead) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lead.ProtoReflect.Descriptor instead.
+func (*Lead) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Lead) GetMesh() uint32 {
+	if x != nil {
+		return x.Mesh
+	}
+	return 0
+}
+
+func (x *Lead) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Lead) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 type GetState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -643,7 +1005,7 @@ type GetState struct {
 
 func (x *GetState) Reset() {
 	*x = GetState{}
-	mi := &file_center_proto_msgTypes[6]
+	mi := &file_center_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +1017,7 @@ func (x *GetState) String() string {
 func (*GetState) ProtoMessage() {}
 
 func (x *GetState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[6]
+	mi := &file_center_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +1030,7 @@ func (x *GetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetState.ProtoReflect.Descriptor instead.
 func (*GetState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{6}
+	return file_center_proto_rawDescGZIP(), []int{10}
 }
 
 type GetConfig struct {
@@ -679,7 +1041,7 @@ type GetConfig struct {
 
 func (x *GetConfig) Reset() {
 	*x = GetConfig{}
-	mi := &file_center_proto_msgTypes[7]
+	mi := &file_center_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +1053,7 @@ func (x *GetConfig) String() string {
 func (*GetConfig) ProtoMessage() {}
 
 func (x *GetConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[7]
+	mi := &file_center_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +1066,7 @@ func (x *GetConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfig.ProtoReflect.Descriptor instead.
 func (*GetConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{7}
+	return file_center_proto_rawDescGZIP(), []int{11}
 }
 
 // GetFrozen reads the frozen set of a frozen or settled interval.
@@ -717,7 +1079,7 @@ type GetFrozen struct {
 
 func (x *GetFrozen) Reset() {
 	*x = GetFrozen{}
-	mi := &file_center_proto_msgTypes[8]
+	mi := &file_center_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +1091,7 @@ func (x *GetFrozen) String() string {
 func (*GetFrozen) ProtoMessage() {}
 
 func (x *GetFrozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[8]
+	mi := &file_center_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +1104,7 @@ func (x *GetFrozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFrozen.ProtoReflect.Descriptor instead.
 func (*GetFrozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{8}
+	return file_center_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetFrozen) GetInterval() uint32 {
@@ -762,7 +1124,7 @@ type LocateMeter struct {
 
 func (x *LocateMeter) Reset() {
 	*x = LocateMeter{}
-	mi := &file_center_proto_msgTypes[9]
+	mi := &file_center_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +1136,7 @@ func (x *LocateMeter) String() string {
 func (*LocateMeter) ProtoMessage() {}
 
 func (x *LocateMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[9]
+	mi := &file_center_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +1149,7 @@ func (x *LocateMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMeter.ProtoReflect.Descriptor instead.
 func (*LocateMeter) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{9}
+	return file_center_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LocateMeter) GetMeterKey() []byte {
@@ -810,7 +1172,7 @@ type BeginView struct {
 
 func (x *BeginView) Reset() {
 	*x = BeginView{}
-	mi := &file_center_proto_msgTypes[10]
+	mi := &file_center_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +1184,7 @@ func (x *BeginView) String() string {
 func (*BeginView) ProtoMessage() {}
 
 func (x *BeginView) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[10]
+	mi := &file_center_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +1197,7 @@ func (x *BeginView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginView.ProtoReflect.Descriptor instead.
 func (*BeginView) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{10}
+	return file_center_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BeginView) GetPreviousView() uint64 {
@@ -865,7 +1227,7 @@ type ActivateView struct {
 
 func (x *ActivateView) Reset() {
 	*x = ActivateView{}
-	mi := &file_center_proto_msgTypes[11]
+	mi := &file_center_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1239,7 @@ func (x *ActivateView) String() string {
 func (*ActivateView) ProtoMessage() {}
 
 func (x *ActivateView) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[11]
+	mi := &file_center_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1252,7 @@ func (x *ActivateView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateView.ProtoReflect.Descriptor instead.
 func (*ActivateView) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{11}
+	return file_center_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ActivateView) GetView() uint64 {
@@ -925,7 +1287,7 @@ type DiskMarkers struct {
 
 func (x *DiskMarkers) Reset() {
 	*x = DiskMarkers{}
-	mi := &file_center_proto_msgTypes[12]
+	mi := &file_center_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1299,7 @@ func (x *DiskMarkers) String() string {
 func (*DiskMarkers) ProtoMessage() {}
 
 func (x *DiskMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[12]
+	mi := &file_center_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1312,7 @@ func (x *DiskMarkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskMarkers.ProtoReflect.Descriptor instead.
 func (*DiskMarkers) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{12}
+	return file_center_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiskMarkers) GetNode() uint32 {
@@ -977,7 +1339,7 @@ type ExtendHorizon struct {
 
 func (x *ExtendHorizon) Reset() {
 	*x = ExtendHorizon{}
-	mi := &file_center_proto_msgTypes[13]
+	mi := &file_center_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1351,7 @@ func (x *ExtendHorizon) String() string {
 func (*ExtendHorizon) ProtoMessage() {}
 
 func (x *ExtendHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[13]
+	mi := &file_center_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1364,7 @@ func (x *ExtendHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendHorizon.ProtoReflect.Descriptor instead.
 func (*ExtendHorizon) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{13}
+	return file_center_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtendHorizon) GetView() uint64 {
@@ -1030,13 +1392,14 @@ type Freeze struct {
 	Included      []byte `protobuf:"bytes,4,opt,name=included,proto3" json:"included,omitempty"`
 	Aggregate     []byte `protobuf:"bytes,5,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
 	AckHorizon    uint32 `protobuf:"varint,6,opt,name=ack_horizon,json=ackHorizon,proto3" json:"ack_horizon,omitempty"`
+	Fence         uint64 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1411,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1424,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{14}
+	return file_center_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Freeze) GetView() uint64 {
@@ -1106,6 +1469,13 @@ func (x *Freeze) GetAckHorizon() uint32 {
 	return 0
 }
 
+func (x *Freeze) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 // Withhold settles an interval below the privacy floor, under Freeze's conditions.
 type Withhold struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1115,13 +1485,14 @@ type Withhold struct {
 	// The slots that reported, for diagnosis.
 	Reported      []byte `protobuf:"bytes,4,opt,name=reported,proto3" json:"reported,omitempty"`
 	AckHorizon    uint32 `protobuf:"varint,5,opt,name=ack_horizon,json=ackHorizon,proto3" json:"ack_horizon,omitempty"`
+	Fence         uint64 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Withhold) Reset() {
 	*x = Withhold{}
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1504,7 @@ func (x *Withhold) String() string {
 func (*Withhold) ProtoMessage() {}
 
 func (x *Withhold) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1517,7 @@ func (x *Withhold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withhold.ProtoReflect.Descriptor instead.
 func (*Withhold) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{15}
+	return file_center_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Withhold) GetView() uint64 {
@@ -1184,6 +1555,13 @@ func (x *Withhold) GetAckHorizon() uint32 {
 	return 0
 }
 
+func (x *Withhold) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 // Publish asks the center to decrypt a frozen interval. Any participant may.
 type Publish struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1200,7 +1578,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1590,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1603,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{16}
+	return file_center_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Publish) GetInterval() uint32 {
@@ -1275,7 +1653,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1665,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1678,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{17}
+	return file_center_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetCode() Code {
@@ -1355,7 +1733,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1745,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1758,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{18}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -1408,7 +1786,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1798,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1811,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{19}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *View) GetNumber() uint64 {
@@ -1462,7 +1840,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1852,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1865,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{20}
+	return file_center_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Doubt) GetView() *View {
@@ -1530,7 +1908,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1920,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1933,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -1635,7 +2013,7 @@ type NeighborhoodConfig struct {
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +2025,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +2038,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -1696,7 +2074,7 @@ type EpochConfig struct {
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +2086,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +2099,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -1755,7 +2133,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +2145,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +2158,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{24}
+	return file_center_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -1829,14 +2207,18 @@ var File_center_proto protoreflect.FileDescriptor
 
 const file_center_proto_rawDesc = "" +
 	"\n" +
-	"\fcenter.proto\x12\tfogsum.v1\"\xc7\x01\n" +
+	"\fcenter.proto\x12\tfogsum.v1\"\xa2\x02\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x14.fogsum.v1.OperationR\n" +
 	"operations\x12-\n" +
-	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\"\xe5\x01\n" +
+	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1f\n" +
+	"\vsigning_key\x18\x05 \x01(\fR\n" +
+	"signingKey\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x06 \x01(\x03R\tnowUnixMs\x12\x18\n" +
+	"\aversion\x18\a \x01(\tR\aversion\"\xe5\x01\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -1844,19 +2226,39 @@ const file_center_proto_rawDesc = "" +
 	"assignment\x18\x03 \x01(\v2\x15.fogsum.v1.AssignmentR\n" +
 	"assignment\x12+\n" +
 	"\aresults\x18\x04 \x03(\v2\x11.fogsum.v1.ResultR\aresults\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\"\x97\x01\n" +
+	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\"\xc5\x01\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x1f.fogsum.v1.AssignedNeighborhoodR\rneighborhoods\x12(\n" +
-	"\x05peers\x18\x03 \x03(\v2\x12.fogsum.v1.FogPeerR\x05peers\"a\n" +
+	"\x05peers\x18\x03 \x03(\v2\x12.fogsum.v1.FogPeerR\x05peers\x12,\n" +
+	"\x06meshes\x18\x04 \x03(\v2\x14.fogsum.v1.MeshStateR\x06meshes\"\xb4\x01\n" +
+	"\x04Mesh\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\breplicas\x18\x03 \x03(\rR\breplicas\x12&\n" +
+	"\x05radio\x18\x04 \x01(\v2\x10.fogsum.v1.RadioR\x05radio\x12\x1b\n" +
+	"\tcutoff_ms\x18\x05 \x01(\rR\bcutoffMs\x12\x1f\n" +
+	"\vdeadline_ms\x18\x06 \x01(\rR\n" +
+	"deadlineMs\"\xc3\x01\n" +
+	"\x05Radio\x12&\n" +
+	"\x0fbits_per_second\x18\x01 \x01(\rR\rbitsPerSecond\x120\n" +
+	"\x14frame_overhead_bytes\x18\x02 \x01(\rR\x12frameOverheadBytes\x12'\n" +
+	"\x0fmulticast_group\x18\x03 \x01(\tR\x0emulticastGroup\x12%\n" +
+	"\x0emulticast_cost\x18\x04 \x01(\rR\rmulticastCost\x12\x10\n" +
+	"\x03nat\x18\x05 \x01(\bR\x03nat\"s\n" +
+	"\tMeshState\x12#\n" +
+	"\x04mesh\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\x04mesh\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
+	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"u\n" +
 	"\x14AssignedNeighborhood\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
-	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\">\n" +
+	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12\x12\n" +
+	"\x04mesh\x18\x03 \x01(\rR\x04mesh\">\n" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\xe0\x04\n" +
+	"rpcAddress\"\x87\x05\n" +
 	"\tOperation\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x122\n" +
 	"\tget_state\x18\x02 \x01(\v2\x13.fogsum.v1.GetStateH\x00R\bgetState\x125\n" +
@@ -1872,8 +2274,13 @@ const file_center_proto_rawDesc = "" +
 	"\bwithhold\x18\t \x01(\v2\x13.fogsum.v1.WithholdH\x00R\bwithhold\x12.\n" +
 	"\apublish\x18\n" +
 	" \x01(\v2\x12.fogsum.v1.PublishH\x00R\apublish\x12;\n" +
-	"\flocate_meter\x18\v \x01(\v2\x16.fogsum.v1.LocateMeterH\x00R\vlocateMeterB\x06\n" +
-	"\x04kind\"\n" +
+	"\flocate_meter\x18\v \x01(\v2\x16.fogsum.v1.LocateMeterH\x00R\vlocateMeter\x12%\n" +
+	"\x04lead\x18\f \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04leadB\x06\n" +
+	"\x04kind\"]\n" +
+	"\x04Lead\x12\x12\n" +
+	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
+	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"\n" +
 	"\n" +
 	"\bGetState\"\v\n" +
 	"\tGetConfig\"'\n" +
@@ -1895,7 +2302,7 @@ const file_center_proto_rawDesc = "" +
 	"\rExtendHorizon\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x1f\n" +
 	"\vack_horizon\x18\x02 \x01(\rR\n" +
-	"ackHorizon\"\xa9\x01\n" +
+	"ackHorizon\"\xbf\x01\n" +
 	"\x06Freeze\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +
@@ -1903,14 +2310,16 @@ const file_center_proto_rawDesc = "" +
 	"\bincluded\x18\x04 \x01(\fR\bincluded\x12\x1c\n" +
 	"\taggregate\x18\x05 \x01(\fR\taggregate\x12\x1f\n" +
 	"\vack_horizon\x18\x06 \x01(\rR\n" +
-	"ackHorizon\"\x8d\x01\n" +
+	"ackHorizon\x12\x14\n" +
+	"\x05fence\x18\a \x01(\x04R\x05fence\"\xa3\x01\n" +
 	"\bWithhold\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\breported\x18\x04 \x01(\fR\breported\x12\x1f\n" +
 	"\vack_horizon\x18\x05 \x01(\rR\n" +
-	"ackHorizon\"\x88\x01\n" +
+	"ackHorizon\x12\x14\n" +
+	"\x05fence\x18\x06 \x01(\x04R\x05fence\"\x88\x01\n" +
 	"\aPublish\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x1a\n" +
 	"\bunmasked\x18\x02 \x01(\fR\bunmasked\x12\x1e\n" +
@@ -1960,7 +2369,7 @@ const file_center_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x03 \x01(\rR\rrosterVersion\x12\x1a\n" +
 	"\bincluded\x18\x04 \x01(\fR\bincluded\x12\x1c\n" +
 	"\taggregate\x18\x05 \x01(\fR\taggregate\x12&\n" +
-	"\x0eauthorizations\x18\x06 \x01(\fR\x0eauthorizations*\xa2\x01\n" +
+	"\x0eauthorizations\x18\x06 \x01(\fR\x0eauthorizations*\xb3\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x15\n" +
 	"\x11CODE_NOT_ASSIGNED\x10\x01\x12\x13\n" +
@@ -1969,7 +2378,8 @@ const file_center_proto_rawDesc = "" +
 	"\x0eCODE_TOO_EARLY\x10\x04\x12\x14\n" +
 	"\x10CODE_UNDECODABLE\x10\x05\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x06\x12\x10\n" +
-	"\fCODE_INVALID\x10\a2M\n" +
+	"\fCODE_INVALID\x10\a\x12\x0f\n" +
+	"\vCODE_FENCED\x10\b2M\n" +
 	"\x06Center\x12C\n" +
 	"\bExchange\x12\x1a.fogsum.v1.ExchangeRequest\x1a\x1b.fogsum.v1.ExchangeResponseB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
@@ -1986,70 +2396,80 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
 	(*ExchangeResponse)(nil),     // 2: fogsum.v1.ExchangeResponse
 	(*Assignment)(nil),           // 3: fogsum.v1.Assignment
-	(*AssignedNeighborhood)(nil), // 4: fogsum.v1.AssignedNeighborhood
-	(*FogPeer)(nil),              // 5: fogsum.v1.FogPeer
-	(*Operation)(nil),            // 6: fogsum.v1.Operation
-	(*GetState)(nil),             // 7: fogsum.v1.GetState
-	(*GetConfig)(nil),            // 8: fogsum.v1.GetConfig
-	(*GetFrozen)(nil),            // 9: fogsum.v1.GetFrozen
-	(*LocateMeter)(nil),          // 10: fogsum.v1.LocateMeter
-	(*BeginView)(nil),            // 11: fogsum.v1.BeginView
-	(*ActivateView)(nil),         // 12: fogsum.v1.ActivateView
-	(*DiskMarkers)(nil),          // 13: fogsum.v1.DiskMarkers
-	(*ExtendHorizon)(nil),        // 14: fogsum.v1.ExtendHorizon
-	(*Freeze)(nil),               // 15: fogsum.v1.Freeze
-	(*Withhold)(nil),             // 16: fogsum.v1.Withhold
-	(*Publish)(nil),              // 17: fogsum.v1.Publish
-	(*Result)(nil),               // 18: fogsum.v1.Result
-	(*Member)(nil),               // 19: fogsum.v1.Member
-	(*View)(nil),                 // 20: fogsum.v1.View
-	(*Doubt)(nil),                // 21: fogsum.v1.Doubt
-	(*GroupState)(nil),           // 22: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 23: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 24: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 25: fogsum.v1.Frozen
+	(*Mesh)(nil),                 // 4: fogsum.v1.Mesh
+	(*Radio)(nil),                // 5: fogsum.v1.Radio
+	(*MeshState)(nil),            // 6: fogsum.v1.MeshState
+	(*AssignedNeighborhood)(nil), // 7: fogsum.v1.AssignedNeighborhood
+	(*FogPeer)(nil),              // 8: fogsum.v1.FogPeer
+	(*Operation)(nil),            // 9: fogsum.v1.Operation
+	(*Lead)(nil),                 // 10: fogsum.v1.Lead
+	(*GetState)(nil),             // 11: fogsum.v1.GetState
+	(*GetConfig)(nil),            // 12: fogsum.v1.GetConfig
+	(*GetFrozen)(nil),            // 13: fogsum.v1.GetFrozen
+	(*LocateMeter)(nil),          // 14: fogsum.v1.LocateMeter
+	(*BeginView)(nil),            // 15: fogsum.v1.BeginView
+	(*ActivateView)(nil),         // 16: fogsum.v1.ActivateView
+	(*DiskMarkers)(nil),          // 17: fogsum.v1.DiskMarkers
+	(*ExtendHorizon)(nil),        // 18: fogsum.v1.ExtendHorizon
+	(*Freeze)(nil),               // 19: fogsum.v1.Freeze
+	(*Withhold)(nil),             // 20: fogsum.v1.Withhold
+	(*Publish)(nil),              // 21: fogsum.v1.Publish
+	(*Result)(nil),               // 22: fogsum.v1.Result
+	(*Member)(nil),               // 23: fogsum.v1.Member
+	(*View)(nil),                 // 24: fogsum.v1.View
+	(*Doubt)(nil),                // 25: fogsum.v1.Doubt
+	(*GroupState)(nil),           // 26: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 27: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 28: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 29: fogsum.v1.Frozen
 }
 var file_center_proto_depIdxs = []int32{
-	6,  // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
+	9,  // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
 	3,  // 1: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	18, // 2: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	4,  // 3: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
-	5,  // 4: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
-	7,  // 5: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	8,  // 6: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	9,  // 7: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	11, // 8: fogsum.v1.Operation.begin_view:type_name -> fogsum.v1.BeginView
-	12, // 9: fogsum.v1.Operation.activate_view:type_name -> fogsum.v1.ActivateView
-	14, // 10: fogsum.v1.Operation.extend_horizon:type_name -> fogsum.v1.ExtendHorizon
-	15, // 11: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	16, // 12: fogsum.v1.Operation.withhold:type_name -> fogsum.v1.Withhold
-	17, // 13: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	10, // 14: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	19, // 15: fogsum.v1.BeginView.members:type_name -> fogsum.v1.Member
-	13, // 16: fogsum.v1.ActivateView.markers:type_name -> fogsum.v1.DiskMarkers
-	0,  // 17: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	22, // 18: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	23, // 19: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	25, // 20: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	19, // 21: fogsum.v1.View.members:type_name -> fogsum.v1.Member
-	20, // 22: fogsum.v1.Doubt.view:type_name -> fogsum.v1.View
-	20, // 23: fogsum.v1.GroupState.view:type_name -> fogsum.v1.View
-	20, // 24: fogsum.v1.GroupState.last_active_view:type_name -> fogsum.v1.View
-	21, // 25: fogsum.v1.GroupState.doubts:type_name -> fogsum.v1.Doubt
-	24, // 26: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	1,  // 27: fogsum.v1.Center.Exchange:input_type -> fogsum.v1.ExchangeRequest
-	2,  // 28: fogsum.v1.Center.Exchange:output_type -> fogsum.v1.ExchangeResponse
-	28, // [28:29] is the sub-list for method output_type
-	27, // [27:28] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	22, // 2: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	7,  // 3: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
+	8,  // 4: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
+	6,  // 5: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
+	5,  // 6: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
+	4,  // 7: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	23, // 8: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	11, // 9: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	12, // 10: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	13, // 11: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	15, // 12: fogsum.v1.Operation.begin_view:type_name -> fogsum.v1.BeginView
+	16, // 13: fogsum.v1.Operation.activate_view:type_name -> fogsum.v1.ActivateView
+	18, // 14: fogsum.v1.Operation.extend_horizon:type_name -> fogsum.v1.ExtendHorizon
+	19, // 15: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	20, // 16: fogsum.v1.Operation.withhold:type_name -> fogsum.v1.Withhold
+	21, // 17: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	14, // 18: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	10, // 19: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	23, // 20: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	23, // 21: fogsum.v1.BeginView.members:type_name -> fogsum.v1.Member
+	17, // 22: fogsum.v1.ActivateView.markers:type_name -> fogsum.v1.DiskMarkers
+	0,  // 23: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	26, // 24: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	27, // 25: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	29, // 26: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	23, // 27: fogsum.v1.View.members:type_name -> fogsum.v1.Member
+	24, // 28: fogsum.v1.Doubt.view:type_name -> fogsum.v1.View
+	24, // 29: fogsum.v1.GroupState.view:type_name -> fogsum.v1.View
+	24, // 30: fogsum.v1.GroupState.last_active_view:type_name -> fogsum.v1.View
+	25, // 31: fogsum.v1.GroupState.doubts:type_name -> fogsum.v1.Doubt
+	28, // 32: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	1,  // 33: fogsum.v1.Center.Exchange:input_type -> fogsum.v1.ExchangeRequest
+	2,  // 34: fogsum.v1.Center.Exchange:output_type -> fogsum.v1.ExchangeResponse
+	34, // [34:35] is the sub-list for method output_type
+	33, // [33:34] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2057,7 +2477,7 @@ func file_center_proto_init() {
 	if File_center_proto != nil {
 		return
 	}
-	file_center_proto_msgTypes[5].OneofWrappers = []any{
+	file_center_proto_msgTypes[8].OneofWrappers = []any{
 		(*Operation_GetState)(nil),
 		(*Operation_GetConfig)(nil),
 		(*Operation_GetFrozen)(nil),
@@ -2068,6 +2488,7 @@ func file_center_proto_init() {
 		(*Operation_Withhold)(nil),
 		(*Operation_Publish)(nil),
 		(*Operation_LocateMeter)(nil),
+		(*Operation_Lead)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2075,7 +2496,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -71,6 +71,9 @@ func (t Type) String() string {
 	return typeNames[t]
 }
 
+// MulticastSlot is the Header.Slot of a datagram for all meters of a neighborhood.
+const MulticastSlot = 0xffff
+
 // Header names the meter that sends or receives a datagram. A datagram about an
 // interval carries the epoch in force for that interval.
 type Header struct {
