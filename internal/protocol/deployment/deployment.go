@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 // FormatVersion is the version of the deployment file.
@@ -22,6 +23,8 @@ type Deployment struct {
 	// ID is random, and is bound into every signature and derived key.
 	ID     Hex    `yaml:"id"`
 	Timing Timing `yaml:"timing"`
+	// Root certifies the key that signs rosters.
+	Root trust.Root `yaml:"root,omitempty"`
 	// AuthorityKey is the Ed25519 key that verifies rosters.
 	AuthorityKey Hex `yaml:"authority_key"`
 	// CenterSigningKey is the Ed25519 key that verifies routes and outcomes.
