@@ -21,12 +21,6 @@ const cacheCapacity = 16
 // store each public object once. It holds no secret, a hit requires identical
 // input bytes and the same *Deployment, and it is safe for concurrent use.
 type Cache struct {
-	// QueueKeySetup, if set before the first use, lets meters that share a
-	// processor run their key agreements in an order of the caller's choice. A
-	// meter that has downloaded its peers' keys calls it with its Config.SyncID,
-	// and suspends that sync until Meter.RunKeySetup. It must not call the meter.
-	QueueKeySetup func(syncID uint16, isHolder bool)
-
 	mutex sync.Mutex
 	// entries are immutable, and ordered from least to most recently used.
 	entries []cacheEntry
@@ -120,7 +114,7 @@ func (m *Meter) verifyPeers(header *verifiedHeader, hasMembers bool, encoded []b
 			return nil, err
 		}
 		params := header.BuildSchemeParams(m.deployment, peers.committee)
-		peers.context = params.Context
+		peers.context, params.Accelerator = params.Context, m.hook.Accelerator
 		peers.scheme, err = schemes.NewEpoch(params)
 		return peers, err
 	})

@@ -11,12 +11,16 @@ import (
 func TestQueuedKeySetupSendsNothingUntilItRuns(t *testing.T) {
 	t.Parallel()
 	const meterCount, holderCount = 70, 64
-	n, queuedCounts := newNetwork(t), map[bool]int{}
-	n.cache.QueueKeySetup = func(_ uint16, isHolder bool) { queuedCounts[isHolder]++ }
+	n, grantCounts, isGranted := newNetwork(t), map[bool]int{}, false
+	n.hook.AcquireKeySetup = func(_ uint16, isHolder bool) bool {
+		if isGranted {
+			grantCounts[isHolder]++
+		}
+		return isGranted
+	}
 	g := n.addGroup(scheme.ElGamal, n.addDevices(meterCount))
 	for _, d := range n.devices {
 		d.startMeter()
-		d.checkError(d.callMeter(d.RunKeySetup)) // Nothing is queued yet.
 	}
 	n.runFor(time.Minute)
 
@@ -25,19 +29,19 @@ func TestQueuedKeySetupSendsNothingUntilItRuns(t *testing.T) {
 	}
 	for _, d := range n.devices {
 		if d.checkError(d.callMeter(d.Tick)); d.IsSetUp() {
-			t.Errorf("meter %s is set up before RunKeySetup", d.id)
+			t.Errorf("meter %s is set up before the hook allowed it", d.id)
 		}
 	}
 	n.runFor(time.Minute)
-	n.observe = nil
+	n.observe, isGranted = nil, true
 
 	for _, d := range n.devices {
-		d.checkError(d.callMeter(d.RunKeySetup))
+		d.checkError(d.callMeter(d.Tick))
 	}
 	n.runInterval(firstInterval)
 	g.checkTotal(firstInterval, meterCount)
-	if queuedCounts[true] != holderCount || queuedCounts[false] != meterCount-holderCount {
-		t.Errorf("calls of QueueKeySetup by isHolder = %v, expected %d of %d to be true",
-			queuedCounts, holderCount, meterCount)
+	if grantCounts[true] != holderCount || grantCounts[false] != meterCount-holderCount {
+		t.Errorf("grants of AcquireKeySetup by isHolder = %v, expected %d of %d to be true",
+			grantCounts, holderCount, meterCount)
 	}
 }

@@ -31,6 +31,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/simhook"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -64,9 +65,8 @@ type Config struct {
 
 	// Cache is optional, and useful only to a process that runs many meters.
 	Cache *Cache
-	// SyncID is the slot field of roster downloads, by which a process that
-	// runs many meters on one socket can demultiplex the replies.
-	SyncID uint16
+	// Hook is for this module's simulators. Leave it unset.
+	Hook simhook.Hook
 }
 
 // Meter is one meter and share holder. It is not safe for concurrent use.
@@ -77,7 +77,7 @@ type Meter struct {
 	jitter       rand.PCG
 	cache        *Cache
 	reportSpread time.Duration
-	syncID       uint16
+	hook         simhook.Hook
 
 	key       *keys.Private
 	publicKey keys.Public
@@ -112,7 +112,7 @@ func New(config Config) (*Meter, error) {
 	}
 	m := &Meter{
 		deployment: config.Deployment, storage: config.Storage, random: selectRandom(config.Random),
-		cache: config.Cache, reportSpread: config.ReportSpread, syncID: config.SyncID,
+		cache: config.Cache, reportSpread: config.ReportSpread, hook: config.Hook,
 	}
 	var seed [16]byte
 	if _, err := io.ReadFull(m.random, seed[:]); err != nil {
@@ -166,6 +166,11 @@ func (m *Meter) Tick(now Time, out *Output) error {
 		m.scheduleSyncAfterStart(now)
 	}
 	m.handleClockStep(now)
+	for _, n := range m.neighborhoods {
+		if err := m.finishDownload(now, n, out); err != nil {
+			return err
+		}
+	}
 	return m.performDueWork(now, out)
 }
 

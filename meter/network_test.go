@@ -10,6 +10,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/platform/simhook"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -34,6 +35,7 @@ type network struct {
 	centerKey    *keys.Private
 	paillierKey  []byte
 	cache        *meter.Cache
+	hook         simhook.Hook
 
 	groups  map[uint32]*group
 	devices []*device
@@ -184,7 +186,7 @@ func (d *device) getTime() meter.Time {
 func (d *device) startMeter() {
 	n := d.network
 	d.Meter = requireValue(meter.New(meter.Config{
-		Deployment: n.deployment, Route: d.route, Storage: d.storage, Random: n.entropy, Cache: n.cache,
+		Deployment: n.deployment, Route: d.route, Storage: d.storage, Random: n.entropy, Cache: n.cache, Hook: n.hook,
 	}))
 	d.checkError(d.callMeter(d.Tick))
 }

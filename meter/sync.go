@@ -190,7 +190,7 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	}
 	s.hasProgress = false
 	replica := m.startAttempt(now, &s.timer.retryTimer, n)
-	header := wire.Header{Type: wire.TypeSyncRequest, Neighborhood: n.route.Neighborhood, Slot: m.syncID}
+	header := wire.Header{Type: wire.TypeSyncRequest, Neighborhood: n.route.Neighborhood, Slot: m.hook.SyncSlot}
 	for s.download.HasRequest() {
 		untagged := s.download.AppendRequest(startDatagram(header, rostersync.RequestSize), m.publicKey)
 		out.Datagrams = append(out.Datagrams, m.finishDatagram(n, replica, untagged))
@@ -207,27 +207,23 @@ func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []b
 		return nil
 	}
 	n.leader, s.timer.retryTimer, s.hasProgress = uint8(replica), retryTimer{}, true
-	switch {
-	case err != nil || !s.download.IsComplete():
-	case s.candidate != nil && m.cache != nil && m.cache.QueueKeySetup != nil:
-		m.cache.QueueKeySetup(m.syncID, s.candidate.IsHolder)
-	default:
-		err = m.handleSection(now, n, out)
+	if err != nil {
+		return m.handleSyncError(now, n, err, out)
 	}
-	return m.handleSyncError(now, n, err, out)
+	return m.finishDownload(now, n, out)
 }
 
-// RunKeySetup resumes the syncs that have called Cache.QueueKeySetup. Extra calls
-// are harmless.
-func (m *Meter) RunKeySetup(now Time, out *Output) error {
-	for _, n := range m.neighborhoods {
-		if m.stopErr == nil && n.sync != nil && n.sync.download.IsComplete() {
-			if err := m.handleSyncError(now, n, m.handleSection(now, n, out), out); err != nil {
-				return err
-			}
-		}
+// finishDownload processes the download of n if it is complete, unless the hook
+// defers its key agreements.
+func (m *Meter) finishDownload(now Time, n *neighborhood, out *Output) error {
+	s, acquire := n.sync, m.hook.AcquireKeySetup
+	if s == nil || !s.download.IsComplete() {
+		return nil
 	}
-	return m.performDueWork(now, out)
+	if s.candidate != nil && acquire != nil && !acquire(m.hook.SyncSlot, s.candidate.IsHolder) {
+		return nil
+	}
+	return m.handleSyncError(now, n, m.handleSection(now, n, out), out)
 }
 
 // handleSyncError restarts the sync unless err is nil or has stopped the meter.

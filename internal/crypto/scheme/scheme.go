@@ -33,6 +33,8 @@ type Params struct {
 	Committee []keys.Public
 	// PaillierKey is the center's modulus.
 	PaillierKey []byte
+	// Accelerator is nil outside the simulators.
+	Accelerator Accelerator
 }
 
 // ScaleSeed derives the secret per-epoch scale on readings. The center and the

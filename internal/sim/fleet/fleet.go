@@ -18,8 +18,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fogsum.example/fogsum/internal/platform/simhook"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/sim/accelerator"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/meter"
@@ -76,6 +78,7 @@ type Fleet struct {
 type neighborhood struct {
 	*scenario.Neighborhood
 	cache *meter.Cache
+	hook  simhook.Hook
 	mesh  *mesh
 	// slots maps an epoch to its meters by slot, and epoch 0 to all meters by
 	// sync ID. It is replaced and never modified.
@@ -96,7 +99,7 @@ func New(config Config) (*Fleet, error) {
 	meshes := make([]mesh, config.Scenario.FogNodes)
 	for index := range config.Neighborhoods {
 		n := &neighborhood{Neighborhood: &config.Neighborhoods[index], cache: meter.NewCache()}
-		n.cache.QueueKeySetup = n.queueKeySetup
+		n.hook = simhook.Hook{Accelerator: new(accelerator.Neighborhood), AcquireKeySetup: n.acquireKeySetup}
 		n.mesh = &meshes[n.Fog[0]]
 		n.slots.Store(&map[uint16][]*simulatedMeter{})
 		f.neighborhoods[uint32(n.Number)] = n

@@ -20,6 +20,7 @@ type simulatedMeter struct {
 	// drawIndex is the meter's coordinate in the scenario's draws.
 	drawIndex int
 	syncID    uint16
+	keySetup  keySetupState
 	isSetUp   bool
 	// keySeed lets a faulty meter authenticate the datagrams that it damages.
 	keySeed [keys.Size]byte
@@ -47,9 +48,11 @@ type openReading struct {
 }
 
 func (m *simulatedMeter) bootMeter() {
+	hook := m.neighborhood.hook
+	hook.SyncSlot = m.syncID
 	machine, err := meter.New(meter.Config{
 		Deployment: m.shard.fleet.Deployment, Route: m.route, Storage: &m.storage,
-		Cache: m.neighborhood.cache, SyncID: m.syncID,
+		Cache: m.neighborhood.cache, Hook: hook,
 	})
 	if err != nil {
 		m.shard.fleet.Fail(fmt.Errorf("boot meter %s: %w", m.id, err))

@@ -103,10 +103,21 @@ func (s *shard) scheduleStart() {
 	})
 }
 
-// queueKeySetup orders key agreements by neighborhood, so that few shared tables
+type keySetupState uint8
+
+const (
+	keySetupIdle keySetupState = iota
+	keySetupQueued
+	keySetupGranted
+)
+
+// acquireKeySetup orders key agreements by neighborhood, so that few shared tables
 // exist at once. Holders share the largest, and go last, when most have downloaded.
-func (n *neighborhood) queueKeySetup(syncID uint16, isHolder bool) {
+func (n *neighborhood) acquireKeySetup(syncID uint16, isHolder bool) bool {
 	m := (*n.slots.Load())[0][syncID]
+	if m.keySetup != keySetupIdle {
+		return m.keySetup == keySetupGranted
+	}
 	s, order := m.shard, time.Duration(n.Number)
 	if isHolder {
 		order += never / 2
@@ -114,7 +125,13 @@ func (n *neighborhood) queueKeySetup(syncID uint16, isHolder bool) {
 	if s.keySetups.getNextDue() == never {
 		s.events.pushEvent(s.fleet.readClock(), s.runNextKeySetup)
 	}
-	s.keySetups.pushEvent(order, func() { m.stepMachine((*meter.Meter).RunKeySetup) })
+	m.keySetup = keySetupQueued
+	s.keySetups.pushEvent(order, func() {
+		m.keySetup = keySetupGranted
+		m.stepMachine((*meter.Meter).Tick)
+		m.keySetup = keySetupIdle
+	})
+	return false
 }
 
 func (s *shard) runNextKeySetup() {
