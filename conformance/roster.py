@@ -47,6 +47,7 @@ def parse_deployment(text: str) -> Deployment:
 class Replica(NamedTuple):
     public_key: bytes
     address: tuple[str, int]
+    signing_key: bytes
 
 
 class Route(NamedTuple):
@@ -58,13 +59,14 @@ class Route(NamedTuple):
 def decode_route(deployment: Deployment, data: bytes) -> Route:
     verify_signature(deployment.center_signing_key, "route", deployment.id + data[:-64], data[-64:])
     format_version, neighborhood, version, replica_count = struct.unpack_from(">BIIB", data)
-    require(format_version == 1, f"route format is {format_version}, expected 1")
+    require(format_version == 2, f"route format is {format_version}, expected 2")
     offset, replicas = 10, []
     for _ in range(replica_count):
         _node, public_key, port, length = struct.unpack_from(">I32sHB", data, offset)
         offset += 39 + length
         host = socket.inet_ntop(socket.AF_INET if length == 4 else socket.AF_INET6, data[offset - length : offset])
-        replicas.append(Replica(public_key, (host, port)))
+        replicas.append(Replica(public_key, (host, port), data[offset : offset + 32]))
+        offset += 32
     return Route(neighborhood, version, replicas)
 
 

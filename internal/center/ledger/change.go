@@ -24,6 +24,9 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := applyEach(change.FogNodes, u.putFogNode); err != nil {
 		return err
 	}
+	if err := u.putMeshes(change.Meshes); err != nil {
+		return err
+	}
 	if err := u.putNeighborhoods(change.Neighborhoods); err != nil {
 		return err
 	}
@@ -38,6 +41,7 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := applyEach(change.RemovedFogNodes, u.removeFogNode); err != nil {
 		return err
 	}
+	u.refreshMeshes()
 	return u.updateTokens(change.Tokens, change.RevokedTokenNames)
 }
 
@@ -102,6 +106,11 @@ func (u *update) putNeighborhoods(neighborhoods []*rpc.Neighborhood) error {
 }
 
 func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
+	if u.Metadata.FormatVersion > 1 {
+		if err := u.resolveMesh(neighborhood); err != nil {
+			return err
+		}
+	}
 	if err := u.validateNeighborhood(neighborhood); err != nil {
 		return err
 	}
@@ -114,13 +123,15 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	case group.Id != neighborhood.Id:
 		return Rejectf("neighborhood %d has the id %q, which cannot change to %q",
 			group.Number, group.Id, neighborhood.Id)
-	case group.Feeder == neighborhood.Feeder && slices.Equal(group.State.Replicas, neighborhood.Replicas):
+	case group.Feeder == neighborhood.Feeder && group.Mesh == neighborhood.Mesh &&
+		slices.Equal(group.State.Replicas, neighborhood.Replicas):
 		return nil
 	default:
 		group = group.clone()
 	}
 	group.Feeder = neighborhood.Feeder
-	if !slices.Equal(group.State.Replicas, neighborhood.Replicas) {
+	if group.Mesh != neighborhood.Mesh || !slices.Equal(group.State.Replicas, neighborhood.Replicas) {
+		group.Mesh = neighborhood.Mesh
 		group.setReplicas(neighborhood.Replicas, u.timing.IntervalAt(u.now))
 		group.RouteVersion++
 		group.ConfigVersion++
@@ -134,6 +145,33 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	return nil
 }
 
+// resolveMesh sets both Mesh and Replicas of neighborhood, from either.
+func (u *update) resolveMesh(neighborhood *rpc.Neighborhood) (err error) {
+	group := u.GetGroup(neighborhood.Number)
+	if group != nil && len(neighborhood.Replicas) > 0 && cmp.Or(neighborhood.Mesh, group.Mesh) == group.Mesh {
+		definition := u.GetMesh(group.Mesh).Definition.CloneVT()
+		neighborhood.Mesh, definition.Replicas = group.Mesh, neighborhood.Replicas
+		return u.putMesh(definition)
+	}
+	if neighborhood.Mesh == 0 && len(neighborhood.Replicas) > 0 {
+		for _, mesh := range u.ListAssignedMeshes(neighborhood.Replicas[0]) {
+			if slices.Equal(mesh.Definition.Replicas, neighborhood.Replicas) {
+				neighborhood.Mesh = mesh.Definition.Number
+				return nil
+			}
+		}
+		neighborhood.Mesh, err = u.addPrimaryMesh(neighborhood.Replicas)
+		return err
+	}
+	mesh := u.GetMesh(neighborhood.Mesh)
+	if mesh == nil {
+		return Rejectf("neighborhood %q: mesh %d does not exist, so it has 0 replicas",
+			neighborhood.Id, neighborhood.Mesh)
+	}
+	neighborhood.Replicas = mesh.Definition.Replicas
+	return nil
+}
+
 func (s *State) validateNeighborhood(neighborhood *rpc.Neighborhood) error {
 	if err := roster.ValidateID(neighborhood.Id); err != nil {
 		return Rejectf("neighborhood %d: id: %v", neighborhood.Number, err)
@@ -141,17 +179,8 @@ func (s *State) validateNeighborhood(neighborhood *rpc.Neighborhood) error {
 	if err := validateOptionalName(neighborhood.Feeder); err != nil {
 		return Rejectf("neighborhood %q: feeder: %v", neighborhood.Id, err)
 	}
-	if count := len(neighborhood.Replicas); count == 0 || count > roster.MaxRouteLength {
-		return Rejectf("neighborhood %q has %d replicas, expected 1 to %d",
-			neighborhood.Id, count, roster.MaxRouteLength)
-	}
-	for index, node := range neighborhood.Replicas {
-		if s.GetFogNode(node) == nil {
-			return Rejectf("neighborhood %q: replica %d is not a fog node", neighborhood.Id, node)
-		}
-		if slices.Contains(neighborhood.Replicas[:index], node) {
-			return Rejectf("neighborhood %q lists replica %d twice", neighborhood.Id, node)
-		}
+	if err := s.validateReplicas(neighborhood.Replicas); err != nil {
+		return Rejectf("neighborhood %q: %v", neighborhood.Id, err)
 	}
 	return nil
 }

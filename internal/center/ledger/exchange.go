@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -32,12 +33,8 @@ func (u *update) applyExchange(exchange *ledgerpb.Exchange) error {
 	u.result.Exchange = response
 	switch exchange.Incarnation {
 	case 0:
-		if exchange.RegistrationNonce == 0 || exchange.RegistrationNonce != record.RegistrationNonce {
-			record = record.CloneVT()
-			record.Incarnation, record.RegisteredUnixMs, record.RegistrationNonce = u.issueNodeCounter(),
-				u.now.UnixMilli(), exchange.RegistrationNonce
-			u.storeFogNode(record)
-		}
+		u.registerFogNode(exchange)
+		record = u.GetFogNode(exchange.Node)
 		response.Incarnation = record.Incarnation
 	case record.Incarnation:
 	default:
@@ -54,6 +51,9 @@ func (u *update) applyExchange(exchange *ledgerpb.Exchange) error {
 }
 
 func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.Result {
+	if lead := operation.GetLead(); lead != nil {
+		return cmp.Or(u.leadMesh(caller, lead), &rpc.Result{})
+	}
 	group := u.GetAssignedGroup(caller.Node, operation.Neighborhood)
 	if group == nil {
 		return NewNotAssignedResult(caller.Node, operation.Neighborhood)

@@ -14,17 +14,23 @@ import (
 
 // ParseEndpoint returns the route entry of a fog node.
 func ParseEndpoint(definition *rpc.FogNode) (roster.Endpoint, error) {
-	address, err := netip.ParseAddrPort(definition.MeterAddress)
-	if err != nil || address.Port() == 0 || address.Addr().IsUnspecified() || address.Addr().Zone() != "" {
-		return roster.Endpoint{},
-			fmt.Errorf("meter_address is %q, expected an IP address and port such as 192.0.2.1:4059",
-				definition.MeterAddress)
+	address, err := parseUDPAddress("meter_address", definition.MeterAddress)
+	if err != nil {
+		return roster.Endpoint{}, err
 	}
 	if len(definition.Key) != keys.Size {
 		return roster.Endpoint{}, fmt.Errorf("key has %d bytes, expected %d", len(definition.Key), keys.Size)
 	}
 	endpoint := roster.Endpoint{Node: definition.Node, Address: address, Key: keys.Public(definition.Key)}
 	return endpoint, endpoint.Key.Validate()
+}
+
+func parseUDPAddress(name, text string) (netip.AddrPort, error) {
+	address, err := netip.ParseAddrPort(text)
+	if err != nil || address.Port() == 0 || address.Addr().IsUnspecified() || address.Addr().Zone() != "" {
+		return address, fmt.Errorf("%s is %q, expected an IP address and port such as 192.0.2.1:4059", name, text)
+	}
+	return address, nil
 }
 
 func validateFogNode(definition *rpc.FogNode) error {
@@ -69,6 +75,22 @@ func (u *update) putFogNode(definition *rpc.FogNode) error {
 	return nil
 }
 
+// registerFogNode issues a new incarnation, unless registration is a copy of the last.
+func (u *update) registerFogNode(registration *ledgerpb.Exchange) {
+	previous := u.GetFogNode(registration.Node)
+	if registration.RegistrationNonce != 0 && registration.RegistrationNonce == previous.RegistrationNonce {
+		return
+	}
+	record := previous.CloneVT()
+	record.Incarnation, record.RegisteredUnixMs = u.issueNodeCounter(), u.now.UnixMilli()
+	record.RegistrationNonce = registration.RegistrationNonce
+	record.SigningKey, record.Version = registration.SigningKey, registration.Version
+	u.storeFogNode(record)
+	if !bytes.Equal(previous.SigningKey, record.SigningKey) {
+		u.raiseRouteVersions(u.ListAssignedGroups(registration.Node))
+	}
+}
+
 // declareLost states that no disk that node has had so far will return.
 func (u *update) declareLost(node uint32) error {
 	record := u.GetFogNode(node).CloneVT()
@@ -91,6 +113,10 @@ func (u *update) removeFogNode(node uint32) error {
 	if groups := u.ListAssignedGroups(node); len(groups) > 0 {
 		return Rejectf("removed_fog_nodes: node %d still participates in %d neighborhoods, such as %q",
 			node, len(groups), groups[0].Id)
+	}
+	if meshes := u.ListAssignedMeshes(node); len(meshes) > 0 {
+		return Rejectf("removed_fog_nodes: node %d is still a replica of %d meshes, such as %q",
+			node, len(meshes), meshes[0].Definition.Name)
 	}
 	u.fogNodes.Delete(node)
 	u.deleteKey(makeKey(prefixFogNode, node))

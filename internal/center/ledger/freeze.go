@@ -20,6 +20,7 @@ import (
 // proposal is what rpc.Freeze and rpc.Withhold have in common.
 type proposal interface {
 	GetView() uint64
+	GetFence() uint64
 	GetInterval() uint32
 	GetEpoch() uint32
 	GetAckHorizon() uint32
@@ -30,7 +31,12 @@ type proposal interface {
 func (u *update) decideInterval(
 	group *Group, caller *rpc.Member, request proposal, slots slotset.Set, decide func(*roster.Roster) *rpc.Result,
 ) *rpc.Result {
-	if failure := checkActiveLeader(group, caller, request.GetView()); failure != nil {
+	failure := checkActiveLeader(group, caller, request.GetView())
+	if request.GetFence() != 0 {
+		failure = checkFence(u.GetMesh(group.Mesh), caller, request.GetFence())
+		group.State.Doubts, group.LostBefore = nil, 0
+	}
+	if failure != nil {
 		return failure
 	}
 	interval := request.GetInterval()
@@ -79,7 +85,7 @@ func (u *update) freezeInterval(group *Group, caller *rpc.Member, request *rpc.F
 				includedCount, enrolledCount, current.Limits.CountRequired(enrolledCount))
 		case len(request.Aggregate) == 0:
 			return Failf(rpc.Code_CODE_INVALID, "aggregate is empty")
-		case includedCount < enrolledCount && !u.hasElapsed(interval, u.timing.Cutoff):
+		case includedCount < enrolledCount && !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).Cutoff):
 			return u.failTooEarly(interval, "cutoff")
 		}
 		group.State.Frozen = insertSorted(group.State.Frozen, interval)
@@ -103,7 +109,7 @@ func (u *update) withholdInterval(group *Group, caller *rpc.Member, request *rpc
 		case current.Limits.Permit(reportedCount, enrolledCount):
 			return Failf(rpc.Code_CODE_INVALID, "reported has %d of %d enrolled meters, which meets the limits",
 				reportedCount, enrolledCount)
-		case !u.hasElapsed(interval, u.timing.WithholdDelay()):
+		case !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).WithholdDelay()):
 			return u.failTooEarly(interval, "withhold delay")
 		case reportedCount < current.Limits.MinIncluded:
 			reason = outcome.ReasonTooFewMeters

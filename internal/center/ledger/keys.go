@@ -16,6 +16,7 @@ const (
 	prefixFogNode   = 0x13 // node: ledgerpb.FogNode
 	prefixFrozen    = 0x14 // neighborhood, interval: rpc.Frozen
 	prefixGroup     = 0x15 // neighborhood: ledgerpb.Group
+	prefixMesh      = 0x16 // mesh: ledgerpb.Mesh
 	prefixRoster    = 0x20 // neighborhood, epoch: the epoch's latest signed roster
 	prefixSignature = 0x21 // neighborhood, version: the signature of that roster
 	prefixOutcome   = 0x30 // block, neighborhood, interval within the block: outcome record

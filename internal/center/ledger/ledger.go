@@ -25,7 +25,7 @@ import (
 )
 
 // formatVersion is the first byte of a command, and the version of the records.
-const formatVersion = 1
+const formatVersion = 2
 
 // Ledger implements consensus.StateMachine.
 type Ledger struct {
@@ -109,6 +109,11 @@ func (l *Ledger) Apply(tx consensus.Transaction, index uint64, entry []byte) (an
 		return nil, fmt.Errorf("log entry %d has format version %d, expected %d: upgrade this node",
 			index, entry[0], formatVersion)
 	}
+	if len(entry) > 0 && uint32(entry[0]) > l.applied.Metadata.FormatVersion {
+		if _, err := l.runUpdate(tx, (*update).migrateRecords); err != nil {
+			return nil, fmt.Errorf("migrate the ledger at log entry %d: %w", index, err)
+		}
+	}
 	result, err := l.runUpdate(tx, func(u *update) error { return u.applyEntry(entry) })
 	if rejection := AsRejection(err); rejection != nil {
 		return &Result{Rejection: rejection}, nil
@@ -119,9 +124,13 @@ func (l *Ledger) Apply(tx consensus.Transaction, index uint64, entry []byte) (an
 	return result, nil
 }
 
+func (l *Ledger) newUpdate(tx consensus.Transaction) *update {
+	return &update{State: l.applied.clone(), tx: tx, signer: l.signer, timing: l.signer.Deployment.Timing}
+}
+
 // runUpdate keeps the effects of run, unless it fails.
 func (l *Ledger) runUpdate(tx consensus.Transaction, run func(*update) error) (*Result, error) {
-	u := &update{State: l.applied.clone(), tx: tx, signer: l.signer, timing: l.signer.Deployment.Timing}
+	u := l.newUpdate(tx)
 	if err := run(u); err != nil {
 		return nil, err
 	}
@@ -135,7 +144,13 @@ func (l *Ledger) runUpdate(tx consensus.Transaction, run func(*update) error) (*
 
 // Committed implements consensus.StateMachine.
 func (l *Ledger) Committed(uint64) {
-	next := &committedState{state: l.applied.clone(), superseded: make(chan struct{})}
+	// Readers see format 2 even before the log has migrated the records. If this
+	// fails, so does that migration, which reports the error.
+	u := l.newUpdate(nil)
+	if u.migrateRecords() != nil {
+		return
+	}
+	next := &committedState{state: u.State, superseded: make(chan struct{})}
 	close(l.committed.Swap(next).superseded)
 }
 

@@ -32,6 +32,9 @@ func (l *Ledger) Restore(tx consensus.Transaction, change *rpc.ApplyRequest, sto
 		return nil, err
 	}
 	return l.runUpdate(tx, func(u *update) error {
+		if err := u.migrateRecords(); err != nil {
+			return err
+		}
 		u.now = now
 		return u.finishRestore(change, stopped)
 	})
@@ -75,6 +78,9 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	u.result.RevokedTokens, u.Tokens = u.Tokens, nil
 	u.deleteKey(tokensKey)
 	u.result.Count = 0
+	for _, mesh := range u.clone().Meshes() {
+		u.storeMesh(&ledgerpb.Mesh{Definition: mesh.Definition, Fence: max(mesh.Fence+1, u.Metadata.History)})
+	}
 	for _, group := range u.clone().Groups() {
 		group = group.clone()
 		u.holdIntervals(group, heldBefore)
@@ -97,6 +103,14 @@ func (s *State) selectMissing(change *rpc.ApplyRequest) *rpc.ApplyRequest {
 		if s.GetGroup(neighborhood.Number) == nil {
 			missing.Neighborhoods = append(missing.Neighborhoods, neighborhood)
 			for _, node := range neighborhood.Replicas {
+				isReplica[node] = true
+			}
+		}
+	}
+	for _, mesh := range change.Meshes {
+		if s.GetMesh(mesh.Number) == nil {
+			missing.Meshes = append(missing.Meshes, mesh)
+			for _, node := range mesh.Replicas {
 				isReplica[node] = true
 			}
 		}

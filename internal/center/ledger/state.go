@@ -29,18 +29,25 @@ type State struct {
 	groups   *btreemap.BTreeMap[uint32, *Group]
 	// assignments is keyed by makeAssignmentKey, and is derived from groups.
 	assignments *btreemap.BTreeMap[uint64, struct{}]
+	meshes      *btreemap.BTreeMap[uint32, *ledgerpb.Mesh]
+	// The relations are derived from the records.
+	meshesByNode, groupsByMesh relation
 }
 
 func makeAssignmentKey(node, neighborhood uint32) uint64 {
 	return uint64(node)<<32 | uint64(neighborhood)
 }
 
+// newState returns the state before the first log entry, which may be of any format.
 func newState() *State {
 	return &State{
-		Metadata:    &ledgerpb.Metadata{FormatVersion: formatVersion},
-		fogNodes:    btreemap.New[uint32, *ledgerpb.FogNode](treeDegree, cmp.Compare),
-		groups:      btreemap.New[uint32, *Group](treeDegree, cmp.Compare),
-		assignments: btreemap.New[uint64, struct{}](treeDegree, cmp.Compare),
+		Metadata:     &ledgerpb.Metadata{FormatVersion: 1},
+		fogNodes:     btreemap.New[uint32, *ledgerpb.FogNode](treeDegree, cmp.Compare),
+		groups:       btreemap.New[uint32, *Group](treeDegree, cmp.Compare),
+		assignments:  btreemap.New[uint64, struct{}](treeDegree, cmp.Compare),
+		meshes:       btreemap.New[uint32, *ledgerpb.Mesh](treeDegree, cmp.Compare),
+		meshesByNode: newRelation(),
+		groupsByMesh: newRelation(),
 	}
 }
 
@@ -48,11 +55,14 @@ func newState() *State {
 // s, so s must not be visible to another goroutine.
 func (s *State) clone() *State {
 	return &State{
-		Metadata:    s.Metadata.CloneVT(),
-		Tokens:      s.Tokens,
-		fogNodes:    s.fogNodes.Clone(),
-		groups:      s.groups.Clone(),
-		assignments: s.assignments.Clone(),
+		Metadata:     s.Metadata.CloneVT(),
+		Tokens:       s.Tokens,
+		fogNodes:     s.fogNodes.Clone(),
+		groups:       s.groups.Clone(),
+		assignments:  s.assignments.Clone(),
+		meshes:       s.meshes.Clone(),
+		meshesByNode: s.meshesByNode.clone(),
+		groupsByMesh: s.groupsByMesh.clone(),
 	}
 }
 
@@ -113,7 +123,8 @@ func (s *State) FindRestartedMember(view *rpc.View) *rpc.Member {
 
 // IsServing reports whether the view of group is active and no member has restarted.
 func (s *State) IsServing(group *Group) bool {
-	return group.isViewActive() && s.FindRestartedMember(group.State.View) == nil
+	return len(s.ListCurrentMembers(s.GetMesh(group.Mesh))) > 0 ||
+		group.isViewActive() && s.FindRestartedMember(group.State.View) == nil
 }
 
 func loadState(reader consensus.Reader) (*State, error) {
@@ -122,14 +133,17 @@ func loadState(reader consensus.Reader) (*State, error) {
 	if _, err := readMessage(reader, metadataKey, state.Metadata); err != nil {
 		return nil, err
 	}
-	if version := state.Metadata.FormatVersion; version != formatVersion {
-		return nil, fmt.Errorf("records have format version %d, expected %d", version, formatVersion)
+	if version := state.Metadata.FormatVersion; version < 1 || version > formatVersion {
+		return nil, fmt.Errorf("records have format version %d, expected 1 to %d", version, formatVersion)
 	}
 	if _, err := readMessage(reader, tokensKey, &tokens); err != nil {
 		return nil, err
 	}
 	state.Tokens = tokens.Tokens
 	if err := scanRange(reader, makeKey(prefixFogNode), makeKey(prefixFogNode+1), state.loadFogNode); err != nil {
+		return nil, err
+	}
+	if err := scanRange(reader, makeKey(prefixMesh), makeKey(prefixMesh+1), state.loadMesh); err != nil {
 		return nil, err
 	}
 	return state, scanRange(reader, makeKey(prefixGroup), makeKey(prefixGroup+1), func(_, value []byte) error {
@@ -146,6 +160,18 @@ func (s *State) loadFogNode(_, value []byte) error {
 		return errors.New("fog node has no definition")
 	}
 	s.fogNodes.ReplaceOrInsert(record.Definition.Node, record)
+	return nil
+}
+
+func (s *State) loadMesh(_, value []byte) error {
+	mesh := &ledgerpb.Mesh{}
+	if err := mesh.UnmarshalVT(value); err != nil {
+		return err
+	}
+	if err := s.validateReplicas(mesh.Definition.GetReplicas()); err != nil {
+		return err
+	}
+	s.indexMesh(mesh)
 	return nil
 }
 
@@ -172,6 +198,13 @@ func (s *State) loadGroup(reader consensus.Reader, value []byte) error {
 		}
 		s.assignments.ReplaceOrInsert(makeAssignmentKey(node, group.Number), struct{}{})
 	}
+	if err := s.validateReplicas(group.State.Replicas); err != nil {
+		return err
+	}
+	if s.Metadata.FormatVersion > 1 && s.GetMesh(group.Mesh) == nil {
+		return fmt.Errorf("mesh %d does not exist", group.Mesh)
+	}
+	s.groupsByMesh.addPair(group.Mesh, group.Number)
 	group.cacheEnrollment()
 	s.groups.ReplaceOrInsert(group.Number, group)
 	return nil

@@ -45,7 +45,7 @@ func AsRejection(err error) *Rejection {
 
 func (u *update) applyEntry(entry []byte) error {
 	var command ledgerpb.Command
-	if len(entry) == 0 || entry[0] != formatVersion {
+	if len(entry) == 0 || uint32(entry[0]) != u.Metadata.FormatVersion {
 		return Rejectf("command has no valid format version")
 	}
 	if err := command.UnmarshalVT(entry[1:]); err != nil {
@@ -133,6 +133,12 @@ func (u *update) storeGroup(group *Group) {
 	group.State.Revision++
 	u.setMessage(makeKey(prefixGroup, group.Number), group.Group)
 
+	if previous := u.GetGroup(group.Number); previous == nil {
+		u.groupsByMesh.addPair(group.Mesh, group.Number)
+	} else if previous.Mesh != group.Mesh {
+		u.groupsByMesh.deletePair(previous.Mesh, group.Number)
+		u.groupsByMesh.addPair(group.Mesh, group.Number)
+	}
 	participants := group.ListParticipants()
 	if _, previous, exists := u.groups.ReplaceOrInsert(group.Number, group); exists {
 		previousParticipants := previous.ListParticipants()

@@ -33,7 +33,7 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 	var nodes []*rpc.FogNodeStatus
 	for node, record := range state.FogNodes() {
 		status := &rpc.FogNodeStatus{
-			Node: record.Definition, Incarnation: record.Incarnation,
+			Node: record.Definition, Incarnation: record.Incarnation, Version: record.Version,
 			RegisteredUnixMs: record.RegisteredUnixMs, Lost: record.Incarnation < record.LostBefore,
 		}
 		for _, group := range state.ListAssignedGroups(node) {
@@ -41,7 +41,7 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 			if slices.Contains(group.State.Replicas, node) {
 				status.ReplicaCount++
 			}
-			if index := findMemberIndex(group, node); index >= 0 && state.IsServing(group) {
+			if index := findMemberIndex(state, group, node); index >= 0 && state.IsServing(group) {
 				status.MemberCount++
 				if index == 0 {
 					status.LeaderCount++
@@ -54,8 +54,24 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 }
 
 // findMemberIndex returns the index of node in the current view of group, or -1.
-func findMemberIndex(group *ledger.Group, node uint32) int {
+func findMemberIndex(state *ledger.State, group *ledger.Group, node uint32) int {
+	if members := state.ListCurrentMembers(state.GetMesh(group.Mesh)); len(members) > 0 {
+		return slices.Index(members, node)
+	}
 	return slices.IndexFunc(group.State.View.GetMembers(), func(member *rpc.Member) bool { return member.Node == node })
+}
+
+// ListMeshes returns the meshes in ascending order.
+func (s *Service) ListMeshes() (list []*rpc.MeshStatus) {
+	state := s.ledger.GetState()
+	for number, mesh := range state.Meshes() {
+		list = append(list, &rpc.MeshStatus{
+			Mesh: mesh.Definition, Members: state.ListCurrentMembers(mesh),
+			NeighborhoodCount: uint32(len(state.ListMeshGroups(number))),
+			MeterCount:        uint32(state.CountMeshMeters(number)),
+		})
+	}
+	return list
 }
 
 // ListNeighborhoods returns the neighborhoods in ascending order.
@@ -65,10 +81,18 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 	for number, group := range state.Groups() {
 		status := &rpc.NeighborhoodStatus{
 			Neighborhood: &rpc.Neighborhood{
-				Number: number, Id: group.Id, Feeder: group.Feeder, Replicas: group.State.Replicas,
+				Number: number, Id: group.Id, Feeder: group.Feeder, Replicas: group.State.Replicas, Mesh: group.Mesh,
 			},
 			State: group.State, EarliestChange: group.FindEarliestChange(timing, now),
 			ReplicaSince: group.ListReplicaSince(),
+		}
+		if members := state.ListCurrentMembers(state.GetMesh(group.Mesh)); len(members) > 0 {
+			view := &rpc.View{}
+			for _, node := range members {
+				view.Members = append(view.Members, &rpc.Member{Node: node})
+			}
+			status.State = status.State.CloneVT()
+			status.State.View, status.State.LastActiveView = view, view
 		}
 		if latest := group.GetLatestRoster(); latest != nil {
 			interval := max(timing.IntervalAt(now), group.Rosters[0].FirstInterval)

@@ -39,7 +39,11 @@ func TestOperationOutsideTheCallersGroupsRevealsNothing(t *testing.T) {
 		&rpc.BeginView{PreviousView: 1, Members: c.ListMembers(3, 0, 1)}, &rpc.ActivateView{View: 1},
 		&rpc.ExtendHorizon{View: 1, AckHorizon: 102}, freeze, &rpc.Withhold{View: 1, Interval: 100, Epoch: 1}, publish,
 	}
-	if kindCount := (&rpc.Operation{}).ProtoReflect().Descriptor().Oneofs().Get(0).Fields().Len(); len(kinds) !=
+	lead := &rpc.Lead{Mesh: 1, Members: c.ListMembers(3)}
+	if result := c.RunOperation(3, 0, lead); result.Code != rpc.Code_CODE_NOT_ASSIGNED || result.State != nil {
+		t.Errorf("%T returned %v", lead, result)
+	}
+	if kindCount := (&rpc.Operation{}).ProtoReflect().Descriptor().Oneofs().Get(0).Fields().Len() - 1; len(kinds) !=
 		kindCount {
 		t.Fatalf("the test covers %d of %d operations", len(kinds), kindCount)
 	}

@@ -1,7 +1,9 @@
 package service
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"regexp"
 	"slices"
 	"time"
 
@@ -18,6 +20,8 @@ const (
 	MaxOperationCount = 256
 	MaxOperationSize  = 16 << 10
 )
+
+var versionPattern = regexp.MustCompile(`^[[:print:]]{0,100}$`)
 
 // IsBehind reports whether request refers to something that this node has not
 // applied. A caller that can wait for a read barrier should then do so first.
@@ -49,6 +53,12 @@ func (s *Service) Prepare(
 	exchange := &ledgerpb.Exchange{
 		Node: node, Incarnation: request.Incarnation, RegistrationNonce: request.RegistrationNonce,
 	}
+	if request.Incarnation == 0 {
+		if err := validateRegistration(request); err != nil {
+			return nil, err
+		}
+		exchange.SigningKey, exchange.Version = request.SigningKey, request.Version
+	}
 	state := s.ledger.GetState()
 	var decryptions []func() error
 	for index, operation := range request.Operations {
@@ -74,6 +84,16 @@ func (s *Service) Prepare(
 		return nil, err
 	}
 	return ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}, now), nil
+}
+
+func validateRegistration(request *rpc.ExchangeRequest) error {
+	if size := len(request.SigningKey); size != 0 && size != ed25519.PublicKeySize {
+		return ledger.Rejectf("signing_key has %d bytes, expected %d", size, ed25519.PublicKeySize)
+	}
+	if !versionPattern.MatchString(request.Version) {
+		return ledger.Rejectf("version is %.100q, expected a match of %s", request.Version, versionPattern)
+	}
+	return nil
 }
 
 // isFirstSettle reports whether write is the first Settle of its interval in writes.
@@ -107,6 +127,8 @@ func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
 		write.Kind = &ledgerpb.Write_ActivateView{ActivateView: kind.ActivateView}
 	case *rpc.Operation_ExtendHorizon:
 		write.Kind = &ledgerpb.Write_ExtendHorizon{ExtendHorizon: kind.ExtendHorizon}
+	case *rpc.Operation_Lead:
+		write.Kind = &ledgerpb.Write_Lead{Lead: kind.Lead}
 	case *rpc.Operation_Freeze:
 		write.Kind = &ledgerpb.Write_Freeze{Freeze: kind.Freeze}
 	case *rpc.Operation_Withhold:

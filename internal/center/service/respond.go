@@ -8,6 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -84,9 +85,15 @@ func buildAssignment(state *ledger.State, node uint32) *rpc.Assignment {
 	var peers []uint32
 	for _, group := range state.ListAssignedGroups(node) {
 		assignment.Neighborhoods = append(assignment.Neighborhoods, &rpc.AssignedNeighborhood{
-			Neighborhood: group.Number, ConfigVersion: group.ConfigVersion,
+			Neighborhood: group.Number, ConfigVersion: group.ConfigVersion, Mesh: group.Mesh,
 		})
 		peers = append(peers, group.ListParticipants()...)
+	}
+	for _, mesh := range state.ListAssignedMeshes(node) {
+		assignment.Meshes = append(assignment.Meshes, &rpc.MeshState{
+			Mesh: mesh.Definition, Fence: mesh.Fence, Members: mesh.Members,
+		})
+		peers = append(peers, mesh.Definition.Replicas...)
 	}
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
@@ -137,7 +144,11 @@ func (s *Service) addPayload(
 	case *rpc.Operation_GetConfig:
 		result.Config, err = s.buildConfig(state, group)
 	case *rpc.Operation_GetFrozen:
-		err = s.addFrozen(reader, group, kind.GetFrozen.GetInterval(), result)
+		if interval := kind.GetFrozen.GetInterval(); group.IsSettled(interval) {
+			err = addSettled(reader, group, interval, result)
+		} else {
+			err = s.addFrozen(reader, group, interval, result)
+		}
 	case *rpc.Operation_Freeze:
 		err = s.addFrozen(reader, group, kind.Freeze.GetInterval(), result)
 	case *rpc.Operation_Withhold:
@@ -177,18 +188,29 @@ func (s *Service) buildConfig(state *ledger.State, group *ledger.Group) (*rpc.Ne
 }
 
 func (s *Service) signRoute(state *ledger.State, group *ledger.Group) ([]byte, error) {
-	route := roster.Route{Neighborhood: group.Number, Version: group.RouteVersion}
-	for _, node := range group.State.Replicas {
-		endpoint, err := ledger.ParseEndpoint(state.GetFogNode(node).Definition)
-		if err != nil {
-			return nil, err
-		}
-		route.Replicas = append(route.Replicas, endpoint)
+	route, err := state.BuildRoute(group)
+	if err != nil {
+		return nil, err
 	}
 	if err := route.Sign(s.config.Deployment.ID, s.config.Secrets.Signing); err != nil {
 		return nil, err
 	}
 	return route.MarshalBinary()
+}
+
+// addSettled sets the slots from which a fog node derives final acks: those of the
+// published total, or none for a withheld one.
+func addSettled(reader consensus.Reader, group *ledger.Group, interval uint32, result *rpc.Result) error {
+	record, err := ledger.ReadRecord(reader, group.Number, interval)
+	if record == nil || len(record.IncludedIDs) > 0 {
+		result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "the ledger does not have the slots of the interval"
+		return err
+	}
+	result.Frozen = &rpc.Frozen{Interval: interval, Epoch: record.Epoch, RosterVersion: record.RosterVersion}
+	if record.Status == outcome.Published {
+		result.Frozen.Included = record.Slots
+	}
+	return nil
 }
 
 // addFrozen authorizes only a set that the ledger has committed, so no fog node

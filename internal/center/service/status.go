@@ -121,7 +121,7 @@ func (b *statusBuilder) checkReplicas(group *ledger.Group) {
 	}
 	b.response.ActiveGroupCount++
 	absent := slices.DeleteFunc(slices.Clone(group.State.Replicas), func(node uint32) bool {
-		return findMemberIndex(group, node) >= 0
+		return findMemberIndex(b.state, group, node) >= 0
 	})
 	if len(absent) == 0 {
 		b.response.CompleteGroupCount++

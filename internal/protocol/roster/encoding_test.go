@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -26,8 +27,12 @@ func encodeDocument(t testing.TB, document signedDocument) []byte {
 func buildRoute(t testing.TB) *Route {
 	route := &Route{Neighborhood: 7, Version: 3, Replicas: []Endpoint{
 		{Node: 4, Address: netip.MustParseAddrPort("127.0.0.1:4000"), Key: keys.Public{4}},
-		{Node: 9, Address: netip.MustParseAddrPort("[::1]:9000"), Key: keys.Public{9}},
+		{Node: 9, Address: netip.MustParseAddrPort("[::1]:9000"), Key: keys.Public{9}, SigningKey: [32]byte{1}},
 	}}
+	route.Link = Link{
+		Cutoff: time.Minute, ContentionWindow: time.Second, HasNAT: true,
+		MulticastGroup: netip.MustParseAddrPort("[ff03::1]:4059"),
+	}
 	requireNoError(t, route.Sign(testDeployment.ID, centerKey))
 	return route
 }

@@ -3,14 +3,21 @@ package roster
 // An encoded route is:
 //
 //	format version (1) || neighborhood (4) || version (4) || replica count (1)
-//	for each replica: node (4) || key (32) || port (2) || IP length (1) || IP (4 or 16)
+//	for each replica: node (4) || key (32) || address || signing key (32)
+//	cutoff (4) || deadline (4) || contention window (4) || NAT (1) || multicast address
 //	signature (64)
+//
+// An address is port (2) || IP length (1) || IP (4 or 16, or 0 for none), and durations
+// are in milliseconds. Format 1, which meters may have stored, lacks the signing keys
+// and the third line.
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net/netip"
 	"slices"
 	"time"
@@ -23,13 +30,15 @@ const (
 	// MaxRouteLength is the largest number of replicas in a route.
 	MaxRouteLength = 15
 
+	routeFormatVersion = 2
 	routePrefixSize    = 10
-	endpointPrefixSize = 4 + keys.Size + 3
 )
 
 // Route tells a neighborhood's meters where to send. The center signs it.
 type Route struct {
-	Neighborhood uint32
+	// FormatVersion is that of the signed encoding. Sign sets it.
+	FormatVersion uint8
+	Neighborhood  uint32
 	// Version increases with every change.
 	Version uint32
 	// Replicas is in order of preference for leadership.
@@ -68,6 +77,7 @@ type Endpoint struct {
 
 // Sign validates the route and sets Signature.
 func (r *Route) Sign(deploymentID []byte, key ed25519.PrivateKey) error {
+	r.FormatVersion = routeFormatVersion
 	fields, err := r.encodeFields()
 	if err == nil {
 		r.Signature, err = signMessage(key, routeSignatureLabel, deploymentID, fields)
@@ -113,17 +123,84 @@ func (r *Route) encodeFields() ([]byte, error) {
 	if err := r.validateReplicas(); err != nil {
 		return nil, err
 	}
-	data := binary.BigEndian.AppendUint32([]byte{FormatVersion}, r.Neighborhood)
+	data := binary.BigEndian.AppendUint32([]byte{r.FormatVersion}, r.Neighborhood)
 	data = binary.BigEndian.AppendUint32(data, r.Version)
 	data = append(data, byte(len(r.Replicas)))
 	for _, replica := range r.Replicas {
 		data = binary.BigEndian.AppendUint32(data, replica.Node)
 		data = append(data, replica.Key[:]...)
-		data = binary.BigEndian.AppendUint16(data, replica.Address.Port())
-		ip := replica.Address.Addr().AsSlice()
-		data = append(append(data, byte(len(ip))), ip...)
+		data = appendAddress(data, replica.Address)
+		if r.FormatVersion > 1 {
+			data = append(data, replica.SigningKey[:]...)
+		}
 	}
-	return data, nil
+	if r.FormatVersion == 1 {
+		return data, nil
+	}
+	fields := linkFields{
+		CutoffMs: uint32(r.Link.Cutoff.Milliseconds()), DeadlineMs: uint32(r.Link.Deadline.Milliseconds()),
+		ContentionWindowMs: uint32(r.Link.ContentionWindow.Milliseconds()),
+	}
+	if r.Link.HasNAT {
+		fields.NAT = 1
+	}
+	data, err := binary.Append(data, binary.BigEndian, fields)
+	return appendAddress(data, r.Link.MulticastGroup), err
+}
+
+// linkFields is the part of an encoded Link that has a fixed size.
+type linkFields struct {
+	CutoffMs, DeadlineMs, ContentionWindowMs uint32
+	NAT                                      uint8
+}
+
+func appendAddress(dst []byte, address netip.AddrPort) []byte {
+	ip := address.Addr().AsSlice()
+	return append(append(binary.BigEndian.AppendUint16(dst, address.Port()), byte(len(ip))), ip...)
+}
+
+func readAddress(input io.Reader) (netip.AddrPort, error) {
+	var prefix struct {
+		Port     uint16
+		IPLength uint8
+	}
+	if err := binary.Read(input, binary.BigEndian, &prefix); err != nil {
+		return netip.AddrPort{}, err
+	}
+	encodedIP := make([]byte, prefix.IPLength)
+	_, err := io.ReadFull(input, encodedIP)
+	ip, isValid := netip.AddrFromSlice(encodedIP)
+	if !isValid && prefix.IPLength != 0 {
+		err = fmt.Errorf("IP length is %d, expected 0, 4 or 16", prefix.IPLength)
+	}
+	return netip.AddrPortFrom(ip, prefix.Port), err
+}
+
+func readEndpoint(input io.Reader, formatVersion uint8) (endpoint Endpoint, err error) {
+	var prefix [4 + keys.Size]byte
+	if _, err := io.ReadFull(input, prefix[:]); err != nil {
+		return endpoint, err
+	}
+	endpoint.Node, endpoint.Key = binary.BigEndian.Uint32(prefix[:]), keys.Public(prefix[4:])
+	if endpoint.Address, err = readAddress(input); err == nil && formatVersion > 1 {
+		_, err = io.ReadFull(input, endpoint.SigningKey[:])
+	}
+	return endpoint, err
+}
+
+func readLink(input io.Reader) (Link, error) {
+	var fields linkFields
+	if err := binary.Read(input, binary.BigEndian, &fields); err != nil {
+		return Link{}, err
+	}
+	multicastGroup, err := readAddress(input)
+	return Link{
+		Cutoff:           time.Duration(fields.CutoffMs) * time.Millisecond,
+		Deadline:         time.Duration(fields.DeadlineMs) * time.Millisecond,
+		ContentionWindow: time.Duration(fields.ContentionWindowMs) * time.Millisecond,
+		HasNAT:           fields.NAT == 1,
+		MulticastGroup:   multicastGroup,
+	}, cmp.Or(err, checkRange("NAT flag", int(fields.NAT), 0, 1))
 }
 
 // ParseRoute decodes a route, and keeps no reference to data. It does not check
@@ -134,35 +211,30 @@ func ParseRoute(data []byte) (*Route, error) {
 		return nil, fmt.Errorf("route has %d bytes, expected at least %d",
 			len(data), routePrefixSize+ed25519.SignatureSize)
 	}
-	if data[0] != FormatVersion {
-		return nil, fmt.Errorf("route format version is %d, expected %d", data[0], FormatVersion)
+	if data[0] < 1 || data[0] > routeFormatVersion {
+		return nil, fmt.Errorf("route format version is %d, expected 1 to %d", data[0], routeFormatVersion)
 	}
 	route := &Route{
-		Neighborhood: binary.BigEndian.Uint32(data[1:]),
-		Version:      binary.BigEndian.Uint32(data[5:]),
-		Replicas:     make([]Endpoint, data[9]),
-		Signature:    slices.Clone(data[signatureOffset:]),
+		FormatVersion: data[0],
+		Neighborhood:  binary.BigEndian.Uint32(data[1:]),
+		Version:       binary.BigEndian.Uint32(data[5:]),
+		Replicas:      make([]Endpoint, data[9]),
+		Signature:     slices.Clone(data[signatureOffset:]),
 	}
-	remaining := data[routePrefixSize:signatureOffset]
+	input := bytes.NewReader(data[routePrefixSize:signatureOffset])
+	var err error
 	for index := range route.Replicas {
-		endpointSize := endpointPrefixSize
-		if len(remaining) >= endpointPrefixSize {
-			endpointSize += int(remaining[endpointPrefixSize-1])
+		if route.Replicas[index], err = readEndpoint(input, route.FormatVersion); err != nil {
+			return nil, fmt.Errorf("route is truncated or malformed in replica %d: %w", index, err)
 		}
-		if len(remaining) < endpointSize {
-			return nil, fmt.Errorf("route is truncated in replica %d", index)
-		}
-		// An IP length other than 4 or 16 gives the zero Addr, which is rejected below.
-		ip, _ := netip.AddrFromSlice(remaining[endpointPrefixSize:endpointSize])
-		route.Replicas[index] = Endpoint{
-			Node:    binary.BigEndian.Uint32(remaining),
-			Key:     keys.Public(remaining[4:]),
-			Address: netip.AddrPortFrom(ip, binary.BigEndian.Uint16(remaining[4+keys.Size:])),
-		}
-		remaining = remaining[endpointSize:]
 	}
-	if len(remaining) != 0 {
-		return nil, fmt.Errorf("route has %d trailing bytes", len(remaining))
+	if route.FormatVersion > 1 {
+		if route.Link, err = readLink(input); err != nil {
+			return nil, fmt.Errorf("route is truncated or malformed in its link settings: %w", err)
+		}
+	}
+	if input.Len() != 0 {
+		return nil, fmt.Errorf("route has %d trailing bytes", input.Len())
 	}
 	if err := route.validateReplicas(); err != nil {
 		return nil, err

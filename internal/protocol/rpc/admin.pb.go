@@ -509,8 +509,10 @@ type FogNodeStatus struct {
 	ParticipantCount uint32 `protobuf:"varint,6,opt,name=participant_count,json=participantCount,proto3" json:"participant_count,omitempty"`
 	MemberCount      uint32 `protobuf:"varint,7,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	LeaderCount      uint32 `protobuf:"varint,8,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The software version of the latest registration.
+	Version       string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FogNodeStatus) Reset() {
@@ -599,6 +601,162 @@ func (x *FogNodeStatus) GetLeaderCount() uint32 {
 	return 0
 }
 
+func (x *FogNodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+type ListMeshesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMeshesRequest) Reset() {
+	*x = ListMeshesRequest{}
+	mi := &file_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMeshesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMeshesRequest) ProtoMessage() {}
+
+func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMeshesRequest.ProtoReflect.Descriptor instead.
+func (*ListMeshesRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{8}
+}
+
+type ListMeshesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Meshes        []*MeshStatus          `protobuf:"bytes,1,rep,name=meshes,proto3" json:"meshes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMeshesResponse) Reset() {
+	*x = ListMeshesResponse{}
+	mi := &file_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMeshesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMeshesResponse) ProtoMessage() {}
+
+func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMeshesResponse.ProtoReflect.Descriptor instead.
+func (*ListMeshesResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListMeshesResponse) GetMeshes() []*MeshStatus {
+	if x != nil {
+		return x.Meshes
+	}
+	return nil
+}
+
+type MeshStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mesh  *Mesh                  `protobuf:"bytes,1,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	// The leader, and then the replicas that hold all its records. Empty without a leader.
+	Members           []uint32 `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
+	NeighborhoodCount uint32   `protobuf:"varint,3,opt,name=neighborhood_count,json=neighborhoodCount,proto3" json:"neighborhood_count,omitempty"`
+	MeterCount        uint32   `protobuf:"varint,4,opt,name=meter_count,json=meterCount,proto3" json:"meter_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *MeshStatus) Reset() {
+	*x = MeshStatus{}
+	mi := &file_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeshStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeshStatus) ProtoMessage() {}
+
+func (x *MeshStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeshStatus.ProtoReflect.Descriptor instead.
+func (*MeshStatus) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MeshStatus) GetMesh() *Mesh {
+	if x != nil {
+		return x.Mesh
+	}
+	return nil
+}
+
+func (x *MeshStatus) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *MeshStatus) GetNeighborhoodCount() uint32 {
+	if x != nil {
+		return x.NeighborhoodCount
+	}
+	return 0
+}
+
+func (x *MeshStatus) GetMeterCount() uint32 {
+	if x != nil {
+		return x.MeterCount
+	}
+	return 0
+}
+
 type ListNeighborhoodsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -607,7 +765,7 @@ type ListNeighborhoodsRequest struct {
 
 func (x *ListNeighborhoodsRequest) Reset() {
 	*x = ListNeighborhoodsRequest{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +777,7 @@ func (x *ListNeighborhoodsRequest) String() string {
 func (*ListNeighborhoodsRequest) ProtoMessage() {}
 
 func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +790,7 @@ func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsRequest.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type ListNeighborhoodsResponse struct {
@@ -644,7 +802,7 @@ type ListNeighborhoodsResponse struct {
 
 func (x *ListNeighborhoodsResponse) Reset() {
 	*x = ListNeighborhoodsResponse{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +814,7 @@ func (x *ListNeighborhoodsResponse) String() string {
 func (*ListNeighborhoodsResponse) ProtoMessage() {}
 
 func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +827,7 @@ func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsResponse.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListNeighborhoodsResponse) GetNeighborhoods() []*NeighborhoodStatus {
@@ -701,7 +859,7 @@ type NeighborhoodStatus struct {
 
 func (x *NeighborhoodStatus) Reset() {
 	*x = NeighborhoodStatus{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +871,7 @@ func (x *NeighborhoodStatus) String() string {
 func (*NeighborhoodStatus) ProtoMessage() {}
 
 func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +884,7 @@ func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodStatus.ProtoReflect.Descriptor instead.
 func (*NeighborhoodStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NeighborhoodStatus) GetNeighborhood() *Neighborhood {
@@ -795,7 +953,7 @@ type ListRostersRequest struct {
 
 func (x *ListRostersRequest) Reset() {
 	*x = ListRostersRequest{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +965,7 @@ func (x *ListRostersRequest) String() string {
 func (*ListRostersRequest) ProtoMessage() {}
 
 func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +978,7 @@ func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersRequest.ProtoReflect.Descriptor instead.
 func (*ListRostersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRostersRequest) GetNeighborhoodIds() []string {
@@ -839,7 +997,7 @@ type ListRostersResponse struct {
 
 func (x *ListRostersResponse) Reset() {
 	*x = ListRostersResponse{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1009,7 @@ func (x *ListRostersResponse) String() string {
 func (*ListRostersResponse) ProtoMessage() {}
 
 func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1022,7 @@ func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersResponse.ProtoReflect.Descriptor instead.
 func (*ListRostersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRostersResponse) GetRosters() [][]byte {
@@ -882,7 +1040,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1052,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1065,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type ListTokensResponse struct {
@@ -919,7 +1077,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1089,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1102,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -964,7 +1122,7 @@ type AddCenterNodeRequest struct {
 
 func (x *AddCenterNodeRequest) Reset() {
 	*x = AddCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1134,7 @@ func (x *AddCenterNodeRequest) String() string {
 func (*AddCenterNodeRequest) ProtoMessage() {}
 
 func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1147,7 @@ func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddCenterNodeRequest) GetNode() uint32 {
@@ -1014,7 +1172,7 @@ type AddCenterNodeResponse struct {
 
 func (x *AddCenterNodeResponse) Reset() {
 	*x = AddCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1184,7 @@ func (x *AddCenterNodeResponse) String() string {
 func (*AddCenterNodeResponse) ProtoMessage() {}
 
 func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1197,7 @@ func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type RemoveCenterNodeRequest struct {
@@ -1051,7 +1209,7 @@ type RemoveCenterNodeRequest struct {
 
 func (x *RemoveCenterNodeRequest) Reset() {
 	*x = RemoveCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1221,7 @@ func (x *RemoveCenterNodeRequest) String() string {
 func (*RemoveCenterNodeRequest) ProtoMessage() {}
 
 func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1234,7 @@ func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveCenterNodeRequest) GetNode() uint32 {
@@ -1094,7 +1252,7 @@ type RemoveCenterNodeResponse struct {
 
 func (x *RemoveCenterNodeResponse) Reset() {
 	*x = RemoveCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1264,7 @@ func (x *RemoveCenterNodeResponse) String() string {
 func (*RemoveCenterNodeResponse) ProtoMessage() {}
 
 func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1277,7 @@ func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type BackupRequest struct {
@@ -1130,7 +1288,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1300,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1313,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type BackupResponse struct {
@@ -1167,7 +1325,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1337,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1350,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1212,7 +1370,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1382,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1395,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportOutcomesRequest) GetOutcomes() [][]byte {
@@ -1257,7 +1415,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1427,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1440,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ImportOutcomesResponse) GetNewOutcomeCount() uint32 {
@@ -1302,7 +1460,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1472,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1485,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStatusRequest) GetFindingLimit() uint32 {
@@ -1367,13 +1525,15 @@ type GetStatusResponse struct {
 	// By Finding.kind.
 	FindingCounts map[string]uint32 `protobuf:"bytes,16,rep,name=finding_counts,json=findingCounts,proto3" json:"finding_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Findings      []*Finding        `protobuf:"bytes,17,rep,name=findings,proto3" json:"findings,omitempty"`
+	// The nodes whose wall clocks differ from the center's time by more than the tolerance.
+	ClockSkews    []*ClockSkew `protobuf:"bytes,30,rep,name=clock_skews,json=clockSkews,proto3" json:"clock_skews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1545,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1558,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStatusResponse) GetNode() uint32 {
@@ -1527,6 +1687,67 @@ func (x *GetStatusResponse) GetFindings() []*Finding {
 	return nil
 }
 
+func (x *GetStatusResponse) GetClockSkews() []*ClockSkew {
+	if x != nil {
+		return x.ClockSkews
+	}
+	return nil
+}
+
+type ClockSkew struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in "fog-3" or "center-0".
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The node's clock minus the center's time.
+	OffsetMs      int64 `protobuf:"varint,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockSkew) Reset() {
+	*x = ClockSkew{}
+	mi := &file_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockSkew) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockSkew) ProtoMessage() {}
+
+func (x *ClockSkew) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockSkew.ProtoReflect.Descriptor instead.
+func (*ClockSkew) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ClockSkew) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ClockSkew) GetOffsetMs() int64 {
+	if x != nil {
+		return x.OffsetMs
+	}
+	return 0
+}
+
 type CenterNode struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Node       uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1541,7 +1762,7 @@ type CenterNode struct {
 
 func (x *CenterNode) Reset() {
 	*x = CenterNode{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1774,7 @@ func (x *CenterNode) String() string {
 func (*CenterNode) ProtoMessage() {}
 
 func (x *CenterNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1787,7 @@ func (x *CenterNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CenterNode.ProtoReflect.Descriptor instead.
 func (*CenterNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CenterNode) GetNode() uint32 {
@@ -1609,14 +1830,16 @@ type Finding struct {
 	// What the operator can do.
 	Remedy string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	// For silent_meters and faulty_holders.
-	MeterIds      []string `protobuf:"bytes,5,rep,name=meter_ids,json=meterIds,proto3" json:"meter_ids,omitempty"`
+	MeterIds []string `protobuf:"bytes,5,rep,name=meter_ids,json=meterIds,proto3" json:"meter_ids,omitempty"`
+	// Replaces neighborhood_id in a finding about a mesh.
+	MeshName      string `protobuf:"bytes,10,opt,name=mesh_name,json=meshName,proto3" json:"mesh_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1851,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1864,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Finding) GetKind() string {
@@ -1679,6 +1902,13 @@ func (x *Finding) GetMeterIds() []string {
 	return nil
 }
 
+func (x *Finding) GetMeshName() string {
+	if x != nil {
+		return x.MeshName
+	}
+	return ""
+}
+
 type ExplainRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	NeighborhoodId string                 `protobuf:"bytes,1,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
@@ -1689,7 +1919,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1931,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1944,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExplainRequest) GetNeighborhoodId() string {
@@ -1753,7 +1983,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1995,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +2008,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExplainResponse) GetStatus() string {
@@ -1888,7 +2118,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\"\x15\n" +
 	"\x13ListFogNodesRequest\"F\n" +
 	"\x14ListFogNodesResponse\x12.\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x18.fogsum.v1.FogNodeStatusR\x05nodes\"\xb3\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x18.fogsum.v1.FogNodeStatusR\x05nodes\"\xcd\x02\n" +
 	"\rFogNodeStatus\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12,\n" +
@@ -1897,7 +2127,18 @@ const file_admin_proto_rawDesc = "" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12+\n" +
 	"\x11participant_count\x18\x06 \x01(\rR\x10participantCount\x12!\n" +
 	"\fmember_count\x18\a \x01(\rR\vmemberCount\x12!\n" +
-	"\fleader_count\x18\b \x01(\rR\vleaderCount\"\x1a\n" +
+	"\fleader_count\x18\b \x01(\rR\vleaderCount\x12\x18\n" +
+	"\aversion\x18\t \x01(\tR\aversion\"\x13\n" +
+	"\x11ListMeshesRequest\"C\n" +
+	"\x12ListMeshesResponse\x12-\n" +
+	"\x06meshes\x18\x01 \x03(\v2\x15.fogsum.v1.MeshStatusR\x06meshes\"\x9b\x01\n" +
+	"\n" +
+	"MeshStatus\x12#\n" +
+	"\x04mesh\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\x04mesh\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\rR\amembers\x12-\n" +
+	"\x12neighborhood_count\x18\x03 \x01(\rR\x11neighborhoodCount\x12\x1f\n" +
+	"\vmeter_count\x18\x04 \x01(\rR\n" +
+	"meterCount\"\x1a\n" +
 	"\x18ListNeighborhoodsRequest\"`\n" +
 	"\x19ListNeighborhoodsResponse\x12C\n" +
 	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xc6\x02\n" +
@@ -1933,7 +2174,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x16ImportOutcomesResponse\x12*\n" +
 	"\x11new_outcome_count\x18\x01 \x01(\rR\x0fnewOutcomeCount\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xd0\x06\n" +
+	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\x87\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -1953,24 +2194,31 @@ const file_admin_proto_rawDesc = "" +
 	"\roverdue_count\x18\x0f \x01(\x04R\foverdueCount\x12,\n" +
 	"\x12silent_meter_count\x18\x12 \x01(\rR\x10silentMeterCount\x12V\n" +
 	"\x0efinding_counts\x18\x10 \x03(\v2/.fogsum.v1.GetStatusResponse.FindingCountsEntryR\rfindingCounts\x12.\n" +
-	"\bfindings\x18\x11 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\x1a@\n" +
+	"\bfindings\x18\x11 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\x125\n" +
+	"\vclock_skews\x18\x1e \x03(\v2\x14.fogsum.v1.ClockSkewR\n" +
+	"clockSkews\x1a@\n" +
 	"\x12FindingCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\t\n" +
-	"\a_leader\"u\n" +
+	"\a_leader\"<\n" +
+	"\tClockSkew\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
+	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"u\n" +
 	"\n" +
 	"CenterNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
 	"rpcAddress\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x1c\n" +
-	"\tconnected\x18\x04 \x01(\bR\tconnected\"\x93\x01\n" +
+	"\tconnected\x18\x04 \x01(\bR\tconnected\"\xb0\x01\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x16\n" +
 	"\x06remedy\x18\x04 \x01(\tR\x06remedy\x12\x1b\n" +
-	"\tmeter_ids\x18\x05 \x03(\tR\bmeterIds\"U\n" +
+	"\tmeter_ids\x18\x05 \x03(\tR\bmeterIds\x12\x1b\n" +
+	"\tmesh_name\x18\n" +
+	" \x01(\tR\bmeshName\"U\n" +
 	"\x0eExplainRequest\x12'\n" +
 	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\"\xdf\x02\n" +
@@ -1985,11 +2233,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x11missing_meter_ids\x18\b \x03(\tR\x0fmissingMeterIds\x12*\n" +
 	"\x11faulty_holder_ids\x18\t \x03(\tR\x0ffaultyHolderIds\x12+\n" +
 	"\x05state\x18\n" +
-	" \x01(\v2\x15.fogsum.v1.GroupStateR\x05state2\xa6\a\n" +
+	" \x01(\v2\x15.fogsum.v1.GroupStateR\x05state2\xf1\a\n" +
 	"\x05Admin\x12:\n" +
 	"\x05Apply\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
-	"\fListFogNodes\x12\x1e.fogsum.v1.ListFogNodesRequest\x1a\x1f.fogsum.v1.ListFogNodesResponse\x12^\n" +
+	"\fListFogNodes\x12\x1e.fogsum.v1.ListFogNodesRequest\x1a\x1f.fogsum.v1.ListFogNodesResponse\x12I\n" +
+	"\n" +
+	"ListMeshes\x12\x1c.fogsum.v1.ListMeshesRequest\x1a\x1d.fogsum.v1.ListMeshesResponse\x12^\n" +
 	"\x11ListNeighborhoods\x12#.fogsum.v1.ListNeighborhoodsRequest\x1a$.fogsum.v1.ListNeighborhoodsResponse\x12N\n" +
 	"\vListRosters\x12\x1d.fogsum.v1.ListRostersRequest\x1a\x1e.fogsum.v1.ListRostersResponse0\x01\x12I\n" +
 	"\n" +
@@ -2013,7 +2263,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_admin_proto_goTypes = []any{
 	(*ApplyRequest)(nil),              // 0: fogsum.v1.ApplyRequest
 	(*ApplyResponse)(nil),             // 1: fogsum.v1.ApplyResponse
@@ -2023,75 +2273,84 @@ var file_admin_proto_goTypes = []any{
 	(*ListFogNodesRequest)(nil),       // 5: fogsum.v1.ListFogNodesRequest
 	(*ListFogNodesResponse)(nil),      // 6: fogsum.v1.ListFogNodesResponse
 	(*FogNodeStatus)(nil),             // 7: fogsum.v1.FogNodeStatus
-	(*ListNeighborhoodsRequest)(nil),  // 8: fogsum.v1.ListNeighborhoodsRequest
-	(*ListNeighborhoodsResponse)(nil), // 9: fogsum.v1.ListNeighborhoodsResponse
-	(*NeighborhoodStatus)(nil),        // 10: fogsum.v1.NeighborhoodStatus
-	(*ListRostersRequest)(nil),        // 11: fogsum.v1.ListRostersRequest
-	(*ListRostersResponse)(nil),       // 12: fogsum.v1.ListRostersResponse
-	(*ListTokensRequest)(nil),         // 13: fogsum.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),        // 14: fogsum.v1.ListTokensResponse
-	(*AddCenterNodeRequest)(nil),      // 15: fogsum.v1.AddCenterNodeRequest
-	(*AddCenterNodeResponse)(nil),     // 16: fogsum.v1.AddCenterNodeResponse
-	(*RemoveCenterNodeRequest)(nil),   // 17: fogsum.v1.RemoveCenterNodeRequest
-	(*RemoveCenterNodeResponse)(nil),  // 18: fogsum.v1.RemoveCenterNodeResponse
-	(*BackupRequest)(nil),             // 19: fogsum.v1.BackupRequest
-	(*BackupResponse)(nil),            // 20: fogsum.v1.BackupResponse
-	(*ImportOutcomesRequest)(nil),     // 21: fogsum.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 22: fogsum.v1.ImportOutcomesResponse
-	(*GetStatusRequest)(nil),          // 23: fogsum.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 24: fogsum.v1.GetStatusResponse
-	(*CenterNode)(nil),                // 25: fogsum.v1.CenterNode
-	(*Finding)(nil),                   // 26: fogsum.v1.Finding
-	(*ExplainRequest)(nil),            // 27: fogsum.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 28: fogsum.v1.ExplainResponse
-	nil,                               // 29: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*Mesh)(nil),                      // 30: fogsum.v1.Mesh
-	(*GroupState)(nil),                // 31: fogsum.v1.GroupState
+	(*ListMeshesRequest)(nil),         // 8: fogsum.v1.ListMeshesRequest
+	(*ListMeshesResponse)(nil),        // 9: fogsum.v1.ListMeshesResponse
+	(*MeshStatus)(nil),                // 10: fogsum.v1.MeshStatus
+	(*ListNeighborhoodsRequest)(nil),  // 11: fogsum.v1.ListNeighborhoodsRequest
+	(*ListNeighborhoodsResponse)(nil), // 12: fogsum.v1.ListNeighborhoodsResponse
+	(*NeighborhoodStatus)(nil),        // 13: fogsum.v1.NeighborhoodStatus
+	(*ListRostersRequest)(nil),        // 14: fogsum.v1.ListRostersRequest
+	(*ListRostersResponse)(nil),       // 15: fogsum.v1.ListRostersResponse
+	(*ListTokensRequest)(nil),         // 16: fogsum.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),        // 17: fogsum.v1.ListTokensResponse
+	(*AddCenterNodeRequest)(nil),      // 18: fogsum.v1.AddCenterNodeRequest
+	(*AddCenterNodeResponse)(nil),     // 19: fogsum.v1.AddCenterNodeResponse
+	(*RemoveCenterNodeRequest)(nil),   // 20: fogsum.v1.RemoveCenterNodeRequest
+	(*RemoveCenterNodeResponse)(nil),  // 21: fogsum.v1.RemoveCenterNodeResponse
+	(*BackupRequest)(nil),             // 22: fogsum.v1.BackupRequest
+	(*BackupResponse)(nil),            // 23: fogsum.v1.BackupResponse
+	(*ImportOutcomesRequest)(nil),     // 24: fogsum.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 25: fogsum.v1.ImportOutcomesResponse
+	(*GetStatusRequest)(nil),          // 26: fogsum.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 27: fogsum.v1.GetStatusResponse
+	(*ClockSkew)(nil),                 // 28: fogsum.v1.ClockSkew
+	(*CenterNode)(nil),                // 29: fogsum.v1.CenterNode
+	(*Finding)(nil),                   // 30: fogsum.v1.Finding
+	(*ExplainRequest)(nil),            // 31: fogsum.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 32: fogsum.v1.ExplainResponse
+	nil,                               // 33: fogsum.v1.GetStatusResponse.FindingCountsEntry
+	(*Mesh)(nil),                      // 34: fogsum.v1.Mesh
+	(*GroupState)(nil),                // 35: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	2,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
 	3,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
 	4,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
-	30, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
+	34, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
 	7,  // 4: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
 	2,  // 5: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	10, // 6: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	3,  // 7: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	31, // 8: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
-	4,  // 9: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	25, // 10: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	29, // 11: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	26, // 12: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	31, // 13: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	0,  // 14: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
-	0,  // 15: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	5,  // 16: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	8,  // 17: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	11, // 18: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	13, // 19: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	15, // 20: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	17, // 21: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	19, // 22: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	21, // 23: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	23, // 24: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	27, // 25: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	1,  // 26: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
-	1,  // 27: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	6,  // 28: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	9,  // 29: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	12, // 30: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	14, // 31: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	16, // 32: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	18, // 33: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	20, // 34: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	22, // 35: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	24, // 36: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	28, // 37: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	26, // [26:38] is the sub-list for method output_type
-	14, // [14:26] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 6: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
+	34, // 7: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	13, // 8: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	3,  // 9: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	35, // 10: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
+	4,  // 11: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	29, // 12: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	33, // 13: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	30, // 14: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	28, // 15: fogsum.v1.GetStatusResponse.clock_skews:type_name -> fogsum.v1.ClockSkew
+	35, // 16: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	0,  // 17: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
+	0,  // 18: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
+	5,  // 19: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
+	8,  // 20: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
+	11, // 21: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
+	14, // 22: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	16, // 23: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	18, // 24: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	20, // 25: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	22, // 26: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	24, // 27: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	26, // 28: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	31, // 29: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	1,  // 30: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
+	1,  // 31: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	6,  // 32: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	9,  // 33: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	12, // 34: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	15, // 35: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	17, // 36: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	19, // 37: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	21, // 38: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	23, // 39: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	25, // 40: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	27, // 41: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	32, // 42: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	30, // [30:43] is the sub-list for method output_type
+	17, // [17:30] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2100,14 +2359,14 @@ func file_admin_proto_init() {
 		return
 	}
 	file_center_proto_init()
-	file_admin_proto_msgTypes[24].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

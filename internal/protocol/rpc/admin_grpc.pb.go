@@ -27,6 +27,7 @@ const (
 	Admin_Apply_FullMethodName             = "/fogsum.v1.Admin/Apply"
 	Admin_ApplyStream_FullMethodName       = "/fogsum.v1.Admin/ApplyStream"
 	Admin_ListFogNodes_FullMethodName      = "/fogsum.v1.Admin/ListFogNodes"
+	Admin_ListMeshes_FullMethodName        = "/fogsum.v1.Admin/ListMeshes"
 	Admin_ListNeighborhoods_FullMethodName = "/fogsum.v1.Admin/ListNeighborhoods"
 	Admin_ListRosters_FullMethodName       = "/fogsum.v1.Admin/ListRosters"
 	Admin_ListTokens_FullMethodName        = "/fogsum.v1.Admin/ListTokens"
@@ -48,6 +49,7 @@ type AdminClient interface {
 	// exceeds one message. Keep each message under 4 MiB.
 	ApplyStream(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ApplyRequest, ApplyResponse], error)
 	ListFogNodes(ctx context.Context, in *ListFogNodesRequest, opts ...grpc.CallOption) (*ListFogNodesResponse, error)
+	ListMeshes(ctx context.Context, in *ListMeshesRequest, opts ...grpc.CallOption) (*ListMeshesResponse, error)
 	ListNeighborhoods(ctx context.Context, in *ListNeighborhoodsRequest, opts ...grpc.CallOption) (*ListNeighborhoodsResponse, error)
 	// ListRosters sends the latest roster of each neighborhood that has one.
 	ListRosters(ctx context.Context, in *ListRostersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListRostersResponse], error)
@@ -99,6 +101,16 @@ func (c *adminClient) ListFogNodes(ctx context.Context, in *ListFogNodesRequest,
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListFogNodesResponse)
 	err := c.cc.Invoke(ctx, Admin_ListFogNodes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListMeshes(ctx context.Context, in *ListMeshesRequest, opts ...grpc.CallOption) (*ListMeshesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListMeshesResponse)
+	err := c.cc.Invoke(ctx, Admin_ListMeshes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -223,6 +235,7 @@ type AdminServer interface {
 	// exceeds one message. Keep each message under 4 MiB.
 	ApplyStream(grpc.ClientStreamingServer[ApplyRequest, ApplyResponse]) error
 	ListFogNodes(context.Context, *ListFogNodesRequest) (*ListFogNodesResponse, error)
+	ListMeshes(context.Context, *ListMeshesRequest) (*ListMeshesResponse, error)
 	ListNeighborhoods(context.Context, *ListNeighborhoodsRequest) (*ListNeighborhoodsResponse, error)
 	// ListRosters sends the latest roster of each neighborhood that has one.
 	ListRosters(*ListRostersRequest, grpc.ServerStreamingServer[ListRostersResponse]) error
@@ -255,6 +268,9 @@ func (UnimplementedAdminServer) ApplyStream(grpc.ClientStreamingServer[ApplyRequ
 }
 func (UnimplementedAdminServer) ListFogNodes(context.Context, *ListFogNodesRequest) (*ListFogNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListFogNodes not implemented")
+}
+func (UnimplementedAdminServer) ListMeshes(context.Context, *ListMeshesRequest) (*ListMeshesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListMeshes not implemented")
 }
 func (UnimplementedAdminServer) ListNeighborhoods(context.Context, *ListNeighborhoodsRequest) (*ListNeighborhoodsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNeighborhoods not implemented")
@@ -343,6 +359,24 @@ func _Admin_ListFogNodes_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ListFogNodes(ctx, req.(*ListFogNodesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListMeshes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListMeshesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListMeshes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListMeshes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListMeshes(ctx, req.(*ListMeshesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -509,6 +543,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListFogNodes",
 			Handler:    _Admin_ListFogNodes_Handler,
+		},
+		{
+			MethodName: "ListMeshes",
+			Handler:    _Admin_ListMeshes_Handler,
 		},
 		{
 			MethodName: "ListNeighborhoods",

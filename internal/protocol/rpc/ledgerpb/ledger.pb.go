@@ -37,6 +37,7 @@ type Command struct {
 	//	*Command_Change
 	//	*Command_ReportClock
 	//	*Command_ImportOutcomes
+	//	*Command_Expire
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -131,6 +132,15 @@ func (x *Command) GetImportOutcomes() *ImportOutcomes {
 	return nil
 }
 
+func (x *Command) GetExpire() *Expire {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Expire); ok {
+			return x.Expire
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -155,6 +165,10 @@ type Command_ImportOutcomes struct {
 	ImportOutcomes *ImportOutcomes `protobuf:"bytes,6,opt,name=import_outcomes,json=importOutcomes,proto3,oneof"`
 }
 
+type Command_Expire struct {
+	Expire *Expire `protobuf:"bytes,7,opt,name=expire,proto3,oneof"`
+}
+
 func (*Command_Exchange) isCommand_Kind() {}
 
 func (*Command_Stage) isCommand_Kind() {}
@@ -165,6 +179,8 @@ func (*Command_ReportClock) isCommand_Kind() {}
 
 func (*Command_ImportOutcomes) isCommand_Kind() {}
 
+func (*Command_Expire) isCommand_Kind() {}
+
 // Exchange holds the writes of one ExchangeRequest.
 type Exchange struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -172,6 +188,8 @@ type Exchange struct {
 	Incarnation       uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Writes            []*Write               `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
 	RegistrationNonce uint64                 `protobuf:"fixed64,4,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
+	SigningKey        []byte                 `protobuf:"bytes,5,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	Version           string                 `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -234,6 +252,20 @@ func (x *Exchange) GetRegistrationNonce() uint64 {
 	return 0
 }
 
+func (x *Exchange) GetSigningKey() []byte {
+	if x != nil {
+		return x.SigningKey
+	}
+	return nil
+}
+
+func (x *Exchange) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type Write struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
@@ -245,6 +277,7 @@ type Write struct {
 	//	*Write_Freeze
 	//	*Write_Withhold
 	//	*Write_Settle
+	//	*Write_Lead
 	Kind          isWrite_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -348,6 +381,15 @@ func (x *Write) GetSettle() *Settle {
 	return nil
 }
 
+func (x *Write) GetLead() *rpc.Lead {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_Lead); ok {
+			return x.Lead
+		}
+	}
+	return nil
+}
+
 type isWrite_Kind interface {
 	isWrite_Kind()
 }
@@ -376,6 +418,10 @@ type Write_Settle struct {
 	Settle *Settle `protobuf:"bytes,7,opt,name=settle,proto3,oneof"`
 }
 
+type Write_Lead struct {
+	Lead *rpc.Lead `protobuf:"bytes,8,opt,name=lead,proto3,oneof"`
+}
+
 func (*Write_BeginView) isWrite_Kind() {}
 
 func (*Write_ActivateView) isWrite_Kind() {}
@@ -387,6 +433,8 @@ func (*Write_Freeze) isWrite_Kind() {}
 func (*Write_Withhold) isWrite_Kind() {}
 
 func (*Write_Settle) isWrite_Kind() {}
+
+func (*Write_Lead) isWrite_Kind() {}
 
 // Settle is a Publish that the proposer has decrypted.
 type Settle struct {
@@ -580,6 +628,43 @@ func (x *ReportClock) GetMembers() []uint32 {
 	return nil
 }
 
+// Expire withholds intervals that can no longer be published.
+type Expire struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expire) Reset() {
+	*x = Expire{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expire) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expire) ProtoMessage() {}
+
+func (x *Expire) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expire.ProtoReflect.Descriptor instead.
+func (*Expire) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+}
+
 type ImportOutcomes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*ImportedOutcome     `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -589,7 +674,7 @@ type ImportOutcomes struct {
 
 func (x *ImportOutcomes) Reset() {
 	*x = ImportOutcomes{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +686,7 @@ func (x *ImportOutcomes) String() string {
 func (*ImportOutcomes) ProtoMessage() {}
 
 func (x *ImportOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +699,7 @@ func (x *ImportOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomes.ProtoReflect.Descriptor instead.
 func (*ImportOutcomes) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportOutcomes) GetOutcomes() []*ImportedOutcome {
@@ -635,7 +720,7 @@ type ImportedOutcome struct {
 
 func (x *ImportedOutcome) Reset() {
 	*x = ImportedOutcome{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +732,7 @@ func (x *ImportedOutcome) String() string {
 func (*ImportedOutcome) ProtoMessage() {}
 
 func (x *ImportedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +745,7 @@ func (x *ImportedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedOutcome.ProtoReflect.Descriptor instead.
 func (*ImportedOutcome) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportedOutcome) GetNeighborhood() uint32 {
@@ -710,7 +795,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +807,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +820,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -825,7 +910,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +922,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +935,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Clock) GetNode() uint32 {
@@ -877,13 +962,16 @@ type FogNode struct {
 	AssignmentVersion uint64 `protobuf:"varint,5,opt,name=assignment_version,json=assignmentVersion,proto3" json:"assignment_version,omitempty"`
 	// That of the registration which issued incarnation.
 	RegistrationNonce uint64 `protobuf:"fixed64,6,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From the latest registration.
+	SigningKey    []byte `protobuf:"bytes,7,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FogNode) Reset() {
 	*x = FogNode{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +983,7 @@ func (x *FogNode) String() string {
 func (*FogNode) ProtoMessage() {}
 
 func (x *FogNode) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +996,7 @@ func (x *FogNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNode.ProtoReflect.Descriptor instead.
 func (*FogNode) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FogNode) GetDefinition() *rpc.FogNode {
@@ -953,6 +1041,90 @@ func (x *FogNode) GetRegistrationNonce() uint64 {
 	return 0
 }
 
+func (x *FogNode) GetSigningKey() []byte {
+	if x != nil {
+		return x.SigningKey
+	}
+	return nil
+}
+
+func (x *FogNode) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+type Mesh struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Definition *rpc.Mesh              `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	// As in MeshState.
+	Fence   uint64        `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	Members []*rpc.Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// As in the routes of its neighborhoods.
+	ContentionWindowMs uint32 `protobuf:"varint,4,opt,name=contention_window_ms,json=contentionWindowMs,proto3" json:"contention_window_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Mesh) Reset() {
+	*x = Mesh{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mesh) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mesh) ProtoMessage() {}
+
+func (x *Mesh) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mesh.ProtoReflect.Descriptor instead.
+func (*Mesh) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Mesh) GetDefinition() *rpc.Mesh {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *Mesh) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Mesh) GetMembers() []*rpc.Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Mesh) GetContentionWindowMs() uint32 {
+	if x != nil {
+		return x.ContentionWindowMs
+	}
+	return 0
+}
+
 type Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -974,14 +1146,18 @@ type Group struct {
 	HeldCount  uint32 `protobuf:"varint,11,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
 	HeldBefore uint32 `protobuf:"varint,12,opt,name=held_before,json=heldBefore,proto3" json:"held_before,omitempty"`
 	// As in NeighborhoodStatus, or empty if the replicas have never changed.
-	ReplicaSince  []uint32 `protobuf:"varint,13,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
+	ReplicaSince []uint32 `protobuf:"varint,13,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
+	Mesh         uint32   `protobuf:"varint,14,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	// Meters have passed through the intervals below: a leader has frozen or withheld
+	// the last of them.
+	PassedBefore  uint32 `protobuf:"varint,15,opt,name=passed_before,json=passedBefore,proto3" json:"passed_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1169,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1182,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Group) GetNumber() uint32 {
@@ -1100,6 +1276,20 @@ func (x *Group) GetReplicaSince() []uint32 {
 	return nil
 }
 
+func (x *Group) GetMesh() uint32 {
+	if x != nil {
+		return x.Mesh
+	}
+	return 0
+}
+
+func (x *Group) GetPassedBefore() uint32 {
+	if x != nil {
+		return x.PassedBefore
+	}
+	return 0
+}
+
 type RosterVersion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Epoch   uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1112,7 +1302,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1314,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1327,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RosterVersion) GetEpoch() uint32 {
@@ -1182,7 +1372,7 @@ type OutcomeDetail struct {
 
 func (x *OutcomeDetail) Reset() {
 	*x = OutcomeDetail{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1384,7 @@ func (x *OutcomeDetail) String() string {
 func (*OutcomeDetail) ProtoMessage() {}
 
 func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1397,7 @@ func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDetail.ProtoReflect.Descriptor instead.
 func (*OutcomeDetail) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OutcomeDetail) GetEpoch() uint32 {
@@ -1270,20 +1460,24 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\"\xe2\x02\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\"\x96\x03\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
 	"\x05stage\x18\x03 \x01(\v2\x18.fogsum.ledger.v1.UploadH\x00R\x05stage\x122\n" +
 	"\x06change\x18\x04 \x01(\v2\x18.fogsum.ledger.v1.UploadH\x00R\x06change\x12B\n" +
 	"\freport_clock\x18\x05 \x01(\v2\x1d.fogsum.ledger.v1.ReportClockH\x00R\vreportClock\x12K\n" +
-	"\x0fimport_outcomes\x18\x06 \x01(\v2 .fogsum.ledger.v1.ImportOutcomesH\x00R\x0eimportOutcomesB\x06\n" +
-	"\x04kind\"\xa0\x01\n" +
+	"\x0fimport_outcomes\x18\x06 \x01(\v2 .fogsum.ledger.v1.ImportOutcomesH\x00R\x0eimportOutcomes\x122\n" +
+	"\x06expire\x18\a \x01(\v2\x18.fogsum.ledger.v1.ExpireH\x00R\x06expireB\x06\n" +
+	"\x04kind\"\xdb\x01\n" +
 	"\bExchange\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +
 	"\x06writes\x18\x03 \x03(\v2\x17.fogsum.ledger.v1.WriteR\x06writes\x12-\n" +
-	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\"\x81\x03\n" +
+	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1f\n" +
+	"\vsigning_key\x18\x05 \x01(\fR\n" +
+	"signingKey\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\"\xa8\x03\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x125\n" +
 	"\n" +
@@ -1292,7 +1486,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eextend_horizon\x18\x04 \x01(\v2\x18.fogsum.v1.ExtendHorizonH\x00R\rextendHorizon\x12+\n" +
 	"\x06freeze\x18\x05 \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x121\n" +
 	"\bwithhold\x18\x06 \x01(\v2\x13.fogsum.v1.WithholdH\x00R\bwithhold\x122\n" +
-	"\x06settle\x18\a \x01(\v2\x18.fogsum.ledger.v1.SettleH\x00R\x06settleB\x06\n" +
+	"\x06settle\x18\a \x01(\v2\x18.fogsum.ledger.v1.SettleH\x00R\x06settle\x12%\n" +
+	"\x04lead\x18\b \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04leadB\x06\n" +
 	"\x04kind\"i\n" +
 	"\x06Settle\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
@@ -1306,7 +1501,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x16_expected_change_count\";\n" +
 	"\vReportClock\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
-	"\amembers\x18\x02 \x03(\rR\amembers\"O\n" +
+	"\amembers\x18\x02 \x03(\rR\amembers\"\b\n" +
+	"\x06Expire\"O\n" +
 	"\x0eImportOutcomes\x12=\n" +
 	"\boutcomes\x18\x01 \x03(\v2!.fogsum.ledger.v1.ImportedOutcomeR\boutcomes\"i\n" +
 	"\x0fImportedOutcome\x12\"\n" +
@@ -1328,7 +1524,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHash\"4\n" +
 	"\x05Clock\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
-	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\x8c\x02\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xc7\x02\n" +
 	"\aFogNode\x122\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\n" +
@@ -1338,7 +1534,17 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vlost_before\x18\x04 \x01(\x04R\n" +
 	"lostBefore\x12-\n" +
 	"\x12assignment_version\x18\x05 \x01(\x04R\x11assignmentVersion\x12-\n" +
-	"\x12registration_nonce\x18\x06 \x01(\x06R\x11registrationNonce\"\xdb\x03\n" +
+	"\x12registration_nonce\x18\x06 \x01(\x06R\x11registrationNonce\x12\x1f\n" +
+	"\vsigning_key\x18\a \x01(\fR\n" +
+	"signingKey\x12\x18\n" +
+	"\aversion\x18\b \x01(\tR\aversion\"\xac\x01\n" +
+	"\x04Mesh\x12/\n" +
+	"\n" +
+	"definition\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\n" +
+	"definition\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
+	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x120\n" +
+	"\x14contention_window_ms\x18\x04 \x01(\rR\x12contentionWindowMs\"\x94\x04\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1356,7 +1562,9 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"held_count\x18\v \x01(\rR\theldCount\x12\x1f\n" +
 	"\vheld_before\x18\f \x01(\rR\n" +
 	"heldBefore\x12#\n" +
-	"\rreplica_since\x18\r \x03(\rR\freplicaSince\"f\n" +
+	"\rreplica_since\x18\r \x03(\rR\freplicaSince\x12\x12\n" +
+	"\x04mesh\x18\x0e \x01(\rR\x04mesh\x12#\n" +
+	"\rpassed_before\x18\x0f \x01(\rR\fpassedBefore\"f\n" +
 	"\rRosterVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
@@ -1384,7 +1592,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Command)(nil),           // 0: fogsum.ledger.v1.Command
 	(*Exchange)(nil),          // 1: fogsum.ledger.v1.Exchange
@@ -1392,45 +1600,54 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Settle)(nil),            // 3: fogsum.ledger.v1.Settle
 	(*Upload)(nil),            // 4: fogsum.ledger.v1.Upload
 	(*ReportClock)(nil),       // 5: fogsum.ledger.v1.ReportClock
-	(*ImportOutcomes)(nil),    // 6: fogsum.ledger.v1.ImportOutcomes
-	(*ImportedOutcome)(nil),   // 7: fogsum.ledger.v1.ImportedOutcome
-	(*Metadata)(nil),          // 8: fogsum.ledger.v1.Metadata
-	(*Clock)(nil),             // 9: fogsum.ledger.v1.Clock
-	(*FogNode)(nil),           // 10: fogsum.ledger.v1.FogNode
-	(*Group)(nil),             // 11: fogsum.ledger.v1.Group
-	(*RosterVersion)(nil),     // 12: fogsum.ledger.v1.RosterVersion
-	(*OutcomeDetail)(nil),     // 13: fogsum.ledger.v1.OutcomeDetail
-	(*rpc.BeginView)(nil),     // 14: fogsum.v1.BeginView
-	(*rpc.ActivateView)(nil),  // 15: fogsum.v1.ActivateView
-	(*rpc.ExtendHorizon)(nil), // 16: fogsum.v1.ExtendHorizon
-	(*rpc.Freeze)(nil),        // 17: fogsum.v1.Freeze
-	(*rpc.Withhold)(nil),      // 18: fogsum.v1.Withhold
-	(*rpc.FogNode)(nil),       // 19: fogsum.v1.FogNode
-	(*rpc.GroupState)(nil),    // 20: fogsum.v1.GroupState
+	(*Expire)(nil),            // 6: fogsum.ledger.v1.Expire
+	(*ImportOutcomes)(nil),    // 7: fogsum.ledger.v1.ImportOutcomes
+	(*ImportedOutcome)(nil),   // 8: fogsum.ledger.v1.ImportedOutcome
+	(*Metadata)(nil),          // 9: fogsum.ledger.v1.Metadata
+	(*Clock)(nil),             // 10: fogsum.ledger.v1.Clock
+	(*FogNode)(nil),           // 11: fogsum.ledger.v1.FogNode
+	(*Mesh)(nil),              // 12: fogsum.ledger.v1.Mesh
+	(*Group)(nil),             // 13: fogsum.ledger.v1.Group
+	(*RosterVersion)(nil),     // 14: fogsum.ledger.v1.RosterVersion
+	(*OutcomeDetail)(nil),     // 15: fogsum.ledger.v1.OutcomeDetail
+	(*rpc.BeginView)(nil),     // 16: fogsum.v1.BeginView
+	(*rpc.ActivateView)(nil),  // 17: fogsum.v1.ActivateView
+	(*rpc.ExtendHorizon)(nil), // 18: fogsum.v1.ExtendHorizon
+	(*rpc.Freeze)(nil),        // 19: fogsum.v1.Freeze
+	(*rpc.Withhold)(nil),      // 20: fogsum.v1.Withhold
+	(*rpc.Lead)(nil),          // 21: fogsum.v1.Lead
+	(*rpc.FogNode)(nil),       // 22: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),          // 23: fogsum.v1.Mesh
+	(*rpc.Member)(nil),        // 24: fogsum.v1.Member
+	(*rpc.GroupState)(nil),    // 25: fogsum.v1.GroupState
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	1,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
 	4,  // 1: fogsum.ledger.v1.Command.stage:type_name -> fogsum.ledger.v1.Upload
 	4,  // 2: fogsum.ledger.v1.Command.change:type_name -> fogsum.ledger.v1.Upload
 	5,  // 3: fogsum.ledger.v1.Command.report_clock:type_name -> fogsum.ledger.v1.ReportClock
-	6,  // 4: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
-	2,  // 5: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
-	14, // 6: fogsum.ledger.v1.Write.begin_view:type_name -> fogsum.v1.BeginView
-	15, // 7: fogsum.ledger.v1.Write.activate_view:type_name -> fogsum.v1.ActivateView
-	16, // 8: fogsum.ledger.v1.Write.extend_horizon:type_name -> fogsum.v1.ExtendHorizon
-	17, // 9: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
-	18, // 10: fogsum.ledger.v1.Write.withhold:type_name -> fogsum.v1.Withhold
-	3,  // 11: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
-	7,  // 12: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	9,  // 13: fogsum.ledger.v1.Metadata.clocks:type_name -> fogsum.ledger.v1.Clock
-	19, // 14: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	20, // 15: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	12, // 16: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 4: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
+	6,  // 5: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
+	2,  // 6: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
+	16, // 7: fogsum.ledger.v1.Write.begin_view:type_name -> fogsum.v1.BeginView
+	17, // 8: fogsum.ledger.v1.Write.activate_view:type_name -> fogsum.v1.ActivateView
+	18, // 9: fogsum.ledger.v1.Write.extend_horizon:type_name -> fogsum.v1.ExtendHorizon
+	19, // 10: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
+	20, // 11: fogsum.ledger.v1.Write.withhold:type_name -> fogsum.v1.Withhold
+	3,  // 12: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
+	21, // 13: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
+	8,  // 14: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	10, // 15: fogsum.ledger.v1.Metadata.clocks:type_name -> fogsum.ledger.v1.Clock
+	22, // 16: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	23, // 17: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	24, // 18: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	25, // 19: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	14, // 20: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -1444,6 +1661,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Command_Change)(nil),
 		(*Command_ReportClock)(nil),
 		(*Command_ImportOutcomes)(nil),
+		(*Command_Expire)(nil),
 	}
 	file_ledgerpb_ledger_proto_msgTypes[2].OneofWrappers = []any{
 		(*Write_BeginView)(nil),
@@ -1452,6 +1670,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Write_Freeze)(nil),
 		(*Write_Withhold)(nil),
 		(*Write_Settle)(nil),
+		(*Write_Lead)(nil),
 	}
 	file_ledgerpb_ledger_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
@@ -1460,7 +1679,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,238 @@
+package ledger
+
+// Invariants:
+//   - Every neighborhood is in one mesh, and every replica of a mesh is a fog node.
+//   - Whatever changes the content of a route also raises its version.
+
+import (
+	"fmt"
+	"iter"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/RaduBerinde/btreemap"
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/protocol/airtime"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+// The limits of a rpc.Radio.
+const (
+	minBitsPerSecond      = 1000
+	maxFrameOverheadBytes = 2000
+	maxMulticastCost      = 1000
+)
+
+// GetMesh returns the record of a mesh, or nil.
+func (s *State) GetMesh(number uint32) *ledgerpb.Mesh {
+	_, mesh, _ := s.meshes.Get(number)
+	return mesh
+}
+
+// Meshes iterates over the meshes in ascending order.
+func (s *State) Meshes() iter.Seq2[uint32, *ledgerpb.Mesh] {
+	return s.meshes.Ascend(btreemap.Min[uint32](), btreemap.Max[uint32]())
+}
+
+// ListAssignedMeshes returns the meshes of which node is a replica, ascending.
+func (s *State) ListAssignedMeshes(node uint32) []*ledgerpb.Mesh {
+	return listRelated(s.meshesByNode, node, s.GetMesh)
+}
+
+// ListMeshGroups returns the groups of a mesh, ascending.
+func (s *State) ListMeshGroups(mesh uint32) []*Group {
+	return listRelated(s.groupsByMesh, mesh, s.GetGroup)
+}
+
+// CountMeshMeters returns the number of slots in the latest rosters of a mesh.
+func (s *State) CountMeshMeters(mesh uint32) (count int) {
+	for _, group := range s.ListMeshGroups(mesh) {
+		if latest := group.GetLatestRoster(); latest != nil {
+			count += len(latest.Members)
+		}
+	}
+	return count
+}
+
+// ApplyMeshTiming returns timing with the cutoff and deadline of the mesh of group.
+func (s *State) ApplyMeshTiming(group *Group, timing deployment.Timing) deployment.Timing {
+	return s.GetMesh(group.Mesh).GetDefinition().ApplyTiming(timing)
+}
+
+// BuildRoute returns the unsigned route of group.
+func (s *State) BuildRoute(group *Group) (*roster.Route, error) {
+	mesh := s.GetMesh(group.Mesh)
+	route := &roster.Route{Neighborhood: group.Number, Version: group.RouteVersion, Link: buildLink(mesh)}
+	for _, node := range mesh.Definition.Replicas {
+		record := s.GetFogNode(node)
+		endpoint, err := ParseEndpoint(record.Definition)
+		if err != nil {
+			return nil, err
+		}
+		copy(endpoint.SigningKey[:], record.SigningKey)
+		route.Replicas = append(route.Replicas, endpoint)
+	}
+	return route, nil
+}
+
+func buildLink(mesh *ledgerpb.Mesh) roster.Link {
+	definition := mesh.GetDefinition()
+	// A stored multicast_group is valid, or is empty and gives the zero value.
+	multicastGroup, _ := netip.ParseAddrPort(definition.GetRadio().GetMulticastGroup())
+	return roster.Link{
+		Cutoff: definition.GetCutoff(), Deadline: definition.GetDeadline(),
+		ContentionWindow: time.Duration(mesh.GetContentionWindowMs()) * time.Millisecond,
+		HasNAT:           definition.GetRadio().GetNat(), MulticastGroup: multicastGroup,
+	}
+}
+
+func validateRadio(radio *rpc.Radio) error {
+	switch rate := radio.GetBitsPerSecond(); {
+	case rate != 0 && rate < minBitsPerSecond:
+		return fmt.Errorf("the rate is %d bit/s, expected at least %d, or 0 for no limit", rate, minBitsPerSecond)
+	case radio.GetFrameOverheadBytes() > maxFrameOverheadBytes:
+		return fmt.Errorf("frame_overhead_bytes is %d, expected at most %d",
+			radio.FrameOverheadBytes, maxFrameOverheadBytes)
+	case radio.GetMulticastCost() > maxMulticastCost:
+		return fmt.Errorf("multicast_cost is %d, expected at most %d", radio.MulticastCost, maxMulticastCost)
+	case radio.GetMulticastGroup() == "":
+		return nil
+	}
+	_, err := parseUDPAddress("multicast_group", radio.MulticastGroup)
+	return err
+}
+
+func (s *State) validateReplicas(replicas []uint32) error {
+	if count := len(replicas); count == 0 || count > roster.MaxRouteLength {
+		return fmt.Errorf("it has %d replicas, expected 1 to %d", count, roster.MaxRouteLength)
+	}
+	for index, node := range replicas {
+		if s.GetFogNode(node) == nil {
+			return fmt.Errorf("replica %d is not a fog node", node)
+		}
+		if slices.Contains(replicas[:index], node) {
+			return fmt.Errorf("it lists replica %d twice", node)
+		}
+	}
+	return nil
+}
+
+func (u *update) validateMesh(definition *rpc.Mesh) error {
+	if definition.Number == 0 {
+		return fmt.Errorf("number is %d, expected at least 1", definition.Number)
+	}
+	if err := validateOptionalName(definition.Name); err != nil {
+		return fmt.Errorf("name: %w", err)
+	}
+	if err := u.validateReplicas(definition.Replicas); err != nil {
+		return err
+	}
+	if err := validateRadio(definition.Radio); err != nil {
+		return err
+	}
+	return definition.ApplyTiming(u.timing).Validate()
+}
+
+func (u *update) putMeshes(definitions []*rpc.Mesh) error {
+	if err := applyEach(definitions, u.putMesh); err != nil || len(definitions) == 0 {
+		return err
+	}
+	numberByName := make(map[string]uint32)
+	for number, mesh := range u.Meshes() {
+		if other, exists := numberByName[mesh.Definition.Name]; exists {
+			return Rejectf("meshes %d and %d have the same name %q", other, number, mesh.Definition.Name)
+		}
+		numberByName[mesh.Definition.Name] = number
+	}
+	return nil
+}
+
+func (u *update) putMesh(definition *rpc.Mesh) error {
+	if definition.Name == "" {
+		definition.Name = fmt.Sprintf("mesh-%d", definition.Number)
+	}
+	if err := u.validateMesh(definition); err != nil {
+		return Rejectf("mesh %q: %v", definition.Name, err)
+	}
+	// Before a restore, the previous center may have used this number after the backup.
+	mesh := &ledgerpb.Mesh{Definition: definition, Fence: u.Metadata.History}
+	if previous := u.GetMesh(definition.Number); previous != nil {
+		mesh.Fence, mesh.Members = previous.Fence, selectReplicas(previous.Members, definition.Replicas)
+	}
+	u.storeMesh(mesh)
+	return nil
+}
+
+// addPrimaryMesh adds a mesh with default settings, and names it after the
+// substation of replicas[0] unless another mesh has that name.
+func (u *update) addPrimaryMesh(replicas []uint32) (number uint32, err error) {
+	definition := &rpc.Mesh{Number: 1, Name: u.GetFogNode(replicas[0]).GetDefinition().GetName(), Replicas: replicas}
+	for other, mesh := range u.Meshes() {
+		definition.Number = other + 1
+		if mesh.Definition.Name == definition.Name {
+			definition.Name = ""
+		}
+	}
+	return definition.Number, u.putMesh(definition)
+}
+
+// refreshMeshes updates what derives from the number of meters in each mesh.
+func (u *update) refreshMeshes() {
+	for _, mesh := range u.clone().Meshes() {
+		if u.computeContentionWindowMs(mesh.Definition) != mesh.ContentionWindowMs {
+			u.storeMesh(proto.CloneOf(mesh))
+		}
+	}
+}
+
+func (s *State) computeContentionWindowMs(definition *rpc.Mesh) uint32 {
+	if definition.Radio.GetNat() {
+		return 0
+	}
+	window := airtime.ComputeContentionWindow(definition.Radio, s.CountMeshMeters(definition.Number))
+	return uint32(window.Milliseconds())
+}
+
+// storeMesh replaces a mesh with a modified clone, and updates what derives from it.
+func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
+	number, replicas := mesh.Definition.Number, mesh.Definition.Replicas
+	mesh.ContentionWindowMs = u.computeContentionWindowMs(mesh.Definition)
+	previous := u.GetMesh(number)
+	if proto.Equal(previous, mesh) {
+		return
+	}
+	previousReplicas := previous.GetDefinition().GetReplicas()
+	for _, node := range previousReplicas {
+		u.meshesByNode.deletePair(node, number)
+	}
+	u.indexMesh(mesh)
+	u.setMessage(makeKey(prefixMesh, number), mesh)
+	u.bumpAssignmentVersions(slices.Compact(slices.Sorted(slices.Values(slices.Concat(previousReplicas, replicas)))))
+	if buildLink(previous) != buildLink(mesh) || !slices.Equal(previousReplicas, replicas) {
+		u.raiseRouteVersions(u.ListMeshGroups(number))
+	}
+}
+
+func (s *State) indexMesh(mesh *ledgerpb.Mesh) {
+	s.meshes.ReplaceOrInsert(mesh.Definition.Number, mesh)
+	for _, node := range mesh.Definition.Replicas {
+		s.meshesByNode.addPair(node, mesh.Definition.Number)
+	}
+}
+
+func (u *update) raiseRouteVersions(groups []*Group) {
+	for _, group := range groups {
+		group = group.clone()
+		if mesh := u.GetMesh(group.Mesh); mesh != nil {
+			group.setReplicas(mesh.Definition.Replicas, u.timing.IntervalAt(u.now))
+		}
+		group.RouteVersion++
+		group.ConfigVersion++
+		u.storeGroup(group)
+	}
+}

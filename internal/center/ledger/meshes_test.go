@@ -1,0 +1,87 @@
+package ledger_test
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+func fetchRoute(c *centertest.Center) *roster.Route {
+	route := schemetest.Must(roster.ParseRoute(c.RunOperation(1, 0, &rpc.GetConfig{}).Config.Route))
+	return schemetest.Must(route, route.Verify(c.Deployment))
+}
+
+func TestRouteVersionRisesExactlyWhenItsContentChanges(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
+	previous := fetchRoute(c)
+	expectRoute := func(change string, expectsNewVersion bool, expected roster.Link) {
+		t.Helper()
+		route := fetchRoute(c)
+		if route.Version > previous.Version != expectsNewVersion || route.Link != expected {
+			t.Errorf("after %s, the route has version %d after %d and link %+v, expected %+v",
+				change, route.Version, previous.Version, route.Link, expected)
+		}
+		previous = route
+		checkReload(t, c)
+	}
+	mesh := c.Ledger().GetState().GetMesh(1).Definition.CloneVT()
+	commitMesh := func() { schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Meshes: []*rpc.Mesh{mesh}})) }
+
+	mesh.Radio = &rpc.Radio{BitsPerSecond: 60_000, FrameOverheadBytes: 160, MulticastGroup: "[ff03::1]:4059"}
+	mesh.DeadlineMs = 200_000
+	commitMesh()
+	// 3 * 20 meters * 217 B at 60 kbit/s is 1,736 ms.
+	link := roster.Link{
+		Deadline: 200 * time.Second, ContentionWindow: 2048 * time.Millisecond,
+		MulticastGroup: netip.MustParseAddrPort("[ff03::1]:4059"),
+	}
+	expectRoute("new settings", true, link)
+
+	mesh.Radio.BitsPerSecond = 55_000
+	commitMesh()
+	expectRoute("a similar rate", false, link)
+
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{
+		Neighborhoods: []*rpc.Neighborhood{{Number: 1, Id: "n1", Mesh: 1}},
+		Rosters:       [][]byte{c.SignRoster(centertest.NewSpec(1, 20))},
+	}))
+	link.ContentionWindow *= 2
+	expectRoute("a second neighborhood", true, link)
+
+	mesh.Radio.Nat, link.HasNAT, link.ContentionWindow = true, true, 0
+	commitMesh()
+	expectRoute("a NAT", true, link)
+
+	key := bytes.Repeat([]byte{7}, 32)
+	for _, isNewKey := range []bool{true, false} {
+		schemetest.Must(c.Exchange(0, &rpc.ExchangeRequest{SigningKey: key}))
+		expectRoute("a registration", isNewKey, link)
+	}
+	if actual := previous.Replicas[0].SigningKey; !bytes.Equal(actual[:], key) {
+		t.Errorf("the signing key of replica 0 is %x, expected %x", actual, key)
+	}
+}
+
+func TestEveryReplicaLearnsOfANewLeader(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
+	poll := &rpc.ExchangeRequest{Incarnation: c.Incarnations[2]}
+	poll.AssignmentVersion = schemetest.Must(c.Exchange(2, poll)).Assignment.Version
+	request := c.NewRequest(1, 0, &rpc.Lead{Mesh: 1, Members: c.ListMembers(1, 0, 2)})
+	for _, response := range []*rpc.ExchangeResponse{
+		schemetest.Must(c.Exchange(1, request)), schemetest.Must(c.Exchange(2, poll)),
+	} {
+		if meshes := response.Assignment.GetMeshes(); len(meshes) != 1 || meshes[0].Fence != 1 ||
+			meshes[0].Members[0].Node != 1 {
+			t.Errorf("assignment is %v, expected leader 1 under fence 1", response.Assignment)
+		}
+	}
+	if status := schemetest.Must(c.GetStatus(c.Store, 0, c.Now)); status.CompleteGroupCount != 1 {
+		t.Errorf("status is %v, expected 1 complete group", status)
+	}
+}

@@ -1,0 +1,84 @@
+package ledger
+
+// Records of format 1 are converted just before the first log entry of format 2 is
+// applied, which is the same point of the log on every node.
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+)
+
+// migrateRecords converts the state from format 1, in which each neighborhood had its
+// own replicas. It reads neither u.tx nor u.now.
+func (u *update) migrateRecords() error {
+	if u.Metadata.FormatVersion == formatVersion {
+		return nil
+	}
+	u.Metadata.FormatVersion = formatVersion
+	u.Metadata.DirectoryRevision++
+	groupsByPrimary := make(map[uint32][]*Group)
+	for _, group := range u.Groups() {
+		primary := group.State.Replicas[0]
+		groupsByPrimary[primary] = append(groupsByPrimary[primary], group)
+	}
+	for _, primary := range slices.Sorted(maps.Keys(groupsByPrimary)) {
+		if err := u.mergeIntoMesh(groupsByPrimary[primary]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeIntoMesh puts groups, which have one primary, into a new mesh. That has the
+// longest of their replica lists, extended until it has a replica that the meters of
+// each group know. Groups for which no route has room form a further mesh.
+func (u *update) mergeIntoMesh(groups []*Group) error {
+	if len(groups) == 0 {
+		return nil
+	}
+	replicas := slices.Clone(slices.MaxFunc(groups, func(a, b *Group) int {
+		return cmp.Compare(len(a.State.Replicas), len(b.State.Replicas))
+	}).State.Replicas)
+	var merged, remaining []*Group
+	for _, group := range groups {
+		known := u.listKnownReplicas(group)
+		switch {
+		case slices.ContainsFunc(known, func(node uint32) bool { return slices.Contains(replicas, node) }):
+		case len(replicas) < roster.MaxRouteLength:
+			replicas = append(replicas, known[0])
+		default:
+			remaining = append(remaining, group)
+			continue
+		}
+		merged = append(merged, group)
+	}
+	number, err := u.addPrimaryMesh(replicas)
+	if err != nil {
+		return err
+	}
+	for _, group := range merged {
+		group = group.clone()
+		group.Mesh = number
+		group.setReplicas(replicas, u.Metadata.LatestInterval+1)
+		group.RouteVersion++
+		group.ConfigVersion++
+		u.storeGroup(group)
+	}
+	return u.mergeIntoMesh(remaining)
+}
+
+// listKnownReplicas returns the oldest replicas of group, and those that have been in
+// its route for as long as meters retain a report.
+func (s *State) listKnownReplicas(group *Group) (nodes []uint32) {
+	intervals := group.ListReplicaSince()
+	for index, since := range intervals {
+		if since == slices.Min(intervals) || since+deployment.RetainedIntervals <= s.Metadata.LatestInterval {
+			nodes = append(nodes, group.State.Replicas[index])
+		}
+	}
+	return nodes
+}
