@@ -14,24 +14,26 @@ import (
 // Query selects totals. The zero Query selects the latest closed interval of
 // every neighborhood.
 type Query struct {
-	// Neighborhoods and Feeders select the union of their neighborhoods.
-	Neighborhoods, Feeders []string
+	// Neighborhoods (IDs or names), Feeders and Substations select the union of
+	// their totals.
+	Neighborhoods, Feeders, Substations []string
 	// From and To select the intervals that overlap [From, To). Without To, the
 	// range ends with the latest closed interval. Without From, it has one interval.
 	From, To time.Time
-	// Included requests Total.Included, which needs the scope "meters".
+	// Included requests Total.Included and Total.MissingMeters, which need the scope "meters".
 	Included bool
 	// PageSize is the number of rows in a response. Zero is the server's default.
 	PageSize int
 
-	// Period (interval, hour or day), GroupBy (neighborhood, feeder or fleet) and
-	// TimeZone (an IANA name) apply to roll-ups, whose range is extended to whole
-	// periods. The defaults are interval, neighborhood and UTC.
+	// Period (interval, hour or day), GroupBy (neighborhood, feeder, substation or
+	// fleet) and TimeZone (an IANA name) apply to roll-ups, whose range is extended
+	// to whole periods. TimeZone also applies to an export in the format espi.
+	// The defaults are interval, neighborhood and UTC.
 	Period, GroupBy, TimeZone string
 }
 
 func (q Query) encode() url.Values {
-	parameters := url.Values{"neighborhood": q.Neighborhoods, "feeder": q.Feeders}
+	parameters := url.Values{"neighborhood": q.Neighborhoods, "feeder": q.Feeders, "substation": q.Substations}
 	for name, instant := range map[string]time.Time{"from": q.From, "to": q.To} {
 		if !instant.IsZero() {
 			parameters.Set(name, instant.UTC().Format(time.RFC3339Nano))
@@ -127,6 +129,18 @@ func (c *Client) ListNeighborhoods(ctx context.Context) ([]Neighborhood, error) 
 // ListFogNodes returns the state of the fog nodes. It needs the scope "health".
 func (c *Client) ListFogNodes(ctx context.Context) ([]FogNode, error) {
 	result, err := getJSON[page[FogNode]](ctx, c, request{path: "/v1/fog-nodes"}, retryTimeout)
+	return result.Rows, err
+}
+
+// ListOverdue returns the neighborhoods that have totals pending past their deadline.
+func (c *Client) ListOverdue(ctx context.Context) ([]Overdue, error) {
+	result, err := getJSON[page[Overdue]](ctx, c, request{path: "/v1/overdue"}, retryTimeout)
+	return result.Rows, err
+}
+
+// ListFindings returns up to 100 findings of each kind. It needs the scope "health".
+func (c *Client) ListFindings(ctx context.Context) ([]Finding, error) {
+	result, err := getJSON[page[Finding]](ctx, c, request{path: "/v1/findings"}, retryTimeout)
 	return result.Rows, err
 }
 

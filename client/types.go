@@ -9,13 +9,15 @@ const (
 	StatusPending   = "pending"
 )
 
-// StatusUnenrolled is the status of a Gap before a neighborhood's first interval.
+// StatusUnenrolled is the status of a Gap before a neighborhood's first interval,
+// or after its last.
 const StatusUnenrolled = "unenrolled"
 
 // Total is the state of one neighborhood in one interval.
 type Total struct {
+	// Neighborhood is the permanent ID, which a rename does not change.
 	Neighborhood string `json:"neighborhood" parquet:"neighborhood,dict"`
-	// Feeder is the neighborhood's current feeder. It is not signed.
+	// Feeder is the neighborhood's feeder in this interval. It is not signed.
 	Feeder string `json:"feeder" parquet:"feeder,dict"`
 	// Interval counts intervals since the Unix epoch, and covers [Start, End).
 	Interval uint32    `json:"interval" parquet:"interval"`
@@ -43,13 +45,21 @@ type Total struct {
 	// IncludedHash. Both are present on request, if the total is published.
 	Included     []string `json:"included,omitempty" parquet:"included,optional,list"`
 	IncludedSalt string   `json:"included_salt,omitempty" parquet:"included_salt,optional"`
+	// MissingMeters lists the enrolled meters that did not report. It comes with
+	// the same request, also for a withheld total, and is not signed.
+	MissingMeters []string `json:"missing_meters,omitempty" parquet:"missing_meters,optional,list"`
+	// Name and Substation are those of this interval. They are not signed.
+	Name       string `json:"name" parquet:"name,dict"`
+	Substation string `json:"substation" parquet:"substation,dict"`
+	// CoveragePercent is IncludedCount as a percentage of EnrolledCount, rounded down.
+	CoveragePercent float64 `json:"coverage_percent" parquet:"coverage_percent"`
 }
 
 // Rollup is the sum of the published totals of a group of neighborhoods over a
 // period. It never estimates: Missing lists everything that the sum lacks.
 type Rollup struct {
 	// Neighborhood is empty unless the group is one neighborhood. Feeder is empty
-	// if the group is the fleet.
+	// if the group is a substation or the fleet.
 	Neighborhood string `json:"neighborhood" parquet:"neighborhood,dict"`
 	Feeder       string `json:"feeder" parquet:"feeder,dict"`
 	// Start and End have the offsets of the requested time zone.
@@ -57,7 +67,8 @@ type Rollup struct {
 	End   time.Time `json:"period_end" parquet:"period_end,timestamp(microsecond)"`
 	// IntervalCount is the number of intervals in the period.
 	IntervalCount int `json:"interval_count" parquet:"interval_count"`
-	// Complete reports whether Missing is empty.
+	// Complete reports whether Missing is empty: every total is published. Those
+	// totals may still lack meters: see CoveragePercent.
 	Complete bool `json:"complete" parquet:"complete"`
 	// TotalWh is nil unless the roll-up is complete.
 	TotalWh *int64 `json:"total_wh" parquet:"total_wh"`
@@ -74,6 +85,13 @@ type Rollup struct {
 	IncludedCount int64 `json:"included_count" parquet:"included_count"`
 	EnrolledCount int64 `json:"enrolled_count" parquet:"enrolled_count"`
 	Missing       []Gap `json:"missing" parquet:"missing,list"`
+	// Name is set with Neighborhood. Substation is empty if the group is a feeder
+	// or the fleet. A neighborhood's roll-up has the last values of its period.
+	Name       string `json:"name" parquet:"name,dict"`
+	Substation string `json:"substation" parquet:"substation,dict"`
+	// CoveragePercent is the percentage of the period's readings that PublishedWh
+	// contains, rounded down. Those of withheld and pending totals count as missing.
+	CoveragePercent float64 `json:"coverage_percent" parquet:"coverage_percent"`
 }
 
 // Gap is a run of consecutive totals of one neighborhood that a Rollup lacks.
@@ -87,10 +105,48 @@ type Gap struct {
 
 // Neighborhood is an entry of the directory.
 type Neighborhood struct {
-	ID     string `json:"id"`
-	Feeder string `json:"feeder"`
+	ID string `json:"id"`
+	// Name, Feeder and Substation are the current ones.
+	Name       string `json:"name"`
+	Feeder     string `json:"feeder"`
+	Substation string `json:"substation"`
 	// FirstIntervalStart is zero if the neighborhood has no roster.
 	FirstIntervalStart time.Time `json:"first_interval_start,omitzero"`
+	// LastIntervalEnd is zero unless the neighborhood is closed, or scheduled to close.
+	LastIntervalEnd time.Time `json:"last_interval_end,omitzero"`
+	// Sites lists the past, current and scheduled sites, in order of time.
+	Sites []Site `json:"sites"`
+}
+
+// Site is a neighborhood's name, feeder and substation from Start on.
+type Site struct {
+	// Start is zero for the first site.
+	Start      time.Time `json:"start,omitzero"`
+	Name       string    `json:"name"`
+	Feeder     string    `json:"feeder"`
+	Substation string    `json:"substation"`
+}
+
+// Overdue describes a neighborhood's totals that are pending past their deadline.
+type Overdue struct {
+	Neighborhood  string    `json:"neighborhood"`
+	IntervalCount int       `json:"interval_count"`
+	OldestStart   time.Time `json:"oldest_interval_start"`
+	// Reason is that of the oldest interval.
+	Reason string `json:"reason"`
+}
+
+// Finding is a current condition that needs an operator's attention.
+type Finding struct {
+	Kind string `json:"kind"`
+	// Subject is the ID of a neighborhood, or the name of a node or substation.
+	Subject string `json:"subject"`
+	Detail  string `json:"detail"`
+	Remedy  string `json:"remedy"`
+	// Meters is present only if the token has the scope "meters".
+	Meters []string `json:"meters,omitempty"`
+	// KindCount is the number of findings of this kind, including unlisted ones.
+	KindCount int `json:"kind_count"`
 }
 
 // FogNode is the center's record of a fog node.
@@ -122,6 +178,8 @@ type Info struct {
 	Scopes     []string `json:"scopes"`
 	// Reasons maps each value of Total.Reason to an explanation.
 	Reasons map[string]string `json:"reasons"`
+	// Remedies maps each value of Total.Reason to what an operator can do.
+	Remedies map[string]string `json:"remedies"`
 }
 
 // Error is a response with a status other than 200.

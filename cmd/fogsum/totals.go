@@ -41,16 +41,19 @@ and lists what each sum lacks.`,
 	f.register(command)
 	flags := command.Flags()
 	flags.StringArrayVar(&f.query.Neighborhoods, "neighborhood", nil,
-		"ID of a neighborhood; may be repeated (default: all)")
+		"ID or name of a neighborhood; may be repeated (default: all)")
 	flags.StringArrayVar(&f.query.Feeders, "feeder", nil, "select the neighborhoods of a feeder; may be repeated")
+	flags.StringArrayVar(&f.query.Substations, "substation", nil,
+		"select the neighborhoods of a substation; may be repeated")
 	flags.StringVar(&f.from, "from", "",
 		"start of the range, as a date or a time (default: one interval before its end)")
 	flags.StringVar(&f.to, "to", "", "exclusive end of the range (default: the latest close)")
-	flags.StringVar(&f.query.TimeZone, "time-zone", "UTC", "IANA time zone of --from, --to and --period")
+	flags.StringVar(&f.query.TimeZone, "time-zone", "UTC",
+		"IANA time zone of --from, --to, --period and the format espi")
 	flags.StringVar(&f.query.Period, "period", "", "sum over each interval, hour or day")
-	flags.StringVar(&f.query.GroupBy, "group-by", "", "sum over each neighborhood or feeder, or the fleet")
+	flags.StringVar(&f.query.GroupBy, "group-by", "", "sum over each neighborhood, feeder or substation, or the fleet")
 	flags.BoolVar(&f.query.Included, "included", false,
-		`list the included meters; needs the scope "meters" and jsonl or parquet`)
+		`list the included and the missing meters; needs the scope "meters" and jsonl or parquet`)
 	flags.StringVar(&f.format, "format", "",
 		strings.Join(export.ListFormatNames(), ", ")+" (default: by the extension of --output, or table)")
 	flags.StringVarP(&f.outputPath, "output", "o", "",
@@ -75,7 +78,7 @@ func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
 	defer c.Close()
 	exportRows := c.ExportRollups
 	if query.Period == "" && query.GroupBy == "" {
-		exportRows, query.TimeZone = c.ExportTotals, ""
+		exportRows = c.ExportTotals
 	}
 	defaultFormat, permissions := "table", os.FileMode(0o666)
 	if query.Included {

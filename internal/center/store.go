@@ -7,6 +7,8 @@ import (
 
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -35,7 +37,8 @@ func (s *apiStore) ListNeighborhoods() []api.Neighborhood {
 	current := &directory{revision: state.Metadata.DirectoryRevision}
 	for number, group := range state.Groups() {
 		current.neighborhoods = append(current.neighborhoods, api.Neighborhood{
-			Number: number, ID: group.Id, Feeder: group.Feeder, FirstInterval: group.FirstInterval,
+			Number: number, ID: group.Id, FirstInterval: group.FirstInterval,
+			Sites:    site.History{{Name: group.Id, Feeder: group.Feeder}},
 			Replicas: group.State.Replicas,
 		})
 	}
@@ -53,6 +56,10 @@ func (s *apiStore) DescribePending(neighborhood, interval uint32) (outcome.Reaso
 
 func (s *apiStore) ListIncluded(neighborhood, interval uint32) ([]string, error) {
 	return s.service.ListIncluded(s.raft.Reader(), neighborhood, interval)
+}
+
+func (s *apiStore) ListMissing(neighborhood, interval uint32) ([]string, error) {
+	return s.service.ListMissing(s.raft.Reader(), neighborhood, interval)
 }
 
 func (s *apiStore) GetFeedHead() api.FeedHead {
@@ -90,3 +97,14 @@ func (s *apiStore) FindToken(hash []byte) *rpc.Token {
 }
 
 func (s *apiStore) ListFogNodes() []*rpc.FogNodeStatus { return s.service.ListFogNodes() }
+
+func (s *apiStore) CountOverdue(neighborhood uint32) (count, oldestInterval uint32) {
+	group, timing := s.getState().GetGroup(neighborhood), s.config.Deployment.Timing
+	return group.CountUnsettled(timing.IntervalAt(s.now().Add(-timing.Deadline))), group.State.SettledBefore
+}
+
+func (s *apiStore) GetStatus(findingLimit uint32) (*rpc.GetStatusResponse, error) {
+	return s.service.GetStatus(s.raft.Reader(), findingLimit, s.now())
+}
+
+func (*apiStore) GetRemedy(reason outcome.Reason) string { return service.GetRemedy(reason) }

@@ -1,23 +1,27 @@
 package api
 
 // A roll-up is a sum of published totals only. Each other total that the period
-// should have is counted as withheld or pending, and lies in exactly one gap.
+// should have is counted as withheld or pending, and lies in exactly one gap. A
+// total belongs to the feeder and substation of its own interval.
 
 import (
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api/export"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
 // accumulator sums one period at a time, for every group.
 type accumulator struct {
 	periods calendar
+	groupBy string
 	// The intervals of the current period are from <= t < to.
 	from, to uint32
 	// groups are in the order of their first neighborhoods.
-	groups         []*group
-	members        []member
-	memberByNumber map[uint32]*member
-	emittedCount   int
+	groups []*group
+	// memberships has an element for each span of the selection.
+	memberships  []membership
+	emittedCount int
 	// omitMissing leaves only the counts of what each roll-up lacks.
 	omitMissing bool
 }
@@ -25,41 +29,54 @@ type accumulator struct {
 type group struct {
 	rollup client.Rollup
 	sumWh  int64
+	// readingCount is the number of readings that the period should have.
+	readingCount int64
 }
 
-// member is a neighborhood of a group.
-type member struct {
-	*Neighborhood
+// membership assigns a span to a group.
+type membership struct {
+	*span
 	group *group
-	// gapEnd is the interval after the member's latest gap in this period, or
-	// zero, and gapIndex is that gap's index in Rollup.Missing.
-	gapEnd   uint32
-	gapIndex int
+	// latestGap is shared by the spans of one neighborhood in one group.
+	latestGap *gapPosition
 }
 
-func newAccumulator(neighborhoods []Neighborhood, groupBy string, periods calendar) *accumulator {
-	a := &accumulator{
-		periods: periods, members: make([]member, len(neighborhoods)), memberByNumber: map[uint32]*member{},
-	}
-	type groupKey struct{ neighborhood, feeder string }
-	groupByKey := map[groupKey]*group{}
-	for index := range neighborhoods {
-		neighborhood := &neighborhoods[index]
-		var key groupKey
-		switch groupBy {
-		case "neighborhood":
-			key = groupKey{neighborhood.ID, neighborhood.Feeder}
-		case "feeder":
-			key.feeder = neighborhood.Feeder
-		}
+// gapPosition is the index of a gap in Rollup.Missing, and the interval after the
+// gap. end is zero if the period has no gap yet.
+type gapPosition struct {
+	index int
+	end   uint32
+}
+
+func newAccumulator(spans []span, groupBy string, periods calendar) *accumulator {
+	a := &accumulator{periods: periods, groupBy: groupBy, memberships: make([]membership, len(spans))}
+	groupByKey := map[string]*group{}
+	for index := range spans {
+		s := &spans[index]
+		key := getGroupKey(groupBy, s.neighborhood, s.site)
 		if groupByKey[key] == nil {
-			groupByKey[key] = &group{rollup: client.Rollup{Neighborhood: key.neighborhood, Feeder: key.feeder}}
+			groupByKey[key] = &group{}
 			a.groups = append(a.groups, groupByKey[key])
 		}
-		a.members[index] = member{Neighborhood: neighborhood, group: groupByKey[key]}
-		a.memberByNumber[neighborhood.Number] = &a.members[index]
+		m := membership{span: s, group: groupByKey[key], latestGap: &gapPosition{}}
+		if index > 0 && spans[index-1].neighborhood == s.neighborhood && a.memberships[index-1].group == m.group {
+			m.latestGap = a.memberships[index-1].latestGap
+		}
+		a.memberships[index] = m
 	}
 	return a
+}
+
+func getGroupKey(groupBy string, neighborhood *Neighborhood, s *site.Site) string {
+	switch groupBy {
+	case "neighborhood":
+		return neighborhood.ID
+	case "feeder":
+		return s.Feeder
+	case "substation":
+		return s.Substation
+	}
+	return ""
 }
 
 // beginPeriod resets the sums for the period that contains interval.
@@ -68,26 +85,54 @@ func (a *accumulator) beginPeriod(interval uint32) {
 	start, end := a.periods.getStartTime(a.from), a.periods.getStartTime(a.to)
 	for _, g := range a.groups {
 		*g = group{rollup: client.Rollup{
-			Neighborhood: g.rollup.Neighborhood, Feeder: g.rollup.Feeder,
 			Start: start, End: end, IntervalCount: int(a.to - a.from), Missing: []client.Gap{},
 		}}
 	}
-	for index := range a.members {
-		m := &a.members[index]
-		m.gapEnd = 0
-		// A neighborhood's first day, if it starts at noon, is not a complete day.
-		if a.from < m.FirstInterval && m.FirstInterval < a.to {
-			m.group.rollup.Missing = append(m.group.rollup.Missing, client.Gap{
-				Neighborhood: m.ID, Start: start, End: a.periods.getStartTime(m.FirstInterval),
-				Status: client.StatusUnenrolled, Reason: outcome.ReasonNoRoster.String(),
-			})
+	for index := range a.memberships {
+		if m := &a.memberships[index]; m.from < a.to && a.from < m.to {
+			m.latestGap.end = 0
+			a.labelGroup(m)
+			a.addUnenrolled(m)
 		}
 	}
 }
 
+// labelGroup is called in order of time, so a neighborhood's roll-up has the last
+// site of its period.
+func (a *accumulator) labelGroup(m *membership) {
+	switch rollup := &m.group.rollup; a.groupBy {
+	case "neighborhood":
+		rollup.Neighborhood, rollup.Name = m.neighborhood.ID, m.site.Name
+		rollup.Feeder, rollup.Substation = m.site.Feeder, m.site.Substation
+	case "feeder":
+		rollup.Feeder = m.site.Feeder
+	case "substation":
+		rollup.Substation = m.site.Substation
+	}
+}
+
+// addUnenrolled marks a neighborhood's first and last day as incomplete, if it starts
+// or closes at noon. A larger group lacks nothing after a closure: the meters have
+// moved to another neighborhood, or are retired.
+func (a *accumulator) addUnenrolled(m *membership) {
+	addGap := func(from, to uint32) {
+		m.group.rollup.Missing = append(m.group.rollup.Missing, client.Gap{
+			Neighborhood: m.neighborhood.ID, Start: a.periods.getStartTime(from), End: a.periods.getStartTime(to),
+			Status: client.StatusUnenrolled, Reason: outcome.ReasonNoRoster.String(),
+		})
+	}
+	if m.from == m.neighborhood.FirstInterval && a.from < m.from {
+		addGap(a.from, m.from)
+	}
+	if m.to == m.neighborhood.ClosingInterval && m.to < a.to && a.groupBy == "neighborhood" {
+		addGap(m.to, a.to)
+	}
+}
+
 // addRow adds a row of the current period. Each neighborhood's rows ascend.
-func (a *accumulator) addRow(row *outcome.Outcome) {
-	m := a.memberByNumber[row.Neighborhood]
+func (a *accumulator) addRow(s *span, row *outcome.Outcome) {
+	m := &a.memberships[s.index]
+	m.group.readingCount += int64(row.EnrolledCount)
 	if row.Status != outcome.Published {
 		a.addGap(m, row.Interval, row.Interval+1, row.Reason)
 		return
@@ -98,41 +143,45 @@ func (a *accumulator) addRow(row *outcome.Outcome) {
 	m.group.rollup.EnrolledCount += int64(row.EnrolledCount)
 }
 
-// addFuture marks the rest of the period as not closed, so that a day in progress
-// is never complete.
-func (a *accumulator) addFuture(from uint32) {
-	for index := range a.members {
-		if m := &a.members[index]; max(from, m.FirstInterval) < a.to {
-			a.addGap(m, max(from, m.FirstInterval), a.to, outcome.ReasonOpen)
+// addFuture marks the period from firstInterval on as not closed, so that a day in
+// progress is never complete.
+func (a *accumulator) addFuture(firstInterval uint32, store Store) {
+	for index := range a.memberships {
+		m := &a.memberships[index]
+		if from, to := max(firstInterval, m.from), min(a.to, m.to); from < to {
+			_, enrolledCount := store.DescribePending(m.neighborhood.Number, from)
+			m.group.readingCount += int64(enrolledCount) * int64(to-from)
+			a.addGap(m, from, to, outcome.ReasonOpen)
 		}
 	}
 }
 
-func (a *accumulator) addGap(m *member, from, to uint32, reason outcome.Reason) {
-	rollup := &m.group.rollup
+func (a *accumulator) addGap(m *membership, from, to uint32, reason outcome.Reason) {
+	rollup, latest := &m.group.rollup, m.latestGap
 	if reason.Status() == outcome.Withheld {
 		rollup.WithheldCount += int64(to - from)
 	} else {
 		rollup.PendingCount += int64(to - from)
 	}
-	if m.gapEnd != from || rollup.Missing[m.gapIndex].Reason != reason.String() {
-		m.gapIndex = len(rollup.Missing)
+	if latest.end != from || rollup.Missing[latest.index].Reason != reason.String() {
+		latest.index = len(rollup.Missing)
 		rollup.Missing = append(rollup.Missing, client.Gap{
-			Neighborhood: m.ID, Start: a.periods.getStartTime(from), Status: reason.Status().String(),
+			Neighborhood: m.neighborhood.ID, Start: a.periods.getStartTime(from), Status: reason.Status().String(),
 			Reason: reason.String(),
 		})
 	}
-	m.gapEnd, rollup.Missing[m.gapIndex].End = to, a.periods.getStartTime(to)
+	latest.end, rollup.Missing[latest.index].End = to, a.periods.getStartTime(to)
 }
 
 // emitPeriod emits each group that has an interval in the current period.
 func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
 	for _, g := range a.groups {
 		rollup := &g.rollup
-		if rollup.ExpectedCount = rollup.PublishedCount + rollup.WithheldCount +
-			rollup.PendingCount; rollup.ExpectedCount == 0 {
+		rollup.ExpectedCount = rollup.PublishedCount + rollup.WithheldCount + rollup.PendingCount
+		if rollup.ExpectedCount == 0 {
 			continue
 		}
+		rollup.CoveragePercent = export.ComputeCoveragePercent(rollup.IncludedCount, g.readingCount)
 		if rollup.PublishedCount > 0 {
 			rollup.PublishedWh = &g.sumWh
 		}

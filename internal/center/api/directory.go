@@ -8,7 +8,6 @@ import (
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/protocol/outcome"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func (s *server) serveInfo(c *call) error {
@@ -24,56 +23,38 @@ func (s *server) serveInfo(c *call) error {
 		FeedCursor:          formatCursor(feedCursorPrefix, feedCursor{head.History, head.Sequence}),
 		Scopes:              c.token.Scopes,
 		Reasons:             map[string]string{},
+		Remedies:            map[string]string{},
 	}
 	for _, reason := range outcome.ListReasons() {
 		info.Reasons[reason.String()] = reason.Description()
+		info.Remedies[reason.String()] = s.Store.GetRemedy(reason)
 	}
 	return c.sendBody(jsonContentType, func(output io.Writer) error { return json.NewEncoder(output).Encode(info) })
 }
 
 func (s *server) serveNeighborhoods(c *call) error {
+	openInterval := s.getOpenInterval()
+	getOptionalStart := func(interval uint32) time.Time {
+		if interval == 0 {
+			return time.Time{}
+		}
+		return s.timing.StartTime(interval)
+	}
 	return sendList(c, s.Store.ListNeighborhoods(), func(neighborhood Neighborhood) *client.Neighborhood {
-		row := &client.Neighborhood{ID: neighborhood.ID, Feeder: neighborhood.Feeder}
-		if neighborhood.FirstInterval != 0 {
-			row.FirstIntervalStart = s.timing.StartTime(neighborhood.FirstInterval)
+		current := neighborhood.Sites.FindSite(openInterval)
+		row := &client.Neighborhood{
+			ID: neighborhood.ID, Name: current.Name, Feeder: current.Feeder, Substation: current.Substation,
+			FirstIntervalStart: getOptionalStart(neighborhood.FirstInterval),
+			LastIntervalEnd:    getOptionalStart(neighborhood.ClosingInterval),
+		}
+		for _, entry := range neighborhood.Sites {
+			row.Sites = append(row.Sites, client.Site{
+				Start: getOptionalStart(entry.FirstInterval),
+				Name:  entry.Name, Feeder: entry.Feeder, Substation: entry.Substation,
+			})
 		}
 		return row
 	})
-}
-
-func (s *server) serveFogNodes(c *call) error {
-	neighborhoodsByNode := map[uint32][]string{}
-	for _, neighborhood := range s.Store.ListNeighborhoods() {
-		for _, node := range neighborhood.Replicas {
-			neighborhoodsByNode[node] = append(neighborhoodsByNode[node], neighborhood.ID)
-		}
-	}
-	return sendList(c, s.Store.ListFogNodes(), func(status *rpc.FogNodeStatus) *client.FogNode {
-		node := status.GetNode()
-		return &client.FogNode{
-			Node: node.GetNode(), Name: node.GetName(), FailureDomain: node.GetFailureDomain(),
-			State:         classifyFogNode(status),
-			Neighborhoods: append([]string{}, neighborhoodsByNode[node.GetNode()]...),
-			MemberCount:   int(status.MemberCount), LeaderCount: int(status.LeaderCount),
-		}
-	})
-}
-
-// classifyFogNode infers a node's state from the views that contain it.
-func classifyFogNode(status *rpc.FogNodeStatus) string {
-	switch {
-	case status.Lost:
-		return "lost"
-	case status.Incarnation == 0:
-		return "unregistered"
-	case status.ReplicaCount == 0:
-		return "idle"
-	case status.MemberCount == 0:
-		return "down"
-	case status.MemberCount < status.ReplicaCount:
-		return "degraded"
-	}
-	return "serving"
 }
 
 // sendList sends all of items as one page.

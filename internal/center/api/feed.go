@@ -89,7 +89,9 @@ func (s *server) scanFeed(after uint64, limit int, visit visitor) (rowCount int,
 			return 0, fmt.Errorf("neighborhood %d has an outcome but is not in the directory",
 				outcomes[index].Neighborhood)
 		}
-		if err := visit(&directory[directoryIndex], &outcomes[index]); err != nil {
+		neighborhood := &directory[directoryIndex]
+		rowSpan := span{neighborhood: neighborhood, site: neighborhood.Sites.FindSite(outcomes[index].Interval)}
+		if err := visit(&rowSpan, &outcomes[index]); err != nil {
 			return 0, err
 		}
 	}

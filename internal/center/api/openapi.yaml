@@ -19,10 +19,12 @@ paths:
       summary: One row for each selected neighborhood and interval
       description: |
         Needs the scope `totals`. Rows are in order of interval, then of neighborhood
-        number. They run from a neighborhood's first interval up to the open one.
+        number. They run from a neighborhood's first interval to its last, or to the open one.
       parameters:
         - $ref: "#/components/parameters/neighborhood"
         - $ref: "#/components/parameters/feeder"
+        - $ref: "#/components/parameters/substation"
+        - $ref: "#/components/parameters/time_zone"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/included"
@@ -54,13 +56,14 @@ paths:
       parameters:
         - $ref: "#/components/parameters/neighborhood"
         - $ref: "#/components/parameters/feeder"
+        - $ref: "#/components/parameters/substation"
+        - $ref: "#/components/parameters/time_zone"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
         - {name: period, in: query, schema: {type: string, enum: [interval, hour, day], default: interval}}
-        - {name: group_by, in: query, schema: {type: string, enum: [neighborhood, feeder, fleet], default: neighborhood}}
-        - {name: time_zone, in: query, description: An IANA name., schema: {type: string, default: UTC}}
+        - {name: group_by, in: query, schema: {type: string, enum: [neighborhood, feeder, substation, fleet], default: neighborhood}}
         - {name: missing, in: query, description: Whether to list the gaps., schema: {type: boolean, default: true}}
         - {name: format, in: query, schema: {type: string, enum: [json, table, csv, jsonl, parquet], default: json}}
       responses:
@@ -136,6 +139,40 @@ paths:
                   rows: {type: array, items: {$ref: "#/components/schemas/FogNode"}}
                   next_cursor: {$ref: "#/components/schemas/NextCursor"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/overdue:
+    get:
+      operationId: listOverdue
+      summary: The neighborhoods with totals pending past their deadline
+      description: Needs the scope `totals`.
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, next_cursor]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/Overdue"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/findings:
+    get:
+      operationId: listFindings
+      summary: Up to 100 findings of each kind, as in fogsum status
+      description: Needs the scope `health`, and `meters` to name meters.
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, next_cursor]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/info:
     get:
       operationId: getInfo
@@ -153,11 +190,22 @@ components:
     neighborhood:
       name: neighborhood
       in: query
-      description: The request selects the union of its neighborhoods and feeders, or without either, the fleet.
+      description: An ID, or any past or present name. The request selects the union of its neighborhoods, feeders and substations, or without any, the fleet.
       schema: {type: array, items: {type: string}}
     feeder:
       name: feeder
       in: query
+      description: Selects each neighborhood for the intervals in which it was on the feeder.
+      schema: {type: array, items: {type: string}}
+    time_zone:
+      name: time_zone
+      in: query
+      description: An IANA name, for the periods of roll-ups and the LocalTimeParameters of espi.
+      schema: {type: string, default: UTC}
+    substation:
+      name: substation
+      in: query
+      description: Like feeder.
       schema: {type: array, items: {type: string}}
     from:
       name: from
@@ -172,7 +220,7 @@ components:
     included:
       name: included
       in: query
-      description: List the included meters. Needs the scope `meters`, and the format json, jsonl or parquet.
+      description: List the included and the missing meters. Needs the scope `meters`, and the format json, jsonl or parquet.
       schema: {type: boolean, default: false}
     limit:
       name: limit
@@ -205,8 +253,8 @@ components:
       description: Empty on the last page of a range, and never in the feed.
     Reason:
       type: string
-      description: Empty if published. The next five are withheld, and the rest pending.
-      enum: ["", too_few_meters, dropout, undecodable, data_lost, expired, open, collecting, recovering, no_active_view, in_doubt, no_roster, restore_hold]
+      description: Empty if published. The next five are withheld, and the rest pending. Later releases may add reasons.
+      x-extensible-enum: ["", too_few_meters, dropout, undecodable, data_lost, expired, open, collecting, recovering, no_active_view, in_doubt, no_roster, restore_hold]
     TotalPage:
       type: object
       required: [rows, next_cursor]
@@ -215,10 +263,13 @@ components:
         next_cursor: {$ref: "#/components/schemas/NextCursor"}
     Total:
       type: object
-      required: [neighborhood, feeder, interval, interval_start, interval_end, status, reason, total_wh, included_count, reported_count, enrolled_count, included_hash, signature]
+      required: [neighborhood, feeder, interval, interval_start, interval_end, status, reason, total_wh, included_count, reported_count, enrolled_count, included_hash, signature, name, substation, coverage_percent]
       properties:
-        neighborhood: {type: string}
-        feeder: {type: string, description: The current feeder. Not signed.}
+        neighborhood: {type: string, description: The permanent ID.}
+        name: {type: string, description: The name in this interval. Not signed.}
+        feeder: {type: string, description: The feeder in this interval. Not signed.}
+        substation: {type: string, description: The substation in this interval. Not signed.}
+        coverage_percent: {type: number, description: "included_count as a percentage of enrolled_count, rounded down."}
         interval: {type: integer, format: int64, description: Intervals since the Unix epoch.}
         interval_start: {type: string, format: date-time}
         interval_end: {type: string, format: date-time}
@@ -232,17 +283,21 @@ components:
         included_hash: {type: string, pattern: "^([0-9a-f]{64})?$", description: Empty unless published.}
         signature: {type: string, pattern: "^([0-9a-f]{128})?$", description: Ed25519. Empty while pending.}
         included: {type: array, items: {type: string}, description: Meter IDs; on request and if published.}
+        missing_meters: {type: array, items: {type: string}, description: "Enrolled meters that did not report; on request, also if withheld. Not signed."}
         included_salt: {type: string, pattern: "^[0-9a-f]{32}$"}
     Rollup:
       type: object
-      required: [neighborhood, feeder, period_start, period_end, interval_count, complete, total_wh, published_wh, expected_count, published_count, withheld_count, pending_count, included_count, enrolled_count, missing]
+      required: [neighborhood, feeder, period_start, period_end, interval_count, complete, total_wh, published_wh, expected_count, published_count, withheld_count, pending_count, included_count, enrolled_count, missing, name, substation, coverage_percent]
       properties:
         neighborhood: {type: string, description: Empty unless grouped by neighborhood.}
-        feeder: {type: string, description: Empty for the fleet.}
+        name: {type: string, description: The neighborhood's last name in the period.}
+        feeder: {type: string, description: Empty for a substation or the fleet.}
+        substation: {type: string, description: Empty for a feeder or the fleet.}
+        coverage_percent: {type: number, description: "The percentage of the period's readings in published_wh, rounded down. Those of withheld and pending totals count as missing."}
         period_start: {type: string, format: date-time}
         period_end: {type: string, format: date-time}
         interval_count: {type: integer, description: "92, 96 or 100 for a local day of 15-minute intervals."}
-        complete: {type: boolean}
+        complete: {type: boolean, description: "Every total is published. They may still lack meters: see coverage_percent."}
         total_wh: {type: integer, format: int64, nullable: true, description: Null unless complete.}
         published_wh: {type: integer, format: int64, nullable: true, description: The sum of the published totals. Null if there is none.}
         expected_count: {type: integer, format: int64, description: The sum of the next three counts.}
@@ -259,15 +314,45 @@ components:
         neighborhood: {type: string}
         start: {type: string, format: date-time}
         end: {type: string, format: date-time}
-        status: {type: string, enum: [withheld, pending, unenrolled], description: unenrolled precedes the neighborhood's first interval.}
+        status: {type: string, enum: [withheld, pending, unenrolled], description: unenrolled precedes the neighborhood's first interval or follows its last.}
         reason: {$ref: "#/components/schemas/Reason"}
     Neighborhood:
       type: object
-      required: [id, feeder]
+      required: [id, name, feeder, substation, sites]
       properties:
         id: {type: string}
+        name: {type: string}
         feeder: {type: string}
+        substation: {type: string}
+        sites: {type: array, items: {$ref: "#/components/schemas/Site"}, description: "Past, current and scheduled."}
+        last_interval_end: {type: string, format: date-time, description: Absent unless a closure is applied.}
         first_interval_start: {type: string, format: date-time, description: Absent without a roster.}
+    Site:
+      type: object
+      required: [name, feeder, substation]
+      properties:
+        start: {type: string, format: date-time, description: Absent for the first site.}
+        name: {type: string}
+        feeder: {type: string}
+        substation: {type: string}
+    Overdue:
+      type: object
+      required: [neighborhood, interval_count, oldest_interval_start, reason]
+      properties:
+        neighborhood: {type: string}
+        interval_count: {type: integer}
+        oldest_interval_start: {type: string, format: date-time}
+        reason: {$ref: "#/components/schemas/Reason"}
+    Finding:
+      type: object
+      required: [kind, subject, detail, remedy, kind_count]
+      properties:
+        kind: {type: string}
+        subject: {type: string, description: "A neighborhood's ID, or the name of a node or substation."}
+        detail: {type: string}
+        remedy: {type: string}
+        meters: {type: array, items: {type: string}, description: Only with the scope meters.}
+        kind_count: {type: integer, description: "The number of findings of this kind, including unlisted ones."}
     FogNode:
       type: object
       required: [node, name, failure_domain, state, neighborhoods, member_count, leader_count]
@@ -284,7 +369,7 @@ components:
         leader_count: {type: integer}
     Info:
       type: object
-      required: [deployment_id, now, interval_ms, cutoff_ms, deadline_ms, latest_interval_start, feed_cursor, scopes, reasons]
+      required: [deployment_id, now, interval_ms, cutoff_ms, deadline_ms, latest_interval_start, feed_cursor, scopes, reasons, remedies]
       properties:
         deployment_id: {type: string}
         now: {type: string, format: date-time}
@@ -295,3 +380,4 @@ components:
         feed_cursor: {type: string}
         scopes: {type: array, items: {type: string, enum: [totals, meters, health]}}
         reasons: {type: object, additionalProperties: {type: string}, description: An explanation of each reason.}
+        remedies: {type: object, additionalProperties: {type: string}, description: What an operator can do about each reason.}

@@ -102,14 +102,18 @@ func TestOpenAPIListsEveryPathParameterAndReason(t *testing.T) {
 	for _, reason := range outcome.ListReasons() {
 		reasons = append(reasons, reason.String())
 	}
-	checkEqual(t, "reasons", reasons, document.Components.Schemas["Reason"].Value.Enum)
+	schema := document.Components.Schemas["Reason"].Value
+	checkEqual(t, "reasons", any(reasons), schema.Extensions["x-extensible-enum"])
+	apitest.RequireNoError(t, schema.VisitJSON("a_later_reason"))
 }
 
 func TestResponsesMatchOpenAPI(t *testing.T) {
 	cluster := apitest.StartCluster(t, 1, newSampleState())
 	for target, expectedText := range map[string]string{
 		"/v1/info":          `"interval_ms":900000`,
-		"/v1/neighborhoods": `{"id":"n3","feeder":"f1"}`,
+		"/v1/neighborhoods": `{"id":"n3","name":"n3","feeder":"f1","substation":"s0","sites":[{"name"`,
+		"/v1/overdue":       `{"neighborhood":"n0","interval_count":1,"oldest_interval_start":"2027-01-04T00:15:00Z"`,
+		"/v1/findings":      `"meters":["meter-0-19"]`,
 		"/v1/fog-nodes":     `"state":"degraded","neighborhoods":["n0","n1"]`,
 		"/v1/feed":          `"reason":"dropout"`,
 		"/v1/totals?from=2000-01-01T00:00:00Z&to=9999-01-01T00:00:00Z&included=true": `"included":["meter-0-0",`,

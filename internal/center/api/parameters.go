@@ -14,7 +14,7 @@ import (
 )
 
 // rangeParameters are common to totals and roll-ups.
-var rangeParameters = []string{"neighborhood", "feeder", "from", "to", "format", "limit", "cursor"}
+var rangeParameters = append([]string{"from", "to", "time_zone", "format", "limit", "cursor"}, filterParameters...)
 
 // checkParameterNames refuses a misspelled filter, which would select everything.
 func (c *call) checkParameterNames(allowed []string) error {
@@ -22,7 +22,7 @@ func (c *call) checkParameterNames(allowed []string) error {
 		if !slices.Contains(allowed, name) {
 			return newParameterError("parameter %.100q is unknown, expected any of %q", name, allowed)
 		}
-		if count := len(c.parameters[name]); count > 1 && name != "neighborhood" && name != "feeder" {
+		if count := len(c.parameters[name]); count > 1 && !slices.Contains(filterParameters, name) {
 			return newParameterError("%s is given %d times, expected once", name, count)
 		}
 	}

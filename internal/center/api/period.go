@@ -24,12 +24,17 @@ func (s *server) parseCalendar(c *call) (calendar, error) {
 	if err != nil {
 		return calendar{}, err
 	}
+	location, err := c.parseTimeZone()
+	return calendar{s.timing, period, location}, err
+}
+
+func (c *call) parseTimeZone() (*time.Location, error) {
 	name := c.parameters.Get("time_zone")
 	location, err := time.LoadLocation(name)
 	if err != nil || name == "Local" { // Local may differ between center nodes.
-		return calendar{}, newParameterError("time_zone is %.100q, expected an IANA name such as Europe/Zurich", name)
+		return nil, newParameterError("time_zone is %.100q, expected an IANA name such as Europe/Zurich", name)
 	}
-	return calendar{s.timing, period, location}, nil
+	return location, nil
 }
 
 // getStartTime returns the local time at which interval starts.

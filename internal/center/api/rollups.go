@@ -15,7 +15,7 @@ func (s *server) serveRollups(c *call) error {
 	if format != nil && format.NewRollupWriter == nil {
 		return newParameterError("format %s cannot say what a roll-up lacks: export totals instead", format.Name)
 	}
-	groupBy, err := c.parseChoice("group_by", "neighborhood", "feeder", "fleet")
+	groupBy, err := c.parseChoice("group_by", "neighborhood", "feeder", "substation", "fleet")
 	if err != nil {
 		return err
 	}
@@ -32,11 +32,13 @@ func (s *server) serveRollups(c *call) error {
 		return err
 	}
 	// A row that is labelled with a group must cover all of it.
-	if groupBy != "neighborhood" && c.parameters.Has("neighborhood") ||
-		groupBy == "fleet" && c.parameters.Has("feeder") {
-		return newParameterError("group_by %s sums the whole %[1]s, so the request cannot select a part of it", groupBy)
+	for _, name := range filterParameters {
+		if groupBy != "neighborhood" && groupBy != name && c.parameters.Has(name) {
+			return newParameterError("group_by %s sums the whole %[1]s, so the request cannot select a part of it",
+				groupBy)
+		}
 	}
-	sums := newAccumulator(selected.neighborhoods, groupBy, periods)
+	sums := newAccumulator(selected.spans, groupBy, periods)
 	sums.omitMissing = withMissing == "false"
 	source := func(emit func(*client.Rollup) error) (string, error) {
 		return s.scanRollups(c, selected, sums, limit, emit)
@@ -58,10 +60,10 @@ func (s *server) scanRollups(
 	sums.beginPeriod(selected.from)
 	_, periodEnd := sums.periods.findPeriod(selected.to - 1)
 	scanned := selection{
-		neighborhoods: selected.neighborhoods, from: sums.from,
+		spans: selected.spans, from: sums.from,
 		to: min(periodEnd, max(selected.to, s.getOpenInterval())),
 	}
-	err = s.scanByInterval(c, scanned, func(_ *Neighborhood, row *outcome.Outcome) error {
+	err = s.scanByInterval(c, scanned, func(rowSpan *span, row *outcome.Outcome) error {
 		if row.Interval >= sums.to {
 			if err := sums.emitPeriod(emit); err != nil {
 				return err
@@ -71,7 +73,7 @@ func (s *server) scanRollups(
 			}
 			sums.beginPeriod(row.Interval)
 		}
-		sums.addRow(row)
+		sums.addRow(rowSpan, row)
 		return nil
 	})
 	if errors.Is(err, errPageFull) {
@@ -79,6 +81,6 @@ func (s *server) scanRollups(
 	} else if err != nil {
 		return "", err
 	}
-	sums.addFuture(scanned.to)
+	sums.addFuture(scanned.to, s.Store)
 	return "", sums.emitPeriod(emit)
 }

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
@@ -44,13 +46,21 @@ func TestLocalDaysFollowClockChanges(t *testing.T) {
 	}
 }
 
-// newRandomState has 250 closed intervals with runs of each status. n4 starts late.
+// newRandomState has 250 closed intervals with runs of each status. n4 starts late,
+// n3 closes early, and n1 is renamed, switched to another feeder and switched back.
 func newRandomState(seed uint64) (state apitest.State, publishedWh int64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	state = apitest.NewState(5, 2, firstInterval)
 	state.Neighborhoods[4].FirstInterval += 101
+	state.Neighborhoods[3].ClosingInterval = firstInterval + 150
+	state.Neighborhoods[1].Sites = append(state.Neighborhoods[1].Sites,
+		site.Site{FirstInterval: firstInterval + 33, Name: "Elm", Feeder: "f0", Substation: "s0"},
+		site.Site{FirstInterval: firstInterval + 61, Name: "Elm", Feeder: "f2", Substation: "s1"},
+		site.Site{FirstInterval: firstInterval + 90, Name: "Elm", Feeder: "f0", Substation: "s0"},
+		site.Site{FirstInterval: firstInterval + 260, Name: "Elm", Feeder: "f1", Substation: "s0"})
 	for _, neighborhood := range state.Neighborhoods {
-		for interval, kind := neighborhood.FirstInterval, 3; interval < firstInterval+250; interval++ {
+		end := cmp.Or(neighborhood.ClosingInterval, firstInterval+250)
+		for interval, kind := neighborhood.FirstInterval, 3; interval < end; interval++ {
 			if random.IntN(3) == 0 {
 				kind = random.IntN(12)
 			}
@@ -73,7 +83,7 @@ func TestRollupsAccountForEveryTotal(t *testing.T) {
 		state, expectedWh := newRandomState(seed)
 		cluster := apitest.StartCluster(t, 1, state)
 		for _, period := range []string{"interval", "hour", "day"} {
-			for _, groupBy := range []string{"neighborhood", "feeder", "fleet"} {
+			for _, groupBy := range []string{"neighborhood", "feeder", "substation", "fleet"} {
 				query := client.Query{
 					From: firstStart, Period: period, GroupBy: groupBy, TimeZone: "America/New_York",
 					PageSize: 2 * int(seed),
@@ -103,17 +113,20 @@ func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup) (sumW
 	}
 	expected := client.Rollup{
 		Neighborhood: actual.Neighborhood, Feeder: actual.Feeder, Start: actual.Start, End: actual.End,
-		IntervalCount: int(to - from), Missing: actual.Missing,
+		IntervalCount: int(to - from), Missing: actual.Missing, Name: actual.Name, Substation: actual.Substation,
 	}
 	expectedGaps, actualGaps := map[cell]string{}, map[cell]string{}
 	for _, n := range state.Neighborhoods {
-		if actual.Neighborhood != "" && actual.Neighborhood != n.ID ||
-			actual.Feeder != "" && actual.Feeder != n.Feeder || n.FirstInterval >= to {
+		if actual.Neighborhood != "" && actual.Neighborhood != n.ID || n.FirstInterval >= to {
 			continue
 		}
 		for key := (cell{n.ID, from}); key.Interval < to; key.Interval++ {
+			s, isClosed := n.Sites.FindSite(key.Interval), n.ClosingInterval != 0 && key.Interval >= n.ClosingInterval
+			isElsewhere := cmp.Or(actual.Feeder, s.Feeder) != s.Feeder ||
+				cmp.Or(actual.Substation, s.Substation) != s.Substation
 			switch o := outcomes[key]; {
-			case key.Interval < n.FirstInterval:
+			case actual.Neighborhood == "" && (isClosed || isElsewhere):
+			case key.Interval < n.FirstInterval || isClosed:
 				expectedGaps[key] = "unenrolled no_roster"
 			case o.Status == outcome.Published:
 				sumWh, expected.PublishedWh, expected.PublishedCount = sumWh+o.TotalWh, &sumWh,
@@ -129,6 +142,7 @@ func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup) (sumW
 	}
 	expected.ExpectedCount = expected.PublishedCount + expected.WithheldCount + expected.PendingCount
 	expected.IncludedCount, expected.EnrolledCount = 19*expected.PublishedCount, 20*expected.PublishedCount
+	expected.CoveragePercent = float64(9500*expected.PublishedCount/expected.ExpectedCount) / 100
 	if len(expectedGaps) == 0 {
 		expected.Complete, expected.TotalWh = true, &sumWh
 	}

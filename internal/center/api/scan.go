@@ -1,6 +1,6 @@
 package api
 
-// Every selected interval has a row, from the neighborhood's first interval on.
+// Every selected interval has a row, from the neighborhood's first to its last.
 // The Store is read one tile at a time into a dense array, whose empty cells are
 // the pending totals. So memory is constant, the order of rows does not depend on
 // the Store's keys, and no iterator stays open while a client reads slowly.
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api/export"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
@@ -20,18 +21,23 @@ import (
 const tileCells = 20000
 
 // visitor receives a row, which it must not retain.
-type visitor func(*Neighborhood, *outcome.Outcome) error
+type visitor func(*span, *outcome.Outcome) error
 
 // scanByInterval visits the selected rows by interval, then by neighborhood.
 func (s *server) scanByInterval(c *call, selected selection, visit visitor) error {
-	width := len(selected.neighborhoods)
-	if width == 0 || selected.from >= selected.to {
+	if len(selected.spans) == 0 || selected.from >= selected.to {
 		return nil
 	}
-	numbers := make([]uint32, width)
-	for index, neighborhood := range selected.neighborhoods {
-		numbers[index] = neighborhood.Number
+	// The tile has a column for each neighborhood, which its spans share.
+	var numbers []uint32
+	columns := make([]int, len(selected.spans))
+	for index, selectedSpan := range selected.spans {
+		if index == 0 || selected.spans[index-1].neighborhood != selectedSpan.neighborhood {
+			numbers = append(numbers, selectedSpan.neighborhood.Number)
+		}
+		columns[index] = len(numbers) - 1
 	}
+	width := len(numbers)
 	// Tiles are aligned to a power of two, as are the ledger's groups of keys.
 	height := uint32(1) << (bits.Len(uint(max(1, tileCells/width))) - 1)
 	tile := make([]outcome.Outcome, width*int(min(height, selected.to-selected.from)))
@@ -43,22 +49,34 @@ func (s *server) scanByInterval(c *call, selected selection, visit visitor) erro
 		if err := s.loadTile(tile, numbers, from, to); err != nil {
 			return err
 		}
-		for cellIndex := range width * int(to-from) {
-			neighborhood, interval := &selected.neighborhoods[cellIndex%width], from+uint32(cellIndex/width)
-			if interval < neighborhood.FirstInterval ||
-				interval == selected.from && neighborhood.Number < selected.firstNeighborhood {
-				continue
-			}
-			cell := &tile[cellIndex]
-			if cell.Status == outcome.Pending {
-				cell.Neighborhood, cell.Interval = neighborhood.Number, interval
-				cell.Reason, cell.EnrolledCount = s.Store.DescribePending(neighborhood.Number, interval)
-			}
-			if err := visit(neighborhood, cell); err != nil {
+		for interval := from; interval < to; interval++ {
+			if err := s.visitInterval(&selected, interval, tile[int(interval-from)*width:], columns,
+				visit); err != nil {
 				return err
 			}
 		}
 		from = to
+	}
+	return nil
+}
+
+// visitInterval visits one interval of a tile. cells[columns[i]] belongs to span i.
+func (s *server) visitInterval(
+	selected *selection, interval uint32, cells []outcome.Outcome, columns []int, visit visitor,
+) error {
+	for index := range selected.spans {
+		current, cell := &selected.spans[index], &cells[columns[index]]
+		if interval < current.from || interval >= current.to ||
+			interval == selected.from && current.neighborhood.Number < selected.firstNeighborhood {
+			continue
+		}
+		if cell.Status == outcome.Pending {
+			cell.Neighborhood, cell.Interval = current.neighborhood.Number, interval
+			cell.Reason, cell.EnrolledCount = s.Store.DescribePending(cell.Neighborhood, interval)
+		}
+		if err := visit(current, cell); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -74,10 +92,9 @@ func (s *server) loadTile(tile []outcome.Outcome, numbers []uint32, from, to uin
 
 // scanByNeighborhood visits the selected rows by neighborhood, then by interval.
 func (s *server) scanByNeighborhood(c *call, selected selection, visit visitor) error {
-	for single := range slices.Chunk(selected.neighborhoods, 1) {
-		if err := s.scanByInterval(c, selection{
-			neighborhoods: single, from: selected.from, to: selected.to,
-		}, visit); err != nil {
+	for single := range slices.Chunk(selected.spans, 1) {
+		part := selection{spans: single, from: max(selected.from, single[0].from), to: min(selected.to, single[0].to)}
+		if err := s.scanByInterval(c, part, visit); err != nil {
 			return err
 		}
 	}
@@ -91,12 +108,14 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 		totalWh       int64
 		reportedCount int
 	)
-	return func(neighborhood *Neighborhood, row *outcome.Outcome) (err error) {
+	return func(rowSpan *span, row *outcome.Outcome) error {
 		total = client.Total{
-			Neighborhood: neighborhood.ID, Feeder: neighborhood.Feeder,
+			Neighborhood: rowSpan.neighborhood.ID,
+			Name:         rowSpan.site.Name, Feeder: rowSpan.site.Feeder, Substation: rowSpan.site.Substation,
 			Interval: row.Interval, Start: s.timing.StartTime(row.Interval), End: s.timing.CloseTime(row.Interval),
 			Status: row.Status.String(), Reason: row.Reason.String(),
 			IncludedCount: int(row.IncludedCount()), EnrolledCount: int(row.EnrolledCount),
+			CoveragePercent: export.ComputeCoveragePercent(int64(row.IncludedCount()), int64(row.EnrolledCount)),
 		}
 		if row.Status != outcome.Pending {
 			reportedCount, total.ReportedCount = int(row.ReportedCount), &reportedCount
@@ -107,14 +126,26 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 			totalWh, total.TotalWh = row.TotalWh, &totalWh
 			total.IncludedHash = hex.EncodeToString(row.IncludedHash[:])
 		}
-		if row.Status == outcome.Published && c.withIncluded {
-			if total.Included, err = s.Store.ListIncluded(row.Neighborhood, row.Interval); err != nil {
-				return fmt.Errorf("list included meters of neighborhood %q, interval %d: %w",
-					neighborhood.ID, row.Interval, err)
+		if row.Status != outcome.Pending && c.withIncluded {
+			if err := s.addMeterLists(&total, row); err != nil {
+				return fmt.Errorf("list the meters of neighborhood %q, interval %d: %w",
+					total.Neighborhood, row.Interval, err)
 			}
-			salt := s.Signer.DeriveSalt(row.Neighborhood, row.Interval)
-			total.IncludedSalt = hex.EncodeToString(salt[:])
 		}
 		return emit(&total)
 	}
+}
+
+func (s *server) addMeterLists(total *client.Total, row *outcome.Outcome) (err error) {
+	if row.Status == outcome.Published {
+		salt := s.Signer.DeriveSalt(row.Neighborhood, row.Interval)
+		total.IncludedSalt = hex.EncodeToString(salt[:])
+		if total.Included, err = s.Store.ListIncluded(row.Neighborhood, row.Interval); err != nil {
+			return err
+		}
+	}
+	if row.ReportedCount < row.EnrolledCount {
+		total.MissingMeters, err = s.Store.ListMissing(row.Neighborhood, row.Interval)
+	}
+	return err
 }

@@ -2,14 +2,13 @@ package api
 
 import (
 	"math"
-	"net/http"
 	"time"
 )
 
-// selection is a rectangle of neighborhoods and intervals.
+// selection is the part of some spans that lies in a range of intervals.
 type selection struct {
-	// neighborhoods ascend by number, and each has a roster.
-	neighborhoods []Neighborhood
+	// spans are in order of neighborhood number, then of time.
+	spans []span
 	// The intervals are from <= t < to. Only the last can be open.
 	from, to uint32
 	// firstNeighborhood is the number at which a page resumes interval from.
@@ -27,8 +26,7 @@ func (s *server) getOpenInterval() uint32 {
 }
 
 func (s *server) parseSelection(c *call) (selected selection, err error) {
-	if selected.neighborhoods, err = selectNeighborhoods(s.Store.ListNeighborhoods(), c.parameters["neighborhood"],
-		c.parameters["feeder"]); err != nil {
+	if selected.spans, err = selectSpans(s.Store.ListNeighborhoods(), c.parameters); err != nil {
 		return selected, err
 	}
 	openInterval := s.getOpenInterval()
@@ -42,8 +40,8 @@ func (s *server) parseSelection(c *call) (selected selection, err error) {
 		selected.from, selected.firstNeighborhood, selected.to = cursor.Interval, cursor.Neighborhood, cursor.To
 	}
 	firstInterval := uint32(math.MaxUint32)
-	for _, neighborhood := range selected.neighborhoods {
-		firstInterval = min(firstInterval, neighborhood.FirstInterval)
+	for _, selectedSpan := range selected.spans {
+		firstInterval = min(firstInterval, selectedSpan.from)
 	}
 	selected.from, selected.to = max(selected.from, firstInterval), min(selected.to, openInterval+1)
 	return selected, nil
@@ -69,49 +67,4 @@ func (s *server) parseRange(c *call, openInterval uint32) (from, to uint32, err 
 			c.parameters.Get("from"), c.parameters.Get("to"))
 	}
 	return s.timing.IntervalAt(*fromTime), to, nil
-}
-
-// selectNeighborhoods returns the union of the named neighborhoods and feeders,
-// or the whole directory if none is named.
-func selectNeighborhoods(directory []Neighborhood, ids, feeders []string) ([]Neighborhood, error) {
-	idFilter, feederFilter := newNameFilter(ids), newNameFilter(feeders)
-	var selected []Neighborhood
-	for _, neighborhood := range directory {
-		hasID, hasFeeder := idFilter.match(neighborhood.ID), feederFilter.match(neighborhood.Feeder)
-		if (hasID || hasFeeder || len(ids)+len(feeders) == 0) && neighborhood.FirstInterval != 0 {
-			selected = append(selected, neighborhood)
-		}
-	}
-	if err := idFilter.requireMatches("neighborhood"); err != nil {
-		return nil, err
-	}
-	return selected, feederFilter.requireMatches("feeder")
-}
-
-// nameFilter maps each requested name to whether it has matched.
-type nameFilter map[string]bool
-
-func newNameFilter(names []string) nameFilter {
-	filter := nameFilter{}
-	for _, name := range names {
-		filter[name] = false
-	}
-	return filter
-}
-
-func (f nameFilter) match(name string) bool {
-	_, isRequested := f[name]
-	if isRequested {
-		f[name] = true
-	}
-	return isRequested
-}
-
-func (f nameFilter) requireMatches(parameter string) error {
-	for name, hasMatched := range f {
-		if !hasMatched {
-			return newError(http.StatusNotFound, "not_found", "%s %.100q does not exist", parameter, name)
-		}
-	}
-	return nil
 }

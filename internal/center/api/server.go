@@ -66,9 +66,11 @@ var endpoints = []endpoint{
 	{"/v1/info", "", nil, (*server).serveInfo},
 	{"/v1/neighborhoods", ScopeTotals, nil, (*server).serveNeighborhoods},
 	{"/v1/fog-nodes", ScopeHealth, nil, (*server).serveFogNodes},
+	{"/v1/findings", ScopeHealth, nil, (*server).serveFindings},
+	{"/v1/overdue", ScopeTotals, nil, (*server).serveOverdue},
 	{"/v1/totals", ScopeTotals, append([]string{"included"}, rangeParameters...), (*server).serveTotals},
 	{
-		"/v1/rollups", ScopeTotals, append([]string{"period", "group_by", "time_zone", "missing"}, rangeParameters...),
+		"/v1/rollups", ScopeTotals, append([]string{"period", "group_by", "missing"}, rangeParameters...),
 		(*server).serveRollups,
 	},
 	{feedPath, ScopeTotals, []string{"cursor", "limit", "wait", "included"}, (*server).serveFeed},

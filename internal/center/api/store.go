@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -33,6 +34,9 @@ type Store interface {
 	DescribePending(neighborhood, interval uint32) (reason outcome.Reason, enrolledCount uint32)
 	// ListIncluded returns the meter IDs with which a published outcome was signed.
 	ListIncluded(neighborhood, interval uint32) ([]string, error)
+	// ListMissing returns the IDs of the enrolled meters that did not report for an
+	// outcome, or nil if they are unknown.
+	ListMissing(neighborhood, interval uint32) ([]string, error)
 
 	// GetFeedHead returns the position of the last stored outcome.
 	GetFeedHead() FeedHead
@@ -48,14 +52,24 @@ type Store interface {
 	FindToken(hash []byte) *rpc.Token
 	// ListFogNodes returns the fog nodes in ascending order.
 	ListFogNodes() []*rpc.FogNodeStatus
+	// CountOverdue returns the number of a neighborhood's intervals that are pending
+	// past their deadline, and the oldest of them.
+	CountOverdue(neighborhood uint32) (count, oldestInterval uint32)
+	// GetStatus returns the status, with up to findingLimit findings of each kind.
+	GetStatus(findingLimit uint32) (*rpc.GetStatusResponse, error)
+	// GetRemedy returns what an operator can do about reason, or "".
+	GetRemedy(reason outcome.Reason) string
 }
 
 // Neighborhood is an entry of the directory.
 type Neighborhood struct {
-	Number     uint32
-	ID, Feeder string
+	Number uint32
+	ID     string
+	Sites  site.History
 	// FirstInterval is that of the first roster, or zero if there is no roster.
 	FirstInterval uint32
+	// ClosingInterval is the interval after the last, or zero if no closure is scheduled.
+	ClosingInterval uint32
 	// Replicas lists the neighborhood's fog nodes.
 	Replicas []uint32
 }

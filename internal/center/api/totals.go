@@ -22,18 +22,22 @@ func (s *server) serveTotals(c *call) error {
 	if err != nil {
 		return err
 	}
+	location, err := c.parseTimeZone()
+	if err != nil {
+		return err
+	}
 	scan := s.scanByInterval
 	if format != nil && format.ByNeighborhood {
 		scan = s.scanByNeighborhood
 	}
 	source := func(emit func(*client.Total) error) (nextCursor string, err error) {
 		visit, rowCount := s.newTotalVisitor(c, emit), 0
-		err = scan(c, selected, func(neighborhood *Neighborhood, row *outcome.Outcome) error {
+		err = scan(c, selected, func(rowSpan *span, row *outcome.Outcome) error {
 			if rowCount++; rowCount > limit {
 				nextCursor = formatCursor(pageCursorPrefix, pageCursor{row.Interval, row.Neighborhood, selected.to})
 				return errPageFull
 			}
-			return visit(neighborhood, row)
+			return visit(rowSpan, row)
 		})
 		if errors.Is(err, errPageFull) {
 			err = nil
@@ -48,6 +52,6 @@ func (s *server) serveTotals(c *call) error {
 			s.timing.Interval)
 	}
 	return sendFile(c, format, "totals", func(output io.Writer) export.Writer[client.Total] {
-		return format.NewTotalWriter(output, s.Signer.Deployment.ID)
+		return format.NewTotalWriter(output, export.Options{DeploymentID: s.Signer.Deployment.ID, Location: location})
 	}, source)
 }

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -27,6 +30,8 @@ func newSampleState() apitest.State {
 	state.FogNodes = []*rpc.FogNodeStatus{
 		{Incarnation: 1, ReplicaCount: 2, MemberCount: 1}, {Node: &rpc.FogNode{Node: 1}},
 	}
+	state.Findings = []*rpc.Finding{{Kind: "silent_meters", NeighborhoodId: "n0", MeterIds: []string{"meter-0-19"}}}
+	state.OverdueIntervals = map[uint32][]uint32{0: {firstInterval + 1}}
 	state.Publish(0, firstInterval, -7)
 	state.Withhold(1, firstInterval, outcome.ReasonDropout)
 	state.Publish(1, firstInterval+1, 0)
@@ -84,6 +89,53 @@ func TestEveryIntervalHasOneRow(t *testing.T) {
 						total.EnrolledCount))
 			}
 			checkEqual(t, fmt.Sprint(name, " with page size ", testCase.query.PageSize), testCase.expected, actual)
+		}
+	}
+}
+
+func TestRowsKeepTheSiteOfTheirInterval(t *testing.T) {
+	state := newSampleState()
+	state.Neighborhoods[0].ClosingInterval = firstInterval + 1
+	state.Neighborhoods[1].Sites = append(state.Neighborhoods[1].Sites,
+		site.Site{FirstInterval: firstInterval + 1, Name: "Elm", Feeder: "f9", Substation: "s9"})
+	cluster := apitest.StartCluster(t, 1, state)
+	rows := []string{"n0 00:00 n0 f0 s0", "n1 00:00 n1 f0 s0", "n1 00:15 Elm f9 s9", "n2 00:15 n2 f1 s0"}
+	for _, testCase := range []struct {
+		query    client.Query
+		expected []string
+	}{
+		{client.Query{}, rows},
+		{client.Query{Feeders: []string{"f0"}}, rows[:2]},
+		{client.Query{Substations: []string{"s9"}}, rows[2:3]},
+		{client.Query{Neighborhoods: []string{"Elm"}}, rows[1:3]},
+		{client.Query{Neighborhoods: []string{"n1"}, PageSize: 1}, rows[1:3]},
+	} {
+		testCase.query.From = firstStart
+		var actual []string
+		for _, total := range apitest.CollectRows(t, cluster.Client.ListTotals(t.Context(), testCase.query)) {
+			actual = append(actual, fmt.Sprintf("%s %s %s %s %s",
+				total.Neighborhood, total.Start.Format("15:04"), total.Name, total.Feeder, total.Substation))
+		}
+		checkEqual(t, fmt.Sprintf("%+v", testCase.query), testCase.expected, actual)
+	}
+	checkResponse(t, cluster, apitest.Token, "/v1/feed", http.StatusOK, `"neighborhood":"n1","feeder":"f0"`)
+	checkResponse(t, cluster, apitest.Token, "/v1/feed", http.StatusOK, `"neighborhood":"n1","feeder":"f9"`)
+}
+
+func TestOnlyMetersScopeNamesMissingMeters(t *testing.T) {
+	state := newSampleState()
+	state.Tokens = append(state.Tokens, &rpc.Token{
+		Name: "limited", Hash: api.HashToken("limited"), Scopes: []string{api.ScopeTotals, api.ScopeHealth},
+	})
+	cluster := apitest.StartCluster(t, 1, state)
+	totals := apitest.CollectRows(t,
+		cluster.Client.ListTotals(t.Context(), client.Query{From: firstStart, Included: true}))
+	checkEqual(t, "missing meters of a published total", []string{"meter-0-19"}, totals[0].MissingMeters)
+	checkEqual(t, "missing meters of a withheld total", 10, len(totals[1].MissingMeters))
+	for _, target := range []string{"/v1/totals", "/v1/feed", "/v1/findings"} {
+		statusCode, body := sendRequest(t, cluster, "limited", target)
+		if statusCode != http.StatusOK || strings.Contains(body, "meter-") {
+			t.Errorf("%s: status %d with body %q, expected 200 and no meter ID", target, statusCode, body)
 		}
 	}
 }

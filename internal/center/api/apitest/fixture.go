@@ -17,6 +17,7 @@ import (
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/pki/pkitest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -41,16 +42,17 @@ var (
 )
 
 // NewState returns neighborhoods n0, n1, ... of 20 meters on feeders f0, f1, ...,
-// whose first interval is the open one.
+// whose first interval is the open one. Substations s0, s1, ... have two feeders each.
 func NewState(neighborhoodCount, neighborhoodsPerFeeder int, firstInterval uint32) State {
 	state := State{
 		Now: Timing.StartTime(firstInterval), EnrolledCount: 20, PendingReason: outcome.ReasonNoActiveView,
 		Tokens: []*rpc.Token{{Name: "test", Hash: api.HashToken(Token), Scopes: api.ListScopes()}},
 	}
 	for number := range neighborhoodCount {
+		id, feeder := fmt.Sprint("n", number), number/neighborhoodsPerFeeder
 		state.Neighborhoods = append(state.Neighborhoods, api.Neighborhood{
-			Number: uint32(number), ID: fmt.Sprint("n", number), Feeder: fmt.Sprint("f", number/neighborhoodsPerFeeder),
-			FirstInterval: firstInterval,
+			Number: uint32(number), ID: id, FirstInterval: firstInterval,
+			Sites: site.History{{Name: id, Feeder: fmt.Sprint("f", feeder), Substation: fmt.Sprint("s", feeder/2)}},
 		})
 	}
 	return state
@@ -85,9 +87,12 @@ func (s *State) settle(o outcome.Outcome) {
 
 // ListMeterIDs returns the included list of an outcome of a State.
 func ListMeterIDs(o *outcome.Outcome) []string {
-	var meterIDs []string
-	for slot := range o.IncludedCount() {
-		meterIDs = append(meterIDs, fmt.Sprintf("meter-%d-%d", o.Neighborhood, slot))
+	return formatMeterIDs(o.Neighborhood, 0, o.IncludedCount())
+}
+
+func formatMeterIDs(neighborhood, firstSlot, endSlot uint32) (meterIDs []string) {
+	for slot := firstSlot; slot < endSlot; slot++ {
+		meterIDs = append(meterIDs, fmt.Sprintf("meter-%d-%d", neighborhood, slot))
 	}
 	return meterIDs
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/api"
+	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -19,6 +20,7 @@ type State struct {
 	Now           time.Time
 	Neighborhoods []api.Neighborhood
 	FogNodes      []*rpc.FogNodeStatus
+	Findings      []*rpc.Finding
 	Tokens        []*rpc.Token
 	// Outcomes are in commit order.
 	Outcomes []outcome.Outcome
@@ -26,6 +28,9 @@ type State struct {
 	// EnrolledCount and PendingReason describe every closed, pending interval.
 	EnrolledCount uint32
 	PendingReason outcome.Reason
+
+	// OverdueIntervals lists, by neighborhood, the overdue intervals in ascending order.
+	OverdueIntervals map[uint32][]uint32
 
 	// HasNoQuorum makes Barrier fail.
 	HasNoQuorum bool
@@ -113,6 +118,35 @@ func (s *Store) ListIncluded(neighborhood, interval uint32) (meterIDs []string, 
 	})
 	return meterIDs, err
 }
+
+// ListMissing implements api.Store.
+func (s *Store) ListMissing(neighborhood, interval uint32) (meterIDs []string, err error) {
+	err = s.ScanOutcomes([]uint32{neighborhood}, interval, interval+1, func(o *outcome.Outcome) {
+		meterIDs = formatMeterIDs(neighborhood, o.ReportedCount, o.EnrolledCount)
+	})
+	return meterIDs, err
+}
+
+// CountOverdue implements api.Store.
+func (s *Store) CountOverdue(neighborhood uint32) (count, oldestInterval uint32) {
+	intervals := s.GetState().OverdueIntervals[neighborhood]
+	if len(intervals) == 0 {
+		return 0, 0
+	}
+	return uint32(len(intervals)), intervals[0]
+}
+
+// GetStatus implements api.Store.
+func (s *Store) GetStatus(uint32) (*rpc.GetStatusResponse, error) {
+	status := &rpc.GetStatusResponse{Findings: s.GetState().Findings, FindingCounts: map[string]uint32{}}
+	for _, finding := range status.Findings {
+		status.FindingCounts[finding.Kind]++
+	}
+	return status, nil
+}
+
+// GetRemedy implements api.Store.
+func (*Store) GetRemedy(reason outcome.Reason) string { return service.GetRemedy(reason) }
 
 // GetFeedHead implements api.Store.
 func (s *Store) GetFeedHead() api.FeedHead {

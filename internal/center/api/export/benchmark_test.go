@@ -56,13 +56,13 @@ func BenchmarkWriteTotal(b *testing.B) {
 			Signature: hex.EncodeToString(randomBytes[32:]),
 		}
 	}
-	standard := Format{Name: "standard-csv", NewTotalWriter: func(output io.Writer, _ []byte) Writer[client.Total] {
+	standard := Format{Name: "standard-csv", NewTotalWriter: func(output io.Writer, _ Options) Writer[client.Total] {
 		return &standardCSVWriter{writer: csv.NewWriter(output)}
 	}}
 	for _, format := range append([]Format{standard}, formats...) {
 		b.Run(format.Name, func(b *testing.B) {
 			var byteCount byteCounter
-			writer := format.NewTotalWriter(&byteCount, nil)
+			writer := format.NewTotalWriter(&byteCount, Options{Location: time.UTC})
 			for index := 0; b.Loop(); index++ {
 				if err := writer.Write(&totals[index%len(totals)]); err != nil {
 					b.Fatal(err)

@@ -23,81 +23,106 @@ const (
 type column[Row any] struct {
 	name string
 	kind cellKind
-	// csvOnly is set for columns that would make the table too wide to read.
-	csvOnly bool
 	// appendCell appends nothing for a missing value.
 	appendCell func(dst []byte, row *Row) []byte
 }
 
 var totalColumns = []column[client.Total]{
-	{"neighborhood", cellText, false, func(b []byte, t *client.Total) []byte { return append(b, t.Neighborhood...) }},
-	{"feeder", cellText, false, func(b []byte, t *client.Total) []byte { return append(b, t.Feeder...) }},
-	{"interval", cellNumber, true, func(b []byte, t *client.Total) []byte { return appendInteger(b, &t.Interval) }},
-	{"interval_start", cellToken, false, func(b []byte, t *client.Total) []byte { return appendTime(b, t.Start) }},
-	{"interval_end", cellToken, true, func(b []byte, t *client.Total) []byte { return appendTime(b, t.End) }},
-	{"status", cellToken, false, func(b []byte, t *client.Total) []byte { return append(b, t.Status...) }},
-	{"reason", cellToken, false, func(b []byte, t *client.Total) []byte { return append(b, t.Reason...) }},
-	{"total_wh", cellNumber, false, func(b []byte, t *client.Total) []byte { return appendInteger(b, t.TotalWh) }},
-	{"included_count", cellNumber, false, func(b []byte, t *client.Total) []byte {
+	{"neighborhood", cellText, func(b []byte, t *client.Total) []byte { return append(b, t.Neighborhood...) }},
+	{"feeder", cellText, func(b []byte, t *client.Total) []byte { return append(b, t.Feeder...) }},
+	{"interval", cellNumber, func(b []byte, t *client.Total) []byte { return appendInteger(b, &t.Interval) }},
+	{"interval_start", cellToken, func(b []byte, t *client.Total) []byte { return appendTime(b, t.Start) }},
+	{"interval_end", cellToken, func(b []byte, t *client.Total) []byte { return appendTime(b, t.End) }},
+	{"status", cellToken, func(b []byte, t *client.Total) []byte { return append(b, t.Status...) }},
+	{"reason", cellToken, func(b []byte, t *client.Total) []byte { return append(b, t.Reason...) }},
+	{"total_wh", cellNumber, func(b []byte, t *client.Total) []byte { return appendInteger(b, t.TotalWh) }},
+	{"included_count", cellNumber, func(b []byte, t *client.Total) []byte {
 		return appendInteger(b, &t.IncludedCount)
 	}},
-	{"reported_count", cellNumber, true, func(b []byte, t *client.Total) []byte {
+	{"reported_count", cellNumber, func(b []byte, t *client.Total) []byte {
 		return appendInteger(b, t.ReportedCount)
 	}},
-	{"enrolled_count", cellNumber, false, func(b []byte, t *client.Total) []byte {
+	{"enrolled_count", cellNumber, func(b []byte, t *client.Total) []byte {
 		return appendInteger(b, &t.EnrolledCount)
 	}},
-	{"settled_at", cellToken, true, func(b []byte, t *client.Total) []byte { return appendTime(b, t.SettledAt) }},
-	{"included_hash", cellToken, true, func(b []byte, t *client.Total) []byte { return append(b, t.IncludedHash...) }},
-	{"signature", cellToken, true, func(b []byte, t *client.Total) []byte { return append(b, t.Signature...) }},
+	{"settled_at", cellToken, func(b []byte, t *client.Total) []byte { return appendTime(b, t.SettledAt) }},
+	{"included_hash", cellToken, func(b []byte, t *client.Total) []byte { return append(b, t.IncludedHash...) }},
+	{"signature", cellToken, func(b []byte, t *client.Total) []byte { return append(b, t.Signature...) }},
+	{"name", cellText, func(b []byte, t *client.Total) []byte { return append(b, t.Name...) }},
+	{"substation", cellText, func(b []byte, t *client.Total) []byte { return append(b, t.Substation...) }},
+	{"coverage_percent", cellNumber, func(b []byte, t *client.Total) []byte {
+		return appendPercent(b, t.CoveragePercent)
+	}},
 }
 
 var rollupColumns = []column[client.Rollup]{
-	{"neighborhood", cellText, false, func(b []byte, r *client.Rollup) []byte { return append(b, r.Neighborhood...) }},
-	{"feeder", cellText, false, func(b []byte, r *client.Rollup) []byte { return append(b, r.Feeder...) }},
-	{"period_start", cellToken, false, func(b []byte, r *client.Rollup) []byte { return appendTime(b, r.Start) }},
-	{"period_end", cellToken, true, func(b []byte, r *client.Rollup) []byte { return appendTime(b, r.End) }},
-	{"interval_count", cellNumber, true, func(b []byte, r *client.Rollup) []byte {
+	{"neighborhood", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Neighborhood...) }},
+	{"feeder", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Feeder...) }},
+	{"period_start", cellToken, func(b []byte, r *client.Rollup) []byte { return appendTime(b, r.Start) }},
+	{"period_end", cellToken, func(b []byte, r *client.Rollup) []byte { return appendTime(b, r.End) }},
+	{"interval_count", cellNumber, func(b []byte, r *client.Rollup) []byte {
 		return appendInteger(b, &r.IntervalCount)
 	}},
-	{"complete", cellToken, false, func(b []byte, r *client.Rollup) []byte {
+	{"complete", cellToken, func(b []byte, r *client.Rollup) []byte {
 		return strconv.AppendBool(b, r.Complete)
 	}},
-	{"total_wh", cellNumber, true, func(b []byte, r *client.Rollup) []byte { return appendInteger(b, r.TotalWh) }},
-	{"published_wh", cellNumber, false, func(b []byte, r *client.Rollup) []byte {
+	{"total_wh", cellNumber, func(b []byte, r *client.Rollup) []byte { return appendInteger(b, r.TotalWh) }},
+	{"published_wh", cellNumber, func(b []byte, r *client.Rollup) []byte {
 		return appendInteger(b, r.PublishedWh)
 	}},
-	{"expected_count", cellNumber, false, func(b []byte, r *client.Rollup) []byte {
+	{"expected_count", cellNumber, func(b []byte, r *client.Rollup) []byte {
 		return appendInteger(b, &r.ExpectedCount)
 	}},
-	{"published_count", cellNumber, true, func(b []byte, r *client.Rollup) []byte {
+	{"published_count", cellNumber, func(b []byte, r *client.Rollup) []byte {
 		return appendInteger(b, &r.PublishedCount)
 	}},
-	{"withheld_count", cellNumber, false, func(b []byte, r *client.Rollup) []byte {
+	{"withheld_count", cellNumber, func(b []byte, r *client.Rollup) []byte {
 		return appendInteger(b, &r.WithheldCount)
 	}},
-	{"pending_count", cellNumber, false, func(b []byte, r *client.Rollup) []byte {
+	{"pending_count", cellNumber, func(b []byte, r *client.Rollup) []byte {
 		return appendInteger(b, &r.PendingCount)
 	}},
-	{"included_count", cellNumber, false, func(b []byte, r *client.Rollup) []byte {
+	{"included_count", cellNumber, func(b []byte, r *client.Rollup) []byte {
 		return appendInteger(b, &r.IncludedCount)
 	}},
-	{"enrolled_count", cellNumber, false, func(b []byte, r *client.Rollup) []byte {
+	{"enrolled_count", cellNumber, func(b []byte, r *client.Rollup) []byte {
 		return appendInteger(b, &r.EnrolledCount)
 	}},
-	{"missing", cellText, true, func(b []byte, r *client.Rollup) []byte {
+	{"missing", cellText, func(b []byte, r *client.Rollup) []byte {
 		return appendGaps(b, r.Missing, len(r.Missing))
+	}},
+	{"name", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Name...) }},
+	{"substation", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Substation...) }},
+	{"coverage_percent", cellNumber, func(b []byte, r *client.Rollup) []byte {
+		return appendPercent(b, r.CoveragePercent)
 	}},
 }
 
 // maxGapsInTable keeps a row of the table short. The other formats list every gap.
 const maxGapsInTable = 2
 
-var rollupTableColumns = slices.Concat(rollupColumns, []column[client.Rollup]{
-	{"missing", cellText, false, func(b []byte, r *client.Rollup) []byte {
-		return appendGaps(b, r.Missing, maxGapsInTable)
-	}},
-})
+// A table has fewer columns, so that it fits a terminal.
+var (
+	totalTableColumns = selectColumns(totalColumns, "name", "feeder", "interval_start", "status", "reason",
+		"total_wh", "included_count", "enrolled_count", "coverage_percent")
+	rollupTableColumns = append(selectColumns(rollupColumns, "name", "feeder", "substation", "period_start",
+		"published_wh", "coverage_percent", "expected_count", "withheld_count", "pending_count"),
+		column[client.Rollup]{"missing", cellText, func(b []byte, r *client.Rollup) []byte {
+			return appendGaps(b, r.Missing, maxGapsInTable)
+		}})
+)
+
+func selectColumns[Row any](columns []column[Row], names ...string) (selected []column[Row]) {
+	for _, name := range names {
+		index := slices.IndexFunc(columns, func(c column[Row]) bool { return c.name == name })
+		selected = append(selected, columns[index])
+	}
+	return selected
+}
+
+func appendPercent(dst []byte, percent float64) []byte {
+	return strconv.AppendFloat(dst, percent, 'f', 2, 64)
+}
 
 func appendInteger[Integer int | int64 | uint32](dst []byte, value *Integer) []byte {
 	if value == nil {

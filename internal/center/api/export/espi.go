@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"sync"
 	"text/template"
@@ -17,10 +18,23 @@ import (
 
 const (
 	espiResources = "/espi/1_1/resource/"
-	// espiBlockReadings bounds an IntervalBlock, which is buffered because its
-	// duration precedes its readings.
-	espiBlockReadings = 96
-	espiReading       = "<IntervalReading><timePeriod><duration>%d</duration><start>%d</start></timePeriod><value>%d</value></IntervalReading>\n"
+	// espiPartialQuality is "failed a validation check, but represents actual usage".
+	espiPartialQuality = "<ReadingQuality><quality>18</quality></ReadingQuality>"
+	// espiBlock is not a template, because it is written for every total.
+	espiBlock = `<entry>
+<id>urn:uuid:%[1]s</id>
+<link rel="self" href="%[2]s/%[3]d" type="espi-entry/IntervalBlock"/>
+<link rel="up" href="%[2]s" type="espi-feed/IntervalBlock"/>
+<title>%[7]d of %[8]d meters</title>
+<content><IntervalBlock xmlns="http://naesb.org/espi">
+<interval><duration>%[4]d</duration><start>%[3]d</start></interval>
+<IntervalReading>%[6]s
+<timePeriod><duration>%[4]d</duration><start>%[3]d</start></timePeriod><value>%[5]d</value>
+</IntervalReading></IntervalBlock></content>
+<published>%[9]s</published>
+<updated>%[9]s</updated>
+</entry>
+`
 )
 
 //go:embed espi.xml.tmpl
@@ -31,28 +45,27 @@ var loadESPITemplates = sync.OnceValue(func() *template.Template {
 })
 
 // espiWriter writes a Green Button feed with one UsagePoint for each neighborhood.
-// ESPI has no code for a missing reading, so an unpublished total is omitted and
-// ends the IntervalBlock. The templates read the exported fields.
+// Each published total is an IntervalBlock, whose entry is therefore the same in
+// every export, whatever its range. ESPI has no code for a missing reading, so an
+// unpublished total is omitted. The templates read the exported fields.
 type espiWriter struct {
 	output io.Writer
 	// err is the first error of output.
 	err          error
 	namespace    uuid.UUID
+	location     *time.Location
 	neighborhood string
 
-	Updated, ReadingTypes, UsagePoints        string
-	UsagePoint, EscapedNeighborhood           string
-	IntervalSeconds, BlockStart, BlockSeconds int64
-	Readings                                  []byte
+	Updated, Resources      string
+	UsagePoint, EscapedName string
+	IntervalSeconds         int64
+	LocalTime               localTimeParameters
 }
 
-func newESPIWriter(output io.Writer, deploymentID []byte) Writer[client.Total] {
+func newESPIWriter(output io.Writer, options Options) Writer[client.Total] {
 	w := &espiWriter{
-		output:       output,
-		namespace:    uuid.NewSHA1(uuid.Nil, deploymentID),
-		Updated:      time.Now().UTC().Format(time.RFC3339),
-		ReadingTypes: espiResources + "ReadingType",
-		UsagePoints:  espiResources + "UsagePoint",
+		output: output, namespace: uuid.NewSHA1(uuid.Nil, options.DeploymentID), location: options.Location,
+		Updated: time.Now().UTC().Format(time.RFC3339), Resources: espiResources,
 	}
 	w.render("header")
 	return w
@@ -64,45 +77,47 @@ func (w *espiWriter) DeriveUUID(name string) string {
 	return uuid.NewSHA1(w.namespace, []byte(name)).String()
 }
 
+// GetLocalTimePath returns the path of the LocalTimeParameters.
+func (w *espiWriter) GetLocalTimePath() string {
+	return espiResources + "LocalTimeParameters/" + w.DeriveUUID("TimeZone/"+w.location.String())
+}
+
 func (w *espiWriter) Write(total *client.Total) error {
 	if w.IntervalSeconds == 0 {
 		w.IntervalSeconds = int64(total.End.Sub(total.Start) / time.Second)
+		w.LocalTime = describeLocalTime(total.Start.In(w.location))
 		w.render("readingType")
+		w.render("localTime")
 	}
 	if total.Neighborhood != w.neighborhood {
-		w.flushBlock()
 		var escaped strings.Builder
-		if err := xml.EscapeText(&escaped, []byte(total.Neighborhood)); err != nil {
+		if err := xml.EscapeText(&escaped, []byte(total.Name)); err != nil {
 			return err
 		}
-		w.neighborhood, w.EscapedNeighborhood = total.Neighborhood, escaped.String()
-		w.UsagePoint = w.UsagePoints + "/" + w.DeriveUUID("Neighborhood/"+total.Neighborhood)
+		w.neighborhood, w.EscapedName = total.Neighborhood, escaped.String()
+		w.UsagePoint = espiResources + "UsagePoint/" + w.DeriveUUID("Neighborhood/"+total.Neighborhood)
 		w.render("usagePoint")
 	}
-	if total.TotalWh == nil {
-		return w.err
+	if total.TotalWh != nil && w.err == nil {
+		w.err = w.writeBlock(total)
 	}
-	start := total.Start.Unix()
-	if start != w.BlockStart+w.BlockSeconds || w.BlockSeconds >= espiBlockReadings*w.IntervalSeconds {
-		w.flushBlock()
-		w.BlockStart = start
-	}
-	w.BlockSeconds += w.IntervalSeconds
-	w.Readings = fmt.Appendf(w.Readings, espiReading, w.IntervalSeconds, start, *total.TotalWh)
 	return w.err
+}
+
+func (w *espiWriter) writeBlock(total *client.Total) error {
+	blocks, start, quality := w.UsagePoint+"/MeterReading/1/IntervalBlock", total.Start.Unix(), ""
+	if total.IncludedCount < total.EnrolledCount {
+		quality = espiPartialQuality
+	}
+	_, err := fmt.Fprintf(w.output, espiBlock, w.DeriveUUID(blocks+"/"+strconv.FormatInt(start, 10)), blocks,
+		start, w.IntervalSeconds, *total.TotalWh, quality, total.IncludedCount, total.EnrolledCount,
+		total.SettledAt.Format(time.RFC3339))
+	return err
 }
 
 func (w *espiWriter) Close() error {
-	w.flushBlock()
 	w.render("footer")
 	return w.err
-}
-
-func (w *espiWriter) flushBlock() {
-	if w.BlockSeconds > 0 {
-		w.render("block")
-	}
-	w.BlockSeconds, w.Readings = 0, w.Readings[:0]
 }
 
 func (w *espiWriter) render(templateName string) {

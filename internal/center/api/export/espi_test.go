@@ -1,6 +1,7 @@
 package export_test
 
 import (
+	"bytes"
 	"encoding/xml"
 	"fmt"
 	"os"
@@ -8,38 +9,91 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
-func TestESPIOmitsUnpublishedIntervals(t *testing.T) {
+type espiEntry struct {
+	ID         string    `xml:"id"`
+	Title      string    `xml:"title"`
+	Text       string    `xml:",innerxml"`
+	UsagePoint *struct{} `xml:"content>UsagePoint"`
+	LocalTime  *struct {
+		Values []string `xml:",any"`
+	} `xml:"content>LocalTimeParameters"`
+	Reading *struct {
+		Start   int64 `xml:"timePeriod>start"`
+		Value   int64 `xml:"value"`
+		Quality []int `xml:"ReadingQuality>quality"`
+	} `xml:"content>IntervalBlock>IntervalReading"`
+}
+
+func exportEntries(t *testing.T, c *client.Client, query client.Query) []espiEntry {
+	t.Helper()
+	var output bytes.Buffer
+	apitest.RequireNoError(t, c.ExportTotals(t.Context(), query, "espi", &output))
 	var feed struct {
-		Entries []struct {
-			ID         string    `xml:"id"`
-			Title      string    `xml:"title"`
-			UsagePoint *struct{} `xml:"content>UsagePoint"`
-			Start      int64     `xml:"content>IntervalBlock>interval>start"`
-			Duration   int64     `xml:"content>IntervalBlock>interval>duration"`
-			Values     []int64   `xml:"content>IntervalBlock>IntervalReading>value"`
-		} `xml:"entry"`
+		Author  string      `xml:"author>name"`
+		Entries []espiEntry `xml:"entry"`
 	}
-	apitest.RequireNoError(t, xml.Unmarshal([]byte(exportTotals(t, startSample(t), "espi", client.Query{})), &feed))
+	apitest.RequireNoError(t, xml.Unmarshal(output.Bytes(), &feed))
+	checkText(t, "author", "fogsum", feed.Author)
+	return feed.Entries
+}
+
+func TestESPIOmitsUnpublishedTotalsAndMarksPartialOnes(t *testing.T) {
+	state := apitest.NewState(2, 2, firstInterval)
+	state.Publish(0, firstInterval, 1<<33)
+	state.Outcomes[0].ReportedCount = 20
+	state.Publish(1, firstInterval, 0)
+	state.Withhold(1, firstInterval+1, outcome.ReasonDropout)
+	state.Publish(1, firstInterval+3, -1)
 	var summary strings.Builder
-	ids := map[string]bool{}
-	for _, entry := range feed.Entries {
-		if ids[entry.ID] = true; entry.UsagePoint != nil {
-			fmt.Fprintf(&summary, "\n%s:", entry.Title)
-		} else if offset := (entry.Start - firstStart.Unix()) / 900; len(entry.Values) > 0 {
-			fmt.Fprintf(&summary, " [%d,%d) %d*%d",
-				offset, offset+entry.Duration/900, len(entry.Values), entry.Values[0])
+	for _, entry := range exportEntries(t, apitest.StartCluster(t, 1, state).Client, client.Query{From: firstStart}) {
+		if entry.UsagePoint != nil {
+			fmt.Fprintln(&summary, entry.Title)
+		} else if r := entry.Reading; r != nil {
+			fmt.Fprintln(&summary, (r.Start-firstStart.Unix())/900, r.Value, r.Quality, entry.Title)
 		}
 	}
-	checkText(t, "blocks", `
-n0: [0,96) 96*8589934592 [96,192) 96*8589934592 [192,200) 8*8589934592
-n1: [0,1) 1*0 [3,99) 96*-1 [99,195) 96*-1 [195,200) 5*-1`, summary.String())
-	if len(ids) != len(feed.Entries) {
-		t.Errorf("%d entries have %d distinct IDs", len(feed.Entries), len(ids))
+	checkText(t, "readings", `
+n0
+0 8589934592 [] 20 of 20 meters
+n1
+0 0 [18] 19 of 20 meters
+3 -1 [18] 19 of 20 meters`, summary.String())
+}
+
+func TestESPIEntriesAreEqualInOverlappingExports(t *testing.T) {
+	c, textByID := startSample(t), map[string]string{}
+	whole := exportEntries(t, c, client.Query{From: firstStart})
+	for _, entry := range whole {
+		textByID[entry.ID] = entry.Text
+	}
+	part := exportEntries(t, c, client.Query{From: firstStart.Add(5 * time.Hour), To: firstStart.Add(30 * time.Hour)})
+	checkText(t, "entry counts", "404 404 206", fmt.Sprint(len(whole), len(textByID), len(part)))
+	for _, entry := range part {
+		if text, exists := textByID[entry.ID]; !exists || entry.Reading != nil && text != entry.Text {
+			t.Fatalf("entry %s is %q, expected %q", entry.ID, entry.Text, text)
+		}
+	}
+}
+
+func TestESPIDescribesTimeZone(t *testing.T) {
+	c := startSample(t)
+	// The values are dstEndRule, dstOffset, dstStartRule and tzOffset.
+	for timeZone, expected := range map[string]string{
+		"Asia/Kathmandu":      "FFFFFFFF 0 FFFFFFFF 20700",
+		"America/New_York":    "B40E2000 3600 360E2000 -18000", // The second Sunday of March, the first of November.
+		"Europe/Zurich":       "AE0E3000 3600 3E0E2000 3600",   // The last Sundays of March and October.
+		"America/Santiago":    "422E0000 3600 922E0000 -14400", // The Sundays from September 2 and April 2 on.
+		"Australia/Lord_Howe": "440E2000 1800 A40E2000 37800",
+	} {
+		entries := exportEntries(t, c, client.Query{TimeZone: timeZone})
+		checkText(t, timeZone, expected, strings.Join(entries[1].LocalTime.Values, " "))
 	}
 }
 

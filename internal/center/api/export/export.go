@@ -9,6 +9,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -24,6 +25,13 @@ type Writer[Row any] interface {
 	Close() error
 }
 
+// Options describes what an export of totals needs beyond its rows.
+type Options struct {
+	DeploymentID []byte
+	// Location is the time zone of the neighborhoods.
+	Location *time.Location
+}
+
 // Format is a file format.
 type Format struct {
 	Name, Extension, ContentType string
@@ -32,7 +40,7 @@ type Format struct {
 	// ByNeighborhood reports whether each neighborhood's totals must be adjacent.
 	ByNeighborhood bool
 	// NewTotalWriter returns a Writer for the totals of one deployment.
-	NewTotalWriter func(output io.Writer, deploymentID []byte) Writer[client.Total]
+	NewTotalWriter func(output io.Writer, options Options) Writer[client.Total]
 	// NewRollupWriter is nil if the format cannot say what a roll-up lacks.
 	NewRollupWriter func(output io.Writer) Writer[client.Rollup]
 }
@@ -40,24 +48,26 @@ type Format struct {
 var formats = []Format{
 	{
 		Name: "table", Extension: ".txt", ContentType: "text/plain; charset=utf-8",
-		NewTotalWriter:  func(w io.Writer, _ []byte) Writer[client.Total] { return newTableWriter(w, totalColumns) },
+		NewTotalWriter: func(w io.Writer, _ Options) Writer[client.Total] {
+			return newTableWriter(w, totalTableColumns)
+		},
 		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] { return newTableWriter(w, rollupTableColumns) },
 	},
 	{
 		Name: "csv", Extension: ".csv", ContentType: "text/csv; charset=utf-8",
-		NewTotalWriter:  func(w io.Writer, _ []byte) Writer[client.Total] { return newCSVWriter(w, totalColumns) },
+		NewTotalWriter:  func(w io.Writer, _ Options) Writer[client.Total] { return newCSVWriter(w, totalColumns) },
 		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] { return newCSVWriter(w, rollupColumns) },
 	},
 	{
 		Name: "jsonl", Extension: ".jsonl", ContentType: "application/jsonl", HoldsIncluded: true,
-		NewTotalWriter: func(w io.Writer, _ []byte) Writer[client.Total] {
+		NewTotalWriter: func(w io.Writer, _ Options) Writer[client.Total] {
 			return NewJSONLinesWriter[client.Total](w)
 		},
 		NewRollupWriter: NewJSONLinesWriter[client.Rollup],
 	},
 	{
 		Name: "parquet", Extension: ".parquet", ContentType: "application/vnd.apache.parquet", HoldsIncluded: true,
-		NewTotalWriter: func(w io.Writer, _ []byte) Writer[client.Total] {
+		NewTotalWriter: func(w io.Writer, _ Options) Writer[client.Total] {
 			return newParquetWriter(w, func(total *client.Total) int { return len(total.Included) })
 		},
 		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] {

@@ -15,6 +15,7 @@ import (
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
@@ -38,11 +39,12 @@ func startSample(t testing.TB) *client.Client {
 	return apitest.StartCluster(t, 1, state).Client
 }
 
-// startNamed serves one total of -5 Wh for each name, which is also its feeder.
+// startNamed serves one total of -5 Wh for each name, which is also its feeder and substation.
 func startNamed(t *testing.T, names ...string) *client.Client {
 	state := apitest.NewState(len(names), 1, firstInterval)
 	for number, name := range names {
-		state.Neighborhoods[number].ID, state.Neighborhoods[number].Feeder = name, name
+		state.Neighborhoods[number].ID = name
+		state.Neighborhoods[number].Sites[0] = site.Site{Name: name, Feeder: name, Substation: name}
 		state.Publish(uint32(number), firstInterval, -5)
 	}
 	return apitest.StartCluster(t, 1, state).Client
@@ -123,17 +125,17 @@ func TestCSVKeepsNamesAsText(t *testing.T) {
 		"'=1+1", "'+1", "'-1", "'@SUM(A1)", "''s-Hertogenbosch", "a;=1", `a,"b"`, "Zürich <&>", "'\t=1",
 	} {
 		record := records[1+index]
-		checkText(t, "neighborhood, feeder and total_wh", fmt.Sprintln(expected, expected, -5),
-			fmt.Sprintln(record[0], record[1], record[7]))
+		checkText(t, "names and total_wh", fmt.Sprintln(expected, expected, -5, expected, expected),
+			fmt.Sprintln(record[0], record[1], record[7], record[14], record[15]))
 	}
 }
 
 func TestTableShowsMissingAsDash(t *testing.T) {
 	checkText(t, "table", `
-NEIGHBORHOOD  FEEDER  INTERVAL_START        STATUS     REASON          TOTAL_WH  INCLUDED  ENROLLED
-n1            f0      2027-01-04T00:00:00Z  published  -                      0        19        20
-n1            f0      2027-01-04T00:15:00Z  withheld   dropout                -         0        20
-n1            f0      2027-01-04T00:30:00Z  pending    no_active_view         -         0        20`,
+NEIGHBORHOOD  FEEDER  INTERVAL_START        STATUS     REASON          TOTAL_WH  INCLUDED  ENROLLED  COVERAGE%
+n1            f0      2027-01-04T00:00:00Z  published  -                      0        19        20      95.00
+n1            f0      2027-01-04T00:15:00Z  withheld   dropout                -         0        20       0.00
+n1            f0      2027-01-04T00:30:00Z  pending    no_active_view         -         0        20       0.00`,
 		exportTotals(t, startSample(t), "table", client.Query{
 			Neighborhoods: []string{"n1"}, To: firstStart.Add(45 * time.Minute),
 		}))

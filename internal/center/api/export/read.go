@@ -8,6 +8,8 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -42,12 +44,14 @@ func readTotals(path, formatName string, visit totalVisitor) error {
 	return read(file, visit)
 }
 
+// unsignedColumns are not needed for verification, so a file may lack them.
+var unsignedColumns = []string{"feeder", "settled_at", "name", "substation", "coverage_percent"}
+
 func readCSV(file *os.File, visit totalVisitor) error {
 	var columns []table.Column
 	for _, column := range totalColumns {
-		columns = append(columns, table.Column{
-			Name: column.name, Optional: column.name == "feeder" || column.name == "settled_at",
-		})
+		isUnsigned := slices.Contains(unsignedColumns, column.name)
+		columns = append(columns, table.Column{Name: column.name, Optional: isUnsigned})
 	}
 	return table.Read(file.Name(), file, columns, func(row table.Row) error {
 		total, err := parseCSVRow(row)
@@ -88,6 +92,12 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 	}
 	if row.Text("reported_count") != "" {
 		total.ReportedCount = new(int(parseInteger("reported_count", 0, math.MaxInt32)))
+	}
+	if text := row.Text("coverage_percent"); text != "" {
+		var err error
+		if total.CoveragePercent, err = strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err != nil {
+			failures = append(failures, fmt.Errorf("coverage_percent is %.100q, expected a number", text))
+		}
 	}
 	return total, errors.Join(failures...)
 }

@@ -15,6 +15,8 @@ import (
 // widen from one block to the next.
 const tableBlockRows = 1000
 
+var headingReplacer = strings.NewReplacer("_count", "", "_percent", "%", "name", "neighborhood")
+
 // tableWriter writes aligned columns for a terminal.
 type tableWriter[Row any] struct {
 	output  io.Writer
@@ -25,10 +27,9 @@ type tableWriter[Row any] struct {
 }
 
 func newTableWriter[Row any](output io.Writer, columns []column[Row]) Writer[Row] {
-	columns = slices.DeleteFunc(slices.Clone(columns), func(c column[Row]) bool { return c.csvOnly })
 	w := &tableWriter[Row]{output: output, columns: columns, widths: make([]int, len(columns))}
 	for index, column := range columns {
-		w.addCell(index, strings.ToUpper(strings.TrimSuffix(column.name, "_count")))
+		w.addCell(index, strings.ToUpper(headingReplacer.Replace(column.name)))
 	}
 	return w
 }

@@ -24,6 +24,11 @@ func VerifyTotal(d *deployment.Deployment, total *client.Total) (outcome.Outcome
 	if err == nil && (len(total.Included) > 0 || total.IncludedSalt != "") {
 		err = verifyIncluded(&result, total)
 	}
+	// Zero is also the value of an absent field.
+	coverage := ComputeCoveragePercent(int64(total.IncludedCount), int64(total.EnrolledCount))
+	if err == nil && total.CoveragePercent != 0 && total.CoveragePercent != coverage {
+		err = fmt.Errorf("coverage_percent is %g, expected %g", total.CoveragePercent, coverage)
+	}
 	return result, err
 }
 
@@ -61,6 +66,12 @@ func convertTotal(timing deployment.Timing, total *client.Total) (result outcome
 		err = decodeHex("included_hash", total.IncludedHash, result.IncludedHash[:])
 	}
 	return result, errors.Join(err, decodeHex("signature", total.Signature, result.Signature[:]))
+}
+
+// ComputeCoveragePercent returns includedCount as a percentage of expectedCount. It
+// rounds down to two decimals, so that 100 means that no reading is missing.
+func ComputeCoveragePercent(includedCount, expectedCount int64) float64 {
+	return float64(10_000*includedCount/max(expectedCount, 1)) / 100
 }
 
 func verifyIncluded(signed *outcome.Outcome, total *client.Total) error {

@@ -61,6 +61,7 @@ func TestVerifyRejectsAlteredRows(t *testing.T) {
 		{`"dropout"`, `"open"`, "does not apply to status withheld"},
 		{`"published"`, `"estimated"`, `status is "estimated"`},
 		{`"enrolled_count":20`, `"enrolled_count":19`, "signature does not match"},
+		{`"coverage_percent":95`, `"coverage_percent":100`, "coverage_percent is 100, expected 95"},
 		{`"included_count":19`, `"included_count":20`, "included_count is 20, expected 19"},
 		{`"reported_count":10`, `"reported_count":11`, "signature does not match"},
 		{`"interval_start":"2027-01-04`, `"interval_start":"2027-01-03`, "interval_start"},

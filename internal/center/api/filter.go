@@ -1,0 +1,89 @@
+package api
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/site"
+)
+
+// filterParameters may be repeated, and select the union of what they name.
+var filterParameters = []string{"neighborhood", "feeder", "substation"}
+
+// span is a neighborhood at one site, for the intervals from <= t < to.
+type span struct {
+	neighborhood *Neighborhood
+	site         *site.Site
+	from, to     uint32
+	// index is the span's own in the result of selectSpans.
+	index int
+}
+
+// selectSpans returns the spans that the filter parameters name, or all spans if
+// there is no filter. They are in order of neighborhood, then of time.
+func selectSpans(directory []Neighborhood, parameters url.Values) ([]span, error) {
+	names, feeders := newNameFilter(parameters["neighborhood"]), newNameFilter(parameters["feeder"])
+	substations := newNameFilter(parameters["substation"])
+	hasFilter := slices.ContainsFunc(filterParameters, parameters.Has)
+	var spans []span
+	for directoryIndex := range directory {
+		neighborhood := &directory[directoryIndex]
+		// The ID and every name select the neighborhood's whole history.
+		isNamed := names.markMatch(neighborhood.ID) || !hasFilter
+		for _, s := range neighborhood.Sites {
+			isNamed = names.markMatch(s.Name) || isNamed
+		}
+		for siteIndex := range neighborhood.Sites {
+			s := newSpan(neighborhood, siteIndex)
+			hasFeeder, hasSubstation := feeders.markMatch(s.site.Feeder), substations.markMatch(s.site.Substation)
+			if (isNamed || hasFeeder || hasSubstation) && neighborhood.FirstInterval != 0 && s.from < s.to {
+				s.index = len(spans)
+				spans = append(spans, s)
+			}
+		}
+	}
+	return spans, cmp.Or(names.requireMatches("neighborhood"), feeders.requireMatches("feeder"),
+		substations.requireMatches("substation"))
+}
+
+func newSpan(neighborhood *Neighborhood, siteIndex int) span {
+	s := span{neighborhood: neighborhood, site: &neighborhood.Sites[siteIndex]}
+	s.from = max(s.site.FirstInterval, neighborhood.FirstInterval)
+	s.to = cmp.Or(neighborhood.ClosingInterval, math.MaxUint32)
+	if siteIndex+1 < len(neighborhood.Sites) {
+		s.to = min(s.to, neighborhood.Sites[siteIndex+1].FirstInterval)
+	}
+	return s
+}
+
+// nameFilter maps each requested name to whether it has matched.
+type nameFilter map[string]bool
+
+func newNameFilter(names []string) nameFilter {
+	filter := nameFilter{}
+	for _, name := range names {
+		filter[name] = false
+	}
+	return filter
+}
+
+// markMatch records that name exists, and reports whether it was requested.
+func (f nameFilter) markMatch(name string) bool {
+	_, isRequested := f[name]
+	if isRequested {
+		f[name] = true
+	}
+	return isRequested
+}
+
+func (f nameFilter) requireMatches(parameter string) error {
+	for name, hasMatched := range f {
+		if !hasMatched {
+			return newError(http.StatusNotFound, "not_found", "%s %.100q does not exist", parameter, name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"slices"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// maxFindingsPerKind bounds a response during an outage of the whole fleet.
+const maxFindingsPerKind = 100
+
+func (s *server) serveFogNodes(c *call) error {
+	neighborhoodsByNode := map[uint32][]string{}
+	for _, neighborhood := range s.Store.ListNeighborhoods() {
+		for _, node := range neighborhood.Replicas {
+			neighborhoodsByNode[node] = append(neighborhoodsByNode[node], neighborhood.ID)
+		}
+	}
+	return sendList(c, s.Store.ListFogNodes(), func(status *rpc.FogNodeStatus) *client.FogNode {
+		node := status.GetNode()
+		return &client.FogNode{
+			Node: node.GetNode(), Name: node.GetName(), FailureDomain: node.GetFailureDomain(),
+			State:         classifyFogNode(status),
+			Neighborhoods: append([]string{}, neighborhoodsByNode[node.GetNode()]...),
+			MemberCount:   int(status.MemberCount), LeaderCount: int(status.LeaderCount),
+		}
+	})
+}
+
+// classifyFogNode infers a node's state from the views that contain it.
+func classifyFogNode(status *rpc.FogNodeStatus) string {
+	switch {
+	case status.Lost:
+		return "lost"
+	case status.Incarnation == 0:
+		return "unregistered"
+	case status.ReplicaCount == 0:
+		return "idle"
+	case status.MemberCount == 0:
+		return "down"
+	case status.MemberCount < status.ReplicaCount:
+		return "degraded"
+	}
+	return "serving"
+}
+
+func (s *server) serveFindings(c *call) error {
+	if err := c.lease.acquireWorker(c.ctx); err != nil {
+		return err
+	}
+	status, err := s.Store.GetStatus(maxFindingsPerKind)
+	if err != nil {
+		return err
+	}
+	return sendList(c, status.Findings, func(finding *rpc.Finding) *client.Finding {
+		row := &client.Finding{
+			Kind: finding.Kind, Subject: finding.NeighborhoodId, Detail: finding.Detail, Remedy: finding.Remedy,
+			KindCount: int(status.FindingCounts[finding.Kind]),
+		}
+		if slices.Contains(c.token.Scopes, ScopeMeters) {
+			row.Meters = finding.MeterIds
+		}
+		return row
+	})
+}
+
+func (s *server) serveOverdue(c *call) error {
+	var rows []*client.Overdue
+	for _, neighborhood := range s.Store.ListNeighborhoods() {
+		if count, oldestInterval := s.Store.CountOverdue(neighborhood.Number); count > 0 {
+			reason, _ := s.Store.DescribePending(neighborhood.Number, oldestInterval)
+			rows = append(rows, &client.Overdue{
+				Neighborhood: neighborhood.ID, IntervalCount: int(count),
+				OldestStart: s.timing.StartTime(oldestInterval), Reason: reason.String(),
+			})
+		}
+	}
+	return sendList(c, rows, func(row *client.Overdue) *client.Overdue { return row })
+}

@@ -1,0 +1,24 @@
+package service
+
+import (
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+)
+
+// GetRemedy returns what an operator can do about reason, or "".
+func GetRemedy(reason outcome.Reason) string { return remedies[reason] }
+
+// ListMissing returns the IDs of the enrolled meters that did not report for an
+// outcome, or nil if they are unknown.
+func (s *Service) ListMissing(reader consensus.Reader, neighborhood, interval uint32) ([]string, error) {
+	record, err := ledger.ReadRecord(reader, neighborhood, interval)
+	if err != nil || record == nil || !hasReportedSlots(record) {
+		return nil, err
+	}
+	r, err := s.ledger.GetState().GetGroup(neighborhood).ReadRoster(reader, record.Epoch, record.RosterVersion)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.ListMeterIDs(r, findMissingSlots(r, record)), nil
+}

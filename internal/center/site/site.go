@@ -1,0 +1,24 @@
+// Package site records what a neighborhood is called and where it is connected,
+// over time. None of this is signed: an outcome names only the permanent ID.
+package site
+
+import "slices"
+
+// Site is a neighborhood's name, feeder and substation from FirstInterval on.
+type Site struct {
+	FirstInterval            uint32
+	Name, Feeder, Substation string
+}
+
+// History lists sites in ascending order. The FirstInterval of the first is zero.
+type History []Site
+
+// FindSite returns the site that is in force for interval.
+func (h History) FindSite(interval uint32) *Site {
+	for index := range slices.Backward(h) {
+		if h[index].FirstInterval <= interval {
+			return &h[index]
+		}
+	}
+	panic("site: the history does not start at interval 0")
+}
