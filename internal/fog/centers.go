@@ -1,7 +1,6 @@
 package fog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,9 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
-	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -23,22 +22,42 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// An exchange fails after this many hedge delays.
-const exchangeTimeoutFactor = 15
+const (
+	// An exchange fails after this many hedge delays, plus two network delays.
+	exchangeTimeoutFactor = 15
+	// responseRoundTripCount covers a new connection (TCP, TLS, HTTP/2 settings and
+	// the call), or a retransmission on an established one.
+	responseRoundTripCount = 4
+	// One poll raises the round trip to at most twice its value plus roundTripStep,
+	// so that the late response of a paused node does not delay the next failover.
+	roundTripStep = 100 * time.Millisecond
+	// pollTimeout is long, because a late response still measures the round trip.
+	pollTimeout        = 30 * time.Second
+	failureLogInterval = time.Minute
+)
 
 // centerPool sends each exchange to one center node, and moves on when that one fails.
 type centerPool struct {
 	conns     []*grpc.ClientConn
 	preferred atomic.Int32
-	// hedgeDelay is the silence of one center node after which the next is asked too.
+	// hedgeDelay is the silence of one center node, beyond the network delay, after
+	// which the next is asked too.
 	hedgeDelay time.Duration
-	// polls lets concurrent slow exchanges share one poll of a center node.
-	polls  singleflight.Group
-	logger *slog.Logger
+	// roundTrip is the latency of the latest poll, or of any faster response since.
+	roundTrip atomic.Int64
+	// polls keeps at most one poll of a center node in progress.
+	polls      singleflight.Group
+	logger     *slog.Logger
+	failureLog rate.Sometimes
+	// isFailureLogged is true from a logged failure until the next response.
+	isFailureLogged atomic.Bool
 }
 
 func newCenterPool(c *config.Fog, h host.Host, logger *slog.Logger) (*centerPool, error) {
-	pool := &centerPool{hedgeDelay: replica.GetFailureTimeout(c.Deployment.Timing), logger: logger}
+	pool := &centerPool{
+		hedgeDelay: min(max(c.Deployment.Timing.Cutoff/5, 300*time.Millisecond), time.Second),
+		logger:     logger, failureLog: rate.Sometimes{Interval: failureLogInterval},
+	}
 	for _, address := range c.Centers {
 		conn, err := transport.Dial(h, c.TLS, address, pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
 		if err != nil {
@@ -56,54 +75,96 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 	if request.Incarnation == 0 {
 		request.RegistrationNonce = rand.Uint64()
 	}
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeoutFactor*p.hedgeDelay)
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeoutFactor*p.hedgeDelay+2*p.getNetworkDelay())
 	defer cancel()
-	// A node yields its response, or nil when it fails or falls silent.
-	responses := make(chan *rpc.ExchangeResponse, 2*len(p.conns))
+	// A node that has failed by its silence may still respond.
+	responses, failures := make(chan *rpc.ExchangeResponse, len(p.conns)), make(chan error, len(p.conns))
+	var causes []error
 	first := int(p.preferred.Load())
 	for offset := range p.conns {
 		index := (first + offset) % len(p.conns)
-		reportFailure := sync.OnceFunc(func() {
+		conn := p.conns[index]
+		reportFailure := func(cause error) {
 			if !errors.Is(ctx.Err(), context.Canceled) {
 				p.preferred.CompareAndSwap(int32(index), int32((index+1)%len(p.conns)))
 			}
-			responses <- nil
-		})
-		go func() {
-			if response, err := rpc.NewCenterClient(p.conns[index]).Exchange(ctx, request); err != nil {
-				p.logger.Debug("exchange failed", "center", p.conns[index].Target(), "error", err)
-				reportFailure()
-			} else {
-				responses <- response
-			}
-		}()
-		defer time.AfterFunc(p.hedgeDelay/3, func() {
-			p.waitForSilence(ctx, p.conns[index])
-			reportFailure()
-		}).Stop()
-		if response := <-responses; response != nil {
-			return response
+			failures <- fmt.Errorf("%s: %w", conn.Target(), cause)
 		}
+		var failure sync.Once
+		go func() {
+			start := time.Now()
+			response, err := rpc.NewCenterClient(conn).Exchange(ctx, request)
+			if err != nil {
+				failure.Do(func() { reportFailure(err) })
+				return
+			}
+			p.roundTrip.Store(min(p.roundTrip.Load(), int64(time.Since(start))))
+			responses <- response
+		}()
+		defer time.AfterFunc(p.hedgeDelay/3+time.Duration(p.roundTrip.Load()), func() {
+			err := p.pollUntilFailure(ctx, conn)
+			failure.Do(func() { reportFailure(err) })
+		}).Stop()
+		select {
+		case response := <-responses:
+			if p.isFailureLogged.Swap(false) {
+				p.logger.Info("the center is reachable again")
+			}
+			return response
+		case cause := <-failures:
+			causes = append(causes, cause)
+		}
+	}
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		p.failureLog.Do(func() {
+			p.isFailureLogged.Store(true)
+			p.logger.Warn("cannot reach the center", "error", errors.Join(causes...))
+		})
 	}
 	return nil
 }
 
-// waitForSilence returns once the node stops answering polls. A node that answers
+// getNetworkDelay returns the time that the network may add to a response.
+func (p *centerPool) getNetworkDelay() time.Duration {
+	return responseRoundTripCount * time.Duration(p.roundTrip.Load())
+}
+
+// pollUntilFailure returns once the node stops answering polls. A node that answers
 // them is only busy, and a copy of the request sent to another would add to the load.
-func (p *centerPool) waitForSilence(ctx context.Context, conn *grpc.ClientConn) {
-	for err := ctx.Err(); err == nil; err = cmp.Or(err, ctx.Err()) {
-		_, err, _ = p.polls.Do(conn.Target(), func() (any, error) {
-			pollContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*p.hedgeDelay/3)
-			defer cancel()
-			// A poll must not register the node, and no incarnation or assignment is newer than these.
-			poll := &rpc.ExchangeRequest{Incarnation: math.MaxUint64, AssignmentVersion: math.MaxUint64}
-			response, err := rpc.NewCenterClient(conn).Exchange(pollContext, poll)
-			if err == nil {
-				<-pollContext.Done()
+func (p *centerPool) pollUntilFailure(ctx context.Context, conn *grpc.ClientConn) error {
+	for {
+		timeout := 2*p.hedgeDelay/3 + p.getNetworkDelay()
+		expired := time.After(timeout)
+		select {
+		case result := <-p.polls.DoChan(conn.Target(), func() (any, error) { return nil, p.sendPoll(conn) }):
+			if result.Err != nil {
+				return result.Err
 			}
-			return response, err
-		})
+		case <-expired:
+			return fmt.Errorf("no response within %s, connection state %s",
+				timeout.Round(time.Millisecond), conn.GetState())
+		}
+		select {
+		case <-expired:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+}
+
+// sendPoll measures the round trip with a request that the center answers without work.
+func (p *centerPool) sendPoll(conn *grpc.ClientConn) error {
+	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
+	defer cancel()
+	start := time.Now()
+	// A poll must not register the node, and no incarnation or assignment is newer than these.
+	poll := &rpc.ExchangeRequest{Incarnation: math.MaxUint64, AssignmentVersion: math.MaxUint64}
+	if _, err := rpc.NewCenterClient(conn).Exchange(ctx, poll); err != nil {
+		return err
+	}
+	limit := min(2*time.Duration(p.roundTrip.Load())+roundTripStep, transport.MaxRoundTrip)
+	p.roundTrip.Store(int64(min(time.Since(start), limit)))
+	return nil
 }
 
 func (p *centerPool) close() {

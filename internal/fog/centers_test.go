@@ -1,10 +1,14 @@
 package fog
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,6 +18,8 @@ import (
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/pki/pkitest"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/platform/transport/transporttest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -43,26 +49,50 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	}
 }
 
+// poolFixture is a pool on an in-memory network, for use in a synctest bubble.
+type poolFixture struct {
+	*centerPool
+	network *transporttest.Network
+	log     bytes.Buffer
+}
+
 // startCenterPool returns a pool that prefers centers[0]. centers[i] answers with
 // incarnation i+1.
-func startCenterPool(t *testing.T, centers ...*scriptedCenter) *centerPool {
+func startCenterPool(t *testing.T, centers ...*scriptedCenter) *poolFixture {
 	t.Helper()
-	ca := pkitest.NewCA(t)
+	ca, fixture := pkitest.NewCA(t), &poolFixture{network: transporttest.NewNetwork(t)}
 	nodeConfig := &config.Fog{
 		Deployment: &deployment.Deployment{Timing: deployment.DefaultTiming()},
 		TLS:        pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleFog}),
 	}
 	for index, center := range centers {
-		center.incarnation, center.nonces = uint64(index+1), make(chan uint64, 8)
-		nodeConfig.Centers = append(nodeConfig.Centers,
-			startService(t, ca, pki.RoleCenter, &rpc.Center_ServiceDesc, center))
+		center.incarnation, center.nonces = uint64(index+1), make(chan uint64, 100)
+		server, err := transport.NewServer(pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleCenter}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		rpc.RegisterCenterServer(server, center)
+		nodeConfig.Centers = append(nodeConfig.Centers, fmt.Sprintf("center-%d:1", index))
+		fixture.network.Serve(nodeConfig.Centers[index], server)
 	}
-	pool, err := newCenterPool(nodeConfig, host.System(), slog.New(slog.DiscardHandler))
+	var err error
+	fixture.centerPool, err = newCenterPool(nodeConfig, host.Host{Dial: fixture.network.Dial},
+		slog.New(slog.NewTextHandler(&fixture.log, nil)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(pool.close)
-	return pool
+	t.Cleanup(fixture.close)
+	return fixture
+}
+
+// measureExchange returns the duration of an exchange that expected must answer.
+func (f *poolFixture) measureExchange(t *testing.T, expected *scriptedCenter) time.Duration {
+	t.Helper()
+	start := time.Now()
+	if response := f.exchange(t.Context(), &rpc.ExchangeRequest{}); response.GetIncarnation() != expected.incarnation {
+		t.Fatalf("response is %v, expected incarnation %d; log: %s", response, expected.incarnation, &f.log)
+	}
+	return time.Since(start)
 }
 
 func newFailedCenter() *scriptedCenter {
@@ -74,16 +104,14 @@ func newSilentCenter() *scriptedCenter {
 }
 
 func TestPoolFailsOverFromAFailedOrSilentCenterNode(t *testing.T) {
-	for name, faulty := range map[string]*scriptedCenter{"failed": newFailedCenter(), "silent": newSilentCenter()} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+	for maxDelay, faulty := range map[time.Duration]*scriptedCenter{
+		0: newFailedCenter(), time.Second: newSilentCenter(),
+	} {
+		synctest.Test(t, func(t *testing.T) {
 			healthy := &scriptedCenter{}
 			pool := startCenterPool(t, faulty, healthy)
-			for range 2 {
-				if response := pool.exchange(t.Context(),
-					&rpc.ExchangeRequest{}); response.GetIncarnation() != healthy.incarnation {
-					t.Fatalf("response is %v, expected that of the healthy node", response)
-				}
+			if delay := pool.measureExchange(t, healthy) + pool.measureExchange(t, healthy); delay > maxDelay {
+				t.Errorf("failover took %s, expected at most %s", delay, maxDelay)
 			}
 			if count := len(faulty.nonces); count != 1 {
 				t.Fatalf("the faulty node got %d requests, expected only the first", count)
@@ -98,21 +126,69 @@ func TestPoolFailsOverFromAFailedOrSilentCenterNode(t *testing.T) {
 }
 
 func TestPoolDoesNotCopyARequestWhileABusyNodeAnswersPolls(t *testing.T) {
-	t.Parallel()
-	busy, idle := &scriptedCenter{requestDelay: 3 * time.Second}, &scriptedCenter{}
-	response := startCenterPool(t, busy, idle).exchange(t.Context(), &rpc.ExchangeRequest{})
-	if response.GetIncarnation() != busy.incarnation || len(busy.nonces) != 1 || len(idle.nonces) != 0 {
-		t.Errorf("response is %v after %d requests to the busy node and %d to the idle one, expected 1 and 0",
-			response, len(busy.nonces), len(idle.nonces))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		busy, idle := &scriptedCenter{requestDelay: 3 * time.Second}, &scriptedCenter{}
+		startCenterPool(t, busy, idle).measureExchange(t, busy)
+		if len(busy.nonces) != 1 || len(idle.nonces) != 0 {
+			t.Errorf("%d requests to the busy node and %d to the idle one, expected 1 and 0",
+				len(busy.nonces), len(idle.nonces))
+		}
+	})
 }
 
-func TestPoolFailsAfterOneRequestToEachFaultyNode(t *testing.T) {
-	t.Parallel()
-	silent, failed := newSilentCenter(), newFailedCenter()
-	response := startCenterPool(t, silent, failed).exchange(t.Context(), &rpc.ExchangeRequest{})
-	if response != nil || len(silent.nonces) != 1 || len(failed.nonces) != 1 {
-		t.Errorf("response is %v after %d and %d requests, expected nil after 1 and 1",
-			response, len(silent.nonces), len(failed.nonces))
-	}
+func TestPoolFailsAfterOneRequestToEachFaultyNodeAndLogsTheCauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		silent, failed := newSilentCenter(), newFailedCenter()
+		pool := startCenterPool(t, silent, failed)
+		response := pool.exchange(t.Context(), &rpc.ExchangeRequest{})
+		if response != nil || len(silent.nonces) != 1 || len(failed.nonces) != 1 {
+			t.Errorf("response is %v after %d and %d requests, expected nil after 1 and 1",
+				response, len(silent.nonces), len(failed.nonces))
+		}
+		pool.exchange(t.Context(), &rpc.ExchangeRequest{})
+		for _, cause := range []string{"center-0:1: no response", "no quorum"} {
+			if strings.Count(pool.log.String(), cause) != 1 {
+				t.Errorf("log is %q, expected %q once", &pool.log, cause)
+			}
+		}
+	})
+}
+
+func TestPoolLogsAnExpiredCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := startCenterPool(t, &scriptedCenter{})
+		time.Sleep(pki.DefaultValidity + time.Hour)
+		response := pool.exchange(t.Context(), &rpc.ExchangeRequest{})
+		if response != nil || !strings.Contains(pool.log.String(), "the local certificate expired") {
+			t.Errorf("response is %v and log is %q, expected nil and the expiry", response, &pool.log)
+		}
+	})
+}
+
+func TestPoolFollowsTheRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		centers := []*scriptedCenter{{}, {}, {}}
+		pool := startCenterPool(t, centers...)
+		pool.network.SetRoundTrip(transport.MaxRoundTrip)
+		for start := time.Now(); time.Since(start) < 10*time.Second; {
+			pool.exchange(t.Context(), &rpc.ExchangeRequest{})
+		}
+		preferred, next := centers[pool.preferred.Load()], centers[(pool.preferred.Load()+1)%3]
+		copyCount := len(next.nonces)
+		for range 20 {
+			if latency := pool.measureExchange(t, preferred); latency != transport.MaxRoundTrip {
+				t.Fatalf("an exchange took %s, expected one round trip", latency)
+			}
+		}
+		if len(next.nonces) != copyCount {
+			t.Errorf("%d requests were copied on a healthy slow network, expected 0", len(next.nonces)-copyCount)
+		}
+
+		pool.network.SetRoundTrip(0)
+		pool.measureExchange(t, preferred)
+		preferred.requestDelay, preferred.pollDelay = time.Hour, time.Hour
+		if delay := pool.measureExchange(t, next); delay > time.Second {
+			t.Errorf("failover took %s once the network was fast, expected at most 1s", delay)
+		}
+	})
 }

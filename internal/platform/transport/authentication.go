@@ -2,7 +2,10 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"syscall"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -43,8 +46,19 @@ type clientCredentials struct {
 func (c clientCredentials) ClientHandshake(
 	ctx context.Context, _ string, connection net.Conn,
 ) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(c.source.NewClientConfig(c.expected)).ClientHandshake(ctx, c.expected.ServerName(),
-		connection)
+	start := time.Now()
+	// In TLS 1.3 the server rejects a certificate after the client's handshake has
+	// ended, and the client often sees only a closed connection.
+	if expiry := c.source.Expiry(); start.After(expiry) {
+		return nil, nil, fmt.Errorf("the local certificate expired at %s and the clock shows %s: "+
+			"renew it with `fogsum certificate rotate`", expiry.Format(time.RFC3339), start.UTC().Format(time.RFC3339))
+	}
+	secured, info, err := credentials.NewTLS(c.source.NewClientConfig(c.expected)).
+		ClientHandshake(ctx, c.expected.ServerName(), connection)
+	if socket, ok := connection.(syscall.Conn); ok && err == nil {
+		err = setStallTimeout(socket, getStallTimeout(time.Since(start))) // the handshake took one round trip
+	}
+	return secured, info, err
 }
 
 func (c clientCredentials) Clone() credentials.TransportCredentials { return c }

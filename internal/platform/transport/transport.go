@@ -4,9 +4,7 @@
 package transport
 
 import (
-	"context"
 	"fmt"
-	"net"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,6 +19,9 @@ import (
 // MaxMessageSize bounds an encoded message in either direction.
 const MaxMessageSize = 16 << 20
 
+// MaxRoundTrip is the longest round trip to which timeouts adapt.
+const MaxRoundTrip = 1500 * time.Millisecond
+
 const (
 	// Static windows disable gRPC's bandwidth estimator, which answers an
 	// isolated message with a ping and so wakes both processes again.
@@ -30,18 +31,23 @@ const (
 	readBufferSize       = 0
 	maxConcurrentStreams = 256
 
-	// stallTimeout closes a connection whose data or ping is unacknowledged;
-	// gRPC also applies it as TCP_USER_TIMEOUT. Without it, TCP's exponential
-	// backoff leaves a connection silent long after a partition has ended.
-	stallTimeout = 3 * time.Second
+	// minStallTimeout is the stall timeout of a connection without delay.
+	minStallTimeout = 3 * time.Second
+	// stallRoundTripCount allows three retransmissions, after 1, 3 and 7 round trips.
+	stallRoundTripCount = 8
 	// keepaliveInterval is the minimum that gRPC accepts from a client.
 	keepaliveInterval = 10 * time.Second
-	// dialTimeout allows one retransmitted SYN, and avoids the backoff of more.
-	dialTimeout = 1500 * time.Millisecond
-	// handshakeTimeout is long, because abandoning a handshake with an
-	// overloaded server only adds to its load.
-	handshakeTimeout = 15 * time.Second
+	// handshakeTimeout includes name resolution. It is long, because abandoning a
+	// handshake with an overloaded server only adds to its load.
+	handshakeTimeout = 30 * time.Second
 )
+
+// getStallTimeout returns the time after which unacknowledged data closes a
+// connection. Without it, TCP's exponential backoff leaves a connection silent
+// long after a partition has ended.
+func getStallTimeout(roundTrip time.Duration) time.Duration {
+	return minStallTimeout + stallRoundTripCount*min(roundTrip, MaxRoundTrip)
+}
 
 var reconnectBackoff = backoff.Config{
 	BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.3, MaxDelay: 750 * time.Millisecond,
@@ -64,7 +70,10 @@ func NewServer(files pki.Files, options ...grpc.ServerOption) (*grpc.Server, err
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.ReadBufferSize(readBufferSize),
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveInterval, Timeout: stallTimeout}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{
+			// An earlier ping would restart the timeout of a client that can only receive.
+			Time: 3 * keepaliveInterval, Timeout: getStallTimeout(MaxRoundTrip),
+		}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}, options...)...), nil
 }
@@ -77,11 +86,7 @@ func Dial(h host.Host, files pki.Files, address string, expected pki.Identity) (
 		return nil, fmt.Errorf("load TLS files: %w", err)
 	}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-			defer cancel()
-			return h.Dial(ctx, address)
-		}),
+		grpc.WithContextDialer((&dialer{dialTCP: h.Dial, address: address}).dial),
 		grpc.WithTransportCredentials(clientCredentials{credentials.NewTLS(nil), source, expected}),
 		grpc.WithDefaultCallOptions(
 			grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize),
@@ -91,7 +96,7 @@ func Dial(h host.Host, files pki.Files, address string, expected pki.Identity) (
 		grpc.WithReadBufferSize(readBufferSize),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: handshakeTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{
-			Time: keepaliveInterval, Timeout: stallTimeout, PermitWithoutStream: true,
+			Time: keepaliveInterval, Timeout: getStallTimeout(MaxRoundTrip), PermitWithoutStream: true,
 		}),
 		grpc.WithIdleTimeout(0),
 	)

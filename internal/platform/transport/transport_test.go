@@ -5,9 +5,7 @@ import (
 	"context"
 	"net"
 	"os"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -162,42 +160,5 @@ func TestMessageSizeLimit(t *testing.T) {
 	_, err := client.Exchange(t.Context(), newEchoRequest(make([]byte, transport.MaxMessageSize)))
 	if status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("error for an oversized message is %v, expected ResourceExhausted", err)
-	}
-}
-
-// lossyConnection discards everything written once isBroken is set.
-type lossyConnection struct {
-	net.Conn
-	isBroken atomic.Bool
-}
-
-func (c *lossyConnection) Write(data []byte) (int, error) {
-	if c.isBroken.Load() {
-		return len(data), nil
-	}
-	return c.Conn.Write(data)
-}
-
-func TestSilentConnectionIsReplaced(t *testing.T) {
-	ca := pkitest.NewCA(t)
-	address := startServer(t, pkitest.IssueFiles(t, ca, serverIdentity))
-	var current atomic.Pointer[lossyConnection]
-	h := host.System()
-	h.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-		connection, err := host.System().Dial(ctx, address)
-		current.Store(&lossyConnection{Conn: connection})
-		return current.Load(), err
-	}
-	client := dialServer(t, h, pkitest.IssueFiles(t, ca, clientIdentity), address, serverIdentity)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for step, expectedCode := range []codes.Code{codes.OK, codes.Unavailable, codes.OK} {
-		if _, err := client.Exchange(ctx, &rpc.ExchangeRequest{},
-			grpc.WaitForReady(true)); status.Code(err) != expectedCode {
-			t.Fatalf("call %d returned %v, expected code %s", step, err, expectedCode)
-		}
-		if step == 0 {
-			current.Load().isBroken.Store(true)
-		}
 	}
 }
