@@ -96,7 +96,7 @@ func (f *fogNode) stepMachine() {
 		f.sendEnvelope(f.sim.fogs[envelope.Node], envelope.Message)
 	}
 	for _, datagram := range output.Datagrams {
-		f.sim.findMeter(datagram.Address).sendDownlink(f, datagram)
+		f.sendDownlink(datagram.Address, datagram.Data)
 	}
 	if output.Write != nil {
 		f.pendingWrite = output.Write

@@ -54,7 +54,8 @@ type total struct {
 	// meters is the frozen set or, without one, the meters that reported.
 	meters []*meterNode
 	// record is nil until the interval is settled.
-	record *ledger.Record
+	record    *ledger.Record
+	settledAt time.Duration
 }
 
 func newHistory() history {
@@ -158,7 +159,7 @@ func (s *simulation) observeTotal(reader consensus.Reader, group *ledger.Group, 
 	}
 	current := &total{totalID: id, isFrozen: true}
 	if group.IsSettled(interval) {
-		current.record = requireValue(ledger.ReadRecord(reader, group.Number, interval))
+		current.record, current.settledAt = requireValue(ledger.ReadRecord(reader, group.Number, interval)), s.now
 		current.isFrozen, current.meters = current.record.IsFrozen, h.listMeters(id, current.record.Slots)
 	} else {
 		current.meters = h.listMeters(id, requireValue(ledger.ReadFrozen(reader, group.Number, interval)).Included)
@@ -179,7 +180,7 @@ func (s *simulation) observeTotal(reader consensus.Reader, group *ledger.Group, 
 	}
 }
 
-func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, datagram []byte) {
+func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, datagram []byte) wire.Header {
 	s.mixBytes(datagram)
 	header, body, err := wire.Split(datagram)
 	requireNoError(err)
@@ -208,6 +209,15 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 	if s.isTracing() {
 		s.tracef("%s -> %s: %v %+v", sender.name, receiver.name, header, summary)
 	}
+	return header
+}
+
+func (s *simulation) observeMulticast(sender *fogNode, datagram []byte) wire.Header {
+	s.mixBytes(datagram)
+	header, _, err := wire.Split(datagram)
+	requireNoError(err)
+	s.tracef("%s -> multicast: %v %d", sender.name, header, len(datagram))
+	return header
 }
 
 // observeAck treats an ack as a promise when it is sent, even if it is then lost.

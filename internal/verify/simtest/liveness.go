@@ -24,6 +24,20 @@ func (s *simulation) listTotalIDs(end uint32) (ids []totalID) {
 	return ids
 }
 
+// findReadyTime returns the time at which every reading of id was available or, if that
+// is sooner, the later of the cutoff and the time at which they met the privacy floor.
+func (s *simulation) findReadyTime(id totalID) time.Duration {
+	var times []time.Duration
+	for _, m := range s.history.listEnrolledMeters(id) {
+		if times = append(times, never); m.readings[id.interval] != nil {
+			times[len(times)-1] = m.readings[id.interval].availableAt
+		}
+	}
+	slices.Sort(times)
+	floorTime := times[len(times)-1-len(times)/10]
+	return min(times[len(times)-1], max(s.getCloseTime(id.interval)+s.Timing.Cutoff, floorTime))
+}
+
 // checkFreshness applies the deadline to an interval that closed a deadline or
 // more after the faults healed, and to a total that was published while at most a
 // minority of the fog nodes had faults.

@@ -2,12 +2,13 @@ package simtest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"net/netip"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/platform/simhook"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -23,7 +24,11 @@ type meterNode struct {
 	readings map[uint32]*reading
 	// responses holds the share response sent for each interval.
 	responses map[uint32][]byte
-	darkUntil time.Duration
+	// deliveredChecksums identifies the datagrams that have arrived, in either direction.
+	deliveredChecksums map[uint32]bool
+	// bindingExpiries holds the end of the NAT's binding for each fog node.
+	bindingExpiries [firstCenterEndpoint]time.Duration
+	darkUntil       time.Duration
 	// impairedUntil is the end of the last fault of the meter itself or its radio.
 	impairedUntil time.Duration
 	// staleRosterThrough is the last interval that an outdated fog node confirmed.
@@ -35,6 +40,8 @@ type meterNode struct {
 type reading struct {
 	wh         int64
 	recordedAt time.Duration
+	// availableAt is the first time at which the meter had the reading and was not dark.
+	availableAt time.Duration
 	// report is the untagged datagram, once it has been sent to neighborhood.
 	report                           []byte
 	neighborhood                     uint32
@@ -43,26 +50,33 @@ type reading struct {
 	isFinished bool
 }
 
-// addMeter creates a meter with a key. It does not run until installMeter.
-func (s *simulation) addMeter() *meterNode {
+// createMeter creates a meter with a new key. It does not run until installMeter.
+func (s *simulation) createMeter() *meterNode {
+	key, storage := requireValue(keys.Generate(s.entropy)), meter.NewMemoryStorage()
+	requireValue(meter.GenerateKey(storage, bytes.NewReader(key.Bytes())))
+	return s.addMeter(key, storage)
+}
+
+func (s *simulation) addMeter(key *keys.Private, storage meter.Storage) *meterNode {
 	index := len(s.meters)
 	m := &meterNode{
-		key:      requireValue(keys.Generate(s.entropy)),
+		key:      key,
 		address:  netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(index >> 8), 1, byte(index)}), 1),
-		config:   meter.Config{Deployment: s.deployment, Storage: meter.NewMemoryStorage(), Random: s.entropy},
-		readings: map[uint32]*reading{}, responses: map[uint32][]byte{},
+		config:   meter.Config{Deployment: s.deployment, Storage: storage, Random: s.entropy},
+		readings: map[uint32]*reading{}, responses: map[uint32][]byte{}, deliveredChecksums: map[uint32]bool{},
 	}
 	m.process = s.newProcess("meter", index, meterEndpoint, m)
-	requireValue(meter.GenerateKey(m.config.Storage, bytes.NewReader(m.key.Bytes())))
+	m.clockSkew += drawSignedDuration(s.random, s.MaxMeterClockSkew)
 	s.meters = append(s.meters, m)
 	s.history.metersByID[m.name] = m
 	return m
 }
 
-func (m *meterNode) installMeter(n *neighborhood) {
-	m.config.Route, m.config.Cache = m.sim.encodeRoute(n), n.cache
+func (m *meterNode) installMeter(n *neighborhood, route []byte) {
+	m.config.Route, m.config.Cache = route, n.cache
+	m.config.Hook = simhook.Hook{Accelerator: &n.accelerator}
 	m.sim.scheduleAfter(drawDuration(m.sim.random, time.Second), m.startIfDue)
-	m.scheduleReading(m.sim.getOpenInterval())
+	m.scheduleReading(max(m.sim.getOpenInterval(), m.sim.getFirstRosterInterval()))
 }
 
 func (m *meterNode) isInstalled() bool { return m.config.Route != nil }
@@ -87,7 +101,7 @@ func (m *meterNode) markImpaired(until time.Duration) { m.impairedUntil = max(m.
 
 func (m *meterNode) scheduleReading(interval uint32) {
 	s := m.sim
-	delay := drawDuration(s.random, s.Timing.Cutoff*2/3)
+	delay := drawDuration(s.random, cmp.Or(s.Burst, s.Timing.Cutoff*2/3))
 	if drawChance(s.random, s.StragglerPercent) {
 		delay = s.Timing.Cutoff*19/20 + drawLogDuration(s.random, s.Timing.Cutoff/64, s.Timing.Cutoff*3/4)
 	}
@@ -107,7 +121,7 @@ func (m *meterNode) recordReading(interval uint32) {
 		if errors.Is(err, meter.ErrFuture) && m.clockStep < 0 {
 			return nil
 		}
-		m.readings[interval] = &reading{wh: wh, recordedAt: s.now}
+		m.readings[interval] = &reading{wh: wh, recordedAt: s.now, availableAt: max(s.now, m.darkUntil)}
 		return err
 	})
 }
@@ -128,31 +142,6 @@ func (m *meterNode) callMachine(call func(meter.Time, *meter.Output) error) {
 	}
 }
 
-func (m *meterNode) sendUplink(datagram meter.Datagram) {
-	s, fog, source := m.sim, m.sim.fogs[datagram.Node], m.address
-	s.observeDatagram(&m.process, &fog.process, m, datagram.Data)
-	if intercept := s.network.interceptDatagram; intercept != nil {
-		intercept(m, &datagram)
-	}
-	m.transmitDatagram(&m.process, &fog.process, func() {
-		fog.handleInput(func() { fog.machine.HandleDatagram(source, datagram.Data) })
-	})
-}
-
-func (m *meterNode) sendDownlink(fog *fogNode, datagram replica.Datagram) {
-	m.sim.observeDatagram(&fog.process, &m.process, m, datagram.Data)
-	m.transmitDatagram(&fog.process, &m.process, func() {
-		if datagram.Address == m.address {
-			m.callMachine(func(now meter.Time, output *meter.Output) error {
-				return m.machine.Receive(now, datagram.Data, output)
-			})
-		}
-	})
-}
-
-func (m *meterNode) transmitDatagram(sender, receiver *process, deliver func()) {
-	if s := m.sim; s.now < m.darkUntil || s.sendMessage(sender, receiver, deliver) {
-		s.tracef("the radio of %s loses or delays that datagram", m.name)
-		m.markImpaired(s.now)
-	}
+func (m *meterNode) receiveDatagram(data []byte) {
+	m.callMachine(func(now meter.Time, output *meter.Output) error { return m.machine.Receive(now, data, output) })
 }

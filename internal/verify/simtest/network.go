@@ -12,8 +12,8 @@ import (
 // Endpoints number the fog nodes from 0, then the center nodes, then all meters.
 const (
 	firstCenterEndpoint = 8
-	meterEndpoint       = 13
-	endpointCount       = 14
+	meterEndpoint       = 14
+	endpointCount       = 15
 )
 
 // endpointSet has one bit per endpoint.
@@ -38,6 +38,9 @@ type network struct {
 	partitions []partition
 	// lastArrival keeps each backhaul link in order.
 	lastArrival [endpointCount][endpointCount]time.Duration
+	traffic     map[trafficClass]*traffic
+	// halvedUntil is the time until which every mesh has half of its nominal rate.
+	halvedUntil time.Duration
 	// heldRequests holds the deliveries that FogDelayedRequests has postponed.
 	heldRequests []func()
 	// The interceptors, if set, alter what a faulty participant sends.
@@ -52,19 +55,36 @@ func (s *simulation) addPartition(added partition) {
 	n.partitions = append(slices.DeleteFunc(n.partitions, func(p partition) bool { return p.end <= s.now }), added)
 }
 
-// sendMessage makes receiver call deliver any number of times. It reports whether
+func (p partition) blocksLink(now time.Duration, sender, receiver int) bool {
+	return now < p.end && p.senders&(1<<sender) != 0 && p.receivers&(1<<receiver) != 0
+}
+
+func (s *simulation) isPartitioned(sender, receiver int) bool {
+	return slices.ContainsFunc(s.network.partitions, func(p partition) bool {
+		return p.blocksLink(s.now, sender, receiver)
+	})
+}
+
+func (s *simulation) sendMessage(sender, receiver *process, deliver func()) {
+	s.sendMessageAt(s.now, sender, receiver, deliver)
+}
+
+// sendMessageAt makes receiver call deliver any number of times. It reports whether
 // the link, as opposed to a partition, lost or delayed the message.
-func (s *simulation) sendMessage(sender, receiver *process, deliver func()) (isImpaired bool) {
+func (s *simulation) sendMessageAt(
+	departure time.Duration, sender, receiver *process, deliver func(),
+) (isImpaired bool) {
 	link, isRadio := s.Backhaul, sender.endpoint == meterEndpoint || receiver.endpoint == meterEndpoint
 	if isRadio {
 		link = s.Radio
+	} else if sender.endpoint >= firstCenterEndpoint && receiver.endpoint >= firstCenterEndpoint {
+		link.BaseDelay = 0
 	}
 	if s.now >= s.getHealTime() {
-		link = Link{MaxDelay: link.MaxDelay}
+		link = link.removeImpairments()
 	}
-	departure := s.now
 	for _, p := range s.network.partitions {
-		if s.now < p.end && p.senders&(1<<sender.endpoint) != 0 && p.receivers&(1<<receiver.endpoint) != 0 {
+		if p.blocksLink(s.now, sender.endpoint, receiver.endpoint) {
 			if isRadio || !p.buffersMessages {
 				return false
 			}
@@ -72,7 +92,7 @@ func (s *simulation) sendMessage(sender, receiver *process, deliver func()) (isI
 		}
 	}
 	receive := func() { receiver.deliverInput(deliver) }
-	arrival := departure + link.MaxDelay/4 + drawDuration(s.random, link.MaxDelay*3/4)
+	arrival := departure + link.BaseDelay + link.MaxDelay/4 + drawDuration(s.random, link.MaxDelay*3/4)
 	if drawChance(s.random, link.LossPercent) {
 		return true
 	}

@@ -37,6 +37,7 @@ var allChanges = []Change{
 // operator acts as both the operator and the enrollment authority.
 type operator struct {
 	authorityKey  ed25519.PrivateKey
+	meshes        []*mesh
 	neighborhoods []*neighborhood
 	lastUploadID  uint64
 }
@@ -80,7 +81,7 @@ func (s *simulation) buildChange(change Change) *rpc.ApplyRequest {
 	case DrainFog, ReplaceLostFog:
 		return s.buildFogReplacement(change == ReplaceLostFog)
 	case SwapMeter:
-		removal.Add = []roster.Member{s.addMeter().getMember()}
+		removal.Add = []roster.Member{s.createMeter().getMember()}
 		rosters = append(rosters, s.amendRoster(current, removal))
 	case MoveMeter:
 		s.history.metersByID[leaving.ID].hasMoved = true
@@ -130,31 +131,29 @@ func (s *simulation) startEpoch(current *roster.Roster, schemeID scheme.ID, amen
 
 func (s *simulation) buildFogReplacement(isLost bool) *rpc.ApplyRequest {
 	request := &rpc.ApplyRequest{}
-	replaced := s.fogs[drawElement(s.random, s.operator.neighborhoods[0].definition.Replicas...)]
+	replaced := s.fogs[drawElement(s.random, s.operator.meshes[0].definition.Replicas...)]
 	if isLost {
 		replaced.isDecommissioned = true
 		replaced.crashFor(never / 2)
 		replaced.disk.eraseContent(s)
 		request.LostFogNodes = []uint32{replaced.number}
 	}
-	for _, n := range s.operator.neighborhoods {
-		definition := n.definition.CloneVT()
+	for _, m := range s.operator.meshes {
+		definition := m.definition.CloneVT()
 		spares := slices.DeleteFunc(slices.Clone(s.fogs), func(f *fogNode) bool {
 			return f.isDecommissioned || slices.Contains(definition.Replicas, f.number)
 		})
 		if index := slices.Index(definition.Replicas, replaced.number); index >= 0 {
 			definition.Replicas[index] = drawElement(s.random, spares...).number
-			request.Neighborhoods = append(request.Neighborhoods, definition)
+			request.Meshes = append(request.Meshes, definition)
 		}
 	}
 	return request
 }
 
 func (s *simulation) recordChange(request *rpc.ApplyRequest) {
-	for _, definition := range request.Neighborhoods {
-		n := s.operator.neighborhoods[definition.Number]
-		n.definition = definition
-		n.routeVersion++
+	for _, definition := range request.Meshes {
+		s.operator.meshes[definition.Number-1].definition = definition
 	}
 	for _, encoded := range request.Rosters {
 		accepted := requireValue(roster.Parse(encoded))

@@ -13,17 +13,24 @@ type Plan struct {
 	Seed   uint64
 	Timing deployment.Timing
 	Scheme scheme.ID
-	// MeterCounts has the size of each neighborhood. Neighborhood k has the fog
-	// nodes k, k+1, ... modulo FogCount as replicas.
-	MeterCounts                         []int
-	ReplicaCount, FogCount, CenterCount int
+	// MeterCounts has the size of each neighborhood. Neighborhood k is in mesh k modulo
+	// MeshCount, and mesh k has the fog nodes k, k+1, ... modulo FogCount as replicas.
+	MeterCounts                                    []int
+	MeshCount, ReplicaCount, FogCount, CenterCount int
+	// SetupIntervalCount is the number of intervals before the first roster is in force.
+	SetupIntervalCount int
 	// IntervalCount is the number of intervals that close before the faults heal.
 	IntervalCount int
 
 	// Radio carries meter datagrams, and Backhaul all other messages.
 	Radio, Backhaul Link
-	// MaxClockSkew bounds the constant error of every wall clock.
-	MaxClockSkew time.Duration
+	Mesh            MeshLink
+	// MaxClockSkew bounds the constant error of every wall clock, and MaxMeterClockSkew
+	// an additional one of each meter's.
+	MaxClockSkew, MaxMeterClockSkew time.Duration
+	// Burst is the period after the close in which readings become available. The
+	// default is two thirds of the cutoff.
+	Burst time.Duration
 	// DropoutPercent of the readings are never taken, and StragglerPercent are
 	// first sent around or after the cutoff.
 	DropoutPercent, StragglerPercent int
@@ -44,11 +51,15 @@ type Plan struct {
 
 // Link describes a class of network links.
 type Link struct {
-	MaxDelay                      time.Duration
+	// A message takes BaseDelay, except between center nodes, and in addition between
+	// a quarter of MaxDelay and all of it.
+	BaseDelay, MaxDelay           time.Duration
 	LossPercent, DuplicatePercent int
 	// LatePercent of the messages are delayed by up to a deadline, out of order.
 	LatePercent int
 }
+
+func (l Link) removeImpairments() Link { return Link{BaseDelay: l.BaseDelay, MaxDelay: l.MaxDelay} }
 
 // Timer events dominate the cost of a run, so most runs use short intervals.
 var (
@@ -60,7 +71,7 @@ var (
 func NewFaultFreePlan(seed uint64) Plan {
 	return Plan{
 		Seed: seed, Timing: mediumTiming, Scheme: scheme.ElGamal, MeterCounts: []int{10},
-		ReplicaCount: 3, FogCount: 3, CenterCount: 3, IntervalCount: 2,
+		MeshCount: 3, ReplicaCount: 3, FogCount: 3, CenterCount: 3, IntervalCount: 2,
 		Radio: Link{MaxDelay: 20 * time.Millisecond}, Backhaul: Link{MaxDelay: 2 * time.Millisecond},
 	}
 }
@@ -86,7 +97,7 @@ func DrawPlan(seed uint64) Plan {
 	}
 	if p.Timing != shortTiming && len(p.Changes) == 0 && drawChance(random, 20) {
 		p.SparesMajority = true
-		p.Radio, p.Backhaul = Link{MaxDelay: p.Radio.MaxDelay}, Link{MaxDelay: p.Backhaul.MaxDelay}
+		p.Radio, p.Backhaul = p.Radio.removeImpairments(), p.Backhaul.removeImpairments()
 	}
 	return p
 }
@@ -104,7 +115,7 @@ func (p *Plan) drawTopology(random *rand.Rand) {
 		p.MeterCounts = append(p.MeterCounts, drawElement(random, 1, 4, 5, 7, 10, 20))
 	}
 	p.ReplicaCount, p.CenterCount = drawElement(random, 3, 3, 5), drawElement(random, 3, 3, 3, 5)
-	p.FogCount = p.ReplicaCount + 2
+	p.FogCount, p.MeshCount = p.ReplicaCount+2, drawElement(random, 1, 2)
 	p.RetainedLogBytes = drawElement(random, 0, 256)
 }
 
@@ -157,3 +168,5 @@ func (p *Plan) drawChanges(random *rand.Rand) {
 func (p *Plan) getHealTime() time.Duration {
 	return time.Duration(p.IntervalCount)*p.Timing.Interval + p.Timing.Deadline
 }
+
+func (p *Plan) getFirstRosterInterval() uint32 { return firstInterval + uint32(p.SetupIntervalCount) }

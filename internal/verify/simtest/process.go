@@ -36,7 +36,7 @@ type process struct {
 func (s *simulation) newProcess(tier string, index, endpoint int, implementation program) process {
 	return process{
 		sim: s, program: implementation, name: fmt.Sprint(tier, index), endpoint: endpoint,
-		clockSkew: drawDuration(s.random, 2*s.MaxClockSkew) - s.MaxClockSkew,
+		clockSkew: drawSignedDuration(s.random, s.MaxClockSkew),
 	}
 }
 

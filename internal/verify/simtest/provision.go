@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,15 +15,19 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/sim/accelerator"
 	"fogsum.example/fogsum/meter"
 )
 
 // neighborhood is the operator's record of what the center has accepted.
 type neighborhood struct {
-	definition   *rpc.Neighborhood
-	roster       *roster.Roster
-	routeVersion uint32
-	cache        *meter.Cache
+	definition *rpc.Neighborhood
+	roster     *roster.Roster
+	mesh       *mesh
+	// meters is every meter that a roster has listed. They receive the multicast datagrams.
+	meters      []*meterNode
+	cache       *meter.Cache
+	accelerator accelerator.Neighborhood
 	// signedVersion is the latest roster version, whether or not it is accepted.
 	signedVersion uint16
 }
@@ -30,30 +35,56 @@ type neighborhood struct {
 // provisionCluster starts the center, commits the deployment, and starts the fog
 // nodes and meters. Key setup is still ahead, and is exposed to faults.
 func (s *simulation) provisionCluster() {
+	s.provisionServers()
+	s.installAllMeters()
+}
+
+func (s *simulation) provisionServers() {
 	s.createDeployment()
+	s.bootstrapCenters()
 	s.startCenters()
-	request := &rpc.ApplyRequest{}
+	for range min(s.MeshCount, len(s.MeterCounts)) {
+		s.addMesh()
+	}
+	request := s.buildLinkChange()
 	for range s.FogCount {
-		request.FogNodes = append(request.FogNodes, s.addFog())
+		request.FogNodes = append(request.FogNodes, s.addFog(requireValue(keys.Generate(s.entropy))).getDefinition())
 	}
 	for _, meterCount := range s.MeterCounts {
-		n := s.addNeighborhood(meterCount)
+		n := s.createNeighborhood(meterCount)
 		request.Neighborhoods = append(request.Neighborhoods, n.definition)
 		request.Rosters = append(request.Rosters, s.signRoster(n.roster))
 	}
-	isApplied := false
+	s.applyAndStartFogs(request)
+}
+
+// buildLinkChange gives every mesh the link of the plan.
+func (s *simulation) buildLinkChange() *rpc.ApplyRequest {
+	request := &rpc.ApplyRequest{}
+	for _, m := range s.operator.meshes {
+		m.definition.Radio = s.Mesh.buildRadio()
+		request.Meshes = append(request.Meshes, m.definition)
+	}
+	return request
+}
+
+func (s *simulation) applyAndStartFogs(request *rpc.ApplyRequest) {
+	isApplied, timeout := false, s.now+s.Timing.Interval
 	s.submitChange(request, func(rejection error) {
 		requireNoError(rejection)
 		isApplied = true
 	})
 	for !isApplied {
-		if !s.runNextEvent(s.Timing.Interval) {
+		if !s.runNextEvent(timeout) {
 			s.failf(Liveness, "a new center without faults committed nothing in a whole interval")
 		}
 	}
 	for _, f := range s.fogs {
 		f.startIfDue()
 	}
+}
+
+func (s *simulation) installAllMeters() {
 	for _, n := range s.operator.neighborhoods {
 		s.installNewMeters(n)
 	}
@@ -82,61 +113,90 @@ func (s *simulation) createDeployment() {
 	}
 }
 
-func (s *simulation) startCenters() {
+func (s *simulation) addCenter() *centerNode {
+	index := len(s.centers)
+	c := &centerNode{number: uint32(index)}
+	c.process = s.newProcess("center", index, firstCenterEndpoint+index, c)
+	s.centers = append(s.centers, c)
+	return c
+}
+
+func (s *simulation) bootstrapCenters() {
 	var numbers []uint32
-	for index := range s.CenterCount {
-		c := &centerNode{number: uint32(index)}
-		c.process = s.newProcess("center", index, firstCenterEndpoint+index, c)
-		s.centers, numbers = append(s.centers, c), append(numbers, c.number)
+	for range s.CenterCount {
+		numbers = append(numbers, s.addCenter().number)
 	}
 	for _, c := range s.centers {
 		c.disk = memnode.Bootstrap(numbers)
+	}
+}
+
+func (s *simulation) startCenters() {
+	for _, c := range s.centers {
 		c.startIfDue()
 	}
 }
 
-func (s *simulation) addFog() *rpc.FogNode {
+func (s *simulation) addFog(key *keys.Private) *fogNode {
 	index := len(s.fogs)
 	f := &fogNode{
-		number: uint32(index), key: requireValue(keys.Generate(s.entropy)), preferredCenter: index % s.CenterCount,
+		number: uint32(index), key: key, preferredCenter: index % s.CenterCount,
 		address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(4000+index)),
 		disk:    fogDisk{MemFS: vfs.NewCrashableMem()},
 	}
 	f.process = s.newProcess("fog", index, index, f)
 	s.fogs = append(s.fogs, f)
+	return f
+}
+
+func (f *fogNode) getDefinition() *rpc.FogNode {
 	publicKey := f.key.Public()
 	return &rpc.FogNode{
 		Node: f.number, MeterAddress: f.address.String(), RpcAddress: f.address.String(), Key: publicKey[:],
 	}
 }
 
-func (s *simulation) addNeighborhood(meterCount int) *neighborhood {
-	number := len(s.operator.neighborhoods)
-	definition := &rpc.Neighborhood{Number: uint32(number), Id: fmt.Sprint("n", number)}
+func (s *simulation) addMesh() {
+	index := len(s.operator.meshes)
+	definition := &rpc.Mesh{Number: uint32(index + 1), Name: fmt.Sprint("mesh", index+1)}
 	for offset := range s.ReplicaCount {
-		definition.Replicas = append(definition.Replicas, uint32((number+offset)%s.FogCount))
+		definition.Replicas = append(definition.Replicas, uint32((index+offset)%s.FogCount))
+	}
+	s.operator.meshes = append(s.operator.meshes, &mesh{definition: definition})
+}
+
+func (s *simulation) createNeighborhood(meterCount int) *neighborhood {
+	number := len(s.operator.neighborhoods)
+	definition := &rpc.Neighborhood{
+		Number: uint32(number), Id: fmt.Sprint("n", number), Mesh: uint32(number%s.MeshCount + 1),
 	}
 	spec := roster.Spec{
 		Neighborhood: definition.Number, NeighborhoodID: definition.Id, Epoch: 1, Version: 1, Scheme: s.Scheme,
-		FirstInterval: firstInterval, ExpiryInterval: firstInterval + deployment.RetainedIntervals,
+		FirstInterval: s.getFirstRosterInterval(), ExpiryInterval: firstInterval + deployment.RetainedIntervals,
 	}
 	for range meterCount {
-		spec.Members = append(spec.Members, s.addMeter().getMember())
+		spec.Members = append(spec.Members, s.createMeter().getMember())
 	}
-	n := &neighborhood{
-		definition: definition, roster: requireValue(roster.New(spec, s.entropy)), routeVersion: 1,
-		cache: meter.NewCache(),
-	}
-	s.operator.neighborhoods = append(s.operator.neighborhoods, n)
+	return s.operator.addNeighborhood(definition, requireValue(roster.New(spec, s.entropy)))
+}
+
+func (o *operator) addNeighborhood(definition *rpc.Neighborhood, first *roster.Roster) *neighborhood {
+	n := &neighborhood{definition: definition, roster: first, mesh: o.meshes[definition.Mesh-1], cache: meter.NewCache()}
+	o.neighborhoods = append(o.neighborhoods, n)
 	return n
 }
 
 func (m *meterNode) getMember() roster.Member { return roster.Member{ID: m.name, Key: m.key.Public()} }
 
 func (s *simulation) installNewMeters(n *neighborhood) {
+	route := s.encodeRoute(n)
 	for _, member := range n.roster.Members {
-		if m := s.history.metersByID[member.ID]; !m.isInstalled() {
-			m.installMeter(n)
+		m := s.history.metersByID[member.ID]
+		if !slices.Contains(n.meters, m) {
+			n.meters = append(n.meters, m)
+		}
+		if !m.isInstalled() {
+			m.installMeter(n, route)
 		}
 	}
 }
@@ -149,12 +209,8 @@ func (s *simulation) signRoster(r *roster.Roster) []byte {
 }
 
 func (s *simulation) encodeRoute(n *neighborhood) []byte {
-	route := roster.Route{Neighborhood: n.definition.Number, Version: n.routeVersion}
-	for _, node := range n.definition.Replicas {
-		route.Replicas = append(route.Replicas, roster.Endpoint{
-			Node: node, Address: s.fogs[node].address, Key: s.fogs[node].key.Public(),
-		})
-	}
+	state := s.history.state
+	route := requireValue(state.BuildRoute(state.GetGroup(n.definition.Number)))
 	requireNoError(route.Sign(s.deployment.ID, s.centerSecrets.Signing))
 	return requireValue(route.MarshalBinary())
 }

@@ -29,6 +29,11 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit) + 1))
 }
 
+// drawSignedDuration returns a uniform duration in [-limit, limit].
+func drawSignedDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return drawDuration(random, 2*limit) - limit
+}
+
 // drawLogDuration returns a duration in [minimum, maximum] in which each binary
 // order of magnitude is equally likely. It avoids floating point, whose rounding
 // differs between architectures.

@@ -87,12 +87,26 @@ func newSimulation(plan Plan, traceOutput io.Writer) *simulation {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], plan.Seed)
 	s := &simulation{Plan: plan, entropy: rand.NewChaCha8(seed), history: newHistory()}
+	s.network.traffic = map[trafficClass]*traffic{}
 	s.random = rand.New(s.entropy)
 	s.tracer = tracer{output: traceOutput, clock: &s.now, counts: map[string]int{}}
 	return s
 }
 
-func (s *simulation) runToEnd() (result Result) {
+func (s *simulation) runToEnd() Result {
+	return s.catchViolation(func() {
+		s.provisionCluster()
+		s.scheduleChanges(s.Changes)
+		s.scheduleEpisodes()
+		s.scheduleReads()
+		s.runUntil(s.getHealTime())
+		s.tracef("all faults have healed")
+		s.checkLiveness()
+		s.checkCenterCopies()
+	})
+}
+
+func (s *simulation) catchViolation(run func()) (result Result) {
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:
@@ -105,14 +119,7 @@ func (s *simulation) runToEnd() (result Result) {
 		result.Digest, result.Counts = s.digest, s.counts
 	}()
 	s.tracef("plan %+v", s.Plan)
-	s.provisionCluster()
-	s.scheduleChanges(s.Changes)
-	s.scheduleEpisodes()
-	s.scheduleReads()
-	s.runUntil(s.getHealTime())
-	s.tracef("all faults have healed")
-	s.checkLiveness()
-	s.checkCenterCopies()
+	run()
 	return result
 }
 

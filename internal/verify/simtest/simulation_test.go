@@ -17,15 +17,17 @@ import (
 )
 
 var (
-	firstSeed      = flag.Uint64("seed", 0, "first seed of TestSeeds")
+	firstSeed      = flag.Uint64("seed", 0, "first seed of TestSeeds and TestRadio")
 	seedCount      = flag.Uint64("seeds", 200, "number of seeds of TestSeeds")
 	isTraceEnabled = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
 	stopProperty   = flag.String("stop-at", "", "stop TestSeeds at the first violation of this property")
 )
 
 func TestMain(m *testing.M) {
-	// The live heap is a few megabytes, so the default collects almost continuously.
+	// The live heap of a small run is a few megabytes, so the default collects almost
+	// continuously. The limit is for the full-size runs.
 	debug.SetGCPercent(1000)
+	debug.SetMemoryLimit(6 << 30)
 	m.Run()
 }
 
