@@ -78,8 +78,11 @@ func (m *Meter) storeRoute(route *verifiedRoute) (*neighborhood, error) {
 		{Key: kindRoute.makeKey(uint64(route.Neighborhood)), Value: route.encoded}, m.makeDeploymentRecord(),
 	}
 	if n != nil {
+		// The generation includes the route version. Without this, a route from outside the
+		// meter link would make every meter of the mesh download a manifest.
+		n.generation += uint8(route.Version - n.route.Version)
 		n.setRoute(route)
-		return n, m.commitChanges(changes...)
+		return n, m.commitChanges(append(changes, n.makeContactRecord())...)
 	}
 	// A fog node can forward the meter to any neighborhood, so keep at most one
 	// that has not delivered a roster.
