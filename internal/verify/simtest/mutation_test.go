@@ -48,9 +48,9 @@ var mutations = []mutation{
 	},
 	{
 		"freeze_in_older_view", "center/ledger/freeze.go",
-		"checkActiveLeader(group, caller, request.GetView()); failure != nil",
-		"checkActiveLeader(group, caller, request.GetView()); failure != nil && request.GetView() >= " +
-			"group.State.View.GetNumber()",
+		"failure := checkActiveLeader(group, caller, request.GetView())",
+		`failure := checkActiveLeader(group, caller, request.GetView())
+		if request.GetView() < group.State.View.GetNumber() { failure = nil }`,
 		DurableAcks,
 	},
 	{

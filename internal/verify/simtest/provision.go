@@ -181,7 +181,9 @@ func (s *simulation) createNeighborhood(meterCount int) *neighborhood {
 }
 
 func (o *operator) addNeighborhood(definition *rpc.Neighborhood, first *roster.Roster) *neighborhood {
-	n := &neighborhood{definition: definition, roster: first, mesh: o.meshes[definition.Mesh-1], cache: meter.NewCache()}
+	n := &neighborhood{
+		definition: definition, roster: first, mesh: o.meshes[definition.Mesh-1], cache: meter.NewCache(),
+	}
 	o.neighborhoods = append(o.neighborhoods, n)
 	return n
 }
