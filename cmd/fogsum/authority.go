@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/internal/authority"
-	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func init() {
@@ -79,7 +79,7 @@ func newAuthoritySignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if _, err := enrollment.WriteFile(*outputPath, signed); err != nil {
+		if _, err := enrollmentpb.WriteFile(*outputPath, signed); err != nil {
 			return fmt.Errorf("%w; the rosters are archived, so signing the proposal again gives the same ones", err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s (signed rosters: %d).\n", *outputPath, len(signed.Rosters))

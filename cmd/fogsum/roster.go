@@ -9,7 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func init() {
@@ -43,7 +43,7 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 			return call.confirmf(err, "No roster needs a change, so no proposal was written.")
 		}
 		admin.WriteWarnings(call.ErrOrStderr(), plan.Warnings)
-		digest, err := enrollment.WriteFile(*outputPath, plan.Proposal)
+		digest, err := plan.WriteFile(*outputPath)
 		return call.confirmf(err,
 			"Proposal %x\nWrote %s (rosters: %d), which takes effect at %s.\nHave the authority sign it, and apply "+
 				"the result before %s.",
@@ -125,8 +125,8 @@ func newRosterApplyCommand() *cobra.Command {
 		Use: "apply SIGNED", Short: "Apply the rosters that the authority has signed, all or none",
 		Args: cobra.ExactArgs(1),
 	}, func(call operatorCall) error {
-		signed := &rpc.SignedRosters{}
-		if _, err := enrollment.ReadFile(call.arguments[0], signed); err != nil {
+		signed := &enrollmentpb.SignedRosters{}
+		if _, err := enrollmentpb.ReadFile(call.arguments[0], signed); err != nil {
 			return err
 		}
 		newCount, err := enrollment.Apply(call.Context(), call.client, signed)

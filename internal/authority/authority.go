@@ -22,12 +22,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"fogsum.example/fogsum/internal/operator/enrollment"
-	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // PublicKeyName is the only file of the authority's directory that the operator needs.
@@ -44,7 +43,7 @@ type Authority struct {
 	path    string
 	lock    io.Closer
 	key     ed25519.PrivateKey
-	archive *rpc.AuthorityArchive
+	archive *enrollmentpb.AuthorityArchive
 	// signed holds the archive's rosters by neighborhood number.
 	signed map[uint32]*roster.Roster
 }
@@ -55,12 +54,12 @@ func Create(path string) (ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return publicKey, provision.CreateAtomically(path, func(temporaryPath string) error {
-		_, err := enrollment.WriteFile(filepath.Join(temporaryPath, archiveName), &rpc.AuthorityArchive{})
+	return publicKey, atomicfile.CreateDirectory(path, func(temporaryPath string) error {
+		_, err := enrollmentpb.WriteFile(filepath.Join(temporaryPath, archiveName), &enrollmentpb.AuthorityArchive{})
 		return errors.Join(err,
-			provision.WriteFile(filepath.Join(temporaryPath, privateKeyName),
+			atomicfile.Write(filepath.Join(temporaryPath, privateKeyName),
 				config.EncodeSecret(config.SecretAuthority, key.Seed()), 0o600),
-			provision.WriteFile(filepath.Join(temporaryPath, PublicKeyName), fmt.Appendf(nil, "%x\n", publicKey),
+			atomicfile.Write(filepath.Join(temporaryPath, PublicKeyName), fmt.Appendf(nil, "%x\n", publicKey),
 				0o644))
 	})
 }
@@ -81,7 +80,7 @@ func ReadPublicKey(path string) (ed25519.PublicKey, error) {
 
 // Open reads the directory at path, and locks it until Close.
 func Open(path string) (a *Authority, err error) {
-	a = &Authority{path: path, archive: &rpc.AuthorityArchive{}, signed: map[uint32]*roster.Roster{}}
+	a = &Authority{path: path, archive: &enrollmentpb.AuthorityArchive{}, signed: map[uint32]*roster.Roster{}}
 	if a.key, err = config.LoadSigningKey(filepath.Join(path, privateKeyName), config.SecretAuthority); err != nil {
 		return nil, fmt.Errorf("%s is not an authority directory: %w", path, err)
 	}
@@ -98,7 +97,7 @@ func Open(path string) (a *Authority, err error) {
 func (a *Authority) Close() error { return a.lock.Close() }
 
 func (a *Authority) readArchive() error {
-	if _, err := enrollment.ReadFile(filepath.Join(a.path, archiveName), a.archive); err != nil {
+	if _, err := enrollmentpb.ReadFile(filepath.Join(a.path, archiveName), a.archive); err != nil {
 		return err
 	}
 	for _, encoded := range a.archive.Rosters {
@@ -114,14 +113,14 @@ func (a *Authority) readArchive() error {
 
 // Sign signs the rosters of review, which must be the latest result of Review,
 // and archives them. For a repeated proposal it returns the same rosters again.
-func (a *Authority) Sign(review *Review) (*rpc.SignedRosters, error) {
+func (a *Authority) Sign(review *Review) (*enrollmentpb.SignedRosters, error) {
 	if !review.IsRepeated {
 		if err := a.signAndArchive(review); err != nil {
 			return nil, err
 		}
 	}
-	result := &rpc.SignedRosters{
-		FogNodes: review.proposal.FogNodes, Neighborhoods: review.proposal.Neighborhoods,
+	result := &enrollmentpb.SignedRosters{
+		Placement:         review.proposal.Placement,
 		EffectiveInterval: review.proposal.EffectiveInterval,
 	}
 	for _, proposed := range review.proposal.Rosters {
@@ -129,7 +128,9 @@ func (a *Authority) Sign(review *Review) (*rpc.SignedRosters, error) {
 		if err != nil {
 			return nil, err
 		}
-		result.Rosters = append(result.Rosters, &rpc.SignedRoster{Roster: encoded, BaseVersion: proposed.BaseVersion})
+		result.Rosters = append(result.Rosters, &enrollmentpb.SignedRoster{
+			Roster: encoded, BaseVersion: proposed.BaseVersion,
+		})
 	}
 	return result, nil
 }
@@ -148,8 +149,8 @@ func (a *Authority) signAndArchive(review *Review) error {
 		return err
 	}
 	signed := a.mergeRosters(review.changes)
-	archive := &rpc.AuthorityArchive{
-		Deployment: config.EncodeYAML(review.deployment), LastProposalDigest: review.digest[:],
+	archive := &enrollmentpb.AuthorityArchive{
+		Deployment: review.proposal.Deployment, LastProposalDigest: review.digest[:],
 	}
 	for _, number := range slices.Sorted(maps.Keys(signed)) {
 		encoded, err := signed[number].MarshalBinary()
@@ -158,7 +159,7 @@ func (a *Authority) signAndArchive(review *Review) error {
 		}
 		archive.Rosters = append(archive.Rosters, encoded)
 	}
-	if _, err := enrollment.WriteFile(filepath.Join(a.path, archiveName), archive); err != nil {
+	if _, err := enrollmentpb.WriteFile(filepath.Join(a.path, archiveName), archive); err != nil {
 		return err
 	}
 	archive.Rosters = nil

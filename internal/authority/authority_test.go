@@ -13,7 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/enrollment"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func TestSwapsAmendUntilTheChangeLimit(t *testing.T) {
@@ -89,13 +89,13 @@ func TestSigningAgainDoesNotRedrawTheCommittee(t *testing.T) {
 }
 
 func TestProposalHasOneDigest(t *testing.T) {
-	proposal := &rpc.RosterProposal{HeldVersions: map[uint32]uint32{}}
+	proposal := &enrollmentpb.RosterProposal{HeldVersions: map[uint32]uint32{}}
 	for number := range uint32(100) {
 		proposal.HeldVersions[number] = 1
 	}
-	digests := map[enrollment.Digest]bool{}
+	digests := map[enrollmentpb.Digest]bool{}
 	for range 5 {
-		digest, err := enrollment.WriteFile(filepath.Join(t.TempDir(), "proposal"), proposal)
+		digest, err := enrollmentpb.WriteFile(filepath.Join(t.TempDir(), "proposal"), proposal)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -112,7 +112,7 @@ func TestAnotherEncodingDoesNotRedrawTheCommittee(t *testing.T) {
 	first, _, err := f.signProposal(proposal)
 	f.requireSuccess(err)
 	// Concatenated messages are merged, so this moves the last field to the front.
-	prefix, err := (&rpc.RosterProposal{HeldVersions: proposal.HeldVersions}).MarshalVT()
+	prefix, err := (&enrollmentpb.RosterProposal{HeldVersions: proposal.HeldVersions}).MarshalVT()
 	f.requireSuccess(err)
 	proposal.HeldVersions = nil
 	suffix, err := proposal.MarshalVT()
@@ -156,18 +156,22 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 	}
 	foreignKey := f.findRoster("large").Members[0].Key
 	foreignKey[keys.Size-1] ^= 0x80 // X25519 ignores this bit.
-	for expected, alter := range map[string]func(*rpc.RosterProposal){
-		"min_included is 4":           func(p *rpc.RosterProposal) { p.Rosters[0].MinIncluded = 4 },
-		"max_missing_permille is 101": func(p *rpc.RosterProposal) { p.Rosters[0].MaxMissingPermille = 101 },
-		"is unknown":                  func(p *rpc.RosterProposal) { p.Rosters[0].Scheme = 257 },
-		"bytes of keys":               func(p *rpc.RosterProposal) { p.Rosters[0].MeterKeys = nil },
-		"not printable":               func(p *rpc.RosterProposal) { p.Rosters[0].MeterIds[0] = "\x1b[1A" },
-		"would be in both":            func(p *rpc.RosterProposal) { copy(p.Rosters[0].MeterKeys, foreignKey[:]) },
-		"twice":                       func(p *rpc.RosterProposal) { p.Rosters = append(p.Rosters, p.Rosters[0]) },
-		`number 1 is "small"`:         func(p *rpc.RosterProposal) { p.Rosters[0].NeighborhoodId = "other" },
-		"use the latest copy":         func(p *rpc.RosterProposal) { p.Rosters[0].BaseVersion = 2 },
-		"is not after":                func(p *rpc.RosterProposal) { p.EffectiveInterval = 5 },
-		"deployment file differs": func(p *rpc.RosterProposal) {
+	for expected, alter := range map[string]func(*enrollmentpb.RosterProposal){
+		"min_included is 4":           func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MinIncluded = 4 },
+		"max_missing_permille is 101": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MaxMissingPermille = 101 },
+		"is unknown":                  func(p *enrollmentpb.RosterProposal) { p.Rosters[0].Scheme = 257 },
+		"bytes of keys":               func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MeterKeys = nil },
+		"not printable":               func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MeterIds[0] = "\x1b[1A" },
+		"would be in both": func(p *enrollmentpb.RosterProposal) {
+			copy(p.Rosters[0].MeterKeys, foreignKey[:])
+		},
+		"twice": func(p *enrollmentpb.RosterProposal) {
+			p.Rosters = append(p.Rosters, p.Rosters[0])
+		},
+		`number 1 is "small"`: func(p *enrollmentpb.RosterProposal) { p.Rosters[0].NeighborhoodId = "other" },
+		"use the latest copy": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].BaseVersion = 2 },
+		"is not after":        func(p *enrollmentpb.RosterProposal) { p.EffectiveInterval = 5 },
+		"deployment file differs": func(p *enrollmentpb.RosterProposal) {
 			p.Deployment = replaceInDeployment("15m0s", "1s")
 		},
 	} {

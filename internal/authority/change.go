@@ -12,13 +12,13 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // change is the step from the last signed roster of one neighborhood, which is
 // nil if there is none, to the proposed one.
 type change struct {
-	proposed       *rpc.ProposedRoster
+	proposed       *enrollmentpb.ProposedRoster
 	previous, next *roster.Roster
 	// A meter whose key changes is in both added and removed.
 	added, removed []roster.Member
@@ -28,7 +28,7 @@ type change struct {
 
 // buildRoster returns the unsigned next roster: an amendment if that is
 // possible, or else a new epoch whose seed it reads from random.
-func (c *change) buildRoster(proposal *rpc.RosterProposal, random io.Reader) (*roster.Roster, error) {
+func (c *change) buildRoster(proposal *enrollmentpb.RosterProposal, random io.Reader) (*roster.Roster, error) {
 	spec, err := newSpec(proposal, c.proposed)
 	if err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func (c *change) findEpochReason(spec roster.Spec) string {
 	return ""
 }
 
-func newSpec(proposal *rpc.RosterProposal, proposed *rpc.ProposedRoster) (roster.Spec, error) {
+func newSpec(proposal *enrollmentpb.RosterProposal, proposed *enrollmentpb.ProposedRoster) (roster.Spec, error) {
 	spec := roster.Spec{
 		Neighborhood: proposed.Neighborhood, NeighborhoodID: proposed.NeighborhoodId, Epoch: 1, Version: 1,
 		Scheme: scheme.ID(min(proposed.Scheme, math.MaxUint8)), Limits: enrollment.GetLimits(proposed),

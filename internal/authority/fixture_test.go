@@ -10,12 +10,15 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // fixture connects an operator's planner to an authority through files, and
@@ -89,21 +92,25 @@ func (f *fixture) advanceOptions() enrollment.Options {
 	return f.options
 }
 
-func (f *fixture) proposeChanges(rows ...string) *rpc.RosterProposal {
+func (f *fixture) proposeChanges(rows ...string) *enrollmentpb.RosterProposal {
 	f.Helper()
 	plan, err := f.planChanges(rows...)
+	f.requireSuccess(err)
+	_, err = plan.WriteFile(filepath.Join(f.TempDir(), "proposal"))
 	f.requireSuccess(err)
 	return plan.Proposal
 }
 
-func (f *fixture) signProposal(proposal *rpc.RosterProposal) (signed *rpc.SignedRosters, diff string, err error) {
+func (f *fixture) signProposal(
+	proposal *enrollmentpb.RosterProposal,
+) (signed *enrollmentpb.SignedRosters, diff string, err error) {
 	path := filepath.Join(f.TempDir(), "proposal")
-	_, err = enrollment.WriteFile(path, proposal)
+	_, err = enrollmentpb.WriteFile(path, proposal)
 	f.requireSuccess(err)
 	return f.signFile(path)
 }
 
-func (f *fixture) signFile(path string) (signed *rpc.SignedRosters, diff string, err error) {
+func (f *fixture) signFile(path string) (signed *enrollmentpb.SignedRosters, diff string, err error) {
 	signer, err := authority.Open(f.authorityPath)
 	f.requireSuccess(err)
 	defer signer.Close()
@@ -118,11 +125,13 @@ func (f *fixture) signFile(path string) (signed *rpc.SignedRosters, diff string,
 	return signed, output.String(), err
 }
 
-func (f *fixture) applyProposal(proposal *rpc.RosterProposal) (diff string) {
+func (f *fixture) applyProposal(proposal *enrollmentpb.RosterProposal) (diff string) {
 	f.Helper()
 	signed, diff, err := f.signProposal(proposal)
 	f.requireSuccess(err)
-	for _, n := range signed.Neighborhoods {
+	placement := &rpc.ApplyRequest{}
+	f.requireSuccess(proto.Unmarshal(signed.Placement, placement))
+	for _, n := range placement.Neighborhoods {
 		f.fleet.Topology.Neighborhoods = append(f.fleet.Topology.Neighborhoods,
 			&rpc.NeighborhoodStatus{Neighborhood: n})
 	}

@@ -8,19 +8,17 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/operator/enrollment"
-	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // Review is the difference between a valid proposal and the authority's archive.
 type Review struct {
 	// IsRepeated means that the proposal is the last one that was signed.
 	IsRepeated bool
-	proposal   *rpc.RosterProposal
-	digest     enrollment.Digest
+	proposal   *enrollmentpb.RosterProposal
+	digest     enrollmentpb.Digest
 	deployment *deployment.Deployment
 	isFirst    bool
 	changes    []*change
@@ -30,12 +28,12 @@ type Review struct {
 
 // Review reads and checks the proposal in the file at path. It changes nothing.
 func (a *Authority) Review(path string) (review *Review, err error) {
-	review = &Review{proposal: &rpc.RosterProposal{}, isFirst: len(a.archive.Deployment) == 0}
-	if _, err = enrollment.ReadFile(path, review.proposal); err != nil {
+	review = &Review{proposal: &enrollmentpb.RosterProposal{}, isFirst: len(a.archive.Deployment) == 0}
+	if _, err = enrollmentpb.ReadFile(path, review.proposal); err != nil {
 		return nil, err
 	}
 	// The file's checksum would let another encoding of one proposal redraw its committees.
-	if _, review.digest, err = enrollment.Encode(review.proposal); err != nil {
+	if _, review.digest, err = enrollmentpb.Encode(review.proposal); err != nil {
 		return nil, err
 	}
 	if review.deployment, err = a.checkDeployment(review.proposal.Deployment); err != nil {
@@ -71,14 +69,14 @@ func (a *Authority) Review(path string) (review *Review, err error) {
 }
 
 func (a *Authority) checkDeployment(content []byte) (*deployment.Deployment, error) {
-	d, err := config.ParseDeployment("the proposal's deployment", content)
+	d, err := deployment.Parse("the proposal's deployment", content)
 	switch {
 	case err != nil:
 		return nil, err
 	case !ed25519.PublicKey(d.AuthorityKey).Equal(a.key.Public()):
 		return nil, fmt.Errorf("the proposal is for the authority with public key %x, not this one",
 			[]byte(d.AuthorityKey))
-	case len(a.archive.Deployment) > 0 && !bytes.Equal(config.EncodeYAML(d), a.archive.Deployment):
+	case len(a.archive.Deployment) > 0 && !bytes.Equal(content, a.archive.Deployment):
 		return nil, errors.New("the proposal's deployment file differs from the one for which this " +
 			"authority has signed")
 	}
@@ -86,7 +84,7 @@ func (a *Authority) checkDeployment(content []byte) (*deployment.Deployment, err
 }
 
 // pairRosters pairs each proposed roster with the last signed one.
-func (a *Authority) pairRosters(proposal *rpc.RosterProposal) ([]*change, error) {
+func (a *Authority) pairRosters(proposal *enrollmentpb.RosterProposal) ([]*change, error) {
 	if len(proposal.Rosters) == 0 {
 		return nil, errors.New("the proposal has no rosters")
 	}

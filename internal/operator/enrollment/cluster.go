@@ -1,15 +1,19 @@
 package enrollment
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // FetchFleet reads the topology and the latest rosters from the center.
@@ -24,7 +28,7 @@ func FetchFleet(ctx context.Context, client *admin.Client) (fleet *Fleet, err er
 
 // Apply commits all of signed or none of it, and returns the number of rosters
 // that the center did not hold yet.
-func Apply(ctx context.Context, client *admin.Client, signed *rpc.SignedRosters) (int, error) {
+func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.SignedRosters) (int, error) {
 	topology, err := client.FetchTopology(ctx)
 	if err != nil {
 		return 0, err
@@ -42,18 +46,37 @@ func Apply(ctx context.Context, client *admin.Client, signed *rpc.SignedRosters)
 	return len(request.Rosters), nil
 }
 
+// decodePlacement returns the Plan.Placement that the authority passed on.
+func decodePlacement(signed *enrollmentpb.SignedRosters) (*rpc.ApplyRequest, error) {
+	placement := &rpc.ApplyRequest{}
+	err := proto.Unmarshal(signed.Placement, placement)
+	for _, encoded := range signed.FogNodes {
+		node := &rpc.FogNode{}
+		placement.FogNodes, err = append(placement.FogNodes, node), cmp.Or(err, proto.Unmarshal(encoded, node))
+	}
+	for _, encoded := range signed.Neighborhoods {
+		n := &rpc.Neighborhood{}
+		placement.Neighborhoods, err = append(placement.Neighborhoods, n), cmp.Or(err, proto.Unmarshal(encoded, n))
+	}
+	return placement, err
+}
+
 // buildRequest omits what the center already holds, so that applying an old
 // file again cannot undo a later change of placement.
-func buildRequest(topology admin.Topology, signed *rpc.SignedRosters) (*rpc.ApplyRequest, error) {
+func buildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (*rpc.ApplyRequest, error) {
+	placement, err := decodePlacement(signed)
+	if err != nil {
+		return nil, err
+	}
 	request := &rpc.ApplyRequest{}
 	statusByNumber := map[uint32]*rpc.NeighborhoodStatus{}
 	for _, status := range topology.Neighborhoods {
 		statusByNumber[status.Neighborhood.Number] = status
 	}
 	if len(statusByNumber) == 0 {
-		request.FogNodes = signed.FogNodes
+		request.FogNodes = placement.FogNodes
 	}
-	for _, n := range signed.Neighborhoods {
+	for _, n := range placement.Neighborhoods {
 		if statusByNumber[n.Number] == nil {
 			request.Neighborhoods = append(request.Neighborhoods, n)
 		}
@@ -117,12 +140,15 @@ func ListThinCommittees(ctx context.Context, client *admin.Client, fleet *Fleet)
 func ReadSignedFiles(paths []string) (*rpc.ApplyRequest, error) {
 	request := &rpc.ApplyRequest{}
 	for _, path := range paths {
-		signed := &rpc.SignedRosters{}
-		if _, err := ReadFile(path, signed); err != nil {
+		signed := &enrollmentpb.SignedRosters{}
+		if _, err := enrollmentpb.ReadFile(path, signed); err != nil {
 			return nil, err
 		}
-		request.FogNodes = append(request.FogNodes, signed.FogNodes...)
-		request.Neighborhoods = append(request.Neighborhoods, signed.Neighborhoods...)
+		placement, err := decodePlacement(signed)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		proto.Merge(request, placement)
 		for _, entry := range signed.Rosters {
 			request.Rosters = append(request.Rosters, entry.Roster)
 		}

@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func requireSuccess(t *testing.T, err error) {
@@ -29,14 +30,14 @@ func requireSuccess(t *testing.T, err error) {
 
 func TestReadFileRejectsDamageAndOtherTypes(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "proposal")
-	expectedDigest, err := WriteFile(path, &rpc.RosterProposal{EffectiveInterval: 7})
+	expectedDigest, err := enrollmentpb.WriteFile(path, &enrollmentpb.RosterProposal{EffectiveInterval: 7})
 	requireSuccess(t, err)
-	proposal := &rpc.RosterProposal{}
-	if digest, err := ReadFile(path, proposal); err != nil || digest != expectedDigest ||
+	proposal := &enrollmentpb.RosterProposal{}
+	if digest, err := enrollmentpb.ReadFile(path, proposal); err != nil || digest != expectedDigest ||
 		proposal.EffectiveInterval != 7 {
 		t.Fatalf("read %v with digest %x and error %v", proposal, digest, err)
 	}
-	if _, err := ReadFile(path, &rpc.SignedRosters{}); err == nil ||
+	if _, err := enrollmentpb.ReadFile(path, &enrollmentpb.SignedRosters{}); err == nil ||
 		!strings.Contains(err.Error(), `expected "fogsum signed rosters v1"`) {
 		t.Errorf("reading a proposal as signed rosters gave error %v", err)
 	}
@@ -47,7 +48,7 @@ func TestReadFileRejectsDamageAndOtherTypes(t *testing.T) {
 		altered[index] ^= 1
 		for _, damaged := range [][]byte{altered, content[:index]} {
 			requireSuccess(t, os.WriteFile(path, damaged, 0o600))
-			if _, err := ReadFile(path, proposal); err == nil {
+			if _, err := enrollmentpb.ReadFile(path, proposal); err == nil {
 				t.Fatalf("damage at byte %d went unnoticed", index)
 			}
 		}
@@ -63,9 +64,9 @@ func TestBuildRequestRequiresTheBaseVersion(t *testing.T) {
 	r.Signature = make([]byte, ed25519.SignatureSize)
 	encoded, err := r.MarshalBinary()
 	requireSuccess(t, err)
-	signed := &rpc.SignedRosters{
-		Rosters: []*rpc.SignedRoster{{Roster: encoded, BaseVersion: 1}}, FogNodes: []*rpc.FogNode{{}},
-		Neighborhoods: []*rpc.Neighborhood{{}},
+	signed := &enrollmentpb.SignedRosters{
+		Rosters: []*enrollmentpb.SignedRoster{{Roster: encoded, BaseVersion: 1}}, FogNodes: [][]byte{{}},
+		Neighborhoods: [][]byte{{}},
 	}
 	for version, expected := range map[uint32]struct {
 		rosterCount int

@@ -6,6 +6,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -17,7 +18,7 @@ const InitialProposalName = "initial.proposal"
 func CreateDeployment(
 	path string, spec provision.Spec, meters *inventory.ChangeFile, options Options,
 ) (plan *Plan, err error) {
-	err = provision.CreateAtomically(path, func(temporaryPath string) error {
+	err = atomicfile.CreateDirectory(path, func(temporaryPath string) error {
 		directory, err := provision.Create(temporaryPath, spec)
 		if err != nil {
 			return err
@@ -33,8 +34,8 @@ func CreateDeployment(
 		if plan, err = PlanChanges(fleet, meters, options); err != nil {
 			return err
 		}
-		plan.Proposal.FogNodes = definitions
-		_, err = WriteFile(filepath.Join(temporaryPath, InitialProposalName), plan.Proposal)
+		plan.Placement.FogNodes = definitions
+		_, err = plan.WriteFile(filepath.Join(temporaryPath, InitialProposalName))
 		return err
 	})
 	return plan, err

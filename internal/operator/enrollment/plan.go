@@ -11,14 +11,17 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/inventory"
-	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // Fleet is the state against which changes are planned.
@@ -42,8 +45,18 @@ type Options struct {
 
 // Plan is a proposal, and what the operator should know before sending it.
 type Plan struct {
-	Proposal *rpc.RosterProposal
-	Warnings []string
+	Proposal *enrollmentpb.RosterProposal
+	// Placement holds what else the center lacks for the rosters.
+	Placement *rpc.ApplyRequest
+	Warnings  []string
+}
+
+// WriteFile writes the proposal, with Placement attached, to path.
+func (p *Plan) WriteFile(path string) (digest enrollmentpb.Digest, err error) {
+	if p.Proposal.Placement, err = proto.Marshal(p.Placement); err != nil {
+		return digest, err
+	}
+	return enrollmentpb.WriteFile(path, p.Proposal)
 }
 
 // neighborhood is the working copy of one neighborhood's membership.
@@ -98,8 +111,8 @@ func (p *planner) buildPlan() (*Plan, error) {
 	if p.ExpiryInterval <= p.EffectiveInterval {
 		return nil, errors.New("the rosters would expire before they take effect")
 	}
-	plan := &Plan{Proposal: &rpc.RosterProposal{
-		Deployment: config.EncodeYAML(p.Deployment), EffectiveInterval: p.EffectiveInterval,
+	plan := &Plan{Placement: &rpc.ApplyRequest{}, Proposal: &enrollmentpb.RosterProposal{
+		Deployment: yamlfile.Encode(p.Deployment), EffectiveInterval: p.EffectiveInterval,
 		ExpiryInterval: p.ExpiryInterval,
 		HeldVersions:   map[uint32]uint32{},
 	}}
@@ -123,7 +136,7 @@ func (p *planner) buildPlan() (*Plan, error) {
 			plan.Warnings = append(plan.Warnings, warning)
 		}
 		if n.isNew {
-			plan.Proposal.Neighborhoods = append(plan.Proposal.Neighborhoods, n.Neighborhood)
+			plan.Placement.Neighborhoods = append(plan.Placement.Neighborhoods, n.Neighborhood)
 			unplaced = append(unplaced, admin.Unplaced{
 				Neighborhood: n.Neighborhood, MeterCount: len(n.members), ReplicaCount: p.ReplicaCount,
 			})
@@ -137,12 +150,12 @@ func (p *planner) buildPlan() (*Plan, error) {
 	return plan, err
 }
 
-func (p *planner) proposeRoster(n *neighborhood) *rpc.ProposedRoster {
+func (p *planner) proposeRoster(n *neighborhood) *enrollmentpb.ProposedRoster {
 	header := roster.Header{Scheme: scheme.Default, Limits: roster.DefaultLimits()}
 	if n.previous != nil {
 		header = n.previous.Header
 	}
-	proposed := &rpc.ProposedRoster{
+	proposed := &enrollmentpb.ProposedRoster{
 		Neighborhood: n.Number, NeighborhoodId: n.Id, BaseVersion: uint32(header.Version), Rotate: n.isRotated,
 		Scheme:             uint32(*cmp.Or(p.Scheme, &header.Scheme)),
 		MinIncluded:        uint32(*cmp.Or(p.MinIncluded, &header.Limits.MinIncluded)),
@@ -157,7 +170,7 @@ func (p *planner) proposeRoster(n *neighborhood) *rpc.ProposedRoster {
 	return proposed
 }
 
-func (p *planner) checkRoster(n *neighborhood, proposed *rpc.ProposedRoster) error {
+func (p *planner) checkRoster(n *neighborhood, proposed *enrollmentpb.ProposedRoster) error {
 	if count := len(n.members); count == 0 || count > roster.MaxInitialMemberCount {
 		return fmt.Errorf("would have %d meters, expected 1 to %d", count, roster.MaxInitialMemberCount)
 	}
@@ -169,13 +182,13 @@ func (p *planner) checkRoster(n *neighborhood, proposed *rpc.ProposedRoster) err
 }
 
 // GetLimits returns the privacy limits of a proposed roster.
-func GetLimits(proposed *rpc.ProposedRoster) roster.Limits {
+func GetLimits(proposed *enrollmentpb.ProposedRoster) roster.Limits {
 	return roster.Limits{MinIncluded: int(proposed.MinIncluded), MaxMissingPermille: int(proposed.MaxMissingPermille)}
 }
 
 // DescribeFragility returns a warning if a proposed roster is too small to
 // publish a total with one meter missing, or else "".
-func DescribeFragility(proposed *rpc.ProposedRoster) string {
+func DescribeFragility(proposed *enrollmentpb.ProposedRoster) string {
 	count := len(proposed.MeterIds)
 	switch required := GetLimits(proposed).CountRequired(count); {
 	case required > count:

@@ -51,27 +51,6 @@ type Operator struct {
 	APIURLs []string
 }
 
-// LoadDeployment reads and validates a deployment file.
-func LoadDeployment(path string) (*deployment.Deployment, error) {
-	content, err := readFile(path)
-	if err != nil {
-		return nil, err
-	}
-	return ParseDeployment(path, content)
-}
-
-// ParseDeployment is LoadDeployment for content, which errors call name.
-func ParseDeployment(name string, content []byte) (*deployment.Deployment, error) {
-	var d deployment.Deployment
-	if err := decodeYAML(name, content, &d); err != nil {
-		return nil, err
-	}
-	if err := d.Validate(); err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	return &d, nil
-}
-
 // LoadFog reads the configuration of a fog node.
 func LoadFog(path string) (*Fog, error) { return loadFile(path, (*FogFile).resolve) }
 
@@ -189,3 +168,6 @@ func (f *OperatorFile) resolve(directory string) (*Operator, error) {
 	}
 	return &Operator{Deployment: d, TLS: f.TLS, Centers: f.Centers, APIURLs: f.APIURLs}, nil
 }
+
+// LoadDeployment is the former name of deployment.Load.
+var LoadDeployment = deployment.Load

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
@@ -88,7 +89,7 @@ func loadAgreementKey(path string, secretType SecretType) (*keys.Private, error)
 }
 
 func loadSecret(path string, secretType SecretType) ([]byte, error) {
-	content, err := readFile(path)
+	content, err := yamlfile.ReadBytes(path)
 	if err != nil {
 		return nil, err
 	}

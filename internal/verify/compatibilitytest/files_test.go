@@ -18,7 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 var meterIDs = []string{"m-1", "m-2", "m-3", "m-4", "m-5"}
@@ -87,8 +87,8 @@ func TestDeploymentAndConfigurationFiles(t *testing.T) {
 
 func TestEnrollmentFiles(t *testing.T) {
 	f := openFixture(t)
-	proposal := &rpc.RosterProposal{}
-	schemetest.Must(enrollment.ReadFile("deployment/initial.proposal", proposal))
+	proposal := &enrollmentpb.RosterProposal{}
+	schemetest.Must(enrollmentpb.ReadFile("deployment/initial.proposal", proposal))
 	checkEqual(t, "proposed meters", proposal.Rosters[0].MeterIds, meterIDs)
 	checkEqual(t, "proposed interval", proposal.EffectiveInterval, f.firstInterval)
 	checkEqual(t, "schemes", []scheme.ID{f.rosters[0].Scheme, f.rosters[1].Scheme},

@@ -14,9 +14,8 @@ import (
 	"testing"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/provision"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // epilogue runs after the manual's commands, with their variables.
@@ -64,8 +63,8 @@ func TestManual(test *testing.T) {
 }
 
 func (t *trial) readEffectiveInterval(proposalName string) uint32 {
-	proposal := &rpc.RosterProposal{}
-	if _, err := enrollment.ReadFile(filepath.Join(t.directory, proposalName), proposal); err != nil {
+	proposal := &enrollmentpb.RosterProposal{}
+	if _, err := enrollmentpb.ReadFile(filepath.Join(t.directory, proposalName), proposal); err != nil {
 		t.Fatal(err)
 	}
 	return proposal.EffectiveInterval

@@ -1,10 +1,12 @@
-package config
+// Package yamlfile reads and writes YAML strictly. Every error names the file.
+package yamlfile
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"reflect"
 	"regexp"
 	"strings"
@@ -34,7 +36,45 @@ var typeErrorRewrites = []struct {
 	{regexp.MustCompile(`cannot unmarshal !!(.*) into \[\].*`), "found $1, expected a list"},
 }
 
-func decodeYAML(path string, content []byte, destination any) error {
+const maxFileSize = 4 << 20
+
+// Read decodes the file at path into destination. An unknown key is an
+// error that names the key and its line.
+func Read(path string, destination any) error {
+	content, err := ReadBytes(path)
+	if err != nil {
+		return err
+	}
+	return Decode(path, content, destination)
+}
+
+// Encode encodes a value of one of the program's own file types.
+func Encode(value any) []byte {
+	var buffer bytes.Buffer
+	encoder := yaml.NewEncoder(&buffer)
+	encoder.SetIndent(2)
+	if err := errors.Join(encoder.Encode(value), encoder.Close()); err != nil {
+		panic(fmt.Sprintf("config: encode %T: %v", value, err))
+	}
+	return buffer.Bytes()
+}
+
+// ReadBytes returns the content of a configuration file, which has at most 4 MiB.
+func ReadBytes(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	if len(content) > maxFileSize {
+		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, maxFileSize)
+	}
+	return content, err
+}
+
+// Decode is Read for content, which errors call path.
+func Decode(path string, content []byte, destination any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
 	err := decoder.Decode(destination)

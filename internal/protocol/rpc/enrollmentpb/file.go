@@ -1,4 +1,6 @@
-package enrollment
+// Package enrollmentpb defines the files that cross the air gap between the operator
+// and the enrollment authority. Unlike package rpc, it does not import gRPC.
+package enrollmentpb
 
 import (
 	"bytes"
@@ -9,8 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/operator/provision"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 )
 
 // maxFileSize is about eight times the size for 2.4 million meters.
@@ -23,16 +24,15 @@ type Digest [sha256.Size]byte
 // Content is the content of a file. The file holds a line that names its type
 // and version, the encoded message, and the Digest.
 type Content interface {
-	*rpc.RosterProposal | *rpc.SignedRosters | *rpc.AuthorityArchive
+	*RosterProposal | *SignedRosters | *AuthorityArchive
 	proto.Message
-	UnmarshalVT([]byte) error
 }
 
 func getFirstLine(content any) []byte {
 	switch content.(type) {
-	case *rpc.RosterProposal:
+	case *RosterProposal:
 		return []byte("fogsum roster proposal v1\n")
-	case *rpc.SignedRosters:
+	case *SignedRosters:
 		return []byte("fogsum signed rosters v1\n")
 	}
 	return []byte("fogsum authority archive v1\n")
@@ -51,7 +51,7 @@ func WriteFile[C Content](path string, content C) (Digest, error) {
 	if err != nil {
 		return Digest{}, err
 	}
-	return digest, provision.WriteFile(path, slices.Concat(getFirstLine(content), encoded, digest[:]), 0o644)
+	return digest, atomicfile.Write(path, slices.Concat(getFirstLine(content), encoded, digest[:]), 0o644)
 }
 
 // ReadFile reads the file at path into content.
@@ -74,7 +74,7 @@ func ReadFile[C Content](path string, content C) (Digest, error) {
 	if !bytes.Equal(digest[:], body[len(encoded):]) {
 		return Digest{}, fmt.Errorf("%s is truncated or corrupt: its checksum does not match", path)
 	}
-	if err := content.UnmarshalVT(encoded); err != nil {
+	if err := proto.Unmarshal(encoded, content); err != nil {
 		return Digest{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return digest, nil
