@@ -11,11 +11,12 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/sim/accelerator/comb"
 )
 
 const tableRows = 32
 
-var generatorTable = curve.NewTable(curve.Generator, tableRows)
+var generatorTable = comb.NewTable(comb.Generator, tableRows)
 
 // DrawScalar returns a private key or an encryption nonce.
 func DrawScalar(random io.Reader) (*edwards25519.Scalar, error) {
@@ -25,31 +26,31 @@ func DrawScalar(random io.Reader) (*edwards25519.Scalar, error) {
 }
 
 // DerivePublicKey returns Y, with the table that makes encryption fastest.
-func DerivePublicKey(privateKey *edwards25519.Scalar) curve.Table {
-	return curve.NewTable(generatorTable.Multiply(privateKey), tableRows)
+func DerivePublicKey(privateKey *edwards25519.Scalar) comb.Table {
+	return comb.NewTable(generatorTable.Multiply(privateKey), tableRows)
 }
 
 // Encrypt encrypts a report of the elgamal scheme.
-func Encrypt(random io.Reader, publicKey curve.Table, masked []byte) ([]byte, error) {
+func Encrypt(random io.Reader, publicKey comb.Table, masked []byte) ([]byte, error) {
 	nonce, nonceErr := DrawScalar(random)
-	point, pointErr := curve.DecodePoint(masked)
+	point, pointErr := comb.DecodePoint(masked)
 	if err := errors.Join(nonceErr, pointErr); err != nil {
 		return nil, err
 	}
-	products := curve.AppendProducts(nil, nonce, generatorTable, publicKey)
+	products := comb.AppendProducts(nil, nonce, generatorTable, publicKey)
 	return append(products[0].Bytes(), point.Add(&products[1]).Bytes()...), nil
 }
 
 // Combine returns the sum of the first components, and the aggregate of the second.
-func Combine(epoch scheme.Epoch, reports, offsets [][]byte) (nonceSum *curve.Point, aggregate []byte, err error) {
-	nonceSum = curve.NewIdentity()
+func Combine(epoch scheme.Epoch, reports, offsets [][]byte) (nonceSum *comb.Point, aggregate []byte, err error) {
+	nonceSum = comb.NewIdentity()
 	aggregator := epoch.NewAggregator()
 	for slot, report := range reports {
-		nonce, err := curve.DecodePoint(report[:min(len(report), curve.PointSize)])
+		nonce, err := comb.DecodePoint(report[:min(len(report), comb.PointSize)])
 		if err != nil {
 			return nil, nil, err
 		}
-		if err := aggregator.Add(report[curve.PointSize:], offsets[slot]); err != nil {
+		if err := aggregator.Add(report[comb.PointSize:], offsets[slot]); err != nil {
 			return nil, nil, err
 		}
 		nonceSum.Add(&nonce)
@@ -58,10 +59,10 @@ func Combine(epoch scheme.Epoch, reports, offsets [][]byte) (nonceSum *curve.Poi
 }
 
 // Decrypt returns the input for the elgamal scheme's decrypter.
-func Decrypt(privateKey *edwards25519.Scalar, nonceSum *curve.Point, unmasked []byte) ([]byte, error) {
-	point, err := curve.DecodePoint(unmasked)
+func Decrypt(privateKey *edwards25519.Scalar, nonceSum *comb.Point, unmasked []byte) ([]byte, error) {
+	point, err := comb.DecodePoint(unmasked)
 	if err != nil {
 		return nil, err
 	}
-	return point.Subtract(curve.SumTerms(curve.NewTerm(privateKey, nonceSum))).Bytes(), nil
+	return point.Subtract(comb.SumTerms(comb.NewTerm(privateKey, nonceSum))).Bytes(), nil
 }

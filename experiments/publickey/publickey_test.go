@@ -8,10 +8,10 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/sim/accelerator/comb"
 )
 
 const testInterval, testReadingWh = 7, -321
@@ -19,7 +19,7 @@ const testInterval, testReadingWh = 7, -321
 type fixture struct {
 	*schemetest.Neighborhood
 	privateKey       *edwards25519.Scalar
-	publicKey        curve.Table
+	publicKey        comb.Table
 	maskedReports    [][]byte
 	reports, offsets [][]byte
 }

@@ -3,12 +3,10 @@
 package keys
 
 import (
-	"bytes"
+	"crypto/ecdh"
 	"encoding/hex"
 	"fmt"
 	"io"
-
-	"github.com/cloudflare/circl/dh/x25519"
 )
 
 // Size is the length in bytes of public keys, private keys and symmetric keys.
@@ -33,7 +31,8 @@ type Tag [TagSize]byte
 
 // Private is an X25519 private key.
 type Private struct {
-	secret, public x25519.Key
+	secret *ecdh.PrivateKey
+	public Public
 }
 
 // Generate returns a private key read from random.
@@ -50,21 +49,27 @@ func NewPrivate(data []byte) (*Private, error) {
 	if len(data) != Size {
 		return nil, fmt.Errorf("private key has %d bytes, expected %d", len(data), Size)
 	}
-	key := &Private{secret: x25519.Key(data)}
-	x25519.KeyGen(&key.public, &key.secret)
-	return key, nil
+	secret, err := ecdh.X25519().NewPrivateKey(data)
+	if err != nil {
+		return nil, fmt.Errorf("private key: %w", err)
+	}
+	return &Private{secret: secret, public: Public(secret.PublicKey().Bytes())}, nil
 }
 
 // Bytes returns the encoding that NewPrivate accepts.
-func (p *Private) Bytes() []byte { return bytes.Clone(p.secret[:]) }
+func (p *Private) Bytes() []byte { return p.secret.Bytes() }
 
 // Public returns the public half of the key.
-func (p *Private) Public() Public { return Public(p.public) }
+func (p *Private) Public() Public { return p.public }
 
 // Agree returns the secret shared with peer. It fails if peer has low order.
 func (p *Private) Agree(peer Public) (Secret, error) {
-	var secret x25519.Key
-	if !x25519.Shared(&secret, &p.secret, (*x25519.Key)(&peer)) {
+	peerKey, err := ecdh.X25519().NewPublicKey(peer[:])
+	if err != nil {
+		return Secret{}, fmt.Errorf("public key %s: %w", peer, err)
+	}
+	secret, err := p.secret.ECDH(peerKey)
+	if err != nil {
 		return Secret{}, fmt.Errorf("public key %s has low order", peer)
 	}
 	return Secret(secret), nil

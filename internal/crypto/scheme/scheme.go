@@ -103,8 +103,10 @@ type Epoch interface {
 
 	// NewAggregator returns an empty aggregator.
 	NewAggregator() Aggregator
-	// Unmask interpolates the first Threshold responses, and returns the
-	// aggregate ciphertext with its masks removed.
+	// Unmask interpolates Threshold or more responses, and returns the aggregate
+	// ciphertext with its masks removed. If any of them is inconsistent with the
+	// others, the result is undecodable. With exactly Threshold, one holder can
+	// shift the total, because it knows the scale.
 	Unmask(interval uint32, aggregate []byte, responses []Response) ([]byte, error)
 	// FindFaultyHolders returns the committee indexes of the wrong responses,
 	// malformed ones included. It locates e wrong values among Threshold+2e

@@ -70,6 +70,24 @@ func ComputeCoefficients(indexes []int) (numerators []*big.Int, denominator *big
 	return numerators, denominator
 }
 
+// ComputeCheckedCoefficients is ComputeCoefficients for threshold or more shares
+// of a polynomial of degree below threshold. If the shares lie on no such
+// polynomial, the weighted sum is a nonconstant polynomial in challenge, and so
+// unpredictable. The check costs one term for each share beyond the threshold.
+func ComputeCheckedCoefficients(
+	indexes []int, threshold int, challenge *big.Int,
+) (numerators []*big.Int, denominator *big.Int) {
+	numerators, denominator = ComputeCoefficients(indexes)
+	// Interpolate f(x) * (1 + challenge*x)^redundancy, which equals f at zero.
+	redundancy, factor := big.NewInt(int64(len(indexes)-threshold)), new(big.Int)
+	for position, numerator := range numerators {
+		factor.SetInt64(int64(indexes[position] + 1))
+		factor.Mul(factor, challenge).Add(factor, big.NewInt(1))
+		numerator.Mul(numerator, factor.Exp(factor, redundancy, nil))
+	}
+	return numerators, denominator
+}
+
 func listCoordinates[E any](shares []Share[E]) []int {
 	coordinates := make([]int, len(shares))
 	for position, share := range shares {

@@ -7,6 +7,7 @@ package accelerator
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,10 +17,12 @@ import (
 	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/sim/accelerator/comb"
 )
 
-// This fails to compile if a reading does not fit curve.NewShortTerm.
-const _ uint = 1<<curve.ShortFactorBits - 1 - scheme.MaxReadingWh
+// This fails to compile if a reading does not fit comb.NewShortTerm.
+const _ uint = 1<<comb.ShortFactorBits - 1 - scheme.MaxReadingWh
 
 const (
 	// baseTableRows gives a table of 12 KiB.
@@ -32,7 +35,7 @@ const (
 type Neighborhood struct {
 	committeeTables, memberTables peerTables
 	holderCount                   atomic.Uint32
-	baseTables                    recentValues[curve.Table]
+	baseTables                    recentValues[comb.Table]
 	signatures                    recentValues[bool]
 }
 
@@ -47,20 +50,37 @@ func (n *Neighborhood) AgreeAll(key *keys.Private, peers []keys.Public) ([]keys.
 	return n.memberTables.agreeAll(key, peers)
 }
 
+// SumScalars implements scheme.Accelerator.
+func (*Neighborhood) SumScalars(scalars []byte, included slotset.Set) *edwards25519.Scalar {
+	// Few slots are absent, so the runs between them are long.
+	var sum curve.PublicSum
+	runStart := 0
+	for index, octet := range append(slices.Clip(included), 0) {
+		for absent := ^octet; absent != 0; absent &= absent - 1 {
+			runEnd := (8*index + bits.TrailingZeros8(absent)) * curve.ScalarSize
+			if runEnd > runStart {
+				sum.Add(scalars[runStart:runEnd])
+			}
+			runStart = runEnd + curve.ScalarSize
+		}
+	}
+	return sum.Reduce()
+}
+
 // MultiplyPoints implements scheme.Accelerator.
 func (n *Neighborhood) MultiplyPoints(
 	factor *edwards25519.Scalar, base [32]byte, wh int64, scalePoint []byte,
 ) ([]byte, error) {
-	product := n.baseTables.getOrCompute(base, baseTableCount, func() curve.Table {
-		point, _ := curve.DecodePoint(base[:]) // The caller has encoded a point.
-		return curve.NewTable(point, baseTableRows)
+	product := n.baseTables.getOrCompute(base, baseTableCount, func() comb.Table {
+		point, _ := comb.DecodePoint(base[:]) // The caller has encoded a point.
+		return comb.NewTable(point, baseTableRows)
 	}).Multiply(factor)
 	if scalePoint != nil {
-		point, err := curve.DecodeAffine([curve.AffineSize]byte(scalePoint))
+		point, err := comb.DecodeAffine([comb.AffineSize]byte(scalePoint))
 		if err != nil {
 			return nil, err
 		}
-		product.Add(curve.SumTerms(curve.NewShortTerm(wh, &point)))
+		product.Add(comb.SumTerms(comb.NewShortTerm(wh, &point)))
 	}
 	return product.Bytes(), nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/sim/accelerator/comb"
 )
 
 const (
@@ -29,7 +30,7 @@ type peerTables struct {
 	peers []keys.Public
 	// tables is nil until it is built, and empty if a peer is on the twist or has
 	// low order, which no generated key does.
-	tables []curve.Table
+	tables []comb.Table
 	timer  *time.Timer
 }
 
@@ -40,9 +41,9 @@ func (t *peerTables) agreeAll(key *keys.Private, peers []keys.Public) ([]keys.Se
 		return key.AgreeAll(peers)
 	}
 	scalar, secrets := divideByCofactor(key), make([]keys.Secret, 0, len(peers))
-	var products [curve.BatchSize]curve.Point
+	var products [comb.BatchSize]comb.Point
 	for batch := range slices.Chunk(tables, len(products)) {
-		secrets = curve.AppendMontgomery(secrets, curve.AppendProducts(products[:0], scalar, batch...))
+		secrets = comb.AppendMontgomery(secrets, comb.AppendProducts(products[:0], scalar, batch...))
 	}
 	return secrets, nil
 }
@@ -54,7 +55,7 @@ func (t *peerTables) releaseTables() {
 	t.peers, t.tables = nil, nil
 }
 
-func (t *peerTables) getTables(peers []keys.Public) []curve.Table {
+func (t *peerTables) getTables(peers []keys.Public) []comb.Table {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.timer != nil {
@@ -70,17 +71,17 @@ func (t *peerTables) getTables(peers []keys.Public) []curve.Table {
 }
 
 // buildTables returns the table of 8*P for each peer P.
-func buildTables(peers []keys.Public) []curve.Table {
-	tables, rowCount := make([]curve.Table, len(peers)), shortListRows
+func buildTables(peers []keys.Public) []comb.Table {
+	tables, rowCount := make([]comb.Table, len(peers)), shortListRows
 	if len(peers) > shortListLength {
 		rowCount = longListRows
 	}
 	for index, peer := range peers {
-		point, err := curve.DecodeMontgomery(peer)
+		point, err := comb.DecodeMontgomery(peer)
 		if err != nil || point.ClearCofactor().IsIdentity() {
-			return []curve.Table{}
+			return []comb.Table{}
 		}
-		tables[index] = curve.NewTable(point, rowCount)
+		tables[index] = comb.NewTable(point, rowCount)
 	}
 	return tables
 }

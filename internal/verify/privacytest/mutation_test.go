@@ -62,7 +62,7 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	},
 	{"bind-scale", "internal/crypto/scheme/masking", "d.computeBinding(«secrets.Scale»)", "scheme.ScaleSeed{}"},
 	{"mask", "internal/crypto/scheme/masking", "return «mask», offsets", "group.Zero()"},
-	{"bind-interval", "internal/crypto/scheme/elgamal", "AppendUint32(prefix, «interval»)", "0"},
+	{"bind-interval", "internal/crypto/scheme/elgamal", "AppendUint32(nil, «interval»)", "0"},
 	{"bind-interval", "internal/crypto/scheme/paillier", "PutUint32(message[:], «interval»)", "0"},
 }
 

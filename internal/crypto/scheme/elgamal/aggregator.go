@@ -10,12 +10,14 @@ import (
 )
 
 type aggregator struct {
-	ciphertext curve.Point
-	offsets    []scalarSum
+	ciphertext edwards25519.Point
+	offsets    []curve.PublicSum
 }
 
 func (e *epoch) NewAggregator() scheme.Aggregator {
-	return &aggregator{ciphertext: *curve.NewIdentity(), offsets: make([]scalarSum, e.Params.OffsetCount())}
+	return &aggregator{
+		ciphertext: *edwards25519.NewIdentityPoint(), offsets: make([]curve.PublicSum, e.Params.OffsetCount()),
+	}
 }
 
 func (a *aggregator) Add(report, offsets []byte) error {
@@ -26,9 +28,9 @@ func (a *aggregator) Add(report, offsets []byte) error {
 	if err != nil {
 		return fmt.Errorf("report: %w", err)
 	}
-	a.ciphertext.Add(&point)
+	a.ciphertext.Add(&a.ciphertext, &point)
 	for index := range a.offsets {
-		a.offsets[index].add(offsets[index*scalarSize : index*scalarSize+scalarSize])
+		a.offsets[index].Add(offsets[index*scalarSize : index*scalarSize+scalarSize])
 	}
 	return nil
 }
@@ -50,13 +52,15 @@ func (a *aggregator) checkOffsets(offsets []byte) error {
 func (a *aggregator) Bytes() []byte {
 	encoded := append(make([]byte, 0, curve.PointSize+len(a.offsets)*scalarSize), a.ciphertext.Bytes()...)
 	for index := range a.offsets {
-		encoded = append(encoded, a.offsets[index].reduce().Bytes()...)
+		encoded = append(encoded, a.offsets[index].Reduce().Bytes()...)
 	}
 	return encoded
 }
 
 // decodeAggregate is the inverse of aggregator.Bytes.
-func (e *epoch) decodeAggregate(encoded []byte) (ciphertext curve.Point, offsets []edwards25519.Scalar, err error) {
+func (e *epoch) decodeAggregate(
+	encoded []byte,
+) (ciphertext edwards25519.Point, offsets []edwards25519.Scalar, err error) {
 	if err := scheme.CheckSize("aggregate", encoded, curve.PointSize+e.Sizes().Offsets); err != nil {
 		return ciphertext, nil, err
 	}

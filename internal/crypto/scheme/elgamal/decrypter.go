@@ -12,7 +12,7 @@ import (
 )
 
 type decrypter struct {
-	context      [32]byte
+	epoch        *epoch
 	pads         masking.SlotPads
 	inverseScale *edwards25519.Scalar
 	logarithms   *logarithmTable
@@ -23,7 +23,7 @@ type decrypter struct {
 func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, error) {
 	scale := curve.ReduceScalar(e.DeriveScale(secrets.Scale))
 	return &decrypter{
-		context:      e.Params.Context,
+		epoch:        e,
 		pads:         e.DeriveCenterPads(secrets.Meters),
 		inverseScale: scale.Invert(scale),
 		logarithms:   getLogarithmTable(),
@@ -31,7 +31,7 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 }
 
 func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error) {
-	padFactor, err := sumPads(d.pads, included)
+	padFactor, err := d.epoch.sumPads(d.pads, included)
 	if err != nil {
 		return 0, err
 	}
@@ -40,10 +40,10 @@ func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []by
 		return 0, fmt.Errorf("%w: %w", scheme.ErrUndecodable, err)
 	}
 	padFactor.Negate(padFactor.Multiply(padFactor, d.inverseScale))
-	intervalPoint := hashToPoint(d.context, interval)
 	// 8 * (unmasked - padSum*H) / scale = total * 8*G.
-	target := curve.SumTerms(curve.NewTerm(d.inverseScale, point.ClearCofactor()),
-		curve.NewTerm(padFactor, intervalPoint.ClearCofactor()))
+	target := edwards25519.NewIdentityPoint().MultiScalarMult([]*edwards25519.Scalar{d.inverseScale, padFactor},
+		[]*edwards25519.Point{&point, &d.epoch.getIntervalPoint(interval).point})
+	target.MultByCofactor(target)
 	total, ok := d.logarithms.findLogarithm(target, hintWh, int64(included.Count())*scheme.MaxReadingWh)
 	if !ok {
 		return 0, scheme.ErrUndecodable

@@ -6,12 +6,11 @@
 // Diffie-Hellman assumption k*H is a fresh mask in every interval.
 //
 // Points from other parties may have a component of low order. It is cleared
-// before any comparison or multiplication by a secret, so it affects no result.
+// before any comparison, so it affects no result.
 // docs/cryptography.md specifies the encodings.
 package elgamal
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -25,12 +24,9 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// This fails to compile if a reading does not fit curve.NewShortTerm.
-const _ uint = 1<<curve.ShortFactorBits - 1 - scheme.MaxReadingWh
-
 type epoch struct {
 	masking.Deriver
-	caches [2]atomic.Pointer[intervalCache]
+	latestPoint atomic.Pointer[intervalPoint]
 }
 
 // NewEpoch returns the scheme for params.
@@ -62,15 +58,17 @@ func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, 
 	}
 	mask, offsetValues := masking.ComputeOffsets(scalarGroup{}, values[:len(pads)], e.Params.Threshold)
 	centerPad := e.DeriveCenterPad(secrets.Center, secrets.Slot)
-	var key scalarSum
-	key.add(mask.Bytes())
-	key.add(centerPad[:])
+	key, err := new(edwards25519.Scalar).SetCanonicalBytes(centerPad[:])
+	if err != nil {
+		return nil, nil, err
+	}
+	key.Add(key, &mask)
 	offsets = slices.Grow(offsets, e.Sizes().Offsets)
 	for index := range offsetValues {
 		offsets = append(offsets, offsetValues[index].Bytes()...)
 	}
 	scalePoint := new(edwards25519.Point).ScalarBaseMult(curve.ReduceScalar(e.DeriveScale(secrets.Scale)))
-	return slices.Concat(key.reduce().Bytes(), encodeAffine(scalePoint)), offsets, nil
+	return slices.Concat(key.Bytes(), encodeAffine(scalePoint)), offsets, nil
 }
 
 // PrepareEncryption does nothing, because Encrypt builds no table of its own.
@@ -81,15 +79,18 @@ func (e *epoch) Encrypt(_ io.Reader, state []byte, interval uint32, wh int64) ([
 	if err := scheme.CheckReading(wh); err != nil {
 		return nil, err
 	}
-	if err := scheme.CheckSize("meter state", state, scalarSize+curve.AffineSize); err != nil {
+	if err := scheme.CheckSize("meter state", state, scalarSize+affineSize); err != nil {
 		return nil, err
 	}
-	key, keyErr := new(edwards25519.Scalar).SetCanonicalBytes(state[:scalarSize])
-	scalePoint, pointErr := curve.DecodeAffine([curve.AffineSize]byte(state[scalarSize:]))
-	if err := errors.Join(keyErr, pointErr); err != nil {
+	key, err := new(edwards25519.Scalar).SetCanonicalBytes(state[:scalarSize])
+	if err != nil {
 		return nil, fmt.Errorf("meter state: %w", err)
 	}
-	return e.multiplyIntervalPoint(interval, key, curve.NewShortTerm(wh, &scalePoint)).Bytes(), nil
+	report, err := e.multiplyPoints(key, e.getIntervalPoint(interval), wh, state[scalarSize:])
+	if err != nil {
+		return nil, fmt.Errorf("scale in the meter state: %w", err)
+	}
+	return report, nil
 }
 
 func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]byte, error) {
@@ -97,9 +98,9 @@ func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]
 	if err != nil {
 		return nil, err
 	}
-	share, err := sumPads(pads, included)
+	share, err := e.sumPads(pads, included)
 	if err != nil {
 		return nil, err
 	}
-	return e.multiplyIntervalPoint(interval, share.Negate(share)).Bytes(), nil
+	return e.multiplyPoints(share.Negate(share), e.getIntervalPoint(interval), 0, nil)
 }

@@ -13,7 +13,7 @@ func TestLowOrderComponentsAffectNoResult(t *testing.T) {
 	orderEight := schemetest.Must(hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"))
 	addComponent := func(encoded []byte) []byte {
 		point, component := schemetest.Must(curve.DecodePoint(encoded)), schemetest.Must(curve.DecodePoint(orderEight))
-		return point.Add(&component).Bytes()
+		return point.Add(&point, &component).Bytes()
 	}
 	n, included := schemetest.NewNeighborhood(t, scheme.ElGamal, 9, 64), schemetest.NewSlotRange(0, 9)
 	reports, responses := n.EncryptReadings(1, []int64{1, 2, 3, 4, 5, 6, 7, 8, 9}), n.CollectResponses(1, included)

@@ -9,8 +9,11 @@ package elgamal
 
 import (
 	"encoding/binary"
-	"math/big"
+	"slices"
 	"sync"
+
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 
 	"fogsum.example/fogsum/internal/crypto/curve"
 )
@@ -33,7 +36,7 @@ type logarithmTable struct {
 	// fingerprint. An entry is its high 32 bits and j+1, or 0 if empty.
 	entries   []uint64
 	stride    int64
-	giantStep *curve.Point
+	giantStep *edwards25519.Point
 }
 
 func newLogarithmTable(stepBits int) *logarithmTable {
@@ -41,12 +44,12 @@ func newLogarithmTable(stepBits int) *logarithmTable {
 	table := &logarithmTable{entries: make([]uint64, 2*stepCount), stride: int64(2*stepCount - 1)}
 	table.giantStep = multiplyBase(table.stride)
 	indexMask := uint64(len(table.entries) - 1)
-	base, current := multiplyBase(1), curve.NewIdentity()
-	points := make([]curve.Point, min(maxBatchSize, stepCount))
+	base, current := multiplyBase(1), edwards25519.NewIdentityPoint()
+	points := make([]edwards25519.Point, min(maxBatchSize, stepCount))
 	for first := 0; first < stepCount; first += len(points) {
 		for position := range points {
 			points[position] = *current
-			current.Add(base)
+			current.Add(current, base)
 		}
 		for position, fingerprint := range computeFingerprints(points) {
 			index := fingerprint & indexMask
@@ -61,28 +64,27 @@ func newLogarithmTable(stepBits int) *logarithmTable {
 
 // findLogarithm returns the x with |x| <= bound and target = x*8*G. It searches
 // outward from hint.
-func (t *logarithmTable) findLogarithm(target *curve.Point, hint, bound int64) (int64, bool) {
+func (t *logarithmTable) findLogarithm(target *edwards25519.Point, hint, bound int64) (int64, bool) {
 	hint = min(max(hint, -bound), bound)
 	// Each cursor keeps point = target - center*8*G.
 	var cursors [2]struct {
 		center, stride int64
-		point, step    curve.Point
+		point, step    edwards25519.Point
 	}
 	up, down := &cursors[0], &cursors[1]
 	up.center, up.stride, down.center, down.stride = hint, t.stride, hint-t.stride, -t.stride
-	up.step, down.step = *curve.NewIdentity().Subtract(t.giantStep), *t.giantStep
-	up.point = *multiplyBase(-hint).Add(target)
-	down.point = up.point
-	down.point.Add(t.giantStep)
+	up.step, down.step = *new(edwards25519.Point).Negate(t.giantStep), *t.giantStep
+	up.point.Subtract(target, multiplyBase(hint))
+	down.point.Add(&up.point, t.giantStep)
 
-	var points []curve.Point
+	var points []edwards25519.Point
 	var centers []int64
 	for batchSize := firstBatchSize; ; batchSize = min(2*batchSize, maxBatchSize) {
 		points, centers = points[:0], centers[:0]
 		for step := range batchSize {
 			if cursor := &cursors[step%2]; max(cursor.center, -cursor.center) <= bound+t.stride/2 {
 				points, centers = append(points, cursor.point), append(centers, cursor.center)
-				cursor.point.Add(&cursor.step)
+				cursor.point.Add(&cursor.point, &cursor.step)
 				cursor.center += cursor.stride
 			}
 		}
@@ -99,13 +101,13 @@ func (t *logarithmTable) findLogarithm(target *curve.Point, hint, bound int64) (
 
 // matchFingerprint returns the logarithm of target if it is within the table's
 // range of center. fingerprint is that of target - center*8*G.
-func (t *logarithmTable) matchFingerprint(target *curve.Point, center int64, fingerprint uint64) (int64, bool) {
+func (t *logarithmTable) matchFingerprint(target *edwards25519.Point, center int64, fingerprint uint64) (int64, bool) {
 	indexMask := uint64(len(t.entries) - 1)
 	for index := fingerprint & indexMask; t.entries[index] != 0; index = (index + 1) & indexMask {
 		if entry := t.entries[index]; entry>>32 == fingerprint>>32 {
 			distance := int64(uint32(entry)) - 1
 			for _, candidate := range []int64{center + distance, center - distance} {
-				if multiplyBase(candidate).Subtract(target).IsIdentity() {
+				if multiplyBase(candidate).Equal(target) == 1 {
 					return candidate, true
 				}
 			}
@@ -115,15 +117,25 @@ func (t *logarithmTable) matchFingerprint(target *curve.Point, center int64, fin
 }
 
 // multiplyBase returns factor*8*G, for |factor| < 2^60.
-func multiplyBase(factor int64) *curve.Point {
-	return curve.SumPublicTerms([]*big.Int{big.NewInt(8 * factor)}, []curve.Point{curve.Generator})
+func multiplyBase(factor int64) *edwards25519.Point {
+	return new(edwards25519.Point).ScalarBaseMult(curve.ConvertInt64(8 * factor))
 }
 
-// computeFingerprints returns the low 64 bits of each point's affine y coordinate.
-func computeFingerprints(points []curve.Point) []uint64 {
-	fingerprints := make([]uint64, len(points))
-	for position, y := range curve.AppendYCoordinates(make([][curve.PointSize]byte, 0, len(points)), points) {
-		fingerprints[position] = binary.LittleEndian.Uint64(y[:])
+// computeFingerprints returns the low 64 bits of each point's affine y coordinate,
+// with one field inversion for all of them.
+func computeFingerprints(points []edwards25519.Point) []uint64 {
+	// numerators[i] is Y[i] times the product of the preceding Z.
+	numerators, product := make([]field.Element, len(points)), new(field.Element).One()
+	for position := range points {
+		_, y, z, _ := points[position].ExtendedCoordinates()
+		numerators[position].Multiply(y, product)
+		product.Multiply(product, z)
+	}
+	fingerprints, inverse := make([]uint64, len(points)), product.Invert(product)
+	for position, numerator := range slices.Backward(numerators) {
+		fingerprints[position] = binary.LittleEndian.Uint64(numerator.Multiply(&numerator, inverse).Bytes())
+		_, _, z, _ := points[position].ExtendedCoordinates()
+		inverse.Multiply(inverse, z)
 	}
 	return fingerprints
 }

@@ -2,7 +2,6 @@ package elgamal
 
 import (
 	"fmt"
-	"math/big"
 
 	"filippo.io/edwards25519"
 
@@ -11,8 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
 )
 
-// Unmask handles public values only, so it runs in variable time. It multiplies
-// by the short integer numerators of the Lagrange coefficients, and divides once.
+// Unmask handles public values only, so it runs in variable time.
 func (e *epoch) Unmask(interval uint32, aggregate []byte, responses []scheme.Response) ([]byte, error) {
 	ciphertext, offsets, err := e.decodeAggregate(aggregate)
 	if err != nil {
@@ -22,21 +20,22 @@ func (e *epoch) Unmask(interval uint32, aggregate []byte, responses []scheme.Res
 	if err != nil {
 		return nil, err
 	}
-	points, offsetSum := make([]curve.Point, len(numerators)), edwards25519.NewScalar()
-	for position, response := range responses[:len(numerators)] {
-		if points[position], err = curve.DecodePoint(response.Value); err != nil {
+	factors, points := make([]*edwards25519.Scalar, len(responses)), make([]*edwards25519.Point, len(responses))
+	inverse, offsetSum := curve.InvertInteger(denominator), edwards25519.NewScalar()
+	for position, response := range responses {
+		point, err := curve.DecodePoint(response.Value)
+		if err != nil {
 			return nil, fmt.Errorf("response of holder %d: %w", response.Holder, err)
 		}
+		factor := curve.ConvertInteger(numerators[position])
+		factors[position], points[position] = factor.Multiply(factor, inverse), &point
 		if index := response.Holder - e.Params.Threshold; index >= 0 {
-			offsetSum.MultiplyAdd(curve.ConvertInteger(numerators[position]), &offsets[index], offsetSum)
+			offsetSum.MultiplyAdd(factor, &offsets[index], offsetSum)
 		}
 	}
-	inverse := curve.InvertInteger(denominator)
-	offsetSum.Negate(offsetSum.Multiply(offsetSum, inverse))
-	mask := curve.SumPublicTerms(
-		[]*big.Int{curve.ConvertScalar(inverse), curve.ConvertScalar(offsetSum)},
-		[]curve.Point{*curve.SumPublicTerms(numerators, points), *hashToPoint(e.Params.Context, interval)})
-	return ciphertext.Add(mask).Bytes(), nil
+	mask := new(edwards25519.Point).VarTimeMultiScalarMult(append(factors, offsetSum.Negate(offsetSum)),
+		append(points, &e.getIntervalPoint(interval).point))
+	return ciphertext.Add(&ciphertext, mask).Bytes(), nil
 }
 
 func (e *epoch) FindFaultyHolders(interval uint32, aggregate []byte, responses []scheme.Response) ([]int, error) {
@@ -44,16 +43,16 @@ func (e *epoch) FindFaultyHolders(interval uint32, aggregate []byte, responses [
 	if err != nil {
 		return nil, err
 	}
-	intervalPoint := hashToPoint(e.Params.Context, interval)
+	intervalPoint := &e.getIntervalPoint(interval).point
 	return masking.FindFaultyHolders(e.Params, pointGroup{}, responses,
-		func(response scheme.Response) (curve.Point, error) {
+		func(response scheme.Response) (edwards25519.Point, error) {
 			share, err := curve.DecodePoint(response.Value)
 			if err != nil {
 				return share, err
 			}
 			if index := response.Holder - e.Params.Threshold; index >= 0 {
-				share.Subtract(curve.SumTerms(curve.NewTerm(&offsets[index], intervalPoint)))
+				share.Subtract(&share, new(edwards25519.Point).ScalarMult(&offsets[index], intervalPoint))
 			}
-			return *share.ClearCofactor(), nil
+			return *share.MultByCofactor(&share), nil
 		})
 }

@@ -1,10 +1,7 @@
 package elgamal
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math/bits"
-	"slices"
 
 	"filippo.io/edwards25519"
 
@@ -14,7 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-const scalarSize = 32
+const scalarSize = curve.ScalarSize
 
 func decodeScalars(name string, encoded []byte, count int) ([]edwards25519.Scalar, error) {
 	if err := scheme.CheckSize(name, encoded, count*scalarSize); err != nil {
@@ -29,50 +26,22 @@ func decodeScalars(name string, encoded []byte, count int) ([]edwards25519.Scala
 	return scalars, nil
 }
 
-// scalarSum is an unreduced 320-bit sum of up to 2^64 encoded scalars.
-type scalarSum [5]uint64
-
-// add adds each of the concatenated scalars in encoded.
-func (s *scalarSum) add(encoded []byte) {
-	word0, word1, word2, word3, word4 := s[0], s[1], s[2], s[3], s[4]
-	for end := scalarSize; end <= len(encoded); end += scalarSize {
-		scalar := (*[scalarSize]byte)(encoded[end-scalarSize : end])
-		var carry uint64
-		word0, carry = bits.Add64(word0, binary.LittleEndian.Uint64(scalar[0:]), 0)
-		word1, carry = bits.Add64(word1, binary.LittleEndian.Uint64(scalar[8:]), carry)
-		word2, carry = bits.Add64(word2, binary.LittleEndian.Uint64(scalar[16:]), carry)
-		word3, carry = bits.Add64(word3, binary.LittleEndian.Uint64(scalar[24:]), carry)
-		word4, _ = bits.Add64(word4, 0, carry)
-	}
-	*s = scalarSum{word0, word1, word2, word3, word4}
-}
-
-func (s *scalarSum) reduce() *edwards25519.Scalar {
-	var wide [64]byte
-	for index, word := range s {
-		binary.LittleEndian.PutUint64(wide[8*index:], word)
-	}
-	return curve.ReduceScalar(wide)
-}
-
 // sumPads returns the sum of the included slots' pads.
-func sumPads(pads masking.SlotPads, included slotset.Set) (*edwards25519.Scalar, error) {
+func (e *epoch) sumPads(pads masking.SlotPads, included slotset.Set) (*edwards25519.Scalar, error) {
 	if err := pads.CheckSlots(included); err != nil {
 		return nil, err
 	}
-	// Few slots are absent, so the runs between them are long.
-	var sum scalarSum
-	runStart := 0
-	for index, octet := range append(slices.Clip(included), 0) {
-		for absent := ^octet; absent != 0; absent &= absent - 1 {
-			runEnd := (8*index + bits.TrailingZeros8(absent)) * scalarSize
-			if runEnd > runStart {
-				sum.add(pads[runStart:runEnd])
-			}
-			runStart = runEnd + scalarSize
-		}
+	if accelerator := e.Params.Accelerator; accelerator != nil {
+		return accelerator.SumScalars(pads, included), nil
 	}
-	return sum.reduce(), nil
+	var sum, pad edwards25519.Scalar
+	for slot := range included.All() {
+		if _, err := pad.SetCanonicalBytes(pads.Get(slot)[:]); err != nil {
+			return nil, fmt.Errorf("pad of slot %d: %w", slot, err)
+		}
+		sum.Add(&sum, &pad)
+	}
+	return &sum, nil
 }
 
 // scalarGroup is the shamir.Group of scalars.

@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -64,9 +63,6 @@ type Deriver struct {
 	Params *scheme.Params
 	// Reduce converts key material to the scheme's form of a pad.
 	Reduce func(Material) Pad
-
-	committeeTables, memberTables keys.PeerTables
-	holderCount                   atomic.Uint32
 }
 
 // DeriveScale returns the key material of the scale on readings.
@@ -94,7 +90,7 @@ func (d *Deriver) DeriveCenterPads(secrets []keys.Secret) SlotPads {
 
 // DeriveMeterPads returns a meter's pad with each holder, by committee index.
 func (d *Deriver) DeriveMeterPads(secrets scheme.MeterSecrets) ([]Pad, error) {
-	shared, err := d.committeeTables.AgreeAll(secrets.Key, d.Params.Committee)
+	shared, err := d.agreeAll(secrets.Key, d.Params.Committee)
 	if err != nil {
 		return nil, fmt.Errorf("key agreement with the committee: %w", err)
 	}
@@ -130,10 +126,7 @@ func (d *Deriver) SetUpHolder(
 	if knownCount > len(members) {
 		return nil, fmt.Errorf("previous holder state has %d slots, but there are %d members", knownCount, len(members))
 	}
-	shared, err := d.memberTables.AgreeAll(secrets.Key, members[knownCount:])
-	if d.holderCount.Add(1)%uint32(len(d.Params.Committee)) == 0 {
-		d.memberTables.Release()
-	}
+	shared, err := d.agreeAll(secrets.Key, members[knownCount:])
 	if err != nil {
 		return nil, fmt.Errorf("key agreement with the members: %w", err)
 	}
@@ -164,7 +157,15 @@ func (d *Deriver) derivePad(secret keys.Secret, binding [32]byte, slot int, mete
 	info := append(make([]byte, 0, 100), binding[:]...)
 	info = append(binary.BigEndian.AppendUint16(info, uint16(slot)), meterKey[:]...)
 	info = append(binary.BigEndian.AppendUint16(info, uint16(holder)), d.Params.Committee[holder][:]...)
-	var material Material
-	secret.DeriveInto(material[:], padLabel, info)
-	return d.Reduce(material)
+	if accelerator := d.Params.Accelerator; accelerator != nil {
+		return d.Reduce(accelerator.DeriveMaterial(secret, padLabel, info))
+	}
+	return d.Reduce(Material(secret.DeriveBytes(padLabel, info, len(Material{}))))
+}
+
+func (d *Deriver) agreeAll(key *keys.Private, peers []keys.Public) ([]keys.Secret, error) {
+	if accelerator := d.Params.Accelerator; accelerator != nil {
+		return accelerator.AgreeAll(key, peers)
+	}
+	return key.AgreeAll(peers)
 }

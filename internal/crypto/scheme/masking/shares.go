@@ -1,6 +1,7 @@
 package masking
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/big"
 	"slices"
@@ -20,22 +21,29 @@ func ComputeOffsets[E any](group shamir.Group[E], padValues []E, threshold int) 
 	return mask, offsets
 }
 
-// ComputeCoefficients returns shamir.ComputeCoefficients for the holders of the
-// first params.Threshold responses.
+const consistencyLabel = "fogsum/v2/consistency"
+
+// ComputeCoefficients returns shamir.ComputeCheckedCoefficients for the holders of
+// responses. The challenge is a hash of the responses, so that no holder can adapt
+// its error to its coefficient.
 func ComputeCoefficients(
 	params *scheme.Params, responses []scheme.Response,
 ) (numerators []*big.Int, denominator *big.Int, err error) {
 	if len(responses) < params.Threshold {
 		return nil, nil, fmt.Errorf("%d responses are fewer than the threshold of %d", len(responses), params.Threshold)
 	}
-	if err := checkHolders(params, responses[:params.Threshold]); err != nil {
+	if err := checkHolders(params, responses); err != nil {
 		return nil, nil, err
 	}
-	holders := make([]int, params.Threshold)
-	for position := range holders {
-		holders[position] = responses[position].Holder
+	holders, digest := make([]int, len(responses)), sha256.New()
+	digest.Write([]byte(consistencyLabel + "\x00"))
+	for position, response := range responses {
+		holders[position] = response.Holder
+		digest.Write([]byte{byte(response.Holder)})
+		digest.Write(response.Value)
 	}
-	numerators, denominator = shamir.ComputeCoefficients(holders)
+	challenge := new(big.Int).SetBytes(digest.Sum(nil)[:16])
+	numerators, denominator = shamir.ComputeCheckedCoefficients(holders, params.Threshold, challenge)
 	return numerators, denominator, nil
 }
 

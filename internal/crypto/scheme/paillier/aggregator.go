@@ -2,6 +2,7 @@ package paillier
 
 import (
 	"fmt"
+	"math/big"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
@@ -29,13 +30,15 @@ func (e *epoch) decodeReport(name string, encoded []byte, c *ciphertext) (offset
 type aggregator struct {
 	epoch   *epoch
 	product *product
-	offsets []element
-	// decoded is reused between calls of Add.
+	// offsets are public, and their sums are reduced only in Bytes.
+	offsets []big.Int
+	// decoded and offset are reused between calls of Add.
 	decoded ciphertext
+	offset  big.Int
 }
 
 func (e *epoch) NewAggregator() scheme.Aggregator {
-	return &aggregator{epoch: e, product: e.key.newProduct(), offsets: make([]element, e.Params.OffsetCount())}
+	return &aggregator{epoch: e, product: e.key.newProduct(), offsets: make([]big.Int, e.Params.OffsetCount())}
 }
 
 func (a *aggregator) Add(report, offsets []byte) error {
@@ -47,13 +50,19 @@ func (a *aggregator) Add(report, offsets []byte) error {
 		return err
 	}
 	a.product.multiplyBy(&a.decoded)
-	for index, sum := range a.offsets {
-		a.offsets[index] = sum.add(reduceBytes(offsets[index*elementSize:]))
+	for index := range a.offsets {
+		a.offsets[index].Add(&a.offsets[index], a.offset.SetBytes(offsets[index*elementSize:][:elementSize]))
 	}
 	return nil
 }
 
-func (a *aggregator) Bytes() []byte { return encodeReport(a.product.reduceProduct(), a.offsets) }
+func (a *aggregator) Bytes() []byte {
+	offsets := make([]element, len(a.offsets))
+	for index := range offsets {
+		offsets[index] = convertInteger(&a.offsets[index])
+	}
+	return encodeReport(a.product.reduceProduct(), offsets)
+}
 
 func (e *epoch) Unmask(_ uint32, aggregate []byte, responses []scheme.Response) ([]byte, error) {
 	var masked ciphertext

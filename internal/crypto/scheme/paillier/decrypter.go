@@ -2,6 +2,7 @@ package paillier
 
 import (
 	"fmt"
+	"math/big"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
@@ -40,9 +41,9 @@ func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []by
 	}
 	plaintext, ok := d.key.decrypt(d.publicKey.joinCiphertext(&decoded))
 	bound := int64(included.Count()) * scheme.MaxReadingWh
-	shifted := plaintext.subtract(padSum).multiply(d.inverseScale).add(convertInt64(bound))
-	if !ok || shifted.high != 0 || shifted.low > uint64(2*bound) {
+	shifted := plaintext.subtract(padSum).multiply(d.inverseScale).add(convertInt64(bound)).toInteger()
+	if !ok || shifted.Cmp(big.NewInt(2*bound)) > 0 {
 		return 0, scheme.ErrUndecodable
 	}
-	return int64(shifted.low) - bound, nil
+	return shifted.Int64() - bound, nil
 }

@@ -3,6 +3,7 @@ package paillier
 import (
 	"bytes"
 	cryptorand "crypto/rand"
+	"encoding/binary"
 	"math"
 	"math/big"
 	"math/rand/v2"
@@ -64,11 +65,15 @@ func TestFieldMatchesBigIntegers(t *testing.T) {
 		}
 	}
 	for range 20000 {
-		words := element{drawEdgeWord(random), drawEdgeWord(random)}
-		a, b := reduceWords(words.high, words.low), reduceWords(drawEdgeWord(random), drawEdgeWord(random))
+		drawWords := func() []byte {
+			return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, drawEdgeWord(random)),
+				drawEdgeWord(random))
+		}
+		words, signed := drawWords(), int64(drawEdgeWord(random))
+		a, b := reduceBytes(words), reduceBytes(drawWords())
 		x, y := a.toInteger(), b.toInteger()
-		check("reduction", a, words.toInteger())
-		check("conversion", convertInt64(int64(words.low)), big.NewInt(int64(words.low)))
+		check("reduction", a, new(big.Int).SetBytes(words))
+		check("conversion", convertInt64(signed), big.NewInt(signed))
 		check("sum", a.add(b), new(big.Int).Add(x, y))
 		check("difference", a.subtract(b), new(big.Int).Sub(x, y))
 		check("product", a.multiply(b), new(big.Int).Mul(x, y))
@@ -101,7 +106,7 @@ func TestLazyProductMatchesBigIntegers(t *testing.T) {
 
 func TestCiphertextsInteroperateWithTextbookPaillier(t *testing.T) {
 	key, random := getTestKey(), rand.NewChaCha8([32]byte{4})
-	for _, plaintext := range []element{{}, {0, 1}, convertInt64(-1)} {
+	for _, plaintext := range []element{{}, {1}, convertInt64(-1)} {
 		first, second := must(key.public.encrypt(random, plaintext)), must(key.public.encrypt(random, plaintext))
 		if decrypted := key.decryptTextbook(key.public.joinCiphertext(first)); first.unit.Cmp(&second.unit) == 0 ||
 			decrypted.Cmp(plaintext.toInteger()) != 0 {
@@ -167,11 +172,11 @@ func BenchmarkPaillier(b *testing.B) {
 			}
 		})
 	}
-	integer, pair := key.encryptTextbook(random, two), must(key.public.encrypt(random, element{0, 2}))
+	integer, pair := key.encryptTextbook(random, two), must(key.public.encrypt(random, element{2}))
 	decryptInteger := func() *big.Int { return key.decryptTextbook(integer) }
 	decryptPair := func() *big.Int { return key.decryptTextbook(key.public.joinCiphertext(pair)) }
 	run("Encrypt/textbook", func() { integer = key.encryptTextbook(random, two) }, decryptInteger)
-	run("Encrypt/tuned", func() { pair = must(key.public.encrypt(random, element{0, 2})) }, decryptPair)
+	run("Encrypt/tuned", func() { pair = must(key.public.encrypt(random, element{2})) }, decryptPair)
 
 	factor := key.encryptTextbook(random, new(big.Int))
 	var wide, quotient big.Int

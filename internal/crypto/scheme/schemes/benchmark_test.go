@@ -10,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/sim/accelerator"
 )
 
 // BenchmarkScheme times each operation for 500 meters, of which 8% are missing.
@@ -35,7 +36,9 @@ func benchmarkResult(b *testing.B, name string, expected []byte, operation func(
 }
 
 func benchmarkMeter(b *testing.B, r *round) {
-	meter := r.Meters[0]
+	meter, params := r.Meters[0], r.Params
+	params.Accelerator = new(accelerator.Neighborhood)
+	accelerated := schemetest.Must(schemes.NewEpoch(params))
 	encrypt := func(epoch scheme.Epoch) ([]byte, error) {
 		return epoch.Encrypt(rand.NewChaCha8([32]byte{}), meter.State, testInterval, 1234)
 	}
@@ -56,12 +59,12 @@ func benchmarkMeter(b *testing.B, r *round) {
 			return epoch.Respond(meter.HolderState, testInterval, r.included)
 		}},
 	} {
-		// A lone meter has no tables, and simulated meters share an epoch's.
+		// A lone meter has no tables, and simulated meters share an accelerator's.
 		benchmarkResult(b, step.name+"/lone", step.expected, func() ([]byte, error) {
 			return step.operation(schemetest.Must(schemes.NewEpoch(r.Params)))
 		})
 		benchmarkResult(b, step.name+"/shared", step.expected, func() ([]byte, error) {
-			return step.operation(r.Epoch)
+			return step.operation(accelerated)
 		})
 	}
 }

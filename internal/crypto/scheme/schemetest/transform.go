@@ -23,9 +23,8 @@ func TransformPlaintext(params *scheme.Params, unmasked []byte, factor, shift *b
 		exponent.Mul(exponent, factor).Add(exponent, high).Add(exponent, shift).Mod(exponent, modulus)
 		return slices.Concat(low.FillBytes(make([]byte, size)), exponent.FillBytes(make([]byte, size)))
 	}
-	return curve.SumPublicTerms([]*big.Int{factor, shift}, []curve.Point{
-		Must(curve.DecodePoint(unmasked)), curve.Generator,
-	}).Bytes()
+	point := Must(curve.DecodePoint(unmasked))
+	return point.VarTimeDoubleScalarBaseMult(curve.ConvertInteger(factor), &point, curve.ConvertInteger(shift)).Bytes()
 }
 
 // ScaleReading returns the shift for TransformPlaintext that adds wh to a total

@@ -1,4 +1,4 @@
-package curve
+package comb
 
 import (
 	"errors"
@@ -71,11 +71,6 @@ func (p *Point) Bytes() []byte {
 	fp.Modp(&y)
 	y[PointSize-1] |= x[0] << 7
 	return y[:]
-}
-
-// AppendYCoordinates appends the little-endian y of each point.
-func AppendYCoordinates(dst [][fp.Size]byte, points []Point) [][fp.Size]byte {
-	return appendQuotients(dst, points, func(p Point) (numerator, denominator fp.Elt) { return p.h, p.f })
 }
 
 // AppendMontgomery appends the X25519 coordinate u = (1+y) / (1-y) of each point.

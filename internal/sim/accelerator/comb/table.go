@@ -1,4 +1,4 @@
-package curve
+package comb
 
 import (
 	"filippo.io/edwards25519"
@@ -16,18 +16,18 @@ func NewTable(base Point, rowCount int) Table {
 	// powers[bit*rowCount+row] is the weight of that bit of a digit in that row.
 	powers := append(make([]Point, 0, BatchSize/2), base)
 	for len(powers) < digitBits*rowCount {
-		base.shiftLeft(digitCount / rowCount)
+		base.ShiftLeft(digitCount / rowCount)
 		powers = append(powers, base)
 	}
-	addends, inverses := make([]addend, 0, BatchSize), make([]fp.Elt, 0, BatchSize)
+	addends, inverses := make([]Addend, 0, BatchSize), make([]fp.Elt, 0, BatchSize)
 	for row := range rowCount {
 		points := [columnCount]Point{powers[(digitBits-1)*rowCount+row]}
 		for bit := range digitBits - 1 {
 			power := powers[bit*rowCount+row].computeScaled()
 			for column := range 1 << bit {
 				points[column+1<<bit] = points[column]
-				points[column+1<<bit].addScaled(&power, projectiveWidth)
-				points[column].subtractScaled(&power)
+				points[column+1<<bit].AddScaled(&power)
+				points[column].SubtractScaled(&power)
 			}
 		}
 		for column := range points {
@@ -67,7 +67,7 @@ func AppendProducts(products []Point, secret *edwards25519.Scalar, tables ...Tab
 				product.addDigit(table[row][:], digits[row*digitsPerRow+position])
 			}
 			if position > 0 {
-				product.shiftLeft(1)
+				product.ShiftLeft(1)
 			}
 		}
 		products = append(products, *product)

@@ -1,4 +1,4 @@
-package curve
+package comb
 
 import (
 	"encoding/binary"

@@ -1,11 +1,10 @@
-package curve
+package comb
 
 // Sums of multiples of points that have no Table. The terms of a sum share one
 // chain of doublings (Straus's method).
 
 import (
 	"encoding/binary"
-	"math/big"
 
 	"filippo.io/edwards25519"
 	fp "github.com/cloudflare/circl/math/fp25519"
@@ -40,8 +39,8 @@ func NewShortTerm(factor int64, base *Point) Term {
 func SumTerms(terms ...Term) *Point {
 	rows, positionCount := make([][projectiveWidth]packedElements, 0, 2), 0
 	for index := range terms {
-		var multiples [columnCount]addend
-		fillOddMultiples(multiples[:], terms[index].base)
+		var multiples [columnCount]Addend
+		FillOddMultiples(multiples[:], terms[index].base)
 		rows = append(rows, [projectiveWidth]packedElements{})
 		packRow(rows[index][:], multiples[:])
 		positionCount = max(positionCount, terms[index].digitCount)
@@ -54,7 +53,7 @@ func SumTerms(terms ...Term) *Point {
 			}
 		}
 		if position > 0 {
-			sum.shiftLeft(digitBits)
+			sum.ShiftLeft(digitBits)
 		}
 	}
 	for _, term := range terms {
@@ -70,67 +69,15 @@ func SumTerms(terms ...Term) *Point {
 	return sum
 }
 
-// SumPublicTerms returns the sum of factors[i]*points[i], for public values. Its
-// running time is proportional to the factors' lengths.
-func SumPublicTerms(factors []*big.Int, points []Point) *Point {
-	positionCount := 0
-	for _, factor := range factors {
-		positionCount = max(positionCount, factor.BitLen()+1)
-	}
-	// The wider window costs four more multiples, and saves one addition in 30 bits.
-	windowBits := 4
-	if positionCount > 160 {
-		windowBits = 5
-	}
-	multipleCount := 1 << (windowBits - 2)
-	multiples, digits := make([]addend, len(points)*multipleCount), make([]int8, len(points)*positionCount)
-	for index, factor := range factors {
-		fillOddMultiples(multiples[index*multipleCount:][:multipleCount], points[index])
-		fillNonAdjacentForm(digits[index*positionCount:][:positionCount], factor, windowBits)
-	}
-	sum := NewIdentity()
-	for position := positionCount - 1; position >= 0; position-- {
-		sum.shiftLeft(1)
-		for index := range points {
-			if digit := int(digits[index*positionCount+position]); digit > 0 {
-				sum.addScaled(&multiples[index*multipleCount+digit/2], projectiveWidth)
-			} else if digit < 0 {
-				sum.subtractScaled(&multiples[index*multipleCount-digit/2])
-			}
-		}
-	}
-	return sum
-}
-
-// fillOddMultiples sets multiples[i] to the scaled addend of (2*i + 1) * base.
-func fillOddMultiples(multiples []addend, base Point) {
+// FillOddMultiples sets multiples[i] to the scaled addend of (2*i + 1) * base.
+func FillOddMultiples(multiples []Addend, base Point) {
 	double := base
-	double.shiftLeft(1)
+	double.ShiftLeft(1)
 	step := double.computeScaled()
 	for index := range multiples {
 		if multiples[index].setPoint(&base); index+1 < len(multiples) {
 			base.setSum(&multiples[index], &step, projectiveWidth)
 		}
 		multiples[index].applyScale()
-	}
-}
-
-// fillNonAdjacentForm writes factor as the sum of digits[i] * 2^i, where each
-// nonzero digit is odd and has a magnitude below 2^(windowBits-1). digits must be
-// zero, and longer than the bit length of factor.
-func fillNonAdjacentForm(digits []int8, factor *big.Int, windowBits int) {
-	magnitude := new(big.Int).SetBits(factor.Bits())
-	var carry uint
-	for position := 0; position < len(digits); position++ {
-		if magnitude.Bit(position) == carry {
-			continue
-		}
-		window := carry
-		for offset := range windowBits {
-			window += magnitude.Bit(position+offset) << offset
-		}
-		carry = window >> (windowBits - 1)
-		digits[position] = int8(window-carry<<windowBits) * int8(factor.Sign())
-		position += windowBits - 1
 	}
 }

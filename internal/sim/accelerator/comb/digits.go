@@ -1,4 +1,4 @@
-package curve
+package comb
 
 // Secret factors are written with the binary digits -1 and +1, stored as 0 and 1,
 // as in Hamburg, "Fast and compact elliptic-curve cryptography". Any four of them
@@ -13,6 +13,8 @@ import (
 
 	"filippo.io/edwards25519"
 	fp "github.com/cloudflare/circl/math/fp25519"
+
+	"fogsum.example/fogsum/internal/crypto/curve"
 )
 
 const (
@@ -25,9 +27,9 @@ const (
 type signedBits [32]byte
 
 var (
-	oneHalf = InvertInteger(big.NewInt(2))
+	oneHalf = curve.InvertInteger(big.NewInt(2))
 	// allOnes is 2^256 - 1.
-	allOnes = ConvertInteger(new(big.Int).Not(new(big.Int).Lsh(big.NewInt(-1), 256)))
+	allOnes = curve.ConvertInteger(new(big.Int).Not(new(big.Int).Lsh(big.NewInt(-1), 256)))
 )
 
 // recodeScalar returns 256 bits that stand for scalar modulo the group order.
@@ -49,7 +51,7 @@ func (bits *signedBits) getDigit(first, stride uint) (digit byte) {
 type packedElements [4][columnCount]uint64
 
 // packRow stores the first len(row) elements of each addend in row.
-func packRow(row []packedElements, addends []addend) {
+func packRow(row []packedElements, addends []Addend) {
 	for element := range row {
 		for word := range row[element] {
 			for column := range addends {
@@ -63,7 +65,7 @@ func packRow(row []packedElements, addends []addend) {
 func (p *Point) addDigit(row []packedElements, digit byte) {
 	isNegative := digit>>(digitBits-1) ^ 1
 	column := digit ^ -isNegative
-	var selected addend
+	var selected Addend
 	for index := range row {
 		row[index].selectColumn(&selected[index], column)
 	}

@@ -1,4 +1,4 @@
-package curve
+package comb
 
 import (
 	"bytes"
@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+
+	"fogsum.example/fogsum/internal/crypto/curve"
 )
 
 // edgeEncodings maps encodings at the limits of the format to their validity.
@@ -33,7 +35,7 @@ var edgeEncodings = []struct {
 func drawScalar(random *rand.ChaCha8) *edwards25519.Scalar {
 	var wide [64]byte
 	_, _ = random.Read(wide[:])
-	return ReduceScalar(wide)
+	return curve.ReduceScalar(wide)
 }
 
 func drawPoint(random *rand.ChaCha8) *edwards25519.Point {
@@ -71,7 +73,7 @@ func checkPoint(t *testing.T, operation string, actual *Point, expected *edwards
 func listScalars(random *rand.ChaCha8) (scalars []*edwards25519.Scalar) {
 	for value := range 256 {
 		repeated := new(big.Int).SetBytes(bytes.Repeat([]byte{byte(value)}, 31))
-		scalars = append(scalars, ConvertInteger(big.NewInt(int64(value-128))), ConvertInteger(repeated),
+		scalars = append(scalars, curve.ConvertInteger(big.NewInt(int64(value-128))), curve.ConvertInteger(repeated),
 			drawScalar(random))
 	}
 	return scalars
@@ -98,6 +100,9 @@ func FuzzPointMatchesLibrary(f *testing.F) {
 			if points[index], err = DecodePoint(encoded); (err == nil) != isValid {
 				t.Fatalf("DecodePoint(%x) returned error %v, expected validity %t", encoded, err, isValid)
 			}
+			if _, err := curve.DecodePoint(encoded); (err == nil) != isValid {
+				t.Fatalf("curve.DecodePoint(%x) returned error %v, expected validity %t", encoded, err, isValid)
+			}
 			if !isValid {
 				return
 			}
@@ -117,17 +122,15 @@ func TestCoordinateEncodingsMatchLibrary(t *testing.T) {
 		expected = append(expected, drawPoint(random))
 		points = append(points, *convertPoint(t, expected[index]))
 	}
-	yCoordinates := AppendYCoordinates(nil, points)
 	for index, u := range AppendMontgomery([][32]byte{}, points) {
 		x, y, z, _ := expected[index].ExtendedCoordinates()
 		z.Invert(z)
 		affine := [AffineSize]byte(append(x.Multiply(x, z).Bytes(), y.Multiply(y, z).Bytes()...))
-		if !bytes.Equal(u[:], expected[index].BytesMontgomery()) || !bytes.Equal(yCoordinates[index][:], y.Bytes()) {
-			t.Fatalf("point %d has u = %x and y = %x, which differ from the library's", index, u, yCoordinates[index])
+		if !bytes.Equal(u[:], expected[index].BytesMontgomery()) {
+			t.Fatalf("point %d has u = %x, which differs from the library's", index, u)
 		}
-		if point, err := DecodeMontgomery(u); err != nil ||
-			AppendYCoordinates(nil, []Point{point})[0] != yCoordinates[index] {
-			t.Fatalf("DecodeMontgomery(%x) returned another y, or error %v", u, err)
+		if point, err := DecodeMontgomery(u); err != nil || AppendMontgomery([][32]byte{}, []Point{point})[0] != u {
+			t.Fatalf("DecodeMontgomery(%x) returned another u, or error %v", u, err)
 		}
 		point, err := DecodeAffine(affine)
 		if err != nil {
@@ -172,28 +175,8 @@ func TestSumTermsMatchesLibrary(t *testing.T) {
 		checkPoint(t, fmt.Sprintf("sum with factors %x and %d", scalar.Bytes(), factor),
 			SumTerms(NewTerm(scalar, convertPoint(t, first)), NewShortTerm(factor, convertPoint(t, second))),
 			edwards25519.NewIdentityPoint().MultiScalarMult([]*edwards25519.Scalar{
-				scalar, ConvertInteger(big.NewInt(factor)),
+				scalar, curve.ConvertInteger(big.NewInt(factor)),
 			}, []*edwards25519.Point{first, second}))
-	}
-}
-
-func TestSumPublicTermsMatchesLibrary(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{5})
-	for bitCount := range uint(254) {
-		power, drawn := new(big.Int).Lsh(big.NewInt(-1), bitCount), ConvertScalar(drawScalar(random))
-		drawn.Rsh(drawn, 253-bitCount)
-		for _, factors := range [][]*big.Int{
-			{new(big.Int).Not(power)}, {power, drawn, new(big.Int).Neg(drawn), new(big.Int)},
-		} {
-			var points []Point
-			expected := edwards25519.NewIdentityPoint()
-			for _, factor := range factors {
-				point := drawPoint(random)
-				points = append(points, *convertPoint(t, point))
-				expected.Add(expected, point.ScalarMult(ConvertInteger(factor), point))
-			}
-			checkPoint(t, fmt.Sprint("sum with factors ", factors), SumPublicTerms(factors, points), expected)
-		}
 	}
 }
 

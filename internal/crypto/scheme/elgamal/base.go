@@ -1,0 +1,68 @@
+package elgamal
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"fogsum.example/fogsum/internal/crypto/curve"
+)
+
+const intervalPointLabel = "fogsum/v1/interval-point"
+
+// basePoint is a generator of the prime-order subgroup whose discrete logarithm
+// nobody knows. hashToPoint is its only constructor, so no other party can choose
+// a point that a meter multiplies by a secret.
+type basePoint struct {
+	point   edwards25519.Point
+	encoded [curve.PointSize]byte
+}
+
+// hashToPoint uses rejection sampling, which is safe because its input is public.
+func hashToPoint(label string, context [32]byte, input []byte) *basePoint {
+	prefix := slices.Concat([]byte(label+"\x00"), context[:], input)
+	for counter := uint32(0); ; counter++ {
+		candidate := sha256.Sum256(binary.BigEndian.AppendUint32(prefix, counter))
+		point, err := curve.DecodePoint(candidate[:])
+		if err == nil && !curve.IsIdentity(point.MultByCofactor(&point)) {
+			return &basePoint{point: point, encoded: [curve.PointSize]byte(point.Bytes())}
+		}
+	}
+}
+
+type intervalPoint struct {
+	*basePoint
+	interval uint32
+}
+
+// getIntervalPoint returns H, and caches the latest one.
+func (e *epoch) getIntervalPoint(interval uint32) *basePoint {
+	cached := e.latestPoint.Load()
+	if cached == nil || cached.interval != interval {
+		input := binary.BigEndian.AppendUint32(nil, interval)
+		cached = &intervalPoint{hashToPoint(intervalPointLabel, e.Params.Context, input), interval}
+		e.latestPoint.Store(cached)
+	}
+	return cached.basePoint
+}
+
+// multiplyPoints returns the encoding of factor*base + wh*scalePoint, in constant
+// time. scalePoint has affine coordinates, or is nil if there is no second term.
+func (e *epoch) multiplyPoints(
+	factor *edwards25519.Scalar, base *basePoint, wh int64, scalePoint []byte,
+) ([]byte, error) {
+	if accelerator := e.Params.Accelerator; accelerator != nil {
+		return accelerator.MultiplyPoints(factor, base.encoded, wh, scalePoint)
+	}
+	factors, points := []*edwards25519.Scalar{factor}, []*edwards25519.Point{&base.point}
+	if scalePoint != nil {
+		point, err := decodeAffine(scalePoint)
+		if err != nil {
+			return nil, err
+		}
+		factors, points = append(factors, curve.ConvertInt64(wh)), append(points, point)
+	}
+	return edwards25519.NewIdentityPoint().MultiScalarMult(factors, points).Bytes(), nil
+}
