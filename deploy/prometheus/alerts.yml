@@ -74,6 +74,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Totals were withheld in the last 20 minutes."
+      - alert: FogsumClockSkewed
+        expr: max by (skewed_node) (abs(fogsum_center_clock_skew_seconds) and on (instance) fogsum_center_is_leader == 1) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.skewed_node }} is off by {{ $value | humanizeDuration }}. Repair its time synchronization."
+      - alert: FogsumMeshTooSlow
+        expr: max(fogsum_center_findings{kind="slow_mesh"} and on (instance) fogsum_center_is_leader == 1) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} meshes are too slow for their deadline. Run fogsum mesh list."
       - alert: FogsumNodeDown
         expr: up{job="fogsum"} == 0
         for: 5m

@@ -18,6 +18,8 @@ tests:
       - {series: 'fogsum_center_findings{instance="leader",kind="faulty_holders"}', values: 0x120 2x100}
       - {series: 'fogsum_center_findings{instance="leader",kind="restore_hold"}', values: 0x120 2x100}
       - {series: 'fogsum_center_outcomes_total{instance="leader",status="withheld"}', values: 7x120 8+1x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="slow_mesh"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_clock_skew_seconds{instance="leader",skewed_node="fog-3"}', values: _x121 -60x100}
       - {series: 'up{job="fogsum"}', values: 1x120 0x100}
       - {series: 'fogsum_center_ready', values: 1x120 0x100}
       - {series: 'fogsum_fog_center_unreachable', values: 0x120 1x100}
@@ -28,5 +30,5 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 18}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 20}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}

@@ -167,7 +167,7 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 	if err != nil {
 		return nil, s.convertError(err)
 	}
-	response.Node, response.Ready = s.config.Node, isReady(raftStatus)
+	response.Node, response.Ready = s.config.Node, s.isReady(raftStatus)
 	response.Term, response.AppliedIndex = raftStatus.Term, raftStatus.Applied
 	if raftStatus.HasLeader {
 		response.Leader = &raftStatus.Leader

@@ -12,8 +12,8 @@ const (
 	keyPreparationPeriod    = 200 * time.Millisecond
 	keyEvictionPeriod       = time.Minute
 	cutoffPreparationPeriod = 500 * time.Millisecond
-	clockReportPeriod       = 2 * time.Second
-	clockReportTimeout      = 10 * time.Second
+	expiryPeriod            = 2 * time.Second
+	expiryTimeout           = 10 * time.Second
 )
 
 // runPeriodically calls run once in each period until ctx is done, and returns nil.
@@ -70,20 +70,17 @@ func (n *node) prepareForCutoff(context.Context) {
 	}
 }
 
-// reportClock proposes this node's clock for as long as that expires intervals.
-func (n *node) reportClock(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, clockReportTimeout)
+// expireIntervals proposes Expire on the leader, for as long as that expires intervals.
+func (n *node) expireIntervals(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)
 	defer cancel()
-	for n.checkReady() == nil && n.getState().NeedsClockReport(n.config.Node, n.config.Deployment.Timing, n.now()) {
-		report := &ledgerpb.ReportClock{Node: n.config.Node}
-		for _, member := range n.raft.Status().Members {
-			report.Members = append(report.Members, member.Node)
-		}
+	for n.raft.Status().IsLeader && n.checkReady() == nil &&
+		n.getState().NeedsExpiry(n.config.Deployment.Timing, n.now()) {
 		result, err := n.proposeCommand(ctx, &ledgerpb.Command{
-			Kind: &ledgerpb.Command_ReportClock{ReportClock: report},
+			Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}},
 		})
 		if err != nil {
-			n.logger.Debug("clock report failed", "error", err)
+			n.logger.Debug("expiry failed", "error", err)
 			return
 		}
 		if result.Count == 0 {

@@ -107,13 +107,18 @@ func runService(
 		logger); err != nil {
 		return err
 	}
-	n := &node{config: c, now: h.Now, logger: logger, service: service.New(serviceConfig), queryGate: newQueryGate()}
+	serviceConfig.Clock, serviceConfig.Node = newClock(h), c.Node
+	n := &node{
+		config: c, clock: serviceConfig.Clock, now: serviceConfig.Clock.Now, logger: logger,
+		service: service.New(serviceConfig), queryGate: newQueryGate(),
+	}
 	if n.raft, err = consensus.Open(newConsensusConfig(c, h, logger), n.service.Ledger()); err != nil {
 		return err
 	}
 	n.metrics = registerMetrics(registry, n)
 	n.raft.Register(rpcServer)
 	rpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
+	rpc.RegisterClockServer(rpcServer, &clockServer{clock: n.clock})
 	rpc.RegisterAdminServer(rpcServer, &adminServer{node: n})
 	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address",
 		apiListener.Addr().String())
@@ -127,14 +132,15 @@ func runService(
 	group.Go(func() error {
 		return api.Serve(groupCtx, apiListener, api.Config{
 			Store: &apiStore{node: n}, Signer: n.service.Signer(), TLS: credentials.NewHTTPSConfig(),
-			Now: h.Now, Logger: logger, Registry: registry,
+			Now: n.now, Logger: logger, Registry: registry,
 		})
 	})
 	group.Go(func() error { return telemetry.Serve(groupCtx, c.MetricsListen, registry, n.checkReady) })
 	group.Go(func() error { return runPeriodically(groupCtx, keyPreparationPeriod, n.prepareKeys) })
 	group.Go(func() error { return runPeriodically(groupCtx, keyEvictionPeriod, n.evictKeys) })
 	group.Go(func() error { return runPeriodically(groupCtx, cutoffPreparationPeriod, n.prepareForCutoff) })
-	group.Go(func() error { return runPeriodically(groupCtx, clockReportPeriod, n.reportClock) })
+	group.Go(func() error { return runPeriodically(groupCtx, expiryPeriod, n.expireIntervals) })
+	group.Go(func() error { return n.pollClocks(groupCtx, h) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -65,6 +65,12 @@ func (c *cluster) listTotals(node int, end uint32) (totals []client.Total) {
 	return totals
 }
 
+func (c *cluster) fetchMetrics(node int) string {
+	response := schemetest.Must(http.Get("http://" + c.configs[node].MetricsListen + "/metrics"))
+	defer response.Body.Close()
+	return string(schemetest.Must(io.ReadAll(response.Body)))
+}
+
 func (c *cluster) eraseDisks(nodes ...int) {
 	for _, node := range nodes {
 		schemetest.Must(node, os.RemoveAll(c.configs[node].DataDirectory))
@@ -95,9 +101,7 @@ func TestEveryNodeServesTheSignedTotal(t *testing.T) {
 		})
 	}
 
-	response := schemetest.Must(http.Get("http://" + c.configs[0].MetricsListen + "/metrics"))
-	defer response.Body.Close()
-	page := string(schemetest.Must(io.ReadAll(response.Body)))
+	page := c.fetchMetrics(0)
 	for _, line := range []string{
 		`outcomes_total{status="published"} 1`, `findings{kind="near_dropout_limit"} 1`, `findings{kind="overdue"} 0`,
 		`operations_total{code="ok",operation="`,
@@ -130,6 +134,7 @@ func TestEveryMethodRequiresItsRole(t *testing.T) {
 		connection := c.dialNode(0, pki.Identity{Role: role, Node: 1})
 		for requiredRole, service := range map[pki.Role]grpc.ServiceDesc{
 			pki.RoleFog: rpc.Center_ServiceDesc, pki.RoleOperator: rpc.Admin_ServiceDesc,
+			pki.RoleCenter: rpc.Clock_ServiceDesc,
 		} {
 			if role == requiredRole {
 				continue
@@ -275,6 +280,7 @@ func TestRemovedCenterNodeRejoinsWithAnEmptyDisk(t *testing.T) {
 
 func TestRunningNodesExpireIntervals(t *testing.T) {
 	c := newPublishingCluster(t)
+	c.publishAtCutoff(775)
 	c.setClock(775, 2*time.Minute)
 	c.waitForStatus(0, func(s *rpc.GetStatusResponse) bool { return s.WithheldCount == 3 })
 	if totals := c.listTotals(2, 105); totals[3].Reason != "expired" || totals[4].Status != client.StatusPending {

@@ -41,6 +41,8 @@ type cluster struct {
 	stops    [clusterSize]func()
 	admins   []rpc.AdminClient
 	unixNano atomic.Int64
+	// clockOffsets holds the error of each node's wall clock, in nanoseconds.
+	clockOffsets [clusterSize]atomic.Int64
 	// The nodes share workers, because they share the processors.
 	workers  workerPool
 	newEpoch func(scheme.Params) (scheme.Epoch, error)
@@ -72,8 +74,16 @@ func newCluster(tb testing.TB) *cluster {
 	return c
 }
 
+// setClock steps every wall clock, and waits until each running node has followed.
 func (c *cluster) setClock(interval uint32, offset time.Duration) {
 	c.unixNano.Store(c.Deployment.Timing.CloseTime(interval).Add(offset).UnixNano())
+	for node, stop := range c.stops {
+		if stop != nil {
+			c.waitForStatus(node, func(s *rpc.GetStatusResponse) bool {
+				return time.UnixMilli(s.NowUnixMs).Sub(c.newHost().Now()).Abs() < c.Deployment.Timing.SkewTolerance()
+			})
+		}
+	}
 }
 
 func (c *cluster) newHost() host.Host {
@@ -105,8 +115,10 @@ func (c *cluster) startNodes(nodes ...int) {
 			Deployment: c.Deployment, Secrets: c.Secrets, NewEpoch: c.newEpoch,
 			ForEach: c.workers.runEach, ForEachKeySetup: newWorkerPool(countKeySetupWorkers()).runEach,
 		}
+		h := host.System()
+		h.Now = func() time.Time { return time.Unix(0, c.unixNano.Load()+c.clockOffsets[node].Load()) }
 		go func() {
-			done <- runService(ctx, &nodeConfig, c.newHost(), slog.New(slog.DiscardHandler), serviceConfig)
+			done <- runService(ctx, &nodeConfig, h, slog.New(slog.DiscardHandler), serviceConfig)
 		}()
 		c.stops[node] = func() {
 			cancel()

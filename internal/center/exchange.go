@@ -35,6 +35,7 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	if err != nil {
 		return nil, err
 	}
+	s.clock.RecordFogRequest(fogNode, request.NowUnixMs)
 	start := time.Now()
 	response, err := s.serveExchange(ctx, fogNode, request)
 	if err != nil {

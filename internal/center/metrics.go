@@ -64,12 +64,18 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 	for _, member := range raftStatus.Members {
 		connectedCount += convertBool(member.Connected)
 	}
-	emitGauge("ready", "1 if this node has caught up and knows a leader.", convertBool(isReady(raftStatus)))
+	emitGauge("ready", "1 if this node has caught up and knows a leader.", convertBool(n.isReady(raftStatus)))
 	emitGauge("is_leader", "1 if this node is the Raft leader.", convertBool(raftStatus.IsLeader))
 	emitGauge("raft_term", "The current Raft term.", raftStatus.Term)
 	emitGauge("raft_applied_index", "The index of the last applied log entry.", raftStatus.Applied)
 	emitGauge("members", "Center nodes in the cluster.", uint64(len(raftStatus.Members)))
 	emitGauge("connected_members", "Center nodes connected to this one, itself included.", connectedCount)
+
+	for name, offsetMs := range n.service.FindSkewedClocks() {
+		description := prometheus.NewDesc(metricPrefix+"clock_skew_seconds",
+			"A skewed node's wall clock minus the center's time.", nil, prometheus.Labels{"skewed_node": name})
+		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(offsetMs)/1000)
+	}
 
 	status, err := n.service.GetStatus(n.raft.Reader(), 0, n.now())
 	if err != nil {
@@ -90,7 +96,8 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 			prometheus.Labels{"status": name})
 	}
 	for kind, count := range status.FindingCounts {
-		emitMetric(prometheus.GaugeValue, "findings", "Neighborhoods with a finding of fogsum status.", uint64(count),
+		emitMetric(prometheus.GaugeValue, "findings", "Neighborhoods, meshes or nodes with a finding of fogsum status.",
+			uint64(count),
 			prometheus.Labels{"kind": kind})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
@@ -24,7 +25,9 @@ var errNotReady = errors.New("this center node has no leader, or is catching up"
 
 // node is the state that the servers of a running center node share.
 type node struct {
-	config    *config.Center
+	config *config.Center
+	clock  *clock.Clock
+	// now returns the center's time, not this node's wall clock.
 	now       func() time.Time
 	logger    *slog.Logger
 	service   *service.Service
@@ -39,12 +42,12 @@ type node struct {
 
 func (n *node) getState() *ledger.State { return n.service.Ledger().GetState() }
 
-func isReady(s consensus.Status) bool {
-	return s.HasLeader && !s.Gated && s.CaughtUp && s.Committed <= s.Applied+maxApplyLag
+func (n *node) isReady(s consensus.Status) bool {
+	return s.HasLeader && !s.Gated && s.CaughtUp && s.Committed <= s.Applied+maxApplyLag && n.clock.IsSynchronized()
 }
 
 func (n *node) checkReady() error {
-	if !isReady(n.raft.Status()) {
+	if !n.isReady(n.raft.Status()) {
 		return errNotReady
 	}
 	return nil

@@ -1,9 +1,11 @@
 package ledger
 
-// Invariant: an interval expires only when the latest reported clocks of a
-// majority of the center nodes have passed its expiry.
+// Invariant: an interval expires only when both the center's time and the meters have
+// passed its expiry. A leader freezes or withholds an interval only once meters have
+// reported it or stated that it has closed, so no server's clock expires anything.
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -15,19 +17,42 @@ import (
 // maxExpiryCount bounds the signatures that one command computes, to about 25 ms.
 const maxExpiryCount = 1024
 
-// NeedsClockReport reports whether center node should propose ReportClock: either
-// an interval has expired by its clock, or its clock has stepped back since its
-// last report, which must then stop counting towards a majority.
-func (s *State) NeedsClockReport(node uint32, timing deployment.Timing, now time.Time) bool {
-	if s.getClock(node) > now.UnixMilli() {
-		return true
-	}
-	for _, group := range s.Groups() {
-		if _, found := group.findExpired(timing, now); found {
+// NeedsExpiry reports whether an Expire command at now would withhold an interval.
+func (s *State) NeedsExpiry(timing deployment.Timing, now time.Time) bool {
+	for group, overdueBefore := range s.findOverdueBounds(timing, now) {
+		if _, found := group.findExpired(overdueBefore); found {
 			return true
 		}
 	}
 	return false
+}
+
+// findOverdueBounds iterates over the groups, each with the interval below which all
+// are past their deadline and meters have passed through them: either its own, or
+// those of half of the neighborhoods.
+func (s *State) findOverdueBounds(timing deployment.Timing, now time.Time) iter.Seq2[*Group, uint32] {
+	var passed []uint32
+	for _, group := range s.Groups() {
+		passed = append(passed, group.PassedBefore)
+	}
+	slices.Sort(passed)
+	return func(yield func(*Group, uint32) bool) {
+		for _, group := range s.Groups() {
+			overdueBefore := timing.IntervalAt(now.Add(-s.ApplyMeshTiming(group, timing).Deadline))
+			if !yield(group, min(overdueBefore, max(group.PassedBefore, passed[len(passed)/2]))) {
+				return
+			}
+		}
+	}
+}
+
+func (u *update) expireOverdue() error {
+	for group, overdueBefore := range u.clone().findOverdueBounds(u.timing, u.now) {
+		if err := u.expireIntervals(group, overdueBefore); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *State) getClock(node uint32) (unixMs int64) {
@@ -39,10 +64,9 @@ func (s *State) getClock(node uint32) (unixMs int64) {
 	return 0
 }
 
-// findExpired returns an unsettled interval that can no longer be published at now:
+// findExpired returns an unsettled interval that can no longer be published:
 // meters have evicted it, or it is past its deadline and no roster covers it.
-func (g *Group) findExpired(timing deployment.Timing, now time.Time) (interval uint32, found bool) {
-	overdueBefore := timing.IntervalAt(now.Add(-timing.Deadline))
+func (g *Group) findExpired(overdueBefore uint32) (interval uint32, found bool) {
 	first := g.State.SettledBefore
 	if len(g.Rosters) == 0 || first >= overdueBefore {
 		return 0, false
@@ -78,20 +102,20 @@ func (u *update) reportClock(report *ledgerpb.ReportClock) error {
 	// The proposer's own clock is the only one known to be current.
 	majorityTime := time.UnixMilli(min(clocks[(len(clocks)-1)/2], u.now.UnixMilli()))
 	for _, group := range u.clone().Groups() {
-		if err := u.expireIntervals(group, majorityTime); err != nil {
+		if err := u.expireIntervals(group, u.timing.IntervalAt(majorityTime.Add(-u.timing.Deadline))); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (u *update) expireIntervals(group *Group, now time.Time) error {
-	interval, found := group.findExpired(u.timing, now)
+func (u *update) expireIntervals(group *Group, overdueBefore uint32) error {
+	interval, found := group.findExpired(overdueBefore)
 	if !found || u.result.Count == maxExpiryCount {
 		return nil
 	}
 	group = group.clone()
-	for ; found && u.result.Count < maxExpiryCount; interval, found = group.findExpired(u.timing, now) {
+	for ; found && u.result.Count < maxExpiryCount; interval, found = group.findExpired(overdueBefore) {
 		frozen, err := ReadFrozen(u.tx, group.Number, interval)
 		if err != nil {
 			return err

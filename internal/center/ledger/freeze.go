@@ -72,6 +72,9 @@ func (u *update) decideInterval(
 			return failure
 		}
 	}
+	if u.Metadata.FormatVersion > 1 && group.IsDecided(interval) {
+		group.PassedBefore = max(group.PassedBefore, interval+1)
+	}
 	u.storeGroup(group)
 	return nil
 }

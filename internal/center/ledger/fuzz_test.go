@@ -159,7 +159,7 @@ func FuzzApply(f *testing.F) {
 	record := schemetest.Must(ledger.ReadRecord(base.Store, 0, 100)).Encode()
 	for _, command := range []*ledgerpb.Command{
 		{Kind: &ledgerpb.Command_Stage{Stage: &ledgerpb.Upload{Id: 1, Part: []byte{1}}}},
-		{Kind: &ledgerpb.Command_ReportClock{ReportClock: &ledgerpb.ReportClock{Members: []uint32{0}}}},
+		{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}},
 		{
 			Kind: &ledgerpb.Command_ImportOutcomes{
 				ImportOutcomes: &ledgerpb.ImportOutcomes{

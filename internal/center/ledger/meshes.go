@@ -206,6 +206,9 @@ func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	if proto.Equal(previous, mesh) {
 		return
 	}
+	if !proto.Equal(previous.GetDefinition(), mesh.Definition) {
+		u.Metadata.DirectoryRevision++
+	}
 	previousReplicas := previous.GetDefinition().GetReplicas()
 	for _, node := range previousReplicas {
 		u.meshesByNode.deletePair(node, number)

@@ -168,13 +168,14 @@ func (s *script) runCommand(name string) string {
 		return fmt.Sprint(epochs)
 	case "outcome":
 		return s.formatOutcome(s.takeNumber("interval", 0))
-	case "report-clock":
-		report := &ledgerpb.ReportClock{Node: s.takeNumber("center", 0), Members: []uint32{0, 1, 2}}
-		if !s.Ledger().GetState().NeedsClockReport(report.Node, s.Deployment.Timing, s.Now) {
-			return "not needed"
+	case "expire":
+		isNeeded := s.Ledger().GetState().NeedsExpiry(s.Deployment.Timing, s.Now)
+		command := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
+		count := schemetest.Must(s.ProposeCommand(context.Background(), command)).Count
+		if isNeeded != (count > 0) {
+			return fmt.Sprintf("NeedsExpiry is %t, but %d intervals expired", isNeeded, count)
 		}
-		command := &ledgerpb.Command{Kind: &ledgerpb.Command_ReportClock{ReportClock: report}}
-		return fmt.Sprintf("expired %d", schemetest.Must(s.ProposeCommand(context.Background(), command)).Count)
+		return fmt.Sprintf("expired %d", count)
 	case "backup":
 		s.backup = s.Store.Clone()
 	case "restore":

@@ -67,6 +67,8 @@ func (u *update) applyEntry(entry []byte) error {
 			return err
 		}
 		return u.applyChange(change, func(group *Group) uint32 { return group.FindEarliestChange(u.timing, u.now) })
+	case *ledgerpb.Command_Expire:
+		return u.expireOverdue()
 	case *ledgerpb.Command_ReportClock:
 		return u.reportClock(kind.ReportClock)
 	case *ledgerpb.Command_ImportOutcomes:

@@ -10,6 +10,7 @@ package service
 import (
 	"context"
 
+	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
@@ -30,6 +31,9 @@ type Config struct {
 	// They take 100 core-seconds for the fleet, so they need their own queue. The
 	// default is ForEach.
 	ForEachKeySetup func(count int, run func(index int))
+	// Clock belongs to the center node Node. Without it, the status has no clock findings.
+	Clock *clock.Clock
+	Node  uint32
 	// SecretCache may be nil.
 	SecretCache SecretCache
 	// NewEpoch instantiates a scheme. The default is schemes.NewEpoch.

@@ -28,6 +28,7 @@ var findingRemedies = map[string]string{
 	"no_active_view":     remedies[outcome.ReasonNoActiveView],
 	"degraded_group":     "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
 	"in_doubt":           remedies[outcome.ReasonInDoubt],
+	"clock_skew":         "Repair the node's time synchronization.",
 	"overdue":            "Run fogsum explain for the oldest interval.",
 	"restore_hold":       remedies[outcome.ReasonRestoreHold],
 	"near_dropout_limit": repairRemedy,
@@ -76,6 +77,7 @@ func (s *Service) GetStatus(
 		b.checkProgress(group)
 		b.checkRoster(group, b.checkMeters(group, recentRecords[number]))
 	}
+	b.checkClocks()
 	return b.response, nil
 }
 
@@ -99,11 +101,15 @@ func readRecentRecords(reader consensus.Reader, state *ledger.State) (map[uint32
 func (b *statusBuilder) addFinding(
 	kind string, group *ledger.Group, meterIDs []string, format string, arguments ...any,
 ) {
-	if b.response.FindingCounts[kind]++; b.response.FindingCounts[kind] <= b.findingLimit {
-		b.response.Findings = append(b.response.Findings, &rpc.Finding{
-			Kind: kind, NeighborhoodId: group.Id, Detail: fmt.Sprintf(format, arguments...),
-			Remedy: findingRemedies[kind], MeterIds: meterIDs,
-		})
+	b.appendFinding(&rpc.Finding{
+		Kind: kind, NeighborhoodId: group.Id, Detail: fmt.Sprintf(format, arguments...), MeterIds: meterIDs,
+	})
+}
+
+func (b *statusBuilder) appendFinding(finding *rpc.Finding) {
+	finding.Remedy = findingRemedies[finding.Kind]
+	if b.response.FindingCounts[finding.Kind]++; b.response.FindingCounts[finding.Kind] <= b.findingLimit {
+		b.response.Findings = append(b.response.Findings, finding)
 	}
 }
 
@@ -132,7 +138,7 @@ func (b *statusBuilder) checkReplicas(group *ledger.Group) {
 }
 
 func (b *statusBuilder) checkProgress(group *ledger.Group) {
-	timing := b.config.Deployment.Timing
+	timing := b.state.ApplyMeshTiming(group, b.config.Deployment.Timing)
 	if count := group.CountUnsettled(timing.IntervalAt(b.now.Add(-timing.Deadline))); count > 0 {
 		oldest := group.State.SettledBefore
 		b.response.OverdueCount += uint64(count)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -65,7 +66,8 @@ func writeFindings(output io.Writer, kind string, count uint32, findings []*rpc.
 	for _, finding := range findings {
 		if finding.Kind == kind {
 			fmt.Fprintf(output, "  %s: %s\n",
-				finding.NeighborhoodId, strings.TrimSpace(finding.Detail+" "+formatMeterIDs(finding.MeterIds)))
+				cmp.Or(finding.Subject, finding.NeighborhoodId),
+				strings.TrimSpace(finding.Detail+" "+formatMeterIDs(finding.MeterIds)))
 			count, remedy = count-1, finding.Remedy
 		}
 	}

@@ -70,3 +70,6 @@ func (t Timing) MaxBackoff() time.Duration { return t.Deadline / 4 }
 // floor is withheld. It leaves time to commit the outcome by the deadline:
 // 112.5 s by default.
 func (t Timing) WithholdDelay() time.Duration { return t.Deadline - (t.Deadline-t.Cutoff)/10 }
+
+// SkewTolerance is how far a correct clock may be ahead of another: 11.25 s by default.
+func (t Timing) SkewTolerance() time.Duration { return t.Cutoff / 4 }

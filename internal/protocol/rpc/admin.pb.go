@@ -1525,8 +1525,6 @@ type GetStatusResponse struct {
 	// By Finding.kind.
 	FindingCounts map[string]uint32 `protobuf:"bytes,16,rep,name=finding_counts,json=findingCounts,proto3" json:"finding_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Findings      []*Finding        `protobuf:"bytes,17,rep,name=findings,proto3" json:"findings,omitempty"`
-	// The nodes whose wall clocks differ from the center's time by more than the tolerance.
-	ClockSkews    []*ClockSkew `protobuf:"bytes,30,rep,name=clock_skews,json=clockSkews,proto3" json:"clock_skews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1687,67 +1685,6 @@ func (x *GetStatusResponse) GetFindings() []*Finding {
 	return nil
 }
 
-func (x *GetStatusResponse) GetClockSkews() []*ClockSkew {
-	if x != nil {
-		return x.ClockSkews
-	}
-	return nil
-}
-
-type ClockSkew struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in "fog-3" or "center-0".
-	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The node's clock minus the center's time.
-	OffsetMs      int64 `protobuf:"varint,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClockSkew) Reset() {
-	*x = ClockSkew{}
-	mi := &file_admin_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClockSkew) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClockSkew) ProtoMessage() {}
-
-func (x *ClockSkew) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClockSkew.ProtoReflect.Descriptor instead.
-func (*ClockSkew) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *ClockSkew) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-func (x *ClockSkew) GetOffsetMs() int64 {
-	if x != nil {
-		return x.OffsetMs
-	}
-	return 0
-}
-
 type CenterNode struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Node       uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1762,7 +1699,7 @@ type CenterNode struct {
 
 func (x *CenterNode) Reset() {
 	*x = CenterNode{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1711,7 @@ func (x *CenterNode) String() string {
 func (*CenterNode) ProtoMessage() {}
 
 func (x *CenterNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1724,7 @@ func (x *CenterNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CenterNode.ProtoReflect.Descriptor instead.
 func (*CenterNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CenterNode) GetNode() uint32 {
@@ -1831,15 +1768,15 @@ type Finding struct {
 	Remedy string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	// For silent_meters and faulty_holders.
 	MeterIds []string `protobuf:"bytes,5,rep,name=meter_ids,json=meterIds,proto3" json:"meter_ids,omitempty"`
-	// Replaces neighborhood_id in a finding about a mesh.
-	MeshName      string `protobuf:"bytes,10,opt,name=mesh_name,json=meshName,proto3" json:"mesh_name,omitempty"`
+	// Replaces neighborhood_id in a finding about a mesh or a node, as in "mesh north" or "fog-3".
+	Subject       string `protobuf:"bytes,10,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1788,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1801,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Finding) GetKind() string {
@@ -1902,9 +1839,9 @@ func (x *Finding) GetMeterIds() []string {
 	return nil
 }
 
-func (x *Finding) GetMeshName() string {
+func (x *Finding) GetSubject() string {
 	if x != nil {
-		return x.MeshName
+		return x.Subject
 	}
 	return ""
 }
@@ -1919,7 +1856,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +1868,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +1881,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExplainRequest) GetNeighborhoodId() string {
@@ -1983,7 +1920,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +1932,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +1945,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExplainResponse) GetStatus() string {
@@ -2174,7 +2111,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x16ImportOutcomesResponse\x12*\n" +
 	"\x11new_outcome_count\x18\x01 \x01(\rR\x0fnewOutcomeCount\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\x87\a\n" +
+	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xd0\x06\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -2194,31 +2131,26 @@ const file_admin_proto_rawDesc = "" +
 	"\roverdue_count\x18\x0f \x01(\x04R\foverdueCount\x12,\n" +
 	"\x12silent_meter_count\x18\x12 \x01(\rR\x10silentMeterCount\x12V\n" +
 	"\x0efinding_counts\x18\x10 \x03(\v2/.fogsum.v1.GetStatusResponse.FindingCountsEntryR\rfindingCounts\x12.\n" +
-	"\bfindings\x18\x11 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\x125\n" +
-	"\vclock_skews\x18\x1e \x03(\v2\x14.fogsum.v1.ClockSkewR\n" +
-	"clockSkews\x1a@\n" +
+	"\bfindings\x18\x11 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\x1a@\n" +
 	"\x12FindingCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\t\n" +
-	"\a_leader\"<\n" +
-	"\tClockSkew\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
-	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"u\n" +
+	"\a_leader\"u\n" +
 	"\n" +
 	"CenterNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
 	"rpcAddress\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x1c\n" +
-	"\tconnected\x18\x04 \x01(\bR\tconnected\"\xb0\x01\n" +
+	"\tconnected\x18\x04 \x01(\bR\tconnected\"\xad\x01\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x16\n" +
 	"\x06remedy\x18\x04 \x01(\tR\x06remedy\x12\x1b\n" +
-	"\tmeter_ids\x18\x05 \x03(\tR\bmeterIds\x12\x1b\n" +
-	"\tmesh_name\x18\n" +
-	" \x01(\tR\bmeshName\"U\n" +
+	"\tmeter_ids\x18\x05 \x03(\tR\bmeterIds\x12\x18\n" +
+	"\asubject\x18\n" +
+	" \x01(\tR\asubject\"U\n" +
 	"\x0eExplainRequest\x12'\n" +
 	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\"\xdf\x02\n" +
@@ -2263,7 +2195,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_admin_proto_goTypes = []any{
 	(*ApplyRequest)(nil),              // 0: fogsum.v1.ApplyRequest
 	(*ApplyResponse)(nil),             // 1: fogsum.v1.ApplyResponse
@@ -2293,64 +2225,62 @@ var file_admin_proto_goTypes = []any{
 	(*ImportOutcomesResponse)(nil),    // 25: fogsum.v1.ImportOutcomesResponse
 	(*GetStatusRequest)(nil),          // 26: fogsum.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 27: fogsum.v1.GetStatusResponse
-	(*ClockSkew)(nil),                 // 28: fogsum.v1.ClockSkew
-	(*CenterNode)(nil),                // 29: fogsum.v1.CenterNode
-	(*Finding)(nil),                   // 30: fogsum.v1.Finding
-	(*ExplainRequest)(nil),            // 31: fogsum.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 32: fogsum.v1.ExplainResponse
-	nil,                               // 33: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*Mesh)(nil),                      // 34: fogsum.v1.Mesh
-	(*GroupState)(nil),                // 35: fogsum.v1.GroupState
+	(*CenterNode)(nil),                // 28: fogsum.v1.CenterNode
+	(*Finding)(nil),                   // 29: fogsum.v1.Finding
+	(*ExplainRequest)(nil),            // 30: fogsum.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 31: fogsum.v1.ExplainResponse
+	nil,                               // 32: fogsum.v1.GetStatusResponse.FindingCountsEntry
+	(*Mesh)(nil),                      // 33: fogsum.v1.Mesh
+	(*GroupState)(nil),                // 34: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	2,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
 	3,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
 	4,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
-	34, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
+	33, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
 	7,  // 4: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
 	2,  // 5: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
 	10, // 6: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	34, // 7: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	33, // 7: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
 	13, // 8: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
 	3,  // 9: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	35, // 10: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
+	34, // 10: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
 	4,  // 11: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	29, // 12: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	33, // 13: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	30, // 14: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	28, // 15: fogsum.v1.GetStatusResponse.clock_skews:type_name -> fogsum.v1.ClockSkew
-	35, // 16: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	0,  // 17: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
-	0,  // 18: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	5,  // 19: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	8,  // 20: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
-	11, // 21: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	14, // 22: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	16, // 23: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	18, // 24: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	20, // 25: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	22, // 26: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	24, // 27: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	26, // 28: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	31, // 29: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	1,  // 30: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
-	1,  // 31: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	6,  // 32: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	9,  // 33: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	12, // 34: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	15, // 35: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	17, // 36: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	19, // 37: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	21, // 38: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	23, // 39: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	25, // 40: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	27, // 41: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	32, // 42: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	30, // [30:43] is the sub-list for method output_type
-	17, // [17:30] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	28, // 12: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	32, // 13: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	29, // 14: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	34, // 15: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	0,  // 16: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
+	0,  // 17: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
+	5,  // 18: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
+	8,  // 19: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
+	11, // 20: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
+	14, // 21: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	16, // 22: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	18, // 23: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	20, // 24: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	22, // 25: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	24, // 26: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	26, // 27: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	30, // 28: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	1,  // 29: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
+	1,  // 30: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	6,  // 31: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	9,  // 32: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	12, // 33: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	15, // 34: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	17, // 35: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	19, // 36: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	21, // 37: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	23, // 38: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	25, // 39: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	27, // 40: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	31, // 41: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	29, // [29:42] is the sub-list for method output_type
+	16, // [16:29] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2366,7 +2296,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,115 @@
+package center
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"fogsum.example/fogsum/internal/center/clock"
+	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+const (
+	// clockPollPeriod bounds the time in which a corrected clock takes effect.
+	clockPollPeriod = 250 * time.Millisecond
+	// fogClockPollPeriod is longer, because the response has an entry for each fog node.
+	fogClockPollPeriod = time.Second
+)
+
+// clockServer serves the other center nodes.
+type clockServer struct {
+	rpc.UnimplementedClockServer
+	clock *clock.Clock
+}
+
+func (s *clockServer) ReadClocks(ctx context.Context, request *rpc.ReadClocksRequest) (*rpc.ReadClocksResponse, error) {
+	if _, err := transport.RequireRole(ctx, pki.RoleCenter); err != nil {
+		return nil, err
+	}
+	return s.clock.ReadClocks(request), nil
+}
+
+func newClock(h host.Host) *clock.Clock {
+	start := time.Now()
+	return clock.New(h.Now, func() time.Duration { return time.Since(start) })
+}
+
+// clockPeer is another center node.
+type clockPeer struct {
+	node    uint32
+	address string
+}
+
+// updateClockPeers gives the current membership to the clock, and returns the peers.
+func (n *node) updateClockPeers() map[clockPeer]bool {
+	members, peers := n.raft.Status().Members, make(map[clockPeer]bool)
+	var numbers []uint32
+	for _, member := range members {
+		if member.Node != n.config.Node {
+			numbers, peers[clockPeer{member.Node, member.Address}] = append(numbers, member.Node), true
+		}
+	}
+	// A node with an empty disk knows no members yet, and is no majority by itself.
+	if len(members) > 0 {
+		n.clock.SetPeers(numbers)
+	}
+	return peers
+}
+
+// pollClocks runs pollClock for each other member until ctx is done.
+func (n *node) pollClocks(ctx context.Context, h host.Host) error {
+	var pollers sync.WaitGroup
+	defer pollers.Wait()
+	cancels := make(map[clockPeer]context.CancelFunc)
+	updatePollers := func(ctx context.Context) {
+		peers := n.updateClockPeers()
+		for peer, cancel := range cancels {
+			if !peers[peer] {
+				cancel()
+				delete(cancels, peer)
+			}
+		}
+		for peer := range peers {
+			if cancels[peer] == nil {
+				peerCtx, cancel := context.WithCancel(ctx)
+				cancels[peer] = cancel
+				pollers.Go(func() { n.pollClock(peerCtx, h, peer) })
+			}
+		}
+	}
+	updatePollers(ctx)
+	return runPeriodically(ctx, clockPollPeriod, updatePollers)
+}
+
+func (n *node) pollClock(ctx context.Context, h host.Host, peer clockPeer) {
+	identity := pki.Identity{Role: pki.RoleCenter, Node: peer.node}
+	connection, err := transport.Dial(h, n.config.TLS, peer.address, identity)
+	if err != nil {
+		n.logger.Error("cannot read the clock of a center node", "peer", identity, "error", err)
+		return
+	}
+	defer connection.Close()
+	var fogPolledAt time.Time
+	readClocks := func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, clock.MaxSkew)
+		defer cancel()
+		start := time.Now()
+		request := &rpc.ReadClocksRequest{IncludeFogNodes: start.Sub(fogPolledAt) >= fogClockPollPeriod}
+		response, err := rpc.NewClockClient(connection).ReadClocks(ctx, request, grpc.WaitForReady(true))
+		if err != nil {
+			return
+		}
+		n.clock.RecordPeerResponse(peer.node, response, time.Since(start))
+		if request.IncludeFogNodes {
+			fogPolledAt = start
+			n.updateClockPeers()
+		}
+	}
+	readClocks(ctx)
+	_ = runPeriodically(ctx, clockPollPeriod, readClocks)
+}

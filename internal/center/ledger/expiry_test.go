@@ -1,0 +1,25 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+func TestSilentNeighborhoodExpiresOnlyWithHalfOfTheFleet(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5), centertest.NewSpec(1, 5), centertest.NewSpec(2, 5))
+	c.SetClock(772, 2*time.Minute)
+	for neighborhood := range uint32(2) {
+		c.StartView(neighborhood, neighborhood, neighborhood+1)
+		c.PublishInterval(neighborhood, neighborhood, 772, schemetest.NewSlotRange(0, 5))
+		command := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
+		schemetest.Must(c.ProposeCommand(t.Context(), command))
+		if actual := c.GetGroup(2).State.IsSettled(100); actual != (neighborhood == 1) {
+			t.Errorf("with %d of 3 neighborhoods at interval 772, the expiry of interval 100 is %t",
+				neighborhood+1, actual)
+		}
+	}
+}
