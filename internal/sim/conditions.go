@@ -13,6 +13,9 @@ func (i *injector) updateConditions(change func()) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	change()
+	if i.run.fleet != nil {
+		i.run.fleet.SetUnreachableNodes(listUnreachableFogNodes(i.active))
+	}
 	for _, p := range i.run.launcher.ListProcesses() {
 		conditions := computeConditions(p.Node, i.active, &i.run.plan)
 		conditions.ClockOffset += i.clockOffset + i.run.Scenario.DrawNodeSkew(p.Node)
@@ -46,6 +49,20 @@ func computeConditions(node scenario.Node, faults []*nodeFault, p *plan) simnode
 		conditions.ClockOffset += fault.Offset
 	}
 	return conditions
+}
+
+// listUnreachableFogNodes returns the fog nodes that receive nothing from meters.
+func listUnreachableFogNodes(faults []*nodeFault) map[uint32]bool {
+	nodes := map[uint32]bool{}
+	for _, fault := range faults {
+		if fault.Action == scenario.Kill || fault.Action == scenario.Pause ||
+			slices.Contains(fault.From, scenario.TierMeters) && !fault.OneWay {
+			for _, node := range fault.Fog {
+				nodes[uint32(node)] = true
+			}
+		}
+	}
+	return nodes
 }
 
 func mergeBlockages(a, b simnode.Blockage) simnode.Blockage {

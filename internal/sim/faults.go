@@ -193,6 +193,10 @@ func (i *injector) applyFault(
 		if r.isCoordinator() {
 			stop = runInBackground(ctx, func(ctx context.Context) { i.floodNodes(ctx, fault) })
 		}
+	case scenario.RadioDegraded:
+		if hasMeters {
+			stop = r.fleet.DegradeRadio(*fault.Fraction)
+		}
 	case scenario.SwapMeters, scenario.RotateEpoch:
 		if hasMeters {
 			err = r.operator.changeRosters(ctx, fault.index)

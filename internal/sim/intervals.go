@@ -56,12 +56,14 @@ func (r *run) runIntervals(ctx context.Context) (usage record.Usage, err error) 
 func (r *run) runNodeHost(ctx context.Context, latestEnd time.Time) (record.Usage, error) {
 	// The coordinator may exit as soon as Finished opens, so wait for it from now on.
 	finished := make(chan error, 1)
-	go func() { finished <- r.waitForOtherHosts(ctx, coordination.Finished, latestEnd) }()
+	go func() {
+		finished <- r.waitForOtherHosts(ctx, coordination.Finished, latestEnd.Add(r.Scenario.Timing.Interval))
+	}()
 	usage, err := r.measureUsage(ctx, func() error { return r.waitForOtherHosts(ctx, coordination.Settled, latestEnd) })
 	if err != nil {
 		return usage, err
 	}
-	return usage, <-finished
+	return usage, r.measureAckUsage(&usage, func() error { return <-finished })
 }
 
 func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage record.Usage, err error) {
@@ -89,16 +91,41 @@ func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage reco
 		}
 		return r.waitForOtherHosts(ctx, coordination.Settled, latestEnd)
 	})
+	if err == nil {
+		err = r.measureAckUsage(&usage, func() error { return r.waitForAcks(ctx, o) })
+	}
 	stopObserver()
 	if err = errors.Join(err, r.faults.close(), context.Cause(ctx)); err != nil {
 		return usage, err
 	}
 	r.printIntervalProgress(o)
 	o.readAllCenters(ctx, r.faults.listLiveCenters())
+	usage.UnansweredReadings, usage.KeySetup = o.countUnansweredReadings(), r.keySetup
 	usage.Merge(r.fleet.Close())
 	usage.SetupS, usage.UnreadCenters = r.setupDuration.Seconds(), o.unreadCenters
 	return usage, errors.Join(o.writer.Close(), r.readings.Close(),
-		r.waitForOtherHosts(ctx, coordination.Finished, latestEnd))
+		r.waitForOtherHosts(ctx, coordination.Finished, latestEnd.Add(r.Scenario.Timing.Interval)))
+}
+
+// waitForAcks waits, for up to one interval, until live meters have the acks of all settled totals.
+func (r *run) waitForAcks(ctx context.Context, o *observer) error {
+	defer runPeriodically(ctx, progressPeriod, func() { r.printIntervalProgress(o) })()
+	waitContext, cancel := context.WithTimeout(ctx, r.Scenario.Timing.Interval)
+	defer cancel()
+	for o.countUnansweredReadings() > 0 && waitContext.Err() == nil {
+		sleepUntil(waitContext, time.Now().Add(pollPeriod))
+	}
+	return context.Cause(ctx)
+}
+
+// measureAckUsage adds to usage what the fog nodes use until wait returns.
+func (r *run) measureAckUsage(usage *record.Usage, wait func() error) error {
+	before := r.launcher.MeasureUsage()
+	err := wait()
+	after := r.launcher.MeasureUsage()
+	usage.FogAckCPUS = after.FogCPUS - before.FogCPUS
+	usage.BackhaulBytes += after.BackhaulBytes - before.BackhaulBytes
+	return err
 }
 
 // waitForOtherHosts is waitAtBarrier, except that the loss of a meter host does
@@ -124,6 +151,7 @@ func (r *run) measureUsage(ctx context.Context, wait func() error) (usage record
 	usage = r.launcher.MeasureUsage()
 	usage.FogCPUS -= nodesBefore.FogCPUS
 	usage.CenterCPUS -= nodesBefore.CenterCPUS
+	usage.BackhaulBytes -= nodesBefore.BackhaulBytes
 	if own := launcher.ReadProcessUsage(os.Getpid()); len(r.neighborhoods) > 0 {
 		usage.SimulatorCPUS, usage.SimulatorPeakRSSBytes, usage.EndMs = own.CPUS-ownBefore.CPUS, own.PeakRSSBytes,
 			time.Now().UnixMilli()

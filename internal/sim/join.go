@@ -136,8 +136,10 @@ func (r *run) startCenters(ctx context.Context, bootstrap bool) (err error) {
 
 func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.NodeConfig, error) {
 	c := launcher.NodeConfig{
-		Node:       node,
-		Parameters: simnode.Parameters{Tier: node.Tier, ListenHost: r.Hosts.Listen},
+		Node: node,
+		Parameters: simnode.Parameters{
+			Tier: node.Tier, ListenHost: r.Hosts.Listen, BackhaulRoundTrip: r.Scenario.Backhaul.RoundTrip,
+		},
 		Conditions: simnode.Conditions{ClockOffset: r.getClockOffset() + r.Scenario.DrawNodeSkew(node)},
 	}
 	var centerFile config.CenterFile

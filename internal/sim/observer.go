@@ -182,6 +182,16 @@ func (o *observer) convertTotal(total client.Total, observedMs int64) record.Tot
 	}
 }
 
+// countUnansweredReadings counts the readings of live meters that lack the ack of an observed outcome.
+func (o *observer) countUnansweredReadings() int {
+	o.mutex.Lock()
+	seen := maps.Clone(o.seen)
+	o.mutex.Unlock()
+	return o.run.fleet.CountUnansweredReadings(func(neighborhoodID string, interval uint32) bool {
+		return seen[totalKey{neighborhoodID, interval}]
+	})
+}
+
 func (o *observer) countOutcomes() (publishedCount, withheldCount int) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

@@ -38,6 +38,8 @@ type operator struct {
 	changeMutex sync.Mutex
 	// rosters holds the latest of each of this host's neighborhoods, by number.
 	rosters map[int]*roster.Roster
+	// meshes holds those of this host's neighborhoods.
+	meshes []*rpc.Mesh
 }
 
 func newOperator(r *run) (*operator, error) {
@@ -47,7 +49,7 @@ func newOperator(r *run) (*operator, error) {
 	}
 	o := &operator{
 		run: r, config: operatorConfig, client: admin.NewClient(operatorConfig, stallTimeout),
-		rosters: map[int]*roster.Roster{},
+		rosters: map[int]*roster.Roster{}, meshes: listMeshes(r.neighborhoods),
 	}
 	r.addCleanup(func() { _ = o.client.Close() })
 	for _, center := range r.plan.Centers {
@@ -73,11 +75,10 @@ func (o *operator) fetchRoutes(ctx context.Context) (routes map[uint32][]byte, e
 	return routes, earliestChange, err
 }
 
-// placeNeighborhoods registers all fog nodes and neighborhoods, and the API token.
+// placeNeighborhoods registers all fog nodes, meshes and neighborhoods, and the API token.
 func (o *operator) placeNeighborhoods(ctx context.Context) error {
-	request := &rpc.ApplyRequest{
-		Tokens: []*rpc.Token{{Name: "simulator", Hash: api.HashToken(o.run.plan.Token), Scopes: api.ListScopes()}},
-	}
+	request := buildPlacement(o.run.Scenario.ListNeighborhoods())
+	request.Tokens = []*rpc.Token{{Name: "simulator", Hash: api.HashToken(o.run.plan.Token), Scopes: api.ListScopes()}}
 	for _, fog := range o.run.plan.Fogs {
 		key, err := o.run.cluster.LoadFogPublicKey(fog.Node)
 		if err != nil {
@@ -89,44 +90,10 @@ func (o *operator) placeNeighborhoods(ctx context.Context) error {
 			MeterAddress:  fog.MeterAddress.String(), RpcAddress: fog.RPCAddress, Key: key[:],
 		})
 	}
-	for _, n := range o.run.Scenario.ListNeighborhoods() {
-		placed := &rpc.Neighborhood{
-			Number: uint32(n.Number), Id: n.ID, Feeder: fmt.Sprintf("f%d", n.Number/neighborhoodsPerFeeder),
-		}
-		for _, node := range n.Fog {
-			placed.Replicas = append(placed.Replicas, uint32(node))
-		}
-		request.Neighborhoods = append(request.Neighborhoods, placed)
-	}
 	if err := o.client.Apply(ctx, request); err != nil {
 		return fmt.Errorf("register fog nodes and neighborhoods: %w", err)
 	}
 	return nil
-}
-
-// replaceFogNodes puts newNodes[i] in place of oldNodes[i] in each of this
-// host's neighborhoods that does not have it already.
-func (o *operator) replaceFogNodes(ctx context.Context, oldNodes, newNodes []int) error {
-	o.changeMutex.Lock()
-	defer o.changeMutex.Unlock()
-	topology, err := o.client.FetchTopology(ctx)
-	if err != nil {
-		return err
-	}
-	request := &rpc.ApplyRequest{}
-	for _, listed := range topology.Neighborhoods {
-		n := listed.GetNeighborhood()
-		for index, oldNode := range oldNodes {
-			if position := slices.Index(n.Replicas, uint32(oldNode)); position >= 0 &&
-				!slices.Contains(n.Replicas, uint32(newNodes[index])) {
-				n.Replicas[position] = uint32(newNodes[index])
-			}
-		}
-		if o.rosters[int(n.Number)] != nil {
-			request.Neighborhoods = append(request.Neighborhoods, n)
-		}
-	}
-	return o.client.Apply(ctx, request)
 }
 
 // checkServing returns nil if every center node is ready, and every fog node has

@@ -67,8 +67,10 @@ func PrintSummary(output io.Writer, s *record.Summary) {
 	const megabyte = 1e6
 	fmt.Fprintf(output, "totals    %d published, %d withheld, %d pending (%d meters, %s)\n",
 		s.Published, s.Withheld, s.Pending, s.Meters, s.Scheme)
-	fmt.Fprintf(output, "included  %.2f%% of enrolled meters; %d reports acked, p99 %d ms\n",
-		100*s.IncludedFraction, s.ReportsAcked, s.AckP99Ms)
+	fmt.Fprintf(output, "included  %.2f%% of enrolled meters, %.2f%% of live meters\n",
+		100*s.IncludedFraction, 100*s.LiveIncludedFraction)
+	fmt.Fprintf(output, "acks      %d reports acked, p99 %d ms; %d readings of live meters unanswered\n",
+		s.ReportsAcked, s.AckP99Ms, s.UnansweredReadings)
 	fmt.Fprintf(output, "on time   %.2f%% of %d eligible totals\n", 100*s.OnTimeFraction, s.Eligible)
 	fmt.Fprintf(output, "latency   from close p50 %d, p99 %d, max %d ms; added p50 %d, p99 %d, max %d ms\n",
 		s.PublishP50Ms, s.PublishP99Ms, s.PublishMaxMs, s.AddedP50Ms, s.AddedP99Ms, s.AddedMaxMs)
@@ -78,8 +80,13 @@ func PrintSummary(output io.Writer, s *record.Summary) {
 	fmt.Fprintf(output, "memory    largest fog node %.0f MB, largest center node %.0f MB, simulator %.0f MB\n",
 		float64(s.FogPeakRSSBytes)/megabyte, float64(s.CenterPeakRSSBytes)/megabyte,
 		float64(s.SimulatorPeakRSSBytes)/megabyte)
-	fmt.Fprintf(output, "radio     reports %.2f MB, recovery %.2f MB, key setup %.2f MB in %.1f s\n",
-		float64(s.ReportBytes)/megabyte, float64(s.RecoveryBytes)/megabyte, float64(s.SetupBytes)/megabyte, s.SetupS)
+	fmt.Fprintf(output, "traffic   reports %.2f MB, recovery %.2f MB, key setup %.2f MB; backhaul %.2f MB\n",
+		float64(s.ReportBytes)/megabyte, float64(s.RecoveryBytes)/megabyte, float64(s.SetupBytes)/megabyte,
+		float64(s.BackhaulBytes)/megabyte)
+	if s.Airtime.OfferedS > 0 {
+		fmt.Fprintf(output, "airtime   %s\n", formatAirtime(s.Airtime))
+	}
+	fmt.Fprintf(output, "key setup %s\n", formatKeySetup(s.KeySetup))
 	if s.UncheckedNeighborhoods > 0 {
 		fmt.Fprintf(output, "partial   %d more neighborhoods are in the records of other hosts\n",
 			s.UncheckedNeighborhoods)
@@ -91,6 +98,22 @@ func PrintSummary(output io.Writer, s *record.Summary) {
 		fmt.Fprintf(output, "VIOLATION %s: %s\n", v.Kind, v.Detail)
 	}
 	fmt.Fprintf(output, "verdict   %d violations\n", s.Violations)
+}
+
+func formatAirtime(airtime record.Airtime) string {
+	text := fmt.Sprintf("offered %.1f s, dropped %.1f s", airtime.OfferedS, airtime.DroppedS)
+	for _, class := range slices.Sorted(maps.Keys(airtime.CarriedS)) {
+		text += fmt.Sprintf(", %s %.1f s", class, airtime.CarriedS[class])
+	}
+	return text
+}
+
+func formatKeySetup(setup record.KeySetup) string {
+	text := fmt.Sprintf("%.1f s", setup.DurationS)
+	if setup.MinAirtimeS > 0 {
+		text += fmt.Sprintf(" for a minimum airtime of %.1f s; %s", setup.MinAirtimeS, formatAirtime(setup.Airtime))
+	}
+	return text
 }
 
 // CheckSummary returns an error if a promise was broken or expected is not met.
@@ -114,9 +137,20 @@ func CheckSummary(s *record.Summary, expected scenario.Expectation) error {
 	for _, reason := range slices.Sorted(maps.Keys(expected.Reasons)) {
 		compareCount("reasons."+reason, s.WithheldReasons[reason], new(expected.Reasons[reason]))
 	}
-	if s.IncludedFraction < expected.MinIncludedFraction {
-		problems = append(problems, fmt.Errorf("expect.min_included_fraction is %g, but the run gave %g",
-			expected.MinIncludedFraction, s.IncludedFraction))
+	compareMinimum := func(key string, actual, minimum float64) {
+		if actual < minimum {
+			problems = append(problems, fmt.Errorf("expect.%s is %g, but the run gave %g", key, minimum, actual))
+		}
+	}
+	compareMinimum("min_included_fraction", s.IncludedFraction, expected.MinIncludedFraction)
+	compareMinimum("min_live_included_fraction", s.LiveIncludedFraction, expected.MinLiveIncludedFraction)
+	compareMinimum("on_time_fraction", s.OnTimeFraction, expected.OnTimeFraction)
+	if expected.MaxAdded > 0 && s.AddedMaxMs > expected.MaxAdded.Milliseconds() {
+		problems = append(problems, fmt.Errorf("expect.max_added is %s, but the run gave %d ms",
+			expected.MaxAdded, s.AddedMaxMs))
+	}
+	if (expected.OnTimeFraction > 0 || expected.MaxAdded > 0) && s.Eligible == 0 {
+		problems = append(problems, errors.New("expect has on_time_fraction or max_added, but no total was eligible"))
 	}
 	return errors.Join(problems...)
 }

@@ -82,6 +82,7 @@ type run struct {
 	faults          *injector
 	setupFaultsEnd  time.Time
 	setupDuration   time.Duration
+	keySetup        record.KeySetup
 	// firstClose is the real time at which interval 0 closes.
 	firstClose time.Time
 
@@ -167,7 +168,7 @@ func (r *run) printProgress(format string, arguments ...any) {
 }
 
 // setStart derives the first close from the time at which all hosts were ready.
-// Before it, nodes notice the clock step and extend their ack horizons.
+// Before it, fog nodes learn of the clock step and the radio's bandwidth from the center.
 func (r *run) setStart(readyTime time.Time) {
 	s := r.Scenario
 	var earliestFault time.Duration
@@ -177,7 +178,7 @@ func (r *run) setStart(readyTime time.Time) {
 		}
 	}
 	lead := 1500*time.Millisecond + time.Duration(len(s.ListNeighborhoods()))*time.Millisecond +
-		max(s.ClockSkew, s.NodeClockSkew, -earliestFault)
+		3*s.Backhaul.RoundTrip + max(s.ClockSkew, s.NodeClockSkew, -earliestFault)
 	if r.isDistributed {
 		lead += 3 * time.Second
 	}

@@ -117,6 +117,9 @@ func (r *run) enrollMeters(ctx context.Context) (err error) {
 	if _, err := r.waitAtBarrier(ctx, coordination.Placed); err != nil {
 		return err
 	}
+	if err := r.operator.configureRadio(ctx, r.Scenario.Radio.CapSetup); err != nil {
+		return err
+	}
 	createRoster := r.createMeters
 	if r.saved != nil {
 		createRoster = r.restoreMeters
@@ -193,18 +196,53 @@ func (r *run) setUpMeters(ctx context.Context) error {
 		return err
 	}
 	r.printProgress("every replica group is serving; the meters begin key setup")
+	start := time.Now()
 	for _, n := range r.neighborhoods {
 		r.fleet.Enroll(r.operator.rosters[n.Number], routes[uint32(n.Number)])
 	}
-	return r.waitUntil(ctx, func() error {
+	err = r.waitUntil(ctx, func() error {
 		if count := r.fleet.CountSetUp(); count < r.fleet.CountMeters() {
-			return fmt.Errorf("%d of %d meters have finished key setup", count, r.fleet.CountMeters())
+			return fmt.Errorf("%d of %d meters have finished key setup%s", count, r.fleet.CountMeters(),
+				r.describeSetupAirtime())
 		}
-		if time.Now().Before(r.setupFaultsEnd) {
-			return fmt.Errorf("the faults during setup last until %s", r.setupFaultsEnd.Format(time.TimeOnly))
-		}
-		return r.operator.checkServing(ctx, true)
+		return nil
 	})
+	duration := time.Since(start)
+	if err == nil {
+		err = r.waitUntil(ctx, func() error {
+			if time.Now().Before(r.setupFaultsEnd) {
+				return fmt.Errorf("the faults during setup last until %s", r.setupFaultsEnd.Format(time.TimeOnly))
+			}
+			return r.operator.checkServing(ctx, true)
+		})
+	}
+	r.keySetup = r.fleet.FinishKeySetup()
+	r.keySetup.DurationS = duration.Seconds()
+	r.printProgress("key setup: %s", formatKeySetup(r.keySetup))
+	if radio := &r.Scenario.Radio; err != nil || radio.BandwidthKbps == 0 || radio.CapSetup {
+		return err
+	}
+	return r.announceBandwidth(ctx)
+}
+
+// describeSetupAirtime shows the progress on a slow mesh, where the first meter may finish late.
+func (r *run) describeSetupAirtime() string {
+	if !r.Scenario.Radio.CapSetup {
+		return ""
+	}
+	return fmt.Sprintf("; %.0f s of necessary airtime are done", r.fleet.SumMinSetupAirtime().Seconds())
+}
+
+// announceBandwidth gives nodes and meters the bandwidth that applies after the first key setup.
+func (r *run) announceBandwidth(ctx context.Context) error {
+	if err := r.operator.configureRadio(ctx, true); err != nil {
+		return err
+	}
+	routes, _, err := r.operator.fetchRoutes(ctx)
+	if err == nil {
+		r.fleet.UpdateRoutes(routes)
+	}
+	return err
 }
 
 // waitUntil polls check until it returns nil, and shows its errors as progress.

@@ -50,8 +50,8 @@ func judgeFreshness(r *run, history *faultHistory, neighborhood *record.Neighbor
 	case result.Status == record.StatusWithheld &&
 		!isWithholdingJustified(r, history, neighborhood, result, readyInTime):
 		v.violation = new(newViolation(result, WronglyWithheld,
-			"withheld as %q although %d of %d meters sent a reading",
-			result.Reason, result.SentCount, neighborhood.MeterCount))
+			"withheld as %q although %d of %d readings were available",
+			result.Reason, result.AvailableCount, neighborhood.MeterCount))
 	case observedMs <= window.endMs:
 	case result.Status == record.StatusPending:
 		finalWindow := period{max(closeMs, r.usage.EndMs-topology.DeadlineMs), never}
@@ -84,12 +84,12 @@ func isWithholdingJustified(
 	if !readyInTime {
 		return true
 	}
-	// A meter that went dark after a lost transmission has sent, yet it is a dropout.
+	// A meter that went dark before its report was delivered is a dropout, although its reading was available.
 	darkCount := 0
 	for _, fault := range history.listMeterFaults(neighborhood, unsettled, scenario.MetersDark, scenario.MetersReboot) {
 		if fault.StartMs > unsettled.startMs {
 			darkCount += fault.MeterCount
 		}
 	}
-	return max(result.AckedCount, result.SentCount-darkCount) < countRequired(neighborhood.MeterCount)
+	return max(result.AckedCount, result.AvailableCount-darkCount) < countRequired(neighborhood.MeterCount)
 }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -20,8 +21,8 @@ const never = math.MaxInt64
 
 // reading is the compact form of record.Reading: a fleet has millions.
 type reading struct {
-	taken                    bool
-	wh, firstSentMs, ackedMs int64
+	taken                                 bool
+	wh, availableMs, firstSentMs, ackedMs int64
 }
 
 type neighborhoodState struct {
@@ -120,7 +121,9 @@ func (n *neighborhoodState) addReading(line *record.Reading) error {
 	if total.readings[index].taken {
 		return fmt.Errorf("meter %q has a second reading for interval %d", line.Meter, line.Interval)
 	}
-	total.readings[index] = reading{true, line.Wh, getTime(line.FirstSentMs), getTime(line.AckedMs)}
+	// In a record without available_ms, meters sent each reading as soon as they had it.
+	availableMs := getTime(cmp.Or(line.AvailableMs, line.FirstSentMs))
+	total.readings[index] = reading{true, line.Wh, availableMs, getTime(line.FirstSentMs), getTime(line.AckedMs)}
 	return nil
 }
 
@@ -206,40 +209,4 @@ func newViolation(result *record.Result, kind, format string, arguments ...any) 
 		Kind: kind, Neighborhood: result.Neighborhood, Interval: result.Interval,
 		Detail: fmt.Sprintf(format, arguments...),
 	}
-}
-
-// measureArrivals counts transmissions and acks, and finds when the total was ready.
-func (t *totalState) measureArrivals(enrolledCount int, cutoffMs int64) {
-	var sendTimes []int64
-	t.result.AckHistogram = map[int64]int{}
-	for _, r := range t.readings {
-		if !r.taken || r.firstSentMs == never {
-			continue
-		}
-		sendTimes = append(sendTimes, r.firstSentMs)
-		if r.ackedMs != never {
-			t.result.AckedCount++
-			t.result.AckHistogram[roundUpLatency(r.ackedMs-r.firstSentMs)]++
-		}
-	}
-	t.result.SentCount = len(sendTimes)
-	required := countRequired(enrolledCount)
-	if len(sendTimes) < required {
-		return
-	}
-	slices.Sort(sendTimes)
-	readyMs := max(cutoffMs, sendTimes[required-1])
-	if len(sendTimes) >= enrolledCount {
-		readyMs = min(readyMs, sendTimes[enrolledCount-1])
-	}
-	t.result.ReadyMs = &readyMs
-}
-
-// roundUpLatency rounds up to two significant digits.
-func roundUpLatency(milliseconds int64) int64 {
-	unit := int64(1)
-	for milliseconds/unit >= 100 {
-		unit *= 10
-	}
-	return (milliseconds + unit - 1) / unit * unit
 }

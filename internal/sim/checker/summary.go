@@ -51,7 +51,7 @@ func summarize(r *run, history *faultHistory) record.Summary {
 	}
 	summary.SimulatorBytesPerMeter = r.usage.SimulatorPeakRSSBytes / int64(summary.Meters)
 	if summary.ReportsAcked > 0 {
-		summary.FogCPUUsPerReport = 1e6 * r.usage.FogCPUS / float64(summary.ReportsAcked)
+		summary.FogCPUUsPerReport = 1e6 * (r.usage.FogCPUS + r.usage.FogAckCPUS) / float64(summary.ReportsAcked)
 	}
 	return summary
 }
@@ -70,7 +70,7 @@ func estimateEndTime(r *run) int64 {
 
 func computeFigures(verdicts []verdict, endMs int64) record.Figures {
 	figures := record.Figures{OnTimeFraction: 1}
-	var includedCount, enrolledCount, onTimeCount int
+	var includedCount, enrolledCount, liveIncludedCount, liveCount, onTimeCount int
 	publishLatency, addedLatency, ackLatency := histogram{}, histogram{}, histogram{}
 	var unpublished []verdict
 	for _, v := range verdicts {
@@ -79,6 +79,8 @@ func computeFigures(verdicts []verdict, endMs int64) record.Figures {
 			figures.Published++
 			includedCount += v.IncludedCount
 			enrolledCount += v.enrolledCount
+			liveIncludedCount += v.LiveIncludedCount
+			liveCount += v.LiveCount
 		case record.StatusWithheld:
 			figures.Withheld++
 		default:
@@ -110,6 +112,9 @@ func computeFigures(verdicts []verdict, endMs int64) record.Figures {
 	}
 	if enrolledCount > 0 {
 		figures.IncludedFraction = float64(includedCount) / float64(enrolledCount)
+	}
+	if liveCount > 0 {
+		figures.LiveIncludedFraction = float64(liveIncludedCount) / float64(liveCount)
 	}
 	if figures.Eligible > 0 {
 		figures.OnTimeFraction = float64(onTimeCount) / float64(figures.Eligible)

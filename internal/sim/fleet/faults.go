@@ -15,7 +15,8 @@ import (
 // activeFault is one fault on one meter.
 type activeFault struct {
 	*scenario.Fault
-	awaitsAck bool
+	// awaitsDelivery suspends an after_ack fault until a fog node has received a report of the meter.
+	awaitsDelivery bool
 }
 
 // listTargets returns the meters of n that the fault at faultIndex hits, and
@@ -65,6 +66,7 @@ func (f *Fleet) StartFault(faultIndex int) (effects []record.MeterFault, heal fu
 	return effects, func() {
 		postToMeters(allTargets, func(m *simulatedMeter) {
 			m.faults = slices.DeleteFunc(m.faults, func(active *activeFault) bool { return active.Fault == fault })
+			m.markReadingsAvailable()
 			if fault.Action == scenario.MetersReboot && m.machine != nil {
 				m.bootMeter()
 			}
@@ -72,9 +74,14 @@ func (f *Fleet) StartFault(faultIndex int) (effects []record.MeterFault, heal fu
 	}
 }
 
+// SetUnreachableNodes names the fog nodes that receive no datagram from meters at present.
+func (f *Fleet) SetUnreachableNodes(nodes map[uint32]bool) { f.unreachableNodes.Store(&nodes) }
+
+func (f *Fleet) isNodeReachable(node uint32) bool { return !(*f.unreachableNodes.Load())[node] }
+
 func (m *simulatedMeter) isDark() bool {
 	return m.shard.fleet.readClock() < m.silentUntil || slices.ContainsFunc(m.faults, func(fault *activeFault) bool {
-		return !fault.awaitsAck && (fault.Action == scenario.MetersDark || fault.Action == scenario.MetersReboot)
+		return !fault.awaitsDelivery && (fault.Action == scenario.MetersDark || fault.Action == scenario.MetersReboot)
 	})
 }
 

@@ -7,6 +7,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"maps"
@@ -64,6 +65,7 @@ type Fleet struct {
 	// setupTurns has one element for each shard that is starting meters.
 	setupTurns    chan struct{}
 	neighborhoods map[uint32]*neighborhood
+	meshes        map[int]*mesh
 	shards        []*shard
 	meterCount    int
 	origin        time.Time
@@ -73,6 +75,7 @@ type Fleet struct {
 	running   sync.WaitGroup
 
 	setUpCount, ackedCount atomic.Int64
+	unreachableNodes       atomic.Pointer[map[uint32]bool]
 }
 
 type neighborhood struct {
@@ -96,11 +99,13 @@ type neighborhood struct {
 func New(config Config) (*Fleet, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &Fleet{Config: config, neighborhoods: map[uint32]*neighborhood{}, origin: time.Now(), stop: stop}
-	meshes := make([]mesh, config.Scenario.FogNodes)
+	f.meshes = map[int]*mesh{}
+	f.SetUnreachableNodes(nil)
 	for index := range config.Neighborhoods {
 		n := &neighborhood{Neighborhood: &config.Neighborhoods[index], cache: meter.NewCache()}
 		n.hook = simhook.Hook{Accelerator: new(accelerator.Neighborhood), AcquireKeySetup: n.acquireKeySetup}
-		n.mesh = &meshes[n.Fog[0]]
+		n.mesh = cmp.Or(f.meshes[n.GetMeshNumber()], newMesh(&config.Scenario.Radio))
+		f.meshes[n.GetMeshNumber()] = n.mesh
 		n.slots.Store(&map[uint16][]*simulatedMeter{})
 		f.neighborhoods[uint32(n.Number)] = n
 		f.meterCount += n.MeterCount
@@ -191,6 +196,18 @@ func (f *Fleet) Enroll(r *roster.Roster, route []byte) {
 	})
 }
 
+// UpdateRoutes gives each meter its neighborhood's route, without the use of the radio.
+func (f *Fleet) UpdateRoutes(routes map[uint32][]byte) {
+	for number, n := range f.neighborhoods {
+		postToMeters((*n.slots.Load())[0], func(m *simulatedMeter) {
+			m.route = routes[number]
+			m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
+				return cmp.Or(machine.UpdateRoute(m.route), machine.Tick(now, output))
+			})
+		})
+	}
+}
+
 func (n *neighborhood) listHolders() []*simulatedMeter {
 	holders := make([]*simulatedMeter, len(n.committee))
 	for index, slot := range n.committee {
@@ -243,20 +260,20 @@ func (f *Fleet) getCloseTime(interval int) time.Duration {
 func (f *Fleet) StartReadings(clockOffset time.Duration) {
 	f.clockStep.Store(int64(clockOffset - f.ClockOffset))
 	for _, s := range f.shards {
-		s.postCommand(func() {
-			s.isBandwidthCapped = f.Scenario.Radio.BandwidthKbps > 0
-			s.scheduleInterval(0)
-		})
+		s.postCommand(func() { s.scheduleInterval(0) })
 	}
 }
 
 // Close stops the meters, records their unacked readings, and returns the
-// simulator's lag and the bytes on the meter link. It may be called more than once.
+// simulator's lag and the traffic on the meter link. It may be called more than once.
 func (f *Fleet) Close() (usage record.Usage) {
 	f.stop()
 	f.running.Wait()
 	for _, s := range f.shards {
 		usage.Merge(s.usage)
+	}
+	for _, m := range f.meshes {
+		usage.Airtime.Merge(m.airtime)
 	}
 	return usage
 }

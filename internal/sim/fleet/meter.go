@@ -3,11 +3,10 @@ package fleet
 import (
 	"fmt"
 	"log/slog"
-	"slices"
+	"net/netip"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -37,14 +36,9 @@ type simulatedMeter struct {
 	silentUntil time.Duration
 	faults      []*activeFault
 	readings    []openReading
-}
-
-// openReading is a reading that is not in the record yet.
-type openReading struct {
-	interval uint32
-	wh       int64
-	// firstSentMs is 0 until the first transmission.
-	firstSentMs int64
+	// bindingExpiries is nil without a NAT, and countedMessages without a bandwidth cap.
+	bindingExpiries map[netip.AddrPort]time.Duration
+	countedMessages map[messageKey]bool
 }
 
 func (m *simulatedMeter) bootMeter() {
@@ -62,30 +56,8 @@ func (m *simulatedMeter) bootMeter() {
 	m.stepMachine((*meter.Meter).Tick)
 }
 
-func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Duration) {
-	f := m.shard.fleet
-	interval, timing := f.FirstInterval+uint32(scenarioInterval), f.Deployment.Timing
-	if interval < m.fromInterval || (m.untilInterval != 0 && interval >= m.untilInterval) {
-		return
-	}
-	localCloseTime := closeTime - f.Scenario.DrawMeterSkew(m.drawIndex)
-	wh, ok := f.Scenario.DrawReading(m.drawIndex, scenarioInterval)
-	if !ok {
-		m.silentUntil = localCloseTime + timing.Interval
-		return
-	}
-	m.readings = append(m.readings, openReading{interval: interval, wh: wh})
-	arrival := localCloseTime + f.Scenario.DrawArrival(m.drawIndex, scenarioInterval)
-	m.shard.events.pushEvent(arrival, func() {
-		m.shard.usage.SimulatorLagMaxMs = max(m.shard.usage.SimulatorLagMaxMs, (f.readClock() - arrival).Milliseconds())
-		m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
-			return machine.Record(now, meter.Reading{Interval: interval, Wh: wh, Duration: timing.Interval}, output)
-		})
-	})
-}
-
-func (m *simulatedMeter) receiveDatagram(datagram []byte) {
-	if !m.isDark() {
+func (m *simulatedMeter) receiveDatagram(source netip.AddrPort, datagram []byte) {
+	if m.isReachableFrom(source) {
 		m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
 			return machine.Receive(now, datagram, output)
 		})
@@ -123,22 +95,24 @@ func (m *simulatedMeter) stepMachine(input func(*meter.Meter, meter.Time, *meter
 	}
 }
 
-func (m *simulatedMeter) findReading(interval uint32) int {
-	return slices.IndexFunc(m.readings, func(r openReading) bool { return r.interval == interval })
-}
-
 func (m *simulatedMeter) sendDatagram(datagram meter.Datagram) {
 	if index := m.findReading(datagram.Interval); datagram.IsReport && index >= 0 &&
 		m.readings[index].firstSentMs == 0 {
 		m.readings[index].firstSentMs = time.Now().UnixMilli()
 	}
-	s := m.shard
+	s, sendTime := m.shard, m.shard.fleet.readClock()
 	data, copyCount := m.applyTransmitFaults(datagram)
 	deliver := func() {
 		s.socket.Send(datagram.Address, data)
+		m.refreshBinding(datagram.Address, sendTime)
+		if datagram.IsReport && s.fleet.isNodeReachable(datagram.Node) {
+			for _, fault := range m.faults {
+				fault.awaitsDelivery = false
+			}
+		}
 	}
 	for range copyCount {
-		s.transmitDatagram(&s.outbound, m.neighborhood.mesh, data, deliver)
+		m.transmitUnicast(&s.outbound, data, s.fleet.isNodeReachable(datagram.Node), deliver)
 	}
 }
 
@@ -158,24 +132,4 @@ func (m *simulatedMeter) handleEvent(event meter.Event) {
 		m.machine = nil
 	default:
 	}
-}
-
-// finishReading moves m.readings[index] to the record.
-func (m *simulatedMeter) finishReading(index int, isAcked bool) {
-	f, reading := m.shard.fleet, m.readings[index]
-	m.readings = slices.Delete(m.readings, index, index+1)
-	line := record.Reading{
-		Neighborhood: m.neighborhood.ID, Meter: m.id, Interval: int(reading.interval - f.FirstInterval), Wh: reading.wh,
-	}
-	if reading.firstSentMs != 0 {
-		line.FirstSentMs = &reading.firstSentMs
-	}
-	if isAcked {
-		line.AckedMs = new(time.Now().UnixMilli())
-		f.ackedCount.Add(1)
-		for _, fault := range m.faults {
-			fault.awaitsAck = false
-		}
-	}
-	m.shard.recordReading(line)
 }

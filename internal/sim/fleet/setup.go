@@ -63,12 +63,13 @@ func (s *shard) acquireSetupTurn() bool {
 
 // canStart limits the meters in key setup, and so their download buffers, to the
 // number that keeps the core busy during the delays of the radio and the fog nodes.
+// With cap_setup there is no limit, which would do the work of the mesh's scheduler.
 func (s *shard) canStart() bool {
 	const minWindow, transitsPerSetup = 16, 12
 	radio, timeout := &s.fleet.Scenario.Radio, s.fleet.Deployment.Timing.RadioTimeout()
 	meanTransit, fogDelay := radio.Delay+radio.Jitter/2+time.Duration(radio.Loss*float64(timeout)), timeout/4
 	return len(*s.getUnstarted()) > 0 &&
-		s.settingUpCount < minWindow+int((transitsPerSetup*meanTransit+fogDelay)/startPeriod)
+		(radio.CapSetup || s.settingUpCount < minWindow+int((transitsPerSetup*meanTransit+fogDelay)/startPeriod))
 }
 
 func (s *shard) scheduleStart() {

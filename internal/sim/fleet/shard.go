@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/platform/udp"
-	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/meter"
@@ -30,13 +29,12 @@ type shard struct {
 	commands []func()
 	notified chan struct{}
 
-	meters            []*simulatedMeter
-	events            eventQueue
-	random            *rand.Rand
-	output            meter.Output
-	finished          []record.Reading
-	usage             record.Usage
-	isBandwidthCapped bool
+	meters   []*simulatedMeter
+	events   eventQueue
+	random   *rand.Rand
+	output   meter.Output
+	finished []record.Reading
+	usage    record.Usage
 
 	// outbound delivers the meters' datagrams. In events, each would wait until every
 	// meter with earlier input had computed, though real meters compute in parallel.
@@ -79,8 +77,8 @@ func (s *shard) runLoop(ctx context.Context) {
 		}
 		// Datagrams only become events here, so the kernel's buffer drains between
 		// slices of computation.
-		receivedCount, drained := s.socket.Receive(func(_ netip.AddrPort, datagram []byte) {
-			s.routeInbound(bytes.Clone(datagram))
+		receivedCount, drained := s.socket.Receive(func(source netip.AddrPort, datagram []byte) {
+			s.routeInbound(source, bytes.Clone(datagram))
 		})
 		sliceEnd := s.fleet.readClock() + timeSlice
 		for now := s.fleet.readClock(); s.events.getNextDue() <= now && now < sliceEnd; now = s.fleet.readClock() {
@@ -113,19 +111,6 @@ func (s *shard) runLoop(ctx context.Context) {
 		}
 	}
 	s.fleet.Readings.Write(s.finished...)
-}
-
-// routeInbound finds the meter that a datagram's header names.
-func (s *shard) routeInbound(datagram []byte) {
-	header, _, err := wire.Split(datagram)
-	n := s.fleet.neighborhoods[header.Neighborhood]
-	if err != nil || n == nil {
-		return
-	}
-	if slots := (*n.slots.Load())[header.Epoch]; int(header.Slot) < len(slots) && slots[header.Slot].shard == s {
-		m := slots[header.Slot]
-		s.transmitDatagram(&s.events, n.mesh, datagram, func() { m.receiveDatagram(datagram) })
-	}
 }
 
 func (s *shard) recordReading(reading record.Reading) {

@@ -41,15 +41,18 @@ func (p *Process) measureChild() (usage ProcessUsage) {
 	return ProcessUsage{usage.CPUS + p.exitedCPU.Seconds(), usage.RSSBytes, p.peakRSSBytes}
 }
 
-// MeasureUsage returns the nodes' CPU time, peak memory and unexpected exits so far.
+// MeasureUsage returns the nodes' CPU time, peak memory, traffic and unexpected exits so far.
 func (l *Launcher) MeasureUsage() (total record.Usage) {
 	for _, p := range l.processes {
 		p.mutex.Lock()
-		usage := p.measureChild()
+		usage, backhaulBytes := p.measureChild(), p.Parameters.ReadBackhaulBytes()
 		total.UnexpectedExits = append(total.UnexpectedExits, p.unexpectedExits...)
 		p.mutex.Unlock()
 		if p.Node.Tier == scenario.TierFog {
-			total.Merge(record.Usage{FogCPUS: usage.CPUS, FogPeakRSSBytes: usage.PeakRSSBytes})
+			total.Merge(record.Usage{
+				FogCPUS: usage.CPUS, FogPeakRSSBytes: usage.PeakRSSBytes,
+				BackhaulBytes: backhaulBytes,
+			})
 		} else {
 			total.Merge(record.Usage{CenterCPUS: usage.CPUS, CenterPeakRSSBytes: usage.PeakRSSBytes})
 		}

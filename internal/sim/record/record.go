@@ -62,8 +62,10 @@ type Reading struct {
 	Meter        string `json:"meter"`
 	Interval     int    `json:"interval"`
 	Wh           int64  `json:"wh"`
-	FirstSentMs  *int64 `json:"first_sent_ms"`
-	AckedMs      *int64 `json:"acked_ms"`
+	// AvailableMs is the first instant at which the meter had the reading and was not dark.
+	AvailableMs *int64 `json:"available_ms"`
+	FirstSentMs *int64 `json:"first_sent_ms"`
+	AckedMs     *int64 `json:"acked_ms"`
 }
 
 // Total is one outcome, as a client read it from the public API.

@@ -9,7 +9,7 @@ type Usage struct {
 	FogPeakRSSBytes       int64   `json:"fog_peak_rss_bytes"`
 	CenterPeakRSSBytes    int64   `json:"center_peak_rss_bytes"`
 	SimulatorPeakRSSBytes int64   `json:"simulator_peak_rss_bytes"`
-	// SimulatorLagMaxMs is the longest delay of a first attempt behind its
+	// SimulatorLagMaxMs is the longest delay of a reading behind its
 	// schedule. If it is large, the run offered less load than the scenario states.
 	SimulatorLagMaxMs int64 `json:"simulator_lag_max_ms"`
 	// Byte counts are UDP payload on the meter link, both ways, retries included.
@@ -17,9 +17,19 @@ type Usage struct {
 	RecoveryBytes int64 `json:"recovery_bytes"`
 	SetupBytes    int64 `json:"setup_bytes"`
 	// ProbeBytes is the part of RecoveryBytes that tests the meter link.
-	ProbeBytes int64   `json:"probe_bytes"`
-	SetupS     float64 `json:"setup_s"`
-	EndMs      int64   `json:"end_ms"`
+	ProbeBytes int64 `json:"probe_bytes"`
+	// BackhaulBytes is the TCP payload between a fog node and any other node, both
+	// ways, from the first close to the last ack.
+	BackhaulBytes int64 `json:"backhaul_bytes"`
+	// FogAckCPUS runs from the last outcome to the last ack.
+	FogAckCPUS float64 `json:"fog_ack_cpu_s"`
+	// Airtime is the sum over all meshes, after the first key setup.
+	Airtime  Airtime  `json:"airtime,omitzero"`
+	KeySetup KeySetup `json:"key_setup"`
+	SetupS   float64  `json:"setup_s"`
+	// UnansweredReadings counts the readings of live meters without a final ack at the end.
+	UnansweredReadings int   `json:"unanswered_readings"`
+	EndMs              int64 `json:"end_ms"`
 	// UnreadCenters lists the live center nodes that did not answer the final read.
 	UnreadCenters []int `json:"unread_centers,omitempty"`
 	// UnexpectedExits describes each node exit that no fault explains.
@@ -39,6 +49,11 @@ func (u *Usage) Merge(other Usage) {
 	u.RecoveryBytes += other.RecoveryBytes
 	u.SetupBytes += other.SetupBytes
 	u.ProbeBytes += other.ProbeBytes
+	u.BackhaulBytes += other.BackhaulBytes
+	u.FogAckCPUS += other.FogAckCPUS
+	u.Airtime.Merge(other.Airtime)
+	u.KeySetup.Merge(other.KeySetup)
+	u.UnansweredReadings += other.UnansweredReadings
 	u.SetupS = max(u.SetupS, other.SetupS)
 	u.EndMs = max(u.EndMs, other.EndMs)
 	u.UnexpectedExits = append(u.UnexpectedExits, other.UnexpectedExits...)
@@ -56,15 +71,20 @@ type Violation struct {
 // Result condenses the readings and outcomes of one total. It does not depend
 // on faults, so results can be merged and judged again with more faults.
 type Result struct {
-	Neighborhood  string `json:"neighborhood"`
-	Interval      int    `json:"interval"`
-	Status        string `json:"status"`
-	Reason        string `json:"reason,omitempty"`
-	TotalWh       *int64 `json:"total_wh"`
-	IncludedCount int    `json:"included_count"`
-	SentCount     int    `json:"sent_count"`
-	AckedCount    int    `json:"acked_count"`
-	// ReadyMs is nil if too few meters ever sent, and ObservedMs if pending.
+	Neighborhood   string `json:"neighborhood"`
+	Interval       int    `json:"interval"`
+	Status         string `json:"status"`
+	Reason         string `json:"reason,omitempty"`
+	TotalWh        *int64 `json:"total_wh"`
+	IncludedCount  int    `json:"included_count"`
+	AvailableCount int    `json:"available_count"`
+	SentCount      int    `json:"sent_count"`
+	AckedCount     int    `json:"acked_count"`
+	// LiveCount counts the readings that were available by the cutoff, and
+	// LiveIncludedCount the included ones among them.
+	LiveCount         int `json:"live_count"`
+	LiveIncludedCount int `json:"live_included_count"`
+	// ReadyMs is nil if too few readings were ever available, and ObservedMs if pending.
 	ReadyMs    *int64 `json:"ready_ms"`
 	ObservedMs *int64 `json:"observed_ms"`
 	// AckHistogram counts acks by latency in ms, rounded up to 2 significant digits.
@@ -80,16 +100,19 @@ type Figures struct {
 	Eligible  int `json:"eligible"`
 	// IncludedFraction is included over enrolled meters in published totals.
 	IncludedFraction float64 `json:"included_fraction"`
-	OnTimeFraction   float64 `json:"on_time_fraction"`
-	PublishP50Ms     int64   `json:"publish_p50_ms"`
-	PublishP99Ms     int64   `json:"publish_p99_ms"`
-	PublishMaxMs     int64   `json:"publish_max_ms"`
-	AddedP50Ms       int64   `json:"added_p50_ms"`
-	AddedP99Ms       int64   `json:"added_p99_ms"`
-	AddedMaxMs       int64   `json:"added_max_ms"`
-	AckP50Ms         int64   `json:"ack_p50_ms"`
-	AckP99Ms         int64   `json:"ack_p99_ms"`
-	ReportsAcked     int     `json:"reports_acked"`
+	// LiveIncludedFraction is the included share of the readings that were
+	// available by the cutoff, in published totals.
+	LiveIncludedFraction float64 `json:"live_included_fraction"`
+	OnTimeFraction       float64 `json:"on_time_fraction"`
+	PublishP50Ms         int64   `json:"publish_p50_ms"`
+	PublishP99Ms         int64   `json:"publish_p99_ms"`
+	PublishMaxMs         int64   `json:"publish_max_ms"`
+	AddedP50Ms           int64   `json:"added_p50_ms"`
+	AddedP99Ms           int64   `json:"added_p99_ms"`
+	AddedMaxMs           int64   `json:"added_max_ms"`
+	AckP50Ms             int64   `json:"ack_p50_ms"`
+	AckP99Ms             int64   `json:"ack_p99_ms"`
+	ReportsAcked         int     `json:"reports_acked"`
 }
 
 // Summary is the content of SummaryFile.

@@ -47,8 +47,8 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }
 
-// DrawArrival returns the time from the close of interval to the first attempt
-// of the meter with fleet-wide index meter.
+// DrawArrival returns the time from the close of interval until the reading of
+// the meter with fleet-wide index meter is available.
 func (s *Scenario) DrawArrival(meter, interval int) time.Duration {
 	position := s.drawUniform(purposeArrival, meter, interval)
 	if s.drawUniform(purposeStraggler, meter, interval) < s.Arrivals.StragglerFraction {

@@ -20,6 +20,9 @@ const (
 	CorruptReports Action = "corrupt_reports"
 )
 
+// RadioDegraded removes a fraction of every mesh's bandwidth.
+const RadioDegraded Action = "radio_degraded"
+
 // Faults of fog and center nodes.
 const (
 	Kill      Action = "kill"
@@ -133,7 +136,7 @@ type Fault struct {
 	Fraction      *float64 `yaml:"fraction"`
 	Count         *int     `yaml:"count"`
 	Contiguous    bool     `yaml:"contiguous"`
-	// AfterAck delays the fault, for each meter, until its next ack.
+	// AfterAck delays the fault, for each meter, until a fog node first receives its next report.
 	AfterAck bool `yaml:"after_ack"`
 	// Copies is the number of times that each datagram is sent.
 	Copies int `yaml:"copies"`

@@ -18,6 +18,9 @@ type Neighborhood struct {
 	Fog []int
 }
 
+// GetMeshNumber returns the number, from 1, of the mesh that all neighborhoods with this primary share.
+func (n *Neighborhood) GetMeshNumber() int { return n.Fog[0] + 1 }
+
 // ListNeighborhoods returns the neighborhoods by number. Do not modify them.
 func (s *Scenario) ListNeighborhoods() []Neighborhood { return s.layout }
 

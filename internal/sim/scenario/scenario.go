@@ -28,6 +28,7 @@ type Scenario struct {
 	Timing        deployment.Timing `yaml:"timing"`
 	Arrivals      Arrivals          `yaml:"arrivals"`
 	Radio         Radio             `yaml:"radio"`
+	Backhaul      Backhaul          `yaml:"backhaul"`
 	ClockSkew     time.Duration     `yaml:"clock_skew"`
 	NodeClockSkew time.Duration     `yaml:"node_clock_skew"`
 	Readings      Readings          `yaml:"readings"`
@@ -46,7 +47,7 @@ type NeighborhoodGroup struct {
 	Meters int `yaml:"meters"`
 }
 
-// Arrivals describes when meters make their first attempt after a close.
+// Arrivals describes when readings become available after a close.
 type Arrivals struct {
 	Burst             time.Duration `yaml:"burst"`
 	StragglerFraction float64       `yaml:"straggler_fraction"`
@@ -61,9 +62,22 @@ type Radio struct {
 	Delay     time.Duration `yaml:"delay"`
 	// Jitter is the upper bound of a uniform addition to Delay.
 	Jitter time.Duration `yaml:"jitter"`
-	// BandwidthKbps caps the UDP payload, both ways together, of the meters that
-	// have one primary fog node. It applies after key setup; 0 is unlimited.
+	// BandwidthKbps caps each mesh, both ways together; 0 is unlimited. It applies
+	// to the first key setup only with CapSetup.
 	BandwidthKbps float64 `yaml:"bandwidth_kbps"`
+	CapSetup      bool    `yaml:"cap_setup"`
+	// FrameOverheadBytes is added to each UDP payload when its airtime is charged.
+	FrameOverheadBytes int `yaml:"frame_overhead_bytes"`
+	// MulticastCost is the airtime of a datagram to a whole neighborhood, as a
+	// multiple of a unicast one's. With 0, the mesh has no multicast.
+	MulticastCost float64 `yaml:"multicast_cost"`
+	// NATTimeout, unless 0, is how long an address can reach a meter that has sent to it.
+	NATTimeout time.Duration `yaml:"nat_timeout"`
+}
+
+// Backhaul is the link between any fog node and any other fog or center node.
+type Backhaul struct {
+	RoundTrip time.Duration `yaml:"round_trip"`
 }
 
 // Readings selects uniform readings, a file or, if empty, household profiles.
@@ -79,8 +93,13 @@ type Expectation struct {
 	Withheld  *int `yaml:"withheld"`
 	Pending   *int `yaml:"pending"`
 	// Reasons counts the withheld totals by reason.
-	Reasons             map[string]int `yaml:"reasons"`
-	MinIncludedFraction float64        `yaml:"min_included_fraction"`
+	Reasons                 map[string]int `yaml:"reasons"`
+	MinIncludedFraction     float64        `yaml:"min_included_fraction"`
+	MinLiveIncludedFraction float64        `yaml:"min_live_included_fraction"`
+	// OnTimeFraction is a minimum, and requires at least one eligible total.
+	OnTimeFraction float64 `yaml:"on_time_fraction"`
+	// MaxAdded, unless 0, bounds the added latency of every eligible total.
+	MaxAdded time.Duration `yaml:"max_added"`
 }
 
 const (

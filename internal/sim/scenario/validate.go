@@ -21,6 +21,9 @@ const (
 	maxFogNodes          = 10_000
 	maxCenterNodes       = 9
 	maxIntervals         = 100_000
+	maxBandwidthKbps     = 4_000_000
+	maxFrameOverhead     = 1000
+	maxMulticastCost     = 1000
 	maxRepeat            = 10_000
 	maxDuration          = 24 * time.Hour
 	maxFaultDuration     = 365 * maxDuration
@@ -81,12 +84,8 @@ func (s *Scenario) validate() error {
 		checkRange("arrivals.burst", s.Arrivals.Burst, 0, maxDuration),
 		checkRange("arrivals.straggler_fraction", s.Arrivals.StragglerFraction, 0, 1),
 		checkRange("arrivals.dropout_fraction", s.Arrivals.DropoutFraction, 0, 1),
-		checkRange("radio.loss", s.Radio.Loss, 0, 0.9),
-		checkRange("radio.duplicate", s.Radio.Duplicate, 0, 1),
-		checkRange("radio.delay", s.Radio.Delay, 0, maxDuration),
-		checkRange("radio.jitter", s.Radio.Jitter, 0, maxDuration),
-		checkCondition(s.Radio.BandwidthKbps == 0 ||
-			s.Radio.BandwidthKbps >= 1, "radio.bandwidth_kbps must be 0 (unlimited) or at least 1"),
+		s.Radio.validate(),
+		checkRange("backhaul.round_trip", s.Backhaul.RoundTrip, 0, time.Minute),
 		checkRange("clock_skew", s.ClockSkew, 0, maxDuration),
 		checkRange("node_clock_skew", s.NodeClockSkew, 0, maxDuration),
 		s.Readings.validate(),
@@ -105,6 +104,19 @@ func (s *Scenario) validate() error {
 		}
 	}
 	return errors.Join(problems...)
+}
+
+func (r *Radio) validate() error {
+	return errors.Join(
+		checkRange("radio.loss", r.Loss, 0, 0.9),
+		checkRange("radio.duplicate", r.Duplicate, 0, 1),
+		checkRange("radio.delay", r.Delay, 0, maxDuration),
+		checkRange("radio.jitter", r.Jitter, 0, maxDuration),
+		checkRange("radio.bandwidth_kbps", cmp.Or(r.BandwidthKbps, 1), 1, maxBandwidthKbps),
+		checkCondition(!r.CapSetup || r.BandwidthKbps > 0, "radio.cap_setup requires radio.bandwidth_kbps"),
+		checkRange("radio.frame_overhead_bytes", r.FrameOverheadBytes, 0, maxFrameOverhead),
+		checkRange("radio.multicast_cost", cmp.Or(r.MulticastCost, 1), 1, maxMulticastCost),
+		checkRange("radio.nat_timeout", r.NATTimeout, 0, maxDuration))
 }
 
 func (s *Scenario) validateNeighborhoods() error {
@@ -152,6 +164,7 @@ var actionKeys = map[Action]string{
 	MetersRepeat:   temporalKeys + meterKeys + "copies",
 	WrongHolders:   temporalKeys + meterKeys,
 	CorruptReports: temporalKeys + meterKeys,
+	RadioDegraded:  temporalKeys + "fraction",
 	Kill:           nodeKeys + "disk disk_age",
 	Pause:          nodeKeys,
 	Partition:      nodeKeys + "from one_way peers",
@@ -203,7 +216,7 @@ func (s *Scenario) validateFault(fault *Fault) error {
 	if slices.Contains(acceptedKeys, "fog") {
 		problems = append(problems, checkCondition(len(fault.Fog)+len(fault.Center) > 0, "fog and center name no node"))
 	}
-	if slices.Contains(acceptedKeys, "fraction") {
+	if slices.Contains(acceptedKeys, "count") {
 		problems = append(problems, fault.validateMeterCount())
 	}
 	return cmp.Or(append(problems, s.validateActionParameters(fault))...)
@@ -247,6 +260,11 @@ func (s *Scenario) validateActionParameters(fault *Fault) error {
 			return cmp.Or(checkCondition(len(fault.From) == 0, "peers excludes from"),
 				s.validateNodeSet("peers.", *fault.Peers))
 		}
+	case RadioDegraded:
+		if fault.Fraction == nil || s.Radio.BandwidthKbps == 0 {
+			return errors.New("fraction and radio.bandwidth_kbps are required")
+		}
+		return checkRange("fraction", *fault.Fraction, 0, 0.999)
 	case DiskSlow:
 		return checkRange("delay", fault.Delay, time.Millisecond, time.Minute)
 	case ClockStep:

@@ -32,6 +32,8 @@ type Parameters struct {
 	Bootstrap bool
 	// ProfilePrefix is the start of the paths of the CPU and heap profiles.
 	ProfilePrefix string
+	// BackhaulRoundTrip delays the connections of a fog node.
+	BackhaulRoundTrip time.Duration
 }
 
 // Conditions is each later value on the control stream, and replaces the last.
@@ -67,8 +69,7 @@ func (e *environment) setConditions(conditions Conditions) {
 	}
 }
 
-func (e *environment) newHost() host.Host {
-	system := host.System()
+func (e *environment) newHost(system host.Host) host.Host {
 	return host.Host{
 		Now: func() time.Time { return time.Now().Round(0).Add(e.current.Load().ClockOffset) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
@@ -90,6 +91,14 @@ func Run(ctx context.Context, control io.Reader, logger *slog.Logger) error {
 	if err := decoder.Decode(&parameters); err != nil {
 		return fmt.Errorf("read node parameters: %w", err)
 	}
+	system := host.System()
+	if parameters.Tier == scenario.TierFog {
+		byteCount, err := mapCounter(parameters.getCounterPath())
+		if err != nil {
+			return fmt.Errorf("map the backhaul counter: %w", err)
+		}
+		system.Dial = backhaul{parameters.BackhaulRoundTrip, byteCount}.wrapDial(system.Dial)
+	}
 	var e environment
 	readConditions := func() error {
 		var conditions Conditions
@@ -110,7 +119,7 @@ func Run(ctx context.Context, control io.Reader, logger *slog.Logger) error {
 		}
 		results <- err
 	}()
-	go func() { results <- runNode(ctx, parameters, e.newHost(), logger) }()
+	go func() { results <- runNode(ctx, parameters, e.newHost(system), logger) }()
 
 	var activeProfile *os.File
 	for {

@@ -1,0 +1,49 @@
+package checker
+
+import "slices"
+
+// measureArrivals counts readings, transmissions and acks, and finds when the total was ready.
+func (t *totalState) measureArrivals(enrolledCount int, cutoffMs int64) {
+	var availableTimes []int64
+	t.result.AckHistogram = map[int64]int{}
+	for index, r := range t.readings {
+		if !r.taken || r.availableMs == never {
+			continue
+		}
+		availableTimes = append(availableTimes, r.availableMs)
+		if r.availableMs <= cutoffMs {
+			t.result.LiveCount++
+			if _, isIncluded := slices.BinarySearch(t.included, int32(index)); isIncluded {
+				t.result.LiveIncludedCount++
+			}
+		}
+		if r.firstSentMs == never {
+			continue
+		}
+		t.result.SentCount++
+		if r.ackedMs != never {
+			t.result.AckedCount++
+			t.result.AckHistogram[roundUpLatency(r.ackedMs-r.firstSentMs)]++
+		}
+	}
+	t.result.AvailableCount = len(availableTimes)
+	required := countRequired(enrolledCount)
+	if len(availableTimes) < required {
+		return
+	}
+	slices.Sort(availableTimes)
+	readyMs := max(cutoffMs, availableTimes[required-1])
+	if len(availableTimes) >= enrolledCount {
+		readyMs = min(readyMs, availableTimes[enrolledCount-1])
+	}
+	t.result.ReadyMs = &readyMs
+}
+
+// roundUpLatency rounds up to two significant digits.
+func roundUpLatency(milliseconds int64) int64 {
+	unit := int64(1)
+	for milliseconds/unit >= 100 {
+		unit *= 10
+	}
+	return (milliseconds + unit - 1) / unit * unit
+}

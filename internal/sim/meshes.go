@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/sim/scenario"
+)
+
+// listMeshes returns the meshes of neighborhoods, without their radio.
+func listMeshes(neighborhoods []scenario.Neighborhood) (meshes []*rpc.Mesh) {
+	isListed := map[int]bool{}
+	for _, n := range neighborhoods {
+		if isListed[n.GetMeshNumber()] {
+			continue
+		}
+		mesh := &rpc.Mesh{Number: uint32(n.GetMeshNumber()), Name: fmt.Sprintf("substation-%d", n.Fog[0])}
+		for _, node := range n.Fog {
+			mesh.Replicas = append(mesh.Replicas, uint32(node))
+		}
+		isListed[n.GetMeshNumber()], meshes = true, append(meshes, mesh)
+	}
+	return meshes
+}
+
+// configureRadio tells the center what an operator would know of this host's meshes. It
+// states the bandwidth only if isCapped, because fog nodes pace their datagrams to it.
+func (o *operator) configureRadio(ctx context.Context, isCapped bool) error {
+	self, err := resolveHost(o.run.Hosts.Self)
+	if err != nil {
+		return err
+	}
+	radio := &o.run.Scenario.Radio
+	for _, mesh := range o.meshes {
+		mesh.Radio = &rpc.Radio{FrameOverheadBytes: uint32(radio.FrameOverheadBytes), Nat: radio.NATTimeout > 0}
+		if isCapped {
+			mesh.Radio.BitsPerSecond = uint32(1000 * radio.BandwidthKbps)
+		}
+		if radio.MulticastCost > 0 {
+			mesh.Radio.MulticastCost = uint32(math.Ceil(radio.MulticastCost))
+			mesh.Radio.MulticastGroup = netip.AddrPortFrom(self, o.run.fleet.GetMulticastPort(mesh.Number)).String()
+		}
+	}
+	if err := o.client.Apply(ctx, &rpc.ApplyRequest{Meshes: o.meshes}); err != nil {
+		return fmt.Errorf("configure meshes: %w", err)
+	}
+	return nil
+}
+
+// replaceFogNodes puts newNodes[i] in place of oldNodes[i] in each of this
+// host's meshes that does not have it already.
+func (o *operator) replaceFogNodes(ctx context.Context, oldNodes, newNodes []int) error {
+	o.changeMutex.Lock()
+	defer o.changeMutex.Unlock()
+	for _, mesh := range o.meshes {
+		for index, oldNode := range oldNodes {
+			if position := slices.Index(mesh.Replicas, uint32(oldNode)); position >= 0 &&
+				!slices.Contains(mesh.Replicas, uint32(newNodes[index])) {
+				mesh.Replicas[position] = uint32(newNodes[index])
+			}
+		}
+	}
+	return o.client.Apply(ctx, &rpc.ApplyRequest{Meshes: o.meshes})
+}
+
+func buildPlacement(neighborhoods []scenario.Neighborhood) *rpc.ApplyRequest {
+	request := &rpc.ApplyRequest{Meshes: listMeshes(neighborhoods)}
+	for _, n := range neighborhoods {
+		request.Neighborhoods = append(request.Neighborhoods, &rpc.Neighborhood{
+			Number: uint32(n.Number), Id: n.ID, Feeder: fmt.Sprintf("f%d", n.Number/neighborhoodsPerFeeder),
+			Mesh: uint32(n.GetMeshNumber()),
+		})
+	}
+	return request
+}
