@@ -94,7 +94,7 @@ type verifiedPeers struct {
 	encoded   []byte
 	committee []keys.Public
 	// members is nil for the committee section.
-	members *rostersync.Members
+	members *roster.Peers
 	context [sha256.Size]byte
 	scheme  scheme.Epoch
 }
@@ -107,7 +107,7 @@ func (m *Meter) verifyPeers(header *verifiedHeader, hasMembers bool, encoded []b
 		peers = &verifiedPeers{encoded: bytes.Clone(encoded)}
 		if !hasMembers {
 			peers.committee, err = rostersync.ParseCommittee(&header.Header, encoded)
-		} else if peers.members, err = rostersync.ParseMembers(&header.Header, encoded); err == nil {
+		} else if peers.members, err = header.ParsePeers(encoded); err == nil {
 			peers.committee = peers.members.Committee
 		}
 		if err != nil {

@@ -220,7 +220,7 @@ func (m *Meter) loadEpoch(id uint64) (err error) {
 		e.scheme.PrepareEncryption()
 	}
 	if hasMembers && e.slot != noSlot {
-		centerSecret, err := m.key.Agree(m.deployment.CenterAgreementKey)
+		centerSecret, err := m.key.Agree(e.header.GetCenterKeys(m.deployment).Agreement)
 		if err != nil {
 			return err
 		}

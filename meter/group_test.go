@@ -104,7 +104,7 @@ func (g *group) deriveCenterSecrets(r *roster.Roster) scheme.CenterSecrets {
 	n := g.network
 	return scheme.CenterSecrets{
 		PaillierKey: n.paillierKey,
-		Meters:      requireValue(n.centerKey.AgreeAll(r.MemberKeys())),
+		Meters:      requireValue(n.centerKey.AgreeAll(r.EpochKeys())),
 		Scale:       centerlink.DeriveScaleSeed(n.centerKey, r.ComputeContext(n.deployment.ID)),
 	}
 }
@@ -138,7 +138,7 @@ func (g *group) makeSpec(id scheme.ID, first uint32, devices []*device) roster.S
 
 func (g *group) signRoster(r *roster.Roster, err error) *roster.Roster {
 	requireNoError(err)
-	requireNoError(r.Sign(g.network.deployment.ID, g.network.authorityKey))
+	requireNoError(r.Sign(g.network.deployment, g.network.authority))
 	return r
 }
 
@@ -258,7 +258,7 @@ func (g *group) makeShareRequest(
 			Interval: interval, RosterVersion: r.Version,
 			SlotCount: max(len(r.Members), slices.Max(slices.Collect(included.All()))+1), Included: included,
 			Authorization: centerlink.AuthorizeSet(&key, interval,
-				centerlink.HashIncludedSet(context, r.MemberKeys(), included)),
+				centerlink.HashIncludedSet(context, r.EpochKeys(), included)),
 		}
 }
 

@@ -30,7 +30,7 @@ type candidateRoster struct {
 
 // needsMembers reports whether the meter needs the whole member list: as a
 // holder, or as the proof that it is not a member.
-func (c *candidateRoster) needsMembers() bool { return c.IsHolder || !c.IsMember() }
+func (c *candidateRoster) needsMembers() bool { return c.IsHolder() || !c.IsMember() }
 
 func (m *Meter) verifyEnrollment(now Time, n *neighborhood, section []byte) (*candidateRoster, error) {
 	enrollment, err := rostersync.ParseEnrollment(section)
@@ -58,7 +58,8 @@ func (m *Meter) verifyEnrollment(now Time, n *neighborhood, section []byte) (*ca
 			errRosterExpired, header.Version, header.ExpiryInterval, current)
 	}
 	if enrollment.IsMember() {
-		err = header.VerifyMember(enrollment.Slot, enrollment.MakeMember(m.publicKey), enrollment.Proof)
+		member := roster.Member{Key: m.publicKey, EpochKey: m.publicKey, From: enrollment.From, Until: enrollment.Until}
+		err = header.VerifyMember(enrollment.Slot, member, enrollment.Proof)
 	}
 	return &candidateRoster{Enrollment: enrollment, header: header}, err
 }
@@ -69,7 +70,7 @@ func (m *Meter) installRoster(n *neighborhood, candidate *candidateRoster, secti
 	if err != nil {
 		return err
 	}
-	if candidate.IsHolder != slices.Contains(peers.committee, m.publicKey) ||
+	if candidate.IsHolder() != slices.Contains(peers.committee, m.publicKey) ||
 		!candidate.IsMember() && slices.Contains(peers.members.Keys, m.publicKey) {
 		return errors.New("enrollment section misstates the meter's role")
 	}
@@ -107,10 +108,10 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 	id, isNewMember := e.getID(), e.slot == noSlot
 	e.slot, e.from, e.until = candidate.Slot, candidate.From, candidate.Until
 	changes = append(changes, makeIntegerRecord(kindMembership, id, uint32(e.slot), e.from, e.until))
-	if !isNewMember && !candidate.IsHolder {
+	if !isNewMember && !candidate.IsHolder() {
 		return changes, nil
 	}
-	centerSecret, err := m.key.Agree(m.deployment.CenterAgreementKey)
+	centerSecret, err := m.key.Agree(e.header.GetCenterKeys(m.deployment).Agreement)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +133,7 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 			})
 		}
 	}
-	if candidate.IsHolder {
+	if candidate.IsHolder() {
 		key := kindHolderSecret.makeKey(id)
 		holder := slices.Index(e.committee, m.publicKey)
 		state, err := e.scheme.SetUpHolder(secrets, holder, e.members.Keys, m.storage.Get(key))

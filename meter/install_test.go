@@ -22,7 +22,9 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 	for reason, makeRoster := range map[string]func(*group, roster.Spec) *roster.Roster{
 		"signature is not valid": func(g *group, spec roster.Spec) *roster.Roster {
 			r := requireValue(roster.New(spec, g.network.entropy))
-			requireNoError(r.Sign(g.network.deployment.ID, g.network.signingKey))
+			forger := g.network.authority
+			forger.Key = g.network.signingKey
+			requireNoError(r.Sign(g.network.deployment, forger))
 			return r
 		},
 		"has expired": func(g *group, spec roster.Spec) *roster.Roster {
@@ -38,7 +40,7 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 			r.Members[5].Key = g.fogKeys[0].Public()
 			return r
 		},
-		"committee hash": func(g *group, spec roster.Spec) *roster.Roster {
+		"peers hash": func(g *group, spec roster.Spec) *roster.Roster {
 			r := g.signRoster(roster.New(spec, g.network.entropy))
 			slices.Reverse(r.Committee)
 			return r
@@ -46,7 +48,7 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 		"members do not match": func(g *group, _ roster.Spec) *roster.Roster {
 			r := requireValue(g.getLatestRoster().Amend(roster.Amendment{Interval: firstInterval + 1}))
 			for slot := range makeSet(len(r.Members), r.Committee...).All() {
-				r.Members[slot].Key = g.fogKeys[0].Public()
+				r.Members[slot].EpochKey = g.fogKeys[0].Public()
 			}
 			return g.signRoster(r, nil)
 		},

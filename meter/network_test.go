@@ -13,6 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/simhook"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
@@ -25,17 +26,17 @@ const idle = time.Duration(1<<63 - 1)
 
 // network runs real meters against stub replica groups in virtual time.
 type network struct {
-	t            testing.TB
-	entropy      *rand.ChaCha8
-	random       *rand.Rand
-	deployment   *meter.Deployment
-	timing       meter.Timing
-	authorityKey ed25519.PrivateKey
-	signingKey   ed25519.PrivateKey
-	centerKey    *keys.Private
-	paillierKey  []byte
-	cache        *meter.Cache
-	hook         simhook.Hook
+	t           testing.TB
+	entropy     *rand.ChaCha8
+	random      *rand.Rand
+	deployment  *meter.Deployment
+	timing      meter.Timing
+	authority   trust.Signer
+	signingKey  ed25519.PrivateKey
+	centerKey   *keys.Private
+	paillierKey []byte
+	cache       *meter.Cache
+	hook        simhook.Hook
 
 	groups  map[uint32]*group
 	devices []*device
@@ -89,11 +90,12 @@ func newNetwork(t testing.TB) *network {
 		timing: deployment.DefaultTiming(), groups: map[uint32]*group{}, delay: 200 * time.Millisecond,
 		jitter: 800 * time.Millisecond,
 	}
-	n.authorityKey, n.signingKey = n.generateSigningKey(), n.generateSigningKey()
+	root, authority := trust.SelfCertify(n.generateSigningKey())
+	n.authority, n.signingKey = authority, n.generateSigningKey()
 	n.centerKey = requireValue(keys.Generate(n.entropy))
 	n.deployment = &meter.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: []byte("0123456789abcdef"), Timing: n.timing,
-		AuthorityKey: []byte(n.authorityKey[32:]), CenterSigningKey: []byte(n.signingKey[32:]),
+		Root: root, AuthorityKey: root.Keys[0][:], CenterSigningKey: []byte(n.signingKey[32:]),
 		CenterAgreementKey: n.centerKey.Public(),
 	}
 	n.deployment.CenterPaillierKey, n.paillierKey = schemetest.PaillierKeys()
@@ -122,7 +124,7 @@ func (n *network) addDevices(count int) []*device {
 
 func listMembers(devices ...*device) (members []roster.Member) {
 	for _, d := range devices {
-		members = append(members, roster.Member{ID: d.id, Key: d.key})
+		members = append(members, roster.Member{ID: d.id, Key: d.key, EpochKey: d.key})
 	}
 	return members
 }

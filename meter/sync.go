@@ -220,7 +220,7 @@ func (m *Meter) finishDownload(now Time, n *neighborhood, out *Output) error {
 	if s == nil || !s.download.IsComplete() {
 		return nil
 	}
-	if s.candidate != nil && acquire != nil && !acquire(m.hook.SyncSlot, s.candidate.IsHolder) {
+	if s.candidate != nil && acquire != nil && !acquire(m.hook.SyncSlot, s.candidate.IsHolder()) {
 		return nil
 	}
 	return m.handleSyncError(now, n, m.handleSection(now, n, out), out)

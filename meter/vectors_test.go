@@ -55,7 +55,7 @@ func recordTranscripts(t *testing.T) object {
 	g.checkTotal(firstInterval, 66)
 
 	context, secrets := r.ComputeContext(n.deployment.ID), g.deriveCenterSecrets(r)
-	setHash := centerlink.HashIncludedSet(context, r.MemberKeys(), included)
+	setHash := centerlink.HashIncludedSet(context, r.EpochKeys(), included)
 	var meters []object
 	for _, slot := range []int{otherSlot, holderSlot} {
 		d := n.devices[slot]

@@ -27,6 +27,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 // PublicKeyName is the only file of the authority's directory that the operator needs.
@@ -143,7 +144,8 @@ func (a *Authority) signAndArchive(review *Review) error {
 		if c.next, err = c.buildRoster(review.proposal, rand.Reader); err != nil {
 			return err
 		}
-		return c.next.Sign(review.deployment.ID, a.key)
+		_, signer := trust.SelfCertify(a.key)
+		return c.next.Sign(review.deployment, signer)
 	})
 	if err != nil {
 		return err

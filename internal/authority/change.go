@@ -112,7 +112,8 @@ func newSpec(proposal *enrollmentpb.RosterProposal, proposed *enrollmentpb.Propo
 		return spec, fmt.Errorf("%d bytes of keys for %d meters", len(proposed.MeterKeys), len(proposed.MeterIds))
 	}
 	for index, id := range proposed.MeterIds {
-		spec.Members[index] = roster.Member{ID: id, Key: keys.Public(proposed.MeterKeys[index*keys.Size:])}
+		key := keys.Public(proposed.MeterKeys[index*keys.Size:])
+		spec.Members[index] = roster.Member{ID: id, Key: key, EpochKey: key}
 	}
 	return spec, spec.Limits.Validate()
 }

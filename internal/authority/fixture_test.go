@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -78,7 +79,10 @@ func (f *fixture) planChanges(rows ...string) (*enrollment.Plan, error) {
 	content := "public_key,action,meter,neighborhood,replaces,feeder,substation\n"
 	for _, row := range rows {
 		fields := strings.Split(strings.ToLower(row), ",")
-		content += fmt.Sprintf("%x,%s\n", sha256.Sum256([]byte(fields[0]+fields[1])), row)
+		seed := sha256.Sum256([]byte(fields[0] + fields[1]))
+		key, err := keys.NewPrivate(seed[:])
+		f.requireSuccess(err)
+		content += fmt.Sprintf("%s,%s\n", key.Public(), row)
 	}
 	path := filepath.Join(f.TempDir(), "changes.csv")
 	f.requireSuccess(os.WriteFile(path, []byte(content), 0o600))

@@ -10,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
@@ -25,7 +26,12 @@ func (o *operator) signEpoch(spec roster.Spec) (*roster.Roster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("roster of %s: %w", spec.NeighborhoodID, err)
 	}
-	return r, r.Sign(o.config.Deployment.ID, o.run.plan.AuthorityKey)
+	return r, o.signRoster(r)
+}
+
+func (o *operator) signRoster(r *roster.Roster) error {
+	_, signer := trust.SelfCertify(o.run.plan.AuthorityKey)
+	return r.Sign(o.config.Deployment, signer)
 }
 
 func (o *operator) applyRosters(ctx context.Context, rosters []*roster.Roster) error {
@@ -104,7 +110,7 @@ func (o *operator) signSwap(previous *roster.Roster, faultIndex int, interval ui
 	if err != nil {
 		return nil, err
 	}
-	return next, next.Sign(o.config.Deployment.ID, o.run.plan.AuthorityKey)
+	return next, o.signRoster(next)
 }
 
 func (o *operator) signRotation(previous *roster.Roster, schemeName string, interval uint32) (*roster.Roster, error) {

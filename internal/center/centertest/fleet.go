@@ -19,6 +19,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 // FirstInterval is the first interval of the rosters from NewSpec.
@@ -28,7 +29,7 @@ const FirstInterval = 100
 type Fleet struct {
 	Deployment *deployment.Deployment
 	Secrets    config.CenterSecrets
-	authority  ed25519.PrivateKey
+	authority  trust.Signer
 }
 
 func deriveSeed(name string) []byte {
@@ -42,25 +43,29 @@ func DeriveKey(name string) *keys.Private { return schemetest.Must(keys.NewPriva
 // NewFleet returns a deployment with the default timing.
 func NewFleet() *Fleet {
 	paillierPublic, paillierPrivate := schemetest.PaillierKeys()
+	root, authority := trust.SelfCertify(ed25519.NewKeyFromSeed(deriveSeed("authority")))
 	f := &Fleet{
 		Secrets: config.CenterSecrets{
 			Agreement: DeriveKey("center"), Signing: ed25519.NewKeyFromSeed(deriveSeed("signing")),
 			Paillier: paillierPrivate,
 		},
-		authority: ed25519.NewKeyFromSeed(deriveSeed("authority")),
+		authority: authority,
 	}
 	f.Deployment = &deployment.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: deriveSeed("deployment")[:deployment.IDSize],
 		Timing:             deployment.DefaultTiming(),
-		AuthorityKey:       deployment.Hex(f.authority.Public().(ed25519.PublicKey)),
+		AuthorityKey:       root.Keys[0][:],
+		Root:               root,
 		CenterSigningKey:   deployment.Hex(f.Secrets.Signing.Public().(ed25519.PublicKey)),
 		CenterAgreementKey: f.Secrets.Agreement.Public(), CenterPaillierKey: paillierPublic,
 	}
 	return f
 }
 
-// NewMember returns the meter with an ID, whose private key is DeriveKey(id).
-func NewMember(id string) roster.Member { return roster.Member{ID: id, Key: DeriveKey(id).Public()} }
+// NewMember returns the meter with an ID, whose private epoch key is DeriveKey(id).
+func NewMember(id string) roster.Member {
+	return roster.Member{ID: id, Key: DeriveKey(id).Public(), EpochKey: DeriveKey(id).Public()}
+}
 
 // NewSpec describes the first roster of neighborhood "nN", with meters "nN-m0" and so on.
 func NewSpec(neighborhood uint32, meterCount int) roster.Spec {
@@ -106,7 +111,7 @@ func (f *Fleet) SignAmendment(previous *roster.Roster, amendment roster.Amendmen
 }
 
 func (f *Fleet) encodeSigned(r *roster.Roster) []byte {
-	return schemetest.Must(schemetest.Must(r, r.Sign(f.Deployment.ID, f.authority)).MarshalBinary())
+	return schemetest.Must(schemetest.Must(r, r.Sign(f.Deployment, f.authority)).MarshalBinary())
 }
 
 // GetReadingWh returns the reading of a slot in RunInterval.
@@ -138,7 +143,7 @@ func (f *Fleet) RunInterval(
 	}
 	var responses []scheme.Response
 	for holder, slot := range r.Committee[:r.Threshold] {
-		state := schemetest.Must(epoch.SetUpHolder(getSecrets(slot), holder, r.MemberKeys(), nil))
+		state := schemetest.Must(epoch.SetUpHolder(getSecrets(slot), holder, r.EpochKeys(), nil))
 		responses = append(responses, scheme.Response{
 			Holder: holder, Value: schemetest.Must(epoch.Respond(state, interval, included)),
 		})

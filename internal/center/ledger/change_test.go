@@ -56,7 +56,7 @@ func TestInvalidChangeNamesItsCauseAndChangesNothing(t *testing.T) {
 		`0 and 1 have the same id "n0"`:    func(r *rpc.ApplyRequest) { r.Neighborhoods[0].Id = "n0" },
 		`cannot change to "n1"`:            func(r *rpc.ApplyRequest) { r.Neighborhoods[0].Number = 0 },
 		"no neighborhood has that id":      func(r *rpc.ApplyRequest) { r.Neighborhoods[0].Id = "other" },
-		"signature is not valid":           func(r *rpc.ApplyRequest) { r.Rosters[0][roster.SignedHeaderSize-9] ^= 1 },
+		"signature is not valid":           func(r *rpc.ApplyRequest) { r.Rosters[0][100] ^= 1 },
 		"rosters[0]":                       func(r *rpc.ApplyRequest) { r.Rosters[0][len(r.Rosters[0])-1] = 'x' },
 		"takes effect at interval 99":      func(r *rpc.ApplyRequest) { r.Rosters[0] = c.SignRoster(closed) },
 		"is not above the current version": func(r *rpc.ApplyRequest) {
@@ -112,7 +112,7 @@ func TestChangeOfSeveralLogEntriesIsAtomic(t *testing.T) {
 	}
 	errLost := errors.New("the last entry was lost")
 	_, err := c.ApplyChange(t.Context(), func(ctx context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
-		if command.GetChange().GetIndex() == 2 {
+		if command.GetChange().GetIndex() >= 2 {
 			return nil, errLost
 		}
 		return c.ProposeCommand(ctx, command)

@@ -101,7 +101,7 @@ func (s *Service) computeSecrets(r *roster.Roster, previous *epochKeys) (secrets
 	if len(secrets) == len(r.Members) {
 		return secrets, nil
 	}
-	added, err := s.config.Secrets.Agreement.AgreeAll(r.MemberKeys()[len(secrets):])
+	added, err := s.config.Secrets.Agreement.AgreeAll(r.EpochKeys()[len(secrets):])
 	if err != nil {
 		return nil, err
 	}

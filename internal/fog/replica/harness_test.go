@@ -20,6 +20,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -75,7 +76,7 @@ func newSizedHarness(tb testing.TB, leader uint32, meterCount int) *harness {
 	}
 	for slot := range meterCount {
 		meterKey := schemetest.Must(keys.Generate(random)).Public()
-		spec.Members = append(spec.Members, roster.Member{ID: fmt.Sprint("m", slot), Key: meterKey})
+		spec.Members = append(spec.Members, roster.Member{ID: fmt.Sprint("m", slot), Key: meterKey, EpochKey: meterKey})
 		h.linkKeys = append(h.linkKeys,
 			wire.DeriveLinkKey(schemetest.Must(fogKey.Agree(meterKey)), d.ID, meterKey, fogKey.Public()))
 	}
@@ -84,7 +85,8 @@ func newSizedHarness(tb testing.TB, leader uint32, meterCount int) *harness {
 		Neighborhood: neighborhood, Version: 1,
 		Replicas: []roster.Endpoint{{Address: meterAddress, Key: fogKey.Public()}},
 	}
-	schemetest.Must(0, signed.Sign(d.ID, signingKey))
+	_, signer := trust.SelfCertify(signingKey)
+	schemetest.Must(0, signed.Sign(d, signer))
 	schemetest.Must(0, route.Sign(d.ID, signingKey))
 	h.sizes = schemetest.Must(schemes.NewEpoch(signed.SchemeParams(d))).Sizes()
 	h.config = &rpc.NeighborhoodConfig{Version: 1, Route: schemetest.Must(route.MarshalBinary()),

@@ -58,7 +58,7 @@ func TestReadFileRejectsDamageAndOtherTypes(t *testing.T) {
 func TestBuildRequestRequiresTheBaseVersion(t *testing.T) {
 	r, err := roster.New(roster.Spec{
 		NeighborhoodID: "n", Epoch: 2, Version: 3, Scheme: scheme.Default, ExpiryInterval: 1,
-		Members: []roster.Member{{ID: "m", Key: keys.Public{9}}},
+		Members: []roster.Member{{ID: "m", Key: keys.Public{9}, EpochKey: keys.Public{9}}},
 	}, rand.Reader)
 	requireSuccess(t, err)
 	r.Signature = make([]byte, ed25519.SignatureSize)

@@ -17,18 +17,22 @@ type Spec struct {
 	Epoch, Version                uint16
 	Scheme                        scheme.ID
 	FirstInterval, ExpiryInterval uint32
+	// IssuedInterval is the authority's time, and defaults to FirstInterval.
+	IssuedInterval uint32
 	// Limits defaults to DefaultLimits if it is the zero value.
 	Limits Limits
-	// Members is indexed by slot. Only ID and Key are used.
+	// Members is indexed by slot. From and Until are ignored.
 	Members []Member
 }
 
 // New returns the unsigned first version of an epoch. It reads the committee
 // seed from random, so the authority calls it when it signs.
 func New(spec Spec, random io.Reader) (*Roster, error) {
-	committeeSize := min(len(spec.Members), MaxCommitteeSize)
+	committeeSize := min(len(listKeyedSlots(spec.Members)), MaxCommitteeSize)
 	r := &Roster{
 		Header: Header{
+			Format:             CurrentFormat,
+			IssuedInterval:     cmp.Or(spec.IssuedInterval, spec.FirstInterval),
 			Neighborhood:       spec.Neighborhood,
 			Epoch:              spec.Epoch,
 			Version:            spec.Version,
@@ -51,13 +55,27 @@ func New(spec Spec, random io.Reader) (*Roster, error) {
 	if err := r.finalize(); err != nil {
 		return nil, err
 	}
+	if err := checkSubgroups(spec.Members); err != nil {
+		return nil, r.wrapError(err)
+	}
 	return r, nil
+}
+
+// checkSubgroups keeps one device from enrolling under several public keys. Validate
+// omits it, because it costs a scalar multiplication per member.
+func checkSubgroups(members []Member) error {
+	for _, member := range members {
+		if err := member.Key.CheckSubgroup(); err != nil {
+			return fmt.Errorf("meter %q: %w", member.ID, err)
+		}
+	}
+	return nil
 }
 
 func enrollMembers(members []Member, from uint32) []Member {
 	enrolled := make([]Member, len(members))
 	for index, member := range members {
-		enrolled[index] = Member{ID: member.ID, Key: member.Key, From: from}
+		enrolled[index] = Member{ID: member.ID, Key: member.Key, EpochKey: member.EpochKey, From: from}
 	}
 	return enrolled
 }
@@ -66,18 +84,24 @@ func enrollMembers(members []Member, from uint32) []Member {
 type Amendment struct {
 	// Interval is the first interval with Add enrolled and Remove not enrolled.
 	Interval uint32
-	// Add lists joining meters. Only ID and Key are used.
+	// Add lists joining meters. From and Until are ignored.
 	Add []Member
 	// Remove lists the IDs of leaving meters.
 	Remove []string
 	// ExpiryInterval, unless it is 0, extends the roster's validity.
 	ExpiryInterval uint32
+	// IssuedInterval is the authority's time, and defaults to that of the previous version.
+	IssuedInterval uint32
 }
 
 // Amend returns the unsigned next version, and leaves r unchanged. The error is
 // ErrChangeLimit if the amendment is too large for the epoch.
 func (r *Roster) Amend(amendment Amendment) (*Roster, error) {
+	if r.Format == LegacyFormat {
+		return nil, r.wrapError(fmt.Errorf("format %d cannot be amended: start a new epoch", r.Format))
+	}
 	next := *r
+	next.IssuedInterval = cmp.Or(amendment.IssuedInterval, r.IssuedInterval)
 	next.Version++
 	next.Signature = nil
 	next.ExpiryInterval = cmp.Or(amendment.ExpiryInterval, r.ExpiryInterval)
@@ -90,6 +114,9 @@ func (r *Roster) Amend(amendment Amendment) (*Roster, error) {
 	}
 	if err := next.finalize(); err != nil {
 		return nil, err
+	}
+	if err := checkSubgroups(amendment.Add); err != nil {
+		return nil, next.wrapError(err)
 	}
 	if err := CheckSuccessor(r, &next, amendment.Interval); err != nil {
 		return nil, err

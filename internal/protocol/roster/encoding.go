@@ -6,10 +6,10 @@ package roster
 //	committee  uint16 slot for each holder
 //	entries    EntrySize bytes for each member
 //	metadata   seed || neighborhood ID || each member's ID; an ID has a uint8 length prefix
+//	late keys  LateKeySize bytes each, in order of arrival
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,13 +23,11 @@ func (r *Roster) MarshalBinary() ([]byte, error) {
 	}
 	metadata := r.appendMetadata(nil)
 	data = slices.Grow(data, 2*len(r.Committee)+EntrySize*len(r.Members)+len(metadata))
-	for _, slot := range r.Committee {
-		data = binary.BigEndian.AppendUint16(data, uint16(slot))
+	data = r.appendCommittee(data)
+	for slot := range r.Members {
+		data = r.appendEntry(data, &r.Members[slot])
 	}
-	for _, member := range r.Members {
-		data = member.AppendEntry(data)
-	}
-	return append(data, metadata...), nil
+	return AppendLateKeys(append(data, metadata...), r.LateKeys), nil
 }
 
 func (r *Roster) appendMetadata(dst []byte) []byte {
@@ -49,57 +47,55 @@ func (r *Roster) hashMetadata() Hash {
 // Parse decodes a roster, and keeps no reference to data. It checks the layout
 // and computes no hash: call Verify unless data comes from verified storage.
 func Parse(data []byte) (*Roster, error) {
-	signed, err := ParseSignedHeader(data[:min(len(data), SignedHeaderSize)])
+	signed, body, err := CutSignedHeader(data)
 	if err != nil {
 		return nil, err
 	}
-	entriesOffset := SignedHeaderSize + 2*signed.CommitteeSize
-	seedOffset := entriesOffset + EntrySize*signed.MemberCount
+	entriesOffset, entrySize := 2*signed.CommitteeSize, signed.getEntrySize()
+	seedOffset := entriesOffset + entrySize*signed.MemberCount
 	idsOffset := seedOffset + len(Seed{})
-	maximumSize := idsOffset + (1+signed.MemberCount)*(1+MaxIDLength)
-	if err := checkRange("roster length in bytes", len(data), idsOffset, maximumSize); err != nil {
+	maximumSize := idsOffset + (1+signed.MemberCount)*(1+MaxIDLength+LateKeySize)
+	if err := checkRange("roster length in bytes after the header", len(body), idsOffset, maximumSize); err != nil {
 		return nil, err
 	}
 	r := &Roster{
-		Header:    signed.Header,
-		Signature: signed.Signature,
-		Seed:      Seed(data[seedOffset:]),
-		Members:   make([]Member, signed.MemberCount),
-		Committee: make([]int, signed.CommitteeSize),
+		Header:      signed.Header,
+		Certificate: signed.Certificate,
+		Signature:   signed.Signature,
+		Seed:        Seed(body[seedOffset:]),
+		Members:     make([]Member, signed.MemberCount),
 	}
-	for index := range r.Committee {
-		r.Committee[index] = int(binary.BigEndian.Uint16(data[SignedHeaderSize+2*index:]))
-		if err := checkRange("roster committee slot", r.Committee[index], 0, r.InitialMemberCount-1); err != nil {
-			return nil, err
-		}
+	if r.Committee, err = r.parseCommittee(body); err != nil {
+		return nil, err
 	}
 	for slot := range r.Members {
-		r.Members[slot] = ParseEntry([EntrySize]byte(data[entriesOffset+EntrySize*slot:]))
+		r.Members[slot] = parseEntry(body[entriesOffset+entrySize*slot:][:entrySize])
 	}
-	if err := r.parseIDs(string(data[idsOffset:])); err != nil {
+	rest, err := r.parseIDs(string(body[idsOffset:]))
+	if err != nil {
 		return nil, err
+	}
+	if r.LateKeys, err = ParseLateKeys([]byte(rest), r.MemberCount); err != nil {
+		return nil, r.wrapError(err)
 	}
 	return r, nil
 }
 
 // parseIDs sets the member IDs to substrings of text, so that they share one
-// allocation.
-func (r *Roster) parseIDs(text string) error {
+// allocation, and returns the rest of text.
+func (r *Roster) parseIDs(text string) (string, error) {
 	neighborhoodID, text, isComplete := cutID(text)
 	if !isComplete {
-		return fmt.Errorf("roster of neighborhood %d is truncated in the neighborhood ID", r.Neighborhood)
+		return "", fmt.Errorf("roster of neighborhood %d is truncated in the neighborhood ID", r.Neighborhood)
 	}
 	// The neighborhood ID outlives rosters, and must not retain text.
 	r.NeighborhoodID = strings.Clone(neighborhoodID)
 	for slot := range r.Members {
 		if r.Members[slot].ID, text, isComplete = cutID(text); !isComplete {
-			return r.wrapError(fmt.Errorf("truncated in the ID of slot %d", slot))
+			return "", r.wrapError(fmt.Errorf("truncated in the ID of slot %d", slot))
 		}
 	}
-	if text != "" {
-		return r.wrapError(fmt.Errorf("%d trailing bytes", len(text)))
-	}
-	return nil
+	return text, nil
 }
 
 func cutID(text string) (id, remaining string, isComplete bool) {

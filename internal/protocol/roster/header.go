@@ -2,12 +2,11 @@ package roster
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -15,20 +14,23 @@ import (
 )
 
 const (
-	// FormatVersion is the first byte of an encoded header, roster or route.
-	FormatVersion = 1
-	// SignedHeaderSize is the length in bytes of an encoded SignedHeader.
-	SignedHeaderSize = headerFieldsSize + ed25519.SignatureSize
+	// CurrentFormat is the first byte of a new header or roster.
+	CurrentFormat = 2
+	// LegacyFormat has no certificate and no center keys, and each member's epoch key
+	// is its long-term key. Stored rosters of that format are read, but never amended.
+	LegacyFormat = 1
 
-	headerFieldsSize = 27 + 3*sha256.Size
+	// MaxEpochLength bounds an epoch, amendments included.
+	MaxEpochLength = 45 * 24 * time.Hour
 )
 
 // Hash is a SHA-256 digest.
 type Hash = [sha256.Size]byte
 
-// Header is the signed part of a roster. Its three hashes commit to the rest,
+// Header is the signed part of a roster. Its hashes commit to the rest,
 // so a meter fetches and verifies only the parts that it needs.
 type Header struct {
+	Format       uint8
 	Neighborhood uint32
 	// Epoch and Version start at 1. Version counts across epochs.
 	Epoch, Version uint16
@@ -43,11 +45,27 @@ type Header struct {
 	Limits             Limits
 	// CommitteeHash commits to the holders' keys: see VerifyCommittee.
 	CommitteeHash Hash
-	// MembersRoot commits to each slot's key and enrollment period: see
-	// VerifyMember and VerifyMembers.
+	// MembersRoot commits to each slot's keys and enrollment period: see VerifyMember.
 	MembersRoot Hash
 	// MetadataHash commits to the seed and the IDs, which meters do not need.
 	MetadataHash Hash
+	// PeersHash commits to what a holder needs of the members: see ParsePeers.
+	PeersHash Hash
+	// IssuedInterval had begun when the authority signed. It is the only time that a
+	// meter can trust, and starts the timer by which it erases the epoch's secrets.
+	IssuedInterval uint32
+	// IntervalLength and Center are set when the epoch's first version is signed.
+	// Center.Paillier is empty unless the scheme needs it.
+	IntervalLength time.Duration
+	Center         deployment.CenterKeys
+}
+
+// GetCenterKeys returns the center's keys for the epoch.
+func (h *Header) GetCenterKeys(d *deployment.Deployment) deployment.CenterKeys {
+	if h.Format == LegacyFormat {
+		return d.GetCenterKeys()
+	}
+	return h.Center
 }
 
 // Covers reports whether the roster has begun and has not expired at interval.
@@ -64,7 +82,10 @@ func (h *Header) ComputeContext(deploymentID []byte) Hash {
 	message := binary.BigEndian.AppendUint32(labelMessage(contextLabel, deploymentID), h.Neighborhood)
 	message = binary.BigEndian.AppendUint16(message, h.Epoch)
 	message = append(message, byte(h.Scheme), byte(h.Threshold))
-	return sha256.Sum256(append(message, h.CommitteeHash[:]...))
+	if message = append(message, h.CommitteeHash[:]...); h.Format != LegacyFormat {
+		message = h.appendEpochConstants(message)
+	}
+	return sha256.Sum256(message)
 }
 
 // BuildSchemeParams returns the epoch's public parameters. committee must have
@@ -75,7 +96,7 @@ func (h *Header) BuildSchemeParams(d *deployment.Deployment, committee []keys.Pu
 		Context:     h.ComputeContext(d.ID),
 		Threshold:   h.Threshold,
 		Committee:   committee,
-		PaillierKey: d.CenterPaillierKey,
+		PaillierKey: []byte(h.GetCenterKeys(d).Paillier),
 	}
 }
 
@@ -84,97 +105,23 @@ func (h *Header) validateFields() error {
 		checkRange("epoch", int(h.Epoch), 1, math.MaxUint16),
 		checkRange("version", int(h.Version), 1, math.MaxUint16),
 		checkRange("initial member count", h.InitialMemberCount, 1, MaxInitialMemberCount),
+		checkRange("committee size", h.CommitteeSize, min(CountRequiredKeys(h.InitialMemberCount), MaxCommitteeSize),
+			min(h.InitialMemberCount, MaxCommitteeSize)),
 		h.Limits.Validate(),
 	); err != nil {
 		return err
 	}
-	expectedCommitteeSize := min(h.InitialMemberCount, MaxCommitteeSize)
 	switch {
 	case h.Scheme != scheme.Paillier && h.Scheme != scheme.ElGamal:
 		return fmt.Errorf("scheme %d is unknown", h.Scheme)
 	case h.ExpiryInterval <= h.FirstInterval:
 		return fmt.Errorf("expiry interval %d is not after first interval %d", h.ExpiryInterval, h.FirstInterval)
-	case h.CommitteeSize != expectedCommitteeSize:
-		return fmt.Errorf("committee size is %d, expected %d", h.CommitteeSize, expectedCommitteeSize)
+	case h.ExpiryInterval <= h.IssuedInterval:
+		return fmt.Errorf("expiry interval %d is not after issued interval %d", h.ExpiryInterval, h.IssuedInterval)
 	case h.Threshold != ComputeThreshold(h.CommitteeSize):
 		return fmt.Errorf("threshold is %d, expected %d", h.Threshold, ComputeThreshold(h.CommitteeSize))
 	case h.MemberCount < h.InitialMemberCount:
 		return fmt.Errorf("member count %d is below initial member count %d", h.MemberCount, h.InitialMemberCount)
 	}
 	return h.checkChangeCount(h.MemberCount - h.InitialMemberCount)
-}
-
-func (h *Header) appendFields(dst []byte) []byte {
-	dst = append(dst, FormatVersion)
-	dst = binary.BigEndian.AppendUint32(dst, h.Neighborhood)
-	dst = binary.BigEndian.AppendUint16(dst, h.Epoch)
-	dst = binary.BigEndian.AppendUint16(dst, h.Version)
-	dst = append(dst, byte(h.Scheme))
-	dst = binary.BigEndian.AppendUint32(dst, h.FirstInterval)
-	dst = binary.BigEndian.AppendUint32(dst, h.ExpiryInterval)
-	dst = append(dst, byte(h.Threshold), byte(h.CommitteeSize))
-	dst = binary.BigEndian.AppendUint16(dst, uint16(h.MemberCount))
-	dst = binary.BigEndian.AppendUint16(dst, uint16(h.InitialMemberCount))
-	dst = binary.BigEndian.AppendUint16(dst, uint16(h.Limits.MinIncluded))
-	dst = append(dst, byte(h.Limits.MaxMissingPermille))
-	dst = append(dst, h.CommitteeHash[:]...)
-	dst = append(dst, h.MembersRoot[:]...)
-	return append(dst, h.MetadataHash[:]...)
-}
-
-// SignedHeader is a Header with the authority's signature. Its encoding is also
-// the first SignedHeaderSize bytes of an encoded Roster.
-type SignedHeader struct {
-	Header
-	Signature []byte
-}
-
-// MarshalBinary returns the SignedHeaderSize bytes that ParseSignedHeader accepts.
-func (s *SignedHeader) MarshalBinary() ([]byte, error) {
-	return appendSignature(s.appendFields(make([]byte, 0, SignedHeaderSize)), s.Signature)
-}
-
-// ParseSignedHeader decodes a header and checks the range of each field. It does
-// not check the signature.
-func ParseSignedHeader(data []byte) (*SignedHeader, error) {
-	if len(data) != SignedHeaderSize {
-		return nil, fmt.Errorf("roster header has %d bytes, expected %d", len(data), SignedHeaderSize)
-	}
-	if data[0] != FormatVersion {
-		return nil, fmt.Errorf("roster format version is %d, expected %d", data[0], FormatVersion)
-	}
-	header := Header{
-		Neighborhood:       binary.BigEndian.Uint32(data[1:]),
-		Epoch:              binary.BigEndian.Uint16(data[5:]),
-		Version:            binary.BigEndian.Uint16(data[7:]),
-		Scheme:             scheme.ID(data[9]),
-		FirstInterval:      binary.BigEndian.Uint32(data[10:]),
-		ExpiryInterval:     binary.BigEndian.Uint32(data[14:]),
-		Threshold:          int(data[18]),
-		CommitteeSize:      int(data[19]),
-		MemberCount:        int(binary.BigEndian.Uint16(data[20:])),
-		InitialMemberCount: int(binary.BigEndian.Uint16(data[22:])),
-		Limits: Limits{
-			MinIncluded: int(binary.BigEndian.Uint16(data[24:])), MaxMissingPermille: int(data[26]),
-		},
-		CommitteeHash: Hash(data[27:]),
-		MembersRoot:   Hash(data[59:]),
-		MetadataHash:  Hash(data[91:]),
-	}
-	if err := header.validateFields(); err != nil {
-		return nil, fmt.Errorf("roster header: %w", err)
-	}
-	return &SignedHeader{Header: header, Signature: slices.Clone(data[headerFieldsSize:])}, nil
-}
-
-// Verify checks the range of each field and the authority's signature.
-func (s *SignedHeader) Verify(d *deployment.Deployment) error {
-	err := s.validateFields()
-	if err == nil && !isSignatureValid(d.AuthorityKey, headerSignatureLabel, d.ID, s.appendFields(nil), s.Signature) {
-		err = ErrSignature
-	}
-	if err != nil {
-		return fmt.Errorf("roster version %d of neighborhood %d: %w", s.Version, s.Neighborhood, err)
-	}
-	return nil
 }

@@ -12,22 +12,34 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 )
 
-// EntrySize is the length in bytes of a member's entry: Key || From || Until.
-const EntrySize = keys.Size + 8
+const (
+	// EntrySize is the length in bytes of a member's entry: Key || From || Until || EpochKey.
+	EntrySize = legacyEntrySize + keys.Size
 
-// AppendEntry appends the part of the member that meters need, which omits ID.
-func (m Member) AppendEntry(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint32(append(dst, m.Key[:]...), m.From)
-	return binary.BigEndian.AppendUint32(dst, m.Until)
+	legacyEntrySize = keys.Size + 8
+)
+
+func (h *Header) getEntrySize() int {
+	if h.Format == LegacyFormat {
+		return legacyEntrySize
+	}
+	return EntrySize
 }
 
-// ParseEntry is the inverse of AppendEntry.
-func ParseEntry(entry [EntrySize]byte) Member {
-	return Member{
-		Key:   keys.Public(entry[:]),
-		From:  binary.BigEndian.Uint32(entry[keys.Size:]),
-		Until: binary.BigEndian.Uint32(entry[keys.Size+4:]),
+// appendEntry appends the part of member that meters need, which omits ID.
+func (h *Header) appendEntry(dst []byte, member *Member) []byte {
+	end := len(dst) + h.getEntrySize()
+	dst = binary.BigEndian.AppendUint32(append(dst, member.Key[:]...), member.From)
+	return append(binary.BigEndian.AppendUint32(dst, member.Until), member.EpochKey[:]...)[:end]
+}
+
+func parseEntry(entry []byte) Member {
+	member := Member{
+		Key: keys.Public(entry), EpochKey: keys.Public(entry),
+		From: binary.BigEndian.Uint32(entry[keys.Size:]), Until: binary.BigEndian.Uint32(entry[keys.Size+4:]),
 	}
+	copy(member.EpochKey[:], entry[legacyEntrySize:])
+	return member
 }
 
 // Tree is the Merkle tree of a roster's members. It takes 64 bytes per member.
@@ -35,11 +47,11 @@ type Tree struct {
 	levels [][]Hash
 }
 
-// NewTree returns the tree of members, which must not be empty.
-func NewTree(members []Member) *Tree {
-	level := make([]Hash, len(members))
-	for slot, member := range members {
-		level[slot] = hashLeaf(member)
+// BuildTree returns the tree of the members, which must not be empty.
+func (r *Roster) BuildTree() *Tree {
+	level := make([]Hash, len(r.Members))
+	for slot := range r.Members {
+		level[slot] = r.hashLeaf(&r.Members[slot])
 	}
 	tree := &Tree{levels: [][]Hash{level}}
 	for len(level) > 1 {
@@ -69,13 +81,13 @@ func (t *Tree) AppendProof(dst []byte, slot int) []byte {
 	return dst
 }
 
-// VerifyMember checks that slot holds member's key and enrollment period. It
+// VerifyMember checks that slot holds member's keys and enrollment period. It
 // ignores member.ID.
 func (h *Header) VerifyMember(slot int, member Member, proof []byte) error {
 	if err := checkRange("slot", slot, 0, h.MemberCount-1); err != nil {
 		return err
 	}
-	node, remaining := hashLeaf(member), proof
+	node, remaining := h.hashLeaf(&member), proof
 	for index, nodeCount := slot, h.MemberCount; nodeCount > 1; index, nodeCount = index/2, (nodeCount+1)/2 {
 		switch {
 		case index^1 >= nodeCount:
@@ -97,16 +109,8 @@ func (h *Header) VerifyMember(slot int, member Member, proof []byte) error {
 	return nil
 }
 
-// VerifyMembers checks every slot's key and enrollment period. It ignores IDs.
-func (h *Header) VerifyMembers(members []Member) error {
-	if len(members) == 0 || len(members) != h.MemberCount || NewTree(members).getRoot() != h.MembersRoot {
-		return fmt.Errorf("the %d members do not match the members root of roster version %d", len(members), h.Version)
-	}
-	return nil
-}
-
-func hashLeaf(member Member) Hash {
-	return sha256.Sum256(member.AppendEntry(make([]byte, 1, 1+EntrySize)))
+func (h *Header) hashLeaf(member *Member) Hash {
+	return sha256.Sum256(h.appendEntry(make([]byte, 1, 1+EntrySize), member))
 }
 
 func hashChildren(left, right Hash) Hash {

@@ -3,8 +3,8 @@
 // signed by the center.
 //
 // Invariants within an epoch:
-//   - Scheme, committee, threshold and limits never change.
-//   - Members are only appended, and a slot's ID, key and From never change.
+//   - Scheme, committee, threshold, limits and the center's keys never change.
+//   - Members are only appended, and a slot's ID, keys and From never change.
 //   - Joins plus removals are at most 5% of the initial size, rounded down.
 //
 // The epoch in force for an interval is the highest whose FirstInterval is not
@@ -12,12 +12,11 @@
 package roster
 
 import (
-	"crypto/ed25519"
-
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 const (
@@ -33,8 +32,11 @@ const (
 
 // Member is the meter in one slot.
 type Member struct {
-	ID  string
+	ID string
+	// Key is the meter's long-term key. It authenticates its datagrams and its epoch keys.
 	Key keys.Public
+	// EpochKey is the source of the meter's pads in this epoch. It may be zero: see epochkeys.go.
+	EpochKey keys.Public
 	// The meter is enrolled for From <= interval < Until. Until 0 means no end.
 	From, Until uint32
 }
@@ -54,8 +56,12 @@ type Roster struct {
 	Members []Member
 	// Committee lists the holders' slots, by committee index.
 	Committee []int
-	// Signature is the authority's signature of Header, or nil before Sign.
+	// Certificate is that of the key that made Signature.
+	Certificate trust.Certificate
+	// Signature is the authority's signature of Header and Certificate, or nil before Sign.
 	Signature []byte
+	// LateKeys is in order of arrival at the center. The authority does not sign it.
+	LateKeys []LateKey
 }
 
 // IsEnrolled reports whether slot exists and is enrolled for interval. It
@@ -78,20 +84,11 @@ func FindEnrolled(members []Member, interval uint32) slotset.Set {
 	return enrolled
 }
 
-// MemberKeys returns the members' keys, by slot.
-func (r *Roster) MemberKeys() []keys.Public {
-	memberKeys := make([]keys.Public, len(r.Members))
-	for slot := range r.Members {
-		memberKeys[slot] = r.Members[slot].Key
-	}
-	return memberKeys
-}
-
-// CommitteeKeys returns the holders' keys, by committee index.
+// CommitteeKeys returns the holders' epoch keys, by committee index.
 func (r *Roster) CommitteeKeys() []keys.Public {
 	committeeKeys := make([]keys.Public, len(r.Committee))
 	for index, slot := range r.Committee {
-		committeeKeys[index] = r.Members[slot].Key
+		committeeKeys[index] = r.Members[slot].EpochKey
 	}
 	return committeeKeys
 }
@@ -101,26 +98,39 @@ func (r *Roster) SchemeParams(d *deployment.Deployment) scheme.Params {
 	return r.BuildSchemeParams(d, r.CommitteeKeys())
 }
 
-// Sign validates the roster, recomputes the header's hashes and sets Signature.
+// Sign validates the roster, recomputes the header's hashes and sets Signature. A new
+// epoch takes the interval length and the center's keys from d.
+//
 // The authority must sign only what it built itself with New or Amend: the Seed
 // of a roster built by the operator could have been chosen for its committee.
-func (r *Roster) Sign(deploymentID []byte, key ed25519.PrivateKey) (err error) {
+func (r *Roster) Sign(d *deployment.Deployment, signer trust.Signer) (err error) {
+	if isNewEpoch := r.IntervalLength == 0; isNewEpoch {
+		if r.IntervalLength, r.Center = d.Timing.Interval, d.GetCenterKeys(); r.Scheme != scheme.Paillier {
+			r.Center.Paillier = ""
+		}
+	}
 	if err := r.finalize(); err != nil {
 		return err
 	}
-	r.Signature, err = signMessage(key, headerSignatureLabel, deploymentID, r.appendFields(nil))
+	r.Certificate = signer.Certificate
+	r.Signature, err = signMessage(signer.Key, headerSignatureLabel, d.ID, r.GetSignedHeader().encodeSignedPart())
 	return err
 }
 
-// Verify checks the authority's signature and then calls Validate.
+// Verify checks the signatures of the authority and of the late keys, and calls Validate.
 func (r *Roster) Verify(d *deployment.Deployment) error {
 	if err := r.GetSignedHeader().Verify(d); err != nil {
 		return err
+	}
+	for _, late := range r.LateKeys {
+		if err := r.VerifyLateKey(d.ID, r.Members[late.Slot].Key, late); err != nil {
+			return r.wrapError(err)
+		}
 	}
 	return r.Validate()
 }
 
 // GetSignedHeader returns the part of the roster that every meter holds.
 func (r *Roster) GetSignedHeader() *SignedHeader {
-	return &SignedHeader{Header: r.Header, Signature: r.Signature}
+	return &SignedHeader{Header: r.Header, Certificate: r.Certificate, Signature: r.Signature}
 }

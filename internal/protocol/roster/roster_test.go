@@ -2,6 +2,7 @@ package roster
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,24 +12,32 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 var (
-	authorityKey   = ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))
-	centerKey      = ed25519.NewKeyFromSeed(slices.Repeat([]byte{2}, ed25519.SeedSize))
-	testDeployment = &deployment.Deployment{
+	root, authority = trust.SelfCertify(ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)))
+	centerKey       = ed25519.NewKeyFromSeed(slices.Repeat([]byte{2}, ed25519.SeedSize))
+	testDeployment  = &deployment.Deployment{
 		ID:               make([]byte, deployment.IDSize),
-		AuthorityKey:     []byte(authorityKey.Public().(ed25519.PublicKey)),
+		Root:             root,
+		Timing:           deployment.DefaultTiming(),
 		CenterSigningKey: []byte(centerKey.Public().(ed25519.PublicKey)),
 	}
 )
+
+func deriveKey(name string) *keys.Private {
+	seed := sha256.Sum256([]byte(name))
+	return schemetest.Must(keys.NewPrivate(seed[:]))
+}
 
 func buildMembers(prefix string, memberCount int) []Member {
 	members := make([]Member, memberCount)
 	for slot := range members {
 		id := fmt.Sprint(prefix, slot)
-		members[slot] = Member{ID: id, Key: new(keys.Symmetric).ComputePRF([]byte(id))}
+		members[slot] = Member{ID: id, Key: deriveKey(id).Public(), EpochKey: deriveKey(id + "/epoch").Public()}
 	}
 	return members
 }
@@ -58,7 +67,7 @@ func buildRoster(t testing.TB, spec Spec, seed byte) *Roster {
 	t.Helper()
 	r, err := New(spec, rand.NewChaCha8([32]byte{seed}))
 	requireNoError(t, err)
-	requireNoError(t, r.Sign(testDeployment.ID, authorityKey))
+	requireNoError(t, r.Sign(testDeployment, authority))
 	return r
 }
 
@@ -122,7 +131,13 @@ func TestNewRejectsInvalidSpecs(t *testing.T) {
 			s.Members[3].Key = s.Members[1].Key
 			s.Members[3].Key[31] ^= 0x80
 		},
-		"low order":      func(s *Spec) { s.Members[3].Key = keys.Public{} },
+		"low order":             func(s *Spec) { s.Members[3].Key = keys.Public{} },
+		"prime-order subgroup":  func(s *Spec) { s.Members[3].Key = keys.Public{2} },
+		"epoch key: public key": func(s *Spec) { s.Members[3].EpochKey = keys.Public{1} },
+		"duplicate epoch key":   func(s *Spec) { s.Members[3].EpochKey = s.Members[4].EpochKey },
+		"8 of 10, expected at least 9": func(s *Spec) {
+			s.Members[3].EpochKey, s.Members[4].EpochKey = keys.Public{}, keys.Public{}
+		},
 		"not printable":  func(s *Spec) { s.Members[3].ID = "a\nb" },
 		"trailing space": func(s *Spec) { s.Members[3].ID = "m0 " },
 		"129 bytes":      func(s *Spec) { s.Members[3].ID = strings.Repeat("x", 129) },
@@ -136,11 +151,16 @@ func TestNewRejectsInvalidSpecs(t *testing.T) {
 
 func TestVerifyRejectsOtherSignersAndDeployments(t *testing.T) {
 	r := buildRoster(t, buildSpec(10), 0)
-	requireNoError(t, r.Sign(testDeployment.ID, centerKey))
+	requireNoError(t, r.Sign(testDeployment, trust.Signer{Key: centerKey, Certificate: authority.Certificate}))
 	if err := r.Verify(testDeployment); !errors.Is(err, ErrSignature) {
 		t.Errorf("signed by the center: error %v, expected ErrSignature", err)
 	}
-	requireNoError(t, r.Sign([]byte("other deployment"), authorityKey))
+	_, selfCertified := trust.SelfCertify(centerKey)
+	requireNoError(t, r.Sign(testDeployment, selfCertified))
+	if err := r.Verify(testDeployment); !errors.Is(err, trust.ErrWrongRoot) {
+		t.Errorf("certified by the center: error %v, expected ErrWrongRoot", err)
+	}
+	requireNoError(t, r.Sign(&deployment.Deployment{ID: []byte("other deployment")}, authority))
 	if err := r.Verify(testDeployment); !errors.Is(err, ErrSignature) {
 		t.Errorf("signed for another deployment: error %v, expected ErrSignature", err)
 	}
@@ -151,7 +171,7 @@ func TestSignRejectsAChosenCommittee(t *testing.T) {
 	for index := range r.Committee {
 		r.Committee[index] = index
 	}
-	expectError(t, r.Sign(testDeployment.ID, authorityKey), "the seed selects")
+	expectError(t, r.Sign(testDeployment, authority), "the seed selects")
 }
 
 func TestContextSeparatesEpochs(t *testing.T) {
@@ -163,21 +183,24 @@ func TestContextSeparatesEpochs(t *testing.T) {
 		func(h *Header) { h.Neighborhood++ }, func(h *Header) { h.Epoch++ },
 		func(h *Header) { h.Scheme = scheme.Paillier },
 		func(h *Header) { h.Threshold++ }, func(h *Header) { h.CommitteeHash[0]++ },
+		func(h *Header) { h.IntervalLength++ }, func(h *Header) { h.Center.Signing[0]++ },
+		func(h *Header) { h.Center.Agreement[0]++ }, func(h *Header) { h.Center.Paillier = "modulus" },
 	} {
 		header := base
 		modify(&header)
 		contexts[header.ComputeContext(testDeployment.ID)] = true
 	}
-	if len(contexts) != 7 {
-		t.Errorf("%d distinct contexts, expected 7", len(contexts))
+	if len(contexts) != 11 {
+		t.Errorf("%d distinct contexts, expected 11", len(contexts))
 	}
 }
 
 func TestHeaderAloneVerifiesEachPart(t *testing.T) {
 	for memberCount := 2; memberCount <= 35; memberCount++ {
 		r := buildRoster(t, buildSpec(memberCount), 0)
-		header, tree, committee := r.Header, NewTree(r.Members), r.CommitteeKeys()
-		requireNoError(t, errors.Join(header.VerifyCommittee(committee), header.VerifyMembers(r.Members)))
+		header, tree, committee := r.Header, r.BuildTree(), r.CommitteeKeys()
+		_, err := header.ParsePeers(r.EncodePeers())
+		requireNoError(t, errors.Join(header.VerifyCommittee(committee), err))
 		for slot, member := range r.Members {
 			proof := tree.AppendProof(nil, slot)
 			requireNoError(t, header.VerifyMember(slot, member, proof))
@@ -190,6 +213,7 @@ func TestHeaderAloneVerifiesEachPart(t *testing.T) {
 		slices.Reverse(committee)
 		slices.Reverse(r.Members)
 		expectError(t, header.VerifyCommittee(committee), "do not match")
-		expectError(t, header.VerifyMembers(r.Members), "do not match")
+		_, err = header.ParsePeers(r.EncodePeers())
+		expectError(t, err, "do not match")
 	}
 }

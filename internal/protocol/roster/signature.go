@@ -13,6 +13,7 @@ const (
 	committeeRankLabel   = "fogsum/v1/committee-rank"
 	committeeHashLabel   = "fogsum/v1/committee"
 	metadataHashLabel    = "fogsum/v1/roster-metadata"
+	peersHashLabel       = "fogsum/v2/peers"
 	contextLabel         = "fogsum/v1/epoch-context"
 )
 

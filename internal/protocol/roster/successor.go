@@ -34,6 +34,8 @@ func CheckHeaderSuccessor(previous, next *Header) error {
 		{"first interval", next.FirstInterval == previous.FirstInterval},
 		{"initial member count", next.InitialMemberCount == previous.InitialMemberCount},
 		{"limits", next.Limits == previous.Limits},
+		{"interval length", next.IntervalLength == previous.IntervalLength},
+		{"center keys", next.Center == previous.Center},
 		{"committee", next.CommitteeHash == previous.CommitteeHash},
 	} {
 		if !field.isEqual {
@@ -70,6 +72,9 @@ func findFirstChange(previous, next *Roster) (uint32, error) {
 	switch {
 	case next.NeighborhoodID != previous.NeighborhoodID:
 		return 0, fmt.Errorf("neighborhood number %d has the ID %q", previous.Neighborhood, previous.NeighborhoodID)
+	case next.Signature != nil && next.Certificate.Serial < previous.Certificate.Serial:
+		return 0, fmt.Errorf("the authority's certificate %d was revoked by certificate %d",
+			next.Certificate.Serial, previous.Certificate.Serial)
 	case next.Epoch > previous.Epoch:
 		return next.FirstInterval, nil
 	case next.MemberCount < previous.MemberCount:

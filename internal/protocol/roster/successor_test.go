@@ -11,7 +11,7 @@ func swapMeter(t testing.TB, r *Roster) *Roster {
 	t.Helper()
 	next, err := r.Amend(Amendment{Interval: 200, Add: buildMembers("new", 1), Remove: []string{"m3"}})
 	requireNoError(t, err)
-	requireNoError(t, next.Sign(testDeployment.ID, authorityKey))
+	requireNoError(t, next.Sign(testDeployment, authority))
 	return next
 }
 
@@ -37,7 +37,7 @@ func TestChangeLimitIsCumulative(t *testing.T) {
 	for _, amendment := range []Amendment{
 		{Interval: 300, Remove: []string{"m5"}},
 		{Interval: 300, Add: buildMembers("extra", 1)},
-		{Interval: 300, Add: buildMembers("extra", 70000)},
+		{Interval: 300, Add: make([]Member, 70000)},
 	} {
 		if _, err := r.Amend(amendment); !errors.Is(err, ErrChangeLimit) {
 			t.Errorf("a fourth change among 79 meters: error %v, expected ErrChangeLimit", err)
@@ -82,6 +82,8 @@ func TestCheckSuccessor(t *testing.T) {
 		"scheme changed":               func(r *Roster) { r.Scheme = scheme.Paillier },
 		"limits changed":               func(r *Roster) { r.Limits.MinIncluded++ },
 		"committee changed":            func(r *Roster) { r.CommitteeHash[0]++ },
+		"center keys changed":          func(r *Roster) { r.Center.Agreement[0]++ },
+		"certificate 0 was revoked":    func(r *Roster) { r.Certificate.Serial-- },
 		"member count 99":              func(r *Roster) { r.MemberCount = 99 },
 		"slot 5":                       func(r *Roster) { r.Members[5].Key[0]++ },
 	} {

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,8 +58,11 @@ func (r *Roster) finalize() error {
 		return r.wrapError(err)
 	}
 	r.CommitteeHash = hashCommittee(r.CommitteeKeys())
-	r.MembersRoot = NewTree(r.Members).getRoot()
+	r.MembersRoot = r.BuildTree().getRoot()
 	r.MetadataHash = r.hashMetadata()
+	if r.Format != LegacyFormat {
+		r.PeersHash = hashPeers(r.EncodePeers())
+	}
 	return nil
 }
 
@@ -67,7 +71,8 @@ func (r *Roster) wrapError(err error) error {
 }
 
 func (r *Roster) validateContent() error {
-	if err := r.validateFields(); err != nil {
+	initialMembers := r.Members[:min(r.InitialMemberCount, len(r.Members))]
+	if err := cmp.Or(checkKeyCount(initialMembers), r.validateFields()); err != nil {
 		return err
 	}
 	if err := ValidateID(r.NeighborhoodID); err != nil {
@@ -79,7 +84,7 @@ func (r *Roster) validateContent() error {
 	if err := r.validateMembers(); err != nil {
 		return err
 	}
-	if !slices.Equal(r.Committee, selectCommittee(r.Seed, r.Members[:r.InitialMemberCount])) {
+	if !slices.Equal(r.Committee, selectCommittee(r.Seed, initialMembers)) {
 		return errors.New("the committee is not the one that the seed selects")
 	}
 	return r.checkChangeCount(r.CountChanges())
@@ -88,6 +93,7 @@ func (r *Roster) validateContent() error {
 func (r *Roster) validateMembers() error {
 	slotByID := make(map[string]int, len(r.Members))
 	slotByKey := make(map[keys.Public]int, len(r.Members))
+	slotByEpochKey := make(map[keys.Public]int, len(r.Members))
 	for slot, member := range r.Members {
 		if err := ValidateID(member.ID); err != nil {
 			return fmt.Errorf("slot %d: meter %w", slot, err)
@@ -103,7 +109,11 @@ func (r *Roster) validateMembers() error {
 			return fmt.Errorf("duplicate public key %s for meters %q and %q",
 				member.Key, r.Members[otherSlot].ID, member.ID)
 		}
-		slotByID[member.ID], slotByKey[key] = slot, slot
+		if otherSlot, isDuplicate := slotByEpochKey[member.EpochKey]; isDuplicate && member.HasEpochKey() {
+			return fmt.Errorf("duplicate epoch key %s for meters %q and %q",
+				member.EpochKey, r.Members[otherSlot].ID, member.ID)
+		}
+		slotByID[member.ID], slotByKey[key], slotByEpochKey[member.EpochKey] = slot, slot, slot
 	}
 	return nil
 }
@@ -118,6 +128,11 @@ func (r *Roster) validateMember(slot int, member Member) error {
 			member.From, r.FirstInterval)
 	case member.Until != 0 && member.Until < member.From:
 		return fmt.Errorf("enrollment ends at interval %d, before it starts at interval %d", member.Until, member.From)
+	}
+	if member.HasEpochKey() && r.Format != LegacyFormat {
+		if err := member.EpochKey.Validate(); err != nil {
+			return fmt.Errorf("epoch key: %w", err)
+		}
 	}
 	return ValidateKey(member.Key)
 }

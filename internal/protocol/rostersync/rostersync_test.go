@@ -14,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -29,16 +30,20 @@ func newTestServer(t testing.TB, memberCount int) (*Server, *roster.Roster) {
 	spec := roster.Spec{
 		NeighborhoodID: "n", Epoch: 1, Version: 1, Scheme: scheme.ElGamal, FirstInterval: 10, ExpiryInterval: 99,
 	}
+	random := rand.NewChaCha8([32]byte{})
 	for slot := range memberCount {
+		key, err := keys.Generate(random)
+		requireNoError(err)
 		spec.Members = append(spec.Members, roster.Member{
-			ID: fmt.Sprint(slot), Key: keys.Public{9, byte(slot), byte(slot >> 8)},
+			ID: fmt.Sprint(slot), Key: key.Public(), EpochKey: keys.Public{9, byte(slot), byte(slot >> 8)},
 		})
 	}
 	r, err := roster.New(spec, rand.NewChaCha8([32]byte{}))
 	requireNoError(err)
 	r, err = r.Amend(roster.Amendment{Interval: 20, Remove: []string{"1"}})
 	requireNoError(err)
-	requireNoError(r.Sign(d.ID, signingKey))
+	_, signer := trust.SelfCertify(signingKey)
+	requireNoError(r.Sign(d, signer))
 	route := roster.Route{
 		Version: 255, Replicas: []roster.Endpoint{
 			{Address: netip.MustParseAddrPort("127.0.0.1:1"), Key: keys.Public{9}},
@@ -56,7 +61,7 @@ func newTestServer(t testing.TB, memberCount int) (*Server, *roster.Roster) {
 
 func TestLargestSectionSurvivesLossDuplicationAndReordering(t *testing.T) {
 	server, r := newTestServer(t, roster.MaxInitialMemberCount)
-	expected, random := encodeMembers(r), rand.New(rand.NewPCG(1, 1))
+	expected, random := r.EncodePeers(), rand.New(rand.NewPCG(1, 1))
 	for _, prefixSize := range []int{0, 32 * 7000, len(expected)} {
 		download := NewDownload(SectionMembers, r.Version, expected[:prefixSize])
 		var inFlight [][]byte
@@ -100,8 +105,8 @@ func TestUnknownVersionCompletesWithAnEmptySection(t *testing.T) {
 
 func TestRepeatedPeriodCannotLowerTheEnrolledCount(t *testing.T) {
 	_, r := newTestServer(t, 20)
-	section := appendPeriod(encodeMembers(r), 5, roster.Member{From: 10, Until: 11})
-	if _, err := ParseMembers(&r.Header, appendPeriod(section, 5, r.Members[5])); err == nil {
+	section := roster.Period{Slot: 5, From: 10, Until: 11}.Append(r.EncodePeers())
+	if _, err := r.ParsePeers(r.GetPeriod(5).Append(section)); err == nil {
 		t.Error("a members section with two periods for one slot was accepted")
 	}
 }
@@ -147,15 +152,15 @@ func FuzzParseSections(f *testing.F) {
 			t.Error("the manifest ignored some bytes")
 		}
 		if enrollment, err := ParseEnrollment(section); err == nil &&
-			enrollment.IsMember() == (len(section) == roster.SignedHeaderSize) {
+			enrollment.IsMember() == (len(section) == len(enrollment.Header)) {
 			t.Error("the enrollment's membership does not match its length")
 		}
 		if committee, err := ParseCommittee(&r.Header, section); err == nil &&
 			!slices.Equal(committee, r.CommitteeKeys()) {
 			t.Error("another committee was accepted")
 		}
-		if members, err := ParseMembers(&r.Header, section); err == nil {
-			if !slices.Equal(members.Keys, r.MemberKeys()) ||
+		if members, err := r.ParsePeers(section); err == nil {
+			if !slices.Equal(members.Keys, r.EpochKeys()) ||
 				members.CheckIncluded(r.Limits, 20, r.Enrolled(20)) != nil ||
 				members.CheckIncluded(r.Limits, 20, r.Enrolled(19)) == nil {
 				t.Error("other members were accepted")

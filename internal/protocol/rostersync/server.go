@@ -64,9 +64,9 @@ func NewServer(d *deployment.Deployment, route []byte, epochs []Epoch) (*Server,
 		server.epochs = append(server.epochs, servedEpoch{
 			Epoch:        epoch,
 			header:       header,
-			getTree:      sync.OnceValue(func() *roster.Tree { return roster.NewTree(r.Members) }),
+			getTree:      sync.OnceValue(r.BuildTree),
 			getCommittee: sync.OnceValue(func() []byte { return encodeKeys(r.CommitteeKeys()) }),
-			getMembers:   sync.OnceValue(func() []byte { return encodeMembers(r) }),
+			getMembers:   sync.OnceValue(r.EncodePeers),
 		})
 	}
 	return server, nil
@@ -164,8 +164,13 @@ func (e *servedEpoch) getSection(section Section, key keys.Public) []byte {
 	if slot < 0 {
 		return e.header
 	}
-	enrollment := appendPeriod(slices.Clone(e.header), slot, e.Roster.Members[slot])
-	enrollment = appendBool(enrollment, slices.Contains(e.Roster.Committee, slot))
+	role := RoleReporter
+	if slices.Contains(e.Roster.Committee, slot) {
+		role = RoleHolder
+	} else if !e.Roster.Members[slot].HasEpochKey() {
+		role = RoleLate
+	}
+	enrollment := append(e.Roster.GetPeriod(slot).Append(slices.Clone(e.header)), byte(role))
 	enrollment = append(enrollment, e.Grants[centerlink.GrantSize*slot:][:centerlink.GrantSize]...)
 	return e.getTree().AppendProof(enrollment, slot)
 }

@@ -147,7 +147,7 @@ func (f *Fleet) AddMeters(number int, ids []string) ([]roster.Member, error) {
 		if err != nil {
 			return nil, err
 		}
-		members[index] = roster.Member{ID: id, Key: key}
+		members[index] = roster.Member{ID: id, Key: key, EpochKey: key}
 	}
 	return members, nil
 }

@@ -46,7 +46,7 @@ func TestMeterStateAndFogLog(t *testing.T) {
 			}
 			decrypter := schemetest.Must(epoch.NewDecrypter(scheme.CenterSecrets{
 				PaillierKey: f.Secrets.Paillier,
-				Meters:      schemetest.Must(f.Secrets.Agreement.AgreeAll(r.MemberKeys())),
+				Meters:      schemetest.Must(f.Secrets.Agreement.AgreeAll(r.EpochKeys())),
 				Scale:       centerlink.DeriveScaleSeed(f.Secrets.Agreement, r.ComputeContext(f.Deployment.ID)),
 			}))
 			unmasked := schemetest.Must(epoch.Unmask(interval, aggregator.Bytes(), responses))
@@ -115,7 +115,7 @@ func (f *fixture) makeShareRequest(fog *config.Fog, r *roster.Roster, slot int, 
 	request := wire.ShareRequest{
 		Interval: interval, RosterVersion: r.Version, SlotCount: len(r.Members), Included: included,
 		Authorization: centerlink.AuthorizeSet(&authorizationKey, interval,
-			centerlink.HashIncludedSet(context, r.MemberKeys(), included)),
+			centerlink.HashIncludedSet(context, r.EpochKeys(), included)),
 	}
 	header := wire.Header{Type: wire.TypeShareRequest, Neighborhood: r.Neighborhood, Epoch: r.Epoch, Slot: uint16(slot)}
 	return wire.AppendTag(request.Append(wire.AppendHeader(nil, header)), &linkKey)

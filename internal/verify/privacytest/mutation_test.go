@@ -50,7 +50,7 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"roster-signature", "meter", "«signed.Verify(m.deployment)»", "nil"},
 	{"expiry-at-use", "internal/protocol/roster", "«interval < h.ExpiryInterval»", "true"},
 	{"committee-hash", "internal/protocol/roster", "«hashCommittee(committee) != h.CommitteeHash»", "false"},
-	{"members-root", "internal/protocol/roster", "«NewTree(members).getRoot() != h.MembersRoot»", "false"},
+	{"members-root", "internal/protocol/roster", "«hashPeers(encoded) != h.PeersHash»", "false"},
 	{"two-thirds-threshold", "internal/protocol/roster", "«2*committeeSize/3» + 1", "committeeSize/2"},
 	{"minimum-count", "internal/protocol/roster", "max(floorMinIncluded, «l.MinIncluded»,", "1"},
 	{"minimum-count", "internal/protocol/roster", "max(«floorMinIncluded»,", "1"},

@@ -17,6 +17,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
@@ -39,7 +40,8 @@ type contribution struct{ Report, Offsets []byte }
 type reportSet map[int]contribution
 
 func (w *world) signRoster(r *roster.Roster, signingKey ed25519.PrivateKey) *epoch {
-	w.requireNoError(r.Sign(w.deployment.ID, signingKey))
+	_, signer := trust.SelfCertify(signingKey)
+	w.requireNoError(r.Sign(w.deployment, signer))
 	return w.newEpoch(r)
 }
 
@@ -48,13 +50,13 @@ func (w *world) newEpoch(r *roster.Roster) *epoch {
 	e.scheme = schemetest.Must(schemes.NewEpoch(e.params))
 	_, e.center.PaillierKey = schemetest.PaillierKeys()
 	e.center.Scale = centerlink.DeriveScaleSeed(w.centerKey, e.params.Context)
-	e.center.Meters = schemetest.Must(w.centerKey.AgreeAll(r.MemberKeys()))
+	e.center.Meters = schemetest.Must(w.centerKey.AgreeAll(r.EpochKeys()))
 	for slot, secret := range e.center.Meters {
 		e.grants = append(e.grants, centerlink.SealGrant(secret, e.params.Context, slot, e.center.Scale)...)
 	}
 	for holder, slot := range r.Committee {
 		if secrets := e.getColluderSecrets(slot); secrets.Key != nil {
-			e.colluderStates[holder] = schemetest.Must(e.scheme.SetUpHolder(secrets, holder, r.MemberKeys(), nil))
+			e.colluderStates[holder] = schemetest.Must(e.scheme.SetUpHolder(secrets, holder, r.EpochKeys(), nil))
 		}
 	}
 	return e
@@ -168,7 +170,7 @@ func (e *epoch) requestShares(interval uint32, set slotset.Set) []scheme.Respons
 // requestShareCount takes the colluders' responses, then asks honest holders in
 // committee order until it has responseCount.
 func (e *epoch) requestShareCount(interval uint32, set slotset.Set, responseCount int) (responses []scheme.Response) {
-	members := e.roster.MemberKeys()
+	members := e.roster.EpochKeys()
 	for holder := range e.roster.Committee {
 		if state := e.colluderStates[holder]; state != nil {
 			responses = append(responses, scheme.Response{

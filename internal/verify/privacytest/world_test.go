@@ -136,6 +136,7 @@ func (w *world) addDevices(honestCount, colludingCount int) (members []roster.Me
 			d.colluderKey = w.generateKey()
 			d.member.Key = d.colluderKey.Public()
 		}
+		d.member.EpochKey = d.member.Key
 		w.devices, members = append(w.devices, d), append(members, d.member)
 	}
 	return members

@@ -15,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/sim/accelerator"
 	"fogsum.example/fogsum/meter"
 )
@@ -188,7 +189,9 @@ func (o *operator) addNeighborhood(definition *rpc.Neighborhood, first *roster.R
 	return n
 }
 
-func (m *meterNode) getMember() roster.Member { return roster.Member{ID: m.name, Key: m.key.Public()} }
+func (m *meterNode) getMember() roster.Member {
+	return roster.Member{ID: m.name, Key: m.key.Public(), EpochKey: m.key.Public()}
+}
 
 func (s *simulation) installNewMeters(n *neighborhood) {
 	route := s.encodeRoute(n)
@@ -204,7 +207,8 @@ func (s *simulation) installNewMeters(n *neighborhood) {
 }
 
 func (s *simulation) signRoster(r *roster.Roster) []byte {
-	requireNoError(r.Sign(s.deployment.ID, s.operator.authorityKey))
+	_, signer := trust.SelfCertify(s.operator.authorityKey)
+	requireNoError(r.Sign(s.deployment, signer))
 	s.operator.neighborhoods[r.Neighborhood].signedVersion = r.Version
 	s.history.signedRosters[string(r.Signature)] = r
 	return requireValue(r.MarshalBinary())
