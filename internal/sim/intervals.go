@@ -103,7 +103,7 @@ func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage reco
 	usage.UnansweredReadings, usage.KeySetup = o.countUnansweredReadings(), r.keySetup
 	usage.Merge(r.fleet.Close())
 	usage.SetupS, usage.UnreadCenters = r.setupDuration.Seconds(), o.unreadCenters
-	return usage, errors.Join(o.writer.Close(), r.readings.Close(),
+	return usage, errors.Join(o.writer.Close(), o.otherWriter.Close(), r.readings.Close(),
 		r.waitForOtherHosts(ctx, coordination.Finished, latestEnd.Add(r.Scenario.Timing.Interval)))
 }
 

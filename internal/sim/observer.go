@@ -37,10 +37,11 @@ type sighting struct {
 // It follows the feed of every center node, so that a fault on one does not
 // delay an observation, and fetches the large included lists separately.
 type observer struct {
-	run             *run
-	client          *client.Client
-	writer          *record.Writer[record.Total]
-	neighborhoodIDs map[string]bool
+	run    *run
+	client *client.Client
+	// otherWriter receives the outcomes of intervals outside the scenario.
+	writer, otherWriter *record.Writer[record.Total]
+	neighborhoodIDs     map[string]bool
 	// notified has capacity 1, and complete is closed when all outcomes are recorded.
 	notified, complete chan struct{}
 
@@ -69,6 +70,11 @@ func newObserver(r *run) (o *observer, err error) {
 		return nil, err
 	}
 	r.addCleanup(func() { _ = o.writer.Close() })
+	if o.otherWriter, err = record.NewWriter[record.Total](r.recordDirectory, record.OtherTotalsFile,
+		false); err != nil {
+		return nil, err
+	}
+	r.addCleanup(func() { _ = o.otherWriter.Close() })
 	return o, nil
 }
 
@@ -114,9 +120,14 @@ func (o *observer) followFeed(ctx context.Context, center int) {
 		o.mutex.Lock()
 		for _, total := range batch.Totals {
 			key := totalKey{total.Neighborhood, total.Interval}
-			if o.neighborhoodIDs[key.neighborhood] && key.interval-firstInterval < uint32(o.run.Scenario.Intervals) &&
-				!o.seen[key] {
-				o.seen[key], o.unrecorded = true, append(o.unrecorded, sighting{total, observedMs, center})
+			if !o.neighborhoodIDs[key.neighborhood] || o.seen[key] {
+				continue
+			}
+			o.seen[key] = true
+			if key.interval-firstInterval < uint32(o.run.Scenario.Intervals) {
+				o.unrecorded = append(o.unrecorded, sighting{total, observedMs, center})
+			} else {
+				o.otherWriter.Write(o.convertTotal(total, observedMs))
 			}
 		}
 		o.mutex.Unlock()
@@ -176,7 +187,7 @@ func (o *observer) convertTotal(total client.Total, observedMs int64) record.Tot
 		total.Included = []string{}
 	}
 	return record.Total{
-		Neighborhood: total.Neighborhood, Interval: int(total.Interval - o.run.plan.FirstInterval),
+		Neighborhood: total.Neighborhood, Interval: int(total.Interval) - int(o.run.plan.FirstInterval),
 		ObservedMs: observedMs,
 		Status:     total.Status, TotalWh: total.TotalWh, Included: total.Included, Reason: total.Reason,
 	}

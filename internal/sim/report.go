@@ -20,6 +20,7 @@ func (r *run) writeTopology() error {
 	topology := record.Topology{
 		FormatVersion: record.FormatVersion, Scheme: r.schemeID.String(), FirstInterval: r.plan.FirstInterval,
 		CutoffMs: s.Timing.Cutoff.Milliseconds(), DeadlineMs: s.Timing.Deadline.Milliseconds(),
+		IntervalMs: s.Timing.Interval.Milliseconds(), MeterClockSkewMs: s.ClockSkew.Milliseconds(),
 		CenterNodes: s.CenterNodes, NeighborhoodCount: len(s.ListNeighborhoods()),
 		Neighborhoods: []record.Neighborhood{},
 	}
@@ -52,7 +53,9 @@ func (r *run) finishRecord(usage record.Usage) (*record.Summary, error) {
 		return nil, err
 	}
 	if r.recordDirectory != r.OutputDirectory {
-		for _, name := range []string{record.UsageFile, record.FaultsFile, record.MeterFaultsFile} {
+		for _, name := range []string{
+			record.UsageFile, record.FaultsFile, record.MeterFaultsFile, record.OtherTotalsFile,
+		} {
 			content, readErr := os.ReadFile(filepath.Join(r.recordDirectory, name))
 			err = errors.Join(err, readErr, os.WriteFile(filepath.Join(r.OutputDirectory, name), content, 0o644))
 		}

@@ -19,6 +19,11 @@ const (
 	DuplicateMeter = "duplicate_meter"
 	UnsentReading  = "unsent_reading"
 	ChangedOutcome = "changed_outcome"
+	// No outcome is final before its time.
+	PrematureOutcome = "premature_outcome"
+	SealedEarly      = "sealed_early"
+	WithheldEarly    = "withheld_early"
+	WronglyExpired   = "wrongly_expired"
 	// Durable acks.
 	AckedReadingMissing = "acked_reading_missing"
 	// Privacy floor.
@@ -40,11 +45,13 @@ type Report struct {
 
 // run is the union of the records of one run.
 type run struct {
-	topology    record.Topology
-	results     []record.Result
-	faults      []record.Fault
-	meterFaults []record.MeterFault
-	usage       record.Usage
+	topology            record.Topology
+	neighborhoodIndexes map[string]int
+	// otherResults are those of intervals outside the topology.
+	results, otherResults []record.Result
+	faults                []record.Fault
+	meterFaults           []record.MeterFault
+	usage                 record.Usage
 }
 
 // Check merges and checks the records of one run, one directory for each host.
@@ -60,7 +67,8 @@ func Check(directories []string, externalFaults []record.Fault) (*Report, error)
 	if len(merged.results) == 0 {
 		return nil, errors.New("the records contain no neighborhood: include the record of a meter host")
 	}
-	if _, err := indexNeighborhoods(&merged.topology); err != nil {
+	var err error
+	if merged.neighborhoodIndexes, err = indexNeighborhoods(&merged.topology); err != nil {
 		return nil, err
 	}
 	history, err := newFaultHistory(&merged)
@@ -90,6 +98,10 @@ func (r *run) addRecord(directory string) error {
 	if err != nil {
 		return err
 	}
+	otherResults, err := loadOtherResults(directory, &topology)
+	if err != nil {
+		return err
+	}
 	var usage record.Usage
 	usageErr := record.ReadJSON(directory, record.UsageFile, &usage)
 	faults, faultsErr := record.ReadAllLines[record.Fault](filepath.Join(directory, record.FaultsFile))
@@ -102,6 +114,7 @@ func (r *run) addRecord(directory string) error {
 	}
 	r.usage.Merge(usage)
 	r.results = append(r.results, results...)
+	r.otherResults = append(r.otherResults, otherResults...)
 	r.faults = append(r.faults, faults...)
 	r.meterFaults = append(r.meterFaults, meterFaults...)
 	return nil

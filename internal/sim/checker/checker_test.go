@@ -17,6 +17,7 @@ import (
 
 const (
 	closeMs    = 1_000_000
+	intervalMs = 900_000
 	cutoffMs   = 45_000
 	deadlineMs = 120_000
 )
@@ -25,11 +26,11 @@ func offsetTime(milliseconds int64) *int64 { return new(closeMs + milliseconds) 
 
 // fixture is the record of one total.
 type fixture struct {
-	topology    record.Topology
-	readings    []record.Reading
-	totals      []record.Total
-	faults      []record.Fault
-	meterFaults []record.MeterFault
+	topology            record.Topology
+	readings            []record.Reading
+	totals, otherTotals []record.Total
+	faults              []record.Fault
+	meterFaults         []record.MeterFault
 }
 
 // newFixture returns a correct record in which meter i reads i-3 Wh and sends it
@@ -37,6 +38,7 @@ type fixture struct {
 func newFixture(id string, meterCount int) *fixture {
 	f := &fixture{topology: record.Topology{
 		IntervalCloseMs: []int64{closeMs}, CutoffMs: cutoffMs, DeadlineMs: deadlineMs, CenterNodes: 3,
+		IntervalMs:    intervalMs,
 		Neighborhoods: []record.Neighborhood{{ID: id, MeterCount: meterCount, Fog: []int{0, 1, 2}, SpareHolders: 4}},
 	}}
 	total := record.Total{
@@ -54,10 +56,10 @@ func newFixture(id string, meterCount int) *fixture {
 	return f
 }
 
-// excludeMeters removes the last count meters from the total.
+// excludeMeters removes the last count meters from the total, which then waits for the cutoff.
 func (f *fixture) excludeMeters(count int) {
 	total := &f.totals[0]
-	total.Included = total.Included[:len(total.Included)-count]
+	total.Included, total.ObservedMs = total.Included[:len(total.Included)-count], closeMs+cutoffMs
 	for _, reading := range f.readings[len(total.Included):] {
 		*total.TotalWh -= reading.Wh
 	}
@@ -101,6 +103,7 @@ func (f *fixture) writeRecord(t *testing.T, compress bool) string {
 		record.WriteJSON(directory, record.TopologyFile, f.topology),
 		record.WriteLines(directory, record.MetersFile, compress, f.readings),
 		record.WriteLines(directory, record.TotalsFile, compress, f.totals),
+		record.WriteLines(directory, record.OtherTotalsFile, compress, f.otherTotals),
 		record.WriteLines(directory, record.FaultsFile, compress, f.faults),
 		record.WriteLines(directory, record.MeterFaultsFile, compress, f.meterFaults),
 	); err != nil {
@@ -120,11 +123,7 @@ func checkRecords(t *testing.T, externalFaults []record.Fault, directories ...st
 
 func TestViolations(t *testing.T) {
 	const fog, center, keep = scenario.TierFog, scenario.TierCenter, scenario.DiskKeep
-	for _, test := range []struct {
-		name     string
-		mutate   func(*fixture)
-		expected []string
-	}{
+	runViolationTests(t, []violationTest{
 		{"correct record", func(f *fixture) { f.observeAgain() }, nil},
 		{"total off by 1 Wh", func(f *fixture) { *f.totals[0].TotalWh++ }, []string{WrongTotal}},
 		{"meter of 0 Wh counted twice", func(f *fixture) {
@@ -233,7 +232,18 @@ func TestViolations(t *testing.T) {
 			f.withholdTotal(reasonUndecodable)
 			f.meterFaults = []record.MeterFault{{Action: scenario.CorruptReports, Neighborhood: "n0", MeterCount: 1}}
 		}, nil},
-	} {
+	})
+}
+
+type violationTest struct {
+	name     string
+	mutate   func(*fixture)
+	expected []string
+}
+
+func runViolationTests(t *testing.T, tests []violationTest) {
+	t.Helper()
+	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture("n0", 500)
 			test.mutate(f)
@@ -270,6 +280,9 @@ func TestAddedLatencyRunsFromTheReadyTime(t *testing.T) {
 		expectedReadyMs int64
 	}{
 		{"last meter has sent", func(*fixture) {}, 499},
+		{"last reading is available before its turn", func(f *fixture) {
+			f.readings[0].AvailableMs, f.readings[0].FirstSentMs = offsetTime(900), offsetTime(70_000)
+		}, 900},
 		{"cutoff with a dropout", func(f *fixture) { f.silenceMeters(1) }, cutoffMs},
 		{"cutoff with a straggler", func(f *fixture) { f.readings[0].FirstSentMs = offsetTime(70_000) }, cutoffMs},
 		{"floor met after the cutoff", func(f *fixture) {
@@ -286,6 +299,15 @@ func TestAddedLatencyRunsFromTheReadyTime(t *testing.T) {
 			t.Errorf("%s: figures are %+v, expected a ready time of %d ms",
 				test.name, summary.Figures, test.expectedReadyMs)
 		}
+	}
+}
+
+func TestLiveIncludedFractionIgnoresStragglers(t *testing.T) {
+	f := newFixture("n0", 101)
+	f.excludeMeters(5)
+	f.readings[0].AvailableMs = offsetTime(cutoffMs + 1)
+	if fraction := checkRecords(t, nil, f.writeRecord(t, false)).Summary.LiveIncludedFraction; fraction != 0.95 {
+		t.Errorf("live_included_fraction is %g, expected 0.95", fraction)
 	}
 }
 

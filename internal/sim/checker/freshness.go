@@ -8,6 +8,7 @@ import (
 // The reasons for withholding that a fault can justify.
 const (
 	reasonDataLost    = "data_lost"
+	reasonExpired     = "expired"
 	reasonUndecodable = "undecodable"
 )
 
@@ -78,6 +79,8 @@ func isWithholdingJustified(
 			leased.startMs = closeTimes[result.Interval-ackHorizonIntervals]
 		}
 		return history.mayHaveLostData(history.listReplicas(neighborhood, unsettled.startMs), leased)
+	case reasonExpired:
+		return true // checkOutcomeTime judges it
 	case reasonUndecodable:
 		return len(history.listMeterFaults(neighborhood, unsettled, scenario.CorruptReports)) > 0
 	}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -24,10 +25,12 @@ func summarize(r *run, history *faultHistory) record.Summary {
 	var all, faulted []verdict
 	byInterval := make([][]verdict, intervalCount)
 	for index := range r.results {
-		v := judgeFreshness(r, history, &topology.Neighborhoods[index/intervalCount], &r.results[index])
+		neighborhood := &topology.Neighborhoods[index/intervalCount]
+		v := judgeFreshness(r, history, neighborhood, &r.results[index])
 		violations = append(violations, v.Violations...)
-		if v.violation != nil {
-			violations = append(violations, *v.violation)
+		if violation := cmp.Or(checkOutcomeTime(topology, history, neighborhood, v.Result),
+			v.violation); violation != nil {
+			violations = append(violations, *violation)
 		}
 		if v.Status == record.StatusWithheld {
 			summary.WithheldReasons[v.Reason]++
@@ -37,6 +40,7 @@ func summarize(r *run, history *faultHistory) record.Summary {
 			faulted = append(faulted, v)
 		}
 	}
+	violations = append(violations, checkOtherResults(r, history)...)
 	for _, exit := range r.usage.UnexpectedExits {
 		violations = append(violations, record.Violation{Kind: NodeExited, Detail: exit})
 	}

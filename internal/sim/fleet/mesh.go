@@ -4,16 +4,12 @@ import (
 	"sync"
 	"time"
 
+	"fogsum.example/fogsum/internal/sim/radio"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
-// maxQueueDelay is the airtime that may wait for a capped mesh. Beyond it,
-// datagrams are dropped.
-const maxQueueDelay = time.Second
-
-// mesh is the radio channel that the meters of one primary fog node share. It is
-// one first-in, first-out queue for both directions.
+// mesh is the radio channel that the meters of one primary fog node share.
 type mesh struct {
 	radio *scenario.Radio
 
@@ -21,7 +17,7 @@ type mesh struct {
 	isCapped bool
 	// bandwidthFraction is the part of the nominal bandwidth that radio_degraded faults leave.
 	bandwidthFraction float64
-	freeTime          time.Duration
+	channel           radio.Channel
 	airtime           record.Airtime
 	// minSetupAirtime counts each datagram that the first key setup needs once.
 	minSetupAirtime time.Duration
@@ -34,14 +30,13 @@ type transmission struct {
 	airtime time.Duration
 }
 
-func newMesh(radio *scenario.Radio) *mesh {
-	return &mesh{radio: radio, isCapped: radio.CapSetup, bandwidthFraction: 1}
+func newMesh(settings *scenario.Radio) *mesh {
+	return &mesh{radio: settings, isCapped: settings.CapSetup, bandwidthFraction: 1}
 }
 
 // computeNominalAirtime returns the airtime of a unicast datagram at the nominal bandwidth.
 func (m *mesh) computeNominalAirtime(payloadSize int) time.Duration {
-	bitCount := 8 * (payloadSize + m.radio.FrameOverheadBytes)
-	return time.Duration(float64(bitCount) / m.radio.BandwidthKbps * float64(time.Millisecond))
+	return radio.ComputeAirtime(payloadSize+m.radio.FrameOverheadBytes, 1000*m.radio.BandwidthKbps)
 }
 
 // reserveAirtime charges cost times a datagram's airtime. It returns false if the queue is full.
@@ -56,12 +51,11 @@ func (m *mesh) reserveAirtime(now time.Duration, payloadSize int, cost float64) 
 	}
 	airtime := time.Duration(float64(m.computeNominalAirtime(payloadSize)) * cost / m.bandwidthFraction)
 	m.airtime.OfferedS += airtime.Seconds()
-	if m.freeTime > now && m.freeTime+airtime > now+maxQueueDelay {
+	endTime, ok := m.channel.ReserveAirtime(now, airtime)
+	if !ok {
 		m.airtime.DroppedS += airtime.Seconds()
-		return transmission{}, false
 	}
-	m.freeTime = max(m.freeTime, now) + airtime
-	return transmission{m.freeTime, airtime}, true
+	return transmission{endTime, airtime}, ok
 }
 
 func (m *mesh) addCarriedAirtime(class record.TrafficClass, airtime, minSetupAirtime time.Duration) {

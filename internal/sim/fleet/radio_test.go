@@ -93,8 +93,8 @@ func TestMeshCarriesItsBandwidthAndDropsTheRest(t *testing.T) {
 			r.fleet.DegradeRadio(0.75)()
 			r.fleet.DegradeRadio(test.degradedFraction)
 			times := r.transmitReports()
-			if len(times) != int(maxQueueDelay/test.expectedAirtime) || times[0] != test.expectedAirtime ||
-				times[len(times)-1] != maxQueueDelay || r.usage.ReportBytes != 100_000 {
+			if len(times) != int(time.Second/test.expectedAirtime) || times[0] != test.expectedAirtime ||
+				times[len(times)-1] != time.Second || r.usage.ReportBytes != 100_000 {
 				t.Errorf("%+v: delivery times are %v, and %d bytes are counted", test, times, r.usage.ReportBytes)
 			}
 			offeredS := 1000 * test.expectedAirtime.Seconds()

@@ -13,6 +13,7 @@ const (
 	TopologyFile    = "topology.json"
 	MetersFile      = "meters.jsonl"
 	TotalsFile      = "totals.jsonl"
+	OtherTotalsFile = "other_totals.jsonl"
 	FaultsFile      = "faults.jsonl"
 	SummaryFile     = "summary.json"
 	MeterFaultsFile = "meter_faults.jsonl"
@@ -34,9 +35,12 @@ type Topology struct {
 	FormatVersion   int     `json:"format_version"`
 	Scheme          string  `json:"scheme"`
 	IntervalCloseMs []int64 `json:"interval_close_ms"`
+	IntervalMs      int64   `json:"interval_ms"`
 	CutoffMs        int64   `json:"cutoff_ms"`
 	DeadlineMs      int64   `json:"deadline_ms"`
 	CenterNodes     int     `json:"center_nodes"`
+	// MeterClockSkewMs bounds the error of each meter's clock.
+	MeterClockSkewMs int64 `json:"meter_clock_skew_ms"`
 	// Neighborhoods lists those whose meters ran on this host, out of
 	// NeighborhoodCount in the run.
 	Neighborhoods     []Neighborhood `json:"neighborhoods"`
@@ -45,6 +49,12 @@ type Topology struct {
 	FirstInterval uint32 `json:"first_interval"`
 	// ResultsOnly marks a record that has ResultsFile in place of MetersFile and TotalsFile.
 	ResultsOnly bool `json:"results_only,omitempty"`
+}
+
+// GetCloseMs returns the close of an interval, which may lie outside the run.
+func (t *Topology) GetCloseMs(interval int) int64 {
+	nearest := min(max(interval, 0), len(t.IntervalCloseMs)-1)
+	return t.IntervalCloseMs[nearest] + int64(interval-nearest)*t.IntervalMs
 }
 
 // Neighborhood describes one neighborhood of a Topology.
@@ -68,7 +78,8 @@ type Reading struct {
 	AckedMs     *int64 `json:"acked_ms"`
 }
 
-// Total is one outcome, as a client read it from the public API.
+// Total is one outcome, as a client read it from the public API. Those of intervals
+// outside the scenario are in OtherTotalsFile, without their included lists.
 type Total struct {
 	Neighborhood string   `json:"neighborhood"`
 	Interval     int      `json:"interval"`

@@ -36,7 +36,7 @@ type total struct {
 	readings     map[string]reading
 	// outcomes is sorted by ObservedMs, and empty if the total stayed pending.
 	outcomes []outcome
-	// floorMs is the time at which enough meters had first sent to meet the privacy floor.
+	// floorMs is the time at which enough readings were available to meet the privacy floor.
 	floorMs, readyMs, observedMs int64
 }
 
@@ -56,6 +56,7 @@ func Check(record *Record, options Options) Report {
 		c.checkWithholding(t)
 		c.checkFreshness(t, options)
 	}
+	c.checkOutcomeTimes()
 	c.checkSummary()
 	if c.history != nil {
 		c.checkHistory()
@@ -100,13 +101,13 @@ func (c *checker) joinTotals() {
 	}
 	for _, t := range c.totals {
 		slices.SortStableFunc(t.outcomes, func(a, b outcome) int { return cmp.Compare(a.ObservedMs, b.ObservedMs) })
-		sentMs := slices.Repeat([]int64{neverMs}, max(t.neighborhood.MeterCount, minIncludedCount))
+		availableMs := slices.Repeat([]int64{neverMs}, max(t.neighborhood.MeterCount, minIncludedCount))
 		for _, r := range t.readings {
-			sentMs = append(sentMs, getTimeOrNever(r.FirstSentMs))
+			availableMs = append(availableMs, getTimeOrNever(r.AvailableMs))
 		}
-		slices.Sort(sentMs)
-		t.floorMs = sentMs[t.countRequired()-1]
-		t.readyMs = max(t.floorMs, min(sentMs[max(t.neighborhood.MeterCount, 1)-1], t.closeMs+c.topology.CutoffMs))
+		slices.Sort(availableMs)
+		t.floorMs = availableMs[t.countRequired()-1]
+		t.readyMs = max(t.floorMs, min(availableMs[max(t.neighborhood.MeterCount, 1)-1], t.closeMs+c.topology.CutoffMs))
 	}
 }
 

@@ -25,7 +25,7 @@ func newValidRecord(t *testing.T) *Record {
 	r := &Record{
 		topology: topology{
 			IntervalCloseMs: []int64{closeMs}, CutoffMs: 45_000, DeadlineMs: 120_000, CenterNodes: 3,
-			FirstInterval: firstInterval,
+			FirstInterval: firstInterval, IntervalMs: 900_000,
 			Neighborhoods: []neighborhood{{"n0", 20, []int{0, 1, 2}}, {"n1", 20, []int{1, 2, 3}}},
 		},
 		outcomes: []outcome{
@@ -37,8 +37,8 @@ func newValidRecord(t *testing.T) *Record {
 		},
 		summary: map[string]any{
 			"published": 1.0, "withheld": 1.0, "pending": 0.0, "eligible": 1.0, "included_fraction": 0.9,
-			"on_time_fraction": 1.0,
-			"publish_p50_ms":   45200.0, "publish_p99_ms": 45200.0, "publish_max_ms": 45200.0,
+			"on_time_fraction": 1.0, "live_included_fraction": 1.0,
+			"publish_p50_ms": 45200.0, "publish_p99_ms": 45200.0, "publish_max_ms": 45200.0,
 			"added_p99_ms": 200.0, "added_max_ms": 200.0, "ack_p99_ms": 120.0, "reports_acked": 35.0,
 		},
 		history: &History{
@@ -72,7 +72,8 @@ func newValidRecord(t *testing.T) *Record {
 func (r *Record) addReading(neighborhoodID string, index int) {
 	sentMs := int64(closeMs + 1000*index)
 	r.readings = append(r.readings, reading{
-		totalKey{neighborhoodID, 0}, fmt.Sprintf("m%d", index), int64(index), &sentMs, new(sentMs + 100 + int64(index)),
+		totalKey{neighborhoodID, 0}, fmt.Sprintf("m%d", index), int64(index), &sentMs, &sentMs,
+		new(sentMs + 100 + int64(index)),
 	})
 }
 
@@ -130,8 +131,21 @@ type mutation struct {
 
 func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 	delayTotal := func(r *Record) { r.outcomes[0].ObservedMs = closeMs + 120_001 }
+	withholdLater := func(reason string, observedMs int64) func(*Record) {
+		return func(r *Record) {
+			r.otherOutcomes = []outcome{
+				{totalKey: totalKey{"n0", 1}, ObservedMs: closeMs + observedMs, Status: statusWithheld, Reason: reason},
+			}
+		}
+	}
 	for _, m := range []mutation{
 		{"unchanged", "", func(*Record) {}},
+		{"future interval withheld", "premature_outcome", withholdLater("too_few_meters", 899_999)},
+		{"later interval withheld in due time", "", withholdLater("too_few_meters", 1_013_000)},
+		{"later interval expired", "wrongly_expired", withholdLater("expired", 2_000_000)},
+		{"withheld before the midpoint", "withheld_early", func(r *Record) {
+			r.outcomes[1].ObservedMs = closeMs + 82_499
+		}},
 		{"no readings", "invalid_record", func(r *Record) {
 			r.readings, r.outcomes, r.topology.Neighborhoods = nil, nil, nil
 		}},
@@ -264,6 +278,13 @@ func TestEachViolationOfTheHistoryIsRejected(t *testing.T) {
 			other := r.outcomes[0]
 			other.Interval++
 			r.history.Rows = append(r.history.Rows, r.history.newSignedRow(t, other))
+			r.addResponse("a", 3)
+		}},
+		{"future interval withheld in the feed alone", "premature_outcome", func(r *Record) {
+			other := r.outcomes[1]
+			other.Interval++
+			r.history.Rows = append(r.history.Rows, r.history.newSignedRow(t, other))
+			r.addResponse("a", 3)
 		}},
 		{"repeated feed row", "feed_duplicate", func(r *Record) { r.addResponse("a", 1) }},
 		{"skipped feed row", "feed_order", func(r *Record) { r.addResponse("b", 1) }},

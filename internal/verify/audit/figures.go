@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -21,7 +22,7 @@ func (c *checker) checkSummary() {
 func (c *checker) computeFigures() map[string]float64 {
 	figures := map[string]float64{statusPublished: 0, statusWithheld: 0, statusPending: 0}
 	var publishMs, addedMs, ackMs []int64
-	var includedCount, enrolledCount, onTimeCount int
+	var includedCount, enrolledCount, liveIncludedCount, liveCount, onTimeCount int
 	for _, t := range c.totals {
 		figures[t.getStatus()]++
 		publishedMs := neverMs
@@ -29,6 +30,8 @@ func (c *checker) computeFigures() map[string]float64 {
 			publishedMs = t.observedMs
 			includedCount += len(t.outcomes[0].Included)
 			enrolledCount += t.neighborhood.MeterCount
+			liveCount += c.countLiveMeters(t, maps.Keys(t.readings))
+			liveIncludedCount += c.countLiveMeters(t, slices.Values(t.outcomes[0].Included))
 		}
 		outages := c.listOutages("fog", t.neighborhood.Fog, false)
 		if t.readyMs > c.getMidpointMs(t) || findServiceStart(outages, t.closeMs, c.topology.DeadlineMs) != t.closeMs {
@@ -57,6 +60,7 @@ func (c *checker) computeFigures() map[string]float64 {
 		}
 	}
 	setRatio("included_fraction", includedCount, enrolledCount)
+	setRatio("live_included_fraction", liveIncludedCount, liveCount)
 	setRatio("on_time_fraction", onTimeCount, len(publishMs))
 	setPercentile("publish_p50_ms", publishMs, 50)
 	setPercentile("publish_p99_ms", publishMs, 99)
@@ -65,6 +69,16 @@ func (c *checker) computeFigures() map[string]float64 {
 	setPercentile("added_max_ms", addedMs, 100)
 	setPercentile("ack_p99_ms", ackMs, 99)
 	return figures
+}
+
+// countLiveMeters counts those of meters whose reading was available by the cutoff of t.
+func (c *checker) countLiveMeters(t *total, meters iter.Seq[string]) (count int) {
+	for meter := range meters {
+		if getTimeOrNever(t.readings[meter].AvailableMs) <= t.closeMs+c.topology.CutoffMs {
+			count++
+		}
+	}
+	return count
 }
 
 func roundUpToTwoDigits(value int64) int64 {

@@ -105,8 +105,8 @@ func (c *checker) checkRows() {
 		}
 		t := c.totalsByKey[key]
 		if t == nil || len(t.outcomes) == 0 {
-			// Meters take no reading outside the topology's intervals.
-			if r.Status == statusPublished {
+			// checkOutcomeTimes covers the intervals outside the topology.
+			if t != nil && r.Status == statusPublished {
 				c.addViolation("unrecorded_total", key, "a client read a total that totals.jsonl lacks")
 			}
 			continue

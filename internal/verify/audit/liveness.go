@@ -1,7 +1,7 @@
 package audit
 
 // These checks assume that a threshold of share holders is alive whenever the
-// privacy floor is met, and that stragglers first send by the midpoint.
+// privacy floor is met, and that stragglers have their readings by the midpoint.
 
 // recoveryDeadlineCount is the number of deadlines of uninterrupted service within
 // which a total that an outage delayed must settle.
@@ -43,8 +43,6 @@ func (c *checker) checkWithholding(t *total) {
 	reason, isJustified := t.outcomes[0].Reason, false
 	switch reason {
 	case "dropout", "too_few_meters":
-		// An outage can keep a meter from sending at all, so first_sent_ms alone would
-		// excuse the system: count every meter that had a reading and a working radio.
 		liveCount := len(t.readings) - c.countFaultyMeters(t, "meters_dark") - c.countFaultyMeters(t, "meters_reboot")
 		// A decision after the deadline moves the midpoint by as much.
 		lastSendMs := c.getMidpointMs(t) + max(0, t.observedMs-t.closeMs-c.topology.DeadlineMs)
@@ -60,6 +58,8 @@ func (c *checker) checkWithholding(t *total) {
 		outages := c.listOutages("fog", t.neighborhood.Fog, true)
 		isJustified = 2*len(isDamaged) > len(t.neighborhood.Fog) && len(outages) > 0 &&
 			outages[0].startMs < t.observedMs
+	case "expired":
+		return // checkOutcomeTimes judges it
 	case "undecodable":
 		isJustified = c.countFaultyMeters(t, "corrupt_reports") > 0
 	}

@@ -23,23 +23,27 @@ const (
 
 // Record is the content of one run's output directory.
 type Record struct {
-	topology    topology
-	readings    []reading
-	outcomes    []outcome
-	nodeFaults  []nodeFault
-	meterFaults []meterFault
-	summary     map[string]any
+	topology topology
+	readings []reading
+	outcomes []outcome
+	// otherOutcomes are those of intervals outside the topology.
+	otherOutcomes []outcome
+	nodeFaults    []nodeFault
+	meterFaults   []meterFault
+	summary       map[string]any
 	// history is nil if no client history was recorded.
 	history *History
 }
 
 type topology struct {
-	IntervalCloseMs []int64        `json:"interval_close_ms"`
-	CutoffMs        int64          `json:"cutoff_ms"`
-	DeadlineMs      int64          `json:"deadline_ms"`
-	CenterNodes     int            `json:"center_nodes"`
-	FirstInterval   int64          `json:"first_interval"`
-	Neighborhoods   []neighborhood `json:"neighborhoods"`
+	IntervalCloseMs  []int64        `json:"interval_close_ms"`
+	IntervalMs       int64          `json:"interval_ms"`
+	MeterClockSkewMs int64          `json:"meter_clock_skew_ms"`
+	CutoffMs         int64          `json:"cutoff_ms"`
+	DeadlineMs       int64          `json:"deadline_ms"`
+	CenterNodes      int            `json:"center_nodes"`
+	FirstInterval    int64          `json:"first_interval"`
+	Neighborhoods    []neighborhood `json:"neighborhoods"`
 }
 
 type neighborhood struct {
@@ -59,6 +63,7 @@ type reading struct {
 	totalKey
 	Meter       string `json:"meter"`
 	Wh          int64  `json:"wh"`
+	AvailableMs *int64 `json:"available_ms"`
 	FirstSentMs *int64 `json:"first_sent_ms"`
 	AckedMs     *int64 `json:"acked_ms"`
 }
@@ -101,6 +106,7 @@ func LoadRecord(directory string) (*Record, error) {
 		readObject(filepath.Join(directory, "summary.json"), &r.summary),
 		readLines(filepath.Join(directory, "meters.jsonl"), &r.readings),
 		readLines(filepath.Join(directory, "totals.jsonl"), &r.outcomes),
+		readLines(filepath.Join(directory, "other_totals.jsonl"), &r.otherOutcomes),
 		readLines(filepath.Join(directory, "faults.jsonl"), &r.nodeFaults),
 		readLines(filepath.Join(directory, "meter_faults.jsonl"), &r.meterFaults))
 }

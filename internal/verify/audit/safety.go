@@ -69,11 +69,6 @@ func (c *checker) checkPublished(t *total, o outcome) {
 				meter, *r.AckedMs-t.closeMs)
 		}
 	}
-	// The center tolerates a fog clock that is fast by a quarter of the cutoff.
-	if len(isIncluded) < t.neighborhood.MeterCount && o.ObservedMs < t.closeMs+c.topology.CutoffMs*3/4 {
-		c.addViolation("sealed_before_cutoff", t, "published with missing meters %d ms after the close",
-			o.ObservedMs-t.closeMs)
-	}
 }
 
 func hasSameResult(a, b outcome) bool {

@@ -1,0 +1,86 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+)
+
+// retainedIntervals is the number of intervals for which meters keep a report.
+const retainedIntervals = 672
+
+// checkOutcomeTimes compares every outcome that any client read with real time. That
+// includes the intervals outside the topology, in which no meter takes a reading.
+func (c *checker) checkOutcomeTimes() {
+	isChecked := map[totalKey]bool{}
+	for _, o := range c.listSightings() {
+		if !isChecked[o.totalKey] && o.Status != statusPending {
+			isChecked[o.totalKey] = true
+			c.checkOutcomeTime(o)
+		}
+	}
+}
+
+// sighting is one read of an outcome, which may lack its included list.
+type sighting struct {
+	outcome
+	includedCount int
+}
+
+// listSightings returns all reads, the earliest first.
+func (c *checker) listSightings() (sightings []sighting) {
+	for _, o := range slices.Concat(c.outcomes, c.otherOutcomes) {
+		sightings = append(sightings, sighting{o, len(o.Included)})
+	}
+	if c.history != nil {
+		for _, r := range c.history.Responses {
+			for _, rowIndex := range r.RowIndexes {
+				o := c.history.Rows[rowIndex].outcome
+				o.totalKey, o.ObservedMs = c.getRowKey(rowIndex), r.EndMs
+				sightings = append(sightings, sighting{o, c.history.Rows[rowIndex].IncludedCount})
+			}
+		}
+	}
+	slices.SortStableFunc(sightings, func(a, b sighting) int { return cmp.Compare(a.ObservedMs, b.ObservedMs) })
+	return sightings
+}
+
+func (c *checker) checkOutcomeTime(o sighting) {
+	topology, t := &c.topology, c.totalsByKey[o.totalKey]
+	closeMs := topology.IntervalCloseMs[0] + o.Interval*topology.IntervalMs
+	if t != nil {
+		closeMs = t.closeMs
+	} else {
+		c.Coverage["outcomes_outside_topology"]++
+	}
+	// The fastest meter clock shows this much time after the close.
+	ageMs := o.ObservedMs + topology.MeterClockSkewMs - closeMs
+	var kind string
+	switch first := c.totalsByKey[totalKey{o.Neighborhood, 0}]; {
+	case first == nil || o.Interval < 0 || t == nil && o.Status == statusPublished:
+		kind = "unrecorded_total"
+	case ageMs < 0:
+		kind = "premature_outcome"
+	case o.Status == statusPublished && ageMs < topology.CutoffMs &&
+		o.includedCount+c.countCorruptMeters(o.outcome) < first.neighborhood.MeterCount:
+		kind = "sealed_before_cutoff"
+	case o.Reason == "expired" && ageMs < retainedIntervals*topology.IntervalMs:
+		kind = "wrongly_expired"
+	case (o.Reason == "dropout" || o.Reason == "too_few_meters") &&
+		first.neighborhood.MeterCount >= minIncludedCount && 2*ageMs < topology.CutoffMs+topology.DeadlineMs:
+		kind = "withheld_early"
+	default:
+		return
+	}
+	c.addViolation(kind, o.totalKey, "%s with reason %q at %+d ms from the close",
+		o.Status, o.Reason, o.ObservedMs-closeMs)
+}
+
+// countCorruptMeters returns an upper bound on the meters that were in quarantine when o was read.
+func (c *checker) countCorruptMeters(o outcome) (meterCount int) {
+	for _, f := range c.meterFaults {
+		if f.Action == "corrupt_reports" && f.Neighborhood == o.Neighborhood && f.StartMs < o.ObservedMs {
+			meterCount += f.MeterCount
+		}
+	}
+	return meterCount
+}
