@@ -35,15 +35,15 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 	}
 	stoppedText := command.Flags().String("stopped-at", "",
 		"a `time` (UTC unless stated) after which the previous center had no quorum; too early a time can change a "+
-			"total (default now)")
+			"total")
+	// The clock of a rebuilt machine may be wrong, so it cannot be the default.
+	cobra.CheckErr(command.MarkFlagRequired("stopped-at"))
 	rosterPaths := command.Flags().StringArray("rosters", nil,
 		"a signed rosters `file` that was applied after the backup; repeat in the original order")
-	return addCenterConfig(command, func(command *cobra.Command, c *config.Center, arguments []string) (err error) {
-		stopped := time.Now()
-		if *stoppedText != "" {
-			if stopped, err = table.ParseTime(*stoppedText, time.UTC); err != nil {
-				return fmt.Errorf("--stopped-at: %w", err)
-			}
+	return addCenterConfig(command, func(command *cobra.Command, c *config.Center, arguments []string) error {
+		stopped, err := table.ParseTime(*stoppedText, time.UTC)
+		if err != nil {
+			return fmt.Errorf("--stopped-at: %w", err)
 		}
 		change, err := enrollment.ReadSignedFiles(*rosterPaths)
 		if err != nil {

@@ -27,21 +27,16 @@ func init() {
 
 func newNeighborhoodUpdateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "update NEIGHBORHOOD", Short: "Change a neighborhood's feeder, substation or number of replicas",
+		Use: "update NEIGHBORHOOD", Short: "Change a neighborhood's feeder or substation",
 		Args: cobra.ExactArgs(1),
 	}
 	feeder := command.Flags().String("feeder", "", "the new feeder")
-	substation := command.Flags().String("substation", "", "the substation whose fog node becomes the first replica")
-	replicaCount := command.Flags().Int("replicas", 0, "the new number of replicas: 3 or 5")
-	command.MarkFlagsOneRequired("feeder", "substation", "replicas")
+	substation := command.Flags().String("substation", "", "the substation whose mesh the neighborhood joins")
+	command.MarkFlagsOneRequired("feeder", "substation")
 	isForced := addForceFlag(command)
 	return addOperatorFlags(command, func(call operatorCall) error {
 		call.client.ForcesPlacement = *isForced
-		if err := checkReplicaCount(*replicaCount); err != nil && command.Flags().Changed("replicas") {
-			return err
-		}
-		warnings, err := call.client.UpdateNeighborhood(call.Context(), call.arguments[0], *feeder, *substation,
-			*replicaCount)
+		warnings, err := call.client.UpdateNeighborhood(call.Context(), call.arguments[0], *feeder, *substation)
 		admin.WriteWarnings(call.ErrOrStderr(), warnings)
 		return call.confirmf(err, "Updated neighborhood %q.", call.arguments[0])
 	})

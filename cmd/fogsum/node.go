@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,18 +59,32 @@ func newNodeAddCommand() *cobra.Command {
 }
 
 func newNodeReplaceCommand() *cobra.Command {
-	return addDirectoryFlags(&cobra.Command{
+	command := &cobra.Command{
 		Use: "replace NODE ADDRESS", Short: "Create and register the successor of a node", Args: cobra.ExactArgs(2),
-	}, func(call operatorCall, directory *provision.Directory) error {
+	}
+	meterAddress := command.Flags().String("meter-address", "",
+		"`IP` or IP:PORT to which meters send (default ADDRESS)")
+	metricsAddress := command.Flags().String("metrics-address", "",
+		"`HOST` or HOST:PORT of a fog node's metrics (default: the port after ADDRESS)")
+	return addDirectoryFlags(command, func(call operatorCall, directory *provision.Directory) error {
 		identity, err := parseNode(call.arguments[0], pki.RoleFog, pki.RoleCenter)
 		if err != nil {
 			return err
 		}
-		replaceNode := call.client.ReplaceFogNode
 		if identity.Role == pki.RoleCenter {
-			replaceNode = call.client.ReplaceCenterNode
+			if *meterAddress+*metricsAddress != "" {
+				return errors.New("--meter-address and --metrics-address apply only to a fog node")
+			}
+			err = call.client.ReplaceCenterNode(call.Context(), directory, identity.Node, call.arguments[1],
+				call.OutOrStdout())
+		} else {
+			var successor provision.FogNode
+			successor, err = provision.NewFogNode(call.arguments[1])
+			if err := cmp.Or(err, successor.SetAddresses(*meterAddress, *metricsAddress)); err != nil {
+				return err
+			}
+			err = call.client.ReplaceFogNode(call.Context(), directory, identity.Node, successor, call.OutOrStdout())
 		}
-		err = replaceNode(call.Context(), directory, identity.Node, call.arguments[1], call.OutOrStdout())
 		return call.confirmf(err, "Once it runs, finish with: fogsum node drain %s", identity)
 	})
 }

@@ -75,7 +75,7 @@ groups:
         annotations:
           summary: "Totals were withheld in the last 20 minutes."
       - alert: FogsumClockSkewed
-        expr: max by (skewed_node) (abs(fogsum_center_clock_skew_seconds) and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (skewed_node) (abs(fogsum_center_clock_skew_seconds) and on (instance) fogsum_center_is_leader == 1) > 3
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -71,9 +71,10 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 	emitGauge("members", "Center nodes in the cluster.", uint64(len(raftStatus.Members)))
 	emitGauge("connected_members", "Center nodes connected to this one, itself included.", connectedCount)
 
-	for name, offsetMs := range n.service.FindSkewedClocks() {
+	for name, offsetMs := range n.service.MeasureClockSkews() {
 		description := prometheus.NewDesc(metricPrefix+"clock_skew_seconds",
-			"A skewed node's wall clock minus the center's time.", nil, prometheus.Labels{"skewed_node": name})
+			"The wall clock of this node, and of each skewed node, minus the center's time.",
+			nil, prometheus.Labels{"skewed_node": name})
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(offsetMs)/1000)
 	}
 

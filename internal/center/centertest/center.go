@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
@@ -58,6 +60,18 @@ func (c *Center) SetClock(interval uint32, offset time.Duration) {
 // GetGroup returns the current group of a neighborhood.
 func (c *Center) GetGroup(neighborhood uint32) *ledger.Group {
 	return c.Ledger().GetState().GetGroup(neighborhood)
+}
+
+// BuildReplicaChange returns a change that gives replicas to the mesh of a neighborhood.
+func (c *Center) BuildReplicaChange(neighborhood uint32, replicas ...uint32) *rpc.ApplyRequest {
+	mesh := proto.CloneOf(c.GetMesh(neighborhood).Definition)
+	mesh.Replicas = replicas
+	return &rpc.ApplyRequest{Meshes: []*rpc.Mesh{mesh}}
+}
+
+// GetMesh returns the current record of the mesh of a neighborhood.
+func (c *Center) GetMesh(neighborhood uint32) *ledgerpb.Mesh {
+	return c.Ledger().GetState().GetMesh(c.GetGroup(neighborhood).Mesh)
 }
 
 // CommitEntry applies a log entry, and panics if that would stop a real node.

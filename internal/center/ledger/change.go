@@ -147,25 +147,23 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 
 // resolveMesh sets both Mesh and Replicas of neighborhood, from either.
 func (u *update) resolveMesh(neighborhood *rpc.Neighborhood) (err error) {
-	group := u.GetGroup(neighborhood.Number)
-	if group != nil && len(neighborhood.Replicas) > 0 && cmp.Or(neighborhood.Mesh, group.Mesh) == group.Mesh {
-		definition := u.GetMesh(group.Mesh).Definition.CloneVT()
-		neighborhood.Mesh, definition.Replicas = group.Mesh, neighborhood.Replicas
-		return u.putMesh(definition)
-	}
-	if neighborhood.Mesh == 0 && len(neighborhood.Replicas) > 0 {
-		for _, mesh := range u.ListAssignedMeshes(neighborhood.Replicas[0]) {
-			if slices.Equal(mesh.Definition.Replicas, neighborhood.Replicas) {
-				neighborhood.Mesh = mesh.Definition.Number
-				return nil
-			}
+	if neighborhood.Mesh == 0 {
+		if err := u.validateReplicas(neighborhood.Replicas); err != nil {
+			return Rejectf("neighborhood %q: %v", neighborhood.Id, err)
 		}
-		neighborhood.Mesh, err = u.addPrimaryMesh(neighborhood.Replicas)
-		return err
+		if neighborhood.Mesh = u.findSubstationMesh(neighborhood.Replicas[0]); neighborhood.Mesh == 0 {
+			neighborhood.Mesh, err = u.addPrimaryMesh(neighborhood.Replicas)
+			return err
+		}
+		if group := u.GetGroup(neighborhood.Number); group != nil && group.Mesh == neighborhood.Mesh {
+			definition := u.GetMesh(group.Mesh).Definition.CloneVT()
+			definition.Replicas = neighborhood.Replicas
+			return u.putMesh(definition)
+		}
 	}
 	mesh := u.GetMesh(neighborhood.Mesh)
 	if mesh == nil {
-		return Rejectf("neighborhood %q: mesh %d does not exist, so it has 0 replicas",
+		return Rejectf("neighborhood %q: mesh %d does not exist",
 			neighborhood.Id, neighborhood.Mesh)
 	}
 	neighborhood.Replicas = mesh.Definition.Replicas

@@ -21,13 +21,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-// The limits of a rpc.Radio.
-const (
-	minBitsPerSecond      = 1000
-	maxFrameOverheadBytes = 2000
-	maxMulticastCost      = 1000
-)
-
 // GetMesh returns the record of a mesh, or nil.
 func (s *State) GetMesh(number uint32) *ledgerpb.Mesh {
 	_, mesh, _ := s.meshes.Get(number)
@@ -93,13 +86,13 @@ func buildLink(mesh *ledgerpb.Mesh) roster.Link {
 
 func validateRadio(radio *rpc.Radio) error {
 	switch rate := radio.GetBitsPerSecond(); {
-	case rate != 0 && rate < minBitsPerSecond:
-		return fmt.Errorf("the rate is %d bit/s, expected at least %d, or 0 for no limit", rate, minBitsPerSecond)
-	case radio.GetFrameOverheadBytes() > maxFrameOverheadBytes:
+	case rate != 0 && rate < rpc.MinBitsPerSecond:
+		return fmt.Errorf("the rate is %d bit/s, expected at least %d, or 0 for no limit", rate, rpc.MinBitsPerSecond)
+	case radio.GetFrameOverheadBytes() > rpc.MaxFrameOverheadBytes:
 		return fmt.Errorf("frame_overhead_bytes is %d, expected at most %d",
-			radio.FrameOverheadBytes, maxFrameOverheadBytes)
-	case radio.GetMulticastCost() > maxMulticastCost:
-		return fmt.Errorf("multicast_cost is %d, expected at most %d", radio.MulticastCost, maxMulticastCost)
+			radio.FrameOverheadBytes, rpc.MaxFrameOverheadBytes)
+	case radio.GetMulticastCost() > rpc.MaxMulticastCost:
+		return fmt.Errorf("multicast_cost is %d, expected at most %d", radio.MulticastCost, rpc.MaxMulticastCost)
 	case radio.GetMulticastGroup() == "":
 		return nil
 	}
@@ -168,10 +161,23 @@ func (u *update) putMesh(definition *rpc.Mesh) error {
 	return nil
 }
 
-// addPrimaryMesh adds a mesh with default settings, and names it after the
-// substation of replicas[0] unless another mesh has that name.
+// findSubstationMesh returns the number of the mesh that is named after the substation
+// of node, or 0. For a node without a name, it is a mesh whose first replica is node.
+func (s *State) findSubstationMesh(node uint32) uint32 {
+	name := s.GetFogNode(node).Definition.Name
+	for number, mesh := range s.Meshes() {
+		if mesh.Definition.Name == name || name == "" && mesh.Definition.Replicas[0] == node {
+			return number
+		}
+	}
+	return 0
+}
+
+// addPrimaryMesh adds a mesh with the settings of the substation of replicas[0], and
+// names it after that substation unless another mesh has that name.
 func (u *update) addPrimaryMesh(replicas []uint32) (number uint32, err error) {
-	definition := &rpc.Mesh{Number: 1, Name: u.GetFogNode(replicas[0]).GetDefinition().GetName(), Replicas: replicas}
+	primary := u.GetFogNode(replicas[0]).GetDefinition()
+	definition := &rpc.Mesh{Number: 1, Name: primary.GetName(), Replicas: replicas, Radio: primary.GetRadio()}
 	for other, mesh := range u.Meshes() {
 		definition.Number = other + 1
 		if mesh.Definition.Name == definition.Name {

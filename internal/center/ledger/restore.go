@@ -18,7 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-// historyShift converts the Unix time of a restore, in seconds, to the base of the
+// historyShift converts the stop time of the previous center, in Unix seconds, to the base of the
 // 64-bit counters. A counter that advances less than 2^20 times a second stays
 // below the base of any later restore, also of the same backup.
 const historyShift = 20
@@ -49,7 +49,7 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	case heldBefore <= u.Metadata.LatestInterval:
 		return Rejectf("the stop time %s is before the backup's latest outcome", text)
 	}
-	u.Metadata.History = uint64(max(u.now.Unix(), int64(u.Metadata.History>>historyShift)+1)) << historyShift
+	u.Metadata.History = uint64(max(stopped.Unix(), int64(u.Metadata.History>>historyShift)+1)) << historyShift
 	u.Metadata.NodeCounter = max(u.Metadata.NodeCounter, u.Metadata.History)
 	for _, record := range u.clone().FogNodes() {
 		record = record.CloneVT()

@@ -226,9 +226,7 @@ func (s *script) buildChange(name string) *rpc.ApplyRequest {
 	latest := s.GetGroup(0).GetLatestRoster()
 	switch name {
 	case "replicas":
-		return &rpc.ApplyRequest{
-			Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, s.takeList("nodes", "")...)},
-		}
+		return s.BuildReplicaChange(0, s.takeList("nodes", "")...)
 	case "declare-lost":
 		return &rpc.ApplyRequest{LostFogNodes: s.takeList("nodes", "")}
 	case "remove":

@@ -11,9 +11,9 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// FindSkewedClocks returns, by node name, the offsets from the center's time that
-// exceed clock.MaxSkew, in milliseconds.
-func (s *Service) FindSkewedClocks() map[string]int64 {
+// MeasureClockSkews returns, by node name, the offsets in milliseconds from the center's
+// time of this node and of each skewed node.
+func (s *Service) MeasureClockSkews() map[string]int64 {
 	if s.config.Clock == nil {
 		return nil
 	}
@@ -24,7 +24,7 @@ func (s *Service) FindSkewedClocks() map[string]int64 {
 		pki.RoleCenter: offsets.Peers, pki.RoleFog: offsets.FogNodes,
 	} {
 		for node, offsetMs := range byNode {
-			if max(offsetMs, -offsetMs) > clock.MaxSkew.Milliseconds() {
+			if isSkewed(offsetMs) || role == pki.RoleCenter && node == s.config.Node {
 				skewed[pki.Identity{Role: role, Node: node}.String()] = offsetMs
 			}
 		}
@@ -32,8 +32,11 @@ func (s *Service) FindSkewedClocks() map[string]int64 {
 	return skewed
 }
 
+func isSkewed(offsetMs int64) bool { return max(offsetMs, -offsetMs) > clock.MaxSkew.Milliseconds() }
+
 func (b *statusBuilder) checkClocks() {
-	skewed := b.FindSkewedClocks()
+	skewed := b.MeasureClockSkews()
+	maps.DeleteFunc(skewed, func(_ string, offsetMs int64) bool { return !isSkewed(offsetMs) })
 	for _, name := range slices.Sorted(maps.Keys(skewed)) {
 		b.appendFinding(&rpc.Finding{
 			Kind: "clock_skew", Subject: name,

@@ -64,14 +64,27 @@ func findMemberIndex(state *ledger.State, group *ledger.Group, node uint32) int 
 // ListMeshes returns the meshes in ascending order.
 func (s *Service) ListMeshes() (list []*rpc.MeshStatus) {
 	state := s.ledger.GetState()
-	for number, mesh := range state.Meshes() {
-		list = append(list, &rpc.MeshStatus{
-			Mesh: mesh.Definition, Members: state.ListCurrentMembers(mesh),
-			NeighborhoodCount: uint32(len(state.ListMeshGroups(number))),
-			MeterCount:        uint32(state.CountMeshMeters(number)),
-		})
+	for number := range state.Meshes() {
+		list = append(list, describeMesh(state, number))
 	}
 	return list
+}
+
+func describeMesh(state *ledger.State, number uint32) *rpc.MeshStatus {
+	mesh := state.GetMesh(number)
+	members := state.ListCurrentMembers(mesh)
+	if groups := state.ListMeshGroups(number); len(members) == 0 && len(groups) > 0 {
+		members = slices.DeleteFunc(slices.Clone(mesh.Definition.Replicas), func(node uint32) bool {
+			return slices.ContainsFunc(groups, func(group *ledger.Group) bool {
+				return !state.IsServing(group) || findMemberIndex(state, group, node) < 0
+			})
+		})
+	}
+	return &rpc.MeshStatus{
+		Mesh: mesh.Definition, Members: members,
+		NeighborhoodCount: uint32(len(state.ListMeshGroups(number))),
+		MeterCount:        uint32(state.CountMeshMeters(number)),
+	}
 }
 
 // ListNeighborhoods returns the neighborhoods in ascending order.
@@ -85,14 +98,6 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 			},
 			State: group.State, EarliestChange: group.FindEarliestChange(timing, now),
 			ReplicaSince: group.ListReplicaSince(),
-		}
-		if members := state.ListCurrentMembers(state.GetMesh(group.Mesh)); len(members) > 0 {
-			view := &rpc.View{}
-			for _, node := range members {
-				view.Members = append(view.Members, &rpc.Member{Node: node})
-			}
-			status.State = status.State.CloneVT()
-			status.State.View, status.State.LastActiveView = view, view
 		}
 		if latest := group.GetLatestRoster(); latest != nil {
 			interval := max(timing.IntervalAt(now), group.Rosters[0].FirstInterval)

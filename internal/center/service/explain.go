@@ -120,7 +120,7 @@ func (s *Service) Explain(
 	response := &rpc.ExplainResponse{
 		Status: record.Status.String(), Reason: record.Reason.String(), Remedy: remedies[record.Reason],
 		TotalWh: record.TotalWh, EnrolledCount: record.EnrolledCount, ReportedCount: record.ReportedCount,
-		State: group.State,
+		State: group.State, Mesh: describeMesh(state, group.Mesh),
 	}
 	if interval < group.FirstInterval {
 		response.Remedy = fmt.Sprintf("None: the neighborhood's first interval starts at %s.",

@@ -7,6 +7,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/airtime"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -28,6 +29,7 @@ var findingRemedies = map[string]string{
 	"no_active_view":     remedies[outcome.ReasonNoActiveView],
 	"degraded_group":     "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
 	"in_doubt":           remedies[outcome.ReasonInDoubt],
+	"slow_mesh":          "Enable multicast, raise the rate or the deadline (fogsum mesh set), or move a neighborhood.",
 	"clock_skew":         "Repair the node's time synchronization.",
 	"overdue":            "Run fogsum explain for the oldest interval.",
 	"restore_hold":       remedies[outcome.ReasonRestoreHold],
@@ -77,6 +79,7 @@ func (s *Service) GetStatus(
 		b.checkProgress(group)
 		b.checkRoster(group, b.checkMeters(group, recentRecords[number]))
 	}
+	b.checkMeshes()
 	b.checkClocks()
 	return b.response, nil
 }
@@ -134,6 +137,16 @@ func (b *statusBuilder) checkReplicas(group *ledger.Group) {
 	} else {
 		b.addFinding("degraded_group", group, nil, "The active view lacks fog node %s.",
 			formatNodes(b.state, absent...))
+	}
+}
+
+func (b *statusBuilder) checkMeshes() {
+	for _, status := range b.ListMeshes() {
+		if overload := airtime.DescribeOverload(status, b.config.Deployment.Timing); overload != "" {
+			b.appendFinding(&rpc.Finding{
+				Kind: "slow_mesh", Subject: "mesh " + status.Mesh.Name, Detail: overload + ".",
+			})
+		}
 	}
 }
 

@@ -7,30 +7,31 @@ import (
 	"strconv"
 	"testing"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// newRing returns nodeCount nodes and neighborhoods. Neighborhood k has the
-// replicas k, k+1 and k+2, and its active view has those that are not in down.
+// newRing returns nodeCount nodes, each with a mesh of one neighborhood. The mesh of
+// node k has the replicas k, k+1 and k+2, and those that are not in down serve it.
 func newRing(nodeCount uint32, down ...uint32) (topology Topology) {
 	for number := range nodeCount {
 		name := strconv.Itoa(int(number))
 		fog := &rpc.FogNodeStatus{
-			Node: &rpc.FogNode{Node: number, FailureDomain: name}, Incarnation: 1, ReplicaCount: 3,
+			Node: &rpc.FogNode{Node: number, Name: name, FailureDomain: name}, Incarnation: 1, ReplicaCount: 3,
 		}
 		if !slices.Contains(down, number) {
 			fog.MemberCount = 3
 		}
-		replicas, view := []uint32{number, (number + 1) % nodeCount, (number + 2) % nodeCount}, &rpc.View{Number: 1}
-		for _, node := range replicas {
-			if !slices.Contains(down, node) {
-				view.Members = append(view.Members, &rpc.Member{Node: node})
-			}
-		}
+		replicas := []uint32{number, (number + 1) % nodeCount, (number + 2) % nodeCount}
 		topology.FogNodes = append(topology.FogNodes, fog)
+		topology.Meshes = append(topology.Meshes, &rpc.MeshStatus{
+			Mesh: &rpc.Mesh{Number: number + 1, Name: name, Replicas: replicas}, NeighborhoodCount: 1,
+			Members: slices.DeleteFunc(slices.Clone(replicas), func(node uint32) bool {
+				return slices.Contains(down, node)
+			}),
+		})
 		topology.Neighborhoods = append(topology.Neighborhoods, &rpc.NeighborhoodStatus{
-			Neighborhood: &rpc.Neighborhood{Number: number, Id: name, Replicas: slices.Clone(replicas)},
-			State:        &rpc.GroupState{Replicas: replicas, View: view, LastActiveView: view},
+			Neighborhood: &rpc.Neighborhood{Number: number, Id: name, Replicas: replicas, Mesh: number + 1},
 		})
 	}
 	return topology
@@ -55,34 +56,49 @@ func TestChooseBatch(t *testing.T) {
 }
 
 func TestPlaceReplicasAvoidsUnavailableNodes(t *testing.T) {
-	topology := newRing(6, 1)
-	topology.FogNodes[2].Lost = true
+	topology := newRing(6, 1, 2)
+	topology.Meshes, topology.draining = topology.Meshes[1:], topology.FogNodes[3]
 	topology.FogNodes[4].Node.FailureDomain = "0"
 	n := &rpc.Neighborhood{Number: 9, Id: "new", Replicas: []uint32{0}}
-	warnings, err := topology.PlaceReplicas([]Unplaced{{n, 500, 3}}, 3)
+	warnings, err := topology.PlaceReplicas([]Unplaced{{n, 500, 3}})
 	if err != nil || !slices.Equal(n.Replicas, []uint32{0, 5, 4}) || len(warnings) != 1 {
 		t.Errorf("replicas are %v with warnings %q and error %v, expected [0 5 4] and a warning of domain 0",
 			n.Replicas, warnings, err)
 	}
 }
 
-func TestFindUnroutable(t *testing.T) {
+func TestNeighborhoodJoinsItsSubstationsMeshWithAWarningIfThatBecomesTooSlow(t *testing.T) {
 	topology := newRing(6)
-	topology.Neighborhoods[0].ReplicaSince = []uint32{0, 100, 101}
+	topology.Timing = deployment.DefaultTiming()
+	topology.Meshes[2].MeterCount, topology.Meshes[2].Mesh.Radio = 1000, &rpc.Radio{
+		BitsPerSecond: 60_000, FrameOverheadBytes: 160,
+	}
+	for meterCount, expectedWarningCount := range map[int]int{400: 0, 700: 1} {
+		n := &rpc.Neighborhood{Number: 9, Id: "new", Replicas: []uint32{2}}
+		warnings, err := topology.PlaceReplicas([]Unplaced{{n, meterCount, 5}})
+		if err != nil || n.Mesh != 3 || !slices.Equal(n.Replicas, []uint32{2, 3, 4}) ||
+			len(warnings) != expectedWarningCount {
+			t.Errorf("%d meters give %v, warnings %q and error %v, expected mesh 3 and %d warnings",
+				meterCount, n, warnings, err, expectedWarningCount)
+		}
+	}
+}
+
+func TestIsAnyReplicaKnown(t *testing.T) {
+	status := newRing(6).Neighborhoods[0]
+	status.ReplicaSince = []uint32{0, 100, 101}
 	for _, test := range []struct {
-		replicas   []uint32
-		interval   uint32
-		expectedID string
+		replicas []uint32
+		interval uint32
+		expected bool
 	}{
-		{[]uint32{0, 4, 5}, 101, ""},
-		{[]uint32{3, 1, 2}, 102, "0"},
-		{[]uint32{3, 1, 2}, 103, ""},
-		{[]uint32{3, 4, 5}, 999, "0"},
+		{[]uint32{0, 4, 5}, 101, true},
+		{[]uint32{3, 1, 2}, 102, false},
+		{[]uint32{3, 1, 2}, 103, true},
+		{[]uint32{3, 4, 5}, 999, false},
 	} {
-		if id := topology.findUnroutable([]*rpc.Neighborhood{{Id: "0", Replicas: test.replicas}},
-			test.interval); id != test.expectedID {
-			t.Errorf("replicas %v at interval %d give %q, expected %q",
-				test.replicas, test.interval, id, test.expectedID)
+		if actual := isAnyReplicaKnown(status, test.replicas, test.interval); actual != test.expected {
+			t.Errorf("replicas %v at interval %d give %t", test.replicas, test.interval, actual)
 		}
 	}
 }

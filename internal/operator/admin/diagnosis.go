@@ -96,8 +96,9 @@ func (c *Client) WriteExplanation(output io.Writer, interval uint32, explanation
 	writeField(output, "Detail:", explanation.Detail)
 	writeField(output, "Missing:", formatMeterIDs(explanation.MissingMeterIds))
 	writeField(output, "Faulty:", formatMeterIDs(explanation.FaultyHolderIds))
-	writeField(output, "Replicas:", formatFogNodes(explanation.State.GetReplicas()))
-	writeField(output, "Serving:", formatFogNodes(listActiveMembers(explanation.State)))
+	writeField(output, "Mesh:", explanation.Mesh.GetMesh().GetName())
+	writeField(output, "Replicas:", formatFogNodes(explanation.Mesh.GetMesh().GetReplicas()))
+	writeField(output, "Serving:", formatFogNodes(explanation.Mesh.GetMembers()))
 	writeField(output, "Remedy:", explanation.Remedy)
 }
 

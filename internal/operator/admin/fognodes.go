@@ -22,6 +22,7 @@ func DefineFogNodes(directory *provision.Directory, nodes []provision.FogNode) (
 		definitions[index] = &rpc.FogNode{
 			Node: node.Node, Name: node.Name, FailureDomain: node.FailureDomain,
 			MeterAddress: node.MeterAddress.String(), RpcAddress: node.RPCAddress, Key: key[:],
+			Radio: defineRadio(node.Radio),
 		}
 	}
 	return definitions, nil
@@ -87,13 +88,15 @@ func numberFogNodes(nodes, existing []provision.FogNode, nextNumber uint32) (mis
 	for index := range nodes {
 		node := &nodes[index]
 		match := slices.IndexFunc(existing, func(other provision.FogNode) bool {
-			return other.Name == node.Name || other.RPCAddress == node.RPCAddress
+			return other.Name == node.Name || other.RPCAddress == node.RPCAddress ||
+				other.MeterAddress == node.MeterAddress
 		})
 		if match < 0 {
 			node.Node, nextNumber = nextNumber, nextNumber+1
 			missing = append(missing, *node)
 		} else if other := existing[match]; other.Name == node.Name && other.RPCAddress == node.RPCAddress &&
-			other.FailureDomain == node.FailureDomain {
+			other.FailureDomain == node.FailureDomain && other.MeterAddress == node.MeterAddress &&
+			other.MetricsAddress == node.MetricsAddress {
 			node.Node = other.Node
 		} else {
 			return nil, fmt.Errorf("substation %q at %s conflicts with %s (substation %q at %s, failure domain %q); "+
@@ -105,18 +108,23 @@ func numberFogNodes(nodes, existing []provision.FogNode, nextNumber uint32) (mis
 	return missing, nil
 }
 
-// ReplaceFogNode adds a second node, at address, to the substation of node.
+// ReplaceFogNode adds replacement, which has only addresses, to the substation of node.
 // DrainFogNode then moves the replicas to it.
 func (c *Client) ReplaceFogNode(
-	ctx context.Context, directory *provision.Directory, node uint32, address string, output io.Writer,
+	ctx context.Context, directory *provision.Directory, node uint32, replacement provision.FogNode, output io.Writer,
 ) error {
-	replacement, err := provision.NewFogNode(address)
-	if err != nil {
-		return err
-	}
 	_, old, err := c.fetchFogNode(ctx, node)
 	if err != nil {
 		return err
+	}
+	if old.Node.MeterAddress != old.Node.RpcAddress && replacement.MeterAddress.String() == replacement.RPCAddress {
+		return fmt.Errorf("%s has the separate meter address %s; pass --meter-address for its successor",
+			newFogIdentity(node), old.Node.MeterAddress)
+	}
+	radio := old.Node.GetRadio()
+	replacement.Radio = provision.Radio{
+		BitsPerSecond: radio.GetBitsPerSecond(), FrameOverheadBytes: radio.GetFrameOverheadBytes(),
+		MulticastGroup: radio.GetMulticastGroup(), MulticastCost: radio.GetMulticastCost(), HasNAT: radio.GetNat(),
 	}
 	replacement.Name, replacement.FailureDomain = old.Node.Name, old.Node.FailureDomain
 	return c.addFogNodes(ctx, directory, []provision.FogNode{replacement}, node, output)
@@ -132,7 +140,7 @@ func (c *Client) fetchFogNode(ctx context.Context, node uint32) (Topology, *rpc.
 }
 
 // DrainFogNode moves the replicas of node to its replacement, or else to other
-// nodes. It removes node once those serve, and no report can depend on its disk.
+// nodes. It removes node once those hold their leaders' records.
 func (c *Client) DrainFogNode(
 	ctx context.Context, directory *provision.Directory, node uint32, output io.Writer,
 ) error {
@@ -158,67 +166,52 @@ func (c *Client) DrainFogNode(
 
 func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer) (obstacle string, err error) {
 	topology, old, err := c.fetchFogNode(ctx, node)
-	if err != nil || old.ReplicaCount == 0 {
+	if err != nil || !slices.ContainsFunc(topology.Meshes, func(status *rpc.MeshStatus) bool {
+		return slices.Contains(status.Mesh.Replicas, node)
+	}) {
 		return "", err
 	}
 	replacement := topology.MapSubstations()[old.Node.Name]
 	if state := describeFogState(topology.findFogNode(replacement)); replacement != node && state != fogStateUp {
 		return fmt.Sprintf("the replacement %s is %s", newFogIdentity(replacement), state), nil
 	}
-	var changed []*rpc.Neighborhood
-	var unplaced []Unplaced
-	for _, status := range topology.Neighborhoods {
-		n := status.Neighborhood
-		index := slices.Index(n.Replicas, node)
+	var changes []meshChange
+	for _, status := range topology.Meshes {
+		index := slices.Index(status.Mesh.Replicas, node)
 		if index < 0 {
 			continue
 		}
-		changed = append(changed, n)
-		if slices.Contains(n.Replicas, replacement) {
-			unplaced = append(unplaced, Unplaced{n, int(status.EnrolledCount), len(n.Replicas)})
-			n.Replicas = slices.Delete(n.Replicas, index, index+1)
+		change := newMeshChange(status)
+		if slices.Contains(change.Mesh.Replicas, replacement) {
+			change.Mesh.Replicas = slices.Delete(change.Mesh.Replicas, index, index+1)
 		} else {
-			n.Replicas[index] = replacement
+			change.Mesh.Replicas[index] = replacement
 		}
+		changes = append(changes, change)
 	}
-	warnings, err := topology.PlaceReplicas(unplaced, node)
+	topology.draining = old
+	warnings, err := c.applyMeshChanges(ctx, topology, changes)
 	if err != nil {
 		return "", err
 	}
-	if err := c.applyPlacement(ctx, topology, changed); err != nil {
-		return "", err
-	}
 	WriteWarnings(output, warnings)
-	fmt.Fprintf(output, "Moved %d replicas off %s.\n", len(changed), newFogIdentity(node))
+	fmt.Fprintf(output, "Moved %d replicas off %s.\n", len(changes), newFogIdentity(node))
 	return "", nil
 }
 
 // describeHandover says what keeps node from being removed, or returns "".
 func (c *Client) describeHandover(ctx context.Context, node uint32, before Topology) (obstacle string, err error) {
-	after, status, err := c.fetchFogNode(ctx, node)
-	if err != nil {
-		return "", err
-	}
-	if status.ParticipantCount > 0 {
-		return fmt.Sprintf("%d neighborhoods may still need reports from %s; see fogsum status, and if its disk "+
-			"will never return, run fogsum node declare-lost %[2]s",
-			status.ParticipantCount, newFogIdentity(node)), nil
-	}
-	previousReplicas := map[uint32][]uint32{}
-	for _, group := range before.Neighborhoods {
-		previousReplicas[group.Neighborhood.Number] = group.Neighborhood.Replicas
-	}
-	for _, group := range after.Neighborhoods {
-		previous := previousReplicas[group.Neighborhood.Number]
-		for _, replica := range group.Neighborhood.Replicas {
-			if slices.Contains(previous, node) && !slices.Contains(previous, replica) &&
-				!slices.Contains(listActiveMembers(group.State), replica) {
-				return fmt.Sprintf("%s does not serve neighborhood %q yet",
-					newFogIdentity(replica), group.Neighborhood.Id), nil
+	after, err := c.FetchMeshes(ctx)
+	for _, status := range after.GetMeshes() {
+		previous := before.findMesh(status.Mesh.Number).GetMesh().GetReplicas()
+		for _, replica := range status.Mesh.Replicas {
+			if status.NeighborhoodCount > 0 && slices.Contains(previous, node) && !slices.Contains(previous, replica) &&
+				!slices.Contains(status.Members, replica) {
+				return fmt.Sprintf("%s does not serve mesh %q yet", newFogIdentity(replica), status.Mesh.Name), nil
 			}
 		}
 	}
-	return "", nil
+	return "", err
 }
 
 // DeclareLost states that the disk of node will never return. Intervals that

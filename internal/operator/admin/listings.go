@@ -57,7 +57,7 @@ func (c *Client) WriteNeighborhoods(ctx context.Context, output io.Writer) error
 	for _, status := range topology.Neighborhoods {
 		n := status.Neighborhood
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%s\t%d\n", n.Id, n.Feeder, status.EnrolledCount,
-			status.Epoch, status.RosterVersion, formatFogNodes(n.Replicas), len(listActiveMembers(status.State)))
+			status.Epoch, status.RosterVersion, formatFogNodes(n.Replicas), len(topology.findMesh(n.Mesh).GetMembers()))
 	}
 	return table.Flush()
 }

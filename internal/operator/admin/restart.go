@@ -155,17 +155,16 @@ func (c *Client) restartFogBatch(
 // chooseBatch returns up to batchSize of pending, each of which is the only
 // replica of its neighborhoods that would not serve.
 func chooseBatch(topology Topology, pending []uint32, batchSize int) (batch []uint32) {
-	statesByNode := map[uint32][]*rpc.GroupState{}
-	for _, status := range topology.Neighborhoods {
-		for _, node := range status.State.Replicas {
-			statesByNode[node] = append(statesByNode[node], status.State)
+	meshesByNode := map[uint32][]*rpc.MeshStatus{}
+	for _, status := range topology.Meshes {
+		for _, node := range status.Mesh.Replicas {
+			meshesByNode[node] = append(meshesByNode[node], status)
 		}
 	}
 	for _, node := range pending {
-		isUnsafe := slices.ContainsFunc(statesByNode[node], func(state *rpc.GroupState) bool {
-			members := listActiveMembers(state)
-			return slices.ContainsFunc(state.Replicas, func(other uint32) bool {
-				return other != node && (slices.Contains(batch, other) || !slices.Contains(members, other))
+		isUnsafe := slices.ContainsFunc(meshesByNode[node], func(status *rpc.MeshStatus) bool {
+			return status.NeighborhoodCount > 0 && slices.ContainsFunc(status.Mesh.Replicas, func(other uint32) bool {
+				return other != node && (slices.Contains(batch, other) || !slices.Contains(status.Members, other))
 			})
 		})
 		if !isUnsafe && len(batch) < batchSize {

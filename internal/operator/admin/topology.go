@@ -1,21 +1,29 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"fogsum.example/fogsum/internal/operator/placement"
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// Topology is the center's list of fog nodes and neighborhoods.
+// Topology is the center's list of fog nodes, meshes and neighborhoods.
 type Topology struct {
 	FogNodes      []*rpc.FogNodeStatus
 	Neighborhoods []*rpc.NeighborhoodStatus
+	// Meshes is in ascending order of number.
+	Meshes []*rpc.MeshStatus
+	// Timing is that of the deployment file.
+	Timing deployment.Timing
+	// draining, if not nil, is the element of FogNodes that must receive no replica.
+	draining *rpc.FogNodeStatus
 }
 
 // FetchTopology reads the topology from the center.
@@ -24,14 +32,42 @@ func (c *Client) FetchTopology(ctx context.Context) (Topology, error) {
 	if err != nil {
 		return Topology{}, err
 	}
+	meshes, err := c.FetchMeshes(ctx)
+	if err != nil {
+		return Topology{}, err
+	}
 	nodes, err := callUnary(ctx, c, rpc.AdminClient.ListFogNodes, &rpc.ListFogNodesRequest{})
-	return Topology{FogNodes: nodes.GetNodes(), Neighborhoods: neighborhoods.Neighborhoods}, err
+	return Topology{
+		FogNodes: nodes.GetNodes(), Neighborhoods: neighborhoods.Neighborhoods, Meshes: meshes.Meshes,
+		Timing: c.Deployment.Timing,
+	}, err
 }
 
 // findFogNode returns nil if the center does not know node.
 func (t Topology) findFogNode(node uint32) *rpc.FogNodeStatus {
 	for _, status := range t.FogNodes {
 		if status.Node.Node == node {
+			return status
+		}
+	}
+	return nil
+}
+
+// findMesh returns nil if the center has no mesh with that number.
+func (t Topology) findMesh(number uint32) *rpc.MeshStatus {
+	index, found := slices.BinarySearchFunc(t.Meshes, number, func(status *rpc.MeshStatus, number uint32) int {
+		return cmp.Compare(status.Mesh.Number, number)
+	})
+	if !found {
+		return nil
+	}
+	return t.Meshes[index]
+}
+
+// findNamedMesh returns nil if the substation has no mesh.
+func (t Topology) findNamedMesh(substation string) *rpc.MeshStatus {
+	for _, status := range t.Meshes {
+		if status.Mesh.Name == substation {
 			return status
 		}
 	}
@@ -48,73 +84,9 @@ func (t Topology) MapSubstations() map[string]uint32 {
 	return nodeByName
 }
 
-// Unplaced is a new or changed neighborhood that has too few replicas.
-type Unplaced struct {
-	Neighborhood             *rpc.Neighborhood
-	MeterCount, ReplicaCount int
-}
-
-// PlaceReplicas appends the missing replicas to each of unplaced. It avoids
-// excludedNodes and nodes that are down. It returns a warning if a single
-// failure domain can stop a neighborhood.
-func (t Topology) PlaceReplicas(unplaced []Unplaced, excludedNodes ...uint32) (warnings []string, err error) {
-	// Before the first neighborhood exists, no node needs to have started.
-	isInService := len(t.Neighborhoods) > 0
-	var nodes []placement.Node
-	domainByNode := map[uint32]string{}
-	for _, status := range t.FogNodes {
-		number := status.Node.Node
-		isExcluded := slices.Contains(excludedNodes, number) || isInService && describeFogState(status) != fogStateUp
-		nodes = append(nodes, placement.Node{
-			Number: number, FailureDomain: status.Node.FailureDomain, IsExcluded: isExcluded,
-		})
-		domainByNode[number] = status.Node.FailureDomain
-	}
-	var groups []*placement.Group
-	isUnplaced := map[uint32]bool{}
-	for _, u := range unplaced {
-		groups = append(groups, &placement.Group{
-			MeterCount: u.MeterCount, Replicas: u.Neighborhood.Replicas, ReplicaCount: u.ReplicaCount,
-		})
-		isUnplaced[u.Neighborhood.Number] = true
-	}
-	for _, status := range t.Neighborhoods {
-		if !isUnplaced[status.Neighborhood.Number] {
-			groups = append(groups, &placement.Group{
-				MeterCount: int(status.EnrolledCount), Replicas: status.Neighborhood.Replicas,
-			})
-		}
-	}
-	if err := placement.Complete(nodes, groups); err != nil {
-		return nil, err
-	}
-	var exposedDomains []string
-	exposedIDs := map[string][]string{}
-	for index, u := range unplaced {
-		u.Neighborhood.Replicas = groups[index].Replicas
-		var domains []string
-		for _, node := range u.Neighborhood.Replicas {
-			domains = append(domains, domainByNode[node])
-		}
-		if domain, found := placement.FindMajorityDomain(domains); found {
-			if exposedIDs[domain] == nil {
-				exposedDomains = append(exposedDomains, domain)
-			}
-			exposedIDs[domain] = append(exposedIDs[domain], u.Neighborhood.Id)
-		}
-	}
-	for _, domain := range exposedDomains {
-		warnings = append(warnings,
-			fmt.Sprintf("too few failure domains: an outage of %q would delay the totals of %d "+
-				"neighborhoods, such as %q",
-				domain, len(exposedIDs[domain]), exposedIDs[domain][0]))
-	}
-	return warnings, nil
-}
-
 const fogStateUp = "up"
 
-// describeFogState judges a node by its views, so one without neighborhoods
+// describeFogState judges a node by its meshes, so one without neighborhoods
 // counts as up from its first start on.
 func describeFogState(status *rpc.FogNodeStatus) string {
 	switch {
@@ -128,16 +100,6 @@ func describeFogState(status *rpc.FogNodeStatus) string {
 		return "down"
 	}
 	return "degraded"
-}
-
-// listActiveMembers returns the members of a group's view, if that is active.
-func listActiveMembers(state *rpc.GroupState) (nodes []uint32) {
-	if state.GetView().GetNumber() == state.GetLastActiveView().GetNumber() {
-		for _, member := range state.GetView().GetMembers() {
-			nodes = append(nodes, member.Node)
-		}
-	}
-	return nodes
 }
 
 func newFogIdentity(node uint32) pki.Identity { return pki.Identity{Role: pki.RoleFog, Node: node} }
@@ -154,10 +116,10 @@ func formatFogNodes(nodes []uint32) string {
 	return strings.Join(names, " ")
 }
 
-// UpdateNeighborhood sets a neighborhood's feeder, substation and number of
-// replicas. A zero value leaves its field unchanged.
+// UpdateNeighborhood sets a neighborhood's feeder, and moves it to the mesh of a
+// substation. An empty value leaves its field unchanged.
 func (c *Client) UpdateNeighborhood(
-	ctx context.Context, id, feeder, substation string, replicaCount int,
+	ctx context.Context, id, feeder, substation string,
 ) (warnings []string, err error) {
 	topology, err := c.FetchTopology(ctx)
 	if err != nil {
@@ -169,63 +131,31 @@ func (c *Client) UpdateNeighborhood(
 	if index < 0 {
 		return nil, fmt.Errorf("neighborhood %q does not exist", id)
 	}
-	n := topology.Neighborhoods[index].Neighborhood
-	if replicaCount == 0 {
-		replicaCount = len(n.Replicas)
-	}
-	if feeder != "" {
-		n.Feeder = feeder
-	}
-	if substation != "" {
-		primary, ok := topology.MapSubstations()[substation]
-		if !ok {
-			return nil, fmt.Errorf("substation %q has no fog node", substation)
+	status := topology.Neighborhoods[index]
+	n := proto.CloneOf(status.Neighborhood)
+	n.Feeder = cmp.Or(feeder, n.Feeder)
+	if substation != "" && substation != topology.findMesh(n.Mesh).GetMesh().GetName() {
+		if warnings, err = c.moveNeighborhood(topology, status, n, substation); err != nil {
+			return nil, err
 		}
-		n.Replicas = slices.Insert(slices.DeleteFunc(n.Replicas, func(node uint32) bool {
-			return node == primary
-		}), 0, primary)
 	}
-	n.Replicas = n.Replicas[:min(len(n.Replicas), replicaCount)]
-	if warnings, err = topology.PlaceReplicas([]Unplaced{
-		{n, int(topology.Neighborhoods[index].EnrolledCount), replicaCount},
-	}); err != nil {
+	return warnings, c.Apply(ctx, &rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{n}})
+}
+
+// moveNeighborhood puts n, a copy of status.Neighborhood, into the mesh of substation.
+func (c *Client) moveNeighborhood(
+	topology Topology, status *rpc.NeighborhoodStatus, n *rpc.Neighborhood, substation string,
+) (warnings []string, err error) {
+	primary, ok := topology.MapSubstations()[substation]
+	if !ok {
+		return nil, fmt.Errorf("substation %q has no fog node", substation)
+	}
+	// A new mesh takes its backups from the replicas that the meters know.
+	replicaCount := len(n.Replicas)
+	backups := slices.DeleteFunc(n.Replicas, func(node uint32) bool { return node == primary })
+	n.Replicas = append([]uint32{primary}, backups...)[:replicaCount]
+	if warnings, err = topology.PlaceReplicas([]Unplaced{{n, int(status.EnrolledCount), replicaCount}}); err != nil {
 		return nil, err
 	}
-	return warnings, c.applyPlacement(ctx, topology, []*rpc.Neighborhood{n})
-}
-
-// routeDelay is the number of intervals in which meters learn a route: one to be
-// told of it in an ack, one to fetch it, and one to spare.
-const routeDelay = 3
-
-// applyPlacement stores neighborhoods, whose previous replicas are in topology.
-func (c *Client) applyPlacement(ctx context.Context, topology Topology, neighborhoods []*rpc.Neighborhood) error {
-	if id := topology.findUnroutable(neighborhoods, c.Deployment.Timing.IntervalAt(time.Now())); id != "" &&
-		!c.ForcesPlacement {
-		return fmt.Errorf("neighborhood %q would keep no replica that its meters know; wait %s after its previous "+
-			"change, or pass --force and give its meters a new route file",
-			id, routeDelay*c.Deployment.Timing.Interval)
-	}
-	return c.Apply(ctx, &rpc.ApplyRequest{Neighborhoods: neighborhoods})
-}
-
-// findUnroutable returns the ID of one of changed whose replicas are all too
-// recent for meters to know at interval, or "".
-func (t Topology) findUnroutable(changed []*rpc.Neighborhood, interval uint32) string {
-	knownReplicas := map[uint32][]uint32{}
-	for _, status := range t.Neighborhoods {
-		for index, since := range status.ReplicaSince {
-			if number := status.Neighborhood.Number; since+routeDelay <= interval {
-				knownReplicas[number] = append(knownReplicas[number], status.State.Replicas[index])
-			}
-		}
-	}
-	for _, n := range changed {
-		if !slices.ContainsFunc(n.Replicas, func(node uint32) bool {
-			return slices.Contains(knownReplicas[n.Number], node)
-		}) {
-			return n.Id
-		}
-	}
-	return ""
+	return warnings, c.checkRoutable(status, n.Replicas)
 }

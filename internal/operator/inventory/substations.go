@@ -10,11 +10,13 @@ import (
 	"fogsum.example/fogsum/internal/platform/table"
 )
 
-var substationColumns = []table.Column{
+var substationColumns = append([]table.Column{
 	{Name: "substation", Aliases: substationAliases},
 	{Name: "ip_address", Aliases: []string{"ip", "substation_ip"}},
 	{Name: "failure_domain", Optional: true},
-}
+	{Name: "meter_address", Optional: true},
+	{Name: "metrics_address", Optional: true},
+}, radioColumns...)
 
 // ReadSubstations returns one fog node for each substation in the file at path,
 // numbered in order of first appearance. A substation may appear in many rows
@@ -32,12 +34,13 @@ func ReadSubstations(path string) ([]provision.FogNode, error) {
 		}
 		if index, ok := indexByName[node.Name]; ok {
 			if node.Node = uint32(index); node != nodes[index] {
-				return fmt.Errorf("substation %q has another ip_address or failure_domain in row %d",
+				return fmt.Errorf("substation %q has another ip_address or failure_domain in row %d, or other settings",
 					node.Name, rowNumbers[index])
 			}
 			return nil
 		}
-		for _, address := range []string{node.RPCAddress, node.MetricsAddress} {
+		addresses := []string{node.RPCAddress, node.MetricsAddress, "UDP " + node.MeterAddress.String()}
+		for _, address := range addresses {
 			if index, ok := indexByAddress[address]; ok {
 				return fmt.Errorf("%s is in use by substation %q in row %d; a fog node uses its port and the next",
 					address, nodes[index].Name, rowNumbers[index])
@@ -45,8 +48,10 @@ func ReadSubstations(path string) ([]provision.FogNode, error) {
 		}
 		index := len(nodes)
 		node.Node = uint32(index)
-		indexByName[node.Name], indexByAddress[node.RPCAddress], indexByAddress[node.MetricsAddress] = index, index,
-			index
+		indexByName[node.Name] = index
+		for _, address := range addresses {
+			indexByAddress[address] = index
+		}
 		nodes, rowNumbers = append(nodes, node), append(rowNumbers, row.Number)
 		return nil
 	})
@@ -62,6 +67,12 @@ func ReadSubstations(path string) ([]provision.FogNode, error) {
 
 func parseSubstation(row table.Row) (provision.FogNode, error) {
 	node, err := provision.NewFogNode(row.Text("ip_address"))
+	if err == nil {
+		err = node.SetAddresses(row.Text("meter_address"), row.Text("metrics_address"))
+	}
+	if err == nil {
+		node.Radio, err = parseRadio(row)
+	}
 	node.Name, node.FailureDomain = getID(row, "substation"), getID(row, "failure_domain")
 	if !row.Has("failure_domain") {
 		node.FailureDomain = node.Name

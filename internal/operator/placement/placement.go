@@ -1,8 +1,7 @@
-// Package placement chooses the fog nodes that replicate each neighborhood.
+// Package placement chooses the fog nodes that replicate each mesh.
 //
-// In order of priority, it spreads a group over failure domains, evens out the
-// meters per node, and gives groups with the same fixed replicas the same
-// backups, so that a node has few peers. See journal/placement.md.
+// In order of priority, it spreads a group over failure domains, and evens out the
+// meters per node. See journal/placement.md.
 package placement
 
 import (
@@ -19,19 +18,13 @@ type Node struct {
 	IsExcluded bool
 }
 
-// Group is the replica group of a neighborhood.
+// Group is the replica group of a mesh.
 type Group struct {
 	MeterCount int
 	// Replicas is in order of preference for leadership.
 	Replicas []uint32
 	// ReplicaCount is the length to which Complete extends Replicas.
 	ReplicaCount int
-}
-
-// copyset is a set of groups that are placed together.
-type copyset struct {
-	Group
-	groups []*Group
 }
 
 // Complete appends replicas to each group that has too few, and moves none.
@@ -51,46 +44,23 @@ func Complete(nodes []Node, groups []*Group) error {
 			loads[index] += group.MeterCount
 		}
 	}
-	for _, set := range mergeIncompleteGroups(groups) {
-		for len(set.Replicas) < set.ReplicaCount {
+	compareSizes := func(a, b *Group) int { return b.MeterCount - a.MeterCount }
+	for _, group := range slices.SortedStableFunc(slices.Values(groups), compareSizes) {
+		for len(group.Replicas) < group.ReplicaCount {
 			domainCounts := map[string]int{}
-			for _, replica := range set.Replicas {
+			for _, replica := range group.Replicas {
 				domainCounts[nodes[indexByNumber[replica]].FailureDomain]++
 			}
-			index := chooseNode(nodes, loads, set.Replicas, domainCounts)
+			index := chooseNode(nodes, loads, group.Replicas, domainCounts)
 			if index < 0 {
-				return fmt.Errorf("a neighborhood needs %d replicas, but only %d fog nodes are available",
-					set.ReplicaCount, len(set.Replicas))
+				return fmt.Errorf("a mesh needs %d replicas, but only %d fog nodes are available",
+					group.ReplicaCount, len(group.Replicas))
 			}
-			set.Replicas = append(set.Replicas, nodes[index].Number)
-			loads[index] += set.MeterCount
-		}
-		for _, group := range set.groups {
-			group.Replicas = slices.Clone(set.Replicas)
+			group.Replicas = append(group.Replicas, nodes[index].Number)
+			loads[index] += group.MeterCount
 		}
 	}
 	return nil
-}
-
-// mergeIncompleteGroups returns the copysets in descending order of size.
-func mergeIncompleteGroups(groups []*Group) []*copyset {
-	var sets []*copyset
-	setByKey := map[string]*copyset{}
-	for _, group := range groups {
-		if len(group.Replicas) >= group.ReplicaCount {
-			continue
-		}
-		key := fmt.Sprint(group.ReplicaCount, group.Replicas)
-		set := setByKey[key]
-		if set == nil {
-			set = &copyset{Group: Group{Replicas: slices.Clone(group.Replicas), ReplicaCount: group.ReplicaCount}}
-			setByKey[key], sets = set, append(sets, set)
-		}
-		set.MeterCount += group.MeterCount
-		set.groups = append(set.groups, group)
-	}
-	slices.SortStableFunc(sets, func(a, b *copyset) int { return b.MeterCount - a.MeterCount })
-	return sets
 }
 
 // chooseNode returns the index of the least loaded node in the least used

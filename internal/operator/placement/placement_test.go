@@ -8,17 +8,17 @@ import (
 	"testing"
 )
 
-// newFleet returns four neighborhoods for each node, on random primaries and with
+// newFleet returns a mesh for each node, with
 // log-normal sizes, so that a few nodes are far busier than the rest.
 func newFleet(nodeCount, domainCount, replicaCount int) (nodes []Node, groups []*Group) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for number := range nodeCount {
 		nodes = append(nodes, Node{Number: uint32(number), FailureDomain: fmt.Sprint(number * domainCount / nodeCount)})
 	}
-	for range 4 * nodeCount {
+	for primary := range uint32(nodeCount) {
 		groups = append(groups, &Group{
-			MeterCount: int(440 * math.Exp(random.NormFloat64()/2)), ReplicaCount: replicaCount,
-			Replicas: []uint32{random.Uint32N(uint32(nodeCount))},
+			MeterCount: int(1760 * math.Exp(random.NormFloat64()/2)), ReplicaCount: replicaCount,
+			Replicas: []uint32{primary},
 		})
 	}
 	return nodes, groups

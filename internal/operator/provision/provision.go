@@ -34,6 +34,7 @@ type FogNode struct {
 	MeterAddress   netip.AddrPort `yaml:"meter_address"`
 	RPCAddress     string         `yaml:"rpc_address"`
 	MetricsAddress string         `yaml:"metrics_address"`
+	Radio          Radio          `yaml:"radio,omitempty"`
 }
 
 // substationFile is the stored form of a FogNode.

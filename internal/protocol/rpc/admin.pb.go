@@ -189,7 +189,9 @@ type FogNode struct {
 	// The host and TCP port that other fog nodes dial.
 	RpcAddress string `protobuf:"bytes,5,opt,name=rpc_address,json=rpcAddress,proto3" json:"rpc_address,omitempty"`
 	// The X25519 public key.
-	Key           []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// The settings with which the mesh of the substation is created.
+	Radio         *Radio `protobuf:"bytes,7,opt,name=radio,proto3" json:"radio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *FogNode) GetRpcAddress() string {
 func (x *FogNode) GetKey() []byte {
 	if x != nil {
 		return x.Key
+	}
+	return nil
+}
+
+func (x *FogNode) GetRadio() *Radio {
+	if x != nil {
+		return x.Radio
 	}
 	return nil
 }
@@ -1914,6 +1923,7 @@ type ExplainResponse struct {
 	MissingMeterIds []string    `protobuf:"bytes,8,rep,name=missing_meter_ids,json=missingMeterIds,proto3" json:"missing_meter_ids,omitempty"`
 	FaultyHolderIds []string    `protobuf:"bytes,9,rep,name=faulty_holder_ids,json=faultyHolderIds,proto3" json:"faulty_holder_ids,omitempty"`
 	State           *GroupState `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
+	Mesh            *MeshStatus `protobuf:"bytes,20,opt,name=mesh,proto3" json:"mesh,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2018,6 +2028,13 @@ func (x *ExplainResponse) GetState() *GroupState {
 	return nil
 }
 
+func (x *ExplainResponse) GetMesh() *MeshStatus {
+	if x != nil {
+		return x.Mesh
+	}
+	return nil
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
@@ -2033,7 +2050,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x13revoked_token_names\x18\a \x03(\tR\x11revokedTokenNames\x12'\n" +
 	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshes\"9\n" +
 	"\rApplyResponse\x12(\n" +
-	"\x10new_roster_count\x18\x01 \x01(\rR\x0enewRosterCount\"\xb0\x01\n" +
+	"\x10new_roster_count\x18\x01 \x01(\rR\x0enewRosterCount\"\xd8\x01\n" +
 	"\aFogNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
@@ -2041,7 +2058,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rmeter_address\x18\x04 \x01(\tR\fmeterAddress\x12\x1f\n" +
 	"\vrpc_address\x18\x05 \x01(\tR\n" +
 	"rpcAddress\x12\x10\n" +
-	"\x03key\x18\x06 \x01(\fR\x03key\"~\n" +
+	"\x03key\x18\x06 \x01(\fR\x03key\x12&\n" +
+	"\x05radio\x18\a \x01(\v2\x10.fogsum.v1.RadioR\x05radio\"~\n" +
 	"\fNeighborhood\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2153,7 +2171,7 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\tR\asubject\"U\n" +
 	"\x0eExplainRequest\x12'\n" +
 	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x1a\n" +
-	"\binterval\x18\x02 \x01(\rR\binterval\"\xdf\x02\n" +
+	"\binterval\x18\x02 \x01(\rR\binterval\"\x8a\x03\n" +
 	"\x0fExplainResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\tR\x06status\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -2165,7 +2183,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x11missing_meter_ids\x18\b \x03(\tR\x0fmissingMeterIds\x12*\n" +
 	"\x11faulty_holder_ids\x18\t \x03(\tR\x0ffaultyHolderIds\x12+\n" +
 	"\x05state\x18\n" +
-	" \x01(\v2\x15.fogsum.v1.GroupStateR\x05state2\xf1\a\n" +
+	" \x01(\v2\x15.fogsum.v1.GroupStateR\x05state\x12)\n" +
+	"\x04mesh\x18\x14 \x01(\v2\x15.fogsum.v1.MeshStatusR\x04mesh2\xf1\a\n" +
 	"\x05Admin\x12:\n" +
 	"\x05Apply\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
@@ -2231,56 +2250,59 @@ var file_admin_proto_goTypes = []any{
 	(*ExplainResponse)(nil),           // 31: fogsum.v1.ExplainResponse
 	nil,                               // 32: fogsum.v1.GetStatusResponse.FindingCountsEntry
 	(*Mesh)(nil),                      // 33: fogsum.v1.Mesh
-	(*GroupState)(nil),                // 34: fogsum.v1.GroupState
+	(*Radio)(nil),                     // 34: fogsum.v1.Radio
+	(*GroupState)(nil),                // 35: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	2,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
 	3,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
 	4,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
 	33, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
-	7,  // 4: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
-	2,  // 5: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	10, // 6: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	33, // 7: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
-	13, // 8: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	3,  // 9: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	34, // 10: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
-	4,  // 11: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	28, // 12: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	32, // 13: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	29, // 14: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	34, // 15: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	0,  // 16: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
-	0,  // 17: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	5,  // 18: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	8,  // 19: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
-	11, // 20: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	14, // 21: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	16, // 22: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	18, // 23: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	20, // 24: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	22, // 25: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	24, // 26: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	26, // 27: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	30, // 28: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	1,  // 29: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
-	1,  // 30: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	6,  // 31: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	9,  // 32: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	12, // 33: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	15, // 34: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	17, // 35: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	19, // 36: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	21, // 37: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	23, // 38: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	25, // 39: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	27, // 40: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	31, // 41: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	29, // [29:42] is the sub-list for method output_type
-	16, // [16:29] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	34, // 4: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
+	7,  // 5: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
+	2,  // 6: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
+	10, // 7: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
+	33, // 8: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	13, // 9: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	3,  // 10: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	35, // 11: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
+	4,  // 12: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	28, // 13: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	32, // 14: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	29, // 15: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	35, // 16: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	10, // 17: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
+	0,  // 18: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
+	0,  // 19: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
+	5,  // 20: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
+	8,  // 21: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
+	11, // 22: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
+	14, // 23: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	16, // 24: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	18, // 25: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	20, // 26: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	22, // 27: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	24, // 28: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	26, // 29: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	30, // 30: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	1,  // 31: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
+	1,  // 32: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	6,  // 33: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	9,  // 34: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	12, // 35: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	15, // 36: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	17, // 37: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	19, // 38: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	21, // 39: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	23, // 40: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	25, // 41: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	27, // 42: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	31, // 43: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	31, // [31:44] is the sub-list for method output_type
+	18, // [18:31] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

@@ -178,7 +178,7 @@ func (t *trial) checkAlertMetrics(directory *provision.Directory) {
 		t.Fatal("the alert rules select no series")
 	}
 	for _, selector := range selectors {
-		if !strings.Contains(exported, "\n"+selector+" ") {
+		if !strings.Contains(exported, "\n"+selector+" ") && !strings.Contains(exported, "\n"+selector+"{") {
 			t.Errorf("no node exports %s", selector)
 		}
 	}

@@ -107,7 +107,9 @@ fogsum roster apply retire.signed
 expect_result 1 'was planned against version 2' roster apply unapplied.signed
 fogsum-trial stop center-{0..2}
 rm -r deployment/center-*/data
-fogsum center restore center.backup --config deployment/center-1/config.yaml --rosters first.signed --rosters retire.signed
+expect_result 1 'stopped-at' center restore center.backup --config deployment/center-1/config.yaml
+fogsum center restore center.backup --config deployment/center-1/config.yaml --rosters first.signed --rosters retire.signed \
+  --stopped-at "$(date -u +%FT%T.%NZ)"
 fogsum-trial start center-{0..2}
 fogsum status --wait
 expect_result 0 'Version 4' roster show '../a b'

@@ -43,7 +43,8 @@ echo '# An empty data directory does not replace the backup.'
 mkdir deployment/center-0/data
 if fogsum center backup-offline center.backup --config $center_config; then exit 1; fi
 
-fogsum center restore center.backup --config $center_config | grep -F 'Revoked token "test" (scopes totals,meters)'
+fogsum center restore center.backup --config $center_config --stopped-at "$(date -u +%FT%T.%NZ)" |
+  grep -F 'Revoked token "test" (scopes totals,meters)'
 fogsum-trial start center-0
 new_token=$(fogsum token create test --scopes totals,meters)
 fogsum totals 2>&1 | grep unauthenticated

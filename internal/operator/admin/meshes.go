@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/protocol/airtime"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// FetchMeshes reads the meshes from the center.
+func (c *Client) FetchMeshes(ctx context.Context) (*rpc.ListMeshesResponse, error) {
+	return callUnary(ctx, c, rpc.AdminClient.ListMeshes, &rpc.ListMeshesRequest{})
+}
+
+// WriteMeshes writes a table of meshes.
+func (c *Client) WriteMeshes(output io.Writer, meshes []*rpc.MeshStatus) error {
+	table := newTable(output, "MESH", "METERS", "KBIT/S", "OVERHEAD", "MULTICAST", "NAT", "CUTOFF", "DEADLINE", "NEEDS",
+		"REPLICAS", "SERVING", "LEADER")
+	for _, status := range meshes {
+		radio, timing := status.Mesh.GetRadio(), status.Mesh.ApplyTiming(c.Deployment.Timing)
+		rate, multicast, required := "-\t-", "-", "-"
+		if radio.GetBitsPerSecond() > 0 {
+			rate = fmt.Sprintf("%v\t%d B", float64(radio.BitsPerSecond)/1000, radio.FrameOverheadBytes)
+			required = airtime.EstimateCollectionTime(status).String()
+		}
+		if airtime.DescribeOverload(status, c.Deployment.Timing) != "" {
+			required += " (too slow)"
+		}
+		if radio.GetMulticastGroup() != "" {
+			multicast = fmt.Sprintf("%s (cost %d)", radio.MulticastGroup, radio.MulticastCost)
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%t\t%s\t%s\t%s\t%s\t%d\t%s\n", status.Mesh.Name, status.MeterCount, rate,
+			multicast, radio.GetNat(), timing.Cutoff, timing.Deadline, required, formatFogNodes(status.Mesh.Replicas),
+			len(status.Members), cmp.Or(formatFogNodes(status.Members[:min(len(status.Members), 1)]), "-"))
+	}
+	return table.Flush()
+}
+
+// UpdateMeshes applies modify to each mesh in names, or to all meshes if names is
+// empty, in one atomic change. A replicaCount of 0 leaves their replicas unchanged.
+func (c *Client) UpdateMeshes(
+	ctx context.Context, names []string, replicaCount int, modify func(*rpc.Mesh),
+) (warnings []string, err error) {
+	topology, err := c.FetchTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if topology.findNamedMesh(name) == nil {
+			return nil, fmt.Errorf("mesh %q does not exist; a substation has one from its first neighborhood on", name)
+		}
+	}
+	var changes []meshChange
+	for _, status := range topology.Meshes {
+		if len(names) == 0 || slices.Contains(names, status.Mesh.Name) {
+			change := newMeshChange(status)
+			change.replicaCount = cmp.Or(replicaCount, change.replicaCount)
+			change.Mesh.Replicas = change.Mesh.Replicas[:min(len(change.Mesh.Replicas), change.replicaCount)]
+			change.Mesh.Radio = cmp.Or(change.Mesh.Radio, &rpc.Radio{})
+			modify(change.Mesh)
+			changes = append(changes, change)
+		}
+	}
+	return c.applyMeshChanges(ctx, topology, changes)
+}
+
+// applyMeshChanges completes the replicas of changes, and commits them.
+func (c *Client) applyMeshChanges(
+	ctx context.Context, topology Topology, changes []meshChange,
+) (warnings []string, err error) {
+	if warnings, err = topology.placeMeshes(changes); err != nil {
+		return nil, err
+	}
+	request := &rpc.ApplyRequest{}
+	for _, change := range changes {
+		request.Meshes = append(request.Meshes, change.Mesh)
+		for _, status := range topology.Neighborhoods {
+			if status.Neighborhood.Mesh == change.Mesh.Number {
+				if err := c.checkRoutable(status, change.Mesh.Replicas); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	if err := c.Apply(ctx, request); err != nil {
+		return nil, err
+	}
+	return warnings, nil
+}
+
+func defineRadio(radio provision.Radio) *rpc.Radio {
+	if radio == (provision.Radio{}) {
+		return nil
+	}
+	return &rpc.Radio{
+		BitsPerSecond: radio.BitsPerSecond, FrameOverheadBytes: radio.FrameOverheadBytes,
+		MulticastGroup: radio.MulticastGroup, MulticastCost: radio.MulticastCost, Nat: radio.HasNAT,
+	}
+}
