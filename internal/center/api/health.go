@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 
 	"fogsum.example/fogsum/client"
@@ -55,7 +56,8 @@ func (s *server) serveFindings(c *call) error {
 	}
 	return sendList(c, status.Findings, func(finding *rpc.Finding) *client.Finding {
 		row := &client.Finding{
-			Kind: finding.Kind, Subject: finding.NeighborhoodId, Detail: finding.Detail, Remedy: finding.Remedy,
+			Kind: finding.Kind, Subject: cmp.Or(finding.NeighborhoodId, finding.Subject),
+			Detail: finding.Detail, Remedy: finding.Remedy,
 			KindCount: int(status.FindingCounts[finding.Kind]),
 		}
 		if slices.Contains(c.token.Scopes, ScopeMeters) {

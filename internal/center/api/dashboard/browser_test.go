@@ -37,7 +37,20 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 	firstInterval := apitest.Timing.IntervalAt(time.Date(2027, 1, 6, 19, 30, 0, 0, time.UTC))
 	state := apitest.NewState(neighborhoodCount, neighborhoodsPerFeeder, firstInterval)
 	state.Now, state.EnrolledCount = apitest.Timing.CloseTime(firstInterval+95).Add(3*time.Minute), 500
-	state.Neighborhoods[1].ID = `<img src=x onerror=alert(1)>&"`
+	state.Neighborhoods[1].Sites[0].Name = `<img src=x onerror=alert(1)>&"`
+	state.Neighborhoods[4].Sites[0].Name = "Zürichberg Gardens East"
+	state.Neighborhoods[5].Sites[0].Name = "Zürichberg Gardens West"
+	state.OverdueIntervals = map[uint32][]uint32{}
+	state.Findings = []*rpc.Finding{
+		{
+			Kind: "quarantined_meters", NeighborhoodId: "n9", MeterIds: []string{"meter-9-4"},
+			Detail: "Meters that failed diagnosis: 1.", Remedy: "Repair or swap the meters.",
+		},
+		{
+			Kind: "clock_skew", Subject: "fog-2",
+			Detail: "Its clock is 41 s ahead.", Remedy: "Repair the node's time synchronization.",
+		},
+	}
 	fogNodeCount := neighborhoodCount / 4
 	for node := range fogNodeCount {
 		state.FogNodes = append(state.FogNodes, &rpc.FogNodeStatus{
@@ -60,6 +73,7 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 			stormIndex := number - neighborhoodCount*2/5
 			switch {
 			case step >= 94 && number >= neighborhoodCount-3:
+				state.OverdueIntervals[uint32(number)] = []uint32{firstInterval + 94, firstInterval + 95}
 				continue
 			case step >= 84 && stormIndex >= 0 && stormIndex < stormSize &&
 				stormIndex%7 == 0, number == 7 && step >= 56 && step < 62:

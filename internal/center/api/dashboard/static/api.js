@@ -3,8 +3,31 @@
 const TOKEN_KEY = "fogsum-token";
 const REQUEST_TIMEOUT_MS = 20_000;
 
-/** The API did not accept the token. */
-export class TokenError extends Error {}
+/** @type {Record<number, string>} */
+const MESSAGE_BY_STATUS = {
+  401: "Sign-in failed: the token is unknown, expired or revoked. An operator creates one with fogsum token create.",
+  403: "Sign-in failed: the token lacks the scope “totals”. An operator creates one with fogsum token create.",
+  429: "The center is busy with other requests. The page keeps trying.",
+  503: "The center is unavailable: too few of its nodes are running or connected. Run fogsum status. The page keeps trying.",
+};
+
+/** A response with a status other than 200. */
+export class RequestError extends Error {
+  /** @param {number} status */
+  constructor(status) {
+    super(MESSAGE_BY_STATUS[status] ?? `The center could not answer (HTTP status ${status}). Its log has the cause.`);
+    this.status = status;
+  }
+}
+
+/**
+ * @param {unknown} error the failure of a request
+ * @returns {string} its cause and remedy, for the user
+ */
+export function describeFailure(error) {
+  if (error instanceof RequestError) return error.message;
+  return "The center cannot be reached. Check the network connection. The page keeps trying.";
+}
 
 /** @returns {string} */
 export function getToken() {
@@ -21,7 +44,7 @@ export function takeTokenFromFragment() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
     setToken(token);
-    history.replaceState(null, "", location.pathname);
+    history.replaceState(null, "", location.pathname + location.search);
   }
 }
 
@@ -36,8 +59,7 @@ export async function sendRequest(path, parameters) {
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   if (response.ok) return response;
-  const { message } = await response.json();
-  throw response.status === 401 || response.status === 403 ? new TokenError(message) : new Error(message);
+  throw new RequestError(response.status);
 }
 
 /**

@@ -1,4 +1,6 @@
-// The theme, thresholds and tooltips that all charts share.
+// The theme, thresholds, tooltips and keyboard control that all charts share.
+
+import { moveTooltip, refreshTooltip } from "./tooltip.js";
 
 /** @typedef {import("uplot")} Plot */
 
@@ -18,6 +20,7 @@
  * @property {import("uplot").Axis} xAxis
  * @property {import("uplot").Axis} yAxis
  * @property {(index: number) => string} describePoint
+ * @property {number} [pointsPerValue] the number of consecutive points that show one value
  * @property {Threshold[]} [thresholds]
  * @property {(plot: Plot) => void} [drawBackground]
  * @property {(index: number) => void} [selectPoint]
@@ -74,17 +77,48 @@ export function renderChart(container, chart) {
       draw: (chart.thresholds ?? []).map((threshold) => (plot) => drawThreshold(plot, threshold)),
       setCursor: [
         ({ over, cursor }) => {
-          over.dataset.tooltip = typeof cursor.idx === "number" ? chart.describePoint(cursor.idx) : "";
+          over.dataset.tooltip =
+            typeof cursor.idx === "number" && cursor.idx in chart.data[0] ? chart.describePoint(cursor.idx) : "";
+          container.ariaValueText = over.dataset.tooltip;
+          container.ariaValueNow = String(Math.round((100 * (cursor.idx ?? 0)) / (chart.data[0].length || 1)));
+          refreshTooltip();
         },
       ],
     },
   };
-  plots.get(container)?.destroy();
-  const plot = new uPlot(options, chart.data, container);
+  const previous = plots.get(container);
+  const { left = -1, top = -1 } = previous?.cursor ?? {};
+  previous?.destroy();
+  // The new plot keeps the cursor, so that an open tooltip shows the new value.
+  const plot = new uPlot({ ...options, cursor: { ...options.cursor, left, top } }, chart.data, container);
   plot.over.addEventListener("click", (event) => {
     if (chart.data[0].length > 0) chart.selectPoint?.(plot.posToIdx(event.offsetX));
   });
+  container.onkeydown = (event) => handleKey(event, plot, chart);
+  container.onblur = () => moveTooltip(null);
   plots.set(container, plot);
+}
+
+/**
+ * Moves the cursor with the arrow keys, Home and End, and selects its point with Enter.
+ * @param {KeyboardEvent} event
+ * @param {Plot} plot
+ * @param {Chart} chart
+ */
+function handleKey(event, plot, { data: [positions], pointsPerValue = 1, selectPoint }) {
+  if (positions.length === 0 || event.altKey || event.metaKey) return;
+  const lastIndex = positions.length / pointsPerValue - 1;
+  const index = Math.floor((plot.cursor.idx ?? positions.length) / pointsPerValue);
+  if (event.key === "Enter") selectPoint?.(Math.min(index, lastIndex) * pointsPerValue);
+  const nextIndex = { ArrowLeft: index - 1, ArrowRight: index + 1, Home: 0, End: lastIndex }[event.key];
+  if (nextIndex === undefined) return;
+  event.preventDefault();
+  const firstPoint = Math.max(0, Math.min(nextIndex, lastIndex)) * pointsPerValue;
+  const box = plot.over.getBoundingClientRect();
+  const center = plot.valToPos((positions[firstPoint] + positions[firstPoint + pointsPerValue - 1]) / 2, "x");
+  const [left, top] = [Math.max(0, center), box.height / 2];
+  plot.setCursor({ left, top });
+  moveTooltip({ x: box.left + Math.max(1, Math.min(left, box.width - 1)), y: box.top + top });
 }
 
 /**

@@ -11,6 +11,18 @@ export function getElement(id) {
 }
 
 /**
+ * Sets the text of an element, and hides the element if text is empty.
+ * @param {string} id
+ * @param {string} text
+ */
+export function showText(id, text) {
+  const element = getElement(id);
+  // A screen reader announces an alert again whenever its text is set.
+  if (element.textContent !== text) element.textContent = text;
+  element.hidden = !text;
+}
+
+/**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
  * @param {string} className
@@ -73,7 +85,8 @@ export function renderCellGrid(grid, allCells, height) {
   const isLabelled = grid.classList.toggle("labelled", cellSize >= labelledSize);
   grid.style.setProperty("--cell-size", `${cellSize}px`);
   const createCell = (/** @type {Cell} */ cell) => {
-    const element = createElement("span", `cell ${cell.className}`, isLabelled ? `${cell.label}\n${cell.detail}` : "");
+    const element = createElement("span", `cell ${cell.className}`);
+    if (isLabelled) element.append(createElement("strong", "cell-name", cell.label), cell.detail);
     element.dataset.tooltip = cell.tooltip;
     return cell.group ? linkGroup(element, cell.group) : element;
   };
@@ -88,19 +101,4 @@ export function renderCellGrid(grid, allCells, height) {
       return block;
     }),
   );
-}
-
-/**
- * Shows the data-tooltip attribute of the element under the pointer.
- * @param {MouseEvent} event
- */
-export function updateTooltip(event) {
-  const margin = 14;
-  const tooltip = getElement("tooltip");
-  tooltip.textContent =
-    /** @type {Element} */ (event.target).closest("[data-tooltip]")?.getAttribute("data-tooltip") ?? "";
-  tooltip.hidden = !tooltip.textContent;
-  const isBelow = event.clientY + tooltip.offsetHeight + margin < innerHeight;
-  tooltip.style.left = `${Math.min(event.clientX + margin, innerWidth - tooltip.offsetWidth - margin)}px`;
-  tooltip.style.top = `${isBelow ? event.clientY + margin : event.clientY - margin - tooltip.offsetHeight}px`;
 }

@@ -3,7 +3,8 @@
 const MISSING = "–";
 const countFormat = new Intl.NumberFormat();
 const measurementFormat = new Intl.NumberFormat(undefined, { maximumSignificantDigits: 3 });
-const percentFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 2 });
+// Coverage must not be rounded up to 100%.
+const percentFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 2, roundingMode: "trunc" });
 
 /**
  * @param {number | null} count
@@ -71,13 +72,8 @@ export function formatDuration(seconds) {
   ]);
 }
 
-/**
- * Formats an interval in the browser's time zone.
- * @param {Info} info
- * @param {number} interval
- * @returns {string}
- */
-export function formatInterval(info, interval) {
+/** @type {(info: Info, timeZoneName?: "short") => Intl.DateTimeFormat} */
+function createTimeFormat(info, timeZoneName) {
   return new Intl.DateTimeFormat(undefined, {
     month: "short",
     day: "numeric",
@@ -85,6 +81,41 @@ export function formatInterval(info, interval) {
     minute: "2-digit",
     second: info.interval_ms % 60_000 === 0 ? undefined : "2-digit",
     hourCycle: "h23",
-    timeZoneName: "short",
-  }).formatRange(interval * info.interval_ms, (interval + 1) * info.interval_ms);
+    timeZoneName,
+  });
+}
+
+/**
+ * Formats an interval in the browser's time zone.
+ * @param {Info} info
+ * @param {number} interval
+ * @returns {string}
+ */
+export function formatInterval(info, interval) {
+  return createTimeFormat(info, "short").formatRange(interval * info.interval_ms, (interval + 1) * info.interval_ms);
+}
+
+/**
+ * @param {Info} info
+ * @param {string} time in RFC 3339
+ * @returns {string}
+ */
+export function formatTime(info, time) {
+  return createTimeFormat(info).format(Date.parse(time));
+}
+
+/**
+ * @param {number} time in Unix milliseconds
+ * @returns {string} the value of a datetime-local input
+ */
+export function formatInputTime(time) {
+  return new Date(time - 60_000 * new Date(time).getTimezoneOffset()).toISOString().slice(0, 19);
+}
+
+/**
+ * @param {string} code a reason or a kind of finding
+ * @returns {string}
+ */
+export function formatCode(code) {
+  return code.replaceAll("_", " ");
 }

@@ -1,6 +1,6 @@
-// The load and dropout curves of a neighborhood, a feeder or the fleet.
+// The load and dropout curves of a neighborhood, a feeder, a substation or the fleet.
 
-import { fetchRows, sendRequest } from "./api.js";
+import { fetchRows, RequestError, sendRequest } from "./api.js";
 import { createAxis, getColor, renderChart } from "./chart.js";
 import { createElement, getElement, linkGroup, updateChildren } from "./dom.js";
 import { formatCount, formatInterval, formatLoad, formatPercent } from "./format.js";
@@ -21,6 +21,7 @@ import {
  * @property {Total["status"]} status published only if every total is
  * @property {number | null} dropoutPercent
  * @property {string} description
+ * @property {Site} [site] of a neighborhood
  */
 
 /**
@@ -30,21 +31,26 @@ import {
  */
 function buildQuery({ kind, name }, parameters) {
   if (kind === "neighborhood") return ["totals", { ...parameters, neighborhood: name }];
-  return ["rollups", { ...parameters, group_by: kind, ...(kind === "feeder" ? { feeder: name } : {}) }];
+  return ["rollups", { ...parameters, group_by: kind, ...(kind === "fleet" ? {} : { [kind]: name }) }];
 }
 
 /**
  * @param {Info} info
  * @param {Group} group
  * @param {Record<string, string>} range
- * @returns {Promise<Step[]>}
+ * @returns {Promise<Step[] | null>} null if group does not exist
  */
 export async function fetchHistory(info, group, range) {
-  /** @type {(Total | Rollup)[]} */
-  const rows = await fetchRows(
-    ...buildQuery(group, group.kind === "neighborhood" ? range : { ...range, missing: "false" }),
-  );
-  return rows.map((row) => ("status" in row ? convertTotal(info, row) : convertRollup(info, row)));
+  try {
+    /** @type {(Total | Rollup)[]} */
+    const rows = await fetchRows(
+      ...buildQuery(group, group.kind === "neighborhood" ? range : { ...range, missing: "false" }),
+    );
+    return rows.map((row) => ("status" in row ? convertTotal(info, row) : convertRollup(info, row)));
+  } catch (error) {
+    if (error instanceof RequestError && error.status === 404) return null;
+    throw error;
+  }
 }
 
 /** @type {(info: Info, total: Total) => Step} */
@@ -55,6 +61,7 @@ function convertTotal(info, total) {
     status: total.status,
     dropoutPercent: computeDropoutPercent(total),
     description: describeTotal(info, total),
+    site: total,
   };
 }
 
@@ -68,7 +75,10 @@ function convertRollup(info, rollup) {
     load,
     status: rollup.complete ? "published" : gapStatus,
     dropoutPercent: computePercent(rollup.enrolled_count - rollup.included_count, rollup.enrolled_count),
-    description: `${formatLoad(info, load)}\n${rollup.complete ? "Sum of all" : gaps} ${formatCount(rollup.expected_count)} totals`,
+    description: [
+      `${formatLoad(info, load)}, from ${formatPercent(rollup.coverage_percent)} of the meters`,
+      `${rollup.complete ? "Sum of all" : gaps} ${formatCount(rollup.expected_count)} totals`,
+    ].join("\n"),
   };
 }
 
@@ -87,25 +97,28 @@ export async function downloadHistory(group, range) {
 
 /**
  * @param {Group} group
- * @param {string | undefined} feeder the feeder of group, if it is a neighborhood
+ * @param {Site | undefined} site that of group, if it is a neighborhood
  */
-export function renderHistoryTitle(group, feeder) {
+function renderTitle(group, site) {
   const title = createElement("span", "", "Net load: ");
-  if (group.kind !== "fleet")
-    title.append(linkGroup(createElement("button", "", "fleet"), { kind: "fleet", name: "" }), " › ");
-  if (feeder)
-    title.append(linkGroup(createElement("button", "", `feeder ${feeder}`), { kind: "feeder", name: feeder }), " › ");
-  title.append(`${group.kind} ${group.name}`.trim());
+  const appendLink = (/** @type {Group["kind"]} */ kind, name = "") =>
+    title.append(linkGroup(createElement("button", "", `${kind} ${name}`.trim()), { kind, name }), " › ");
+  if (group.kind !== "fleet") appendLink("fleet");
+  if (site?.substation) appendLink("substation", site.substation);
+  if (site?.feeder) appendLink("feeder", site.feeder);
+  title.append(`${group.kind} ${site?.name ?? group.name}`.trim());
   updateChildren(getElement("history-title"), [title]);
 }
 
 /**
  * @param {Info} info
  * @param {Group} group
- * @param {Step[]} steps
- * @param {(interval: number) => void} selectInterval
+ * @param {Step[] | null} fetchedSteps null if group does not exist
+ * @param {(time: number) => void} selectTime
  */
-export function renderHistory(info, group, steps, selectInterval) {
+export function renderHistory(info, group, fetchedSteps, selectTime) {
+  const steps = fetchedSteps ?? [];
+  renderTitle(group, steps.at(-1)?.site);
   const intervalSeconds = info.interval_ms / 1000;
   // Two points for each interval give it its full width, also between two gaps.
   const times = steps.flatMap(({ interval }) => [interval * intervalSeconds, (interval + 0.999) * intervalSeconds]);
@@ -114,10 +127,11 @@ export function renderHistory(info, group, steps, selectInterval) {
   const getStep = (/** @type {number} */ pointIndex) => steps[Math.floor(pointIndex / 2)];
   const xAxis = { ...createTimeAxis(steps.length * intervalSeconds), space: 90 };
   const accent = getColor("accent");
-  /** @type {Pick<import("./chart.js").Chart, "describePoint" | "selectPoint">} */
+  /** @type {Pick<import("./chart.js").Chart, "describePoint" | "selectPoint" | "pointsPerValue">} */
   const interactions = {
     describePoint: (index) => `${formatInterval(info, getStep(index).interval)}\n${getStep(index).description}`,
-    selectPoint: (index) => selectInterval(getStep(index).interval),
+    selectPoint: (index) => selectTime(Math.ceil(getStep(index).interval * info.interval_ms)),
+    pointsPerValue: 2,
   };
   renderChart(getElement("load-chart"), {
     ...interactions,
@@ -151,10 +165,20 @@ export function renderHistory(info, group, steps, selectInterval) {
       },
     ],
   });
+  getElement("history-note").textContent = fetchedSteps
+    ? describeSteps(steps)
+    : `No ${group.kind} is named “${group.name}”. Search for a part of its name.`;
+}
+
+/** @type {(steps: Step[]) => string} */
+function describeSteps(steps) {
+  if (steps.length === 0) return "No meter was enrolled in this range. Choose another time.";
   const gapCount = steps.filter((step) => step.load === null).length;
   const partialCount = steps.filter((step) => step.status !== "published").length - gapCount;
-  getElement("history-note").textContent =
-    `Of ${steps.length} intervals, ${gapCount} without a total (shaded) and ${partialCount} with a partial sum (dashed). Click one to see the fleet at that time.`;
+  return (
+    `Of ${steps.length} intervals, ${gapCount} without a total (shaded) and ${partialCount} with a partial sum ` +
+    "(dashed). Click one, or use the arrow keys and Enter, to go to that time."
+  );
 }
 
 /**

@@ -1,73 +1,48 @@
-// The page's state, its refresh loop and its controls.
+// The page's refresh loop and its controls.
 
-import { encodeRange, fetchRows, getToken, sendRequest, setToken, TokenError, takeTokenFromFragment } from "./api.js";
+import { describeFailure, getToken, RequestError, setToken, takeTokenFromFragment } from "./api.js";
+import { renderAttention, renderFindings } from "./attention.js";
 import { renderDropout, renderLatency } from "./distributions.js";
-import { getElement, updateChildren, updateTooltip } from "./dom.js";
-import { renderAttention, renderFleetGrid, renderSummary } from "./fleet.js";
+import { getElement, showText, updateChildren } from "./dom.js";
+import { renderFleetGrid, renderSummary } from "./fleet.js";
 import { renderFogNodes } from "./fog.js";
-import { formatDuration, formatInterval } from "./format.js";
-import { downloadHistory, fetchHistory, renderHistory, renderHistoryTitle } from "./history.js";
+import { formatDuration, formatInputTime, formatInterval } from "./format.js";
+import { downloadHistory, renderHistory } from "./history.js";
+import { expandNotice } from "./notices.js";
+import { setUpSearch } from "./search.js";
+import { fetchSnapshot } from "./snapshot.js";
+import { moveTooltip, refreshTooltip } from "./tooltip.js";
 import { parseInterval } from "./totals.js";
+import { pushView, RANGE_CHOICES, readView } from "./view.js";
+
+/** @typedef {import("./snapshot.js").Snapshot} Snapshot */
 
 const REFRESH_DELAY_MS = 2000;
-const RANGE_CHOICES = [24, 96, 288, 672];
 
-/**
- * What the user has selected.
- * @typedef {object} Selection
- * @property {number | null} interval null follows the clock
- * @property {Group} group
- * @property {number} intervalCount the length of the curves
- */
-
-/**
- * The data on display.
- * @typedef {object} Snapshot
- * @property {Info} info
- * @property {number} interval
- * @property {Group} group
- * @property {Record<string, string>} range
- * @property {string} historyKey changes whenever steps may have changed
- * @property {Total[]} totals
- * @property {import("./history.js").Step[]} steps
- * @property {FogNode[] | null} fogNodes
- */
-
-/** @type {Selection} */
-const selection = { interval: null, group: { kind: "fleet", name: "" }, intervalCount: 96 };
 /** @type {Snapshot | undefined} */
 let snapshot;
 /** Identifies the latest refresh. The results of earlier ones are discarded. */
 let refreshCount = 0;
 
-const searchInput = /** @type {HTMLInputElement} */ (getElement("search"));
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
+const timeInput = /** @type {HTMLInputElement} */ (getElement("time"));
 const rangeSelect = /** @type {HTMLSelectElement} */ (getElement("range"));
 
-/**
- * Fetches what may have changed since previous.
- * @param {Selection} selected
- * @param {Snapshot} [previous]
- * @returns {Promise<Snapshot>}
- */
-async function fetchSnapshot({ interval: selectedInterval, group, intervalCount }, previous) {
-  /** @type {Info} */
-  const info = await (await sendRequest("info")).json();
-  // Until its cutoff an interval is nearly all pending, so the live view waits for that.
-  const liveInterval = Math.floor((Date.parse(info.now) - info.cutoff_ms) / info.interval_ms) - 1;
-  const interval = selectedInterval ?? liveInterval;
-  const range = encodeRange(info, Math.max(interval, liveInterval), intervalCount);
-  const historyKey = JSON.stringify([info.feed_cursor, group, range]);
-  const hasCurrentTotals =
-    previous?.interval === interval &&
-    previous.info.feed_cursor === info.feed_cursor &&
-    previous.totals.every((total) => total.status !== "pending");
-  const [totals, steps, fogNodes] = await Promise.all([
-    hasCurrentTotals ? previous.totals : fetchRows("totals", encodeRange(info, interval, 1)),
-    previous?.historyKey === historyKey ? previous.steps : fetchHistory(info, group, range),
-    info.scopes.includes("health") ? fetchRows("fog-nodes") : null,
-  ]);
-  return { info, interval, group, range, historyKey, totals, steps, fogNodes };
+/** @param {Snapshot} current */
+function renderControls({ info, view, interval }) {
+  getElement("interval-label").textContent = formatInterval(info, interval);
+  getElement("live").ariaPressed = String(view.time === null);
+  getElement("next").toggleAttribute("disabled", interval >= parseInterval(info, info.latest_interval_start));
+  if (document.activeElement !== timeInput) {
+    timeInput.step = info.interval_ms % 60_000 === 0 ? "60" : "1";
+    timeInput.value = formatInputTime(interval * info.interval_ms);
+    timeInput.max = formatInputTime(Date.parse(info.now));
+  }
+  updateChildren(
+    rangeSelect,
+    RANGE_CHOICES.map((count) => new Option(formatDuration((count * info.interval_ms) / 1000), String(count))),
+  );
+  rangeSelect.value = String(view.intervalCount);
 }
 
 /**
@@ -75,40 +50,36 @@ async function fetchSnapshot({ interval: selectedInterval, group, intervalCount 
  * @param {Snapshot} current
  * @param {Snapshot} [previous]
  */
-function renderSnapshot({ info, interval, group, totals, steps, fogNodes }, previous) {
-  getElement("interval-label").textContent = formatInterval(info, interval);
-  getElement("live").ariaPressed = String(selection.interval === null);
-  getElement("next").toggleAttribute("disabled", interval >= parseInterval(info, info.latest_interval_start));
-  updateChildren(
-    rangeSelect,
-    RANGE_CHOICES.map((count) => new Option(formatDuration((count * info.interval_ms) / 1000), String(count))),
-  );
-  rangeSelect.value = String(selection.intervalCount);
-  if (totals !== previous?.totals || group !== previous.group) {
-    renderSummary(info, totals);
-    renderFleetGrid(info, totals, group);
-    renderAttention(info, totals);
+function renderSnapshot(current, previous) {
+  const { info, view, totals, steps, overdue } = current;
+  const names = new Map(totals.map((total) => [total.neighborhood, total.name]));
+  renderControls(current);
+  renderSummary(info, totals, overdue);
+  renderAttention(info, names, totals, overdue);
+  if (totals !== previous?.totals || steps !== previous.steps) {
+    renderFleetGrid(info, totals, overdue, view.group);
     renderDropout(totals);
     renderLatency(info, totals);
   }
-  if (steps !== previous?.steps) {
-    renderHistoryTitle(
-      group,
-      totals.find((total) => group.kind === "neighborhood" && total.neighborhood === group.name)?.feeder,
-    );
-    renderHistory(info, group, steps, (clickedInterval) => updateSelection({ interval: clickedInterval }));
-  }
-  renderFogNodes(fogNodes);
+  if (steps !== previous?.steps) renderHistory(info, view.group, steps, (time) => updateView({ time }));
+  renderFogNodes(info, names, current.fogNodes);
+  renderFindings(names, current.findings ?? []);
+  getElement("findings-note").hidden = info.scopes.includes("meters");
+  refreshTooltip();
+}
+
+function redrawPage() {
+  if (snapshot) renderSnapshot(snapshot);
 }
 
 /**
- * Shows the sign-in form or the dashboard.
+ * Shows the dashboard once it has data, and until then the sign-in form.
  * @param {string} errorMessage empty if the data is current
  */
 function renderFrame(errorMessage) {
-  getElement("error").textContent = errorMessage;
-  getElement("error").hidden = !errorMessage;
-  getElement("sign-in").hidden = Boolean(getToken());
+  showText("error", errorMessage);
+  if (errorMessage || !snapshot) showText("warning", "");
+  getElement("sign-in").hidden = Boolean(snapshot);
   getElement("navigation").hidden = !snapshot;
   getElement("dashboard").hidden = !snapshot;
   getElement("dashboard").classList.toggle("stale", Boolean(errorMessage));
@@ -116,12 +87,12 @@ function renderFrame(errorMessage) {
 
 /** @param {unknown} error */
 function reportFailure(error) {
-  if (error instanceof TokenError) {
-    signOut(`Sign-in failed: ${error.message}.`);
+  if (error instanceof RequestError && (error.status === 401 || error.status === 403)) {
+    signOut(describeFailure(error));
     return;
   }
   const age = snapshot ? ` The data below is from ${new Date(snapshot.info.now).toLocaleString()}.` : "";
-  renderFrame(`The request to the center failed: ${error instanceof Error ? error.message : error}.${age}`);
+  renderFrame(describeFailure(error) + age);
 }
 
 /** @param {string} errorMessage */
@@ -136,72 +107,91 @@ function signOut(errorMessage) {
 async function startRefreshing() {
   const refreshNumber = ++refreshCount;
   while (getToken() && refreshNumber === refreshCount) {
-    try {
-      const previous = snapshot;
-      const current = await fetchSnapshot(selection, previous);
-      if (refreshNumber !== refreshCount) return;
-      snapshot = current;
-      renderFrame("");
-      renderSnapshot(current, previous);
-    } catch (error) {
-      if (refreshNumber === refreshCount) reportFailure(error);
-    }
+    const previous = snapshot;
+    await fetchSnapshot(readView(), previous).then(
+      (current) => {
+        if (refreshNumber !== refreshCount) return;
+        snapshot = current;
+        tokenInput.value = "";
+        renderFrame("");
+        renderSnapshot(current, previous);
+      },
+      (error) => refreshNumber === refreshCount && reportFailure(error),
+    );
     // A hidden tab gets no animation frame, and so sends no request.
     await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), REFRESH_DELAY_MS));
   }
 }
 
-/** @param {Partial<Selection>} change */
-function updateSelection(change) {
-  Object.assign(selection, change);
+/** @param {Partial<import("./view.js").View>} change */
+function updateView(change) {
+  pushView({ ...readView(), ...change });
   startRefreshing();
 }
 
-function selectSearchResult() {
-  const name = searchInput.value.trim();
-  const kind = /** @type {const} */ (["neighborhood", "feeder"]).find((field) =>
-    snapshot?.totals.some((total) => total[field] === name),
-  );
-  if (!name) updateSelection({ group: { kind: "fleet", name } });
-  else if (kind) updateSelection({ group: { kind, name } });
-  else searchInput.setCustomValidity(`No neighborhood or feeder is named “${name}”.`);
-  searchInput.reportValidity();
+/** @param {Group} group */
+function selectGroup(group) {
+  updateView({ group });
+  getElement("history-card").scrollIntoView({ block: "nearest" });
+  // This also closes a phone's keyboard, which would cover the curve.
+  getElement("history-card").focus({ preventScroll: true });
+}
+
+/** @param {number} offset in intervals */
+function stepInterval(offset) {
+  if (!snapshot) return;
+  const { info, view, interval } = snapshot;
+  // After quick clicks, the URL is ahead of the snapshot.
+  const { time } = readView();
+  const current = time === null || time === view.time ? interval : Math.floor(time / info.interval_ms);
+  updateView({ time: Math.ceil((current + offset) * info.interval_ms) });
+}
+
+/** @param {MouseEvent} event */
+function handleDashboardClick(event) {
+  const control = /** @type {Element} */ (event.target).closest("[data-kind], [data-expands]");
+  if (!(control instanceof HTMLElement)) return;
+  const { kind, name, expands } = control.dataset;
+  if (expands) {
+    expandNotice(expands);
+    redrawPage();
+  } else selectGroup(/** @type {Group} */ ({ kind, name }));
 }
 
 function openPage() {
   takeTokenFromFragment();
-  renderFrame("");
-  startRefreshing();
+  if (getToken()) startRefreshing();
+  else renderFrame("");
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   setToken(tokenInput.value);
-  tokenInput.value = "";
   startRefreshing();
 });
 getElement("sign-out").addEventListener("click", () => signOut(""));
-for (const [id, offset] of Object.entries({ previous: -1, next: 1 })) {
-  getElement(id).addEventListener(
-    "click",
-    () => snapshot && updateSelection({ interval: (selection.interval ?? snapshot.interval) + offset }),
-  );
-}
-getElement("live").addEventListener("click", () => updateSelection({ interval: null }));
+getElement("previous").addEventListener("click", () => stepInterval(-1));
+getElement("next").addEventListener("click", () => stepInterval(1));
+getElement("live").addEventListener("click", () => updateView({ time: null }));
 getElement("download").addEventListener(
   "click",
-  () => snapshot && downloadHistory(snapshot.group, snapshot.range).catch(reportFailure),
+  () => snapshot && downloadHistory(snapshot.view.group, snapshot.range).catch(reportFailure),
 );
-getElement("dashboard").addEventListener("click", (event) => {
-  const link = /** @type {Element} */ (event.target).closest("[data-kind]");
-  if (link instanceof HTMLElement)
-    updateSelection({ group: /** @type {Group} */ ({ kind: link.dataset.kind, name: link.dataset.name }) });
+getElement("dashboard").addEventListener("click", handleDashboardClick);
+rangeSelect.addEventListener("change", () => updateView({ intervalCount: Number(rangeSelect.value) }));
+timeInput.addEventListener("change", () => {
+  // While a year is being typed, the value passes through the years 2, 20 and 202.
+  const time = Date.parse(timeInput.value);
+  if (time > 0) updateView({ time });
 });
-rangeSelect.addEventListener("change", () => updateSelection({ intervalCount: Number(rangeSelect.value) }));
-searchInput.addEventListener("input", () => searchInput.setCustomValidity(""));
-searchInput.addEventListener("change", selectSearchResult);
-document.documentElement.addEventListener("mousemove", updateTooltip);
-addEventListener("resize", () => snapshot && renderSnapshot(snapshot));
-matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => snapshot && renderSnapshot(snapshot));
-addEventListener("hashchange", openPage);
+setUpSearch(selectGroup, reportFailure);
+document.documentElement.addEventListener("mousemove", moveTooltip);
+document.documentElement.addEventListener("mouseleave", () => moveTooltip(null));
+addEventListener("keydown", (event) => event.key === "Escape" && moveTooltip(null));
+addEventListener("scroll", refreshTooltip);
+addEventListener("touchmove", () => moveTooltip(null));
+addEventListener("resize", redrawPage);
+matchMedia("(prefers-color-scheme: dark)").addEventListener("change", redrawPage);
+// A new fragment also causes this event.
+addEventListener("popstate", openPage);
 openPage();

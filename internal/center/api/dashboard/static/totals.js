@@ -43,14 +43,13 @@ export function computeDropoutPercent(total) {
 }
 
 /**
- * @param {Info} info
  * @param {Total} total
+ * @param {Set<string>} overdueIDs the neighborhoods with a total past the deadline, which depends on the mesh
  * @returns {"published" | "near-limit" | "withheld" | "pending" | "overdue"}
  */
-export function classifyTotal(info, total) {
+export function classifyTotal(total, overdueIDs) {
   if (total.status === "published" && (computeDropoutPercent(total) ?? 0) >= NEAR_LIMIT_PERCENT) return "near-limit";
-  if (total.status === "pending" && Date.parse(info.now) > Date.parse(total.interval_end) + info.deadline_ms)
-    return "overdue";
+  if (total.status === "pending" && overdueIDs.has(total.neighborhood)) return "overdue";
   return total.status;
 }
 

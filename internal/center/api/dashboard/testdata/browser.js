@@ -45,7 +45,19 @@ const saveScreenshot = (page, name) => page.screenshot({ path: `${SCREENSHOT_DIR
 /** @type {(page: Page, name: string) => Promise<void>} */
 async function searchName(page, name) {
   await page.fill("#search", name);
-  await page.locator("#search").blur();
+  await page.keyboard.press("Enter");
+}
+
+/** @type {(page: Page, selector: string) => Promise<void>} */
+async function checkOnScreen(page, selector) {
+  const box = await page.locator(selector).boundingBox();
+  assert.ok(box && box.y >= 0 && box.y + box.height <= (page.viewportSize()?.height ?? 0), JSON.stringify(box));
+}
+
+/** @type {(page: Page) => Promise<string>} */
+async function downloadCSV(page) {
+  const [download] = await Promise.all([page.waitForEvent("download"), page.click("#download")]);
+  return readFile(await download.path(), "utf8");
 }
 
 describe("dashboard", () => {
@@ -54,14 +66,17 @@ describe("dashboard", () => {
   testPage("shows 4,800 neighborhoods on one screen, with every reason", FLEET_URL, async (page) => {
     await waitForText(page, "#history-note", "Of 96 intervals, 0 without a total (shaded) and 18 with a partial sum");
     assert.equal(new URL(page.url()).hash, "");
-    assert.deepEqual((await page.locator("#summary strong").allTextContents()).slice(1, 4), ["4,775", "22", "3"]);
+    assert.deepEqual((await page.locator("#summary strong").allTextContents()).slice(1, 4), ["4,775", "22", "6"]);
     for (const [state, expectedCount] of Object.entries({ cell: 4800, withheld: 22, "near-limit": 132, overdue: 3 })) {
       assert.equal(await page.locator(`#fleet-grid .${state}`).count(), expectedCount, state);
     }
     const lastCell = await page.locator("#fleet-grid .cell").last().boundingBox();
     assert.ok(lastCell && lastCell.width >= 6 && lastCell.y < 700, JSON.stringify(lastCell));
-    await waitForText(page, ".reason.overdue", "No majority of the neighborhood's fog replicas is serving.");
+    await waitForText(page, ".notice.overdue", "n4797 2 since Jan 7, 19:00");
     await waitForText(page, "#fog-legend", "1,197 serving1 degraded2 down");
+    await waitForText(page, ".notice.withheld", "Repair the missing meters");
+    await waitForText(page, "#findings", /Repair or swap the meters.*n9 .* meter-9-4/);
+    await waitForText(page, "#findings", "fog-2 Its clock is 41 s ahead.");
     await saveScreenshot(page, "fleet");
 
     await page.click('.cell[data-name="n7"]');
@@ -69,13 +84,13 @@ describe("dashboard", () => {
     await page.mouse.move(0, 0);
     await saveScreenshot(page, "dashboard");
     await page.getByRole("button", { name: "15 more" }).click();
-    assert.equal(await page.locator(".reason.withheld button").count(), 22);
+    assert.equal(await page.locator(".notice.withheld button").count(), 22);
   });
 
   testPage("navigates between groups and intervals, and exports", SMALL_FLEET_URL, async (page) => {
     await page.hover('.cell[data-name="n19"]');
     await waitForText(page, "#tooltip", /n19 on feeder f4\sWithheld\. More of the enrolled meters/);
-    await page.click(".reason.withheld button");
+    await page.click(".notice.withheld button");
     await page.getByRole("button", { name: "feeder f4" }).click();
     await waitForText(page, "#history-note", "12 with a partial sum");
     await page.emulateMedia({ colorScheme: "dark" });
@@ -83,16 +98,86 @@ describe("dashboard", () => {
 
     await page.selectOption("#range", "24");
     await waitForText(page, "#history-note", "Of 24 intervals");
-    const [download] = await Promise.all([page.waitForEvent("download"), page.click("#download")]);
-    assert.equal((await readFile(await download.path(), "utf8")).match(/^,f4,/gm)?.length, 24);
+    assert.equal((await downloadCSV(page)).match(/^,f4,/gm)?.length, 24);
 
     await page.click("#load-chart .u-over", { position: { x: 8, y: 40 } });
     await waitForText(page, "#interval-label", /13:30\s–\s13:45/);
-    await waitForText(page, "#attention", "No total is withheld");
+    assert.equal(await page.locator(".notice.withheld").count(), 0);
+    await waitForText(page, "#summary", "Overdue now6");
     await page.click("#next");
     await waitForText(page, "#interval-label", /13:45\s–\s14:00/);
     await page.click("#live");
     await waitForText(page, "#interval-label", /19:15\s–\s19:30/);
+  });
+
+  testPage("keeps the view in the URL", SMALL_FLEET_URL, async (page) => {
+    await searchName(page, "N3");
+    await waitForText(page, "#history-title", /neighborhood n3$/);
+    await page.selectOption("#range", "24");
+    await page.click("#previous");
+    await page.reload();
+    await waitForText(page, "#history-title", /neighborhood n3$/);
+    await waitForText(page, "#history-note", "Of 24 intervals");
+    await waitForText(page, "#interval-label", /19:00\s–\s19:15/);
+    await page.goBack();
+    await waitForText(page, "#interval-label", /19:15\s–\s19:30/);
+    await page.goBack();
+    await waitForText(page, "#history-note", "Of 96 intervals");
+    await page.goto(new URL("?feeder=none&time=never&range=7", page.url()).href);
+    await waitForText(page, "#history-note", "No feeder is named “none”");
+  });
+
+  testPage("ends the curve and the CSV at the chosen time", SMALL_FLEET_URL, async (page) => {
+    await searchName(page, "s2");
+    await waitForText(page, "#history-title", "substation s2");
+    await page.fill("#time", "2027-01-06T22:05");
+    await waitForText(page, "#interval-label", /Jan 6, 22:00\s–\s22:15/);
+    await waitForText(page, "#history-note", "Of 11 intervals");
+    assert.match(await downloadCSV(page), /\n,,2027-01-06T22:00:00Z,.*,s2,[\d.]+\n$/);
+  });
+
+  testPage("finds parts of names, and shows long ones whole", SMALL_FLEET_URL, async (page) => {
+    await page.fill("#search", "GARDENS zurich");
+    await waitForText(page, "#search-results", /East.*West/);
+    await saveScreenshot(page, "search");
+    await page.keyboard.press("ArrowDown");
+    await page.keyboard.press("Enter");
+    await waitForText(page, "#history-title", "neighborhood Zürichberg Gardens West");
+    const cell = page.locator('.cell[data-name="n5"]', { hasText: "Gardens West" });
+    assert.ok(await cell.evaluate((e) => e.scrollWidth <= e.clientWidth && e.scrollHeight <= e.clientHeight));
+  });
+
+  testPage("reaches the values of a curve by keyboard", SMALL_FLEET_URL, async (page) => {
+    await waitForText(page, "#history-note", "Of 96 intervals");
+    await page.focus("#download");
+    for (const key of ["Tab", "Home", "ArrowRight", "ArrowRight", "ArrowLeft"]) await page.keyboard.press(key);
+    await waitForText(page, "#tooltip", /Jan 6, 19:45\s–\s20:00 UTC\s[\d.]+ MW, from 9[\d.]+% of the meters/);
+    assert.match((await page.getAttribute("#load-chart", "aria-valuetext")) ?? "", /19:45/);
+    await page.keyboard.press("Enter");
+    await waitForText(page, "#interval-label", /Jan 6, 19:45/);
+  });
+
+  testPage("names what a down node affects, and updates an open tooltip", SMALL_FLEET_URL, async (page) => {
+    const node = { node: 0, name: "north", state: "down", neighborhoods: ["n4"], member_count: 0, leader_count: 0 };
+    await page.route("**/v1/fog-nodes*", (route) => route.fulfill({ json: { rows: [node] } }));
+    await waitForText(page, "#warning", /Fog nodes down: 1 of 1.*no replica left.*: 1/);
+    await waitForText(page, "#fog-failures", "Zürichberg Gardens East no replica left");
+    await page.hover("#fog-grid .cell");
+    await waitForText(page, "#tooltip", "down");
+    node.state = "unregistered";
+    await waitForText(page, "#tooltip", "unregistered");
+    node.state = "serving";
+    await page.locator("#warning").waitFor({ state: "hidden" });
+  });
+
+  testPage("keeps the form after a server error", EMPTY_FLEET_URL.split("#")[0], async (page) => {
+    await page.route("**/v1/info*", (route) => route.fulfill({ status: 503, body: "dial tcp: connection refused" }));
+    await page.fill("#token", EMPTY_FLEET_URL.split("#token=")[1]);
+    await page.keyboard.press("Enter");
+    await waitForText(page, "#error", /^The center is unavailable.*Run fogsum status/);
+    assert.equal(await page.isVisible("#sign-in"), true);
+    await page.unrouteAll();
+    await waitForText(page, "#summary", "Net load");
   });
 
   testPage("keeps markup in a name as text", SMALL_FLEET_URL, async (page) => {
@@ -106,7 +191,11 @@ describe("dashboard", () => {
     await page.setViewportSize({ width: 390, height: 800 });
     await searchName(page, "f11");
     await waitForText(page, "#history-title", "feeder f11");
+    await checkOnScreen(page, "#load-chart");
     await saveScreenshot(page, "phone");
+    await page.context().setOffline(true);
+    await waitForText(page, "#error", "The data below is from");
+    await checkOnScreen(page, "#error");
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
   });
 
@@ -121,7 +210,7 @@ describe("dashboard", () => {
   testPage("signs in to an empty deployment, and out", EMPTY_FLEET_URL.split("#")[0], async (page) => {
     await page.fill("#token", "wrong");
     await page.keyboard.press("Enter");
-    await waitForText(page, "#error", "the token is unknown or revoked");
+    await waitForText(page, "#error", "the token is unknown, expired or revoked");
     await saveScreenshot(page, "sign-in");
     await page.fill("#token", EMPTY_FLEET_URL.split("#token=")[1]);
     await page.keyboard.press("Enter");
