@@ -23,7 +23,8 @@ center, run "fogsum center bootstrap" first.`,
 	}, func(command *cobra.Command, c *config.Center, _ []string) error {
 		return center.Run(command.Context(), c, host.System(), slog.Default())
 	})
-	command.AddCommand(newCenterBootstrapCommand(), newCenterRestoreCommand(), newCenterBackupCommand())
+	command.AddCommand(newCenterBootstrapCommand(), newCenterRestoreCommand(), newCenterBackupCommand(),
+		newCenterRotateKeysCommand(), newCenterRevokeKeysCommand())
 	rootCommand.AddCommand(command)
 }
 

@@ -14,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 func init() { rootCommand.AddCommand(newInitCommand()) }
@@ -67,9 +68,11 @@ func (f *initFlags) createDeployment(path string) error {
 		return err
 	}
 	spec := provision.Spec{Timing: f.timing}
-	if spec.AuthorityKey, err = authority.ReadPublicKey(f.authorityKeyPath); err != nil {
+	key, err := authority.ReadPublicKey(f.authorityKeyPath)
+	if err != nil {
 		return err
 	}
+	spec.Root = trust.NewSingleKeyRoot(trust.PublicKey(key))
 	centerCount := cmp.Or(f.centerCount, len(f.centerAddresses), provision.DefaultCenterCount)
 	if spec.Centers, err = provision.NewCenterNodes(centerCount, f.centerAddresses); err != nil {
 		return fmt.Errorf("--centers and --center-count: %w", err)

@@ -24,6 +24,7 @@ import (
 
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/secretfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -59,7 +60,7 @@ func Create(path string) (ed25519.PublicKey, error) {
 		_, err := enrollmentpb.WriteFile(filepath.Join(temporaryPath, archiveName), &enrollmentpb.AuthorityArchive{})
 		return errors.Join(err,
 			atomicfile.Write(filepath.Join(temporaryPath, privateKeyName),
-				config.EncodeSecret(config.SecretAuthority, key.Seed()), 0o600),
+				config.EncodeSecret("FOGSUM V1 AUTHORITY PRIVATE KEY", key.Seed()), 0o600),
 			atomicfile.Write(filepath.Join(temporaryPath, PublicKeyName), fmt.Appendf(nil, "%x\n", publicKey),
 				0o644))
 	})
@@ -82,7 +83,8 @@ func ReadPublicKey(path string) (ed25519.PublicKey, error) {
 // Open reads the directory at path, and locks it until Close.
 func Open(path string) (a *Authority, err error) {
 	a = &Authority{path: path, archive: &enrollmentpb.AuthorityArchive{}, signed: map[uint32]*roster.Roster{}}
-	if a.key, err = config.LoadSigningKey(filepath.Join(path, privateKeyName), config.SecretAuthority); err != nil {
+	if a.key, err = secretfile.LoadSigningKey(filepath.Join(path, privateKeyName),
+		"FOGSUM V1 AUTHORITY PRIVATE KEY"); err != nil {
 		return nil, fmt.Errorf("%s is not an authority directory: %w", path, err)
 	}
 	if a.lock, err = vfs.Default.Lock(filepath.Join(path, lockName)); err != nil {

@@ -14,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
@@ -123,7 +124,8 @@ func (r *run) createPlan() error {
 		return err
 	}
 	_, err = provision.Create(r.cluster.Path, provision.Spec{
-		Timing: timing, AuthorityKey: authorityPublicKey, Centers: r.plan.Centers, Fogs: r.plan.Fogs,
+		Timing: timing, Root: trust.NewSingleKeyRoot(trust.PublicKey(authorityPublicKey)), Centers: r.plan.Centers,
+		Fogs: r.plan.Fogs,
 	})
 	if err != nil {
 		return err

@@ -138,11 +138,11 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 
 func (s *server) addMeterLists(total *client.Total, row *outcome.Outcome) (err error) {
 	if row.Status == outcome.Published {
-		salt := s.Signer.DeriveSalt(row.Neighborhood, row.Interval)
-		total.IncludedSalt = hex.EncodeToString(salt[:])
 		if total.Included, err = s.Store.ListIncluded(row.Neighborhood, row.Interval); err != nil {
 			return err
 		}
+		salt := s.Signer.FindSalt(row, total.Included)
+		total.IncludedSalt = hex.EncodeToString(salt[:])
 	}
 	if row.ReportedCount < row.EnrolledCount {
 		total.MissingMeters, err = s.Store.ListMissing(row.Neighborhood, row.Interval)

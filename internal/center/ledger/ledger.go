@@ -164,6 +164,11 @@ func (l *Ledger) Reload(reader consensus.Reader) error {
 	if id := state.Metadata.DeploymentId; len(id) > 0 && !bytes.Equal(id, l.signer.Deployment.ID) {
 		return fmt.Errorf("the ledger belongs to deployment %x, expected %x", id, []byte(l.signer.Deployment.ID))
 	}
+	for _, group := range state.Groups() {
+		if err := checkCenterKeys(l.signer.Deployment, group); err != nil {
+			return err
+		}
+	}
 	l.applied = state
 	l.Committed(0)
 	return nil

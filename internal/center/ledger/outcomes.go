@@ -46,7 +46,7 @@ func (u *update) storeWithheld(group *Group, interval uint32, reason outcome.Rea
 		record.Epoch, record.RosterVersion = uint32(current.Epoch), group.findRosterVersion(interval)
 		record.EnrolledCount = uint32(group.FindEnrolled(current, interval).Count())
 	}
-	u.signer.Sign(&record.Outcome, group.Id, nil)
+	u.signer.SelectKey(group.GetCenterKeySerial()).Sign(&record.Outcome, group.Id, nil)
 	u.storeOutcome(group, interval, record.Encode())
 }
 

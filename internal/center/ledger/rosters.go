@@ -53,7 +53,7 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 	u.setValue(signatureKey, next.Signature)
 	u.Metadata.DirectoryRevision++
 	u.result.Count++
-	return nil
+	return checkCenterKeys(u.signer.Deployment, group)
 }
 
 // ReadRoster returns the latest roster of any stored epoch of g. minVersion is that

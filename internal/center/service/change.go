@@ -46,6 +46,9 @@ func (s *Service) verifyRosters(rosters [][]byte) error {
 		if err == nil {
 			err = r.Verify(s.config.Deployment)
 		}
+		if err == nil {
+			_, err = s.config.Deployment.FindCenterKeys(r.Center.Serial)
+		}
 		if err != nil {
 			return ledger.Rejectf("rosters[%d]: %v", index, err)
 		}

@@ -101,7 +101,7 @@ func (s *Service) computeSecrets(r *roster.Roster, previous *epochKeys) (secrets
 	if len(secrets) == len(r.Members) {
 		return secrets, nil
 	}
-	added, err := s.config.Secrets.Agreement.AgreeAll(r.EpochKeys()[len(secrets):])
+	added, err := s.getSecrets(r.Center.Serial).Agreement.AgreeAll(r.EpochKeys()[len(secrets):])
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +120,7 @@ func (s *Service) computeKeys(r *roster.Roster, previous *epochKeys) (*epochKeys
 	params := r.SchemeParams(s.config.Deployment)
 	k := &epochKeys{
 		context:           params.Context,
-		scale:             centerlink.DeriveScaleSeed(s.config.Secrets.Agreement, params.Context),
+		scale:             centerlink.DeriveScaleSeed(s.getSecrets(r.Center.Serial).Agreement, params.Context),
 		secrets:           secrets,
 		authorizationKeys: make([]keys.Symmetric, len(r.Committee)),
 	}
@@ -132,7 +132,7 @@ func (s *Service) computeKeys(r *roster.Roster, previous *epochKeys) (*epochKeys
 		return nil, err
 	}
 	k.decrypter, err = epoch.NewDecrypter(scheme.CenterSecrets{
-		PaillierKey: s.config.Secrets.Paillier, Meters: k.secrets, Scale: k.scale,
+		PaillierKey: s.getSecrets(r.Center.Serial).Paillier, Meters: k.secrets, Scale: k.scale,
 	})
 	return k, err
 }

@@ -179,7 +179,7 @@ func (s *Service) decryptFrozen(
 			record.FaultyHolders = append(record.FaultyHolders, holder)
 		}
 	}
-	s.signer.Sign(&record.Outcome, group.Id, ledger.MeterIDs(r, record.Slots))
+	s.signer.SelectKey(group.GetCenterKeySerial()).Sign(&record.Outcome, group.Id, ledger.MeterIDs(r, record.Slots))
 	settle.Record = record.Encode()
 	return nil
 }

@@ -156,7 +156,7 @@ func (s *Service) addPayload(
 	case *rpc.Operation_LocateMeter:
 		if destination := s.moves.findDestination(state, group.Number,
 			kind.LocateMeter.GetMeterKey()); destination != nil {
-			result.Route, err = s.signRoute(state, destination)
+			result.Route, err = s.signRouteFor(state, destination, group)
 		} else {
 			result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "meter_key has not moved to another neighborhood"
 		}
@@ -188,11 +188,16 @@ func (s *Service) buildConfig(state *ledger.State, group *ledger.Group) (*rpc.Ne
 }
 
 func (s *Service) signRoute(state *ledger.State, group *ledger.Group) ([]byte, error) {
+	return s.signRouteFor(state, group, group)
+}
+
+// signRouteFor signs the route of group with the key that the meters of recipient know.
+func (s *Service) signRouteFor(state *ledger.State, group, recipient *ledger.Group) ([]byte, error) {
 	route, err := state.BuildRoute(group)
 	if err != nil {
 		return nil, err
 	}
-	if err := route.Sign(s.config.Deployment.ID, s.config.Secrets.Signing); err != nil {
+	if err := route.Sign(s.config.Deployment.ID, s.getSecrets(recipient.GetCenterKeySerial()).Signing); err != nil {
 		return nil, err
 	}
 	return route.MarshalBinary()

@@ -69,6 +69,9 @@ func New(c Config) *Service {
 		c.NewEpoch = schemes.NewEpoch
 	}
 	signer := outcome.Signer{Deployment: c.Deployment, Key: c.Secrets.Signing}
+	for _, previous := range c.Secrets.Previous {
+		signer.PreviousKeys = append(signer.PreviousKeys, previous.Signing)
+	}
 	return &Service{
 		config: c, signer: signer, ledger: ledger.New(signer),
 		keys: keyCache{entries: make(map[epochID]*keyCacheEntry)},
@@ -80,6 +83,11 @@ func (s *Service) Ledger() *ledger.Ledger { return s.ledger }
 
 // Signer returns the signer of outcomes.
 func (s *Service) Signer() outcome.Signer { return s.signer }
+
+// getSecrets returns the keys of a serial that a roster in the ledger has.
+func (s *Service) getSecrets(serial uint16) config.CenterSecrets {
+	return s.config.Secrets.ListSerials()[serial]
+}
 
 // runEach is Config.ForEach for a function that can fail. It returns the error
 // with the lowest index.

@@ -61,7 +61,7 @@ func TestBuildRequestRequiresTheBaseVersion(t *testing.T) {
 		Members: []roster.Member{{ID: "m", Key: keys.Public{9}, EpochKey: keys.Public{9}}},
 	}, rand.Reader)
 	requireSuccess(t, err)
-	r.Signature = make([]byte, ed25519.SignatureSize)
+	r.Signature, r.Certificate.NotAfter = make([]byte, ed25519.SignatureSize), time.Unix(0, 0)
 	encoded, err := r.MarshalBinary()
 	requireSuccess(t, err)
 	signed := &enrollmentpb.SignedRosters{

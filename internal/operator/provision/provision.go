@@ -4,7 +4,6 @@
 package provision
 
 import (
-	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -14,11 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/crypto/scheme/paillier"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 // writerCount exceeds the number of cores, so that fsyncs share journal commits.
@@ -53,10 +51,10 @@ type CenterNode struct {
 
 // Spec describes a new deployment.
 type Spec struct {
-	Timing       deployment.Timing
-	AuthorityKey ed25519.PublicKey
-	Centers      []CenterNode
-	Fogs         []FogNode
+	Timing  deployment.Timing
+	Root    trust.Root
+	Centers []CenterNode
+	Fogs    []FogNode
 }
 
 // Directory is an open deployment directory.
@@ -129,19 +127,10 @@ func generateDirectory(spec Spec) (d *Directory, err error) {
 	}
 	d = &Directory{Centers: spec.Centers, Deployment: &deployment.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: make([]byte, deployment.IDSize),
-		Timing: spec.Timing, AuthorityKey: deployment.Hex(spec.AuthorityKey),
+		Timing: spec.Timing, Root: spec.Root,
 	}}
 	rand.Read(d.Deployment.ID)
-	var signingKey ed25519.PublicKey
-	if signingKey, d.Secrets.Signing, err = ed25519.GenerateKey(rand.Reader); err != nil {
-		return nil, err
-	}
-	if d.Secrets.Agreement, err = keys.Generate(rand.Reader); err != nil {
-		return nil, err
-	}
-	d.Deployment.CenterSigningKey, d.Deployment.CenterAgreementKey = deployment.Hex(signingKey),
-		d.Secrets.Agreement.Public()
-	if d.Deployment.CenterPaillierKey, d.Secrets.Paillier, err = paillier.GenerateKey(rand.Reader); err != nil {
+	if err := d.generateCenterKeys(); err != nil {
 		return nil, err
 	}
 	if d.ca, err = pki.NewCA(); err != nil {

@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 func requireSuccess(t testing.TB, err error) {
@@ -29,7 +29,7 @@ func newSpec(t testing.TB, fogCount int) Spec {
 	centers, err := NewCenterNodes(DefaultCenterCount, nil)
 	requireSuccess(t, err)
 	spec := Spec{
-		Timing: deployment.DefaultTiming(), AuthorityKey: make([]byte, ed25519.PublicKeySize), Centers: centers,
+		Timing: deployment.DefaultTiming(), Root: trust.NewSingleKeyRoot(trust.PublicKey{}), Centers: centers,
 	}
 	for number := range fogCount {
 		node, err := NewFogNode(fmt.Sprintf("192.0.2.1:%d", 1000+2*number))

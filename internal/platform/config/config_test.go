@@ -1,7 +1,6 @@
 package config_test
 
 import (
-	"crypto/ed25519"
 	"os"
 	"strings"
 	"testing"
@@ -9,12 +8,13 @@ import (
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 func createDirectory(t *testing.T) *provision.Directory {
 	t.Helper()
 	d, err := provision.Create(t.TempDir(), provision.Spec{
-		Timing: deployment.DefaultTiming(), AuthorityKey: make([]byte, ed25519.PublicKeySize),
+		Timing: deployment.DefaultTiming(), Root: trust.NewSingleKeyRoot(trust.PublicKey{}),
 		Centers: []provision.CenterNode{{APIAddress: "127.0.0.1:1"}}, Fogs: []provision.FogNode{{}},
 	})
 	if err != nil {

@@ -1,102 +1,89 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
-	"encoding/pem"
 	"fmt"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/platform/yamlfile"
+	"fogsum.example/fogsum/internal/platform/secretfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
-// SecretType is the PEM block type of a private key, with its format version.
-type SecretType string
-
-// The private keys that are stored in files.
+// The private keys of nodes.
 const (
-	SecretFog             SecretType = "FOGSUM V1 FOG PRIVATE KEY"
-	SecretCenterAgreement SecretType = "FOGSUM V1 CENTER AGREEMENT PRIVATE KEY"
-	SecretCenterSigning   SecretType = "FOGSUM V1 CENTER SIGNING PRIVATE KEY"
-	SecretCenterPaillier  SecretType = "FOGSUM V1 CENTER PAILLIER PRIVATE KEY"
-	SecretAuthority       SecretType = "FOGSUM V1 AUTHORITY PRIVATE KEY"
+	SecretFog             secretfile.Type = "FOGSUM V1 FOG PRIVATE KEY"
+	secretCenterAgreement secretfile.Type = "FOGSUM V1 CENTER AGREEMENT PRIVATE KEY"
+	secretCenterSigning   secretfile.Type = "FOGSUM V1 CENTER SIGNING PRIVATE KEY"
+	secretCenterPaillier  secretfile.Type = "FOGSUM V1 CENTER PAILLIER PRIVATE KEY"
 )
+
+// EncodeSecret is the former name of secretfile.Encode.
+var EncodeSecret = secretfile.Encode
 
 // CenterSecrets are the private keys that all center nodes share.
 type CenterSecrets struct {
 	Agreement *keys.Private
 	Signing   ed25519.PrivateKey
 	Paillier  []byte
+	// Previous holds the keys that rotations have replaced, indexed by serial.
+	Previous []CenterSecrets
 }
+
+// ListSerials returns Previous and then s, so that the index is the serial.
+func (s CenterSecrets) ListSerials() []CenterSecrets { return append(slices.Clip(s.Previous), s) }
 
 // Encode returns the file content that LoadCenterSecrets reads.
-func (s CenterSecrets) Encode() []byte {
-	return slices.Concat(
-		EncodeSecret(SecretCenterAgreement, s.Agreement.Bytes()),
-		EncodeSecret(SecretCenterSigning, s.Signing.Seed()),
-		EncodeSecret(SecretCenterPaillier, s.Paillier))
-}
-
-// EncodeSecret returns the PEM block of a private key.
-func EncodeSecret(secretType SecretType, key []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: string(secretType), Bytes: key})
+func (s CenterSecrets) Encode() (content []byte) {
+	for _, secrets := range s.ListSerials() {
+		content = slices.Concat(content,
+			secretfile.Encode(secretCenterAgreement, secrets.Agreement.Bytes()),
+			secretfile.Encode(secretCenterSigning, secrets.Signing.Seed()),
+			secretfile.Encode(secretCenterPaillier, secrets.Paillier))
+	}
+	return content
 }
 
 // LoadFogKey reads the key with which a fog node authenticates to meters.
-func LoadFogKey(path string) (*keys.Private, error) { return loadAgreementKey(path, SecretFog) }
-
-// LoadCenterSecrets reads the center's keys, and checks that they belong to d.
-func LoadCenterSecrets(path string, d *deployment.Deployment) (secrets CenterSecrets, err error) {
-	if secrets.Agreement, err = loadAgreementKey(path, SecretCenterAgreement); err != nil {
-		return CenterSecrets{}, err
-	}
-	if secrets.Signing, err = LoadSigningKey(path, SecretCenterSigning); err != nil {
-		return CenterSecrets{}, err
-	}
-	if secrets.Paillier, err = loadSecret(path, SecretCenterPaillier); err != nil {
-		return CenterSecrets{}, err
-	}
-	if secrets.Agreement.Public() != d.CenterAgreementKey ||
-		!ed25519.PublicKey(d.CenterSigningKey).Equal(secrets.Signing.Public()) {
-		return CenterSecrets{}, fmt.Errorf("the keys in %s do not belong to deployment %x", path, []byte(d.ID))
-	}
-	return secrets, nil
-}
-
-// LoadSigningKey reads the Ed25519 key whose seed is stored as secretType.
-func LoadSigningKey(path string, secretType SecretType) (ed25519.PrivateKey, error) {
-	seed, err := loadSecret(path, secretType)
+func LoadFogKey(path string) (*keys.Private, error) {
+	encoded, err := secretfile.Load(path, SecretFog)
 	if err != nil {
 		return nil, err
 	}
-	if len(seed) != ed25519.SeedSize {
-		return nil, fmt.Errorf("%s: block %q has %d bytes, expected %d", path, secretType, len(seed), ed25519.SeedSize)
-	}
-	return ed25519.NewKeyFromSeed(seed), nil
-}
-
-func loadAgreementKey(path string, secretType SecretType) (*keys.Private, error) {
-	encoded, err := loadSecret(path, secretType)
-	if err != nil {
-		return nil, err
-	}
-	key, err := keys.NewPrivate(encoded)
+	key, err := keys.NewPrivate(encoded[0])
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return key, nil
 }
 
-func loadSecret(path string, secretType SecretType) ([]byte, error) {
-	content, err := yamlfile.ReadBytes(path)
-	if err != nil {
-		return nil, err
+// LoadCenterSecrets reads the private keys for each serial in d. It ignores later
+// ones, because a rotation writes this file before the deployment file.
+func LoadCenterSecrets(path string, d *deployment.Deployment) (CenterSecrets, error) {
+	agreementKeys, agreementErr := secretfile.Load(path, secretCenterAgreement)
+	signingKeys, signingErr := secretfile.Load(path, secretCenterSigning)
+	paillierKeys, paillierErr := secretfile.Load(path, secretCenterPaillier)
+	if err := cmp.Or(agreementErr, signingErr, paillierErr); err != nil {
+		return CenterSecrets{}, err
 	}
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == string(secretType) {
-			return block.Bytes, nil
+	var loaded []CenterSecrets
+	for serial, expected := range d.ListCenterKeys() {
+		if serial >= min(len(agreementKeys), len(signingKeys), len(paillierKeys)) {
+			return CenterSecrets{}, fmt.Errorf("%s lacks the keys of serial %d, which the deployment file lists",
+				path, serial)
 		}
+		secrets := CenterSecrets{Paillier: paillierKeys[serial], Previous: loaded}
+		secrets.Agreement, agreementErr = keys.NewPrivate(agreementKeys[serial])
+		secrets.Signing, signingErr = secretfile.ParseSigningKey(signingKeys[serial])
+		if err := cmp.Or(agreementErr, signingErr); err != nil {
+			return CenterSecrets{}, fmt.Errorf("%s: %w", path, err)
+		}
+		if secrets.Agreement.Public() != expected.Agreement || trust.GetPublicKey(secrets.Signing) != expected.Signing {
+			return CenterSecrets{}, fmt.Errorf("the keys in %s do not belong to deployment %x", path, []byte(d.ID))
+		}
+		loaded = append(loaded, secrets)
 	}
-	return nil, fmt.Errorf("%s has no PEM block %q", path, secretType)
+	return loaded[len(loaded)-1], nil
 }

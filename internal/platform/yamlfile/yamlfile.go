@@ -129,3 +129,11 @@ func replaceDecimals(node *yaml.Node) {
 		replaceDecimals(child)
 	}
 }
+
+// CheckVersion checks the value of a file's format_version key.
+func CheckVersion(actual, expected int) error {
+	if actual != expected {
+		return fmt.Errorf("format_version is %d, expected %d", actual, expected)
+	}
+	return nil
+}

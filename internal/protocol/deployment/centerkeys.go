@@ -1,6 +1,11 @@
 package deployment
 
 import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
@@ -17,11 +22,53 @@ type CenterKeys struct {
 	Paillier string
 }
 
+// PreviousCenterKeys is the stored form of replaced CenterKeys.
+type PreviousCenterKeys struct {
+	SigningKey   trust.PublicKey `yaml:"signing_key"`
+	AgreementKey keys.Public     `yaml:"agreement_key"`
+	PaillierKey  Hex             `yaml:"paillier_key"`
+	// SigningKey is valid for the intervals that start by RevokedAt, or for all if that is zero.
+	RevokedAt time.Time `yaml:"revoked_at,omitempty"`
+}
+
 // GetCenterKeys returns the keys for new epochs.
 func (d *Deployment) GetCenterKeys() CenterKeys {
-	center := CenterKeys{Agreement: d.CenterAgreementKey, Paillier: string(d.CenterPaillierKey)}
+	center := CenterKeys{
+		Serial: uint16(len(d.PreviousCenterKeys)), Agreement: d.CenterAgreementKey,
+		Paillier: string(d.CenterPaillierKey),
+	}
 	copy(center.Signing[:], d.CenterSigningKey)
 	return center
+}
+
+// ListCenterKeys returns the previous and the current keys, indexed by serial.
+func (d *Deployment) ListCenterKeys() (list []CenterKeys) {
+	for serial, previous := range d.PreviousCenterKeys {
+		list = append(list, CenterKeys{
+			uint16(serial), previous.SigningKey, previous.AgreementKey, string(previous.PaillierKey),
+		})
+	}
+	return append(list, d.GetCenterKeys())
+}
+
+// FindCenterKeys returns the keys of serial.
+func (d *Deployment) FindCenterKeys(serial uint16) (CenterKeys, error) {
+	if list := d.ListCenterKeys(); int(serial) < len(list) {
+		return list[serial], nil
+	}
+	return CenterKeys{}, fmt.Errorf("the deployment file lacks the center's keys of serial %d", serial)
+}
+
+// ListCenterSigningKeys returns the keys, newest first, that were not revoked before
+// instant. For the zero instant it returns those that are not revoked at all.
+func (d *Deployment) ListCenterSigningKeys(instant time.Time) []ed25519.PublicKey {
+	list := []ed25519.PublicKey{ed25519.PublicKey(d.CenterSigningKey)}
+	for _, previous := range slices.Backward(d.PreviousCenterKeys) {
+		if previous.RevokedAt.IsZero() || !instant.IsZero() && !previous.RevokedAt.Before(instant) {
+			list = append(list, previous.SigningKey[:])
+		}
+	}
+	return list
 }
 
 // GetRoot returns Root or, for a file of format 1, the root of its one key.

@@ -3,16 +3,18 @@
 package deployment
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 // FormatVersion is the version of the deployment file.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // IDSize is the length in bytes of a deployment ID.
 const IDSize = 16
@@ -24,21 +26,23 @@ type Deployment struct {
 	ID     Hex    `yaml:"id"`
 	Timing Timing `yaml:"timing"`
 	// Root certifies the key that signs rosters.
-	Root trust.Root `yaml:"root,omitempty"`
+	Root trust.Root `yaml:"root"`
 	// AuthorityKey is the Ed25519 key that verifies rosters.
-	AuthorityKey Hex `yaml:"authority_key"`
+	AuthorityKey Hex `yaml:"-"`
 	// CenterSigningKey is the Ed25519 key that verifies routes and outcomes.
 	CenterSigningKey Hex `yaml:"center_signing_key"`
 	// CenterAgreementKey gives each meter a secret shared with the center.
 	CenterAgreementKey keys.Public `yaml:"center_agreement_key"`
 	// CenterPaillierKey is the big-endian modulus of the paillier scheme.
 	CenterPaillierKey Hex `yaml:"center_paillier_key"`
+	// PreviousCenterKeys holds the keys that rotations have replaced, indexed by serial.
+	PreviousCenterKeys []PreviousCenterKeys `yaml:"previous_center_keys,omitempty"`
 }
 
 // Validate returns an error that names the first invalid field.
 func (d *Deployment) Validate() error {
-	if d.FormatVersion != FormatVersion {
-		return fmt.Errorf("format_version is %d, expected %d", d.FormatVersion, FormatVersion)
+	if err := yamlfile.CheckVersion(d.FormatVersion, FormatVersion); err != nil {
+		return err
 	}
 	for _, field := range []struct {
 		name         string
@@ -46,14 +50,13 @@ func (d *Deployment) Validate() error {
 		expectedSize int
 	}{
 		{"id", d.ID, IDSize},
-		{"authority_key", d.AuthorityKey, ed25519.PublicKeySize},
 		{"center_signing_key", d.CenterSigningKey, ed25519.PublicKeySize},
 	} {
 		if len(field.value) != field.expectedSize {
 			return fmt.Errorf("%s has %d bytes, expected %d", field.name, len(field.value), field.expectedSize)
 		}
 	}
-	return d.Timing.Validate()
+	return cmp.Or(d.Root.Validate(), d.Timing.Validate())
 }
 
 // Hex is a byte string whose text form is hexadecimal.

@@ -7,6 +7,13 @@ import (
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
+// file is the stored form of a Deployment, in any format version.
+type file struct {
+	Deployment `yaml:",inline"`
+	// AuthorityKey is what format 1 has instead of Root.
+	AuthorityKey *trust.PublicKey `yaml:"authority_key"`
+}
+
 // Load reads and validates a deployment file.
 func Load(path string) (*Deployment, error) {
 	content, err := yamlfile.ReadBytes(path)
@@ -18,15 +25,20 @@ func Load(path string) (*Deployment, error) {
 
 // Parse is Load for content, which errors call name.
 func Parse(name string, content []byte) (*Deployment, error) {
-	var d Deployment
-	if err := yamlfile.Decode(name, content, &d); err != nil {
+	var f file
+	if err := yamlfile.Decode(name, content, &f); err != nil {
 		return nil, err
 	}
-	if err := d.Validate(); err != nil {
+	if (f.FormatVersion == 1) != (f.AuthorityKey != nil) || f.AuthorityKey != nil && len(f.Root.Keys) > 0 {
+		return nil, fmt.Errorf("%s: expected authority_key with format_version 1, or root with format_version %d",
+			name, FormatVersion)
+	}
+	if f.FormatVersion == 1 {
+		f.FormatVersion, f.Root = FormatVersion, trust.NewSingleKeyRoot(*f.AuthorityKey)
+	}
+	if err := f.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	if len(d.Root.Keys) == 0 {
-		d.Root = trust.NewSingleKeyRoot(trust.PublicKey(d.AuthorityKey))
-	}
-	return &d, nil
+	f.Deployment.AuthorityKey = f.Root.Keys[0][:]
+	return &f.Deployment, nil
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
@@ -31,6 +32,25 @@ var ErrSignature = errors.New("signature does not match the outcome and the depl
 type Signer struct {
 	Deployment *deployment.Deployment
 	Key        ed25519.PrivateKey
+	// PreviousKeys holds the keys that rotations have replaced, indexed by serial.
+	PreviousKeys []ed25519.PrivateKey
+}
+
+// SelectKey returns the signer whose Key is that of serial, which Deployment must list.
+func (s Signer) SelectKey(serial uint16) Signer {
+	if int(serial) == len(s.PreviousKeys) {
+		return s
+	}
+	return Signer{Deployment: s.Deployment, Key: s.PreviousKeys[serial], PreviousKeys: s.PreviousKeys[:serial]}
+}
+
+// FindSalt returns the salt of a published outcome, whichever key has signed it.
+func (s Signer) FindSalt(o *Outcome, includedIDs []string) Salt {
+	salt := s.DeriveSalt(o.Neighborhood, o.Interval)
+	if len(s.PreviousKeys) == 0 || HashIncluded(salt, slices.Values(includedIDs)) == o.IncludedHash {
+		return salt
+	}
+	return s.SelectKey(uint16(len(s.PreviousKeys)-1)).FindSalt(o, includedIDs)
 }
 
 // Sign sets o.IncludedHash and o.Signature, deterministically. includedIDs yields
@@ -73,10 +93,13 @@ func (o *Outcome) Verify(d *deployment.Deployment, neighborhoodID string) error 
 	if err := o.Validate(); err != nil {
 		return err
 	}
-	if !ed25519.Verify(ed25519.PublicKey(d.CenterSigningKey), o.encodeMessage(d, neighborhoodID), o.Signature[:]) {
-		return ErrSignature
+	message := o.encodeMessage(d, neighborhoodID)
+	for _, key := range d.ListCenterSigningKeys(d.Timing.StartTime(o.Interval)) {
+		if ed25519.Verify(key, message, o.Signature[:]) {
+			return nil
+		}
 	}
-	return nil
+	return ErrSignature
 }
 
 func (o *Outcome) encodeMessage(d *deployment.Deployment, neighborhoodID string) []byte {

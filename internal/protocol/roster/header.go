@@ -63,7 +63,7 @@ type Header struct {
 // GetCenterKeys returns the center's keys for the epoch.
 func (h *Header) GetCenterKeys(d *deployment.Deployment) deployment.CenterKeys {
 	if h.Format == LegacyFormat {
-		return d.GetCenterKeys()
+		return d.ListCenterKeys()[0]
 	}
 	return h.Center
 }

@@ -88,7 +88,9 @@ func (r *Route) Sign(deploymentID []byte, key ed25519.PrivateKey) error {
 // Verify checks the center's signature.
 func (r *Route) Verify(d *deployment.Deployment) error {
 	fields, err := r.encodeFields()
-	if err == nil && !isSignatureValid(d.CenterSigningKey, routeSignatureLabel, d.ID, fields, r.Signature) {
+	if err == nil && !slices.ContainsFunc(d.ListCenterSigningKeys(time.Time{}), func(key ed25519.PublicKey) bool {
+		return isSignatureValid(key, routeSignatureLabel, d.ID, fields, r.Signature)
+	}) {
 		return fmt.Errorf("route version %d of neighborhood %d: %w", r.Version, r.Neighborhood, ErrSignature)
 	}
 	return err

@@ -23,6 +23,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 // Token has every scope in a State from NewState.
@@ -36,7 +37,7 @@ var (
 	// Signer signs the outcomes of every State.
 	Signer = outcome.Signer{Key: signingKey, Deployment: &deployment.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: bytes.Repeat([]byte{1}, deployment.IDSize), Timing: Timing,
-		AuthorityKey:     make([]byte, ed25519.PublicKeySize),
+		Root:             trust.NewSingleKeyRoot(trust.PublicKey{}),
 		CenterSigningKey: []byte(signingKey.Public().(ed25519.PublicKey)),
 	}}
 )

@@ -1,0 +1,27 @@
+package ledger
+
+import (
+	"fmt"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// GetCenterKeySerial returns the serial of the center's keys in the latest roster.
+// Its signing key signs the group's routes and outcomes, so the log, and not the
+// files of a node, decides when a rotation takes effect.
+func (g *Group) GetCenterKeySerial() uint16 {
+	if latest := g.GetLatestRoster(); latest != nil {
+		return latest.Center.Serial
+	}
+	return 0
+}
+
+// checkCenterKeys stops a node that cannot sign for group. Any other key would make
+// its copy of a withheld outcome differ from the others.
+func checkCenterKeys(d *deployment.Deployment, group *Group) error {
+	if _, err := d.FindCenterKeys(group.GetCenterKeySerial()); err != nil {
+		return fmt.Errorf("neighborhood %q: %w; copy the current deployment.yaml and secrets.pem to this node",
+			group.Id, err)
+	}
+	return nil
+}
