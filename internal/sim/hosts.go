@@ -45,9 +45,9 @@ func (h *Hosts) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("--host is %q, which is in none of the host lists", h.Self)
 	case len(slices.Compact(slices.Sorted(slices.Values(h.Meter)))) != len(h.Meter):
 		return errors.New("--meter-hosts names a host twice")
-	case len(h.Meter) > len(s.ListNeighborhoods()):
-		return fmt.Errorf("--meter-hosts has %d hosts, expected at most one for each of the %d neighborhoods",
-			len(h.Meter), len(s.ListNeighborhoods()))
+	case len(h.Meter) > len(groupNeighborhoods(s)):
+		return fmt.Errorf("--meter-hosts has %d hosts, expected at most %d: a neighborhood, and a mesh with "+
+			"a bandwidth or multicast, runs on one host", len(h.Meter), len(groupNeighborhoods(s)))
 	}
 	return nil
 }
@@ -61,21 +61,36 @@ func (h *Hosts) getNodeHost(node scenario.Node) string {
 	return h.Fog[node.Index%len(h.Fog)]
 }
 
-// listOwnNeighborhoods gives each meter host a non-empty contiguous range, with
-// about equal numbers of meters.
+// groupNeighborhoods returns the sets of neighborhoods that must run on one meter host:
+// those of a mesh, if they share its airtime or its multicast group.
+func groupNeighborhoods(s *scenario.Scenario) (groups [][]scenario.Neighborhood) {
+	if s.Radio.BandwidthKbps == 0 && s.Radio.MulticastCost == 0 {
+		return slices.Collect(slices.Chunk(s.ListNeighborhoods(), 1))
+	}
+	groups = make([][]scenario.Neighborhood, s.FogNodes)
+	for _, n := range s.ListNeighborhoods() {
+		groups[n.Fog[0]] = append(groups[n.Fog[0]], n)
+	}
+	return slices.DeleteFunc(groups, func(group []scenario.Neighborhood) bool { return group == nil })
+}
+
+// listOwnNeighborhoods gives each meter host at least one group, and about equal numbers of meters.
 func (h *Hosts) listOwnNeighborhoods(s *scenario.Scenario) []scenario.Neighborhood {
-	remaining := s.ListNeighborhoods()
+	groups, remainingMeterCount := groupNeighborhoods(s), s.CountMeters()
 	for index, name := range h.Meter {
 		laterHostCount := len(h.Meter) - index - 1
-		endMeter := remaining[0].FirstMeter + (s.CountMeters()-remaining[0].FirstMeter)/(laterHostCount+1)
-		count := 1
-		for count < len(remaining)-laterHostCount && remaining[count].FirstMeter < endMeter {
-			count++
+		laterMeterCount := remainingMeterCount - remainingMeterCount/(laterHostCount+1)
+		var share []scenario.Neighborhood
+		for ; share == nil || len(groups) > laterHostCount &&
+			remainingMeterCount > laterMeterCount; groups = groups[1:] {
+			for _, n := range groups[0] {
+				share, remainingMeterCount = append(share, n), remainingMeterCount-n.MeterCount
+			}
 		}
 		if name == h.Self {
-			return remaining[:count]
+			slices.SortFunc(share, func(a, b scenario.Neighborhood) int { return a.Number - b.Number })
+			return share
 		}
-		remaining = remaining[count:]
 	}
 	return nil
 }

@@ -101,6 +101,9 @@ func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage reco
 	r.printIntervalProgress(o)
 	o.readAllCenters(ctx, r.faults.listLiveCenters())
 	usage.UnansweredReadings, usage.KeySetup = o.countUnansweredReadings(), r.keySetup
+	if fenceSum, err := r.operator.sumFences(ctx); err == nil {
+		usage.LeaderChanges = new(fenceSum - r.initialFenceSum)
+	}
 	usage.Merge(r.fleet.Close())
 	usage.SetupS, usage.UnreadCenters = r.setupDuration.Seconds(), o.unreadCenters
 	return usage, errors.Join(o.writer.Close(), o.otherWriter.Close(), r.readings.Close(),

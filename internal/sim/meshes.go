@@ -77,3 +77,14 @@ func buildPlacement(neighborhoods []scenario.Neighborhood) *rpc.ApplyRequest {
 	}
 	return request
 }
+
+// sumFences returns a number that increases by 1 with each new leader of any mesh.
+func (o *operator) sumFences(ctx context.Context) (sum int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	response, err := o.client.FetchMeshes(ctx)
+	for _, mesh := range response.GetMeshes() {
+		sum += int(mesh.Fence)
+	}
+	return sum, err
+}

@@ -90,6 +90,9 @@ func PrintSummary(output io.Writer, s *record.Summary) {
 		fmt.Fprintf(output, "airtime   %s\n", formatAirtime(s.Airtime))
 	}
 	fmt.Fprintf(output, "key setup %s\n", formatKeySetup(s.KeySetup))
+	if s.LeaderChanges != nil {
+		fmt.Fprintf(output, "leaders   %d changes\n", *s.LeaderChanges)
+	}
 	if s.UncheckedNeighborhoods > 0 {
 		fmt.Fprintf(output, "partial   %d more neighborhoods are in the records of other hosts\n",
 			s.UncheckedNeighborhoods)
@@ -151,6 +154,14 @@ func CheckSummary(s *record.Summary, expected scenario.Expectation) error {
 	if expected.MaxAdded > 0 && s.AddedMaxMs > expected.MaxAdded.Milliseconds() {
 		problems = append(problems, fmt.Errorf("expect.max_added is %s, but the run gave %d ms",
 			expected.MaxAdded, s.AddedMaxMs))
+	}
+	switch limit := expected.MaxLeaderChanges; {
+	case limit == nil:
+	case s.LeaderChanges == nil:
+		problems = append(problems, errors.New("expect has max_leader_changes, but the center did not answer"))
+	case *s.LeaderChanges > *limit:
+		problems = append(problems, fmt.Errorf("expect.max_leader_changes is %d, but the run gave %d",
+			*limit, *s.LeaderChanges))
 	}
 	if (expected.OnTimeFraction > 0 || expected.MaxAdded > 0) && s.Eligible == 0 {
 		problems = append(problems, errors.New("expect has on_time_fraction or max_added, but no total was eligible"))

@@ -87,10 +87,11 @@ type run struct {
 	firstClose time.Time
 
 	// The remaining fields are set on meter hosts only.
-	neighborhoods []scenario.Neighborhood
-	operator      *operator
-	fleet         *fleet.Fleet
-	readings      *record.Writer[record.Reading]
+	neighborhoods   []scenario.Neighborhood
+	operator        *operator
+	fleet           *fleet.Fleet
+	readings        *record.Writer[record.Reading]
+	initialFenceSum int
 	// saved is the state from which the run started, or nil.
 	saved *savedState
 }

@@ -216,6 +216,9 @@ func (r *run) setUpMeters(ctx context.Context) error {
 			return r.operator.checkServing(ctx, true)
 		})
 	}
+	if err == nil {
+		r.initialFenceSum, err = r.operator.sumFences(ctx)
+	}
 	r.keySetup = r.fleet.FinishKeySetup()
 	r.keySetup.DurationS = duration.Seconds()
 	r.printProgress("key setup: %s", formatKeySetup(r.keySetup))

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
 	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/internal/sim/simnode"
 )
@@ -58,6 +61,42 @@ func TestMeterHostsDivideTheNeighborhoods(t *testing.T) {
 		if !slices.Equal(counts, test.expectedCounts) || !cmp.Equal(union, s.ListNeighborhoods()) {
 			t.Errorf("shares of %v have sizes %v, expected a partition into %v",
 				test.groups, counts, test.expectedCounts)
+		}
+	}
+}
+
+func TestMeshWithABandwidthRunsOnOneHost(t *testing.T) {
+	s := scenario.NewDefault()
+	s.Neighborhoods, s.FogNodes, s.Intervals = []scenario.NeighborhoodGroup{{Count: 8, Meters: 10}}, 4, 1
+	s.Radio.BandwidthKbps = 50
+	if err := s.Prepare(); err != nil {
+		t.Fatal(err)
+	}
+	var numbers []int
+	for _, n := range (&Hosts{Meter: []string{"a", "b"}, Self: "b"}).listOwnNeighborhoods(s) {
+		numbers = append(numbers, n.Number)
+	}
+	if expected := []int{2, 3, 6, 7}; !slices.Equal(numbers, expected) {
+		t.Errorf("the second host has neighborhoods %v, expected %v", numbers, expected)
+	}
+}
+
+func TestEachExpectationCanFail(t *testing.T) {
+	summary := record.Summary{
+		Figures: record.Figures{Eligible: 2, OnTimeFraction: 0.5, LiveIncludedFraction: 0.99, AddedMaxMs: 1001},
+		Usage:   record.Usage{LeaderChanges: new(1)},
+	}
+	if err := CheckSummary(&summary, scenario.Expectation{
+		OnTimeFraction: 0.5, MinLiveIncludedFraction: 0.99, MaxAdded: 1001 * time.Millisecond, MaxLeaderChanges: new(1),
+	}); err != nil {
+		t.Error(err)
+	}
+	for key, expectation := range map[string]scenario.Expectation{
+		"on_time_fraction": {OnTimeFraction: 1}, "min_live_included_fraction": {MinLiveIncludedFraction: 0.995},
+		"max_added": {MaxAdded: time.Second}, "max_leader_changes": {MaxLeaderChanges: new(0)},
+	} {
+		if err := CheckSummary(&summary, expectation); err == nil || !strings.Contains(err.Error(), key) {
+			t.Errorf("error is %v, expected one that names %s", err, key)
 		}
 	}
 }

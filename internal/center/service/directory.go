@@ -81,7 +81,7 @@ func describeMesh(state *ledger.State, number uint32) *rpc.MeshStatus {
 		})
 	}
 	return &rpc.MeshStatus{
-		Mesh: mesh.Definition, Members: members,
+		Mesh: mesh.Definition, Members: members, Fence: mesh.Fence,
 		NeighborhoodCount: uint32(len(state.ListMeshGroups(number))),
 		MeterCount:        uint32(state.CountMeshMeters(number)),
 	}

@@ -704,8 +704,10 @@ type MeshStatus struct {
 	Members           []uint32 `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
 	NeighborhoodCount uint32   `protobuf:"varint,3,opt,name=neighborhood_count,json=neighborhoodCount,proto3" json:"neighborhood_count,omitempty"`
 	MeterCount        uint32   `protobuf:"varint,4,opt,name=meter_count,json=meterCount,proto3" json:"meter_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Increases with every new leader.
+	Fence         uint64 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeshStatus) Reset() {
@@ -762,6 +764,13 @@ func (x *MeshStatus) GetNeighborhoodCount() uint32 {
 func (x *MeshStatus) GetMeterCount() uint32 {
 	if x != nil {
 		return x.MeterCount
+	}
+	return 0
+}
+
+func (x *MeshStatus) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
 	}
 	return 0
 }
@@ -2086,14 +2095,15 @@ const file_admin_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\tR\aversion\"\x13\n" +
 	"\x11ListMeshesRequest\"C\n" +
 	"\x12ListMeshesResponse\x12-\n" +
-	"\x06meshes\x18\x01 \x03(\v2\x15.fogsum.v1.MeshStatusR\x06meshes\"\x9b\x01\n" +
+	"\x06meshes\x18\x01 \x03(\v2\x15.fogsum.v1.MeshStatusR\x06meshes\"\xb1\x01\n" +
 	"\n" +
 	"MeshStatus\x12#\n" +
 	"\x04mesh\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\x04mesh\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12-\n" +
 	"\x12neighborhood_count\x18\x03 \x01(\rR\x11neighborhoodCount\x12\x1f\n" +
 	"\vmeter_count\x18\x04 \x01(\rR\n" +
-	"meterCount\"\x1a\n" +
+	"meterCount\x12\x14\n" +
+	"\x05fence\x18\x05 \x01(\x04R\x05fence\"\x1a\n" +
 	"\x18ListNeighborhoodsRequest\"`\n" +
 	"\x19ListNeighborhoodsResponse\x12C\n" +
 	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xc6\x02\n" +

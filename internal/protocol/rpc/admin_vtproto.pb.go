@@ -295,6 +295,7 @@ func (m *MeshStatus) CloneVT() *MeshStatus {
 	r.Mesh = m.Mesh.CloneVT()
 	r.NeighborhoodCount = m.NeighborhoodCount
 	r.MeterCount = m.MeterCount
+	r.Fence = m.Fence
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1457,6 +1458,11 @@ func (m *MeshStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.MeterCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeterCount))
@@ -2925,6 +2931,9 @@ func (m *MeshStatus) SizeVT() (n int) {
 	}
 	if m.MeterCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MeterCount))
+	}
+	if m.Fence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5215,6 +5224,25 @@ func (m *MeshStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MeterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			m.Fence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Fence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -42,7 +42,7 @@ const largeFleetSize, largeFleetGCPercent, saturatedGCPercent = 50_000, 12, 40
 type Config struct {
 	Scenario   *scenario.Scenario
 	Deployment *deployment.Deployment
-	// Neighborhoods is this host's share of the scenario's, a contiguous range.
+	// Neighborhoods is this host's share of the scenario's.
 	Neighborhoods []scenario.Neighborhood
 	// FirstInterval is the deployment's number of the scenario's interval 0.
 	FirstInterval uint32
@@ -80,9 +80,11 @@ type Fleet struct {
 
 type neighborhood struct {
 	*scenario.Neighborhood
-	cache *meter.Cache
-	hook  simhook.Hook
-	mesh  *mesh
+	// firstLocalMeter is the index of the first meter among those of this host.
+	firstLocalMeter int
+	cache           *meter.Cache
+	hook            simhook.Hook
+	mesh            *mesh
 	// slots maps an epoch to its meters by slot, and epoch 0 to all meters by
 	// sync ID. It is replaced and never modified.
 	slots atomic.Pointer[map[uint16][]*simulatedMeter]
@@ -108,6 +110,7 @@ func New(config Config) (*Fleet, error) {
 		f.meshes[n.GetMeshNumber()] = n.mesh
 		n.slots.Store(&map[uint16][]*simulatedMeter{})
 		f.neighborhoods[uint32(n.Number)] = n
+		n.firstLocalMeter = f.meterCount
 		f.meterCount += n.MeterCount
 	}
 	const minMetersPerShard = 100
@@ -158,7 +161,7 @@ func (f *Fleet) addMeter(n *neighborhood, id string) *simulatedMeter {
 	m := &simulatedMeter{id: id, neighborhood: n, syncID: uint16(len(n.meters)), wakeup: never}
 	// A meter that joins later repeats the draws of an initial one.
 	m.drawIndex = n.FirstMeter + len(n.meters)%n.MeterCount
-	localIndex := int64(m.drawIndex - f.Neighborhoods[0].FirstMeter)
+	localIndex := int64(n.firstLocalMeter + len(n.meters)%n.MeterCount)
 	m.shard = f.shards[localIndex*int64(len(f.shards))/int64(f.meterCount)]
 	n.meters = append(n.meters, m)
 	return m

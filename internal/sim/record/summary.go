@@ -1,5 +1,7 @@
 package record
 
+import "cmp"
+
 // Usage holds what one host measured besides readings and outcomes.
 type Usage struct {
 	// CPU times run from the first close to the last outcome.
@@ -30,6 +32,9 @@ type Usage struct {
 	// UnansweredReadings counts the readings of live meters without a final ack at the end.
 	UnansweredReadings int   `json:"unanswered_readings"`
 	EndMs              int64 `json:"end_ms"`
+	// LeaderChanges counts new leaders of all meshes after key setup. It is nil if the
+	// center did not answer at the end.
+	LeaderChanges *int `json:"leader_changes,omitempty"`
 	// UnreadCenters lists the live center nodes that did not answer the final read.
 	UnreadCenters []int `json:"unread_centers,omitempty"`
 	// UnexpectedExits describes each node exit that no fault explains.
@@ -54,6 +59,7 @@ func (u *Usage) Merge(other Usage) {
 	u.Airtime.Merge(other.Airtime)
 	u.KeySetup.Merge(other.KeySetup)
 	u.UnansweredReadings += other.UnansweredReadings
+	u.LeaderChanges = cmp.Or(u.LeaderChanges, other.LeaderChanges)
 	u.SetupS = max(u.SetupS, other.SetupS)
 	u.EndMs = max(u.EndMs, other.EndMs)
 	u.UnexpectedExits = append(u.UnexpectedExits, other.UnexpectedExits...)

@@ -99,7 +99,8 @@ type Expectation struct {
 	// OnTimeFraction is a minimum, and requires at least one eligible total.
 	OnTimeFraction float64 `yaml:"on_time_fraction"`
 	// MaxAdded, unless 0, bounds the added latency of every eligible total.
-	MaxAdded time.Duration `yaml:"max_added"`
+	MaxAdded         time.Duration `yaml:"max_added"`
+	MaxLeaderChanges *int          `yaml:"max_leader_changes"`
 }
 
 const (
