@@ -11,8 +11,8 @@ import (
 const (
 	// Beyond this token bucket of started or finished operations, a node is in a burst.
 	// Totals that complete before the cutoff stay within it.
-	calmOperationsPerSecond = 400
-	calmOperationCount      = 100
+	baselineOperationsPerSecond = 400
+	operationBucketSize         = 100
 
 	// Queries pause in steps. The budget of steps bounds one pause to under 3 s, and
 	// all pauses under sustained load to a quarter of the time.
@@ -31,7 +31,7 @@ type queryGate struct {
 
 func newQueryGate() *queryGate {
 	return &queryGate{
-		operations: rate.NewLimiter(calmOperationsPerSecond, calmOperationCount),
+		operations: rate.NewLimiter(baselineOperationsPerSecond, operationBucketSize),
 		pauseSteps: rate.NewLimiter(pauseStepsPerSecond, maxPauseSteps),
 	}
 }

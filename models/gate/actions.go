@@ -17,6 +17,10 @@ const (
 	PollAll
 	GetReply
 	CompleteRound
+	OmitVoter
+	ProposeChange
+	ApplyChange
+	AssumeChange
 )
 
 // Step is one transition. Unused fields are zero.
@@ -41,6 +45,10 @@ func (s Step) String() string {
 		PollAll:       "starts a round of all voters",
 		GetReply:      fmt.Sprintf("gets a gate reply from node %d", s.Peer),
 		CompleteRound: "completes a gate round",
+		OmitVoter:     fmt.Sprintf("starts a round of all voters but node %d", s.Peer),
+		ProposeChange: "makes its entry a membership change",
+		ApplyChange:   "applies a membership change",
+		AssumeChange:  "runs its round with the next membership",
 	}[s.Action]
 }
 
@@ -50,10 +58,15 @@ func (m Model) listSteps() (steps []Step) {
 		for _, action := range []Action{Campaign, Commit, Restart, PollAll, CompleteRound} {
 			steps = append(steps, Step{Action: action, Node: i})
 		}
+		if m.Change != NoChange {
+			for _, action := range []Action{ProposeChange, ApplyChange, AssumeChange} {
+				steps = append(steps, Step{Action: action, Node: i})
+			}
+		}
 		for peer := range m.NodeCount {
 			if peer != i {
 				steps = append(steps, Step{Action: GetVote, Node: i, Peer: peer},
-					Step{Action: GetReply, Node: i, Peer: peer})
+					Step{Action: GetReply, Node: i, Peer: peer}, Step{Action: OmitVoter, Node: i, Peer: peer})
 			}
 		}
 		for term := range m.MaxTerm + 1 {
@@ -67,8 +80,6 @@ func (m Model) listSteps() (steps []Step) {
 }
 
 func (m Model) omits(rule Weakening) bool { return m.Weakening&rule != 0 }
-
-func (m Model) isMajority(count int) bool { return count > m.NodeCount/2 }
 
 func (m Model) countNodes(s *state, matches func(*node) bool) (count int) {
 	for i := range m.NodeCount {
@@ -92,17 +103,21 @@ func (m Model) applyStep(s *state, step Step) bool {
 	case Restart, RollBack:
 		return m.restartNode(s, step)
 	case GetReply:
-		return m.getReply(s, n, step.Peer)
+		return m.getReply(s, step.Node, step.Peer)
 	case CompleteRound:
-		return m.completeRound(n)
+		return m.completeRound(s, step.Node)
+	case OmitVoter:
+		return m.omitVoter(s, n, step.Peer)
+	case ProposeChange, ApplyChange, AssumeChange:
+		return s.applyMembershipStep(n, step.Action)
 	case Commit:
-		if n.role != leader || !m.isMajority(n.replies.countBits()) {
+		if n.role != leader || !m.isMajority(n.replies, n.applied) {
 			return false
 		}
 		// A leader that has committed is indistinguishable from a follower.
 		s.committed, n.role, n.replies = s.committed|1<<n.term, follower, 0
 	case LearnTerm:
-		if step.Term <= n.term || m.countHolders(s, step.Term) == 0 {
+		if step.Term <= n.term || s.findHolders(step.Term) == 0 {
 			return false
 		}
 		n.raiseTerm(step.Term)
@@ -115,15 +130,21 @@ func (m Model) applyStep(s *state, step Step) bool {
 	return true
 }
 
-// countHolders counts the nodes that have ever reached term.
-func (m Model) countHolders(s *state, term uint8) int {
-	return m.countNodes(s, func(n *node) bool { return n.peakTerm >= term })
+// findHolders returns the nodes that have ever reached term.
+func (s *state) findHolders(term uint8) (holders bitSet) {
+	for i := range s.nodes {
+		if s.nodes[i].peakTerm >= term {
+			holders |= 1 << i
+		}
+	}
+	return holders
 }
 
 func (m Model) startCampaign(s *state, i int) bool {
 	n := &s.nodes[i]
 	if n.phase != open || n.term == m.MaxTerm || s.campaignCount == m.MaxCampaigns ||
-		!m.omits(NoPreVoteTerm) && !m.isMajority(m.countHolders(s, n.term)) {
+		!m.getVoters(n.applied).contains(i) ||
+		!m.omits(NoPreVoteTerm) && !m.isMajority(s.findHolders(n.term), n.applied) {
 		return false
 	}
 	s.campaignCount++
@@ -140,7 +161,7 @@ func (m Model) getVote(s *state, n *node, peer int) bool {
 	}
 	voter.raiseTerm(n.term)
 	voter.voted = true
-	if n.replies |= 1 << peer; m.isMajority(n.replies.countBits()) {
+	if n.replies |= 1 << peer; m.isMajority(n.replies, n.applied) {
 		// The leader's own append is a separate step, as with asynchronous storage.
 		s.hasTwoLeaders = s.leaderLogs[n.term] != 0
 		s.leaderLogs[n.term], n.role, n.replies = n.log|1<<n.term, leader, 0
@@ -158,7 +179,7 @@ func (m Model) appendEntries(s *state, step Step) bool {
 		n.role, n.replies = follower, 0
 	}
 	if !n.log.contains(int(step.LastTerm)) {
-		n.log = s.leaderLogs[step.LastTerm]
+		s.setLog(n, s.leaderLogs[step.LastTerm])
 	}
 	for i := range m.NodeCount {
 		if l := &s.nodes[i]; l.role == leader && l.term == step.Term && step.LastTerm == step.Term {
@@ -176,35 +197,42 @@ func (m Model) restartNode(s *state, step Step) bool {
 	}
 	if step.Action == RollBack {
 		othersRolledBack := m.countNodes(s, func(other *node) bool { return other != n && other.rolledBack })
-		if m.isMajority(othersRolledBack+1) || step.Term > n.peakTerm ||
+		if othersRolledBack >= (m.countPermanentVoters()-1)/2 || step.Term > n.peakTerm ||
 			step.LastTerm > 0 && s.leaderLogs[step.LastTerm] == 0 {
 			return false
 		}
-		n.term, n.voted, n.log, n.rolledBack = step.Term, false, s.leaderLogs[step.LastTerm], true
+		n.term, n.voted, n.applied, n.rolledBack = step.Term, false, initial, true
+		s.setLog(n, s.leaderLogs[step.LastTerm])
 	}
 	s.restartCount++
-	*n = node{term: n.term, peakTerm: n.peakTerm, voted: n.voted, log: n.log, rolledBack: n.rolledBack, phase: observe}
+	*n = node{
+		term: n.term, peakTerm: n.peakTerm, voted: n.voted, log: n.log, applied: n.applied,
+		rolledBack: n.rolledBack, phase: observe,
+	}
 	if m.omits(NoGate) {
 		n.phase = open
 	}
 	for i := range m.NodeCount {
-		if other := &s.nodes[i]; other.pollsAll && !other.replies.contains(step.Node) && !m.omits(NoSessions) {
+		if other := &s.nodes[i]; other.pollsAll && !other.replies.contains(step.Node) &&
+			m.getVoters(other.roundStage).contains(step.Node) && !m.omits(NoSessions) {
 			other.resetRound()
 		}
 	}
 	return true
 }
 
-func (m Model) getReply(s *state, n *node, peer int) bool {
-	p := &s.nodes[peer]
-	if n.phase == open || n.replies.contains(peer) || m.isRoundComplete(n) ||
+func (m Model) getReply(s *state, i, peer int) bool {
+	n, p := &s.nodes[i], &s.nodes[peer]
+	if n.phase == open || n.replies.contains(peer) || m.isRoundComplete(n, i) ||
+		!m.getVoters(n.roundStage).contains(peer) || p.applied > n.roundStage ||
+		n.omitsVoter && m.hasPendingChange(s, p, n.roundStage) ||
 		p.phase != open && !n.pollsAll && !m.omits(CountGatedPeers) {
 		return false
 	}
 	value := p.term
 	if n.phase != observe {
 		// The leveling round has to precede the fence.
-		if !m.omits(NoFence) && !m.isMajority(m.countHolders(s, n.fenceTerm-1)) {
+		if !m.omits(NoFence) && !m.isMajority(s.findHolders(n.fenceTerm-1), n.roundStage) {
 			return false
 		}
 		n.raiseTerm(n.fenceTerm)
@@ -217,15 +245,17 @@ func (m Model) getReply(s *state, n *node, peer int) bool {
 	return true
 }
 
-func (m Model) isRoundComplete(n *node) bool {
+func (m Model) isRoundComplete(n *node, i int) bool {
 	if n.pollsAll {
-		return n.replies.countBits() == m.NodeCount-1
+		return m.getVoters(n.roundStage)&^(n.replies|1<<i) == 0
 	}
-	return m.isMajority(n.replies.countBits())
+	return m.isMajority(n.replies, n.roundStage)
 }
 
-func (m Model) completeRound(n *node) bool {
-	if n.phase == open || !m.isRoundComplete(n) {
+func (m Model) completeRound(s *state, i int) bool {
+	n := &s.nodes[i]
+	if n.phase == open || !m.isRoundComplete(n, i) || n.roundStage < n.applied ||
+		n.roundStage > s.getStage(s.findCommittedLog()) {
 		return false
 	}
 	if n.phase == observe {

@@ -10,18 +10,24 @@ import (
 var runsLong = flag.Bool("long", false, "also check the configurations that take minutes and gigabytes")
 
 func describeModel(m Model) string {
-	return fmt.Sprintf("nodes=%d,terms=%d,restarts=%d,campaigns=%d",
-		m.NodeCount, m.MaxTerm, m.MaxRestarts, m.MaxCampaigns)
+	return fmt.Sprintf("nodes=%d,terms=%d,restarts=%d,campaigns=%d,change=%+d",
+		m.NodeCount, m.MaxTerm, m.MaxRestarts, m.MaxCampaigns, m.Change)
 }
 
 func TestGateIsSafe(t *testing.T) {
 	models := []Model{
 		{NodeCount: 3, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 3},
 		{NodeCount: 3, MaxTerm: 3, MaxRestarts: 2, MaxCampaigns: 2},
+		{NodeCount: 4, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 2},
 		{NodeCount: 5, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 2},
 	}
 	if *runsLong {
 		models = append(models,
+			Model{NodeCount: 4, MaxTerm: 3, MaxRestarts: 2, MaxCampaigns: 2},
+			Model{NodeCount: 6, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 2},
+			Model{NodeCount: 4, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 2, Change: AddVoter},
+			Model{NodeCount: 4, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 2, Change: RemoveVoter},
+			Model{NodeCount: 4, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 3, Change: AddVoter},
 			Model{NodeCount: 3, MaxTerm: 3, MaxRestarts: 3, MaxCampaigns: 2},
 			Model{NodeCount: 3, MaxTerm: 4, MaxRestarts: 2, MaxCampaigns: 3},
 			Model{NodeCount: 5, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 3})
@@ -43,11 +49,12 @@ func TestEachWeakeningIsUnsafe(t *testing.T) {
 		name  string
 		model Model
 	}{
-		{"NoGate", Model{3, 3, 1, 2, NoGate}},
-		{"NoFloor", Model{3, 3, 1, 2, NoFloor}},
-		{"NoFence", Model{5, 3, 1, 2, NoFence}},
-		{"NoPreVoteTerm", Model{5, 2, 1, 3, NoPreVoteTerm}},
-		{"VoteInFenceTerm", Model{5, 1, 1, 2, VoteInFenceTerm}},
+		{"NoGate", Model{3, 3, 1, 2, NoGate, NoChange}},
+		{"NoFloor", Model{3, 3, 1, 2, NoFloor, NoChange}},
+		{"OmitOfOddCount", Model{3, 3, 1, 2, OmitOfOddCount, NoChange}},
+		{"NoFence", Model{5, 3, 1, 2, NoFence, NoChange}},
+		{"NoPreVoteTerm", Model{5, 2, 1, 3, NoPreVoteTerm, NoChange}},
+		{"VoteInFenceTerm", Model{5, 1, 1, 2, VoteInFenceTerm, NoChange}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -68,11 +75,20 @@ func listRoundSteps(node int, peers ...int) (steps []Step) {
 	return append(steps, Step{Action: CompleteRound, Node: node})
 }
 
-func listElectionSteps(node, firstVoter, secondVoter int) []Step {
-	return []Step{
-		{Action: Campaign, Node: node}, {Action: GetVote, Node: node, Peer: firstVoter},
-		{Action: GetVote, Node: node, Peer: secondVoter},
+func listElectionSteps(node int, voters ...int) []Step {
+	steps := []Step{{Action: Campaign, Node: node}}
+	for _, voter := range voters {
+		steps = append(steps, Step{Action: GetVote, Node: node, Peer: voter})
 	}
+	return steps
+}
+
+// listCommitSteps returns the steps in which nodes[0] commits the entry of term on nodes.
+func listCommitSteps(term uint8, nodes ...int) (steps []Step) {
+	for _, node := range nodes {
+		steps = append(steps, Step{Append, node, 0, term, term})
+	}
+	return append(steps, Step{Action: Commit, Node: nodes[0]})
 }
 
 // checkCounterexample replays a trace that a search would take too long to find.
@@ -82,10 +98,15 @@ func checkCounterexample(t *testing.T, weakening Weakening, steps ...[]Step) {
 	t.Helper()
 	trace := slices.Concat(
 		listElectionSteps(0, 1, 2),
-		[]Step{{Append, 0, 0, 1, 1}, {Append, 1, 0, 1, 1}, {Append, 2, 0, 1, 1}, {Action: Commit}},
+		listCommitSteps(1, 0, 1, 2),
 		[]Step{{Action: RollBack, Node: 0}, {Action: RollBack, Node: 1}},
 		slices.Concat(steps...))
-	m := Model{NodeCount: 5, MaxTerm: 4, MaxRestarts: 3, MaxCampaigns: 3}
+	checkTrace(t, Model{NodeCount: 5, MaxTerm: 4, MaxRestarts: 3, MaxCampaigns: 3}, weakening, trace)
+}
+
+// checkTrace requires that trace loses an entry with weakening, and only with it.
+func checkTrace(t *testing.T, m Model, weakening Weakening, trace []Step) {
+	t.Helper()
 	if violated := m.Replay(trace); violated != "" {
 		t.Errorf("the gate violated %q", violated)
 	}
@@ -111,4 +132,50 @@ func TestEntryMovesBehindRoundWithoutSessions(t *testing.T) {
 		[]Step{{Append, 0, 0, 3, 3}, {Action: RollBack, Node: 2}}, listRoundSteps(1, 2),
 		listElectionSteps(3, 1, 4),
 	)
+}
+
+func TestVoterOfUnconfirmedMembershipMustNotBeOmitted(t *testing.T) {
+	round := append([]Step{{Action: OmitVoter, Node: 1, Peer: 0}}, listRoundSteps(1, 2, 3, 4, 5)...)
+	m := Model{NodeCount: 6, MaxTerm: 3, MaxRestarts: 2, MaxCampaigns: 3, Change: AddVoter}
+	checkTrace(t, m, NoConfirmation, slices.Concat(
+		listElectionSteps(0, 1, 2), []Step{{Action: ProposeChange}}, listCommitSteps(1, 0, 1, 2, 3, 4, 5),
+		// Node 1 has not applied the change, so three of five commit its entry.
+		listElectionSteps(1, 0, 2), listCommitSteps(2, 1, 0, 2),
+		[]Step{{Action: RollBack, Node: 1}, {Action: RollBack, Node: 2}},
+		[]Step{{Action: AssumeChange, Node: 1}}, round, []Step{{Action: AssumeChange, Node: 1}}, round,
+		listElectionSteps(3, 1, 4),
+	))
+}
+
+func TestVoterMustNotBeOmittedWithAPendingChange(t *testing.T) {
+	round := append([]Step{{Action: OmitVoter, Node: 1, Peer: 0}}, listRoundSteps(1, 2, 3)...)
+	m := Model{NodeCount: 5, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 3, Change: AddVoter}
+	checkTrace(t, m, NoPendingCheck, slices.Concat(
+		listElectionSteps(0, 1, 2), []Step{{Action: ProposeChange}}, listCommitSteps(1, 0, 1, 2, 3),
+		// Only node 0 applies the change, and commits with two of the former four voters.
+		[]Step{{Action: ApplyChange}}, listElectionSteps(0, 1, 4), listCommitSteps(2, 0, 1, 4),
+		[]Step{{Action: RollBack, Node: 1}}, round, round, listElectionSteps(2, 1, 3),
+	))
+}
+
+func TestColdStartWithoutOneVoterCommitsAfterGrowthToSix(t *testing.T) {
+	m := Model{NodeCount: 6, MaxTerm: 4, MaxRestarts: 5, MaxCampaigns: 3, Change: AddVoter}
+	change := []Step{{Action: ProposeChange}}
+	trace := slices.Concat(
+		listElectionSteps(0, 1, 2), change, listCommitSteps(1, 0, 1, 2, 3), []Step{{Action: ApplyChange}},
+		listElectionSteps(0, 1, 2, 3), change, listCommitSteps(2, 0, 1, 2, 3),
+		[]Step{{Action: RollBack, Node: 1}, {Action: RollBack, Node: 2}},
+		[]Step{{Action: Restart, Node: 3}, {Action: Restart, Node: 4}, {Action: Restart, Node: 5}})
+	running := []int{1, 2, 3, 4, 5}
+	for _, node := range slices.Repeat(running, 2) {
+		assumption := Step{Action: AssumeChange, Node: node}
+		trace = append(trace, assumption, assumption, Step{Action: OmitVoter, Node: node, Peer: 0})
+		trace = append(trace, listRoundSteps(node, slices.Delete(slices.Clone(running), node-1, node)...)...)
+	}
+	var s state
+	for _, step := range slices.Concat(trace, listElectionSteps(3, 1, 2, 4), listCommitSteps(4, 3, 1, 2, 4)) {
+		if !m.applyStep(&s, step) || s.findViolation() != "" {
+			t.Fatalf("%q is disabled or violates %q", step, s.findViolation())
+		}
+	}
 }

@@ -1,7 +1,7 @@
 // Package gate is an explicit-state model of Raft with the center's restart gate
 // (internal/center/consensus/core/gate.go). It checks that no term has two
-// leaders and that every leader holds all earlier committed entries, while any
-// minority of nodes at a time restarts with a rolled-back or empty disk.
+// leaders and that every leader holds all earlier committed entries, while up to
+// (n-1)/2 of n voters at a time restart with a rolled-back or empty disk.
 //
 // Abstractions:
 //   - Each leader appends one entry, so a log is a set of terms.
@@ -12,15 +12,19 @@
 //   - A pre-vote for term T+1 succeeds if a majority has ever held term T.
 //   - Two rounds with equal sessions are one round during which nobody restarts
 //     before replying.
+//   - One voter is added or removed, and a later entry confirms the voters. As in
+//     the library, a change takes effect on a node when that node applies it.
+//   - A round guesses its membership and its absent voter at its start, and cannot
+//     complete if a reply contradicts the guess.
 //
-// Membership changes, snapshots and liveness are left to the randomized tests of
-// the real code in package memnode.
+// Longer sequences of changes, snapshots and liveness are left to the randomized
+// tests of the real code in package memnode.
 package gate
 
 import "math/bits"
 
 const (
-	maxNodeCount = 5
+	maxNodeCount = 6
 	termLimit    = 8
 )
 
@@ -43,6 +47,12 @@ const (
 	CountGatedPeers
 	// NoSessions accepts a round of all voters although one restarted during it.
 	NoSessions
+	// OmitOfOddCount completes a round without one of an odd number of voters.
+	OmitOfOddCount
+	// NoConfirmation omits a voter of a membership under which nothing has committed.
+	NoConfirmation
+	// NoPendingCheck omits a voter although a log holds a later membership change.
+	NoPendingCheck
 )
 
 // Model is one bounded configuration.
@@ -54,6 +64,7 @@ type Model struct {
 	// MaxCampaigns bounds the number of candidacies.
 	MaxCampaigns uint8
 	Weakening    Weakening
+	Change       Change
 }
 
 // bitSet holds node numbers or terms.
@@ -88,7 +99,9 @@ type node struct {
 	peakTerm uint8
 	voted    bool
 	log      bitSet
-	role     role
+	// applied counts the membership changes that the node has applied.
+	applied stage
+	role    role
 	// replies are a candidate's votes, a leader's acknowledgments, or the peers
 	// that have answered the gate's current round.
 	replies bitSet
@@ -99,16 +112,22 @@ type node struct {
 	fenceTerm, floor uint8
 	// highestReply is the round's highest term, or in a fenced round, last log term.
 	highestReply uint8
-	// pollsAll means that the round needs every peer, and accepts gated ones.
+	// pollsAll means that the round needs every voter, and accepts gated ones.
 	pollsAll bool
+	// omitsVoter means that replies includes one absent voter.
+	omitsVoter bool
+	// roundStage is the membership with which the round completes.
+	roundStage stage
 }
 
 type state struct {
 	nodes [maxNodeCount]node
 	// leaderLogs and committed are history variables, indexed by term. A log
 	// that holds a committed entry also holds the entries committed with it.
-	leaderLogs                  [termLimit]bitSet
-	committed                   bitSet
+	leaderLogs [termLimit]bitSet
+	committed  bitSet
+	// changes are the terms whose entry is a membership change.
+	changes                     bitSet
 	hasTwoLeaders               bool
 	restartCount, campaignCount uint8
 }
@@ -141,4 +160,6 @@ func (n *node) raiseTerm(term uint8) {
 	}
 }
 
-func (n *node) resetRound() { n.replies, n.highestReply, n.pollsAll = 0, 0, false }
+func (n *node) resetRound() {
+	n.replies, n.highestReply, n.pollsAll, n.omitsVoter, n.roundStage = 0, 0, false, false, initial
+}

@@ -87,8 +87,8 @@ func (m Model) sortNodes(s *state) state {
 			}
 		}
 	}
-	order := [maxNodeCount]int{0, 1, 2, 3, 4}
-	slices.SortFunc(order[:m.NodeCount], func(a, b int) int { return cmp.Compare(keys[a], keys[b]) })
+	order := [maxNodeCount]int{0, 1, 2, 3, 4, 5}
+	slices.SortFunc(order[:m.countPermanentVoters()], func(a, b int) int { return cmp.Compare(keys[a], keys[b]) })
 	sorted := *s
 	for i, source := range order {
 		sorted.nodes[i] = s.nodes[source]
@@ -106,6 +106,7 @@ func (m Model) sortNodes(s *state) state {
 func (n *node) computeSortKey() (key uint64) {
 	for _, field := range [...]uint8{
 		uint8(n.phase), uint8(n.role), n.term, n.peakTerm, n.log.findLastTerm(), n.fenceTerm, n.floor, n.highestReply,
+		uint8(n.applied + n.roundStage),
 	} {
 		key = key*termLimit + uint64(field)
 	}

@@ -85,7 +85,7 @@ func (s *sender) runQueue(messages chan core.Message) {
 			return
 		}
 		s.failureLog.Do(func() {
-			s.node.logger.Info("no connection to a center node", "peer", s.peer, "address", s.address, "error", err)
+			s.node.logger.Warn("no connection to a center node", "peer", s.peer, "address", s.address, "error", err)
 		})
 		droppedCount := len(messages)
 		for range droppedCount {

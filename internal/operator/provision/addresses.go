@@ -53,8 +53,8 @@ func NewCenterNode(node uint32, address string) (CenterNode, error) {
 // NewCenterNodes returns count center nodes at addresses or, if there are none,
 // on the loopback interface.
 func NewCenterNodes(count int, addresses []string) ([]CenterNode, error) {
-	if count < 1 || count > 9 || count%2 == 0 {
-		return nil, fmt.Errorf("the number of center nodes is %d, expected 1, 3, 5, 7 or 9", count)
+	if count < 1 || count > 9 || count == 2 {
+		return nil, fmt.Errorf("the number of center nodes is %d, expected 1 or 3 to 9; 6 is recommended", count)
 	}
 	if len(addresses) == 0 {
 		for index := range count {

@@ -243,13 +243,15 @@ type GateReply struct {
 	// Random for each start of the sender.
 	Session uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	// Whether the sender's own gate is open.
-	Open          bool            `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`
-	Term          uint64          `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm      uint64          `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64          `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Membership    *RaftMembership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Open       bool            `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`
+	Term       uint64          `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm   uint64          `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex  uint64          `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Membership *RaftMembership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The index of the last membership change in the log that is not applied, or zero.
+	PendingChangeIndex uint64 `protobuf:"varint,8,opt,name=pending_change_index,json=pendingChangeIndex,proto3" json:"pending_change_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GateReply) Reset() {
@@ -329,6 +331,13 @@ func (x *GateReply) GetMembership() *RaftMembership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *GateReply) GetPendingChangeIndex() uint64 {
+	if x != nil {
+		return x.PendingChangeIndex
+	}
+	return 0
 }
 
 type RaftSnapshotChunk struct {
@@ -452,7 +461,10 @@ type RaftMembership struct {
 	// The log index of the last change.
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// Ascending by node.
-	Members       []*RaftMember `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*RaftMember `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// The last change kept the voters. So a majority of these voters committed it,
+	// and holds every entry that earlier voters committed.
+	Confirmed     bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +518,13 @@ func (x *RaftMembership) GetMembers() []*RaftMember {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *RaftMembership) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 // RaftMemberChange takes effect only if the membership's index is base_index.
@@ -646,7 +665,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x05reply\x18\x04 \x01(\v2\x14.fogsum.v1.GateReplyR\x05reply\";\n" +
 	"\bGatePoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x19\n" +
-	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\"\xda\x01\n" +
+	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\"\x8c\x02\n" +
 	"\tGateReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x12\n" +
@@ -657,7 +676,8 @@ const file_consensus_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x129\n" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x19.fogsum.v1.RaftMembershipR\n" +
-	"membership\"Y\n" +
+	"membership\x120\n" +
+	"\x14pending_change_index\x18\b \x01(\x04R\x12pendingChangeIndex\"Y\n" +
 	"\x11RaftSnapshotChunk\x120\n" +
 	"\amessage\x18\x01 \x01(\v2\x16.fogsum.v1.RaftMessageR\amessage\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"P\n" +
@@ -665,11 +685,12 @@ const file_consensus_proto_rawDesc = "" +
 	"RaftMember\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"q\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x8f\x01\n" +
 	"\x0eRaftMembership\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12/\n" +
-	"\amembers\x18\x03 \x03(\v2\x15.fogsum.v1.RaftMemberR\amembers\"x\n" +
+	"\amembers\x18\x03 \x03(\v2\x15.fogsum.v1.RaftMemberR\amembers\x12\x1c\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"x\n" +
 	"\x10RaftMemberChange\x12\x1d\n" +
 	"\n" +
 	"base_index\x18\x01 \x01(\x04R\tbaseIndex\x12-\n" +

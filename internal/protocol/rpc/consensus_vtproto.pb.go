@@ -114,6 +114,7 @@ func (m *GateReply) CloneVT() *GateReply {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.Membership = m.Membership.CloneVT()
+	r.PendingChangeIndex = m.PendingChangeIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -173,6 +174,7 @@ func (m *RaftMembership) CloneVT() *RaftMembership {
 	r := new(RaftMembership)
 	r.Cluster = m.Cluster
 	r.Index = m.Index
+	r.Confirmed = m.Confirmed
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*RaftMember, len(rhs))
 		for k, v := range rhs {
@@ -454,6 +456,11 @@ func (m *GateReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingChangeIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingChangeIndex))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Membership != nil {
 		size, err := m.Membership.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -638,6 +645,16 @@ func (m *RaftMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Confirmed {
+		i--
+		if m.Confirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Members) > 0 {
 		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
@@ -875,6 +892,9 @@ func (m *GateReply) SizeVT() (n int) {
 		l = m.Membership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PendingChangeIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingChangeIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -934,6 +954,9 @@ func (m *RaftMembership) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Confirmed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1556,6 +1579,25 @@ func (m *GateReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingChangeIndex", wireType)
+			}
+			m.PendingChangeIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingChangeIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1913,6 +1955,26 @@ func (m *RaftMembership) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Confirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -129,7 +129,7 @@ func (c *Core) Tick() {
 	c.tickElection()
 	c.observeLeader()
 	c.tickReads()
-	c.promoteLearner()
+	c.tickMembership()
 }
 
 // Step processes a message from an authenticated peer.
@@ -142,7 +142,7 @@ func (c *Core) Step(m Message) {
 		c.handlePoll(m.From, m.Poll)
 	case m.Reply != nil:
 		c.handleReply(m.From, m.Reply)
-	case m.Raft.GetFrom() != toRaftID(m.From) || !c.gate.admits(m.Raft):
+	case m.Raft.GetFrom() != toRaftID(m.From) || !c.gate.acceptsMessage(m.Raft):
 	case m.NeedsSnapshot():
 		c.stepSnapshot(m)
 	default:

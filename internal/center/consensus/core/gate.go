@@ -50,11 +50,11 @@ type gate struct {
 	// poll and replies are the current round.
 	poll    *rpc.GatePoll
 	replies map[uint32]*rpc.GateReply
-	// sessions are those of the last round in which every voter replied.
+	// sessions holds each voter's latest session from the earlier rounds.
 	sessions map[uint32]uint64
 }
 
-func (g *gate) admits(m *raftpb.Message) bool {
+func (g *gate) acceptsMessage(m *raftpb.Message) bool {
 	if g.phase < phaseCatchUp {
 		return false
 	}
@@ -75,7 +75,7 @@ func (c *Core) getJoinedMembership() *rpc.RaftMembership {
 }
 
 func (c *Core) startGate(peers []uint32) {
-	c.gate.peers = peers
+	c.gate.peers, c.gate.sessions = peers, map[uint32]uint64{}
 	c.startRound(0)
 }
 
@@ -114,7 +114,7 @@ func (c *Core) tickGate() {
 	g.ticks++
 	if g.ticks%gateWarningTicks == 0 {
 		c.logger.Warn("the restart gate is waiting for replies from a majority of voters that have caught up, or "+
-			"from all voters",
+			"from all voters (all but one of an even number)",
 			"replied", slices.Sorted(maps.Keys(g.replies)),
 			"cluster_bootstrapped", c.GetMembership() != nil, "is_member", FindMember(c.GetMembership(), c.node) != nil)
 	}
@@ -131,7 +131,7 @@ func (c *Core) handlePoll(from uint32, poll *rpc.GatePoll) {
 		reply := &rpc.GateReply{
 			Nonce: poll.Nonce, Session: c.session, Open: c.gate.phase == phaseOpen,
 			Term: c.log.hardState.GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
-			Membership: c.getJoinedMembership(),
+			Membership: c.getJoinedMembership(), PendingChangeIndex: c.log.findPendingChange(),
 		}
 		if from == c.node {
 			c.handleReply(from, reply)
@@ -148,7 +148,8 @@ func (c *Core) handleReply(from uint32, reply *rpc.GateReply) {
 	}
 	if g.membership != nil && reply.Membership != nil && reply.Membership.Cluster != g.membership.Cluster {
 		c.logForeignCluster(from, reply.Membership.Cluster)
-		g.membership, g.sessions = nil, nil
+		g.membership = nil
+		clear(g.sessions)
 		c.resetRound(g.poll.MinTerm)
 		return
 	}
@@ -163,12 +164,12 @@ func (c *Core) handleReply(from uint32, reply *rpc.GateReply) {
 
 // evaluateRound completes the round if its replies intersect every quorum in a
 // node that has lost nothing. A gated peer may have been rolled back too, so it
-// counts only if all voters reply.
+// counts only toward a cold start.
 func (c *Core) evaluateRound() {
 	g := &c.gate
 	replies := []*rpc.GateReply{g.replies[c.node]}
 	sessions := map[uint32]uint64{}
-	voterCount, openCount := 0, 0
+	voterCount, openCount, sameSessionCount := 0, 0, 0
 	for _, member := range c.GetMembership().GetMembers() {
 		if !member.Voter {
 			continue
@@ -180,20 +181,43 @@ func (c *Core) evaluateRound() {
 			if reply.Open {
 				openCount++
 			}
+			if reply.Session == g.sessions[member.Node] {
+				sameSessionCount++
+			}
 		}
 	}
+	coldStartCount := voterCount
+	if canOmitVoter(c.GetMembership(), voterCount, replies[1:]) {
+		coldStartCount--
+	}
 	switch {
-	case openCount > voterCount/2:
+	case openCount > voterCount/2, sameSessionCount >= coldStartCount:
 		c.completeRound(replies)
-	case len(sessions) < voterCount:
-	case maps.Equal(sessions, g.sessions):
-		c.completeRound(replies)
-	default:
+	case len(sessions) >= coldStartCount:
 		// An entry could have moved to a peer that had already replied, from one
 		// that then lost it. Two rounds with equal sessions exclude that.
-		g.sessions = sessions
+		maps.Copy(g.sessions, sessions)
 		c.startRound(g.poll.MinTerm)
 	}
+}
+
+// canOmitVoter reports whether a cold start is safe without one voter. A majority
+// of an even voterCount outnumbers that voter and the tolerated rollbacks together.
+//
+// That needs every committed entry to be on a majority of these voters. Otherwise:
+// A, B and C commit among five, F joins, A is absent, and B and C are rolled back.
+// A pending change may have let a successor of membership commit in the same way.
+func canOmitVoter(membership *rpc.RaftMembership, voterCount int, voterReplies []*rpc.GateReply) bool {
+	emptyDiskCount := 0
+	for _, reply := range voterReplies {
+		if reply.PendingChangeIndex > membership.Index {
+			return false
+		}
+		if reply.LastIndex == 0 {
+			emptyDiskCount++
+		}
+	}
+	return membership.Confirmed && voterCount > 2 && voterCount%2 == 0 && emptyDiskCount <= (voterCount-1)/2
 }
 
 func (c *Core) completeRound(replies []*rpc.GateReply) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -73,6 +74,18 @@ func (l *stableLog) getLastPosition() Position {
 	index, _ := l.LastIndex()
 	term, _ := l.Term(index)
 	return Position{term, index}
+}
+
+// findPendingChange returns the index of the last unapplied membership change, or zero.
+func (l *stableLog) findPendingChange() uint64 {
+	// The only possible error is that of a log without entries.
+	entries, _ := l.Entries(l.applied.GetIndex()+1, l.getLastPosition().Index+1, math.MaxUint64)
+	for _, entry := range slices.Backward(entries) {
+		if entry.GetType() == raftpb.EntryConfChange {
+			return entry.GetIndex()
+		}
+	}
+	return 0
 }
 
 func (l *stableLog) recordWrite(write Write) error {

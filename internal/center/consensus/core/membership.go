@@ -25,7 +25,7 @@ var (
 // NewInitialCheckpoint returns the checkpoint from which a new cluster starts.
 // Every node in addresses is a voter, and index must be positive.
 func NewInitialCheckpoint(cluster, index uint64, addresses map[uint32]string) *rpc.RaftCheckpoint {
-	membership := &rpc.RaftMembership{Cluster: cluster, Index: index}
+	membership := &rpc.RaftMembership{Cluster: cluster, Index: index, Confirmed: true}
 	for _, node := range slices.Sorted(maps.Keys(addresses)) {
 		membership.Members = append(membership.Members, &rpc.RaftMember{
 			Node: node, Address: addresses[node], Voter: true,
@@ -105,14 +105,21 @@ func (c *Core) applyChange(index uint64, change *rpc.RaftMemberChange) error {
 	if !slices.ContainsFunc(members, (*rpc.RaftMember).GetVoter) {
 		return fmt.Errorf("%w: node %d is the last voter", ErrInvalidChange, node)
 	}
-	c.membership = &rpc.RaftMembership{Cluster: c.membership.Cluster, Index: index, Members: members}
+	c.membership = &rpc.RaftMembership{
+		Cluster: c.membership.Cluster, Index: index, Members: members,
+		// A leader appends a change only after it has applied the previous one.
+		Confirmed: FindMember(c.membership, node).GetVoter() == (changeType == raftpb.ConfChangeAddNode),
+	}
+	// Without a durable commit index, the change would be pending after a power cut.
+	c.outputWrite(Write{HardState: c.hardState})
 	c.raft.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: new(toRaftID(node))})
 	c.logger.Info("the center's membership changed", "change", changeType, "member", node, "index", index)
 	return nil
 }
 
-// promoteLearner makes a voter of a learner that has every applied entry.
-func (c *Core) promoteLearner() {
+// tickMembership makes a voter of a learner that has every applied entry, or else
+// confirms the voters with a change that keeps them.
+func (c *Core) tickMembership() {
 	const retryTicks = 10
 	if c.promotionDelay > 0 {
 		c.promotionDelay--
@@ -121,21 +128,24 @@ func (c *Core) promoteLearner() {
 	if !c.isLeader() {
 		return
 	}
-	var learner *rpc.RaftMember
+	var voter *rpc.RaftMember
+	if !c.membership.Confirmed {
+		voter = FindMember(c.membership, c.node).CloneVT()
+	}
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if progress.IsLearner && progress.RecentActive && progress.State == tracker.StateReplicate &&
 			progress.Match >= c.promotionIndex {
-			learner = FindMember(c.membership, toNode(id)).CloneVT()
+			voter = FindMember(c.membership, toNode(id)).CloneVT()
 		}
 	})
 	// The next check compares with this index, which a learner can reach under load.
 	c.promotionDelay, c.promotionIndex = retryTicks, c.log.applied.GetIndex()
-	if learner == nil {
+	if voter == nil {
 		return
 	}
-	learner.Voter = true
-	if _, err := c.ProposeChange(&rpc.RaftMemberChange{BaseIndex: c.membership.Index, Member: learner}); err != nil {
-		c.logger.Debug("postponed a learner's promotion", "member", learner.Node, "error", err)
+	voter.Voter = true
+	if _, err := c.ProposeChange(&rpc.RaftMemberChange{BaseIndex: c.membership.Index, Member: voter}); err != nil {
+		c.logger.Debug("postponed a membership change", "member", voter.Node, "error", err)
 	}
 }
 

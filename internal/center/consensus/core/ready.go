@@ -80,10 +80,14 @@ func (c *Core) requestWrite(request *raftpb.Message, mustSync bool) {
 		if write.Snapshot == nil && !c.isInstallingSnapshot() {
 			write.Compact = c.log.compact(c.findFollowerIndex)
 		}
-		c.output.Writes = append(c.output.Writes, write)
-		c.pendingWrites = append(c.pendingWrites, pendingWrite{write: write})
+		c.outputWrite(write)
 	}
 	c.runWhenDurable(func() { c.deliverResponses(request) })
+}
+
+func (c *Core) outputWrite(write Write) {
+	c.output.Writes = append(c.output.Writes, write)
+	c.pendingWrites = append(c.pendingWrites, pendingWrite{write: write})
 }
 
 func (c *Core) runWhenDurable(callback func()) {

@@ -45,6 +45,18 @@ func TestScenariosDetectEachRemovedRule(t *testing.T) {
 			"no repeated poll", "gate.go", []string{"g.phase == phaseOpen || c.hasLeader()", "g.phase >= phaseCatchUp"},
 			"TestUnreachableFloorIsLowered", "no progress",
 		},
+		{
+			"odd size omits a voter", "gate.go", []string{"voterCount%2 == 0 &&", ""},
+			"TestRollbackOfBareMajorityMember", lostEntry,
+		},
+		{
+			"no confirmation", "gate.go", []string{"membership.Confirmed &&", ""},
+			"TestColdStartJustAfterGrowthWaitsForAllVoters", lostEntry,
+		},
+		{
+			"no pending change", "gate.go", []string{"reply.PendingChangeIndex > membership.Index", "false"},
+			"TestColdStartWithAPendingChangeWaitsForAllVoters", lostEntry,
+		},
 	} {
 		t.Run(mutation.name, func(t *testing.T) {
 			t.Parallel()

@@ -106,7 +106,7 @@ func (s *faultSchedule) injectFault(i int) {
 	}
 }
 
-// changeMember adds or removes a random node, and keeps at least three voters.
+// changeMember adds or removes a random node, and keeps enough voters for maxRolledBack.
 func (s *faultSchedule) changeMember(proposer *Node) {
 	membership, node := proposer.GetMembership(), uint32(s.random.IntN(len(s.nodes)))
 	otherVoterCount := 0
@@ -115,7 +115,7 @@ func (s *faultSchedule) changeMember(proposer *Node) {
 			otherVoterCount++
 		}
 	}
-	if otherVoterCount >= 3 {
+	if otherVoterCount > 2*s.maxRolledBack {
 		_ = proposer.ProposeChange(&rpc.RaftMemberChange{
 			BaseIndex: membership.Index, Member: &rpc.RaftMember{Node: node},
 			Remove: core.FindMember(membership, node) != nil,
@@ -124,7 +124,9 @@ func (s *faultSchedule) changeMember(proposer *Node) {
 }
 
 func TestRandomFaults(t *testing.T) {
-	for _, size := range []struct{ memberCount, spareCount int }{{1, 0}, {2, 0}, {3, 0}, {4, 0}, {5, 0}, {3, 3}} {
+	for _, size := range []struct{ memberCount, spareCount int }{
+		{1, 0}, {2, 0}, {3, 0}, {4, 0}, {5, 0}, {6, 0}, {3, 3}, {5, 2},
+	} {
 		t.Run(fmt.Sprintf("members=%d,spares=%d", size.memberCount, size.spareCount), func(t *testing.T) {
 			t.Parallel()
 			commandCount, snapshotCount := 0, 0

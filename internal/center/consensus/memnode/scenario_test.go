@@ -57,8 +57,8 @@ func runScenario(t *testing.T, size int, scenario func(c *cluster, order []int))
 }
 
 func TestRollbackOfBareMajorityMember(t *testing.T) {
-	for _, size := range []int{3, 5} {
-		for rollbackCount := 1; rollbackCount <= size/2; rollbackCount++ {
+	for _, size := range []int{3, 4, 5, 6} {
+		for rollbackCount := 1; rollbackCount <= (size-1)/2; rollbackCount++ {
 			for _, isEmpty := range []bool{false, true} {
 				t.Run(fmt.Sprintf("nodes=%d,rollbacks=%d,empty=%t", size, rollbackCount, isEmpty), func(t *testing.T) {
 					runScenario(t, size, func(c *cluster, order []int) {
