@@ -72,6 +72,8 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 		result = u.freezeInterval(group, caller, kind.Freeze)
 	case *ledgerpb.Write_Withhold:
 		result = u.withholdInterval(group, caller, kind.Withhold)
+	case *ledgerpb.Write_SetDiagnosis:
+		result = u.setDiagnosis(group, caller, kind.SetDiagnosis)
 	case *ledgerpb.Write_Settle:
 		result = u.settleFrozen(group, kind.Settle)
 	default:

@@ -66,6 +66,8 @@ type Sizes struct {
 	Offsets  int
 	Report   int
 	Response int
+	// Proof is 0 if the scheme cannot relate a report to a diagnostic.
+	Proof int
 }
 
 // Response is the answer of the holder with committee index Holder.
@@ -113,6 +115,9 @@ type Epoch interface {
 	// responses, for e up to 3, and otherwise returns ErrInconsistent.
 	FindFaultyHolders(interval uint32, aggregate []byte, responses []Response) ([]int, error)
 
+	// NewDiagnostic returns the scheme at the diagnostic input for nonce.
+	NewDiagnostic(nonce uint64) Diagnostic
+
 	// NewDecrypter returns the center's side of the epoch.
 	NewDecrypter(secrets CenterSecrets) (Decrypter, error)
 }
@@ -133,4 +138,7 @@ type Decrypter interface {
 	// hintWh is an estimate of the total, and affects only the running time.
 	// Any other error means that the decrypter lacks an included slot.
 	Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error)
+	// IsZero reports whether unmasked, from Diagnostic.Unmask, is the encryption of
+	// zero by slots. An error means that the decrypter lacks one of them.
+	IsZero(nonce uint64, slots slotset.Set, unmasked []byte) (bool, error)
 }

@@ -712,6 +712,8 @@ type Operation struct {
 	//	*Operation_Publish
 	//	*Operation_LocateMeter
 	//	*Operation_Lead
+	//	*Operation_SetDiagnosis
+	//	*Operation_CheckDiagnostic
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -860,6 +862,24 @@ func (x *Operation) GetLead() *Lead {
 	return nil
 }
 
+func (x *Operation) GetSetDiagnosis() *SetDiagnosis {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetDiagnosis); ok {
+			return x.SetDiagnosis
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetCheckDiagnostic() *CheckDiagnostic {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CheckDiagnostic); ok {
+			return x.CheckDiagnostic
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -912,6 +932,16 @@ type Operation_Lead struct {
 	Lead *Lead `protobuf:"bytes,12,opt,name=lead,proto3,oneof"`
 }
 
+type Operation_SetDiagnosis struct {
+	// A write.
+	SetDiagnosis *SetDiagnosis `protobuf:"bytes,20,opt,name=set_diagnosis,json=setDiagnosis,proto3,oneof"`
+}
+
+type Operation_CheckDiagnostic struct {
+	// A read.
+	CheckDiagnostic *CheckDiagnostic `protobuf:"bytes,21,opt,name=check_diagnostic,json=checkDiagnostic,proto3,oneof"`
+}
+
 func (*Operation_GetState) isOperation_Kind() {}
 
 func (*Operation_GetConfig) isOperation_Kind() {}
@@ -933,6 +963,10 @@ func (*Operation_Publish) isOperation_Kind() {}
 func (*Operation_LocateMeter) isOperation_Kind() {}
 
 func (*Operation_Lead) isOperation_Kind() {}
+
+func (*Operation_SetDiagnosis) isOperation_Kind() {}
+
+func (*Operation_CheckDiagnostic) isOperation_Kind() {}
 
 // Lead applies only if fence is the mesh's current one, and the caller, members[0],
 // is a replica. It stores members, and raises the fence unless the caller already
@@ -1646,7 +1680,9 @@ type Result struct {
 	// proposal's. CODE_OK in either case.
 	Frozen *Frozen `protobuf:"bytes,5,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// For LocateMeter.
-	Route         []byte `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
+	Route []byte `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
+	// For CheckDiagnostic.
+	IsZero        bool `protobuf:"varint,20,opt,name=is_zero,json=isZero,proto3" json:"is_zero,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1721,6 +1757,13 @@ func (x *Result) GetRoute() []byte {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Result) GetIsZero() bool {
+	if x != nil {
+		return x.IsZero
+	}
+	return false
 }
 
 type Member struct {
@@ -1901,7 +1944,9 @@ type GroupState struct {
 	// Ascending intervals above settled_before that have an outcome.
 	Settled []uint32 `protobuf:"varint,8,rep,packed,name=settled,proto3" json:"settled,omitempty"`
 	// Ascending intervals that are frozen and have no outcome.
-	Frozen        []uint32 `protobuf:"varint,9,rep,packed,name=frozen,proto3" json:"frozen,omitempty"`
+	Frozen []uint32 `protobuf:"varint,9,rep,packed,name=frozen,proto3" json:"frozen,omitempty"`
+	// At most one for each epoch.
+	Diagnoses     []*Diagnosis `protobuf:"bytes,20,rep,name=diagnoses,proto3" json:"diagnoses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1995,6 +2040,13 @@ func (x *GroupState) GetSettled() []uint32 {
 func (x *GroupState) GetFrozen() []uint32 {
 	if x != nil {
 		return x.Frozen
+	}
+	return nil
+}
+
+func (x *GroupState) GetDiagnoses() []*Diagnosis {
+	if x != nil {
+		return x.Diagnoses
 	}
 	return nil
 }
@@ -2207,7 +2259,7 @@ var File_center_proto protoreflect.FileDescriptor
 
 const file_center_proto_rawDesc = "" +
 	"\n" +
-	"\fcenter.proto\x12\tfogsum.v1\"\xa2\x02\n" +
+	"\fcenter.proto\x12\tfogsum.v1\x1a\x0fdiagnosis.proto\"\xa2\x02\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2258,7 +2310,7 @@ const file_center_proto_rawDesc = "" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\x87\x05\n" +
+	"rpcAddress\"\x90\x06\n" +
 	"\tOperation\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x122\n" +
 	"\tget_state\x18\x02 \x01(\v2\x13.fogsum.v1.GetStateH\x00R\bgetState\x125\n" +
@@ -2275,7 +2327,9 @@ const file_center_proto_rawDesc = "" +
 	"\apublish\x18\n" +
 	" \x01(\v2\x12.fogsum.v1.PublishH\x00R\apublish\x12;\n" +
 	"\flocate_meter\x18\v \x01(\v2\x16.fogsum.v1.LocateMeterH\x00R\vlocateMeter\x12%\n" +
-	"\x04lead\x18\f \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04leadB\x06\n" +
+	"\x04lead\x18\f \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
+	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12G\n" +
+	"\x10check_diagnostic\x18\x15 \x01(\v2\x1a.fogsum.v1.CheckDiagnosticH\x00R\x0fcheckDiagnosticB\x06\n" +
 	"\x04kind\"]\n" +
 	"\x04Lead\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
@@ -2326,14 +2380,15 @@ const file_center_proto_rawDesc = "" +
 	"\n" +
 	"conclusive\x18\x03 \x01(\bR\n" +
 	"conclusive\x12%\n" +
-	"\x0efaulty_holders\x18\x04 \x03(\rR\rfaultyHolders\"\xea\x01\n" +
+	"\x0efaulty_holders\x18\x04 \x03(\rR\rfaultyHolders\"\x83\x02\n" +
 	"\x06Result\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.fogsum.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
 	"\x05state\x18\x03 \x01(\v2\x15.fogsum.v1.GroupStateR\x05state\x125\n" +
 	"\x06config\x18\x04 \x01(\v2\x1d.fogsum.v1.NeighborhoodConfigR\x06config\x12)\n" +
 	"\x06frozen\x18\x05 \x01(\v2\x11.fogsum.v1.FrozenR\x06frozen\x12\x14\n" +
-	"\x05route\x18\x06 \x01(\fR\x05route\">\n" +
+	"\x05route\x18\x06 \x01(\fR\x05route\x12\x17\n" +
+	"\ais_zero\x18\x14 \x01(\bR\x06isZero\">\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"K\n" +
@@ -2343,7 +2398,7 @@ const file_center_proto_rawDesc = "" +
 	"\x05Doubt\x12#\n" +
 	"\x04view\x18\x01 \x01(\v2\x0f.fogsum.v1.ViewR\x04view\x12\x1f\n" +
 	"\vack_horizon\x18\x02 \x01(\rR\n" +
-	"ackHorizon\"\xc8\x02\n" +
+	"ackHorizon\"\xfc\x02\n" +
 	"\n" +
 	"GroupState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
@@ -2355,7 +2410,8 @@ const file_center_proto_rawDesc = "" +
 	"\x06doubts\x18\x06 \x03(\v2\x10.fogsum.v1.DoubtR\x06doubts\x12%\n" +
 	"\x0esettled_before\x18\a \x01(\rR\rsettledBefore\x12\x18\n" +
 	"\asettled\x18\b \x03(\rR\asettled\x12\x16\n" +
-	"\x06frozen\x18\t \x03(\rR\x06frozen\"t\n" +
+	"\x06frozen\x18\t \x03(\rR\x06frozen\x122\n" +
+	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnoses\"t\n" +
 	"\x12NeighborhoodConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05route\x18\x02 \x01(\fR\x05route\x12.\n" +
@@ -2428,6 +2484,9 @@ var file_center_proto_goTypes = []any{
 	(*NeighborhoodConfig)(nil),   // 27: fogsum.v1.NeighborhoodConfig
 	(*EpochConfig)(nil),          // 28: fogsum.v1.EpochConfig
 	(*Frozen)(nil),               // 29: fogsum.v1.Frozen
+	(*SetDiagnosis)(nil),         // 30: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 31: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 32: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	9,  // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
@@ -2450,26 +2509,29 @@ var file_center_proto_depIdxs = []int32{
 	21, // 17: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
 	14, // 18: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
 	10, // 19: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	23, // 20: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	23, // 21: fogsum.v1.BeginView.members:type_name -> fogsum.v1.Member
-	17, // 22: fogsum.v1.ActivateView.markers:type_name -> fogsum.v1.DiskMarkers
-	0,  // 23: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	26, // 24: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	27, // 25: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	29, // 26: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	23, // 27: fogsum.v1.View.members:type_name -> fogsum.v1.Member
-	24, // 28: fogsum.v1.Doubt.view:type_name -> fogsum.v1.View
-	24, // 29: fogsum.v1.GroupState.view:type_name -> fogsum.v1.View
-	24, // 30: fogsum.v1.GroupState.last_active_view:type_name -> fogsum.v1.View
-	25, // 31: fogsum.v1.GroupState.doubts:type_name -> fogsum.v1.Doubt
-	28, // 32: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	1,  // 33: fogsum.v1.Center.Exchange:input_type -> fogsum.v1.ExchangeRequest
-	2,  // 34: fogsum.v1.Center.Exchange:output_type -> fogsum.v1.ExchangeResponse
-	34, // [34:35] is the sub-list for method output_type
-	33, // [33:34] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // 20: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	31, // 21: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	23, // 22: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	23, // 23: fogsum.v1.BeginView.members:type_name -> fogsum.v1.Member
+	17, // 24: fogsum.v1.ActivateView.markers:type_name -> fogsum.v1.DiskMarkers
+	0,  // 25: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	26, // 26: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	27, // 27: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	29, // 28: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	23, // 29: fogsum.v1.View.members:type_name -> fogsum.v1.Member
+	24, // 30: fogsum.v1.Doubt.view:type_name -> fogsum.v1.View
+	24, // 31: fogsum.v1.GroupState.view:type_name -> fogsum.v1.View
+	24, // 32: fogsum.v1.GroupState.last_active_view:type_name -> fogsum.v1.View
+	25, // 33: fogsum.v1.GroupState.doubts:type_name -> fogsum.v1.Doubt
+	32, // 34: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	28, // 35: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	1,  // 36: fogsum.v1.Center.Exchange:input_type -> fogsum.v1.ExchangeRequest
+	2,  // 37: fogsum.v1.Center.Exchange:output_type -> fogsum.v1.ExchangeResponse
+	37, // [37:38] is the sub-list for method output_type
+	36, // [36:37] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2477,6 +2539,7 @@ func file_center_proto_init() {
 	if File_center_proto != nil {
 		return
 	}
+	file_diagnosis_proto_init()
 	file_center_proto_msgTypes[8].OneofWrappers = []any{
 		(*Operation_GetState)(nil),
 		(*Operation_GetConfig)(nil),
@@ -2489,6 +2552,8 @@ func file_center_proto_init() {
 		(*Operation_Publish)(nil),
 		(*Operation_LocateMeter)(nil),
 		(*Operation_Lead)(nil),
+		(*Operation_SetDiagnosis)(nil),
+		(*Operation_CheckDiagnostic)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

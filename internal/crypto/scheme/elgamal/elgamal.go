@@ -41,6 +41,7 @@ func NewEpoch(params scheme.Params) (scheme.Epoch, error) {
 func (e *epoch) Sizes() scheme.Sizes {
 	return scheme.Sizes{
 		Offsets: e.Params.OffsetCount() * scalarSize, Report: curve.PointSize, Response: curve.PointSize,
+		Proof: proofScalarCount * scalarSize,
 	}
 }
 
@@ -71,6 +72,16 @@ func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, 
 	return slices.Concat(key.Bytes(), encodeAffine(scalePoint)), offsets, nil
 }
 
+func parseMeterState(state []byte) (key *edwards25519.Scalar, scalePoint []byte, err error) {
+	if err := scheme.CheckSize("meter state", state, scalarSize+affineSize); err != nil {
+		return nil, nil, err
+	}
+	if key, err = edwards25519.NewScalar().SetCanonicalBytes(state[:scalarSize]); err != nil {
+		return nil, nil, fmt.Errorf("meter state: %w", err)
+	}
+	return key, state[scalarSize:], nil
+}
+
 // PrepareEncryption does nothing, because Encrypt builds no table of its own.
 func (*epoch) PrepareEncryption() {}
 
@@ -79,14 +90,11 @@ func (e *epoch) Encrypt(_ io.Reader, state []byte, interval uint32, wh int64) ([
 	if err := scheme.CheckReading(wh); err != nil {
 		return nil, err
 	}
-	if err := scheme.CheckSize("meter state", state, scalarSize+affineSize); err != nil {
+	key, scalePoint, err := parseMeterState(state)
+	if err != nil {
 		return nil, err
 	}
-	key, err := new(edwards25519.Scalar).SetCanonicalBytes(state[:scalarSize])
-	if err != nil {
-		return nil, fmt.Errorf("meter state: %w", err)
-	}
-	report, err := e.multiplyPoints(key, e.getIntervalPoint(interval), wh, state[scalarSize:])
+	report, err := e.multiplyPoints(key, e.getIntervalPoint(interval), wh, scalePoint)
 	if err != nil {
 		return nil, fmt.Errorf("scale in the meter state: %w", err)
 	}
@@ -98,9 +106,13 @@ func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]
 	if err != nil {
 		return nil, err
 	}
+	return e.computeResponse(pads, e.getIntervalPoint(interval), included)
+}
+
+func (e *epoch) computeResponse(pads masking.SlotPads, base *basePoint, included slotset.Set) ([]byte, error) {
 	share, err := e.sumPads(pads, included)
 	if err != nil {
 		return nil, err
 	}
-	return e.multiplyPoints(share.Negate(share), e.getIntervalPoint(interval), 0, nil)
+	return e.multiplyPoints(share.Negate(share), base, 0, nil)
 }

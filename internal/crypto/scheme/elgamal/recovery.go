@@ -10,8 +10,12 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
 )
 
-// Unmask handles public values only, so it runs in variable time.
 func (e *epoch) Unmask(interval uint32, aggregate []byte, responses []scheme.Response) ([]byte, error) {
+	return e.removeMasks(e.getIntervalPoint(interval), aggregate, responses)
+}
+
+// removeMasks handles public values only, so it runs in variable time.
+func (e *epoch) removeMasks(base *basePoint, aggregate []byte, responses []scheme.Response) ([]byte, error) {
 	ciphertext, offsets, err := e.decodeAggregate(aggregate)
 	if err != nil {
 		return nil, err
@@ -34,7 +38,7 @@ func (e *epoch) Unmask(interval uint32, aggregate []byte, responses []scheme.Res
 		}
 	}
 	mask := new(edwards25519.Point).VarTimeMultiScalarMult(append(factors, offsetSum.Negate(offsetSum)),
-		append(points, &e.getIntervalPoint(interval).point))
+		append(points, &base.point))
 	return ciphertext.Add(&ciphertext, mask).Bytes(), nil
 }
 

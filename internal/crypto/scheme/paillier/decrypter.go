@@ -31,7 +31,11 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 // Decrypt returns the same error for every well-formed ciphertext that is out of
 // range, so that a fog node cannot use the center as a decryption oracle.
 func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, _ int64) (int64, error) {
-	padSum, err := sumPads(d.pads, interval, included)
+	return d.decryptAt(encodeInterval(interval), included, unmasked)
+}
+
+func (d *decrypter) decryptAt(input padInput, included slotset.Set, unmasked []byte) (int64, error) {
+	padSum, err := sumPads(d.pads, input, included)
 	if err != nil {
 		return 0, err
 	}

@@ -10,7 +10,9 @@
 package paillier
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
+	"errors"
 	"io"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -41,7 +43,8 @@ func (e *epoch) Sizes() scheme.Sizes {
 	return scheme.Sizes{Report: ciphertextSize + e.Params.OffsetCount()*elementSize, Response: elementSize}
 }
 
-// SetUpMeter returns the state scale || center pad || holder pads.
+// SetUpMeter returns the state scale || center pad || holder pads || scale. No
+// diagnostic depends on the scale, so the second copy is what detects damage to it.
 func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, err error) {
 	pads, err := e.DeriveMeterPads(secrets)
 	if err != nil {
@@ -53,25 +56,42 @@ func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, 
 	for _, pad := range pads {
 		state = append(state, pad[:]...)
 	}
-	return state, nil, nil
+	return append(state, scale[:elementSize]...), nil, nil
 }
 
 func (e *epoch) getMeterStateSize() int {
-	return elementSize + (1+len(e.Params.Committee))*masking.PadSize
+	return 2*elementSize + (1+len(e.Params.Committee))*masking.PadSize
 }
 
 func (e *epoch) PrepareEncryption() { e.key.getTables() }
 
 func (e *epoch) Encrypt(random io.Reader, state []byte, interval uint32, wh int64) ([]byte, error) {
+	return e.encryptAt(random, state, encodeInterval(interval), wh)
+}
+
+func (e *epoch) checkMeterState(state []byte) error {
+	if len(state) == e.getMeterStateSize()-elementSize {
+		return nil // Meter state format 1 has one copy of the scale.
+	}
+	if err := scheme.CheckSize("meter state", state, e.getMeterStateSize()); err != nil {
+		return err
+	}
+	if subtle.ConstantTimeCompare(state[:elementSize], state[len(state)-elementSize:]) != 1 {
+		return errors.New("scale in the meter state differs from its copy")
+	}
+	return nil
+}
+
+func (e *epoch) encryptAt(random io.Reader, state []byte, input padInput, wh int64) ([]byte, error) {
 	if err := scheme.CheckReading(wh); err != nil {
 		return nil, err
 	}
-	if err := scheme.CheckSize("meter state", state, e.getMeterStateSize()); err != nil {
+	if err := e.checkMeterState(state); err != nil {
 		return nil, err
 	}
 	padValues := make([]element, 1+len(e.Params.Committee))
 	for index := range padValues {
-		padValues[index] = evaluatePad((*masking.Pad)(state[elementSize+index*masking.PadSize:]), interval)
+		padValues[index] = evaluatePad((*masking.Pad)(state[elementSize+index*masking.PadSize:]), input)
 	}
 	mask, offsets := masking.ComputeOffsets(fieldGroup{}, padValues[1:], e.Params.Threshold)
 	encrypted, err := e.key.encrypt(random, reduceBytes(state).multiply(convertInt64(wh)).add(padValues[0]).add(mask))
@@ -86,28 +106,39 @@ func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]
 	if err != nil {
 		return nil, err
 	}
-	sum, err := sumPads(pads, interval, included)
+	return computeResponse(pads, encodeInterval(interval), included)
+}
+
+func computeResponse(pads masking.SlotPads, input padInput, included slotset.Set) ([]byte, error) {
+	sum, err := sumPads(pads, input, included)
 	if err != nil {
 		return nil, err
 	}
 	return appendElements(nil, element{}.subtract(sum)), nil
 }
 
-// sumPads returns the sum of the included slots' pad values for interval.
-func sumPads(pads masking.SlotPads, interval uint32, included slotset.Set) (sum element, err error) {
+// sumPads returns the sum of the included slots' pad values at input.
+func sumPads(pads masking.SlotPads, input padInput, included slotset.Set) (sum element, err error) {
 	if err := pads.CheckSlots(included); err != nil {
 		return sum, err
 	}
 	for slot := range included.All() {
-		sum = sum.add(evaluatePad(pads.Get(slot), interval))
+		sum = sum.add(evaluatePad(pads.Get(slot), input))
 	}
 	return sum, nil
 }
 
-// evaluatePad returns a pad's pseudorandom value for interval.
-func evaluatePad(pad *masking.Pad, interval uint32) element {
+// padInput is the result of encodeInterval or encodeNonce.
+type padInput []byte
+
+func encodeInterval(interval uint32) padInput {
 	var message [4]byte
 	binary.BigEndian.PutUint32(message[:], interval)
-	output := (*keys.Symmetric)(pad).ComputePRF(message[:])
+	return message[:]
+}
+
+// evaluatePad returns a pad's pseudorandom value at input.
+func evaluatePad(pad *masking.Pad, input padInput) element {
+	output := (*keys.Symmetric)(pad).ComputePRF(input)
 	return reduceBytes(output[:])
 }

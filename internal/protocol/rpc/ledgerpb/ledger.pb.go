@@ -278,6 +278,7 @@ type Write struct {
 	//	*Write_Withhold
 	//	*Write_Settle
 	//	*Write_Lead
+	//	*Write_SetDiagnosis
 	Kind          isWrite_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -390,6 +391,15 @@ func (x *Write) GetLead() *rpc.Lead {
 	return nil
 }
 
+func (x *Write) GetSetDiagnosis() *rpc.SetDiagnosis {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_SetDiagnosis); ok {
+			return x.SetDiagnosis
+		}
+	}
+	return nil
+}
+
 type isWrite_Kind interface {
 	isWrite_Kind()
 }
@@ -422,6 +432,10 @@ type Write_Lead struct {
 	Lead *rpc.Lead `protobuf:"bytes,8,opt,name=lead,proto3,oneof"`
 }
 
+type Write_SetDiagnosis struct {
+	SetDiagnosis *rpc.SetDiagnosis `protobuf:"bytes,20,opt,name=set_diagnosis,json=setDiagnosis,proto3,oneof"`
+}
+
 func (*Write_BeginView) isWrite_Kind() {}
 
 func (*Write_ActivateView) isWrite_Kind() {}
@@ -435,6 +449,8 @@ func (*Write_Withhold) isWrite_Kind() {}
 func (*Write_Settle) isWrite_Kind() {}
 
 func (*Write_Lead) isWrite_Kind() {}
+
+func (*Write_SetDiagnosis) isWrite_Kind() {}
 
 // Settle is a Publish that the proposer has decrypted.
 type Settle struct {
@@ -1460,7 +1476,7 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\"\x96\x03\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\"\x96\x03\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
@@ -1477,7 +1493,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1f\n" +
 	"\vsigning_key\x18\x05 \x01(\fR\n" +
 	"signingKey\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\xa8\x03\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\"\xe8\x03\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x125\n" +
 	"\n" +
@@ -1487,7 +1503,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06freeze\x18\x05 \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x121\n" +
 	"\bwithhold\x18\x06 \x01(\v2\x13.fogsum.v1.WithholdH\x00R\bwithhold\x122\n" +
 	"\x06settle\x18\a \x01(\v2\x18.fogsum.ledger.v1.SettleH\x00R\x06settle\x12%\n" +
-	"\x04lead\x18\b \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04leadB\x06\n" +
+	"\x04lead\x18\b \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
+	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosisB\x06\n" +
 	"\x04kind\"i\n" +
 	"\x06Settle\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
@@ -1616,10 +1633,11 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*rpc.Freeze)(nil),        // 19: fogsum.v1.Freeze
 	(*rpc.Withhold)(nil),      // 20: fogsum.v1.Withhold
 	(*rpc.Lead)(nil),          // 21: fogsum.v1.Lead
-	(*rpc.FogNode)(nil),       // 22: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),          // 23: fogsum.v1.Mesh
-	(*rpc.Member)(nil),        // 24: fogsum.v1.Member
-	(*rpc.GroupState)(nil),    // 25: fogsum.v1.GroupState
+	(*rpc.SetDiagnosis)(nil),  // 22: fogsum.v1.SetDiagnosis
+	(*rpc.FogNode)(nil),       // 23: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),          // 24: fogsum.v1.Mesh
+	(*rpc.Member)(nil),        // 25: fogsum.v1.Member
+	(*rpc.GroupState)(nil),    // 26: fogsum.v1.GroupState
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	1,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -1636,18 +1654,19 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	20, // 11: fogsum.ledger.v1.Write.withhold:type_name -> fogsum.v1.Withhold
 	3,  // 12: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
 	21, // 13: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
-	8,  // 14: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	10, // 15: fogsum.ledger.v1.Metadata.clocks:type_name -> fogsum.ledger.v1.Clock
-	22, // 16: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	23, // 17: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	24, // 18: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	25, // 19: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	14, // 20: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	22, // 14: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	8,  // 15: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	10, // 16: fogsum.ledger.v1.Metadata.clocks:type_name -> fogsum.ledger.v1.Clock
+	23, // 17: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	24, // 18: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	25, // 19: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	26, // 20: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	14, // 21: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -1671,6 +1690,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Write_Withhold)(nil),
 		(*Write_Settle)(nil),
 		(*Write_Lead)(nil),
+		(*Write_SetDiagnosis)(nil),
 	}
 	file_ledgerpb_ledger_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

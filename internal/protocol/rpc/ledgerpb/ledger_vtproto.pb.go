@@ -246,6 +246,21 @@ func (m *Write_Lead) CloneVT() isWrite_Kind {
 	return r
 }
 
+func (m *Write_SetDiagnosis) CloneVT() isWrite_Kind {
+	if m == nil {
+		return (*Write_SetDiagnosis)(nil)
+	}
+	r := new(Write_SetDiagnosis)
+	if rhs := m.SetDiagnosis; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *rpc.SetDiagnosis }); ok {
+			r.SetDiagnosis = vtpb.CloneVT()
+		} else {
+			r.SetDiagnosis = proto.Clone(rhs).(*rpc.SetDiagnosis)
+		}
+	}
+	return r
+}
+
 func (m *Settle) CloneVT() *Settle {
 	if m == nil {
 		return (*Settle)(nil)
@@ -1100,6 +1115,39 @@ func (m *Write_Lead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x42
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Write_SetDiagnosis) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Write_SetDiagnosis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetDiagnosis != nil {
+		if vtmsg, ok := interface{}(m.SetDiagnosis).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.SetDiagnosis)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2292,6 +2340,24 @@ func (m *Write_Lead) SizeVT() (n int) {
 			l = proto.Size(m.Lead)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Write_SetDiagnosis) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetDiagnosis != nil {
+		if size, ok := interface{}(m.SetDiagnosis).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.SetDiagnosis)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
@@ -3629,6 +3695,63 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				m.Kind = &Write_Lead{Lead: v}
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetDiagnosis", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Write_SetDiagnosis); ok {
+				if unmarshal, ok := interface{}(oneof.SetDiagnosis).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.SetDiagnosis); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &rpc.SetDiagnosis{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Kind = &Write_SetDiagnosis{SetDiagnosis: v}
 			}
 			iNdEx = postIndex
 		default:
