@@ -36,6 +36,7 @@ func TestOperationOutsideTheCallersGroupsRevealsNothing(t *testing.T) {
 	expectedState := centertest.RequireOK(c.RunOperation(0, 0, freeze)).State
 	kinds := []proto.Message{
 		&rpc.GetState{}, &rpc.GetConfig{}, &rpc.GetFrozen{Interval: 100}, &rpc.LocateMeter{},
+&rpc.SetDiagnosis{}, &rpc.CheckDiagnostic{Epoch: 1},
 		&rpc.BeginView{PreviousView: 1, Members: c.ListMembers(3, 0, 1)}, &rpc.ActivateView{View: 1},
 		&rpc.ExtendHorizon{View: 1, AckHorizon: 102}, freeze, &rpc.Withhold{View: 1, Interval: 100, Epoch: 1}, publish,
 	}

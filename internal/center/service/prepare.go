@@ -111,7 +111,8 @@ func isFirstSettle(writes []*ledgerpb.Write, write *ledgerpb.Write) bool {
 
 func isRead(operation *rpc.Operation) bool {
 	switch operation.Kind.(type) {
-	case *rpc.Operation_GetState, *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_LocateMeter:
+	case *rpc.Operation_GetState, *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_LocateMeter,
+		*rpc.Operation_CheckDiagnostic:
 		return true
 	}
 	return false
@@ -133,6 +134,8 @@ func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
 		write.Kind = &ledgerpb.Write_Freeze{Freeze: kind.Freeze}
 	case *rpc.Operation_Withhold:
 		write.Kind = &ledgerpb.Write_Withhold{Withhold: kind.Withhold}
+	case *rpc.Operation_SetDiagnosis:
+		write.Kind = &ledgerpb.Write_SetDiagnosis{SetDiagnosis: kind.SetDiagnosis}
 	case *rpc.Operation_Publish:
 		write.Kind = &ledgerpb.Write_Settle{Settle: &ledgerpb.Settle{Interval: kind.Publish.GetInterval()}}
 	}

@@ -130,7 +130,7 @@ func admitRead(state *ledger.State, node uint32, operation *rpc.Operation, confi
 func hasPayload(operation *rpc.Operation) bool {
 	switch operation.Kind.(type) {
 	case *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_Freeze, *rpc.Operation_Withhold,
-		*rpc.Operation_LocateMeter:
+		*rpc.Operation_LocateMeter, *rpc.Operation_CheckDiagnostic:
 		return true
 	}
 	return false
@@ -153,6 +153,8 @@ func (s *Service) addPayload(
 		err = s.addFrozen(reader, group, kind.Freeze.GetInterval(), result)
 	case *rpc.Operation_Withhold:
 		err = s.addFrozen(reader, group, kind.Withhold.GetInterval(), result)
+	case *rpc.Operation_CheckDiagnostic:
+		err = s.checkDiagnostic(group, kind.CheckDiagnostic, result)
 	case *rpc.Operation_LocateMeter:
 		if destination := s.moves.findDestination(state, group.Number,
 			kind.LocateMeter.GetMeterKey()); destination != nil {

@@ -27,10 +27,17 @@ type Diagnostic interface {
 	// must respond for this meter alone.
 	DigestPads(secrets MeterSecrets) ([]byte, error)
 
-	// Respond is Epoch.Respond for the diagnostics of slots.
+	// Respond is Epoch.Respond for the diagnostics of slots. Each has a pseudorandom
+	// weight, so that the errors of two meters do not cancel.
 	Respond(state []byte, slots slotset.Set) ([]byte, error)
-	// Unmask is Epoch.Unmask for an aggregate of diagnostics.
-	Unmask(aggregate []byte, responses []Response) ([]byte, error)
+	// Unmask is Epoch.Unmask for the weighted aggregate of samples.
+	Unmask(samples []Sample, responses []Response) ([]byte, error)
+}
+
+// Sample is a meter's diagnostic, with its per-epoch share offsets.
+type Sample struct {
+	Slot                int
+	Ciphertext, Offsets []byte
 }
 
 // DigestResponse shortens a holder's response for comparison.

@@ -106,13 +106,9 @@ func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]
 	if err != nil {
 		return nil, err
 	}
-	return e.computeResponse(pads, e.getIntervalPoint(interval), included)
-}
-
-func (e *epoch) computeResponse(pads masking.SlotPads, base *basePoint, included slotset.Set) ([]byte, error) {
 	share, err := e.sumPads(pads, included)
 	if err != nil {
 		return nil, err
 	}
-	return e.multiplyPoints(share.Negate(share), base, 0, nil)
+	return e.multiplyPoints(share.Negate(share), e.getIntervalPoint(interval), 0, nil)
 }

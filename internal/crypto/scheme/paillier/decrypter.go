@@ -31,11 +31,7 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 // Decrypt returns the same error for every well-formed ciphertext that is out of
 // range, so that a fog node cannot use the center as a decryption oracle.
 func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, _ int64) (int64, error) {
-	return d.decryptAt(encodeInterval(interval), included, unmasked)
-}
-
-func (d *decrypter) decryptAt(input padInput, included slotset.Set, unmasked []byte) (int64, error) {
-	padSum, err := sumPads(d.pads, input, included)
+	padSum, err := sumPads(d.pads, encodeInterval(interval), included)
 	if err != nil {
 		return 0, err
 	}
@@ -43,7 +39,7 @@ func (d *decrypter) decryptAt(input padInput, included slotset.Set, unmasked []b
 	if err := d.publicKey.decodeCiphertext(&decoded, unmasked); err != nil {
 		return 0, fmt.Errorf("%w: %w", scheme.ErrUndecodable, err)
 	}
-	plaintext, ok := d.key.decrypt(d.publicKey.joinCiphertext(&decoded))
+	plaintext, ok := d.key.decrypt(d.publicKey.joinCiphertext(&decoded), plaintextSize)
 	bound := int64(included.Count()) * scheme.MaxReadingWh
 	shifted := plaintext.subtract(padSum).multiply(d.inverseScale).add(convertInt64(bound)).toInteger()
 	if !ok || shifted.Cmp(big.NewInt(2*bound)) > 0 {

@@ -10,14 +10,14 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// diagnostic evaluates every pad, the center's too, at input.
+// diagnostic evaluates every pad, the center's too, at the encoding of nonce.
 type diagnostic struct {
 	epoch *epoch
-	input padInput
+	nonce uint64
 }
 
 func (e *epoch) NewDiagnostic(nonce uint64) scheme.Diagnostic {
-	return &diagnostic{epoch: e, input: encodeNonce(nonce)}
+	return &diagnostic{epoch: e, nonce: nonce}
 }
 
 // encodeNonce returns an input that is longer than that of any interval.
@@ -26,7 +26,7 @@ func encodeNonce(nonce uint64) padInput {
 }
 
 func (d *diagnostic) EncryptZero(random io.Reader, state []byte) ([]byte, error) {
-	return d.epoch.encryptAt(random, state, d.input, 0)
+	return d.epoch.encryptAt(random, state, encodeNonce(d.nonce), 0)
 }
 
 // ProveReport returns the empty proof: the masks of two inputs are unrelated.
@@ -37,27 +37,48 @@ func (*diagnostic) ProveReport(io.Reader, []byte, scheme.MeterSecrets, uint32, i
 func (*diagnostic) VerifyReport(_ int, _ uint32, _, _, proof []byte) bool { return len(proof) == 0 }
 
 func (d *diagnostic) DigestPads(secrets scheme.MeterSecrets) ([]byte, error) {
-	return d.epoch.DigestPads(secrets, func(pad masking.SlotPads) ([]byte, error) {
-		return computeResponse(pad, d.input, slotset.NewFull(1))
+	return d.epoch.DigestPads(secrets, func(pad *masking.Pad) ([]byte, error) {
+		return appendElements(nil, element{}.subtract(weighPad(pad, d.nonce, secrets.Slot))), nil
 	})
 }
 
 func (d *diagnostic) Respond(state []byte, slots slotset.Set) ([]byte, error) {
-	pads, err := masking.GetHolderPads(state)
+	pads, stateErr := masking.GetHolderPads(state)
+	sum, sumErr := sumWeightedPads(pads, d.nonce, slots)
+	if err := errors.Join(stateErr, sumErr); err != nil {
+		return nil, err
+	}
+	return appendElements(nil, element{}.subtract(sum)), nil
+}
+
+func weighPad(pad *masking.Pad, nonce uint64, slot int) element {
+	return evaluatePad(pad, encodeNonce(nonce)).multiply(convertInt64(masking.ComputeWeight(nonce, slot)))
+}
+
+func sumWeightedPads(pads masking.SlotPads, nonce uint64, slots slotset.Set) (sum element, err error) {
+	if err := pads.CheckSlots(slots); err != nil {
+		return sum, err
+	}
+	for slot := range slots.All() {
+		sum = sum.add(weighPad(pads.Get(slot), nonce, slot))
+	}
+	return sum, nil
+}
+
+func (d *diagnostic) Unmask(samples []scheme.Sample, responses []scheme.Response) ([]byte, error) {
+	aggregate, err := masking.CombineSamples(d.epoch, d.nonce, samples)
 	if err != nil {
 		return nil, err
 	}
-	return computeResponse(pads, d.input, slots)
-}
-
-func (d *diagnostic) Unmask(aggregate []byte, responses []scheme.Response) ([]byte, error) {
 	return d.epoch.Unmask(0, aggregate, responses)
 }
 
 func (d *decrypter) IsZero(nonce uint64, slots slotset.Set, unmasked []byte) (bool, error) {
-	total, err := d.decryptAt(encodeNonce(nonce), slots, unmasked)
-	if errors.Is(err, scheme.ErrUndecodable) {
-		return false, nil
+	var decoded ciphertext
+	padSum, err := sumWeightedPads(d.pads, nonce, slots)
+	if err != nil || d.publicKey.decodeCiphertext(&decoded, unmasked) != nil {
+		return false, err
 	}
-	return err == nil && total == 0, err
+	plaintext, ok := d.key.decrypt(d.publicKey.joinCiphertext(&decoded), plaintextSize+masking.WeightBits/8)
+	return ok && plaintext.subtract(padSum) == element{}, nil
 }

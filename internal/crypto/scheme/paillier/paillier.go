@@ -106,11 +106,7 @@ func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]
 	if err != nil {
 		return nil, err
 	}
-	return computeResponse(pads, encodeInterval(interval), included)
-}
-
-func computeResponse(pads masking.SlotPads, input padInput, included slotset.Set) ([]byte, error) {
-	sum, err := sumPads(pads, input, included)
+	sum, err := sumPads(pads, encodeInterval(interval), included)
 	if err != nil {
 		return nil, err
 	}

@@ -117,13 +117,13 @@ func TestCiphertextsInteroperateWithTextbookPaillier(t *testing.T) {
 	// The last plaintext is P+1, which is small modulo one prime only.
 	prime := new(big.Int).SetBytes(key.private.factors[0].exponent)
 	for _, plaintext := range []*big.Int{two, fieldOrder, new(big.Int).Sub(limit, one), limit, prime.Add(prime, two)} {
-		decrypted, ok := key.private.decrypt(key.encryptTextbook(random, plaintext))
+		decrypted, ok := key.private.decrypt(key.encryptTextbook(random, plaintext), plaintextSize)
 		if ok != (plaintext.Cmp(limit) < 0) || ok && decrypted != convertInteger(plaintext) {
 			t.Errorf("plaintext %x decrypts to %x, %t", plaintext, decrypted, ok)
 		}
 	}
 	for _, value := range []*big.Int{new(big.Int), key.n, key.square} {
-		if _, ok := key.private.decrypt(value); ok {
+		if _, ok := key.private.decrypt(value, plaintextSize); ok {
 			t.Errorf("decrypt accepted the non-unit %x", value)
 		}
 	}
@@ -189,6 +189,6 @@ func BenchmarkPaillier(b *testing.B) {
 	var decrypted element
 	run("Decrypt/textbook", func() { decryptInteger() }, decryptInteger)
 	run("Decrypt/tuned", func() {
-		decrypted, _ = key.private.decrypt(key.public.joinCiphertext(pair))
+		decrypted, _ = key.private.decrypt(key.public.joinCiphertext(pair), plaintextSize)
 	}, func() *big.Int { return decrypted.toInteger() })
 }

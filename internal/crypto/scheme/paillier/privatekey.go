@@ -135,16 +135,16 @@ func (f *primeFactor) decrypt(value *bigmod.Nat) []byte {
 }
 
 // decrypt returns the plaintext modulo the field order. ok is false if the
-// plaintext exceeds plaintextSize bytes. A smaller one is below both primes, so
+// plaintext exceeds maxSize <= 32 bytes. A smaller one is below both primes, so
 // by the Chinese remainder theorem it equals both of its residues.
-func (k *privateKey) decrypt(textbookForm *big.Int) (plaintext element, ok bool) {
+func (k *privateKey) decrypt(textbookForm *big.Int, maxSize int) (plaintext element, ok bool) {
 	value, err := bigmod.NewNat().SetBytes(textbookForm.Bytes(), k.square)
 	if err != nil {
 		return element{}, false
 	}
 	first, second := k.factors[0].decrypt(value), k.factors[1].decrypt(value)
-	var zeros [primeSize - plaintextSize]byte
-	isValid := subtle.ConstantTimeCompare(first, second) & subtle.ConstantTimeCompare(first[:len(zeros)], zeros[:])
+	zeros := make([]byte, primeSize-maxSize)
+	isValid := subtle.ConstantTimeCompare(first, second) & subtle.ConstantTimeCompare(first[:len(zeros)], zeros)
 	// 2^128 = 2 modulo the field order.
 	high := reduceBytes(first[primeSize-2*elementSize:])
 	return reduceBytes(first[primeSize-elementSize:]).add(high).add(high), isValid == 1

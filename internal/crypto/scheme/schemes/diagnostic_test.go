@@ -18,9 +18,11 @@ const testNonce = 0x0123456789abcdef
 
 func TestDiagnosticPassesForExactlyTheSetsWithoutAFault(t *testing.T) {
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
-		const faultySlot = 3
 		n, random := schemetest.NewNeighborhood(t, id, 5, 5), rand.NewChaCha8([32]byte{})
-		n.Meters[faultySlot].State[20] ^= 1
+		// With elgamal, these errors cancel in a sum without weights.
+		faulty := slotset.New(1, 3)
+		n.Meters[1].State[20]++
+		n.Meters[3].State[20]--
 		diagnostic := n.NewDiagnostic(testNonce)
 		var diagnostics [][]byte
 		for _, meter := range n.Meters {
@@ -33,8 +35,14 @@ func TestDiagnosticPassesForExactlyTheSetsWithoutAFault(t *testing.T) {
 				value := schemetest.Must(diagnostic.Respond(meter.HolderState, slots))
 				responses = append(responses, scheme.Response{Holder: holder, Value: value})
 			}
-			unmasked := schemetest.Must(diagnostic.Unmask(n.CombineReports(diagnostics, slots), responses))
-			if isZero := schemetest.Must(n.IsZero(testNonce, slots, unmasked)); isZero == slots.Contains(faultySlot) {
+			var samples []scheme.Sample
+			for slot := range slots.All() {
+				samples = append(samples, scheme.Sample{
+					Slot: slot, Ciphertext: diagnostics[slot], Offsets: n.Meters[slot].Offsets,
+				})
+			}
+			unmasked := schemetest.Must(diagnostic.Unmask(samples, responses))
+			if isZero := schemetest.Must(n.IsZero(testNonce, slots, unmasked)); isZero == slots.Intersects(faulty) {
 				t.Errorf("IsZero = %t for slots %05b", isZero, bitmap)
 			}
 			if schemetest.Must(n.IsZero(testNonce+1, slots, unmasked)) ||
