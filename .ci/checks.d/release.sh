@@ -7,11 +7,12 @@ trap 'rm -rf "$directory"' EXIT
 deploy/build-release "$directory/release"
 cd "$directory" || exit
 
-for program in release/fogsum-linux-{amd64,arm64,armv7}; do
+for program in release/fogsum{,-authority}-linux-{amd64,arm64,armv7}; do
   file "$program" | grep 'statically linked'
 done
-qemu-aarch64-static release/fogsum-linux-arm64 authority init arm64-authority
-qemu-arm-static release/fogsum-linux-armv7 authority init armv7-authority
+qemu-aarch64-static release/fogsum-linux-arm64 authority init arm64-authority --trial
+qemu-arm-static release/fogsum-linux-armv7 authority init armv7-authority --trial
+qemu-arm-static release/fogsum-authority-linux-armv7 log arm64-authority
 
 mkdir -p root/var/lib/dpkg
 dpkg --root="$PWD/root" --log=dpkg.log --force-not-root,script-chrootless,bad-path --install release/fogsum_*_"$(dpkg --print-architecture)".deb

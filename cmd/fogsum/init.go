@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
@@ -21,10 +20,10 @@ func init() { rootCommand.AddCommand(newInitCommand()) }
 
 type initFlags struct {
 	*proposalFlags
-	metersPath, substationsPath, authorityKeyPath string
-	centerAddresses                               []string
-	centerCount                                   int
-	timing                                        deployment.Timing
+	metersPath, substationsPath, rootPath string
+	centerAddresses                       []string
+	centerCount                           int
+	timing                                deployment.Timing
 }
 
 func newInitCommand() *cobra.Command {
@@ -43,7 +42,7 @@ of the first rosters for the enrollment authority.`,
 		"CSV `file` with the columns meter, public_key, neighborhood, feeder and substation")
 	flags.StringVar(&f.substationsPath, "substations", "",
 		"CSV `file` with the columns substation, ip_address and failure_domain (default: the meters file)")
-	flags.StringVar(&f.authorityKeyPath, "authority-key", "", "the enrollment authority's public key `file`")
+	flags.StringVar(&f.rootPath, "root", "", "the enrollment authority's root `file`")
 	flags.StringSliceVar(&f.centerAddresses, "centers", nil,
 		"HOST or HOST:PORT of each center node (default: this machine, for a trial)")
 	flags.IntVar(&f.centerCount, "center-count", 0,
@@ -54,7 +53,7 @@ of the first rosters for the enrollment authority.`,
 	flags.DurationVar(&f.timing.Deadline, "deadline", f.timing.Deadline,
 		"time after the close by which an outcome is due")
 	cobra.CheckErr(command.MarkFlagRequired("meters"))
-	cobra.CheckErr(command.MarkFlagRequired("authority-key"))
+	cobra.CheckErr(command.MarkFlagRequired("root"))
 	command.RunE = func(_ *cobra.Command, arguments []string) error { return f.createDeployment(arguments[0]) }
 	return command
 }
@@ -68,11 +67,9 @@ func (f *initFlags) createDeployment(path string) error {
 		return err
 	}
 	spec := provision.Spec{Timing: f.timing}
-	key, err := authority.ReadPublicKey(f.authorityKeyPath)
-	if err != nil {
+	if spec.Root, err = trust.LoadRoot(f.rootPath); err != nil {
 		return err
 	}
-	spec.Root = trust.NewSingleKeyRoot(trust.PublicKey(key))
 	centerCount := cmp.Or(f.centerCount, len(f.centerAddresses), provision.DefaultCenterCount)
 	if spec.Centers, err = provision.NewCenterNodes(centerCount, f.centerAddresses); err != nil {
 		return fmt.Errorf("--centers and --center-count: %w", err)

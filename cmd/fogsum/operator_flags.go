@@ -1,15 +1,14 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/config"
@@ -65,39 +64,11 @@ func addDirectoryFlags(command *cobra.Command, run func(operatorCall, *provision
 
 // confirmf prints a line if err is nil, and returns err.
 func (c operatorCall) confirmf(err error, format string, arguments ...any) error {
-	if err == nil {
-		fmt.Fprintln(c.OutOrStdout(), fmt.Sprintf(format, arguments...))
-	}
-	return err
+	return cli.Confirmf(c.Command, err, format, arguments...)
 }
 
-// newParentCommand returns a command that only groups children, and fails for an
-// unknown one.
-func newParentCommand(name, description string, children ...*cobra.Command) *cobra.Command {
-	command := &cobra.Command{
-		Use: name, Short: description, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(children...)
-	return command
-}
-
-// addConfirmation gives command a --yes flag. The result fails unless that flag
-// is set or the user answers the question with yes.
-func addConfirmation(command *cobra.Command) func(question string) error {
-	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
-	return func(question string) error {
-		if *isConfirmed {
-			return nil
-		}
-		fmt.Fprintf(command.ErrOrStderr(), "%s Type yes to continue: ", question)
-		var answer string
-		if _, err := fmt.Fscanln(command.InOrStdin(), &answer); err != nil || !strings.EqualFold(answer, "yes") {
-			return errors.New("not confirmed, so nothing was changed; pass --yes in a script")
-		}
-		return nil
-	}
-}
+// Former names of the functions of package cli.
+var newParentCommand, addConfirmation = cli.NewParentCommand, cli.AddConfirmation
 
 // addForceFlag gives command the flag for admin.Client.ForcesPlacement. It is off
 // by default because meters could lose every fog node that they know; it is for a
@@ -108,12 +79,5 @@ func addForceFlag(command *cobra.Command) *bool {
 
 // addValidityFlag gives command a --valid-days flag, and returns its reader.
 func addValidityFlag(command *cobra.Command, defaultValidity time.Duration) func() (time.Duration, error) {
-	const day, maxDayCount = 24 * time.Hour, 3650
-	dayCount := command.Flags().Int("valid-days", int(defaultValidity/day), "`days` until expiry")
-	return func() (time.Duration, error) {
-		if *dayCount < 1 || *dayCount > maxDayCount {
-			return 0, fmt.Errorf("--valid-days is %d, expected 1 to %d", *dayCount, maxDayCount)
-		}
-		return time.Duration(*dayCount) * day, nil
-	}
+	return cli.AddValidityFlag(command, defaultValidity, cli.MaxCertificateValidity)
 }

@@ -6,10 +6,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 const year = 365 * 24 * time.Hour
@@ -23,7 +26,10 @@ type proposalFlags struct {
 }
 
 func addProposalFlags(command *cobra.Command) *proposalFlags {
-	f := &proposalFlags{command: command, replicaCount: 3, getValidity: addValidityFlag(command, year)}
+	f := &proposalFlags{
+		command: command, replicaCount: 3,
+		getValidity: cli.AddValidityFlag(command, roster.MaxEpochLength, roster.MaxEpochLength),
+	}
 	command.Flags().StringVar(&f.from, "from", "",
 		"when the rosters take effect: a `time` (UTC unless it has an offset) or a delay such as 48h")
 	cobra.CheckErr(command.MarkFlagRequired("from"))
@@ -61,9 +67,9 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 		return options, fmt.Errorf("--from is %w, or a delay such as 48h", err)
 	}
 	// No later change can precede this one, so a mistyped year would block them all.
-	if delay := time.Until(from); delay < -timing.Interval || delay > enrollment.MaxLead {
+	if delay := time.Until(from); delay < -timing.Interval || delay > enrollmentpb.MaxLead {
 		return options, fmt.Errorf("--from is %s, expected a time within the next %d days",
-			from.Format(time.RFC3339), enrollment.MaxLead/(24*time.Hour))
+			from.Format(time.RFC3339), enrollmentpb.MaxLead/(24*time.Hour))
 	}
 	options.ReplicaCount = f.replicaCount
 	options.EffectiveInterval = timing.IntervalAt(from.Add(timing.Interval - 1))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
@@ -23,8 +24,7 @@ type planFunc func(operatorCall, *enrollment.Fleet, enrollment.Options) (*enroll
 // addPlanner makes command write the proposal that buildPlan returns.
 func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 	flags := addProposalFlags(command)
-	outputPath := command.Flags().StringP("output", "o", "", "`file` for the proposal")
-	cobra.CheckErr(command.MarkFlagRequired("output"))
+	outputPath := cli.AddOutputFlag(command, "the proposal")
 	addOperatorFlags(command, func(call operatorCall) error {
 		timing := call.client.Deployment.Timing
 		options, err := flags.buildOptions(timing)
@@ -39,17 +39,21 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 			return err
 		}
 		plan, err := buildPlan(call, fleet, options)
-		if err != nil || len(plan.Proposal.Rosters) == 0 {
-			return call.confirmf(err, "No roster needs a change, so no proposal was written.")
+		if err != nil {
+			return err
 		}
 		admin.WriteWarnings(call.ErrOrStderr(), plan.Warnings)
+		if len(plan.Proposal.Rosters) == 0 {
+			return call.confirmf(nil, "No roster needs a change that is possible now, so no proposal was written.")
+		}
+		firstInterval := plan.Proposal.FindFirstInterval()
 		digest, err := plan.WriteFile(*outputPath)
 		return call.confirmf(err,
 			"Proposal %x\nWrote %s (rosters: %d), which takes effect at %s.\nHave the authority sign it, and apply "+
 				"the result before %s.",
 			digest, *outputPath, len(plan.Proposal.Rosters),
-			timing.StartTime(options.EffectiveInterval).Format(time.RFC3339),
-			enrollment.ComputeApplyDeadline(timing, options.EffectiveInterval).Format(time.RFC3339))
+			timing.StartTime(firstInterval).Format(time.RFC3339),
+			enrollment.ComputeApplyDeadline(timing, firstInterval).Format(time.RFC3339))
 	})
 	return flags
 }
@@ -88,26 +92,21 @@ func newRosterRotateCommand() *cobra.Command {
 	selectsAll := command.Flags().Bool("all", false, "rotate every neighborhood")
 	addPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
-			ids := call.arguments
-			if *selectsAll == (len(ids) > 0) {
+			if *selectsAll == (len(call.arguments) > 0) {
 				return nil, errors.New("pass either neighborhoods or --all")
 			}
-			if *selectsAll {
-				for _, r := range fleet.Rosters {
-					ids = append(ids, r.NeighborhoodID)
-				}
-			}
-			return enrollment.PlanRenewal(fleet, ids, 0, options)
+			return enrollment.PlanRotation(fleet, call.arguments, options)
 		}).addEpochFlags()
 	return command
 }
 
 func newRosterRenewCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "renew", Short: "Propose the next roster wherever one nears expiry or its committee is thin",
+		Use: "renew", Short: "Propose the routine rotations that are due, and new epochs for thin committees",
 		Args: cobra.NoArgs,
 	}
-	dayCount := command.Flags().Uint16("within-days", 60, "renew the rosters that expire within this many `days`")
+	dayCount := command.Flags().Uint16("within-days", 7,
+		"include the rotations that are scheduled within this many `days`")
 	addPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
 			ids, err := enrollment.ListThinCommittees(call.Context(), call.client, fleet)

@@ -9,10 +9,12 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/authority"
-	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
-	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
@@ -33,47 +35,47 @@ func TestSwapsAmendUntilTheChangeLimit(t *testing.T) {
 
 func TestRetiringHoldersStartsAnEpoch(t *testing.T) {
 	f := newFixture(t)
-	f.applyChanges(repeatRow(300, "add,more-%d,large")...)
+	f.applyExceptionally(f.proposeChanges(repeatRow(300, "add,more-%d,large")...), "peers:large")
 	f.requireText(f.applyChanges(f.listSwaps(6, true)...), "amends epoch 2 (58 of 64")
 	f.requireText(f.applyChanges(f.listSwaps(1, true)...), "starts epoch 3 (too few share holders")
 }
 
 func TestMoveAndReturn(t *testing.T) {
 	f := newFixture(t)
-	f.applyChanges("move,large-3,small")
+	f.applyExceptionally(f.proposeChanges("move,large-3,small"), "peers:small")
 	left, joined := f.findRoster("large").Members[3], f.findRoster("small").Members[12]
-	if left.Until != f.options.EffectiveInterval || joined.From != left.Until || joined.Key != left.Key {
+	if left.Until != f.options.EffectiveInterval || joined.From != left.Until || joined.Key != left.Key ||
+		!joined.HasEpochKey() || joined.EpochKey == left.EpochKey {
 		t.Errorf("the meter left as %+v and joined as %+v", left, joined)
 	}
-	f.requireText(f.applyChanges("move,large-3,large"), `the ID or key of meter "large-3" is already in the epoch`)
+	f.requireText(f.applyExceptionally(f.proposeChanges("move,large-3,large"), "peers:large", "size:small"),
+		`the ID or key of meter "large-3" is already in the epoch`)
 }
 
-func TestReviewWarnings(t *testing.T) {
+func TestReviewNotes(t *testing.T) {
 	f := newFixture(t)
-	f.requireText(f.applyChanges("swap,large-5,,large-5"), `meter "large-5" keeps its ID and gets another key`)
-	f.requireText(f.applyChanges(repeatRow(4, "swap,fake-%d,,small-%[1]d")...), "a third or more of its 12")
-	f.requireText(f.applyChanges(repeatRow(3, "retire,fake-%d")...), "has 9 meters and a total needs all of them")
-	f.requireText(f.applyChanges("add,alone,hut,,f,s2"), "every total will be withheld")
-}
-
-func TestRenewalAndRotation(t *testing.T) {
-	f := newFixture(t)
-	seed := f.findRoster("small").Seed
-	f.options.ExpiryInterval = 2000
-	plan, err := enrollment.PlanRenewal(f.fleet, []string{"small"}, 1001, f.advanceOptions())
-	f.requireSuccess(err)
-	f.applyProposal(plan.Proposal)
-	if large, small := f.findRoster("large"), f.findRoster("small"); large.Epoch != 1 || large.ExpiryInterval != 2000 ||
-		small.Epoch != 2 || small.Seed == seed {
-		t.Errorf("the rosters are %+v and %+v, expected an extension and a new epoch with a new seed",
-			large.Header, small.Header)
-	}
+	f.requireText(f.applyChanges("swap,large-5,,large-5"), `keeps its ID and gets another key: 1 ("large")`)
+	diff := f.applyExceptionally(f.proposeChanges("add,alone,hut,,f,s2"), "size:hut")
+	f.requireText(diff, `must be installed at homes: 1 ("hut")`)
+	f.requireText(diff, `one dropout withholds: 1 ("hut")`)
 	f.options.Scheme = new(scheme.Paillier)
-	plan, err = enrollment.PlanRenewal(f.fleet, []string{"large"}, 1001, f.advanceOptions())
-	f.requireSuccess(err)
-	diff := f.applyProposal(plan.Proposal)
-	f.requireText(diff, "starts epoch 2 (the scheme was elgamal)")
-	f.requireText(diff, "amendments: 0, new epochs: 1")
+	f.fleet.Deployment.CenterPaillierKey, _ = schemetest.PaillierKeys()
+	f.fleet.Deployment.PreviousCenterKeys = make([]deployment.PreviousCenterKeys, 1)
+	diff = f.applyProposal(f.proposeRotation("large"))
+	f.requireText(diff, "starts epoch 3 (the scheme was elgamal)")
+	f.requireText(diff, "The center has new keys: serial 1")
+}
+
+func TestSummaryFitsOnAScreen(t *testing.T) {
+	f := newFixture(t)
+	_, output, err := f.signProposal(f.proposeChanges(slices.Concat(repeatRow(100, "add,m%d,n%[1]d,,f,s2"),
+		repeatRow(100, "add,fake-%d,x%[1]d,,f,s2"))...))
+	f.requireText(err, "violations: 200")
+	_, summary, _ := strings.Cut(output, "\nProposal ")
+	f.requireText(summary, "Needs a decision: registry 100, size 100")
+	if lineCount := strings.Count(summary, "\n"); lineCount > 24 {
+		t.Errorf("the summary has %d lines, expected at most 24:\n%s", lineCount, summary)
+	}
 }
 
 func TestSigningAgainDoesNotRedrawTheCommittee(t *testing.T) {
@@ -88,38 +90,20 @@ func TestSigningAgainDoesNotRedrawTheCommittee(t *testing.T) {
 	}
 }
 
-func TestProposalHasOneDigest(t *testing.T) {
-	proposal := &enrollmentpb.RosterProposal{HeldVersions: map[uint32]uint32{}}
-	for number := range uint32(100) {
-		proposal.HeldVersions[number] = 1
-	}
-	digests := map[enrollmentpb.Digest]bool{}
-	for range 5 {
-		digest, err := enrollmentpb.WriteFile(filepath.Join(t.TempDir(), "proposal"), proposal)
-		if err != nil {
-			t.Fatal(err)
-		}
-		digests[digest] = true
-	}
-	if len(digests) != 1 {
-		t.Errorf("one proposal has %d digests", len(digests))
-	}
-}
-
 func TestAnotherEncodingDoesNotRedrawTheCommittee(t *testing.T) {
 	f := newFixture(t)
 	proposal := f.proposeChanges(repeatRow(20, "add,extra-%d,large")...)
 	first, _, err := f.signProposal(proposal)
 	f.requireSuccess(err)
-	// Concatenated messages are merged, so this moves the last field to the front.
-	prefix, err := (&enrollmentpb.RosterProposal{HeldVersions: proposal.HeldVersions}).MarshalVT()
+	// Concatenated messages are merged, so this moves one field to the front.
+	prefix, err := proto.Marshal(&enrollmentpb.RosterProposal{ExpiryInterval: proposal.ExpiryInterval})
 	f.requireSuccess(err)
-	proposal.HeldVersions = nil
-	suffix, err := proposal.MarshalVT()
+	proposal.ExpiryInterval = 0
+	suffix, err := proto.Marshal(proposal)
 	f.requireSuccess(err)
 	path, checksum := filepath.Join(t.TempDir(), "proposal"), sha256.Sum256(slices.Concat(prefix, suffix))
 	f.requireSuccess(os.WriteFile(path,
-		slices.Concat([]byte("fogsum roster proposal v1\n"), prefix, suffix, checksum[:]), 0o600))
+		slices.Concat([]byte("fogsum roster proposal v2\n"), prefix, suffix, checksum[:]), 0o600))
 	second, _, err := f.signFile(path)
 	f.requireSuccess(err)
 	if !bytes.Equal(first.Rosters[0].Roster, second.Rosters[0].Roster) {
@@ -129,23 +113,22 @@ func TestAnotherEncodingDoesNotRedrawTheCommittee(t *testing.T) {
 
 func TestUnappliedRosterIsSuperseded(t *testing.T) {
 	f := newFixture(t)
-	_, _, err := f.signProposal(f.proposeChanges("retire,large-1"))
+	_, _, err := f.signProposal(f.proposeChanges("swap,new,,large-1"))
 	f.requireSuccess(err)
-	diff := f.applyChanges("retire,large-2")
+	diff := f.applyChanges("swap,new,,large-1")
+	f.requireText(diff, "without an epoch key: 0")
 	f.requireText(diff, "version 3 starts epoch 2 (version 2 was never applied)")
-	f.requireText(diff, "warning: neighborhood \"large\": the operator did not apply version 2")
+	f.requireText(diff, `the operator did not apply: 1 ("large")`)
 }
 
 func TestConcurrentProposalsCanBePlannedAgain(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.proposeChanges("add,a,ash,,f,s0"), f.proposeChanges("add,b,birch,,f,s0")
-	f.applyProposal(first)
-	// Both took the same neighborhood number, so the center refuses the second.
-	_, _, err := f.signProposal(second)
-	f.requireSuccess(err)
-	f.requireText(f.applyChanges("add,b,birch,,f,s0"),
-		`neighborhood "birch": the operator has not applied its last roster`)
-	f.requireText(f.applyChanges("add,c,ash"), `neighborhood "ash": version 3`)
+	f.applyProposal(first, "size:ash")
+	// Both took the same neighborhood number.
+	f.requireRefusal(second, "peers:birch", "number:birch")
+	f.applyExceptionally(f.proposeChanges("add,b,birch,,f,s0"), "size:birch")
+	f.requireText(f.applyExceptionally(f.proposeChanges("add,c,ash"), "peers:ash"), `neighborhood "ash": version 2`)
 }
 
 func TestInvalidProposalsAreRefused(t *testing.T) {
@@ -154,36 +137,47 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 	replaceInDeployment := func(old, replacement string) []byte {
 		return bytes.Replace(valid.Deployment, []byte(old), []byte(replacement), 1)
 	}
-	foreignKey := f.findRoster("large").Members[0].Key
-	foreignKey[keys.Size-1] ^= 0x80 // X25519 ignores this bit.
 	for expected, alter := range map[string]func(*enrollmentpb.RosterProposal){
 		"min_included is 4":           func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MinIncluded = 4 },
 		"max_missing_permille is 101": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MaxMissingPermille = 101 },
 		"is unknown":                  func(p *enrollmentpb.RosterProposal) { p.Rosters[0].Scheme = 257 },
 		"bytes of keys":               func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MeterKeys = nil },
 		"not printable":               func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MeterIds[0] = "\x1b[1A" },
+		"epoch key entries":           func(p *enrollmentpb.RosterProposal) { p.Rosters[0].EpochKeys = nil },
+		"over 90 days after": func(p *enrollmentpb.RosterProposal) {
+			p.Rosters[0].DelayIntervalCount = 90 * 96
+		},
+		"over 45 days after": func(p *enrollmentpb.RosterProposal) { p.ExpiryInterval++ },
+		"before this machine's time": func(p *enrollmentpb.RosterProposal) {
+			p.EffectiveInterval, p.ExpiryInterval = 5, 6
+		},
+		"outdated or mistyped": func(p *enrollmentpb.RosterProposal) {
+			p.Deployment = replaceInDeployment(`center_signing_key: "0`, `center_signing_key: "1`)
+		},
 		"would be in both": func(p *enrollmentpb.RosterProposal) {
-			copy(p.Rosters[0].MeterKeys, foreignKey[:])
+			p.Rosters = append(p.Rosters, proto.CloneOf(p.Rosters[0]))
+			p.Rosters[1].Neighborhood, p.Rosters[1].NeighborhoodId, p.Rosters[1].BaseVersion = 9, "copy", 0
 		},
 		"twice": func(p *enrollmentpb.RosterProposal) {
 			p.Rosters = append(p.Rosters, p.Rosters[0])
 		},
-		`number 1 is "small"`: func(p *enrollmentpb.RosterProposal) { p.Rosters[0].NeighborhoodId = "other" },
+		`has the ID "small"`:  func(p *enrollmentpb.RosterProposal) { p.Rosters[0].NeighborhoodId = "other" },
 		"use the latest copy": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].BaseVersion = 2 },
-		"is not after":        func(p *enrollmentpb.RosterProposal) { p.EffectiveInterval = 5 },
+		"is not after": func(p *enrollmentpb.RosterProposal) {
+			p.EffectiveInterval, p.ExpiryInterval = p.EffectiveInterval-99, p.ExpiryInterval-99
+		},
 		"deployment file differs": func(p *enrollmentpb.RosterProposal) {
 			p.Deployment = replaceInDeployment("15m0s", "1s")
 		},
 	} {
-		proposal := valid.CloneVT()
+		proposal := proto.CloneOf(valid)
 		alter(proposal)
 		_, _, err := f.signProposal(proposal)
 		f.requireText(err, expected)
 	}
-	_, _, err := newFixture(t).signProposal(valid)
+	_, _, err := newEmptyFixture(t).signProposal(valid)
 	f.requireText(err, "not this one")
-	_, err = authority.Create(f.authorityPath)
-	f.requireText(err, "is not empty")
+	f.requireText(authority.Create(f.authorityPath, f.fleet.Deployment.Root), "is not empty")
 	f.requireText(f.applyProposal(valid), "version 2 starts epoch 2")
 }
 
@@ -209,7 +203,7 @@ func TestInvalidRowsAreNamed(t *testing.T) {
 		_, err := f.planChanges(strings.Fields(rows)...)
 		f.requireText(err, expected)
 	}
-	f.options.EffectiveInterval = 0
+	f.now = f.now.Add(-30 * day)
 	_, err := f.planChanges("retire,large-1")
 	f.requireText(err, "an earlier change takes effect at")
 }

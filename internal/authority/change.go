@@ -1,16 +1,14 @@
 package authority
 
 import (
+	"cmp"
+	"crypto/rand"
 	"fmt"
-	"io"
 	"math"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
-	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
@@ -18,53 +16,95 @@ import (
 // change is the step from the last signed roster of one neighborhood, which is
 // nil if there is none, to the proposed one.
 type change struct {
-	proposed       *enrollmentpb.ProposedRoster
+	review   *Review
+	proposed *enrollmentpb.ProposedRoster
+	spec     roster.Spec
+	// next is unsigned. It is nil if the change violates RuleRegistry.
 	previous, next *roster.Roster
-	// A meter whose key changes is in both added and removed.
+	// history is a copy of the archive's, brought up to the present.
+	history *enrollmentpb.NeighborhoodHistory
+	// added and removed are the difference from previous. A meter whose key or ID
+	// changes is in both.
 	added, removed []roster.Member
+	// joining lists the members that the registry does not have in this neighborhood.
+	joining []roster.Member
+	// isLeaving has the keys that previous lists and spec does not.
+	isLeaving map[keys.Public]bool
 	// epochReason says why next starts an epoch. It is "" for an amendment.
 	epochReason string
+	violations  []Violation
 }
 
-// buildRoster returns the unsigned next roster: an amendment if that is
-// possible, or else a new epoch whose seed it reads from random.
-func (c *change) buildRoster(proposal *enrollmentpb.RosterProposal, random io.Reader) (*roster.Roster, error) {
-	spec, err := newSpec(proposal, c.proposed)
-	if err != nil {
-		return nil, err
+// compareMembers validates the proposed roster, and finds how it differs from the archive.
+func (c *change) compareMembers() (err error) {
+	if c.spec, err = c.review.parseSpec(c.proposed); err != nil {
+		return err
 	}
-	if c.previous == nil {
-		c.added, c.epochReason = spec.Members, "first roster"
-		return roster.New(spec, random)
+	var remaining []roster.Member
+	if c.previous != nil {
+		remaining = c.previous.ListRemainingMembers()
+		c.spec.Epoch, c.spec.Version = c.previous.Epoch+1, c.previous.Version+1
 	}
-	remaining := c.previous.ListRemainingMembers()
-	c.added, c.removed = subtractMembers(spec.Members, remaining), subtractMembers(remaining, spec.Members)
-	if c.epochReason = c.findEpochReason(spec); c.epochReason == "" {
-		amendment := roster.Amendment{
-			Interval: spec.FirstInterval, Add: c.added,
-			ExpiryInterval: max(spec.ExpiryInterval, c.previous.ExpiryInterval),
+	if c.proposed.BaseVersion >= uint32(c.spec.Version) {
+		return fmt.Errorf("the operator holds version %d, but this archive ends at version %d; use the latest copy "+
+			"of the authority's directory", c.proposed.BaseVersion, c.spec.Version-1)
+	}
+	c.history = c.review.advanceHistory(c.proposed.Neighborhood, c.proposed.BaseVersion)
+	c.added, c.removed = subtractMembers(c.spec.Members, remaining), subtractMembers(remaining, c.spec.Members)
+	c.isLeaving = map[keys.Public]bool{}
+	for _, member := range c.removed {
+		c.isLeaving[member.Key] = true
+	}
+	for _, member := range c.spec.Members {
+		delete(c.isLeaving, member.Key)
+		if current := c.getIdentity(member).GetCurrent(); !c.isLocal(current) || current.UntilInterval != 0 {
+			c.joining = append(c.joining, member)
 		}
-		for _, member := range c.removed {
-			amendment.Remove = append(amendment.Remove, member.ID)
-		}
+	}
+	return nil
+}
+
+func (c *change) getIdentity(member roster.Member) *enrollmentpb.MeterIdentity {
+	return c.review.authority.registry[member.Key]
+}
+
+// isLocal reports whether enrollment, which may be nil, is in this neighborhood.
+func (c *change) isLocal(enrollment *enrollmentpb.MeterEnrollment) bool {
+	return enrollment != nil && enrollment.Neighborhood == c.spec.Neighborhood
+}
+
+// buildRoster returns the unsigned next roster: an amendment if that is possible,
+// or else a new epoch.
+func (c *change) buildRoster() (*roster.Roster, error) {
+	if c.epochReason = c.findEpochReason(); c.epochReason == "" {
 		// A retired holder may keep its key, and so counts as colluding. A committee
 		// is thin long before their number reaches the collusion bound: at 7, not 22.
-		next, err := c.previous.Amend(amendment)
+		next, err := c.previous.Amend(c.buildAmendment())
 		if err != nil || !next.IsCommitteeThin(next.CountRemainingHolders()) {
 			return next, err
 		}
 		c.epochReason = "too few share holders would remain"
 	}
-	spec.Epoch, spec.Version = c.previous.Epoch+1, c.previous.Version+1
-	if c.isPreviousUnapplied() {
-		// The unapplied epoch may start later than this one, which supersedes it.
-		return roster.New(spec, random)
+	next, err := roster.New(c.spec, rand.Reader)
+	// An unapplied epoch may start later than this one, which supersedes it.
+	if err != nil || c.isPreviousUnapplied() {
+		return next, err
 	}
-	next, err := roster.New(spec, random)
-	if err != nil {
-		return nil, err
+	return next, roster.CheckSuccessor(c.previous, next, c.spec.FirstInterval)
+}
+
+func (c *change) buildAmendment() roster.Amendment {
+	amendment := roster.Amendment{
+		Interval: c.spec.FirstInterval, IssuedInterval: max(c.spec.IssuedInterval, c.previous.IssuedInterval),
+		// Unlike c.added, these have their epoch keys.
+		Add: subtractMembers(c.spec.Members, c.previous.ListRemainingMembers()),
+		ExpiryInterval: max(c.previous.ExpiryInterval,
+			min(c.spec.ExpiryInterval, c.review.addDuration(c.previous.FirstInterval, roster.MaxEpochLength))),
 	}
-	return next, roster.CheckSuccessor(c.previous, next, spec.FirstInterval)
+	for _, member := range c.removed {
+		amendment.Remove = append(amendment.Remove, member.ID)
+	}
+	return amendment
 }
 
 // isPreviousUnapplied reports whether the operator planned without the last
@@ -73,9 +113,11 @@ func (c *change) isPreviousUnapplied() bool {
 	return c.previous != nil && c.proposed.BaseVersion < uint32(c.previous.Version)
 }
 
-func (c *change) findEpochReason(spec roster.Spec) string {
-	previous := c.previous
+func (c *change) findEpochReason() string {
+	previous, spec := c.previous, c.spec
 	switch {
+	case previous == nil:
+		return "first roster"
 	case c.isPreviousUnapplied():
 		return fmt.Sprintf("version %d was never applied", previous.Version)
 	case spec.Scheme != previous.Scheme:
@@ -84,7 +126,9 @@ func (c *change) findEpochReason(spec roster.Spec) string {
 		return "the limits were " + formatLimits(previous.Limits)
 	case c.proposed.Rotate:
 		return "rotation"
-	case previous.ExpiryInterval < spec.FirstInterval:
+	case previous.Format == roster.LegacyFormat:
+		return "the previous roster has no epoch keys"
+	case previous.ExpiryInterval <= spec.FirstInterval:
 		return "the previous roster expires first"
 	case previous.CountChanges()+len(c.added)+len(c.removed) > previous.GetChangeLimit():
 		return fmt.Sprintf("an epoch of this size allows %d joins and removals", previous.GetChangeLimit())
@@ -101,21 +145,44 @@ func (c *change) findEpochReason(spec roster.Spec) string {
 	return ""
 }
 
-func newSpec(proposal *enrollmentpb.RosterProposal, proposed *enrollmentpb.ProposedRoster) (roster.Spec, error) {
+// parseSpec returns proposed as a first roster, without epoch keys.
+func (r *Review) parseSpec(proposed *enrollmentpb.ProposedRoster) (roster.Spec, error) {
+	first, expiry := r.proposal.GetPeriod(proposed)
 	spec := roster.Spec{
 		Neighborhood: proposed.Neighborhood, NeighborhoodID: proposed.NeighborhoodId, Epoch: 1, Version: 1,
-		Scheme: scheme.ID(min(proposed.Scheme, math.MaxUint8)), Limits: enrollment.GetLimits(proposed),
-		FirstInterval: proposal.EffectiveInterval, ExpiryInterval: proposal.ExpiryInterval,
-		Members: make([]roster.Member, len(proposed.MeterIds)),
+		Scheme: scheme.ID(min(proposed.Scheme, math.MaxUint8)), Limits: proposed.GetLimits(),
+		FirstInterval: first, ExpiryInterval: expiry, IssuedInterval: min(r.currentInterval, first),
 	}
-	if len(proposed.MeterKeys) != len(proposed.MeterIds)*keys.Size {
-		return spec, fmt.Errorf("%d bytes of keys for %d meters", len(proposed.MeterKeys), len(proposed.MeterIds))
+	meterCount := len(proposed.MeterIds)
+	switch {
+	case len(proposed.MeterKeys) != meterCount*keys.Size:
+		return spec, fmt.Errorf("%d bytes of keys for %d meters", len(proposed.MeterKeys), meterCount)
+	case len(proposed.EpochKeys) != meterCount:
+		return spec, fmt.Errorf("%d epoch key entries for %d meters; propose it again with this version of fogsum",
+			len(proposed.EpochKeys), meterCount)
+	case first > r.addDuration(r.currentInterval+1, enrollmentpb.MaxLead):
+		return spec, fmt.Errorf("takes effect at %s, over %d days after this machine's time of %s",
+			r.formatInterval(first), enrollmentpb.MaxLead/day, formatTime(r.authority.now))
+	case expiry > r.addDuration(first, roster.MaxEpochLength):
+		return spec, fmt.Errorf("expires at %s, over %d days after it takes effect",
+			r.formatInterval(expiry), roster.MaxEpochLength/day)
+	case expiry <= r.currentInterval:
+		return spec, fmt.Errorf("expired at %s, before this machine's time of %s",
+			r.formatInterval(expiry), formatTime(r.authority.now))
 	}
+	spec.Members = make([]roster.Member, meterCount)
 	for index, id := range proposed.MeterIds {
-		key := keys.Public(proposed.MeterKeys[index*keys.Size:])
-		spec.Members[index] = roster.Member{ID: id, Key: key, EpochKey: key}
+		if err := roster.ValidateID(id); err != nil {
+			return spec, fmt.Errorf("meter %w", err)
+		}
+		spec.Members[index] = roster.Member{ID: id, Key: keys.Public(proposed.MeterKeys[index*keys.Size:])}
 	}
-	return spec, spec.Limits.Validate()
+	return spec, cmp.Or(roster.ValidateID(spec.NeighborhoodID), spec.Limits.Validate())
+}
+
+// addDuration returns the last interval that starts at most duration after interval does.
+func (r *Review) addDuration(interval uint32, duration time.Duration) uint32 {
+	return r.deployment.Timing.IntervalAt(r.deployment.Timing.StartTime(interval).Add(duration))
 }
 
 // subtractMembers returns the members whose pair of ID and key is not in excluded.
@@ -130,18 +197,4 @@ func subtractMembers(members, excluded []roster.Member) (difference []roster.Mem
 		}
 	}
 	return difference
-}
-
-func runInParallel(changes []*change, process func(*change) error) error {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, c := range changes {
-		group.Go(func() error {
-			if err := process(c); err != nil {
-				return fmt.Errorf("neighborhood %.128q: %w", c.proposed.NeighborhoodId, err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

@@ -1,7 +1,9 @@
 package authority_test
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,40 +16,59 @@ import (
 
 	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
+
+const day = 24 * time.Hour
 
 // fixture connects an operator's planner to an authority through files, and
 // applies signed rosters under the center's rules.
 type fixture struct {
-	*testing.T
+	testing.TB
 	authorityPath string
 	fleet         *enrollment.Fleet
 	options       enrollment.Options
+	now           time.Time
+	// meterKeys has the private key of every meter, and darkIDs the meters that upload nothing.
+	meterKeys map[keys.Public]*keys.Private
+	darkIDs   []string
+	// omittedIDs is passed to each review.
+	omittedIDs []string
 }
 
-// newFixture enrolls large-0 to large-199 in "large", and small-0 to small-11 in "small".
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, authorityPath: t.TempDir(), options: enrollment.Options{ExpiryInterval: 1000, ReplicaCount: 3}}
-	key, err := authority.Create(f.authorityPath)
-	f.requireSuccess(err)
-	f.fleet = &enrollment.Fleet{Deployment: &deployment.Deployment{
+func newEmptyFixture(tb testing.TB) *fixture {
+	f := &fixture{
+		TB: tb, authorityPath: tb.TempDir(), options: enrollment.Options{ReplicaCount: 3},
+		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), meterKeys: map[keys.Public]*keys.Private{},
+	}
+	f.requireSuccess(authority.CreateTrial(f.authorityPath, f.now))
+	f.fleet = &enrollment.Fleet{FetchEpochKeys: f.signEpochKeys, Deployment: &deployment.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: make([]byte, deployment.IDSize),
-		Timing:       deployment.DefaultTiming(),
-		AuthorityKey: deployment.Hex(key), CenterSigningKey: deployment.Hex(key),
+		Timing: deployment.DefaultTiming(), CenterSigningKey: make([]byte, ed25519.PublicKeySize),
+		Root: schemetest.Must(trust.LoadRoot(filepath.Join(f.authorityPath, authority.RootName))),
 	}}
 	for node := range uint32(3) {
 		name := fmt.Sprint("s", node)
 		f.fleet.Topology.FogNodes = append(f.fleet.Topology.FogNodes,
 			&rpc.FogNodeStatus{Node: &rpc.FogNode{Node: node, Name: name, FailureDomain: name}, Incarnation: 1})
 	}
-	f.applyChanges(slices.Concat(repeatRow(200, "add,large-%d,large,,f,s0"),
-		repeatRow(12, "add,small-%d,small,,f,s1"))...)
+	return f
+}
+
+// newFixture enrolls large-0 to large-199 in "large", and small-0 to small-11 in "small".
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := newEmptyFixture(t)
+	f.applyProposal(f.proposeChanges(slices.Concat(repeatRow(200, "add,large-%d,large,,f,s0"),
+		repeatRow(12, "add,small-%d,small,,f,s1"))...), "size:small")
 	return f
 }
 
@@ -73,65 +94,155 @@ func (f *fixture) requireText(actual any, expected string) {
 	}
 }
 
-// planChanges takes rows of action, meter, neighborhood, replaces, feeder and
-// substation. A meter's key is a hash of its action and its ID in lower case.
-func (f *fixture) planChanges(rows ...string) (*enrollment.Plan, error) {
-	content := "public_key,action,meter,neighborhood,replaces,feeder,substation\n"
-	for _, row := range rows {
-		fields := strings.Split(strings.ToLower(row), ",")
-		seed := sha256.Sum256([]byte(fields[0] + fields[1]))
-		key, err := keys.NewPrivate(seed[:])
-		f.requireSuccess(err)
-		content += fmt.Sprintf("%s,%s\n", key.Public(), row)
-	}
-	path := filepath.Join(f.TempDir(), "changes.csv")
-	f.requireSuccess(os.WriteFile(path, []byte(content), 0o600))
-	changes, err := inventory.ReadChanges(path, "")
-	f.requireSuccess(err)
-	return enrollment.PlanChanges(f.fleet, changes, f.advanceOptions())
+func deriveKey(parts ...any) *keys.Private {
+	seed := sha256.Sum256(fmt.Appendln(nil, parts...))
+	return schemetest.Must(keys.NewPrivate(seed[:]))
 }
 
+func makeRecord(key *keys.Private, root trust.RootID) identity.Record {
+	return identity.NewRecord(key, root, deriveKey(key.Public()).Public())
+}
+
+// signEpochKeys returns what the meters upload after they install their latest rosters.
+func (f *fixture) signEpochKeys(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error) {
+	uploaded := map[keys.Public]identity.EpochKey{}
+	for _, r := range f.fleet.Rosters {
+		for _, member := range r.ListRemainingMembers() {
+			if slices.Contains(neighborhoods, r.Neighborhood) && !slices.Contains(f.darkIDs, member.ID) {
+				uploaded[member.Key] = f.signEpochKey(f.meterKeys[member.Key], r.Neighborhood, r.Epoch+1)
+			}
+		}
+	}
+	return uploaded, nil
+}
+
+func (f *fixture) signEpochKey(key *keys.Private, neighborhood uint32, epoch uint16) identity.EpochKey {
+	return identity.SignEpochKey(key, f.fleet.Deployment.ID, neighborhood, epoch,
+		deriveKey(key.Public(), neighborhood, epoch).Public())
+}
+
+func (f *fixture) writeFile(content string) string {
+	path := filepath.Join(f.TempDir(), "file.csv")
+	f.requireSuccess(os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+// useAuthority opens the directory for one call, as each command does.
+func (f *fixture) useAuthority(call func(*authority.Authority) error) error {
+	a := schemetest.Must(authority.Open(f.authorityPath, f.now))
+	defer a.Close()
+	return call(a)
+}
+
+func (f *fixture) registerRecords(content string) error {
+	return f.useAuthority(func(a *authority.Authority) error {
+		_, err := a.Register(f.writeFile("public_key\n"+content), "manufacturer")
+		return err
+	})
+}
+
+// planChanges takes rows of action, meter, neighborhood, replaces, feeder and
+// substation. A meter's key is a hash of its action and its ID in lower case. It
+// is registered unless the ID starts with "fake".
+func (f *fixture) planChanges(rows ...string) (*enrollment.Plan, error) {
+	content, records := "public_key,action,meter,neighborhood,replaces,feeder,substation\n", ""
+	for _, row := range rows {
+		fields := strings.Split(strings.ToLower(row), ",")
+		key := deriveKey(fields[0], fields[1])
+		f.meterKeys[key.Public()] = key
+		content += fmt.Sprintf("%s,%s\n", key.Public(), row)
+		if !strings.HasPrefix(fields[1], "fake") {
+			records += fmt.Sprintln(makeRecord(key, f.fleet.Deployment.Root.ComputeID()))
+		}
+	}
+	if records != "" {
+		f.requireSuccess(f.registerRecords(records))
+	}
+	return enrollment.PlanChanges(f.fleet, schemetest.Must(inventory.ReadChanges(f.writeFile(content), "")),
+		f.advanceOptions())
+}
+
+// advanceOptions lets the last change take effect, and returns the options for the next.
 func (f *fixture) advanceOptions() enrollment.Options {
-	f.options.EffectiveInterval += 10
+	f.now = f.now.Add(3 * time.Hour)
+	from, timing := f.now.Add(2*time.Hour), f.fleet.Deployment.Timing
+	f.options.EffectiveInterval, f.options.ExpiryInterval = timing.IntervalAt(from),
+		timing.IntervalAt(from.Add(roster.MaxEpochLength))
 	return f.options
+}
+
+// getProposal returns the proposal of a plan, with its placement.
+func (f *fixture) getProposal(plan *enrollment.Plan, err error) *enrollmentpb.RosterProposal {
+	f.Helper()
+	f.requireSuccess(err)
+	plan.Proposal.Placement = schemetest.Must(proto.Marshal(plan.Placement))
+	return plan.Proposal
 }
 
 func (f *fixture) proposeChanges(rows ...string) *enrollmentpb.RosterProposal {
 	f.Helper()
-	plan, err := f.planChanges(rows...)
-	f.requireSuccess(err)
-	_, err = plan.WriteFile(filepath.Join(f.TempDir(), "proposal"))
-	f.requireSuccess(err)
-	return plan.Proposal
+	return f.getProposal(f.planChanges(rows...))
+}
+
+func (f *fixture) proposeRotation(ids ...string) *enrollmentpb.RosterProposal {
+	f.Helper()
+	return f.getProposal(enrollment.PlanRotation(f.fleet, ids, f.advanceOptions()))
 }
 
 func (f *fixture) signProposal(
-	proposal *enrollmentpb.RosterProposal,
+	proposal *enrollmentpb.RosterProposal, exceptions ...string,
 ) (signed *enrollmentpb.SignedRosters, diff string, err error) {
 	path := filepath.Join(f.TempDir(), "proposal")
-	_, err = enrollmentpb.WriteFile(path, proposal)
-	f.requireSuccess(err)
-	return f.signFile(path)
+	schemetest.Must(enrollmentpb.WriteFile(path, proposal))
+	return f.signFile(path, exceptions...)
 }
 
-func (f *fixture) signFile(path string) (signed *enrollmentpb.SignedRosters, diff string, err error) {
-	signer, err := authority.Open(f.authorityPath)
-	f.requireSuccess(err)
-	defer signer.Close()
-	review, err := signer.Review(path)
-	if err != nil {
-		return nil, "", err
+// signFile returns the review's diff, followed by its summary.
+func (f *fixture) signFile(
+	path string, exceptions ...string,
+) (signed *enrollmentpb.SignedRosters, diff string, err error) {
+	decisions := authority.Decisions{Reason: "site inspection", OmittedIDs: f.omittedIDs}
+	for _, text := range exceptions {
+		decisions.Exceptions = append(decisions.Exceptions, schemetest.Must(authority.ParseException(text)))
 	}
 	var output strings.Builder
-	f.requireSuccess(review.WriteDiff(&output, true))
-	review.WriteSummary(&output, time.Unix(0, 0))
-	signed, err = signer.Sign(review)
+	err = f.useAuthority(func(a *authority.Authority) error {
+		review, err := a.Review(path, decisions)
+		if err != nil {
+			return err
+		}
+		f.requireSuccess(review.WriteDiff(&output))
+		review.WriteSummary(&output)
+		signed, err = review.Sign()
+		return err
+	})
 	return signed, output.String(), err
 }
 
-func (f *fixture) applyProposal(proposal *enrollmentpb.RosterProposal) (diff string) {
+// requireRefusal requires exactly the expected violations, each as RULE:NEIGHBORHOOD.
+func (f *fixture) requireRefusal(proposal *enrollmentpb.RosterProposal, expected ...string) {
 	f.Helper()
-	signed, diff, err := f.signProposal(proposal)
+	_, _, err := f.signProposal(proposal)
+	refusal, _ := errors.AsType[authority.Refusal](err)
+	var actual []string
+	for _, violation := range refusal {
+		actual = append(actual, fmt.Sprint(violation.Rule, ":", violation.NeighborhoodID))
+	}
+	if !slices.Equal(slices.Compact(actual), expected) {
+		f.Fatalf("violations are %v (error: %v), expected %v", actual, err, expected)
+	}
+}
+
+// applyExceptionally requires that proposal needs exactly the exceptions, and applies it.
+func (f *fixture) applyExceptionally(proposal *enrollmentpb.RosterProposal, exceptions ...string) (diff string) {
+	f.Helper()
+	f.requireRefusal(proposal, exceptions...)
+	return f.applyProposal(proposal, exceptions...)
+}
+
+func (f *fixture) applyProposal(proposal *enrollmentpb.RosterProposal, exceptions ...string) (diff string) {
+	f.Helper()
+	signed, diff, err := f.signProposal(proposal, exceptions...)
 	f.requireSuccess(err)
 	placement := &rpc.ApplyRequest{}
 	f.requireSuccess(proto.Unmarshal(signed.Placement, placement))
@@ -140,11 +251,10 @@ func (f *fixture) applyProposal(proposal *enrollmentpb.RosterProposal) (diff str
 			&rpc.NeighborhoodStatus{Neighborhood: n})
 	}
 	for _, entry := range signed.Rosters {
-		next, err := roster.Parse(entry.Roster)
-		f.requireSuccess(err)
+		next := schemetest.Must(roster.Parse(entry.Roster))
 		previous := f.findRoster(next.NeighborhoodID)
 		f.requireSuccess(next.Verify(f.fleet.Deployment))
-		f.requireSuccess(roster.CheckSuccessor(previous, next, proposal.EffectiveInterval))
+		f.requireSuccess(roster.CheckSuccessor(previous, next, signed.EffectiveInterval))
 		f.fleet.Rosters = append(slices.DeleteFunc(f.fleet.Rosters, func(r *roster.Roster) bool {
 			return r == previous
 		}), next)

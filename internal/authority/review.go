@@ -2,144 +2,198 @@ package authority
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
-// Review is the difference between a valid proposal and the authority's archive.
+// Decisions are the reviewer's answers to the violations of a proposal.
+type Decisions struct {
+	Exceptions []Exception
+	// Reason is logged with each exception.
+	Reason string
+	// OmittedIDs lists the neighborhoods whose proposed rosters are ignored.
+	OmittedIDs []string
+}
+
+// Review is the difference between a well-formed proposal and the authority's archive.
 type Review struct {
 	// IsRepeated means that the proposal is the last one that was signed.
 	IsRepeated bool
+	authority  *Authority
+	decisions  Decisions
 	proposal   *enrollmentpb.RosterProposal
-	digest     enrollmentpb.Digest
-	deployment *deployment.Deployment
-	isFirst    bool
-	changes    []*change
-	// unappliedIDs lists the other neighborhoods whose last signed roster the center lacked.
-	unappliedIDs []string
+	// fileDigest is what the operator saw. digest excludes the omitted rosters.
+	fileDigest, digest enrollmentpb.Digest
+	// previousDeployment is nil before the first signature.
+	deployment, previousDeployment *deployment.Deployment
+	certificate                    trust.Certificate
+	// currentInterval is the open interval by the authority's clock.
+	currentInterval uint32
+	// logLength identifies the version of the archive that was reviewed.
+	logLength      int
+	changes        []*change
+	changeByNumber map[uint32]*change
 }
 
 // Review reads and checks the proposal in the file at path. It changes nothing.
-func (a *Authority) Review(path string) (review *Review, err error) {
-	review = &Review{proposal: &enrollmentpb.RosterProposal{}, isFirst: len(a.archive.Deployment) == 0}
-	if _, err = enrollmentpb.ReadFile(path, review.proposal); err != nil {
+// A violation of a Rule is not an error: see Review.CheckRules.
+func (a *Authority) Review(path string, decisions Decisions) (*Review, error) {
+	r := &Review{authority: a, decisions: decisions, proposal: &enrollmentpb.RosterProposal{}, logLength: len(a.Log)}
+	if err := r.readProposal(path); err != nil {
 		return nil, err
 	}
-	// The file's checksum would let another encoding of one proposal redraw its committees.
-	if _, review.digest, err = enrollmentpb.Encode(review.proposal); err != nil {
-		return nil, err
+	if r.IsRepeated = bytes.Equal(r.digest[:], a.LastProposalDigest); r.IsRepeated {
+		return r, nil
 	}
-	if review.deployment, err = a.checkDeployment(review.proposal.Deployment); err != nil {
-		return nil, err
-	}
-	if review.IsRepeated = bytes.Equal(review.digest[:], a.archive.LastProposalDigest); review.IsRepeated {
-		return review, nil
-	}
-	if review.changes, err = a.pairRosters(review.proposal); err != nil {
-		return nil, err
-	}
-	// These rosters have a seed of zeros, and Sign builds them again.
-	err = runInParallel(review.changes, func(c *change) (err error) {
-		c.next, err = c.buildRoster(review.proposal, bytes.NewReader(new(roster.Seed)[:]))
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	// An unapplied roster must not reserve its meters for good.
-	rosters := a.mergeRosters(review.changes)
-	for number, r := range a.signed {
-		if rosters[number] == r && review.proposal.HeldVersions[number] < uint32(r.Version) {
-			review.unappliedIDs = append(review.unappliedIDs, r.NeighborhoodID)
-			delete(rosters, number)
+	for _, step := range []func() error{r.checkDeployment, r.pairRosters, r.checkCertificate, r.buildRosters} {
+		if err := step(); err != nil {
+			return nil, err
 		}
 	}
-	slices.Sort(review.unappliedIDs)
-	if err := checkUniqueness(rosters); err != nil {
-		return nil, err
-	}
-	return review, nil
+	return r, nil
 }
 
-func (a *Authority) checkDeployment(content []byte) (*deployment.Deployment, error) {
-	d, err := deployment.Parse("the proposal's deployment", content)
-	switch {
-	case err != nil:
-		return nil, err
-	case !ed25519.PublicKey(d.AuthorityKey).Equal(a.key.Public()):
-		return nil, fmt.Errorf("the proposal is for the authority with public key %x, not this one",
-			[]byte(d.AuthorityKey))
-	case len(a.archive.Deployment) > 0 && !bytes.Equal(content, a.archive.Deployment):
-		return nil, errors.New("the proposal's deployment file differs from the one for which this " +
-			"authority has signed")
+func (r *Review) readProposal(path string) (err error) {
+	if r.fileDigest, err = enrollmentpb.ReadFile(path, r.proposal); err != nil {
+		return err
 	}
-	return d, nil
+	r.proposal.Rosters = slices.DeleteFunc(r.proposal.Rosters, func(proposed *enrollmentpb.ProposedRoster) bool {
+		return slices.Contains(r.decisions.OmittedIDs, proposed.NeighborhoodId)
+	})
+	if len(r.proposal.Rosters) == 0 {
+		return errors.New("the proposal has no rosters")
+	}
+	// The file's checksum would let another encoding of one proposal redraw its committees.
+	_, r.digest, err = enrollmentpb.Encode(r.proposal)
+	return err
+}
+
+func (r *Review) checkDeployment() (err error) {
+	if r.deployment, err = deployment.Parse("the proposal's deployment", r.proposal.Deployment); err != nil {
+		return err
+	}
+	a, d := r.authority, r.deployment
+	r.currentInterval = d.Timing.IntervalAt(a.now)
+	if d.Root.ComputeID() != a.root.ComputeID() {
+		return fmt.Errorf("the proposal is for root %s, not this one", d.Root.ComputeID())
+	}
+	if len(a.Deployment) == 0 {
+		return nil
+	}
+	if r.previousDeployment, err = deployment.Parse(archiveName, a.Deployment); err != nil {
+		return err
+	}
+	previous := r.previousDeployment
+	if !bytes.Equal(d.ID, previous.ID) || d.Timing.Interval != previous.Timing.Interval {
+		return errors.New("the proposal's deployment file differs in id or timing.interval from the one for which " +
+			"this authority has signed")
+	}
+	expected := previous.GetCenterKeys()
+	if listed, _ := d.FindCenterKeys(expected.Serial); listed != expected {
+		return fmt.Errorf("the proposal's deployment file lacks the center keys of serial %d, for which this "+
+			"authority has signed: it is outdated or mistyped", expected.Serial)
+	}
+	return nil
 }
 
 // pairRosters pairs each proposed roster with the last signed one.
-func (a *Authority) pairRosters(proposal *enrollmentpb.RosterProposal) ([]*change, error) {
-	if len(proposal.Rosters) == 0 {
-		return nil, errors.New("the proposal has no rosters")
-	}
-	changes := make([]*change, len(proposal.Rosters))
-	isProposed := map[uint32]bool{}
-	for index, proposed := range proposal.Rosters {
-		previous := a.signed[proposed.Neighborhood]
-		var signedVersion uint32
-		if previous != nil {
-			signedVersion = uint32(previous.Version)
+func (r *Review) pairRosters() error {
+	r.changeByNumber = map[uint32]*change{}
+	isProposed := map[string]bool{}
+	for _, proposed := range r.proposal.Rosters {
+		if r.changeByNumber[proposed.Neighborhood] != nil || isProposed[proposed.NeighborhoodId] {
+			return fmt.Errorf("the proposal lists neighborhood %.128q or its number %d twice",
+				proposed.NeighborhoodId, proposed.Neighborhood)
 		}
-		switch {
-		case isProposed[proposed.Neighborhood]:
-			return nil, fmt.Errorf("the proposal lists neighborhood number %d twice", proposed.Neighborhood)
-		case proposed.BaseVersion > signedVersion:
-			return nil, fmt.Errorf("the operator holds version %d of neighborhood %.128q, but this archive ends at "+
-				"version %d; use the latest copy of the authority's directory",
-				proposed.BaseVersion, proposed.NeighborhoodId, signedVersion)
-		// The number of an unapplied roster may belong to another neighborhood.
-		case previous != nil && proposed.BaseVersion == signedVersion &&
-			previous.NeighborhoodID != proposed.NeighborhoodId:
-			return nil, fmt.Errorf("neighborhood number %d is %q, not %.128q",
-				proposed.Neighborhood, previous.NeighborhoodID, proposed.NeighborhoodId)
-		}
-		isProposed[proposed.Neighborhood] = true
-		changes[index] = &change{proposed: proposed, previous: previous}
+		c := &change{review: r, proposed: proposed, previous: r.authority.signed[proposed.Neighborhood]}
+		r.changes, r.changeByNumber[proposed.Neighborhood] = append(r.changes, c), c
+		isProposed[proposed.NeighborhoodId] = true
 	}
-	return changes, nil
+	if err := r.processChanges((*change).compareMembers); err != nil {
+		return err
+	}
+	destinations := map[keys.Public]*change{}
+	for _, c := range r.changes {
+		for _, member := range c.joining {
+			if other := destinations[member.Key]; other != nil {
+				return fmt.Errorf("the key of meter %q would be in both neighborhood %q and %q",
+					member.ID, other.spec.NeighborhoodID, c.spec.NeighborhoodID)
+			}
+			destinations[member.Key] = c
+		}
+	}
+	return nil
 }
 
-// checkUniqueness rejects a neighborhood ID, meter ID or key that occurs twice.
-// One colluding meter in every neighborhood would look like many honest ones.
-func checkUniqueness(rosters map[uint32]*roster.Roster) error {
-	memberCount := 0
-	for _, r := range rosters {
-		memberCount += r.MemberCount
+func (r *Review) checkCertificate() (err error) {
+	const remedy = "see fogsum authority request-certificate"
+	if r.certificate, err = r.authority.readCertificate(); err != nil {
+		return err
 	}
-	isNeighborhood := map[string]bool{}
-	rosterByID, rosterByKey := make(map[string]*roster.Roster, memberCount),
-		make(map[keys.Public]*roster.Roster, memberCount)
-	for _, r := range rosters {
-		if isNeighborhood[r.NeighborhoodID] {
-			return fmt.Errorf("two neighborhoods would have the ID %q", r.NeighborhoodID)
+	if r.certificate.Serial == 0 {
+		return errors.New("this authority has no certificate; " + remedy)
+	}
+	var lastExpiry uint32
+	for _, c := range r.changes {
+		lastExpiry = max(lastExpiry, c.spec.ExpiryInterval)
+	}
+	if err := r.certificate.Verify(r.authority.root, r.deployment.Timing.StartTime(lastExpiry)); err != nil {
+		return fmt.Errorf("%w; %s", err, remedy)
+	}
+	return nil
+}
+
+func (r *Review) buildRosters() error {
+	return r.processChanges(func(c *change) (err error) {
+		if c.checkRegistry(); len(c.violations) > 0 {
+			return nil
 		}
-		isNeighborhood[r.NeighborhoodID] = true
-		for _, member := range r.ListRemainingMembers() {
-			key := roster.NormalizeKey(member.Key)
-			for _, other := range []*roster.Roster{rosterByID[member.ID], rosterByKey[key]} {
-				if other != nil {
-					return fmt.Errorf("the ID or key of meter %q would be in both neighborhood %q and %q",
-						member.ID, other.NeighborhoodID, r.NeighborhoodID)
-				}
+		c.selectEpochKeys()
+		if c.next, err = c.buildRoster(); err != nil {
+			return err
+		}
+		c.checkRules()
+		return nil
+	})
+}
+
+func (r *Review) processChanges(process func(*change) error) error {
+	return runInParallel(r.changes, func(c *change) error {
+		if err := process(c); err != nil {
+			return fmt.Errorf("neighborhood %.128q: %w", c.proposed.NeighborhoodId, err)
+		}
+		return nil
+	})
+}
+
+// listViolations returns the violations that have an exception, and the others.
+func (r *Review) listViolations() (excepted, refused []Violation) {
+	for _, c := range r.changes {
+		for _, violation := range c.violations {
+			if violation.Rule != RuleRegistry && slices.Contains(r.decisions.Exceptions, violation.Exception) {
+				excepted = append(excepted, violation)
+			} else {
+				refused = append(refused, violation)
 			}
-			rosterByID[member.ID], rosterByKey[key] = r, r
 		}
+	}
+	return excepted, refused
+}
+
+// CheckRules returns a Refusal if any violation lacks an exception.
+func (r *Review) CheckRules() error {
+	switch excepted, refused := r.listViolations(); {
+	case len(refused) > 0:
+		return Refusal(refused)
+	case len(excepted) > 0 && strings.TrimSpace(r.decisions.Reason) == "":
+		return errors.New("an exception needs a reason, which is logged")
 	}
 	return nil
 }

@@ -9,8 +9,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -19,6 +21,16 @@ import (
 // FetchFleet reads the topology and the latest rosters from the center.
 func FetchFleet(ctx context.Context, client *admin.Client) (fleet *Fleet, err error) {
 	fleet = &Fleet{Deployment: client.Deployment}
+	fleet.FetchEpochKeys = func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error) {
+		// TEMPORARY, until meters upload epoch keys: return client.FetchEpochKeys(ctx, neighborhoods)
+		static := map[keys.Public]identity.EpochKey{}
+		for _, r := range fleet.Rosters {
+			for _, member := range r.Members {
+				static[member.Key] = identity.EpochKey{Key: member.Key}
+			}
+		}
+		return static, nil
+	}
 	if fleet.Rosters, err = client.FetchRosters(ctx, nil); err != nil {
 		return nil, err
 	}
@@ -98,9 +110,6 @@ func buildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 	}
 	return request, nil
 }
-
-// MaxLead bounds how far ahead a change may take effect.
-const MaxLead = 90 * 24 * time.Hour
 
 // ComputeApplyDeadline returns the first instant at which CheckLead fails.
 func ComputeApplyDeadline(timing deployment.Timing, effectiveInterval uint32) time.Time {

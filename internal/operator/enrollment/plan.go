@@ -7,8 +7,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -19,6 +17,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -30,6 +29,8 @@ type Fleet struct {
 	Topology   admin.Topology
 	// Rosters holds the latest roster of each neighborhood that has one.
 	Rosters []*roster.Roster
+	// FetchEpochKeys returns the next epoch keys of the meters of some neighborhoods.
+	FetchEpochKeys func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error)
 }
 
 // Options apply to every roster of a proposal.
@@ -67,6 +68,8 @@ type neighborhood struct {
 	members  []roster.Member
 	// isNew means that the center does not know the neighborhood.
 	isNew, isChanged, isRotated bool
+	// delayIntervalCount is added to the effective and the expiry interval.
+	delayIntervalCount uint32
 }
 
 type planner struct {
@@ -74,6 +77,9 @@ type planner struct {
 	Options
 	neighborhoods map[string]*neighborhood
 	nextNumber    uint32
+	epochKeys     map[keys.Public]identity.EpochKey
+	// postponesRotations makes a lack of epoch keys a warning instead of an error.
+	postponesRotations bool
 }
 
 func newPlanner(fleet *Fleet, options Options) *planner {
@@ -90,23 +96,6 @@ func newPlanner(fleet *Fleet, options Options) *planner {
 	return p
 }
 
-// PlanRenewal proposes a new epoch for each neighborhood in rotatedIDs, and a
-// later expiry for each other roster that expires before dueInterval.
-func PlanRenewal(fleet *Fleet, rotatedIDs []string, dueInterval uint32, options Options) (*Plan, error) {
-	p := newPlanner(fleet, options)
-	for _, id := range rotatedIDs {
-		n := p.neighborhoods[id]
-		if n == nil || n.previous == nil {
-			return nil, fmt.Errorf("neighborhood %q has no roster", id)
-		}
-		n.isRotated = true
-	}
-	for _, n := range p.neighborhoods {
-		n.isChanged = n.isRotated || n.previous != nil && n.previous.ExpiryInterval < dueInterval
-	}
-	return p.buildPlan()
-}
-
 func (p *planner) buildPlan() (*Plan, error) {
 	if p.ExpiryInterval <= p.EffectiveInterval {
 		return nil, errors.New("the rosters would expire before they take effect")
@@ -114,25 +103,20 @@ func (p *planner) buildPlan() (*Plan, error) {
 	plan := &Plan{Placement: &rpc.ApplyRequest{}, Proposal: &enrollmentpb.RosterProposal{
 		Deployment: yamlfile.Encode(p.Deployment), EffectiveInterval: p.EffectiveInterval,
 		ExpiryInterval: p.ExpiryInterval,
-		HeldVersions:   map[uint32]uint32{},
 	}}
-	for _, r := range p.Rosters {
-		plan.Proposal.HeldVersions[r.Neighborhood] = uint32(r.Version)
+	selected, err := p.selectProposed(plan)
+	if err != nil {
+		return nil, err
 	}
 	var planErrors inventory.ErrorList
 	var unplaced []admin.Unplaced
-	for _, n := range slices.SortedFunc(maps.Values(p.neighborhoods), func(a, b *neighborhood) int {
-		return cmp.Compare(a.Number, b.Number)
-	}) {
-		if !n.isChanged {
-			continue
-		}
+	for _, n := range selected {
 		proposed := p.proposeRoster(n)
 		if err := p.checkRoster(n, proposed); err != nil {
 			planErrors.Add(fmt.Errorf("neighborhood %q: %w", n.Id, err))
 		}
 		plan.Proposal.Rosters = append(plan.Proposal.Rosters, proposed)
-		if warning := DescribeFragility(proposed); warning != "" {
+		if warning := proposed.DescribeFragility(); warning != "" {
 			plan.Warnings = append(plan.Warnings, warning)
 		}
 		if n.isNew {
@@ -160,10 +144,15 @@ func (p *planner) proposeRoster(n *neighborhood) *enrollmentpb.ProposedRoster {
 		Scheme:             uint32(*cmp.Or(p.Scheme, &header.Scheme)),
 		MinIncluded:        uint32(*cmp.Or(p.MinIncluded, &header.Limits.MinIncluded)),
 		MaxMissingPermille: uint32(*cmp.Or(p.MaxMissingPermille, &header.Limits.MaxMissingPermille)),
+		DelayIntervalCount: n.delayIntervalCount,
+		EpochKeys:          make([][]byte, len(n.members)),
 		MeterIds:           make([]string, 0, len(n.members)),
 		MeterKeys:          make([]byte, 0, len(n.members)*keys.Size),
 	}
-	for _, member := range n.members {
+	for index, member := range n.members {
+		if epochKey, ok := p.epochKeys[member.Key]; ok {
+			proposed.EpochKeys[index] = epochKey.Append(make([]byte, 0, identity.EpochKeySize))
+		}
 		proposed.MeterIds = append(proposed.MeterIds, member.ID)
 		proposed.MeterKeys = append(proposed.MeterKeys, member.Key[:]...)
 	}
@@ -178,25 +167,5 @@ func (p *planner) checkRoster(n *neighborhood, proposed *enrollmentpb.ProposedRo
 		return fmt.Errorf("an earlier change takes effect at %s; choose a later time",
 			p.Deployment.Timing.StartTime(n.previous.FindLastChange()).Format(time.RFC3339))
 	}
-	return GetLimits(proposed).Validate()
-}
-
-// GetLimits returns the privacy limits of a proposed roster.
-func GetLimits(proposed *enrollmentpb.ProposedRoster) roster.Limits {
-	return roster.Limits{MinIncluded: int(proposed.MinIncluded), MaxMissingPermille: int(proposed.MaxMissingPermille)}
-}
-
-// DescribeFragility returns a warning if a proposed roster is too small to
-// publish a total with one meter missing, or else "".
-func DescribeFragility(proposed *enrollmentpb.ProposedRoster) string {
-	count := len(proposed.MeterIds)
-	switch required := GetLimits(proposed).CountRequired(count); {
-	case required > count:
-		return fmt.Sprintf("neighborhood %q has %d meters and a total needs %d: every total will be withheld",
-			proposed.NeighborhoodId, count, required)
-	case required == count:
-		return fmt.Sprintf("neighborhood %q has %d meters and a total needs all of them: one dropout withholds it",
-			proposed.NeighborhoodId, count)
-	}
-	return ""
+	return proposed.GetLimits().Validate()
 }

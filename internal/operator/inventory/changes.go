@@ -13,6 +13,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/platform/table"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -146,7 +147,15 @@ func parseKey(row table.Row, keyByMeter map[string]keys.Public) (key keys.Public
 	} else if text == "" {
 		return key, fmt.Errorf("meter %q has no public_key", getID(row, "meter"))
 	}
-	if err := key.UnmarshalText([]byte(text)); err != nil {
+	// The authority has verified the manufacturer's copy of an enrollment record.
+	var record identity.Record
+	if len(text) == 2*identity.RecordSize {
+		err = record.UnmarshalText([]byte(text))
+		key = record.Key
+	} else {
+		err = key.UnmarshalText([]byte(text))
+	}
+	if err != nil {
 		return key, err
 	}
 	if isListed && key != listedKey {

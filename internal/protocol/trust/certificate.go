@@ -137,6 +137,12 @@ func (c *Certificate) Verify(root Root, rosterExpiry time.Time) error {
 	return nil
 }
 
+// IsRenewalDue reports whether c expires within 180 days. It can sign no routine
+// rotation in its last 52 days, and the root key holders need time to meet.
+func (c *Certificate) IsRenewalDue(now time.Time) bool {
+	return c.NotAfter.Before(now.AddDate(0, 0, 180))
+}
+
 // Signer is the authority's signing key with its certificate.
 type Signer struct {
 	Key         ed25519.PrivateKey

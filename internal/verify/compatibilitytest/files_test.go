@@ -19,6 +19,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 var meterIDs = []string{"m-1", "m-2", "m-3", "m-4", "m-5"}
@@ -93,12 +94,11 @@ func TestEnrollmentFiles(t *testing.T) {
 	checkEqual(t, "proposed interval", proposal.EffectiveInterval, f.firstInterval)
 	checkEqual(t, "schemes", []scheme.ID{f.rosters[0].Scheme, f.rosters[1].Scheme},
 		[]scheme.ID{scheme.ElGamal, scheme.Paillier})
-	checkEqual[[]byte](t, "authority key", schemetest.Must(authority.ReadPublicKey("authority/public-key.txt")),
-		f.Deployment.AuthorityKey)
 
-	a := schemetest.Must(authority.Open("authority"))
+	a := schemetest.Must(authority.Open("authority", time.Now()))
 	defer a.Close()
-	signed := schemetest.Must(a.Sign(schemetest.Must(a.Review("rotation.proposal"))))
+	checkEqual(t, "root", schemetest.Must(trust.LoadRoot("authority/root.yaml")), f.Deployment.Root)
+	signed := schemetest.Must(schemetest.Must(a.Review("rotation.proposal", authority.Decisions{})).Sign())
 	if !bytes.Equal(signed.Rosters[0].Roster, schemetest.Must(f.rosters[1].MarshalBinary())) {
 		t.Error("the authority signed a new roster for its last proposal, expected the archived one")
 	}

@@ -36,14 +36,15 @@ if FOGSUM_TOKEN=$revoked_token fogsum totals; then exit 1; fi
 
 func TestManual(test *testing.T) {
 	t := newTrial(test)
-	output := t.runScript(t.extractCommands() + epilogue)
+	output := t.runScript(t.extractCommands("operations.md") + epilogue)
 	t.Log(output)
 	for _, expected := range []string{
 		`neighborhood "elm": version 2 amends epoch 1 `,
 		`(?m)^- \w{64} "elm-7"\n\+ \w{64} "elm-41"$`,
 		`neighborhood "oak": version 2 starts epoch 2 `,
 		`Version 3, epoch 3, scheme paillier`,
-		`No roster needs a change`,
+		`Wrote renewal.proposal`,
+		`Needs a decision: peers 1, size 2`,
 		`Missing: .*elm-9`,
 		`Outcomes imported: [1-9]`,
 		`Rosters applied: 0, already present: 2`,

@@ -106,10 +106,10 @@ func (t *trial) readFile(path string) []byte {
 	return content
 }
 
-// extractCommands returns the manual's shell blocks as one script.
-func (t *trial) extractCommands() (script string) {
+// extractCommands returns the shell blocks of a page of the manual as one script.
+func (t *trial) extractCommands(page string) (script string) {
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(t.readFile(repositoryRoot+
-		"/docs/operations.md"), -1) {
+		"/docs/"+page), -1) {
 		script += string(match[1])
 	}
 	return script

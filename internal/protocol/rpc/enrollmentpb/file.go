@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 
@@ -14,8 +15,12 @@ import (
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 )
 
-// maxFileSize is about eight times the size for 2.4 million meters.
-const maxFileSize = 1 << 30
+const (
+	// maxFileSize is the limit of a protobuf message: four times the archive of 2.4 million meters.
+	maxFileSize = math.MaxInt32
+	// formatVersion 2 only adds fields to version 1.
+	formatVersion = 2
+)
 
 // Digest is the SHA-256 checksum of a file's content. Two people can compare it
 // to confirm that they hold the same proposal.
@@ -28,14 +33,15 @@ type Content interface {
 	proto.Message
 }
 
-func getFirstLine(content any) []byte {
+func formatFirstLine(content any, version int) []byte {
+	name := "authority archive"
 	switch content.(type) {
 	case *RosterProposal:
-		return []byte("fogsum roster proposal v1\n")
+		name = "roster proposal"
 	case *SignedRosters:
-		return []byte("fogsum signed rosters v1\n")
+		name = "signed rosters"
 	}
-	return []byte("fogsum authority archive v1\n")
+	return fmt.Appendf(nil, "fogsum %s v%d\n", name, version)
 }
 
 // Encode returns the canonical encoding of content, and its digest. Equal contents
@@ -51,7 +57,8 @@ func WriteFile[C Content](path string, content C) (Digest, error) {
 	if err != nil {
 		return Digest{}, err
 	}
-	return digest, atomicfile.Write(path, slices.Concat(getFirstLine(content), encoded, digest[:]), 0o644)
+	return digest, atomicfile.Write(path, slices.Concat(formatFirstLine(content, formatVersion), encoded, digest[:]),
+		0o644)
 }
 
 // ReadFile reads the file at path into content.
@@ -63,11 +70,14 @@ func ReadFile[C Content](path string, content C) (Digest, error) {
 	if err != nil {
 		return Digest{}, err
 	}
-	body, ok := bytes.CutPrefix(data, getFirstLine(content))
+	body, ok := bytes.CutPrefix(data, formatFirstLine(content, formatVersion))
+	if !ok {
+		body, ok = bytes.CutPrefix(data, formatFirstLine(content, 1))
+	}
 	if !ok {
 		firstLine, _, _ := bytes.Cut(data, []byte("\n"))
 		return Digest{}, fmt.Errorf("%s starts with %.40q, expected %q",
-			path, firstLine, bytes.TrimSpace(getFirstLine(content)))
+			path, firstLine, bytes.TrimSpace(formatFirstLine(content, formatVersion)))
 	}
 	encoded := body[:max(len(body)-sha256.Size, 0)]
 	digest := sha256.Sum256(encoded)

@@ -21,19 +21,20 @@ wait_until_output() {
   expect_result 0 "$@"
 }
 
-sign_proposal() { fogsum authority sign authority "$1" --output "$2" --yes; }
+sign_proposal() { fogsum authority sign authority "$1" --output "$2" --yes --except 'size:../a b' --reason trial "${@:3}"; }
 
 echo '# A mistyped command fails.'
 expect_result 1 'unknown command "keygn"' meter keygn
 expect_result 1 'unknown command "rn"' sim rn
 
 echo '# A bad row leaves nothing behind.'
-fogsum authority init authority
+fogsum authority init authority --trial
 fogsum-trial keygen m-{1..11} >keys.csv
+fogsum authority register authority keys.csv --manufacturer trial
 printf '%s\n' meter,neighborhood,feeder,substation m-{1..11}',../a b,f,s0' >meters.csv
 printf '%s\n' substation,ip_address s0,127.0.74.20 s1,127.0.74.21 s2,127.0.74.22 >substations.csv
 cat meters.csv - >bad.csv <<<m-3,other,f,s1
-init=(init deployment --keys keys.csv --substations substations.csv --authority-key authority/public-key.txt
+init=(init deployment --keys keys.csv --substations substations.csv --root authority/root.yaml
   --center-count 3 --centers=127.0.74.{10..12} --interval 4s --cutoff 1500ms --deadline 3500ms --from 0s)
 expect_result 1 'bad.csv row 13: meter "m-3" is also in row 4' "${init[@]}" --meters bad.csv
 [[ -z $(find . -name '*deployment*') ]]
@@ -46,7 +47,10 @@ wait_until_output 'NO QUORUM' status
 fogsum-trial start center-{1,2} fog-{0..2}
 
 echo '# The first rosters are signed too late.'
-expect_result 1 'not confirmed' authority sign authority deployment/initial.proposal --output late.signed
+sign=(authority sign authority deployment/initial.proposal --output late.signed)
+expect_result 1 'size:../a b (11 meters, expected at least 50)' "${sign[@]}" --yes
+expect_result 1 'needs a reason' "${sign[@]}" --yes --except 'size:../a b'
+expect_result 1 'not confirmed' "${sign[@]}" --except 'size:../a b' --reason trial
 sign_proposal deployment/initial.proposal late.signed
 sleep 9
 expect_result 1 'plan it again' roster apply late.signed
@@ -64,7 +68,7 @@ fogsum-trial meters routes/..%2Fa%20b.route m-{1..11}
 fogsum status --wait
 
 echo "# No private key of the authority reaches the operator's files."
-if grep -rqF "$(sed -n 2p authority/private-key.pem)" deployment ./*.signed ./*.proposal; then exit 1; fi
+if grep -rqF "$(sed -sn 2p authority/*.pem authority/root-*/*.pem)" deployment ./*.signed ./*.proposal; then exit 1; fi
 
 echo '# A rolling restart stops at a node that fails, and spares a degraded group.'
 expect_result 1 'restart command for fog-0' node restart fog-0 fog-1 --command false
@@ -102,7 +106,7 @@ printf '%s\n' action,meter retire,m-11 >retire.csv
 fogsum roster change retire.csv --from 1h --output retire.proposal
 sign_proposal retire.proposal unapplied.signed
 fogsum roster change retire.csv --from 30m --output retire.proposal
-sign_proposal retire.proposal retire.signed
+sign_proposal retire.proposal retire.signed --except 'draws:../a b'
 fogsum roster apply retire.signed
 expect_result 1 'was planned against version 2' roster apply unapplied.signed
 fogsum-trial stop center-{0..2}

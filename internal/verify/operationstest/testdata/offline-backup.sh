@@ -1,17 +1,18 @@
 # shellcheck shell=bash
 
-fogsum authority init authority
+fogsum authority init authority --trial
 fogsum-trial keygen m-{1..10} >keys.csv
+fogsum authority register authority keys.csv --manufacturer trial
 printf '%s\n' meter,neighborhood,feeder,substation m-{1..10},elm,f,s0 >meters.csv
 printf '%s\n' substation,ip_address s0,127.0.74.20 s1,127.0.74.21 s2,127.0.74.22 >substations.csv
-fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv --authority-key authority/public-key.txt \
+fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv --root authority/root.yaml \
   --center-count 1 --centers=127.0.74.10 --interval 4s --cutoff 1500ms --deadline 3500ms --from 20s
 export FOGSUM_CONFIG=deployment/operator-0/config.yaml
 center_config=deployment/center-0/config.yaml
 start_time=$(date -u +%FT%TZ)
 fogsum center bootstrap --config $center_config
 fogsum-trial start center-0 fog-{0..2}
-fogsum authority sign authority deployment/initial.proposal --output initial.signed --yes
+fogsum authority sign authority deployment/initial.proposal --output initial.signed --yes --except size:elm --reason trial
 fogsum roster apply initial.signed
 fogsum neighborhood routes routes
 fogsum-trial meters routes/elm.route m-{1..10}

@@ -1,0 +1,74 @@
+package authoritycmd
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/cmd/internal/cli"
+	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+)
+
+// addReview makes command review its arguments DIRECTORY and PROPOSAL, and call run.
+func addReview(command *cobra.Command, run func(*authority.Review) error) *cobra.Command {
+	var decisions authority.Decisions
+	flags := command.Flags()
+	exceptions := flags.StringArray("except", nil, "allow one violation, as `RULE:NEIGHBORHOOD`; may be repeated")
+	flags.StringVar(&decisions.Reason, "reason", "", "why the exceptions are safe, for the log")
+	flags.StringArrayVar(&decisions.OmittedIDs, "omit", nil,
+		"ignore the proposed roster of this `neighborhood`; may be repeated")
+	return addAuthority(command, 2, func(a *authority.Authority, arguments []string) error {
+		for _, text := range *exceptions {
+			exception, err := authority.ParseException(text)
+			if err != nil {
+				return err
+			}
+			decisions.Exceptions = append(decisions.Exceptions, exception)
+		}
+		review, err := a.Review(arguments[0], decisions)
+		if err != nil {
+			return err
+		}
+		return run(review)
+	})
+}
+
+func newReviewCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "review DIRECTORY PROPOSAL", Short: "Show what a proposal changes, and what needs a decision",
+	}
+	showsDetails := command.Flags().Bool("details", false, "also list every neighborhood, violation and changed meter")
+	return addReview(command, func(review *authority.Review) (err error) {
+		if *showsDetails {
+			err = review.WriteDiff(command.OutOrStdout())
+		}
+		review.WriteSummary(command.OutOrStdout())
+		return err
+	})
+}
+
+func newSignCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "sign DIRECTORY PROPOSAL", Short: "Review a proposal, draw its committees and sign its rosters",
+	}
+	outputPath := cli.AddOutputFlag(command, "the signed rosters")
+	askConfirmation := cli.AddConfirmation(command)
+	return addReview(command, func(review *authority.Review) error {
+		review.WriteSummary(command.OutOrStdout())
+		if err := review.CheckRules(); err != nil {
+			return err
+		}
+		if err := askConfirmation("Sign these rosters?"); err != nil {
+			return err
+		}
+		signed, err := review.Sign()
+		if err != nil {
+			return err
+		}
+		if _, err := enrollmentpb.WriteFile(*outputPath, signed); err != nil {
+			return fmt.Errorf("%w; the rosters are archived, so signing the proposal again gives the same ones", err)
+		}
+		return cli.Confirmf(command, nil, "Wrote %s (signed rosters: %d).", *outputPath, len(signed.Rosters))
+	})
+}

@@ -1,0 +1,63 @@
+package authority_test
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/trust"
+)
+
+func (f *fixture) requestCertificate() (request *authority.CertificateRequest) {
+	f.requireSuccess(f.useAuthority(func(a *authority.Authority) (err error) {
+		request, err = a.RequestCertificate(authority.DefaultCertificateValidity)
+		return err
+	}))
+	return request
+}
+
+// installCertificate first passes request through a file to each of the root key holders.
+func (f *fixture) installCertificate(request *authority.CertificateRequest, holders ...string) error {
+	path := filepath.Join(f.TempDir(), "request")
+	for _, holder := range holders {
+		f.requireSuccess(request.WriteFile(path))
+		request = schemetest.Must(authority.ReadCertificateRequest(path))
+		f.requireSuccess(request.Sign(filepath.Join(f.authorityPath, holder)))
+	}
+	return f.useAuthority(func(a *authority.Authority) error { return a.InstallCertificate(request) })
+}
+
+func TestCertificateExpiresAndIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.now = f.now.Add(670 * day)
+	f.requireText(f.applyProposal(f.proposeRotation()), "warning: this authority's certificate expires")
+	f.now = f.now.Add(20 * day)
+	proposal, previous := f.proposeChanges(f.listSwaps(1, false)...), f.findRoster("large").Certificate
+	if _, _, err := f.signProposal(proposal); !errors.Is(err, trust.ErrExpired) {
+		t.Fatalf("error is %v, expected ErrExpired", err)
+	}
+
+	abandoned, request := f.requestCertificate(), f.requestCertificate()
+	f.requireText(request.Sign(filepath.Join(newEmptyFixture(t).authorityPath, "root-1")), "is not in root")
+	f.requireText(f.installCertificate(request, "root-3", "root-3"), "has 1 signatures, expected 2")
+	f.requireSuccess(f.installCertificate(request, "root-3", "root-1"))
+	f.requireText(f.installCertificate(abandoned, "root-1", "root-2"), "expected more than the installed 2")
+
+	f.requireText(f.applyProposal(proposal), "amends")
+	if next := f.findRoster("large").Certificate; next.Serial != 2 || next.Key == previous.Key {
+		t.Errorf("the roster has certificate %+v, expected serial 2 with a new key", next)
+	}
+	if paths := schemetest.Must(filepath.Glob(filepath.Join(f.authorityPath, "signing-key-*"))); len(paths) != 1 {
+		t.Errorf("the signing keys are %v, expected only the installed one", paths)
+	}
+}
+
+func TestDirectoryIsLocked(t *testing.T) {
+	f := newEmptyFixture(t)
+	f.requireText(f.useAuthority(func(*authority.Authority) error {
+		_, err := authority.Open(f.authorityPath, f.now)
+		return err
+	}), "another command may be using it")
+}

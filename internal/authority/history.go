@@ -1,0 +1,95 @@
+package authority
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+)
+
+// advanceHistory returns a copy of a neighborhood's history without the entries
+// that have left their windows. The operator's claim of baseVersion can only mark
+// epoch keys as used earlier than the end of drawWindow does.
+func (r *Review) advanceHistory(number, baseVersion uint32) *enrollmentpb.NeighborhoodHistory {
+	history := &enrollmentpb.NeighborhoodHistory{}
+	proto.Merge(history, r.authority.Histories[number])
+	isOld := func(draw *enrollmentpb.CommitteeDraw) bool {
+		return r.authority.now.Sub(time.Unix(draw.UnixTime, 0)) >= drawWindow
+	}
+	history.UsedVersion = max(history.UsedVersion, baseVersion)
+	for _, draw := range history.Draws {
+		if isOld(draw) || draw.Version <= baseVersion {
+			history.UsedVersion, history.UsedEpoch = max(history.UsedVersion, draw.Version),
+				max(history.UsedEpoch, draw.Epoch)
+		}
+	}
+	history.Draws = slices.DeleteFunc(history.Draws, isOld)
+	history.Memberships = slices.DeleteFunc(history.Memberships, func(membership *enrollmentpb.Membership) bool {
+		return membership.UntilInterval != 0 && r.addDuration(membership.UntilInterval, peerWindow) <= r.currentInterval
+	})
+	return history
+}
+
+// getEffectiveInterval returns when the change counts as made, which a proposal cannot backdate.
+func (c *change) getEffectiveInterval() uint32 {
+	return max(c.spec.FirstInterval, c.review.currentInterval)
+}
+
+// updateHistory records the signed roster, after updateRegistry has run for every change.
+func (c *change) updateHistory() {
+	a, history, version := c.review.authority, c.history, uint32(c.next.Version)
+	history.LiveUntilInterval = max(history.LiveUntilInterval, c.next.ExpiryInterval)
+	if c.epochReason != "" {
+		history.Draws = append(history.Draws, &enrollmentpb.CommitteeDraw{
+			UnixTime: a.now.Unix(), Epoch: uint32(c.next.Epoch), Version: version,
+		})
+	}
+	if len(history.Memberships) == 0 || len(c.joining)+len(c.isLeaving) > 0 {
+		for _, membership := range history.Memberships {
+			membership.UntilInterval = cmp.Or(membership.UntilInterval, c.getEffectiveInterval())
+		}
+		history.Memberships = append(history.Memberships, &enrollmentpb.Membership{
+			Version: version, MeterCount: uint32(len(c.spec.Members)),
+		})
+	}
+	a.signed[c.spec.Neighborhood], a.Histories[c.spec.Neighborhood] = c.next, history
+}
+
+// updateRegistry gives the same result whichever side of a move is recorded first.
+func (c *change) updateRegistry() {
+	a := c.review.authority
+	for key := range c.isLeaving {
+		if current := a.registry[key].Current; c.isLocal(current) {
+			c.endEnrollment(current)
+		}
+	}
+	for _, member := range c.joining {
+		meter := c.getIdentity(member)
+		if c.isContinuing(meter) {
+			meter.Current.UntilInterval, meter.Current.LiveUntilInterval = 0, 0
+			continue
+		}
+		if meter.Current != nil && !c.isLocal(meter.Current) {
+			meter.Former = meter.Current
+			c.endEnrollment(meter.Former)
+		}
+		meter.Current = &enrollmentpb.MeterEnrollment{
+			Neighborhood: c.spec.Neighborhood, JoinVersion: uint32(c.next.Version), FromInterval: c.spec.FirstInterval,
+		}
+	}
+	// A roster that supersedes a scheduled one can bring a join forward.
+	for _, member := range c.next.ListRemainingMembers() {
+		current := c.getIdentity(member).Current
+		current.FromInterval = min(current.FromInterval, member.From)
+	}
+}
+
+func (c *change) endEnrollment(enrollment *enrollmentpb.MeterEnrollment) {
+	if enrollment.UntilInterval == 0 {
+		enrollment.UntilInterval = c.getEffectiveInterval()
+		enrollment.LiveUntilInterval = c.review.authority.Histories[enrollment.Neighborhood].LiveUntilInterval
+	}
+}

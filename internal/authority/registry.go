@@ -1,0 +1,59 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/platform/table"
+	"fogsum.example/fogsum/internal/protocol/identity"
+)
+
+// verificationBatchSize is the number of enrollment records that one goroutine verifies.
+const verificationBatchSize = 1000
+
+type recordRow struct {
+	number int
+	record identity.Record
+}
+
+// Register adds the meters in a manufacturer's CSV file to the registry, all or
+// none, and returns how many of them are new. The file must reach the authority
+// by a path that the operator does not control.
+func (a *Authority) Register(path, manufacturer string) (newCount int, err error) {
+	var rows []recordRow
+	column := table.Column{Name: "public_key", Aliases: []string{"enrollment_record"}}
+	if err := table.ReadFile(path, []table.Column{column}, func(row table.Row) error {
+		parsed := recordRow{number: row.Number}
+		if parsed.record.Key.UnmarshalText([]byte(row.Text(column.Name))) ==
+			nil { // TEMPORARY, until meters print records.
+			parsed.record.EpochKey = parsed.record.Key
+		} else if err := parsed.record.UnmarshalText([]byte(row.Text(column.Name))); err != nil {
+			return row.Errorf("%v", err)
+		}
+		rows = append(rows, parsed)
+		return nil
+	}); err != nil {
+		return 0, err
+	}
+	if len(rows) == 0 {
+		return 0, fmt.Errorf("%s has no enrollment records", path)
+	}
+	rootID := a.root.ComputeID()
+	if err := runInParallel(slices.Collect(slices.Chunk(rows, verificationBatchSize)), func(batch []recordRow) error {
+		for _, row := range batch {
+			if err := row.record.Verify(rootID); err != nil && row.record.EpochKey != row.record.Key { // TEMPORARY
+				return fmt.Errorf("%s row %d: %w", path, row.number, err)
+			}
+		}
+		return nil
+	}); err != nil {
+		return 0, err
+	}
+	knownCount := len(a.registry)
+	for _, row := range rows {
+		a.addIdentity(row.record.Key).FirstEpochKey = slices.Clone(row.record.EpochKey[:])
+	}
+	newCount = len(a.registry) - knownCount
+	return newCount, a.commit(fmt.Sprintf("registered %d new meters of manufacturer %q from %q",
+		newCount, manufacturer, path))
+}

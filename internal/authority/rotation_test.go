@@ -1,0 +1,83 @@
+package authority_test
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+)
+
+func (f *fixture) planRenewal(dayCount int) *enrollment.Plan {
+	options := f.advanceOptions()
+	return schemetest.Must(enrollment.PlanRenewal(f.fleet, nil,
+		f.fleet.Deployment.Timing.IntervalAt(f.now.AddDate(0, 0, dayCount)), options))
+}
+
+func TestRoutineRotationIsSpreadAndNeedsNoDecision(t *testing.T) {
+	t.Parallel()
+	const neighborhoodCount, intervalsPerDay = 60, 96
+	f := newEmptyFixture(t)
+	f.applyProposal(f.proposeChanges(repeatRow(neighborhoodCount, "add,m%d,n%[1]d,,f,s0")...),
+		repeatRow(neighborhoodCount, "size:n%d")...)
+	rotationCountByDay := map[uint32]int{}
+	for range 20 {
+		previous := slices.Clone(f.fleet.Rosters)
+		f.applyProposal(f.planRenewal(7).Proposal)
+		for _, before := range previous {
+			after := f.findRoster(before.NeighborhoodID)
+			if after == before {
+				continue
+			}
+			rotationCountByDay[after.FirstInterval/intervalsPerDay]++
+			if length := after.FirstInterval - before.FirstInterval; length > 31*intervalsPerDay ||
+				before.Epoch > 1 && length != 30*intervalsPerDay {
+				t.Errorf("epoch %d of %s lasts %d intervals, expected 30 days",
+					before.Epoch, before.NeighborhoodID, length)
+			}
+		}
+		f.now = f.now.Add(5 * day)
+	}
+	if maxCount := slices.Max(slices.Collect(maps.Values(rotationCountByDay))); maxCount > 3 ||
+		len(rotationCountByDay) < 100 {
+		t.Errorf("%d days have rotations, and one has %d; expected about 2 on each of over 100",
+			len(rotationCountByDay), maxCount)
+	}
+}
+
+func TestMissedRotationIsProposedAtOnce(t *testing.T) {
+	f := newFixture(t)
+	f.applyProposal(f.planRenewal(31).Proposal)
+	f.now = f.fleet.Deployment.Timing.StartTime(f.findRoster("large").FirstInterval).Add(31 * day)
+	f.applyProposal(f.planRenewal(7).Proposal)
+	if r := f.findRoster("large"); r.Epoch != 3 || r.FirstInterval != f.options.EffectiveInterval {
+		t.Errorf("epoch %d starts at interval %d, expected epoch 3 at %d",
+			r.Epoch, r.FirstInterval, f.options.EffectiveInterval)
+	}
+}
+
+func TestRotationWaitsForNinetyPercentOfTheKeys(t *testing.T) {
+	f := newFixture(t)
+	f.darkIDs = repeatRow(21, "large-%d")
+	if _, err := enrollment.PlanRotation(f.fleet, []string{"large"}, f.advanceOptions()); !errors.Is(err,
+		roster.ErrTooFewKeys) {
+		t.Errorf("error is %v, expected ErrTooFewKeys", err)
+	}
+	plan := f.planRenewal(31)
+	f.requireText(plan.Warnings, `rotation is postponed: neighborhood "large"`)
+	f.requireText(f.applyProposal(plan.Proposal), "Rosters: 1 ")
+
+	f.darkIDs = f.darkIDs[:20]
+	proposal := f.planRenewal(31).Proposal
+	withheld := proto.CloneOf(proposal)
+	withheld.Rosters[0].EpochKeys[20] = nil
+	if _, _, err := f.signProposal(withheld); !errors.Is(err, roster.ErrTooFewKeys) {
+		t.Errorf("the authority's error is %v, expected ErrTooFewKeys", err)
+	}
+	f.requireText(f.applyProposal(proposal), "Meters: 200 (joining: 0, leaving: 0, without an epoch key: 20)")
+}

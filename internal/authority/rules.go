@@ -1,0 +1,135 @@
+package authority
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+)
+
+const (
+	minMeterCount = 50
+	maxDrawCount  = 3
+	drawWindow    = 30 * day
+	// peerWindow is how long a membership's meters stay each other's established peers.
+	peerWindow = 365 * day
+)
+
+func (c *change) report(rule Rule, format string, arguments ...any) {
+	c.violations = append(c.violations, Violation{
+		Exception{rule, c.spec.NeighborhoodID}, fmt.Sprintf(format, arguments...),
+	})
+}
+
+func (c *change) reportMembers(rule Rule, members []roster.Member, description string) {
+	if len(members) > 0 {
+		c.report(rule, "meters %s: %d, such as %q", description, len(members), members[0].ID)
+	}
+}
+
+// checkJoining reports the joining members for which isViolating holds.
+func (c *change) checkJoining(rule Rule, description string, isViolating func(*enrollmentpb.MeterIdentity) bool) {
+	var members []roster.Member
+	for _, member := range c.joining {
+		if isViolating(c.getIdentity(member)) {
+			members = append(members, member)
+		}
+	}
+	c.reportMembers(rule, members, description)
+}
+
+func (c *change) checkRegistry() {
+	c.checkJoining(RuleRegistry, "that no manufacturer has registered", func(meter *enrollmentpb.MeterIdentity) bool {
+		return meter == nil
+	})
+}
+
+// checkRules checks a change whose members are all registered, and whose roster is built.
+func (c *change) checkRules() {
+	c.checkJoining(RuleRetired, "that were retired", c.review.isRetired)
+	c.checkJoining(RuleOverlap, "also in a live roster of another neighborhood", c.isOverlapping)
+	c.checkJoining(RulePeers, "that leave their established peers in another neighborhood", c.isMoving)
+	c.checkPeers()
+	meterCount := len(c.spec.Members)
+	if meterCount < minMeterCount && (c.previous == nil || len(c.removed) > len(c.added)) {
+		c.report(RuleSize, "%d meters, expected at least %d", meterCount, minMeterCount)
+	}
+	if drawCount := len(c.history.Draws) + 1; c.epochReason != "" && drawCount > maxDrawCount {
+		c.report(RuleDraws, "%d committee draws in %d days, expected at most %d",
+			drawCount, drawWindow/day, maxDrawCount)
+	}
+	if c.previous != nil && c.previous.NeighborhoodID != c.spec.NeighborhoodID {
+		c.report(RuleNumber, "neighborhood number %d is %q", c.spec.Neighborhood, c.previous.NeighborhoodID)
+	}
+}
+
+// isCancelled reports whether enrollment was ended before it began.
+func isCancelled(enrollment *enrollmentpb.MeterEnrollment) bool {
+	return enrollment.UntilInterval != 0 && enrollment.UntilInterval <= enrollment.FromInterval
+}
+
+// isRetired reports whether the meter's removal has taken effect. Until then it can be undone.
+func (r *Review) isRetired(meter *enrollmentpb.MeterIdentity) bool {
+	until := meter.Current.GetUntilInterval()
+	return until != 0 && until <= r.currentInterval && !isCancelled(meter.Current)
+}
+
+// isLiveElsewhere reports whether superseded rosters of another neighborhood list
+// an ended enrollment for an interval of the proposed roster.
+func (c *change) isLiveElsewhere(enrollment *enrollmentpb.MeterEnrollment) bool {
+	return !c.isLocal(enrollment) && enrollment.GetLiveUntilInterval() > c.spec.FirstInterval
+}
+
+func (c *change) isMoving(meter *enrollmentpb.MeterIdentity) bool {
+	current := meter.Current
+	return current != nil && !c.isLocal(current) && (!isCancelled(current) || c.isLiveElsewhere(current))
+}
+
+// isOverlapping allows one move, which ends the meter's last entry. The operator can
+// keep a superseded roster in use, so each further move would let the same keys
+// surround one more home.
+func (c *change) isOverlapping(meter *enrollmentpb.MeterIdentity) bool {
+	current := meter.Current
+	if current == nil || c.isLocal(current) {
+		return false
+	}
+	until := cmp.Or(current.UntilInterval, c.review.authority.Histories[current.Neighborhood].LiveUntilInterval)
+	if source := c.review.changeByNumber[current.Neighborhood]; source != nil && current.UntilInterval == 0 {
+		if !source.isLeaving[keys.Public(meter.Key)] {
+			return true
+		}
+		until = source.spec.FirstInterval
+	}
+	return until > c.spec.FirstInterval || c.isLiveElsewhere(meter.Former)
+}
+
+// checkPeers compares the roster with every recent membership, so that many small
+// changes count as one. From the view of a home in both, its established peers
+// must be at least half of those that it had, and of those that it will have.
+func (c *change) checkPeers() {
+	var joinVersions []uint32
+	for _, member := range c.spec.Members {
+		if meter := c.getIdentity(member); c.isContinuing(meter) {
+			joinVersions = append(joinVersions, meter.Current.JoinVersion)
+		}
+	}
+	slices.Sort(joinVersions)
+	for _, membership := range c.history.Memberships {
+		commonCount, _ := slices.BinarySearch(joinVersions, membership.Version+1)
+		if 2*(commonCount-1) < max(int(membership.MeterCount), len(c.spec.Members))-1 {
+			c.report(RulePeers, "only %d of its %d meters were among the %d of version %d",
+				commonCount, len(c.spec.Members), membership.MeterCount, membership.Version)
+			// An exception establishes the new membership, or every later roster would need one too.
+			c.history.Memberships = nil
+			return
+		}
+	}
+}
+
+// isContinuing reports whether a proposed member has been here without interruption.
+func (c *change) isContinuing(meter *enrollmentpb.MeterIdentity) bool {
+	return c.isLocal(meter.Current) && !isCancelled(meter.Current) && !c.review.isRetired(meter)
+}

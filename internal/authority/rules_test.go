@@ -1,0 +1,159 @@
+package authority_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/identity"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/trust"
+)
+
+func TestRegistry(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.proposeChanges("add,fake,large", "add,genuine,small")
+	f.requireRefusal(proposal, "registry:large")
+	key := deriveKey("add", "fake")
+	f.requireText(f.registerRecords(makeRecord(key, trust.RootID{1}).String()),
+		"row 2: the meter has pinned another root")
+	// TEMPORARY f.requireText(f.registerRecords(key.Public().String()), "row 2")
+	f.requireRefusal(proposal, "registry:large")
+	_, err := authority.ParseException("registry:large")
+	f.requireText(err, "expected RULE:NEIGHBORHOOD")
+
+	f.omittedIDs = []string{"large"}
+	f.applyProposal(proposal)
+	if large, small := f.findRoster("large"), f.findRoster("small"); large.Version != 1 || small.Version != 2 {
+		t.Errorf("the versions are %d and %d, expected 1 for the omitted roster and 2", large.Version, small.Version)
+	}
+}
+
+func TestRetiredMeterStaysRetired(t *testing.T) {
+	f := newFixture(t)
+	f.applyChanges("retire,large-1")
+	f.now = f.now.Add(400 * day)
+	f.applyProposal(f.proposeRotation())
+	// planChanges registers the meter's record again.
+	f.applyExceptionally(f.proposeChanges("add,large-1,large"), "retired:large")
+	var log strings.Builder
+	f.requireSuccess(f.useAuthority(func(a *authority.Authority) error { return a.WriteLog(&log) }))
+	f.requireText(log.String()[strings.LastIndex(log.String(), "exception"):],
+		`exception retired:large (meters that were retired: 1, such as "large-1"): "site inspection"`)
+}
+
+func TestRetirementCanBeUndoneUntilItTakesEffect(t *testing.T) {
+	f := newFixture(t)
+	_, _, err := f.signProposal(f.proposeChanges("swap,new,,large-1"))
+	f.requireSuccess(err)
+	f.now = f.now.Add(-3 * time.Hour)
+	f.requireText(f.applyProposal(f.proposeRotation("large")), "without an epoch key: 0")
+	f.applyChanges("add,new,large")
+}
+
+func TestOverlap(t *testing.T) {
+	f := newFixture(t)
+	f.applyChanges(repeatRow(50, "add,third-%d,third,,f,s2")...)
+	withoutSource := f.proposeChanges("move,large-3,third")
+	withoutSource.Rosters = withoutSource.Rosters[1:]
+	f.requireRefusal(withoutSource, "overlap:third", "peers:third")
+	lateSource := f.proposeChanges("move,large-3,third")
+	lateSource.Rosters[0].DelayIntervalCount = 1
+	f.requireRefusal(lateSource, "overlap:third", "peers:third")
+
+	f.applyExceptionally(f.proposeChanges("move,large-3,third"), "peers:third")
+	// Version 1 of "large" is superseded, and still live.
+	f.requireRefusal(f.proposeChanges("move,large-3,small"), "overlap:small", "peers:small")
+	f.now = f.now.Add(roster.MaxEpochLength)
+	f.requireRefusal(f.proposeChanges("move,large-3,small"), "peers:small")
+}
+
+func TestSize(t *testing.T) {
+	f := newFixture(t)
+	f.requireRefusal(f.proposeChanges(repeatRow(49, "add,new-%d,new,,f,s2")...), "size:new")
+	f.applyChanges(repeatRow(50, "add,new-%d,new,,f,s2")...)
+	shrinking := f.proposeChanges("retire,new-0")
+	_, _, err := f.signProposal(shrinking, "size:small", "peers:new")
+	f.requireText(err, "size:new")
+	f.applyExceptionally(shrinking, "size:new")
+	f.applyChanges("swap,other,,new-1")
+}
+
+func TestPeersAreCountedAcrossProposals(t *testing.T) {
+	// Each home has 199 established peers.
+	for name, c := range map[string]struct {
+		format       string
+		allowedCount int
+	}{
+		"loss":     {"retire,large-%d", 99},
+		"minority": {"add,idle-%d,large", 199},
+		"swaps":    {"swap,idle-%d,,large-%[1]d", 99},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			rows := repeatRow(c.allowedCount+2, c.format)
+			for batch := range slices.Chunk(rows[:c.allowedCount], 40) {
+				f.now = f.now.Add(30 * day)
+				f.applyChanges(batch...)
+			}
+			f.applyExceptionally(f.proposeChanges(rows[c.allowedCount]), "peers:large")
+			f.applyChanges(rows[c.allowedCount+1])
+		})
+	}
+}
+
+func TestPeersBecomeEstablishedAfterAYear(t *testing.T) {
+	f := newFixture(t)
+	f.applyChanges(repeatRow(199, "add,new-%d,large")...)
+	f.now = f.now.Add(364 * day)
+	f.requireRefusal(f.proposeChanges("add,last,large"), "peers:large")
+	f.now = f.now.Add(day)
+	f.applyChanges("add,last,large")
+}
+
+func TestDrawsCountWhetherAppliedOrNot(t *testing.T) {
+	f := newFixture(t)
+	_, _, err := f.signProposal(f.proposeRotation("large"))
+	f.requireSuccess(err)
+	f.applyProposal(f.proposeRotation("large"))
+	f.now = f.now.Add(29 * day)
+	f.requireRefusal(f.proposeRotation("large"), "draws:large")
+	f.requireText(f.applyChanges(f.listSwaps(1, false)...), "amends")
+	f.now = f.now.Add(day)
+	f.applyProposal(f.proposeRotation("large"))
+}
+
+func TestStaleEpochKeys(t *testing.T) {
+	f := newFixture(t)
+	first := f.proposeRotation("large")
+	f.applyProposal(first)
+	replayed := f.proposeRotation("large")
+	replayed.Rosters[0].EpochKeys[7] = first.Rosters[0].EpochKeys[7]
+	f.requireRefusal(replayed, "stale-key:large")
+
+	// A claim that the keys' roster was never applied holds for 30 days only.
+	f.now = f.now.Add(30 * day)
+	replayed = f.proposeRotation("large")
+	replayed.Rosters[0].EpochKeys, replayed.Rosters[0].BaseVersion = first.Rosters[0].EpochKeys, 1
+	f.requireRefusal(replayed, "stale-key:large")
+	replayed.Rosters[0].EpochKeys, replayed.Rosters[0].BaseVersion = make([][]byte, 200), 0
+	f.requireRefusal(replayed, "stale-key:large")
+}
+
+func TestInvalidEpochKeysCountAsNone(t *testing.T) {
+	f := newFixture(t)
+	proposal, members := f.proposeRotation("large"), f.findRoster("large").Members
+	uploaded := proposal.Rosters[0].EpochKeys
+	uploaded[0] = uploaded[1]
+	uploaded[1] = []byte("malformed")
+	uploaded[2] = f.signEpochKey(f.meterKeys[members[2].Key], 99, 2).Append(nil)
+	uploaded[3] = identity.SignEpochKey(f.meterKeys[members[3].Key], f.fleet.Deployment.ID, 0, 2,
+		schemetest.Must(identity.ParseEpochKey(uploaded[4])).Key).Append(nil)
+	f.requireText(f.applyProposal(proposal), "without an epoch key: 5")
+	if committee := f.findRoster("large").Committee; slices.Min(committee) < 5 {
+		t.Errorf("committee %v has a slot without a valid key", committee)
+	}
+}

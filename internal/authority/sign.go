@@ -1,0 +1,67 @@
+package authority
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+)
+
+// Sign signs the reviewed rosters and archives them, unless CheckRules fails. For
+// a repeated proposal it returns the same rosters again.
+func (r *Review) Sign() (*enrollmentpb.SignedRosters, error) {
+	if r.logLength != len(r.authority.Log) {
+		return nil, errors.New("the archive has changed since the review")
+	}
+	if !r.IsRepeated {
+		if err := r.signAndArchive(); err != nil {
+			return nil, err
+		}
+	}
+	result := &enrollmentpb.SignedRosters{
+		Placement: r.proposal.Placement, EffectiveInterval: r.proposal.FindFirstInterval(),
+	}
+	for _, proposed := range r.proposal.Rosters {
+		encoded, err := r.authority.signed[proposed.Neighborhood].MarshalBinary()
+		if err != nil {
+			return nil, err
+		}
+		result.Rosters = append(result.Rosters, &enrollmentpb.SignedRoster{
+			Roster: encoded, BaseVersion: proposed.BaseVersion,
+		})
+	}
+	return result, nil
+}
+
+func (r *Review) signAndArchive() error {
+	a := r.authority
+	signer, err := a.loadSigner(r.certificate)
+	if err = cmp.Or(r.CheckRules(), err); err != nil {
+		return err
+	}
+	if err := r.processChanges(func(c *change) error {
+		if err := c.next.Sign(r.deployment, signer); err != nil {
+			return err
+		}
+		return c.next.GetSignedHeader().Verify(r.deployment)
+	}); err != nil {
+		return err
+	}
+	for _, c := range r.changes {
+		c.updateRegistry()
+	}
+	for _, c := range r.changes {
+		c.updateHistory()
+	}
+	a.Deployment, a.LastProposalDigest = r.proposal.Deployment, r.digest[:]
+	lines := []string{
+		fmt.Sprintf("signed %d rosters of proposal %x under certificate %d",
+			len(r.changes), r.fileDigest, r.certificate.Serial),
+	}
+	excepted, _ := r.listViolations()
+	for _, violation := range excepted {
+		lines = append(lines, fmt.Sprintf("exception %s: %q", violation, r.decisions.Reason))
+	}
+	return a.commit(lines...)
+}

@@ -1,0 +1,144 @@
+package authority
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"fogsum.example/fogsum/internal/protocol/roster"
+)
+
+// The summary has at most this many examples for a note, and lines for violations.
+const (
+	maxExampleCount   = 3
+	maxViolationCount = 6
+)
+
+// notes are legitimate at times, so they need a look and no exception.
+var notes = []struct {
+	text    string
+	applies func(*change) bool
+}{
+	{"New neighborhoods, whose meters must be installed at homes", func(c *change) bool { return c.previous == nil }},
+	{"Neighborhoods whose last roster the operator did not apply", (*change).isPreviousUnapplied},
+	{"Neighborhoods with another scheme or other limits", func(c *change) bool {
+		return c.previous != nil && (c.spec.Scheme != c.previous.Scheme || c.spec.Limits != c.previous.Limits)
+	}},
+	{"Neighborhoods in which a meter keeps its ID and gets another key", (*change).hasRekeyedMeter},
+	{"Neighborhoods whose total one dropout withholds", func(c *change) bool {
+		return c.proposed.DescribeFragility() != ""
+	}},
+}
+
+func (c *change) hasRekeyedMeter() bool {
+	isRemoved := map[string]bool{}
+	for _, member := range c.removed {
+		isRemoved[member.ID] = true
+	}
+	return slices.ContainsFunc(c.added, func(member roster.Member) bool { return isRemoved[member.ID] })
+}
+
+// WriteSummary writes what changes and what needs a decision, in at most 24 lines
+// for a proposal of any size.
+func (r *Review) WriteSummary(output io.Writer) {
+	fmt.Fprintf(output, "Proposal %x\n", r.fileDigest)
+	if r.IsRepeated {
+		fmt.Fprintln(output, "This proposal is already signed. Signing it again gives the same rosters.")
+		return
+	}
+	r.writeCounts(output)
+	r.writeWarnings(output)
+	for _, note := range notes {
+		var ids []string
+		for _, c := range r.changes {
+			if note.applies(c) {
+				ids = append(ids, strconv.Quote(c.spec.NeighborhoodID))
+			}
+		}
+		if count := len(ids); count > 0 {
+			if count > maxExampleCount {
+				ids = append(ids[:maxExampleCount], "...")
+			}
+			fmt.Fprintf(output, "%s: %d (%s)\n", note.text, count, strings.Join(ids, ", "))
+		}
+	}
+	r.writeViolations(output)
+}
+
+func (r *Review) writeCounts(output io.Writer) {
+	var meterCount, addedCount, removedCount, keylessCount, epochCount, amendmentCount int
+	var lastInterval uint32
+	for _, c := range r.changes {
+		meterCount += len(c.spec.Members)
+		addedCount += len(c.added)
+		removedCount += len(c.removed)
+		lastInterval = max(lastInterval, c.spec.FirstInterval)
+		if c.epochReason != "" {
+			epochCount++
+			for _, member := range c.spec.Members {
+				if !member.HasEpochKey() {
+					keylessCount++
+				}
+			}
+		} else if c.next != nil {
+			amendmentCount++
+		}
+	}
+	fmt.Fprintf(output, "Rosters: %d (amendments: %d, new epochs: %d), taking effect from %s to %s\n", len(r.changes),
+		amendmentCount, epochCount, r.formatInterval(r.proposal.FindFirstInterval()), r.formatInterval(lastInterval))
+	fmt.Fprintf(output, "Meters: %d (joining: %d, leaving: %d, without an epoch key: %d)\n",
+		meterCount, addedCount, removedCount, keylessCount)
+}
+
+func (r *Review) writeWarnings(output io.Writer) {
+	d := r.deployment
+	if r.previousDeployment == nil {
+		fmt.Fprintf(output, "This is the first proposal. Signing it binds this authority to deployment %x, with "+
+			"intervals of %s.\n", []byte(d.ID), d.Timing.Interval)
+	} else if center := d.GetCenterKeys(); center != r.previousDeployment.GetCenterKeys() {
+		fmt.Fprintf(output, "The center has new keys: serial %d, signing key %s\n", center.Serial, center.Signing)
+	}
+	if r.previousDeployment != nil && r.proposal.FindFirstInterval() < r.currentInterval+roster.MinLead {
+		fmt.Fprintf(output, "warning: the center will refuse these rosters, which give meters under %d "+
+			"intervals of notice\n", roster.MinLead)
+	}
+	if r.certificate.IsRenewalDue(r.authority.now) {
+		fmt.Fprintf(output, "warning: this authority's certificate expires at %s; request the next one\n",
+			formatTime(r.certificate.NotAfter))
+	}
+}
+
+func (r *Review) writeViolations(output io.Writer) {
+	excepted, refused := r.listViolations()
+	if len(excepted) > 0 {
+		fmt.Fprintf(output, "Exceptions: %s\n", formatRuleCounts(excepted))
+	}
+	if len(refused) == 0 {
+		fmt.Fprintln(output, "Nothing needs a decision.")
+		return
+	}
+	fmt.Fprintf(output, "Needs a decision: %s\n", formatRuleCounts(refused))
+	for _, violation := range refused[:min(len(refused), maxViolationCount)] {
+		fmt.Fprintln(output, " ", violation)
+	}
+	if len(refused) > maxViolationCount {
+		fmt.Fprintf(output, "  and %d more, which review --details lists\n", len(refused)-maxViolationCount)
+	}
+	fmt.Fprintln(output, "Reject the proposal, or pass --omit NEIGHBORHOOD, or --except RULE:NEIGHBORHOOD "+
+		"with --reason.")
+}
+
+func formatRuleCounts(violations []Violation) string {
+	countByRule := map[Rule]int{}
+	for _, violation := range violations {
+		countByRule[violation.Rule]++
+	}
+	var parts []string
+	for _, rule := range slices.Sorted(maps.Keys(countByRule)) {
+		parts = append(parts, fmt.Sprintf("%s %d", rule, countByRule[rule]))
+	}
+	return strings.Join(parts, ", ")
+}

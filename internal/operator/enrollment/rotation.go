@@ -1,0 +1,120 @@
+package enrollment
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+)
+
+const (
+	// rotationPeriod is the usual length of an epoch. A roster is valid for
+	// roster.MaxEpochLength, which leaves 15 days to repeat a failed rotation.
+	rotationPeriod = 30 * 24 * time.Hour
+	// maxRotationDelay is how much longer an epoch may last to get back on schedule.
+	maxRotationDelay = 7 * 24 * time.Hour
+)
+
+// PlanRotation proposes a new epoch for each neighborhood in ids. If ids is empty it
+// does so for all, except those in which too few meters have uploaded an epoch key.
+func PlanRotation(fleet *Fleet, ids []string, options Options) (*Plan, error) {
+	p := newPlanner(fleet, options)
+	for _, id := range ids {
+		if n := p.neighborhoods[id]; n == nil || n.previous == nil {
+			return nil, fmt.Errorf("neighborhood %q has no roster", id)
+		}
+	}
+	p.postponesRotations = len(ids) == 0
+	for id, n := range p.neighborhoods {
+		n.isRotated = slices.Contains(ids, id) || len(ids) == 0 && len(n.members) > 0
+	}
+	return p.buildPlan()
+}
+
+// PlanRenewal proposes the routine rotations that are scheduled before dueInterval,
+// and an immediate one for each neighborhood in urgentIDs. It postpones those for
+// which too few meters have uploaded an epoch key.
+func PlanRenewal(fleet *Fleet, urgentIDs []string, dueInterval uint32, options Options) (*Plan, error) {
+	p := newPlanner(fleet, options)
+	p.postponesRotations = true
+	for id, n := range p.neighborhoods {
+		if len(n.members) == 0 {
+			continue
+		}
+		first := max(options.EffectiveInterval, n.previous.FindLastChange()+1)
+		isUrgent := slices.Contains(urgentIDs, id) || n.previous.Format == roster.LegacyFormat
+		if !isUrgent {
+			first = scheduleRotation(fleet.Deployment.Timing, &n.previous.Header, first)
+		}
+		n.isRotated = isUrgent || first <= max(dueInterval, options.EffectiveInterval)
+		n.delayIntervalCount = first - options.EffectiveInterval
+	}
+	return p.buildPlan()
+}
+
+// scheduleRotation returns the first interval, from earliest on, of the epoch after
+// current. Each neighborhood has a fixed phase within the rotation period. Multiples
+// of the golden ratio spread any range of consecutive numbers evenly, and so also
+// the neighborhoods of one mesh, which share its airtime for key setup.
+func scheduleRotation(timing deployment.Timing, current *roster.Header, earliest uint32) uint32 {
+	period := uint32(max(rotationPeriod/timing.Interval, 1))
+	_, fraction := math.Modf(float64(current.Neighborhood) * math.Phi)
+	scheduled := earliest + (uint32(fraction*float64(period))+period-earliest%period)%period
+	usualEnd := current.FirstInterval + period
+	if scheduled <= min(usualEnd+uint32(maxRotationDelay/timing.Interval), current.ExpiryInterval) {
+		return scheduled
+	}
+	return max(earliest, min(usualEnd, current.ExpiryInterval))
+}
+
+// selectProposed returns the neighborhoods that get a roster, in order of their
+// numbers, with the epoch keys of their members.
+func (p *planner) selectProposed(plan *Plan) ([]*neighborhood, error) {
+	var selected []*neighborhood
+	var numbers []uint32
+	for _, n := range p.neighborhoods {
+		if n.isChanged || n.isRotated {
+			selected = append(selected, n)
+			if n.previous != nil {
+				numbers = append(numbers, n.Number)
+			}
+		}
+	}
+	slices.SortFunc(selected, func(a, b *neighborhood) int { return cmp.Compare(a.Number, b.Number) })
+	if len(numbers) > 0 {
+		var err error
+		if p.epochKeys, err = p.FetchEpochKeys(numbers); err != nil {
+			return nil, err
+		}
+	}
+	var ready []*neighborhood
+	for _, n := range selected {
+		switch err := p.checkEpochKeys(n); {
+		case err == nil:
+			ready = append(ready, n)
+		case p.postponesRotations:
+			plan.Warnings = append(plan.Warnings, "rotation is postponed: "+err.Error())
+		default:
+			return nil, err
+		}
+	}
+	return ready, nil
+}
+
+func (p *planner) checkEpochKeys(n *neighborhood) error {
+	keyCount := 0
+	for _, member := range n.members {
+		if _, ok := p.epochKeys[member.Key]; ok {
+			keyCount++
+		}
+	}
+	if !n.isRotated || keyCount >= roster.CountRequiredKeys(len(n.members)) {
+		return nil
+	}
+	return fmt.Errorf("neighborhood %q: %w (%d of %d); wait for the others, or retire them",
+		n.Id, roster.ErrTooFewKeys, keyCount, len(n.members))
+}
