@@ -122,7 +122,7 @@ func BenchmarkInterval(b *testing.B) {
 				shareRequest := g.makeDatagram(d, 0, header, request.Append(nil))
 				header.Type = wire.TypeAck
 				ack := g.makeDatagram(d, 0, header, wire.Ack{
-					Interval: interval, Status: wire.StatusAcked, Generation: g.server.Generation(),
+					Interval: interval, Status: wire.StatusIncluded, Generation: g.server.Generation(),
 				}.Append(nil))
 				out.Reset()
 				start := time.Now()

@@ -23,7 +23,7 @@ type group struct {
 	fogKeys  []*keys.Private
 	linkKeys map[link]keys.Symmetric
 	isDown   [4]bool
-	leader   uint8
+	link     roster.Link
 
 	route        []byte
 	routeVersion uint32
@@ -88,11 +88,12 @@ func (n *network) startGroup(id scheme.ID, meterCount int) *group {
 
 func (g *group) setRoute(nodes ...uint32) {
 	g.routeVersion++
-	route := roster.Route{Neighborhood: g.number, Version: g.routeVersion}
+	route := roster.Route{Neighborhood: g.number, Version: g.routeVersion, Link: g.link}
 	for _, node := range nodes {
 		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(7000+node))
 		route.Replicas = append(route.Replicas, roster.Endpoint{
 			Node: node, Address: address, Key: g.fogKeys[node].Public(),
+			SigningKey: [32]byte(wire.DeriveSigningKey(g.fogKeys[node])[32:]),
 		})
 	}
 	requireNoError(route.Sign(g.network.deployment.ID, g.network.signingKey))
@@ -201,7 +202,7 @@ func (g *group) makeReply(d *device, node uint32, datagram []byte) (wire.Header,
 		g.network.t.Errorf("meter %s sent a datagram with an invalid tag", d.id)
 	}
 	header, body, _ := wire.Split(datagram)
-	ack := wire.Ack{Leader: g.leader, Generation: g.server.Generation()}
+	ack := wire.Ack{Generation: g.server.Generation()}
 	switch header.Type {
 	case wire.TypeSyncRequest:
 		header.Type = wire.TypeSyncReply
@@ -235,7 +236,22 @@ func (g *group) handleReport(d *device, header wire.Header, report wire.Report) 
 		return wire.StatusNeedOffsets
 	}
 	g.storeOnce(g.reports, messageID{d, report.Interval}, report.Payload)
-	return wire.StatusAcked
+	return wire.StatusIncluded
+}
+
+// requestMissingReports asks each meter whose report has not arrived, as a leader would.
+func (g *group) requestMissingReports(interval uint32) {
+	r, node := g.findRoster(interval), slices.Index(g.isDown[:], false)
+	body := wire.ReportRequest{Interval: interval, Generation: g.server.Generation()}.Append(nil)
+	for _, d := range g.network.devices {
+		slot := slices.IndexFunc(r.Members, func(member roster.Member) bool { return member.Key == d.key })
+		if node >= 0 && d.Meter != nil && r.IsEnrolled(slot, interval) && g.reports[messageID{d, interval}] == nil {
+			header := wire.Header{
+				Type: wire.TypeReportRequest, Neighborhood: g.number, Epoch: r.Epoch, Slot: uint16(slot),
+			}
+			g.sendDatagram(d, uint32(node), header, body)
+		}
+	}
 }
 
 // storeOnce fails the test if a meter sends two values for one message.

@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -33,11 +32,6 @@ var (
 type holderState struct {
 	answerCount   int
 	firstRetained uint32
-
-	// pollInterval is the interval of the poll at pollDue. It is 0 until the
-	// first poll after a start has been scheduled.
-	pollInterval uint32
-	pollDue      time.Duration
 }
 
 // shareRequest is a request with its epoch number and its sender's route index.
@@ -114,73 +108,6 @@ func (m *Meter) createAnswer(e *epoch, request *wire.ShareRequest, setHash [sha2
 		changes = append(changes, mark, Entry{Key: kindAnswer.makeKey(oldest)})
 	}
 	return record, m.commitChanges(changes...)
-}
-
-// sendPoll tells the fog nodes where to reach the holder: once after a start,
-// and once for each interval for which it has not been asked by the midpoint
-// between cutoff and deadline.
-func (m *Meter) sendPoll(now Time, out *Output) {
-	if !m.isHolder() {
-		return
-	}
-	timing, holder := m.deployment.Timing, &m.holder
-	current := timing.IntervalAt(now.Wall)
-	if holder.pollInterval == 0 {
-		holder.pollInterval, holder.pollDue = max(current, 2)-1, now.Monotonic+m.drawJitter(timing.RadioTimeout())
-	}
-	isAnswered := m.storage.Get(kindAnswer.makeKey(uint64(holder.pollInterval))) != nil
-	if !isAnswered && !m.checkDue(now, holder.pollDue) {
-		return
-	}
-	if e := m.findEpoch(holder.pollInterval); !isAnswered && e.isHolder() {
-		m.emitPoll(e, out)
-	}
-	for _, n := range m.neighborhoods {
-		if e := n.findFormerHolderEpoch(holder.pollInterval); e != nil {
-			m.emitPoll(e, out)
-		}
-	}
-	// The next poll is for the first interval whose midpoint is still ahead.
-	midpoint := (timing.Cutoff + timing.Deadline) / 2
-	next := timing.IntervalAt(now.Wall.Add(-midpoint))
-	if isAnswered && holder.pollInterval <= current {
-		next = max(next, holder.pollInterval+1)
-	}
-	holder.pollInterval = next
-	holder.pollDue = now.convertToMonotonic(timing.CloseTime(next).Add(midpoint)) + m.drawJitter(timing.RadioTimeout())
-	m.scheduleWakeup(holder.pollDue)
-}
-
-func (m *Meter) emitPoll(e *epoch, out *Output) {
-	n := e.neighborhood
-	untagged := wire.Poll{Interval: m.holder.pollInterval}.Append(startDatagram(e.makeHeader(wire.TypePoll), 0))
-	out.Datagrams = append(out.Datagrams,
-		m.finishDatagram(n, (int(n.leader)+int(n.pollCount))%len(n.route.Replicas), untagged))
-	n.pollCount++
-}
-
-// findFormerHolderEpoch returns nil unless the meter has left n by interval, and
-// a pending total of n may still need its share. No report of the meter would
-// then tell n's fog nodes its address.
-func (n *neighborhood) findFormerHolderEpoch(interval uint32) (found *epoch) {
-	for _, e := range n.epochs {
-		switch end := e.getEnd(); {
-		case interval < end:
-			return nil
-		case e.isHolder() && interval-end < deployment.RetainedIntervals:
-			found = e
-		}
-	}
-	return found
-}
-
-func (m *Meter) isHolder() bool {
-	for e := range m.iterateEpochs {
-		if e.isHolder() {
-			return true
-		}
-	}
-	return false
 }
 
 func (m *Meter) loadAnswers() error {

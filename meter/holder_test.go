@@ -120,30 +120,6 @@ func TestUnauthorizedRequestDoesNotUseTheAnswer(t *testing.T) {
 	}
 }
 
-func TestHolderPollsOnceUnlessAsked(t *testing.T) {
-	n := newNetwork(t)
-	g := n.startGroup(scheme.ElGamal, 6)
-	asked, unasked := n.devices[0], n.devices[1]
-	polls := map[*device][]uint32{}
-	n.observe = func(d *device, header wire.Header, datagram []byte) {
-		if _, body, _ := wire.Split(datagram); header.Type == wire.TypePoll {
-			polls[d] = append(polls[d], requireValue(wire.ParsePoll(body)).Interval-firstInterval)
-		}
-	}
-	n.runInterval(firstInterval)
-	if len(polls) != 0 {
-		t.Errorf("%d holders polled before the cutoff", len(polls))
-	}
-	g.askHolder(g.getLatestRoster(), 0, firstInterval, makeSet(6))
-	n.runUntil(firstInterval, n.timing.Deadline)
-	asked.startMeter()
-	unasked.startMeter()
-	n.runUntil(firstInterval+1, n.timing.Deadline)
-	if !slices.Equal(polls[asked], []uint32{1}) || !slices.Equal(polls[unasked], []uint32{0, 0, 1}) {
-		t.Errorf("polled intervals are %v and %v, expected [1] and [0 0 1]", polls[asked], polls[unasked])
-	}
-}
-
 func TestProbeIsEchoedToItsSenderOnlyIfAuthentic(t *testing.T) {
 	n := newNetwork(t)
 	g := n.startGroup(scheme.ElGamal, 1)
@@ -157,7 +133,7 @@ func TestProbeIsEchoedToItsSenderOnlyIfAuthentic(t *testing.T) {
 		requireNoError(d.Receive(d.getTime(), forged, &out))
 	}
 	requireNoError(d.Receive(d.getTime(), probe, &out))
-	header.Type = wire.TypeProbeReply
+	header.Type, body = wire.TypeProbeReply, wire.ProbeReply{Nonce: 99, Time: d.getTime().Wall}.Append(nil)
 	if len(out.Datagrams) != 1 || out.Datagrams[0].Node != 2 ||
 		!bytes.Equal(out.Datagrams[0].Data, g.makeDatagram(d, 2, header, body)) {
 		t.Errorf("output is %v, expected one echo to node 2", out.Datagrams)

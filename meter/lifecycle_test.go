@@ -37,6 +37,7 @@ func TestTotalsAreExactDespiteLossSkewAndReboots(t *testing.T) {
 				n.runFor(n.timing.MaxBackoff())
 				g.checkTotal(interval, 80)
 			}
+			n.runFor(n.timing.Deadline) // a lost ack is repeated after the deadline
 			for _, d := range n.devices {
 				if ackCount := len(d.listEvents(meter.EventAcked)); ackCount != 3 || d.PendingCount() != 0 {
 					t.Errorf("meter %s has %d acks and %d pending readings, expected 3 and 0",

@@ -61,6 +61,7 @@ type Config struct {
 	// ReportSpread delays each report's first attempt to a random time within
 	// this period after the close, so that meters that share a radio channel do
 	// not transmit at once. With 0, the caller chooses the time by calling Record.
+	// It has no effect on a mesh whose fog nodes schedule the reports.
 	ReportSpread time.Duration
 
 	// Cache is optional, and useful only to a process that runs many meters.
@@ -90,7 +91,9 @@ type Meter struct {
 	pending              []pendingReport // ascending by interval
 	backlogDue           time.Duration
 
-	holder holderState
+	holder     holderState
+	poll       pollState
+	contention contention
 
 	// clockOrigin is the wall time of monotonic time 0, as of the last Tick.
 	clockOrigin time.Time
@@ -190,9 +193,10 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 		for _, e := range n.epochs {
 			m.sendOffsets(now, e, out)
 		}
+		m.answerRequests(now, n, out)
 	}
 	m.sendReports(now, out)
-	m.sendPoll(now, out)
+	m.sendPolls(now, out)
 
 	if !m.hasEmittedSetUp && m.IsSetUp() {
 		m.hasEmittedSetUp = true
@@ -227,6 +231,9 @@ func (m *Meter) Receive(now Time, datagram []byte, out *Output) error {
 	header, body, err := wire.Split(datagram)
 	n := m.findNeighborhood(header.Neighborhood)
 	if err == nil && n != nil {
+		if header.Slot == wire.MulticastSlot && header.Type != wire.TypeSyncReply {
+			return m.receiveMulticast(now, n, header, datagram, out)
+		}
 		if replica, isAuthentic := m.authenticateDatagram(n, datagram); isAuthentic {
 			if err := m.dispatchMessage(now, n, replica, header, body, out); err != nil {
 				return err
@@ -248,18 +255,22 @@ func (m *Meter) dispatchMessage(
 	case wire.TypeAck:
 		e := n.findEpochByNumber(header.Epoch)
 		if ack, err := wire.ParseAck(body); err == nil && e != nil && e.slot == int(header.Slot) {
-			return m.handleAck(now, e, ack, out)
+			return m.handleAck(now, e, replica, ack, out)
 		}
 	case wire.TypeShareRequest:
 		if request, err := wire.ParseShareRequest(body); err == nil {
 			return m.handleShareRequest(now, n, shareRequest{request, header.Epoch, replica}, out)
 		}
+	case wire.TypeReportRequest:
+		if request, err := wire.ParseReportRequest(body); err == nil {
+			m.handleReportRequest(now, n, replica, header, request, 0)
+		}
 	case wire.TypeSyncReply:
+		m.markServed(now)
 		return m.handleSyncReply(now, n, replica, body, out)
 	case wire.TypeProbe:
 		if probe, err := wire.ParseProbe(body); err == nil {
-			header.Type = wire.TypeProbeReply
-			out.Datagrams = append(out.Datagrams, m.finishDatagram(n, replica, probe.Append(startDatagram(header, 8))))
+			m.answerProbe(now, n, replica, header, probe, out)
 		}
 	default: // a meter's own datagram, reflected
 	}

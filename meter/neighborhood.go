@@ -14,6 +14,9 @@ type neighborhood struct {
 	route *verifiedRoute
 	// linkKeys is indexed like the route. A key is zero until its first use.
 	linkKeys []keys.Symmetric
+	// lastMulticasts is nil or indexed like the route. It is how replays are detected.
+	lastMulticasts []wire.MulticastSender
+	requests       [2]reportRequest
 	// epochs is in ascending order.
 	epochs []*epoch
 	// sync is nil unless a sync is scheduled or in progress.
@@ -42,6 +45,7 @@ func (n *neighborhood) makeContactRecord() Entry {
 
 func (n *neighborhood) setRoute(route *verifiedRoute) {
 	n.route, n.linkKeys, n.leader = route, make([]keys.Symmetric, len(route.Replicas)), 0
+	n.lastMulticasts = nil
 }
 
 func (m *Meter) findNeighborhood(number uint32) *neighborhood {

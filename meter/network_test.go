@@ -3,6 +3,7 @@ package meter_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -163,6 +164,14 @@ func (n *network) runInterval(interval uint32) {
 			n.scheduleCall(n.timing.CloseTime(interval).Sub(d.getTime().Wall), func() {
 				d.checkError(d.recordReading(d.makeReading(interval)))
 			})
+		}
+	}
+	for age := n.timing.Burst(); age < n.timing.Cutoff; age += n.timing.RadioTimeout() {
+		n.runUntil(interval, age)
+		for _, number := range slices.Sorted(maps.Keys(n.groups)) {
+			if g := n.groups[number]; g.status == 0 && g.link == (roster.Link{}) {
+				g.requestMissingReports(interval)
+			}
 		}
 	}
 	n.runUntil(interval, n.timing.Cutoff)

@@ -45,7 +45,7 @@ type Event struct {
 }
 
 // EventKind is the type of an Event. Each recorded reading ends with one of
-// EventAcked, EventTooLate and EventDropped.
+// EventAcked, EventTooLate, EventWithheld and EventDropped.
 type EventKind uint8
 
 const (
@@ -67,11 +67,16 @@ const (
 	EventRefused
 	// EventRetired means that the meter has erased its key.
 	EventRetired
+	// EventWithheld means that the reading's interval has no total.
+	EventWithheld
+	// EventReceipted means that a majority of the fog replicas has stored the report.
+	EventReceipted
 )
 
 var eventKindNames = [...]string{
 	EventAcked: "acked", EventTooLate: "too_late", EventDropped: "dropped", EventSetUp: "set_up",
-	EventAnswered: "answered", EventRefused: "refused", EventRetired: "retired",
+	EventAnswered: "answered", EventRefused: "refused", EventRetired: "retired", EventWithheld: "withheld",
+	EventReceipted: "receipted",
 }
 
 func (k EventKind) String() string {

@@ -139,39 +139,46 @@ func (m *Meter) settleReport(index int, kind EventKind, reason error, out *Outpu
 	return nil
 }
 
-// sendReports transmits each report that is due and within its deadline. If no
-// such report is pending, the newest overdue one may use the backlog window.
+// sendReports transmits the reports that no fog node has requested: a current one as its
+// link prescribes, and the overdue ones one at a time, newest first.
 func (m *Meter) sendReports(now Time, out *Output) {
-	timing := m.deployment.Timing
-	hasCurrentReport := false
-	for index := len(m.pending) - 1; index >= 0; index-- {
+	timing := m.getTiming()
+	var overdue *pendingReport
+	for index := len(m.pending) - 1; index >= 0 && overdue == nil; index-- {
 		report := &m.pending[index]
-		if report.epoch == nil {
-			continue
-		}
-		if now.Wall.Sub(timing.CloseTime(report.interval)) < timing.Deadline {
-			hasCurrentReport = true
-			if m.checkDue(now, report.timer.due) {
-				m.sendReport(now, report, out)
+		switch {
+		case report.epoch == nil || !m.checkDue(now, report.timer.due):
+		case now.Wall.Sub(timing.CloseTime(report.interval)) >= timing.Deadline:
+			overdue = report
+		default:
+			link := report.epoch.neighborhood.route.Link
+			if link.HasNAT || link.ContentionWindow == 0 || report.needsOffsets {
+				m.emitReport(report, m.startAttempt(now, &report.timer, report.epoch.neighborhood), out)
 			}
-			continue
+			// Behind a NAT the fog takes a short silence for absence, so the delay must not grow.
+			report.timer.attemptCount = min(report.timer.attemptCount, 1)
+			if !link.HasNAT {
+				report.timer.due = m.drawFirstRetryTime(now, report.interval)
+				m.scheduleWakeup(report.timer.due)
+			}
 		}
-		if !hasCurrentReport && m.checkDue(now, m.backlogDue) &&
-			m.checkDueInWindow(now, &report.timer.due, getBacklogWindow(timing)) {
-			m.sendReport(now, report, out)
-			m.backlogDue = report.timer.due
-		}
+	}
+	if overdue == nil || !m.checkDue(now, m.backlogDue) {
 		return
+	}
+	if m.getLink().ContentionWindow == 0 || m.checkDueWhenIdle(now, &m.backlogDue) && m.contend(now) {
+		m.emitReport(overdue, m.startAttempt(now, &overdue.timer, overdue.epoch.neighborhood), out)
+		m.backlogDue = overdue.timer.due
 	}
 }
 
-func (m *Meter) sendReport(now Time, report *pendingReport, out *Output) {
+func (m *Meter) emitReport(report *pendingReport, replica int, out *Output) {
 	e := report.epoch
 	payload := m.storage.Get(kindReport.makeKey(uint64(report.interval)))[reportPrefixSize:]
 	untagged := wire.Report{
 		Interval: report.interval, Payload: payload,
 	}.Append(startDatagram(e.makeHeader(wire.TypeReport), len(payload)))
-	datagram := m.finishDatagram(e.neighborhood, m.startAttempt(now, &report.timer, e.neighborhood), untagged)
+	datagram := m.finishDatagram(e.neighborhood, replica, untagged)
 	datagram.IsReport, datagram.Interval = true, report.interval
 	out.Datagrams = append(out.Datagrams, datagram)
 	report.needsOffsets = false
@@ -187,7 +194,7 @@ func (m *Meter) sendOffsets(now Time, e *epoch, out *Output) {
 		e.offsetsUnsent = false // a later need_offsets reply sets it again
 		return
 	}
-	if !m.checkSetupDue(now, &e.offsetsTimer, blocksReport || m.countEnrolledEpochs() == 1) {
+	if !m.checkSetupDue(now, &e.offsetsTimer, blocksReport || m.countEnrolledEpochs() == 1) || !m.contend(now) {
 		return
 	}
 	payload := m.storage.Get(kindOffsets.makeKey(e.getID()))
@@ -196,28 +203,33 @@ func (m *Meter) sendOffsets(now Time, e *epoch, out *Output) {
 	out.Datagrams = append(out.Datagrams, m.finishDatagram(e.neighborhood, replica, untagged))
 }
 
-func (m *Meter) handleAck(now Time, e *epoch, ack wire.Ack, out *Output) error {
-	n, timing := e.neighborhood, m.deployment.Timing
-	if int(ack.Leader) < len(n.route.Replicas) {
-		n.leader = ack.Leader
-	}
+var finalEvents = map[wire.Status]EventKind{
+	wire.StatusIncluded: EventAcked, wire.StatusExcluded: EventTooLate, wire.StatusWithheld: EventWithheld,
+}
+
+func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Output) error {
+	n, timing := e.neighborhood, m.getTiming()
+	n.leader = uint8(replica)
 	if ack.Status == wire.StatusOffsetsStored {
 		return m.handleOffsetsStored(e)
+	}
+	if _, isFinal := finalEvents[ack.Status]; isFinal && ack.Interval <= timing.IntervalAt(now.Wall) {
+		m.poll.ackedInterval = max(min(m.poll.ackedInterval, timing.IntervalAt(now.Wall)), ack.Interval)
 	}
 	index, found := m.findPendingReport(ack.Interval)
 	if !found || m.pending[index].epoch != e {
 		return nil // a duplicate or a replay
 	}
 	m.observeGeneration(now, n, ack.Generation)
-	m.backlogDue = now.Monotonic + m.drawJitter(timing.RadioTimeout()/2)
+	m.backlogDue, m.contention.isUnanswered = now.Monotonic+m.drawJitter(timing.RadioTimeout()/2), false
 	switch report := &m.pending[index]; ack.Status {
-	case wire.StatusAcked:
+	case wire.StatusIncluded:
 		if err := m.handleOffsetsStored(e); err != nil {
 			return err
 		}
-		return m.settleReport(index, EventAcked, nil, out)
-	case wire.StatusTooLate:
-		return m.settleReport(index, EventTooLate, nil, out)
+		fallthrough
+	case wire.StatusExcluded, wire.StatusWithheld:
+		return m.settleReport(index, finalEvents[ack.Status], nil, out)
 	case wire.StatusWrongEpoch:
 		n.confirmedThrough = 0
 		m.ensureSync(n)
@@ -229,8 +241,14 @@ func (m *Meter) handleAck(now Time, e *epoch, ack wire.Ack, out *Output) error {
 			e.offsetsUnsent, e.offsetsTimer = true, setupTimer{}
 		}
 		report.needsOffsets = true
-	case wire.StatusDeferred:
-		report.timer = retryTimer{due: now.Monotonic + timing.MaxBackoff() - m.drawJitter(timing.MaxBackoff()/3)}
+		m.markServed(now)
+	case wire.StatusReceipt:
+		out.addEvent(EventReceipted, ack.Interval, nil)
+		fallthrough
+	case wire.StatusPending:
+		// The pause doubles with the report's age, so a long outage causes few retries.
+		age := min(now.Wall.Sub(timing.CloseTime(ack.Interval)), maxPacingIntervals*timing.Interval)
+		report.timer = retryTimer{due: m.drawFirstRetryTime(now, ack.Interval) + max(age-timing.Deadline/2, 0)}
 	}
 	return nil
 }

@@ -1,12 +1,12 @@
 package meter_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
@@ -32,40 +32,50 @@ func (g *group) logReports() *[]attempt {
 	return &attempts
 }
 
-func TestRetriesStartAtTheLeaderAndRotateWithBackoff(t *testing.T) {
-	n := newNetwork(t)
-	g := n.startGroup(scheme.ElGamal, 1)
-	g.leader = 2
-	n.runInterval(firstInterval)
-	g.isDown = [4]bool{true, true, true}
-	attempts := g.logReports()
-	n.runInterval(firstInterval + 1)
-	n.runFor(10 * time.Minute)
-	if count := len(*attempts); count < 25 || count > 40 {
-		t.Errorf("%d attempts in 11 minutes, expected 25 to 40", count)
+// startLinkedGroup is startGroup for a route with link.
+func (n *network) startLinkedGroup(link roster.Link, meterCount int) *group {
+	g := n.startGroup(scheme.ElGamal, meterCount)
+	g.link = link
+	g.setRoute(0, 1, 2)
+	for _, d := range n.devices {
+		d.route = g.route
+		d.startMeter()
 	}
-	for index, current := range *attempts {
-		if expected := uint32(2+index) % 3; current.node != expected {
-			t.Errorf("attempt %d went to node %d, expected %d", index, current.node, expected)
+	n.runFor(n.timing.Interval / 2)
+	return g
+}
+
+func TestUnansweredMeterRotatesThroughTheReplicas(t *testing.T) {
+	for _, hasNAT := range []bool{false, true} {
+		n := newNetwork(t)
+		g := n.startLinkedGroup(roster.Link{HasNAT: hasNAT}, 1)
+		g.isDown = [4]bool{true, true, true, true}
+		attempts := g.logReports()
+		n.runInterval(firstInterval)
+		n.runFor(10 * time.Minute)
+		if count := len(*attempts); count < 22 || count > 70 {
+			t.Errorf("NAT %t: %d attempts in 11 minutes, expected 22 to 70", hasNAT, count)
 		}
-		if index == 0 {
-			continue
-		}
-		minimum, limit := n.timing.RadioTimeout(), n.timing.MaxBackoff()
-		if index == 1 {
-			minimum, limit = n.timing.FirstRetryDelay(), n.timing.RadioTimeout()*19/24
-		} else if index <= 6 {
-			limit = n.timing.RadioTimeout() * 9 / 8
-		}
-		if delay := current.elapsed - (*attempts)[index-1].elapsed; delay < minimum || delay > limit {
-			t.Errorf("attempt %d came after %s, expected %s to %s", index, delay, minimum, limit)
+		for index, current := range (*attempts)[1:] {
+			minimum, limit := n.timing.RadioTimeout(), n.timing.MaxBackoff()
+			if index == 0 && !hasNAT {
+				minimum, limit = n.timing.Deadline, n.timing.Deadline+n.timing.MaxBackoff()
+			} else if hasNAT && current.elapsed < n.timing.Interval+n.timing.Deadline {
+				limit = n.timing.RadioTimeout() * 9 / 8
+			}
+			delay := current.elapsed - (*attempts)[index].elapsed
+			if expected := uint32(index+1) % 3; delay < minimum || delay > limit || current.node != expected {
+				t.Errorf("NAT %t: retry %d went to node %d after %s, expected node %d after %s to %s",
+					hasNAT, index, current.node, delay, expected, minimum, limit)
+			}
 		}
 	}
 }
 
 func TestFinalRepliesEndRetries(t *testing.T) {
 	for status, expected := range map[wire.Status]meter.EventKind{
-		wire.StatusAcked: meter.EventAcked, wire.StatusTooLate: meter.EventTooLate,
+		wire.StatusIncluded: meter.EventAcked, wire.StatusExcluded: meter.EventTooLate,
+		wire.StatusWithheld:   meter.EventWithheld,
 		wire.StatusWrongEpoch: meter.EventDropped,
 	} {
 		n := newNetwork(t)
@@ -80,15 +90,18 @@ func TestFinalRepliesEndRetries(t *testing.T) {
 	}
 }
 
-func TestDeferredReportIsRetriedAtMaxBackoff(t *testing.T) {
+func TestReceiptPausesRetriesAndExpires(t *testing.T) {
 	n := newNetwork(t)
-	g := n.startGroup(scheme.ElGamal, 1)
-	g.status = wire.StatusDeferred
+	g := n.startLinkedGroup(roster.Link{HasNAT: true}, 1)
+	g.status = wire.StatusReceipt
 	attempts := g.logReports()
 	n.runInterval(firstInterval)
-	n.runUntil(firstInterval, 10*n.timing.MaxBackoff())
-	if count := len(*attempts); count < 10 || count > 15 || n.devices[0].PendingCount() != 1 {
-		t.Errorf("%d attempts and %d pending readings, expected 10 to 15 and 1", count, n.devices[0].PendingCount())
+	if n.runUntil(firstInterval, n.timing.Deadline); len(*attempts) != 1 {
+		t.Errorf("%d attempts by the deadline, expected 1", len(*attempts))
+	}
+	n.runUntil(firstInterval, time.Hour)
+	if count := len(*attempts); count < 5 || count > 8 || n.devices[0].PendingCount() != 1 {
+		t.Errorf("%d attempts and %d pending readings, expected 5 to 8 and 1", count, n.devices[0].PendingCount())
 	}
 }
 
@@ -101,7 +114,7 @@ func TestLostOffsetsAreSentAgain(t *testing.T) {
 	g.checkTotal(firstInterval, 10)
 }
 
-func TestBacklogDrainsNewestFirstOutsideCollectionTime(t *testing.T) {
+func TestBacklogDrainsNewestFirst(t *testing.T) {
 	n := newNetwork(t)
 	g := n.startGroup(scheme.ElGamal, 1)
 	d := n.devices[0]
@@ -124,11 +137,6 @@ func TestBacklogDrainsNewestFirstOutsideCollectionTime(t *testing.T) {
 		t.Fatalf("at the cutoff %d readings are pending, expected some, but not the current one", d.PendingCount())
 	}
 	n.runFor(5 * time.Minute)
-	for _, attempt := range *attempts {
-		if phase := attempt.elapsed % n.timing.Interval; attempt.interval != current && phase < n.timing.Cutoff {
-			t.Errorf("a backlog report was sent %s after the close", phase)
-		}
-	}
 	acked := slices.DeleteFunc(d.listEvents(meter.EventAcked), func(interval uint32) bool {
 		return interval == current
 	})
@@ -204,51 +212,5 @@ func TestRestartedMetersSyncBeforeTheClose(t *testing.T) {
 	g.checkTotal(firstInterval+1, 5)
 	if len(requestTimes) != 5 {
 		t.Errorf("sync requests were sent at %d different times before the close, expected 5", len(requestTimes))
-	}
-}
-
-// measureRetries returns the fraction of reports that reach a replica by the
-// cutoff, and the attempts per report, if first attempts are spread over 30 s.
-func measureRetries(
-	t testing.TB, loss float64, isLeaderDown bool, intervalCount uint32,
-) (deliveredFraction, attemptsPerReport float64) {
-	const meterCount = 100
-	n := newNetwork(t)
-	g := n.startGroup(scheme.ElGamal, meterCount)
-	n.loss, g.isDown[0] = loss, isLeaderDown
-	attempts, deliveredCount := g.logReports(), 0
-	for interval := uint32(firstInterval); interval < firstInterval+intervalCount; interval++ {
-		n.runUntil(interval, 0)
-		clear(g.reports)
-		for _, d := range n.devices {
-			n.scheduleCall(time.Duration(n.random.Int64N(int64(30*time.Second))), func() {
-				d.checkError(d.recordReading(d.makeReading(interval)))
-			})
-		}
-		n.runUntil(interval, n.timing.Cutoff)
-		deliveredCount += len(g.reports)
-	}
-	reportCount := float64(meterCount * intervalCount)
-	return float64(deliveredCount) / reportCount, float64(len(*attempts)) / reportCount
-}
-
-func TestReportsPassADeadLeaderAndLossBeforeTheCutoff(t *testing.T) {
-	t.Parallel()
-	if fraction, _ := measureRetries(t, 0.15, true, 20); fraction < 0.995 {
-		t.Errorf("%.4f of the reports arrived by the cutoff, expected at least 0.995", fraction)
-	}
-}
-
-func BenchmarkRetryPolicy(b *testing.B) {
-	for _, loss := range []float64{0.02, 0.15, 0.30} {
-		for _, isLeaderDown := range []bool{false, true} {
-			b.Run(fmt.Sprintf("loss=%v/leader_down=%t", loss, isLeaderDown), func(b *testing.B) {
-				for b.Loop() {
-					fraction, attempts := measureRetries(b, loss, isLeaderDown, 500)
-					b.ReportMetric(100*(1-fraction), "%missed")
-					b.ReportMetric(attempts, "attempts/report")
-				}
-			})
-		}
 	}
 }

@@ -1,13 +1,13 @@
 package meter
 
 // This file is tuning: when a meter transmits. No promise but freshness depends
-// on it. See journal/meter-retry-policy.md and journal/roster-delivery.md.
+// on it. See journal/radio-scheduling.md and journal/roster-delivery.md.
 
 import (
 	"math"
 	"time"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // Time is a reading of the meter's two clocks.
@@ -40,6 +40,26 @@ type retryTimer struct {
 	replica uint8
 }
 
+// getLink returns the link of the neighborhood to which the meter now reports.
+func (m *Meter) getLink() (link roster.Link) {
+	for index, n := range m.neighborhoods {
+		if index == 0 || n.hasOpenEnrollment() {
+			link = n.route.Link
+		}
+	}
+	return link
+}
+
+func (m *Meter) getTiming() Timing { return m.getLink().ApplyTiming(m.deployment.Timing) }
+
+// drawFirstRetryTime returns the time at which a meter that has heard nothing sends its
+// report for interval by itself. Until the deadline, the fog asks for what it lacks.
+func (m *Meter) drawFirstRetryTime(now Time, interval uint32) time.Duration {
+	timing := m.getTiming()
+	untilDeadline := min(max(timing.CloseTime(interval).Add(timing.Deadline).Sub(now.Wall), 0), 2*timing.Deadline)
+	return now.Monotonic + untilDeadline + 2*timing.RadioTimeout() + m.drawJitter(timing.MaxBackoff()/2)
+}
+
 // drawJitter returns a uniform duration in [0, limit].
 func (m *Meter) drawJitter(limit time.Duration) time.Duration {
 	return time.Duration(m.jitter.Uint64() % uint64(max(limit, 0)+1))
@@ -47,10 +67,7 @@ func (m *Meter) drawJitter(limit time.Duration) time.Duration {
 
 // drawBackoff returns the delay after attemptCount unanswered attempts.
 func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
-	timeout, limit := m.deployment.Timing.RadioTimeout(), m.deployment.Timing.MaxBackoff()
-	if attemptCount == 1 {
-		return m.deployment.Timing.FirstRetryDelay() + m.drawJitter(timeout/24)
-	}
+	timeout, limit := m.getTiming().RadioTimeout(), m.getTiming().MaxBackoff()
 	if attemptCount <= fastAttemptCount {
 		return timeout + m.drawJitter(timeout/8)
 	}
@@ -94,46 +111,61 @@ func (m *Meter) scheduleSyncAfterStart(now Time) {
 	}
 }
 
-// window is the part of every interval in which one class of traffic may be
-// sent, as offsets from the interval's start.
-type window struct {
-	start, end time.Duration
-	// spread is the period after start over which deferred messages are sent.
-	spread time.Duration
-}
-
-// getSetupWindow returns the time between a deadline and the next close. If the
-// timing leaves less, it is the last eighth of the interval.
-func getSetupWindow(timing deployment.Timing) window {
-	start := min(timing.Deadline, timing.Interval-timing.Interval/8)
-	end := timing.Interval - min(timing.RadioTimeout(), (timing.Interval-start)/4)
-	return window{start: start, end: end, spread: (end - start) * 3 / 4}
-}
-
-// getBacklogWindow returns the time outside an interval's collection and first
-// round of recovery. It is about half of the interval at least.
-func getBacklogWindow(timing deployment.Timing) window {
-	start := min(timing.Cutoff+2*timing.RadioTimeout(), timing.Interval/2)
-	end := timing.Interval - min(timing.RadioTimeout(), timing.Interval/16)
-	return window{start: start, end: end, spread: min(timing.MaxBackoff()/2, (end-start)/4)}
-}
-
-// checkDueInWindow is checkDue for traffic that is confined to w. If *due has
-// passed outside w, it moves to a random time in the next occurrence of w.
-func (m *Meter) checkDueInWindow(now Time, due *time.Duration, w window) bool {
+// checkDueWhenIdle is checkDue for traffic that is confined to the time between a deadline
+// and the next close, or to the last eighth of the interval if that is longer. If *due has
+// passed outside that period, it moves to a random time in the next.
+func (m *Meter) checkDueWhenIdle(now Time, due *time.Duration) bool {
 	if !m.checkDue(now, *due) {
 		return false
 	}
-	timing := m.deployment.Timing
+	timing := m.getTiming()
+	start := min(timing.Deadline, timing.Interval-timing.Interval/8)
+	end := timing.Interval - min(timing.RadioTimeout(), (timing.Interval-start)/4)
 	phase := now.Wall.Sub(timing.StartTime(timing.IntervalAt(now.Wall)))
-	if phase >= w.start && phase < w.end {
+	if phase >= start && phase < end {
 		return true
 	}
-	delay := w.start - min(max(phase, 0), timing.Interval)
+	delay := start - min(max(phase, 0), timing.Interval)
 	if delay <= 0 {
 		delay += timing.Interval
 	}
-	*due = now.Monotonic + delay + m.drawJitter(w.spread)
+	*due = now.Monotonic + delay + m.drawJitter((end-start)*3/4)
 	m.scheduleWakeup(*due)
 	return false
+}
+
+// contention spreads the datagrams that no fog node has requested over the route's
+// contention window. All meters of a mesh together then cannot congest it.
+type contention struct {
+	// due is the end of the random delay, or 0 if none has been drawn.
+	due time.Duration
+	// servedUntil is the time until which the meter may answer the fog without a delay.
+	servedUntil time.Duration
+	// isUnanswered means that the last datagram has had no reply, which doubles the window.
+	isUnanswered bool
+}
+
+// markServed records a reply in an exchange that the fog has admitted.
+func (m *Meter) markServed(now Time) {
+	m.contention = contention{servedUntil: now.Monotonic + m.getTiming().SessionTimeout()}
+}
+
+// contend reports whether a datagram that is otherwise due may be sent now. If not, it
+// schedules a wake-up.
+func (m *Meter) contend(now Time) bool {
+	c, window := &m.contention, m.getLink().ContentionWindow
+	if window == 0 || now.Monotonic < c.servedUntil {
+		return true
+	}
+	if c.isUnanswered {
+		window *= 2
+	}
+	if c.due == 0 || c.due < now.Monotonic-m.getTiming().RadioTimeout() {
+		c.due = now.Monotonic + 1 + m.drawJitter(window)
+	}
+	if !m.checkDue(now, c.due) {
+		return false
+	}
+	c.due, c.isUnanswered = 0, true
+	return true
 }

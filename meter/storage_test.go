@@ -75,7 +75,7 @@ func TestFileStorageDetectsEveryFlipAndTruncation(t *testing.T) {
 func FuzzStoredState(f *testing.F) {
 	n := newNetwork(f)
 	g := n.startGroup(scheme.ElGamal, 5)
-	g.status = wire.StatusDeferred
+	g.status = wire.StatusPending
 	n.runInterval(firstInterval)
 	g.askHolder(g.getLatestRoster(), 0, firstInterval, makeSet(5))
 	valid := requireValue(n.devices[0].storage.(*meter.MemoryStorage).MarshalBinary())

@@ -35,7 +35,7 @@ func (m *Meter) checkSetupDue(now Time, timer *setupTimer, isUrgent bool) bool {
 	if timer.isUrgent = isUrgent; isUrgent {
 		return m.checkDue(now, timer.due)
 	}
-	return m.checkDueInWindow(now, &timer.due, getSetupWindow(m.deployment.Timing))
+	return m.checkDueWhenIdle(now, &timer.due)
 }
 
 type syncSession struct {
@@ -177,7 +177,7 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
 	isDue := s.isRouteUpdateInProgress() && s.timer.due <= now.Monotonic
-	if !isDue && !m.checkSetupDue(now, &s.timer, isUrgent) {
+	if !isDue && !m.checkSetupDue(now, &s.timer, isUrgent) || !m.contend(now) {
 		return
 	}
 	if s.timer.attemptCount > 2*fastAttemptCount && len(n.epochs) > 0 && !n.hasOpenEnrollment() &&

@@ -48,7 +48,8 @@ func BenchmarkCommitteeSizes(b *testing.B) {
 				Value: responses[0].Value,
 			}.Append(wire.ShareRequest{SlotCount: meterCount, Included: included}.Append(nil))
 			threshold := n.Params.Threshold
-			b.ReportMetric(float64(min(size, threshold+recovery.SpareHolderCount)*(2*wire.Overhead+len(bodies))),
+			b.ReportMetric(float64(min(size, threshold+1+recovery.CountSpares(threshold+1, 0.08))*(2*wire.Overhead+
+				len(bodies))),
 				"recovery_bytes")
 			b.ReportMetric(float64(keys.Size*size*(2*meterCount-size)+meterCount*n.Sizes().Offsets), "setup_bytes")
 			b.Logf("threshold %d: too few holders at 10%% dark %.1e, at 15%% %.1e; collusion bound reached at 10%% "+

@@ -1,12 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/recovery"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
@@ -33,53 +31,38 @@ type outcome struct {
 	roundCount, requestCount, responseCount int
 }
 
-type arrival struct {
-	at     time.Duration
-	holder int
-}
-
-// simulateRecovery drives the fog node's real recovery.Session in virtual time.
-// Only the number of holders in the first round is overridden.
+// simulateRecovery runs one recovery in virtual time. The first round asks spareCount
+// holders beyond the threshold, and each later one all that have not answered.
 func (r radio) simulateRecovery(random *rand.Rand, spareCount int) (result outcome) {
-	holders, isAlive := make([]int, committeeSize), make([]bool, committeeSize)
+	isAlive, hasAnswered := make([]bool, committeeSize), make([]bool, committeeSize)
 	reportedCount := 0
-	for holder := range holders {
-		holders[holder] = holder
+	for range committeeSize {
 		if random.Float64() >= r.darkFraction {
 			isAlive[reportedCount] = random.Float64() >= r.failedFraction
 			reportedCount++
 		}
 	}
-	session := recovery.NewSession(recovery.Config{
-		Timing: deployment.DefaultTiming(), Threshold: threshold, Holders: holders,
-	})
 	drawDelay := func() time.Duration { return r.delay + time.Duration(random.Float64()*float64(r.jitter)) }
-	var arrivals []arrival
-	for result.duration < maxDuration {
-		if len(arrivals) > 0 && arrivals[0].at <= session.NextRoundAt() {
-			if result.duration = arrivals[0].at; session.AddResponse(result.duration, arrivals[0].holder, nil) {
-				break
-			}
-			arrivals = arrivals[1:]
-			continue
-		}
-		result.duration = session.NextRoundAt()
-		asked, round := session.StartRound(result.duration)
-		if round == 0 {
-			asked = holders[:threshold+spareCount]
-		}
+	timeout := 2*(r.delay+r.jitter) + deployment.DefaultTiming().RadioTimeout()/10
+	var arrivals []time.Duration
+	for askedCount := threshold + spareCount; result.duration < maxDuration; askedCount = committeeSize {
 		result.roundCount++
-		result.requestCount += len(asked)
-		for _, holder := range asked {
-			if !isAlive[holder] || random.Float64() < r.loss {
+		for holder := range askedCount {
+			if hasAnswered[holder] {
 				continue
 			}
-			result.responseCount++
-			if random.Float64() >= r.loss {
-				arrivals = append(arrivals, arrival{at: result.duration + drawDelay() + drawDelay(), holder: holder})
+			if result.requestCount++; !isAlive[holder] || random.Float64() < r.loss {
+				continue
+			}
+			if result.responseCount++; random.Float64() >= r.loss {
+				arrivals, hasAnswered[holder] = append(arrivals, result.duration+drawDelay()+drawDelay()), true
 			}
 		}
-		slices.SortFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+		if slices.Sort(arrivals); len(arrivals) >= threshold {
+			result.duration = arrivals[threshold-1]
+			break
+		}
+		result.duration += timeout
 	}
 	return result
 }

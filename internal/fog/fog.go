@@ -1,4 +1,4 @@
-// Package fog runs a fog node: it connects the state machine of package replica
+// Package fog runs a fog node: it connects the state machine of package node
 // to the meter link, the other fog nodes, the center and the disk.
 //
 // One goroutine owns the state machine. Every queue into it is bounded, and the
@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -28,6 +28,8 @@ import (
 
 const (
 	eventQueueLength = 64
+	// maxSleep bounds the time for which a step of the wall clock is unnoticed.
+	maxSleep = time.Second
 	// urgentPollDelay batches the datagrams that a total waits for, such as share responses.
 	urgentPollDelay = 2 * time.Millisecond
 )
@@ -41,7 +43,7 @@ type server struct {
 	tasks sync.WaitGroup
 
 	// events carries calls into the goroutine that owns node.
-	events chan func(*replica.Node)
+	events chan func(*node.Node)
 	// stopped is closed when that goroutine has returned.
 	stopped chan struct{}
 	writes  chan *store.Write
@@ -55,7 +57,7 @@ type server struct {
 func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (err error) {
 	s := &server{
 		config: c, host: h, logger: logger, senders: map[uint32]*peerSender{},
-		events: make(chan func(*replica.Node), eventQueueLength), stopped: make(chan struct{}),
+		events: make(chan func(*node.Node), eventQueueLength), stopped: make(chan struct{}),
 		writes: make(chan *store.Write, 1),
 	}
 	registry, err := telemetry.NewRegistry(c.TLS)
@@ -76,7 +78,8 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 	if log.WasDamaged() {
-		logger.Error("log is damaged, so this disk vouches for no view", "data_directory", c.DataDirectory)
+		logger.Error("log is damaged, and other replicas or meters must supply the lost records", "data_directory",
+			c.DataDirectory)
 	}
 	if s.centers, err = newCenterPool(c, h, logger); err != nil {
 		return err
@@ -93,7 +96,9 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 	}
 
 	logger.Info("fog node started", "node", c.Node, "meter_listen", c.MeterListen, "rpc_listen", c.RPCListen)
-	node := replica.New(replica.Config{Node: c.Node, Deployment: c.Deployment, Key: c.Key, Logger: logger}, state)
+	machine := node.New(node.Config{
+		Node: c.Node, Deployment: c.Deployment, Key: c.Key, Version: telemetry.GetVersion(), Logger: logger,
+	}, state)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return telemetry.Serve(ctx, c.MetricsListen, registry, s.checkReadiness) })
 	group.Go(func() error { return s.runWriter(ctx, log) })
@@ -103,15 +108,15 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 		}
 		return nil
 	})
-	s.runEventLoop(ctx, node)
+	s.runEventLoop(ctx, machine)
 	close(s.stopped)
 	rpcServer.Stop()
 	s.tasks.Wait()
 	return group.Wait()
 }
 
-// post runs event on the state machine, and reports false if the node has stopped.
-func (s *server) post(event func(*replica.Node)) bool {
+// enqueueEvent runs event on the state machine, and reports false if the node has stopped.
+func (s *server) enqueueEvent(event func(*node.Node)) bool {
 	select {
 	case s.events <- event:
 		return true
@@ -120,7 +125,7 @@ func (s *server) post(event func(*replica.Node)) bool {
 	}
 }
 
-func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
+func (s *server) runEventLoop(ctx context.Context, machine *node.Node) {
 	start := time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -128,7 +133,7 @@ func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
 	var readable <-chan struct{}
 	var receiveAt time.Duration
 	for {
-		var event func(*replica.Node)
+		var event func(*node.Node)
 		select {
 		case <-ctx.Done():
 			return
@@ -137,21 +142,21 @@ func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
 		case <-timer.C:
 		}
 		now := time.Since(start)
-		node.SetTime(s.host.Now(), now)
+		machine.SetTime(s.host.Now(), now)
 		if event != nil {
-			event(node)
+			event(machine)
 		}
 		for range len(s.events) {
-			(<-s.events)(node)
+			(<-s.events)(machine)
 		}
 		receivedCount, maxDelay := 0, receiveAt-now
 		if readable != nil || now >= receiveAt {
-			receivedCount, maxDelay = s.socket.deliverDatagrams(node)
+			receivedCount, maxDelay = s.socket.deliverDatagrams(machine)
 		}
-		output := node.Step()
+		output := machine.Step()
 		s.dispatch(ctx, &output)
 
-		delay := output.WakeAt - time.Since(start)
+		delay := min(output.WakeAt-time.Since(start), maxSleep)
 		switch {
 		case output.DatagramsCanWait:
 			delay, readable = min(delay, maxDelay), nil
@@ -165,13 +170,13 @@ func (s *server) runEventLoop(ctx context.Context, node *replica.Node) {
 	}
 }
 
-func (s *server) dispatch(ctx context.Context, output *replica.Output) {
+func (s *server) dispatch(ctx context.Context, output *node.Output) {
 	for _, exchange := range output.Exchanges {
 		s.tasks.Go(func() {
 			response := s.centers.exchange(ctx, exchange.Request)
-			s.post(func(node *replica.Node) {
-				node.HandleExchange(exchange.ID, response)
-				s.stopObsoleteSenders(node)
+			s.enqueueEvent(func(machine *node.Node) {
+				machine.HandleExchange(exchange.ID, response)
+				s.stopObsoleteSenders(machine)
 			})
 		})
 	}
@@ -193,7 +198,7 @@ func (s *server) runWriter(ctx context.Context, log *store.Log) error {
 			if err := log.Apply(write); err != nil {
 				return fmt.Errorf("write to data_directory %s: %w", s.config.DataDirectory, err)
 			}
-			s.post((*replica.Node).HandleSynced)
+			s.enqueueEvent((*node.Node).HandleSynced)
 		}
 	}
 }

@@ -6,22 +6,23 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/scheduler"
 )
 
 // getStats returns the zero Stats if the node has stopped.
-func (s *server) getStats() replica.Stats {
-	result := make(chan replica.Stats, 1)
-	s.post(func(node *replica.Node) { result <- node.GetStats() })
+func (s *server) getStats() node.Stats {
+	result := make(chan node.Stats, 1)
+	s.enqueueEvent(func(machine *node.Node) { result <- machine.GetStats() })
 	select {
 	case stats := <-result:
 		return stats
 	case <-s.stopped:
-		return replica.Stats{}
+		return node.Stats{}
 	}
 }
 
-// checkReadiness returns nil if the node is in the active view of all its groups,
+// checkReadiness returns nil if the node leads or has caught up with all its groups,
 // which is when a rolling restart may go on to the next node.
 func (s *server) checkReadiness() error {
 	switch stats := s.getStats(); {
@@ -30,7 +31,7 @@ func (s *server) checkReadiness() error {
 	case stats.CenterUnreachable:
 		return errors.New("center is unreachable")
 	case stats.JoinedGroupCount < stats.GroupCount:
-		return fmt.Errorf("in the active view of %d of %d neighborhoods", stats.JoinedGroupCount, stats.GroupCount)
+		return fmt.Errorf("caught up with %d of %d neighborhoods", stats.JoinedGroupCount, stats.GroupCount)
 	}
 	return nil
 }
@@ -52,7 +53,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		"Datagrams from the meter link, by what became of them.", []string{"disposition"}, nil)
 	for disposition, count := range stats.Datagrams {
 		metrics <- prometheus.MustNewConstMetric(datagrams, prometheus.CounterValue, float64(count),
-			replica.Disposition(disposition).String())
+			node.Disposition(disposition).String())
 	}
 	emitCounter := func(name, help string, value uint64) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue,
@@ -65,10 +66,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitFlag := func(name, help string, value bool) { emitGauge(name, help, map[bool]int{true: 1}[value]) }
 
 	emitCounter("fogsum_fog_acks_total", "Acks sent for reports.", stats.Acks)
+	emitCounter("fogsum_fog_report_requests_total", "Requests for reports, unicast or multicast.", stats.ReportRequests)
 	emitCounter("fogsum_fog_share_requests_total", "Requests sent to share holders.", stats.ShareRequests)
 	emitCounter("fogsum_fog_failed_decryptions_total", "Unmasked aggregates that the center could not decrypt.",
 		stats.FailedDecryptions)
-	emitCounter("fogsum_fog_views_led_total", "Views that this node has begun to lead.", stats.ViewsLed)
+	emitCounter("fogsum_fog_leaderships_total", "Times that this node has begun to lead a mesh.", stats.Leaderships)
 	emitCounter("fogsum_fog_refused_messages_total", "Messages from a fog node outside their neighborhood's group.",
 		stats.RefusedMessages)
 	emitCounter("fogsum_fog_syncs_total", "Writes made durable.", stats.Syncs)
@@ -76,13 +78,39 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		stats.Overloads)
 	emitGauge("fogsum_fog_groups", "Neighborhoods in which this node participates.", stats.GroupCount)
 	emitGauge("fogsum_fog_led_groups", "Neighborhoods that this node leads.", stats.LedGroupCount)
-	emitGauge("fogsum_fog_joined_groups", "Neighborhoods whose active view has this node.", stats.JoinedGroupCount)
+	emitGauge("fogsum_fog_joined_groups", "Neighborhoods that this node leads or has caught up with.",
+		stats.JoinedGroupCount)
 	emitGauge("fogsum_fog_unreachable_peers", "Fog nodes that share a neighborhood with this node and do not answer.",
 		stats.UnreachablePeerCount)
-	emitGauge("fogsum_fog_unsettled_intervals", "Closed intervals without a known outcome, over all neighborhoods.",
+	emitGauge("fogsum_fog_unsettled_intervals", "Closed intervals without an outcome on which this node works.",
 		stats.UnsettledCount)
 	emitGauge("fogsum_fog_store_bytes", "Size of the live records.", stats.StoreSize)
 	emitFlag("fogsum_fog_center_unreachable", "1 if the center does not answer.", stats.CenterUnreachable)
 	emitFlag("fogsum_fog_disk_stalled", "1 if a write is overdue.", stats.DiskStalled)
 	emitFlag("fogsum_fog_meter_link_down", "1 if no meter answers probes.", stats.MeterLinkDown)
+	for _, mesh := range stats.Meshes {
+		collectMesh(metrics, mesh)
+	}
+}
+
+var (
+	airtimeDescription = prometheus.NewDesc("fogsum_fog_airtime_seconds_total",
+		"Airtime booked on a mesh with a nominal rate, by class of traffic.", []string{"mesh", "class"}, nil)
+	rateDescription = prometheus.NewDesc("fogsum_fog_mesh_bits_per_second",
+		"Estimated rate of a mesh with a nominal rate.", []string{"mesh"}, nil)
+	lossDescription = prometheus.NewDesc("fogsum_fog_mesh_loss_ratio",
+		"Estimated probability that a live meter does not answer a request.", []string{"mesh"}, nil)
+)
+
+func collectMesh(metrics chan<- prometheus.Metric, mesh node.MeshStats) {
+	metrics <- prometheus.MustNewConstMetric(lossDescription, prometheus.GaugeValue, mesh.Loss, mesh.Name)
+	if mesh.BitsPerSecond == 0 {
+		return
+	}
+	metrics <- prometheus.MustNewConstMetric(rateDescription, prometheus.GaugeValue, float64(mesh.BitsPerSecond),
+		mesh.Name)
+	for class, airtime := range mesh.Airtime {
+		metrics <- prometheus.MustNewConstMetric(airtimeDescription, prometheus.CounterValue, airtime.Seconds(),
+			mesh.Name, scheduler.Class(class).String())
+	}
 }

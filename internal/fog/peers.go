@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -33,7 +33,7 @@ type peerSender struct {
 	stop      context.CancelFunc
 }
 
-func (s *server) sendEnvelope(ctx context.Context, envelope replica.Envelope) {
+func (s *server) sendEnvelope(ctx context.Context, envelope node.Envelope) {
 	sender := s.senders[envelope.Node]
 	if sender == nil || sender.address != envelope.Address {
 		conn, err := transport.Dial(s.host, s.config.TLS, envelope.Address,
@@ -66,9 +66,9 @@ func (s *server) sendEnvelope(ctx context.Context, envelope replica.Envelope) {
 
 // stopObsoleteSenders closes the connections to nodes that are no longer peers.
 // gRPC would otherwise dial a removed node's address for as long as this one runs.
-func (s *server) stopObsoleteSenders(node *replica.Node) {
+func (s *server) stopObsoleteSenders(machine *node.Node) {
 	for peer, sender := range s.senders {
-		if !node.HasPeer(peer) {
+		if !machine.HasPeer(peer) {
 			sender.stop()
 			delete(s.senders, peer)
 		}
@@ -119,7 +119,7 @@ func (r *peerReceiver) Deliver(stream grpc.ClientStreamingServer[rpc.Envelope, r
 	r.streams.Store(sender, stream)
 	defer func() {
 		if r.streams.CompareAndDelete(sender, stream) {
-			r.server.post(func(node *replica.Node) { node.HandleDisconnect(sender) })
+			r.server.enqueueEvent(func(machine *node.Node) { machine.HandleDisconnect(sender) })
 		}
 	}()
 	for {
@@ -129,7 +129,7 @@ func (r *peerReceiver) Deliver(stream grpc.ClientStreamingServer[rpc.Envelope, r
 		} else if err != nil {
 			return err
 		}
-		if !r.server.post(func(node *replica.Node) { node.HandleEnvelope(sender, envelope) }) {
+		if !r.server.enqueueEvent(func(machine *node.Node) { machine.HandleEnvelope(sender, envelope) }) {
 			return status.Error(codes.Unavailable, "node is stopping")
 		}
 	}

@@ -10,6 +10,8 @@ import (
 
 	"google.golang.org/grpc"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -77,6 +79,7 @@ func TestConnectionToAFormerPeerIsClosed(t *testing.T) {
 		Deployment: &deployment.Deployment{
 			Timing: deployment.Timing{Interval: 3 * time.Second, Cutoff: time.Second, Deadline: 3 * time.Second},
 		},
+		Key:           schemetest.Must(keys.NewPrivate(make([]byte, keys.Size))),
 		TLS:           pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleFog}),
 		DataDirectory: t.TempDir(), MeterListen: "127.0.0.1:0", RPCListen: "127.0.0.1:0",
 		Centers: []string{startService(t, ca, pki.RoleCenter, &rpc.Center_ServiceDesc, center)},

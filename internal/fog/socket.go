@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/platform/udp"
 )
 
@@ -24,10 +24,10 @@ func (s *meterSocket) isDropped(outbound bool) bool {
 
 // deliverDatagrams passes the waiting datagrams to node. maxDelay is the time in
 // which, at the present rate, a quarter of the socket's buffer fills again.
-func (s *meterSocket) deliverDatagrams(node *replica.Node) (receivedCount int, maxDelay time.Duration) {
+func (s *meterSocket) deliverDatagrams(machine *node.Node) (receivedCount int, maxDelay time.Duration) {
 	receivedCount, drained := s.Receive(func(source netip.AddrPort, datagram []byte) {
 		if !s.isDropped(false) {
-			node.HandleDatagram(source, datagram)
+			machine.HandleDatagram(source, datagram)
 		}
 	})
 	elapsed, limit := min(time.Since(s.lastReceive), time.Second), s.Capacity()/4
@@ -36,7 +36,7 @@ func (s *meterSocket) deliverDatagrams(node *replica.Node) (receivedCount int, m
 		s.pollDelay = min(s.pollDelay, elapsed*time.Duration(limit)/time.Duration(receivedCount))
 	}
 	if !drained || receivedCount >= s.Capacity() {
-		node.HandleOverload()
+		machine.HandleOverload()
 	}
 	if !drained {
 		return receivedCount, 0
@@ -44,7 +44,7 @@ func (s *meterSocket) deliverDatagrams(node *replica.Node) (receivedCount int, m
 	return receivedCount, s.pollDelay
 }
 
-func (s *meterSocket) sendDatagrams(datagrams []replica.Datagram) {
+func (s *meterSocket) sendDatagrams(datagrams []node.Datagram) {
 	for _, datagram := range datagrams {
 		if !s.isDropped(true) {
 			s.Send(datagram.Address, datagram.Data)

@@ -14,6 +14,8 @@ import (
 const (
 	interval  = 9
 	readingWh = 70
+	loss      = 0.03
+	timeout   = time.Second
 )
 
 type result struct {
@@ -23,37 +25,43 @@ type result struct {
 	requestCount  int
 }
 
-// runRecovery plays the holders and the center for one deadline.
+// runRecovery plays the holders and the center for one deadline. A round takes one timeout.
 func runRecovery(t *testing.T, id scheme.ID, committeeSize int, silent, wrong []int) result {
 	neighborhood := schemetest.NewNeighborhood(t, id, committeeSize, committeeSize)
 	included := schemetest.NewSlotRange(0, committeeSize)
 	reports := neighborhood.EncryptReadings(interval, slices.Repeat([]int64{readingWh}, committeeSize))
-	responses, wrongResponses := neighborhood.CollectResponses(interval, included),
-		neighborhood.CollectResponses(interval+1, included)
+	responses := neighborhood.CollectResponses(interval, included)
+	wrongResponses := neighborhood.CollectResponses(interval+1, included)
 	for _, holder := range wrong {
 		responses[holder] = wrongResponses[holder]
 	}
-	timing := deployment.DefaultTiming()
-	session := recovery.NewSession(recovery.Config{
-		Epoch: neighborhood.Epoch, Timing: timing, Threshold: neighborhood.Params.Threshold, Interval: interval,
-		Aggregate: neighborhood.CombineReports(reports, included), Holders: slices.Collect(included.All()),
-	})
-	outcome := result{status: "pending"}
-	for now := timing.Cutoff; now < timing.Deadline; now += 100 * time.Millisecond {
-		holders, round := session.StartRound(now)
-		for _, holder := range holders {
-			outcome.roundCount = round + 1
+	config := recovery.Config{
+		Epoch: neighborhood.Epoch, Timing: deployment.DefaultTiming(), Threshold: neighborhood.Params.Threshold,
+		Interval: interval, Aggregate: neighborhood.CombineReports(reports, included),
+	}
+	for index := range committeeSize {
+		config.Holders = append(config.Holders, recovery.Holder{Index: index, HasReported: true})
+	}
+	session, outcome := recovery.NewSession(config), result{status: "pending"}
+	for now := time.Duration(0); now < config.Timing.Deadline; now += timeout {
+		outcome.roundCount++
+		session.ExpireRequests(now)
+		var asked []int
+		for holder, found := session.FindDueHolder(now, loss); found; holder, found = session.FindDueHolder(now, loss) {
+			session.AddRequest(holder, now, now+timeout)
+			asked = append(asked, holder)
+		}
+		for _, holder := range asked {
 			if outcome.requestCount++; !slices.Contains(silent, holder) {
 				session.AddResponse(now, holder, responses[holder].Value)
 			}
 		}
-		overdue := now >= timing.WithholdDelay()
-		for attempt := session.NextAttempt(overdue); attempt != nil; attempt = session.NextAttempt(overdue) {
+		for attempt := session.NextAttempt(); attempt != nil; attempt = session.NextAttempt() {
 			total, err := neighborhood.Decrypt(interval, included, attempt.Unmasked, 0)
 			if err == nil && total != int64(readingWh*committeeSize) {
 				t.Fatalf("total is %d, expected %d", total, readingWh*committeeSize)
 			} else if err == nil {
-				outcome.status, outcome.faultyHolders = "published", slices.Sorted(slices.Values(attempt.FaultyHolders))
+				outcome.status, outcome.faultyHolders = "published", attempt.FaultyHolders
 				return outcome
 			} else if attempt.Conclusive {
 				outcome.status = "withheld"
@@ -65,9 +73,7 @@ func runRecovery(t *testing.T, id scheme.ID, committeeSize int, silent, wrong []
 	return outcome
 }
 
-func listHolders(first, end int) []int {
-	return slices.Collect(schemetest.NewSlotRange(first, end).All())
-}
+func listHolders(end int) []int { return slices.Collect(schemetest.NewSlotRange(0, end).All()) }
 
 func TestRecovery(t *testing.T) {
 	cases := []struct {
@@ -78,27 +84,22 @@ func TestRecovery(t *testing.T) {
 		// Zero counts are not checked.
 		roundCount, requestCount int
 	}{
+		{name: "all answer", committeeSize: 64, status: "published", roundCount: 1, requestCount: 50},
+		{name: "spares cover the loss", committeeSize: 64, silent: listHolders(6), status: "published", roundCount: 1},
 		{
-			name: "all answer", committeeSize: 64, status: "published", roundCount: 1,
-			requestCount: 43 + recovery.SpareHolderCount,
-		},
-		{
-			name: "spares cover the loss", committeeSize: 64, silent: listHolders(0, recovery.SpareHolderCount),
-			status: "published", roundCount: 1,
-		},
-		{
-			name: "exactly the threshold answers", committeeSize: 64, silent: listHolders(0, 21), status: "published",
+			name: "one over the threshold answers", committeeSize: 64, silent: listHolders(20), status: "published",
 			roundCount: 2,
 		},
-		{name: "below the threshold", committeeSize: 64, silent: listHolders(0, 22), status: "pending"},
+		{name: "only the threshold answers", committeeSize: 64, silent: listHolders(21), status: "pending"},
+		{name: "no spare holder exists", committeeSize: 3, status: "published", roundCount: 1},
 		{name: "two wrong", committeeSize: 64, wrong: []int{3, 40}, status: "published"},
-		{name: "two wrong with two spare", committeeSize: 9, wrong: []int{1, 7}, status: "published"},
-		{name: "one wrong with one spare", committeeSize: 5, wrong: []int{2}, status: "published"},
-		{name: "two wrong with one spare", committeeSize: 5, wrong: []int{0, 2}, status: "withheld"},
 		{
-			name: "one wrong while the spares are dark", committeeSize: 9, silent: []int{7, 8}, wrong: []int{2},
-			status: "pending",
+			name: "two wrong and some dark", committeeSize: 64, silent: listHolders(3), wrong: []int{3, 40},
+			status: "published",
 		},
+		{name: "one wrong with two spare", committeeSize: 9, wrong: []int{1}, status: "published"},
+		{name: "one wrong with one spare", committeeSize: 5, wrong: []int{2}, status: "pending"},
+		{name: "two wrong with one spare", committeeSize: 5, wrong: []int{0, 2}, status: "pending"},
 	}
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
 		for _, c := range cases {

@@ -18,7 +18,7 @@ const (
 	// It has no trailer, like every frame of format 1, so that a program that knows
 	// only that format refuses a later log instead of rewriting it as damaged.
 	headerPrefix  = "fogsum fog log, format "
-	formatVersion = 2
+	formatVersion = 3
 )
 
 // Log is the durable copy of a State. It is not safe for concurrent use.
@@ -34,7 +34,7 @@ type Log struct {
 
 // Open locks directory and loads its log, or creates an empty one. owner
 // identifies the node and deployment, and the log of another owner is refused.
-// If the log is damaged, the State has the records that remain and no marker.
+// If the log is damaged, the State has the records that remain.
 func Open(fileSystem vfs.FS, directory, owner string) (*Log, *State, error) {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, nil, fmt.Errorf("create data directory: %w", err)
@@ -60,6 +60,16 @@ func (l *Log) formatHeader(version int) []byte {
 	return fmt.Appendf(nil, "%s%d, %s", headerPrefix, version, l.owner)
 }
 
+// isOwnHeader reports whether header names this log's owner and a known format.
+func (l *Log) isOwnHeader(header []byte) bool {
+	for version := 1; version <= formatVersion; version++ {
+		if bytes.Equal(header, l.formatHeader(version)) {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *Log) load() (*State, error) {
 	state := NewState()
 	file, err := l.fs.Open(l.fs.PathJoin(l.directory, logName))
@@ -81,7 +91,7 @@ func (l *Log) load() (*State, error) {
 	switch {
 	case len(frames) == 0 || !bytes.HasPrefix(frames[0], []byte(headerPrefix)):
 		damaged = true
-	case !bytes.Equal(frames[0], l.formatHeader(formatVersion)) && !bytes.Equal(frames[0], l.formatHeader(1)):
+	case !l.isOwnHeader(frames[0]):
 		return nil, fmt.Errorf("header is %q, expected %q", frames[0], l.formatHeader(formatVersion))
 	default:
 		frames = frames[1:]
@@ -91,11 +101,7 @@ func (l *Log) load() (*State, error) {
 			damaged = true
 		}
 	}
-	if l.damaged = damaged; damaged {
-		for _, group := range state.groups {
-			group.markers = nil
-		}
-	}
+	l.damaged = damaged
 	return state, nil
 }
 

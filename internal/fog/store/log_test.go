@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -40,7 +41,7 @@ func openLog(t testing.TB, fileSystem vfs.FS) (*Log, *State) {
 func putRecords(t testing.TB, state *State, firstSlot, endSlot int) {
 	t.Helper()
 	for slot := firstSlot; slot < endSlot; slot++ {
-		requireNoError(t, state.Group(7).PutEncoded(newRecord(slot).Append(nil)))
+		requireNoError(t, ForEachRecord(newRecord(slot).Append(nil), state.Group(7).Put))
 	}
 }
 
@@ -53,13 +54,10 @@ func requireRecords(t *testing.T, state *State, endSlot int) {
 	}
 }
 
-func keepMarker(uint64) bool { return false }
-
-// buildLogFile returns a log with a marker and three appends.
+// buildLogFile returns a log with three appends.
 func buildLogFile(t testing.TB) []byte {
 	fileSystem := vfs.NewMem()
 	log, state := openLog(t, fileSystem)
-	state.Group(7).AddMarker(3, keepMarker)
 	for batch := range 3 {
 		putRecords(t, state, batch*5, batch*5+5)
 		requireNoError(t, log.Apply(state.TakeChanges()))
@@ -81,8 +79,23 @@ func newFileSystemWithLog(t testing.TB, content []byte) vfs.FS {
 	return fileSystem
 }
 
-func TestFirstReportWinsAndLastAddressWins(t *testing.T) {
-	for kind, expected := range map[Kind]string{KindReport: "a", KindOffsets: "a", KindAddress: "b"} {
+func TestHighestAddressVersionWinsInAnyOrder(t *testing.T) {
+	older := Address{netip.MustParseAddrPort("192.0.2.9:9"), 1}
+	newer := Address{netip.MustParseAddrPort("192.0.2.1:1"), 2}
+	for _, order := range [][]Address{{older, newer}, {newer, older}} {
+		group, key := NewState().Group(1), TableKey{Kind: KindAddress}
+		for _, address := range order {
+			_, err := group.Put(Record{TableKey: key, Value: address.Append(nil)})
+			requireNoError(t, err)
+		}
+		if stored := ParseAddress(group.Table(key).Get(0)); stored != newer {
+			t.Errorf("after %v the address is %v, expected %v", order, stored, newer)
+		}
+	}
+}
+
+func TestFirstReportWins(t *testing.T) {
+	for kind, expected := range map[Kind]string{KindReport: "a", KindOffsets: "a"} {
 		group, key := NewState().Group(1), TableKey{Kind: kind}
 		for _, value := range []string{"a", "b"} {
 			_, err := group.Put(Record{TableKey: key, Slot: 9, Value: []byte(value)})
@@ -104,7 +117,6 @@ func TestConfirmedWritesSurviveFailureAndCrash(t *testing.T) {
 		durableCount := 0
 		for batch := 0; batch < 5 && err == nil; batch++ {
 			putRecords(t, state, durableCount, durableCount+300)
-			state.Group(7).AddMarker(3, keepMarker)
 			takeWrite := state.TakeChanges
 			if batch == 2 {
 				takeWrite = state.TakeSnapshot
@@ -120,19 +132,17 @@ func TestConfirmedWritesSurviveFailureAndCrash(t *testing.T) {
 			})
 			log, state := openLog(t, crashed)
 			requireRecords(t, state, durableCount)
-			if log.WasDamaged() || durableCount > 0 && !slices.Equal(state.Group(7).Markers(), []uint64{3}) {
-				t.Fatalf("operation %d failed, %d%% kept: damaged %t, markers %v",
-					failingIndex, keptPercent, log.WasDamaged(), state.Group(7).Markers())
+			if log.WasDamaged() {
+				t.Fatalf("operation %d failed, %d%% kept: a crash counts as damage", failingIndex, keptPercent)
 			}
 		}
 	}
 }
 
-func TestEveryFlippedBitRemovesTheMarkers(t *testing.T) {
+func TestEveryFlippedBitIsDetectedAndAltersNoRecord(t *testing.T) {
 	content := buildLogFile(t)
-	if log, state := openLog(t, newFileSystemWithLog(t, content)); log.WasDamaged() ||
-		len(state.Group(7).Markers()) != 1 {
-		t.Fatal("the undamaged log has lost its marker")
+	if log, _ := openLog(t, newFileSystemWithLog(t, content)); log.WasDamaged() {
+		t.Fatal("the undamaged log counts as damaged")
 	}
 	for offset := range content {
 		content[offset] ^= 1 << (offset % 8)
@@ -143,9 +153,10 @@ func TestEveryFlippedBitRemovesTheMarkers(t *testing.T) {
 			t.Fatalf("offset %d: damaged %t, %d records salvaged",
 				offset, log.WasDamaged(), state.Group(7).Table(testKey).Count())
 		}
-		requireNoError(t, log.Close())
-		if _, reopened := openLog(t, fileSystem); len(state.Group(7).Markers())+len(reopened.Group(7).Markers()) > 0 {
-			t.Fatalf("offset %d: a damaged log still has a marker", offset)
+		for slot := range state.Group(7).Table(testKey).Slots().All() {
+			if value := state.Group(7).Table(testKey).Get(slot); !bytes.Equal(value, newRecord(slot).Value) {
+				t.Fatalf("offset %d: slot %d has value %x", offset, slot, value)
+			}
 		}
 	}
 }
@@ -190,15 +201,14 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
-func FuzzPutEncoded(f *testing.F) {
+func FuzzForEachRecord(f *testing.F) {
 	f.Add(newRecord(3).Append(newRecord(500).Append(nil)))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		state, replayed := NewState(), NewState()
-		_ = state.Group(1).PutEncoded(records)
+		_ = ForEachRecord(records, state.Group(1).Put)
 		requireNoError(t, replayed.replayFrame(state.TakeChanges().Frames[0]))
-		if replayed.Size() != state.Size() || len(replayed.Group(1).Markers()) > 0 {
-			t.Errorf("replayed size %d and markers %v, expected %d and none",
-				replayed.Size(), replayed.Group(1).Markers(), state.Size())
+		if replayed.Size() != state.Size() {
+			t.Errorf("replayed size is %d, expected %d", replayed.Size(), state.Size())
 		}
 	})
 }

@@ -20,7 +20,7 @@ const (
 	KindOffsets Kind = iota + 1
 	KindAddress
 	KindReport
-	// kindMarkers is local to one disk, and is never replicated.
+	// kindMarkers occurs only in logs of formats 1 and 2, and is dropped when they are read.
 	kindMarkers
 )
 
@@ -83,4 +83,19 @@ func parseRecord(data []byte) (record Record, rest []byte, err error) {
 	}
 	record.Value = data[:valueSize]
 	return record, data[valueSize:], nil
+}
+
+// ForEachRecord passes each record of a concatenation to put, until the first error.
+func ForEachRecord(records []byte, put func(Record) (changed bool, err error)) error {
+	for len(records) > 0 {
+		record, rest, err := parseRecord(records)
+		if err != nil {
+			return err
+		}
+		if _, err := put(record); err != nil {
+			return err
+		}
+		records = rest
+	}
+	return nil
 }

@@ -2,22 +2,14 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 )
 
-// Invariant: every insertion and marker is appended to State.changes in the
-// order in which it was made. A durable marker therefore implies that all
-// earlier records are durable. Deletions are not logged: a restarted node
-// deletes again what the center reports as settled.
+// Deletions are not logged: a restarted node deletes again what the center reports as settled.
 
-const (
-	neighborhoodSize = 4
-	markerSize       = 8
-	maxMarkerCount   = maxValueSize / markerSize
-)
+const neighborhoodSize = 4
 
 // State is the content of a fog node's disk. It does no I/O, and is not safe for
 // concurrent use.
@@ -36,7 +28,6 @@ type Group struct {
 	state        *State
 	neighborhood uint32
 	tables       map[TableKey]*Table
-	markers      []uint64
 	// slotCount is the number of slots for which a new table has capacity.
 	slotCount int
 }
@@ -98,9 +89,6 @@ func (s *State) TakeSnapshot() *Write {
 			}
 			write.Frames = append(write.Frames, frame)
 		}
-		if len(group.markers) > 0 {
-			write.Frames = append(write.Frames, group.appendMarkers(nil))
-		}
 	}
 	return write
 }
@@ -115,14 +103,10 @@ func (s *State) replayFrame(frame []byte) error {
 		if err != nil {
 			return err
 		}
-		group := s.Group(binary.BigEndian.Uint32(frame))
-		if record.Kind == kindMarkers {
-			group.markers = nil
-			for value := record.Value; len(value) >= markerSize; value = value[markerSize:] {
-				group.markers = append(group.markers, binary.BigEndian.Uint64(value))
+		if record.Kind != kindMarkers {
+			if _, err := s.Group(binary.BigEndian.Uint32(frame)).insert(record); err != nil {
+				return err
 			}
-		} else if _, err := group.insert(record); err != nil {
-			return err
 		}
 		frame = rest
 	}
@@ -133,14 +117,6 @@ func entrySize(valueSize int) int { return neighborhoodSize + recordHeaderSize +
 
 func (g *Group) appendEntry(dst []byte, record Record) []byte {
 	return record.Append(binary.BigEndian.AppendUint32(dst, g.neighborhood))
-}
-
-func (g *Group) appendMarkers(dst []byte) []byte {
-	record := Record{TableKey: TableKey{Kind: kindMarkers}}
-	for _, view := range g.markers {
-		record.Value = binary.BigEndian.AppendUint64(record.Value, view)
-	}
-	return g.appendEntry(dst, record)
 }
 
 // Reserve sizes new tables for slotCount slots, which saves growing them.
@@ -169,27 +145,12 @@ func (g *Group) insert(record Record) (changed bool, err error) {
 // Put stores a copy of record, and reports whether that changed the table.
 func (g *Group) Put(record Record) (changed bool, err error) {
 	if record.Kind == kindMarkers {
-		return false, errors.New("view markers cannot be replicated")
+		return false, fmt.Errorf("unknown record kind %d", record.Kind)
 	}
 	if changed, err = g.insert(record); changed {
 		g.state.changes = g.appendEntry(g.state.changes, record)
 	}
 	return changed, err
-}
-
-// PutEncoded stores a concatenation of encoded records.
-func (g *Group) PutEncoded(records []byte) error {
-	for len(records) > 0 {
-		record, rest, err := parseRecord(records)
-		if err != nil {
-			return err
-		}
-		if _, err := g.Put(record); err != nil {
-			return err
-		}
-		records = rest
-	}
-	return nil
 }
 
 // DeleteTables deletes each table for which isObsolete returns true.
@@ -200,16 +161,4 @@ func (g *Group) DeleteTables(isObsolete func(TableKey) bool) {
 			delete(g.tables, key)
 		}
 	}
-}
-
-// Markers returns the views whose merged records this disk holds.
-func (g *Group) Markers() []uint64 { return slices.Clone(g.markers) }
-
-// AddMarker records that the group holds the merged records of view, and deletes
-// each older marker for which isObsolete returns true. Past maxMarkerCount it
-// deletes the oldest, which can withhold a total and cannot falsify one.
-func (g *Group) AddMarker(view uint64, isObsolete func(view uint64) bool) {
-	g.markers = slices.DeleteFunc(g.markers, func(marker uint64) bool { return marker == view || isObsolete(marker) })
-	g.markers = append(g.markers[max(0, len(g.markers)+1-maxMarkerCount):], view)
-	g.state.changes = g.appendMarkers(g.state.changes)
 }

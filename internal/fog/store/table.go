@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -41,7 +43,21 @@ func (t *Table) Count() int {
 	return t.count
 }
 
-// put stores record. An address replaces the previous one; for other kinds the
+// ComputeChecksum returns a checksum of the values.
+func (t *Table) ComputeChecksum() uint32 {
+	if t == nil {
+		return 0
+	}
+	return crc32.ChecksumIEEE(t.values)
+}
+
+// isNewerAddress breaks ties, so that replicas that exchange their addresses end up equal.
+func isNewerAddress(value, previous []byte) bool {
+	return cmp.Or(cmp.Compare(ParseAddress(value).Version, ParseAddress(previous).Version),
+		bytes.Compare(value, previous)) > 0
+}
+
+// put stores record. An address replaces an older one; for other kinds the
 // first value wins, which is what makes a retried report count once.
 func (t *Table) put(record Record) (changed bool, err error) {
 	if len(record.Value) != t.valueSize {
@@ -54,7 +70,7 @@ func (t *Table) put(record Record) (changed bool, err error) {
 		}
 		t.slots.Add(record.Slot)
 		t.count++
-	} else if record.Kind != KindAddress || bytes.Equal(previous, record.Value) {
+	} else if record.Kind != KindAddress || !isNewerAddress(record.Value, previous) {
 		return false, nil
 	}
 	copy(t.values[record.Slot*t.valueSize:], record.Value)

@@ -57,10 +57,16 @@ func (t Timing) CloseTime(interval uint32) time.Time { return t.StartTime(interv
 // 3 s by default.
 func (t Timing) RadioTimeout() time.Duration { return t.Cutoff / 15 }
 
-// FirstRetryDelay replaces RadioTimeout after a first attempt: 2.25 s by default.
-// One failed replica delays a total by this much, plus jitter and the recovery.
-// See journal/independent-history-check.md.
-func (t Timing) FirstRetryDelay() time.Duration { return t.RadioTimeout() * 3 / 4 }
+// Burst is the time after the close by which a healthy meter has its reading: 30 s by default.
+func (t Timing) Burst() time.Duration { return t.Cutoff * 2 / 3 }
+
+// KeepalivePeriod is the longest time between two polls of a share holder behind a NAT:
+// 12 s by default.
+func (t Timing) KeepalivePeriod() time.Duration { return 4 * t.RadioTimeout() }
+
+// SessionTimeout is the time after a sync reply for which the meter's next requests go
+// ahead of other meters' first ones: 18 s by default.
+func (t Timing) SessionTimeout() time.Duration { return 6 * t.RadioTimeout() }
 
 // MaxBackoff is a meter's longest delay between two attempts, jitter included:
 // 30 s by default.

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 )
 
 const (
@@ -20,6 +21,9 @@ type Report struct {
 func (r Report) Append(dst []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(dst, r.Interval), r.Payload...)
 }
+
+// GetReportSize returns the length of a datagram with a Report or a ShareResponse.
+func GetReportSize(payloadSize int) int { return Overhead + intervalSize + payloadSize }
 
 // ParseReport decodes a body of TypeReport. The scheme fixes the payload length.
 func ParseReport(body []byte) (Report, error) {
@@ -62,8 +66,8 @@ func ParseShareResponse(body []byte) (ShareResponse, error) {
 	return ShareResponse{Interval: binary.BigEndian.Uint32(body), Value: body[intervalSize:]}, nil
 }
 
-// Poll tells a fog node the address of a holder that has not been asked for its
-// share of Interval. The reply is a ShareRequest if a recovery needs one.
+// Poll tells a fog node the address of a holder. The reply is a ShareRequest if a recovery
+// needs one, or behind a NAT an Ack if Interval has its outcome.
 type Poll struct {
 	Interval uint32
 }
@@ -79,7 +83,7 @@ func ParsePoll(body []byte) (Poll, error) {
 	return Poll{Interval: binary.BigEndian.Uint32(body)}, nil
 }
 
-// Probe tests a fog node's meter link. A meter echoes it as TypeProbeReply.
+// Probe tests a fog node's meter link. A meter answers it at once with a ProbeReply.
 type Probe struct {
 	Nonce uint64
 }
@@ -87,12 +91,36 @@ type Probe struct {
 // Append appends the encoded body to dst.
 func (p Probe) Append(dst []byte) []byte { return binary.BigEndian.AppendUint64(dst, p.Nonce) }
 
-// ParseProbe decodes a body of TypeProbe or TypeProbeReply.
+// ParseProbe decodes a body of TypeProbe.
 func ParseProbe(body []byte) (Probe, error) {
 	if err := checkExactSize(TypeProbe, body, nonceSize); err != nil {
 		return Probe{}, err
 	}
 	return Probe{Nonce: binary.BigEndian.Uint64(body)}, nil
+}
+
+// ProbeReplySize is the length in bytes of an encoded ProbeReply.
+const ProbeReplySize = nonceSize + 8
+
+// ProbeReply answers a Probe.
+type ProbeReply struct {
+	Nonce uint64
+	// Time is the meter's wall clock, in whole milliseconds.
+	Time time.Time
+}
+
+// Append appends the encoded body to dst.
+func (r ProbeReply) Append(dst []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, r.Nonce), uint64(r.Time.UnixMilli()))
+}
+
+// ParseProbeReply decodes a body of TypeProbeReply.
+func ParseProbeReply(body []byte) (ProbeReply, error) {
+	if err := checkExactSize(TypeProbeReply, body, ProbeReplySize); err != nil {
+		return ProbeReply{}, err
+	}
+	unixMs := int64(binary.BigEndian.Uint64(body[nonceSize:]))
+	return ProbeReply{Nonce: binary.BigEndian.Uint64(body), Time: time.UnixMilli(unixMs)}, nil
 }
 
 func checkExactSize(bodyType Type, body []byte, expectedSize int) error {

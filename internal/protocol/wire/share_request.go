@@ -36,6 +36,12 @@ func (r ShareRequest) Append(dst []byte) []byte {
 	return appendRiceSet(dst, r.Included, r.SlotCount)
 }
 
+// GetShareRequestSize returns the approximate length of a datagram with a ShareRequest
+// from which a tenth of slotCount slots is absent.
+func GetShareRequestSize(slotCount int) int {
+	return Overhead + shareRequestPrefixSize + 1 + slotCount/16
+}
+
 // SetAuthorization overwrites the Authorization of an encoded ShareRequest, so
 // that one encoding of the included set serves every holder.
 func SetAuthorization(body []byte, authorization keys.Tag) {

@@ -1,6 +1,6 @@
 // Package wire encodes the UDP datagrams between meters and fog nodes.
 //
-// Every datagram, in both directions, is header || body || tag. The tag covers
+// Every unicast datagram, in both directions, is header || body || tag. The tag covers
 // header and body under the link key of the meter and the fog node. Each Type
 // travels in one direction only, so a reflected datagram is never accepted.
 // Integers are big-endian. Parsed byte slices alias their input.
@@ -17,7 +17,7 @@ import (
 
 const (
 	// Version is the protocol version, in the high four bits of byte 0.
-	Version = 1
+	Version = 2
 	// HeaderSize is the length in bytes of an encoded Header.
 	HeaderSize = 9
 	// Overhead is the length in bytes of a datagram with an empty body.
@@ -50,9 +50,14 @@ const (
 	TypeShareResponse Type = 5  // meter to fog node: ShareResponse
 	TypePoll          Type = 6  // meter to fog node: Poll
 	TypeProbe         Type = 7  // fog node to meter: Probe
-	TypeProbeReply    Type = 8  // meter to fog node: Probe
+	TypeProbeReply    Type = 8  // meter to fog node: ProbeReply
 	TypeSyncRequest   Type = 9  // meter to fog node: see package rostersync
 	TypeSyncReply     Type = 10 // fog node to meter: see package rostersync
+	TypeReportRequest Type = 11 // fog node to meter: ReportRequest
+	TypeNoReport      Type = 12 // meter to fog node: NoReport
+
+	TypeDiagnosisRequest  Type = 14 // fog node to meter
+	TypeDiagnosisResponse Type = 15 // meter to fog node
 )
 
 var typeNames = [...]string{
@@ -60,9 +65,22 @@ var typeNames = [...]string{
 	TypeShareRequest: "share_request", TypeShareResponse: "share_response",
 	TypePoll: "poll", TypeProbe: "probe", TypeProbeReply: "probe_reply",
 	TypeSyncRequest: "sync_request", TypeSyncReply: "sync_reply",
+	TypeReportRequest: "report_request", TypeNoReport: "no_report",
+	TypeDiagnosisRequest: "diagnosis_request", TypeDiagnosisResponse: "diagnosis_response",
 }
 
-func (t Type) isValid() bool { return t != 0 && int(t) < len(typeNames) }
+func (t Type) isValid() bool { return int(t) < len(typeNames) && typeNames[t] != "" }
+
+// IsFromMeter reports whether datagrams of this type travel from a meter to a fog node.
+func (t Type) IsFromMeter() bool {
+	switch t {
+	case TypeReport, TypeOffsets, TypeShareResponse, TypePoll, TypeProbeReply, TypeSyncRequest, TypeNoReport,
+		TypeDiagnosisResponse:
+		return true
+	default:
+		return false
+	}
+}
 
 func (t Type) String() string {
 	if !t.isValid() {

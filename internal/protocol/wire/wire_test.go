@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
@@ -30,7 +31,15 @@ func newBodyCase[T appender](body T, parse func([]byte) (T, error), minimumSize 
 
 var bodyCases = []bodyCase{
 	newBodyCase(Report{0x01020304, []byte{0xaa, 0xbb}}, ParseReport, 5, "01020304aabb"),
-	newBodyCase(Ack{7, StatusDeferred, 2, 9}, ParseAck, 6, "000000072509"),
+	newBodyCase(Ack{7, StatusReceipt, 9, nil}, ParseAck, 6, "000000070509"),
+	// Of the slots 0 to 15, 5 and 13 are not in the set.
+	newBodyCase(Ack{7, StatusIncluded, 9, slotset.Set{0xdf, 0xdf}}, ParseAck, 6, "0000000701090000001000029b"),
+	newBodyCase(ReportRequest{7, 9, true, nil, 0}, ParseReportRequest, 6, "000000070901"),
+	// Slots 2 and 9 are a sparse set, so the gaps 0 and 6 precede its own slots: 00 11100 with k = 1.
+	newBodyCase(ReportRequest{7, 9, false, slotset.Set{0x04, 0x02}, time.Millisecond}, ParseReportRequest, 6,
+		"000000070900000003e800020008010139"),
+	newBodyCase(NoReport{7, true}, ParseNoReport, 5, "0000000701"),
+	newBodyCase(ProbeReply{1, time.UnixMilli(258)}, ParseProbeReply, 16, "00000000000000010000000000000102"),
 	newBodyCase(Offsets{[]byte{1, 2}}, ParseOffsets, 1, "0102"),
 	newBodyCase(ShareResponse{8, []byte{3}}, ParseShareResponse, 5, "0000000803"),
 	newBodyCase(Poll{258}, ParsePoll, 4, "00000102"),
@@ -88,9 +97,9 @@ func TestSplitRejectsMalformedDatagrams(t *testing.T) {
 		size      int
 		expected  error
 	}{
-		{0x11, Overhead, nil}, {0x1a, MaxDatagramSize, nil},
-		{0x11, 1, ErrSize}, {0x11, Overhead - 1, ErrSize}, {0x11, MaxDatagramSize + 1, ErrSize},
-		{0x21, Overhead, ErrVersion}, {0x10, Overhead, ErrType}, {0x1f, Overhead, ErrType},
+		{0x21, Overhead, nil}, {0x2a, MaxDatagramSize, nil},
+		{0x21, 1, ErrSize}, {0x21, Overhead - 1, ErrSize}, {0x21, MaxDatagramSize + 1, ErrSize},
+		{0x11, Overhead, ErrVersion}, {0x20, Overhead, ErrType}, {0x2d, Overhead, ErrType},
 	} {
 		datagram := make([]byte, test.size)
 		datagram[0] = test.firstByte
@@ -120,6 +129,20 @@ func TestEveryIncludedSetRoundTripsWithinOneDatagram(t *testing.T) {
 			if err != nil || len(body) > MaxBodySize || !cmp.Equal(actual, expected, cmpopts.EquateEmpty()) {
 				t.Fatalf("%d%% of %d slots absent: %d bytes, error %v, parsed %+v",
 					absentPercent, slotCount, len(body), err, actual)
+			}
+		}
+	}
+}
+
+func TestEveryRequestedSetRoundTripsWithinOneDatagram(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for _, slotCount := range []int{1, 9, 500, MaxSlotCount} {
+		for absentPercent := range 100 {
+			expected := ReportRequest{Slots: drawShareRequest(random, slotCount, slotCount*absentPercent/100).Included}
+			body := expected.Append(nil)
+			actual, err := ParseReportRequest(body)
+			if err != nil || MulticastOverhead+len(body) > MaxDatagramSize || !cmp.Equal(actual, expected) {
+				t.Fatalf("%d%% of %d slots absent: %d bytes, error %v", absentPercent, slotCount, len(body), err)
 			}
 		}
 	}

@@ -122,7 +122,7 @@ func (m *simulatedMeter) handleEvent(event meter.Event) {
 			event.Err)
 	}
 	switch event.Kind {
-	case meter.EventAcked, meter.EventTooLate, meter.EventDropped:
+	case meter.EventAcked, meter.EventTooLate, meter.EventWithheld, meter.EventDropped:
 		if index := m.findReading(event.Interval); index >= 0 {
 			m.finishReading(index, event.Kind == meter.EventAcked)
 		}

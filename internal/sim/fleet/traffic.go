@@ -26,7 +26,7 @@ func (s *shard) countTraffic(datagram []byte) record.TrafficClass {
 	switch header.Type {
 	case wire.TypeReport:
 		byteCount, class = &s.usage.ReportBytes, record.ClassFirstDeliveries
-	case typeReportRequest, typeNoReport:
+	case wire.TypeReportRequest, wire.TypeNoReport:
 		byteCount, class = &s.usage.ReportBytes, record.ClassRequests
 	case wire.TypeAck:
 		if ack, _ := wire.ParseAck(body); header.Slot == wire.MulticastSlot || ack.Status != wire.StatusOffsetsStored {
@@ -44,9 +44,6 @@ func (s *shard) countTraffic(datagram []byte) record.TrafficClass {
 	*byteCount += size
 	return class
 }
-
-// The types that wire version 2 adds to collection.
-const typeReportRequest, typeNoReport wire.Type = 11, 12
 
 // accountAirtime classifies a unicast datagram that a capped mesh has carried. A report
 // or share message is a repeat unless it is the first copy to be delivered.

@@ -54,7 +54,6 @@ func TestMeterStateAndFogLog(t *testing.T) {
 				int64(1500+5*offset))
 			checkEqual(t, "address count", group.Table(store.TableKey{Kind: store.KindAddress, Epoch: 1}).Count(),
 				len(meterIDs))
-			checkEqual(t, "markers", group.Markers(), []uint64{1})
 		})
 	}
 }

@@ -3,7 +3,7 @@ package simtest
 import (
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -11,7 +11,7 @@ import (
 // goes to the next center node after a refusal or a hedge delay, so it can be
 // applied several times, also after the caller has given up.
 type exchangeCall struct {
-	replica.Exchange
+	node.Exchange
 	caller                  *fogNode
 	startCount              int
 	hedgeDelay              time.Duration
@@ -20,7 +20,7 @@ type exchangeCall struct {
 	isFinished              bool
 }
 
-func (f *fogNode) startExchange(exchange replica.Exchange) {
+func (f *fogNode) startExchange(exchange node.Exchange) {
 	s := f.sim
 	if intercept := s.network.interceptExchange; intercept != nil {
 		exchange.Request = exchange.Request.CloneVT()
@@ -28,7 +28,7 @@ func (f *fogNode) startExchange(exchange replica.Exchange) {
 	}
 	call := &exchangeCall{
 		Exchange: exchange, caller: f, startCount: f.startCount,
-		hedgeDelay: replica.GetFailureTimeout(s.Timing), firstCenter: f.preferredCenter,
+		hedgeDelay: node.GetFailureTimeout(s.Timing), firstCenter: f.preferredCenter,
 	}
 	if exchange.Request.Incarnation == 0 {
 		call.hedgeDelay *= 3

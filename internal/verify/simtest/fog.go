@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -23,7 +23,7 @@ type fogNode struct {
 	// The ends of FogFalseSuspicion and FogDelayedRequests.
 	suspiciousUntil, requestsHeldUntil time.Duration
 
-	machine *replica.Node
+	machine *node.Node
 	log     *store.Log
 	// pendingWrite has been issued, and has not reached the disk.
 	pendingWrite    *store.Write
@@ -47,7 +47,7 @@ func (f *fogNode) startProgram() bool {
 		}
 	}
 	f.log, f.rosterVersions = log, map[uint32]uint16{}
-	f.machine = replica.New(replica.Config{
+	f.machine = node.New(node.Config{
 		Node: f.number, Deployment: s.deployment, Key: f.key, Logger: s.newLogger(f.name),
 	}, state)
 	f.stepMachine()

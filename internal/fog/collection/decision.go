@@ -1,0 +1,152 @@
+package collection
+
+import "time"
+
+// Decision is what to do with a total.
+type Decision uint8
+
+// The decisions.
+const (
+	Wait Decision = iota
+	// SealComplete means that every enrolled meter has reported.
+	SealComplete
+	// Seal leaves out the missing meters.
+	Seal
+	// Withhold means that too many meters are absent for a total.
+	Withhold
+)
+
+// Decide returns what to do now. Call Advance first.
+func (c *Collection) Decide(conditions *Conditions) Decision {
+	switch now := conditions.Now; {
+	case c.MeetsFloor() && c.CountMissing() == 0 && now >= conditions.CloseAt:
+		return SealComplete
+	case now < conditions.CloseAt+conditions.Timing.Cutoff:
+	case c.MeetsFloor():
+		if c.canSeal(conditions) {
+			return Seal
+		}
+	case now >= conditions.getWithholdTime() && conditions.isLinkAnswering():
+		if c.exceedsLimit(func(m *meter) bool { return c.isDropout(conditions, m) }) {
+			return Withhold
+		}
+	}
+	return Wait
+}
+
+func (c *Collection) canSeal(conditions *Conditions) bool {
+	if conditions.IsOverdue() {
+		if conditions.Now < conditions.getQuietTime() {
+			return false
+		}
+	} else if conditions.Now >= conditions.GetLastSealTime() {
+		return true
+	}
+	for index := range c.missing {
+		if !c.isAbsentSince(conditions, &c.missing[index], c.getConfirmationTime(conditions)) {
+			return false
+		}
+	}
+	return true
+}
+
+// exceedsLimit reports whether the floor cannot be met without the meters that isCounted selects.
+func (c *Collection) exceedsLimit(isCounted func(*meter) bool) bool {
+	remainingCount := c.enrolledCount
+	for index := range c.missing {
+		if isCounted(&c.missing[index]) {
+			remainingCount--
+		}
+	}
+	return remainingCount < c.requiredCount
+}
+
+// isAbsentSince reports whether m is absent, on evidence no older than since.
+func (c *Collection) isAbsentSince(conditions *Conditions, m *meter, since time.Duration) bool {
+	if m.isAbsent() && m.checkedAt >= since {
+		return true
+	}
+	return c.getReach(int(m.slot)) != ReachRequest && conditions.AnsweredAt >= conditions.getSilenceEnd(c.returnedAt)
+}
+
+// isDropout reports whether m counts toward withholding.
+func (c *Collection) isDropout(conditions *Conditions, m *meter) bool {
+	// Without an address, the meter may have reported to a disk that has since been lost.
+	if c.getReach(int(m.slot)) == ReachNone && conditions.Now < conditions.getServiceStart()+conditions.RetryCycle {
+		return false
+	}
+	return m.refusal != RefusalNoRoster && c.isAbsentSince(conditions, m, conditions.Now-conditions.Timing.Cutoff/2)
+}
+
+// GetLastSealTime returns the last moment at which a seal meets the deadline.
+func (c *Conditions) GetLastSealTime() time.Duration {
+	return c.CloseAt + min(c.Timing.WithholdDelay(), max(c.Timing.Deadline-c.SealMargin, c.Timing.Cutoff))
+}
+
+func (c *Conditions) getServiceStart() time.Duration { return max(c.LeaderSince, c.UpSince) }
+
+// getSilenceEnd returns the time by which a live meter that cannot be asked has retried by itself.
+func (c *Conditions) getSilenceEnd(since time.Duration) time.Duration {
+	if c.IsOverdue() {
+		return max(c.getServiceStart(), c.ReturnedAt) + c.RetryCycle
+	}
+	return max(c.getServiceStart(), c.getBurstEnd(), since) + 2*c.Timing.RadioTimeout()
+}
+
+// getQuietTime returns the time at which meters have stopped returning. It leaves time to
+// ask each absent one twice.
+func (c *Conditions) getQuietTime() time.Duration {
+	return max(c.ReturnedAt, c.UpSince) + 4*c.Timing.RadioTimeout()
+}
+
+// getWithholdTime returns the earliest time for withholding. After an outage, meters get
+// as long as from the cutoff to the last moment: the first to rejoin a mesh must not count
+// as controls against the rest.
+func (c *Conditions) getWithholdTime() time.Duration {
+	restartAt := max(c.CloseAt+c.Timing.Cutoff, c.UpSince)
+	if c.IsOverdue() {
+		restartAt = max(restartAt, c.LeaderSince, c.ReturnedAt)
+	}
+	return max(restartAt+c.Timing.WithholdDelay()-c.Timing.Cutoff, c.getQuietTime())
+}
+
+func (c *Conditions) isLinkAnswering() bool { return c.AnsweredAt >= c.Now-3*c.Timing.RadioTimeout() }
+
+// GetProbeTime returns the time from which Decide needs an answer from any meter of the
+// mesh, as evidence that the link works. It is in the far future if Decide needs none.
+func (c *Collection) GetProbeTime(conditions *Conditions) time.Duration {
+	if !c.MeetsFloor() {
+		return max(c.getConfirmationTime(conditions), conditions.AnsweredAt+2*conditions.Timing.RadioTimeout())
+	}
+	if silenceEnd := conditions.getSilenceEnd(c.returnedAt); conditions.AnsweredAt < silenceEnd {
+		for index := range c.missing {
+			if c.getReach(int(c.missing[index].slot)) != ReachRequest {
+				return silenceEnd
+			}
+		}
+	}
+	return never
+}
+
+// GetWakeTime returns the next time after Now at which Advance, IterateDue or Decide may
+// have a new result without any input.
+func (c *Collection) GetWakeTime(conditions *Conditions) time.Duration {
+	wakeAt := never
+	consider := func(times ...time.Duration) {
+		for _, at := range times {
+			if at > conditions.Now {
+				wakeAt = min(wakeAt, at)
+			}
+		}
+	}
+	closeAt, timing := conditions.CloseAt, conditions.Timing
+	consider(closeAt, conditions.getFirstRequestTime(), closeAt+timing.Cutoff, conditions.GetLastSealTime(),
+		closeAt+timing.Deadline, conditions.getQuietTime(), conditions.getWithholdTime())
+	for _, batch := range c.batches {
+		consider(batch.getExpiry())
+	}
+	for index := range c.missing {
+		consider(c.getDueTime(conditions, &c.missing[index]))
+	}
+	return wakeAt
+}

@@ -1,0 +1,248 @@
+package collection
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+const (
+	// ControlCount is the number of live meters that are asked along with each Batch.
+	ControlCount = 2
+	// maxMulticastAttempts bounds the requests that a meter with a broken multicast misses.
+	maxMulticastAttempts = 4
+	// darkFraction is the prior probability that a meter is dark, for overbooking.
+	darkFraction = 0.05
+)
+
+// Request is a meter that should be asked for its report.
+type Request struct {
+	Slot int
+	// Weight is the part of a report's airtime to book. It is low for a meter that is probably dark.
+	Weight float64
+	// NeedsUnicast means that the meter has ignored too many multicast requests.
+	NeedsUnicast bool
+}
+
+// Batch is the requests that were sent together, by one replica and in one delivery mode.
+type Batch struct {
+	Slots slotset.Set
+	// Controls holds one flag for each control meter, which is set once that has answered.
+	Controls []*bool
+	// The answers are booked from Start to End. Each counts as missing Timeout later.
+	Start, End, Timeout time.Duration
+	IsMulticast         bool
+
+	controlSlots              []int
+	askedCount, answeredCount int
+	lastSlot                  int
+}
+
+// Add adds a result of IterateDue to the batch.
+func (b *Batch) Add(request Request) {
+	b.Slots.Add(request.Slot)
+	b.lastSlot = request.Slot
+}
+
+// getExpiry ends a multicast batch early if it begins with silence. The request was then
+// probably lost, and all its airtime would be idle.
+func (b *Batch) getExpiry() time.Duration {
+	if b.answeredCount == b.askedCount {
+		return b.Start
+	} else if b.IsMulticast && b.answeredCount == 0 && b.End > b.Start+b.Timeout/2 {
+		return b.Start + b.Timeout*3/2
+	}
+	return b.End + b.Timeout
+}
+
+// getFirstRequestTime returns the time from which meters are asked. Unless they wait for
+// that, or have been sending to another leader, they first get the burst to themselves.
+func (c *Conditions) getFirstRequestTime() time.Duration {
+	if c.IsScheduled || c.LeaderSince > c.CloseAt {
+		return c.CloseAt
+	}
+	return c.getBurstEnd()
+}
+
+// getConfirmationTime returns the time from which a meter must ignore one more request to be
+// left out: that of the last request that expires by the cutoff, or of another meter's return.
+func (c *Collection) getConfirmationTime(conditions *Conditions) time.Duration {
+	return max(conditions.CloseAt+conditions.Timing.Cutoff-conditions.Timing.RadioTimeout(), c.returnedAt)
+}
+
+// ExpectsReadings reports whether a meter that lacks its reading should say so. Before that,
+// its silence means nothing, and it is not asked twice.
+func (c *Collection) ExpectsReadings(conditions *Conditions) bool {
+	return conditions.Now >= conditions.getBurstEnd() || conditions.IsScheduled && c.MeetsFloor()
+}
+
+// getDueTime returns the time of the next request to m, or never.
+func (c *Collection) getDueTime(conditions *Conditions, m *meter) time.Duration {
+	confirmAt := c.getConfirmationTime(conditions)
+	switch {
+	case m.isAwaited:
+		return never
+	case m.askedAt == -never && m.refusal == 0:
+		return conditions.getFirstRequestTime()
+	case !c.ExpectsReadings(conditions):
+		return conditions.getBurstEnd()
+	case !m.isAbsent():
+		return conditions.Now
+	case m.checkedAt < confirmAt:
+		return confirmAt
+	case !c.MeetsFloor() || conditions.IsOverdue():
+		return max(m.askedAt, m.checkedAt) + 2*conditions.Timing.RadioTimeout()
+	}
+	return never
+}
+
+// IterateDue yields the meters to ask now, in rotation. Call Advance first.
+func (c *Collection) IterateDue(conditions *Conditions) iter.Seq[Request] {
+	return func(yield func(Request) bool) {
+		first, _ := c.searchMissing(c.nextSlot)
+		for offset := range c.missing {
+			m := &c.missing[(first+offset)%len(c.missing)]
+			if c.getDueTime(conditions, m) > conditions.Now || c.getReach(int(m.slot)) != ReachRequest {
+				continue
+			}
+			request := Request{Slot: int(m.slot), Weight: 1, NeedsUnicast: m.attemptCount >= maxMulticastAttempts}
+			if m.refusal == 0 {
+				request.Weight = m.falseAbsence / (m.falseAbsence*(1-darkFraction) + darkFraction)
+			}
+			if !yield(request) {
+				return
+			}
+		}
+	}
+}
+
+// AddMulticastControls adds meters that have reported to batch, and returns their slots.
+func (c *Collection) AddMulticastControls(batch *Batch) []int {
+	if c.reportedCount >= ControlCount {
+		batch.controlSlots = slices.Clone(c.lastReporters[:])
+		for range batch.controlSlots {
+			batch.Controls = append(batch.Controls, new(bool))
+		}
+	}
+	return batch.controlSlots
+}
+
+// AddBatch records that batch has been sent. Its slots come from IterateDue.
+func (c *Collection) AddBatch(batch *Batch) {
+	batch.askedCount = batch.Slots.Count()
+	sendAt, spacing := batch.Start, (batch.End-batch.Start)/time.Duration(batch.askedCount)
+	for slot := range batch.Slots.All() {
+		m := c.findMissing(slot)
+		m.isAwaited, m.askedAt, m.attemptCount = true, sendAt, min(m.attemptCount+1, maxMulticastAttempts)
+		sendAt += spacing
+	}
+	c.batches, c.nextSlot = append(c.batches, batch), batch.lastSlot+1
+}
+
+// HasRequestsInFlight reports whether some Batch has not expired.
+func (c *Collection) HasRequestsInFlight() bool { return len(c.batches) > 0 }
+
+func (c *Collection) answerRequest(now time.Duration, m *meter) Answer {
+	c.silentCount = 0
+	if !m.isAwaited {
+		return Answer{}
+	}
+	m.isAwaited = false
+	for _, batch := range c.batches {
+		if batch.Slots.Contains(int(m.slot)) {
+			batch.Slots.Remove(int(m.slot))
+			batch.answeredCount++
+		}
+	}
+	if m.attemptCount > 1 {
+		return Answer{IsAwaited: true}
+	}
+	return Answer{IsAwaited: true, Delay: max(now-m.askedAt, 0)}
+}
+
+func (c *Collection) answerControl(slot int) (isAwaited bool) {
+	for _, batch := range c.batches {
+		if index := slices.Index(batch.controlSlots, slot); index >= 0 && !*batch.Controls[index] {
+			*batch.Controls[index] = true
+			return true
+		}
+	}
+	return false
+}
+
+// Advance expires the batches that are due. loss is the link's usual loss of a round trip.
+// It returns the booked airtime that will not be used.
+func (c *Collection) Advance(conditions *Conditions, loss float64) (unused time.Duration) {
+	if conditions.Now < conditions.getFirstRequestTime() && c.missing == nil {
+		return 0
+	}
+	c.listMissing()
+	c.batches = slices.DeleteFunc(c.batches, func(batch *Batch) bool {
+		if conditions.Now < batch.getExpiry() {
+			return false
+		}
+		if batch.answeredCount == 0 {
+			c.silentCount++
+			unused += max(batch.End-conditions.Now, 0)
+		}
+		c.expireBatch(conditions.Now, batch, loss)
+		return true
+	})
+	return unused
+}
+
+func (c *Collection) expireBatch(now time.Duration, batch *Batch, loss float64) {
+	// The meters that answered are controls too, though the dark ones inflate their loss.
+	batchLoss := 1 - float64(batch.answeredCount)/float64(batch.askedCount)
+	if len(batch.Controls) > 0 {
+		lostCount := 0
+		for index, isAnswered := range batch.Controls {
+			if *isAnswered {
+				continue
+			}
+			if lostCount++; batch.IsMulticast {
+				c.replaceControl(batch.controlSlots[index])
+			}
+		}
+		batchLoss = min(batchLoss, float64(lostCount)/float64(len(batch.Controls)))
+	}
+	for slot := range batch.Slots.All() {
+		m := c.findMissing(slot)
+		switch {
+		case m == nil: // another replica has supplied the report
+			continue
+		case now < batch.End+batch.Timeout:
+			m.askedAt = -never
+		case batchLoss < 1:
+			m.falseAbsence *= max(batchLoss, loss)
+			m.checkedAt = m.askedAt
+			if m.refusal == RefusalNoRoster && m.falseAbsence < maxFalseAbsence {
+				m.refusal = 0
+			}
+		}
+		m.isAwaited = false
+	}
+}
+
+// replaceControl stops using slot as a control, because it may have gone dark.
+func (c *Collection) replaceControl(slot int) {
+	index := slices.Index(c.lastReporters[:], slot)
+	for offset := 1; index >= 0 && offset < 8*len(c.reported); offset++ {
+		other := (slot + offset) % (8 * len(c.reported))
+		if c.reported.Contains(other) && !slices.Contains(c.lastReporters[:], other) {
+			c.lastReporters[index] = other
+			return
+		}
+	}
+}
+
+// IsUnlikely reports whether further requests will probably not lead to a total, so that
+// they should wait for those of other neighborhoods.
+func (c *Collection) IsUnlikely() bool {
+	if c.MeetsFloor() {
+		return false
+	}
+	return c.silentCount >= 2 || c.exceedsLimit(func(m *meter) bool { return m.isAbsent() })
+}

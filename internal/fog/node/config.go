@@ -1,0 +1,191 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// neighborhoodConfig is the decoded form of rpc.NeighborhoodConfig.
+type neighborhoodConfig struct {
+	version uint64
+	route   *roster.Route
+	// epochs is in ascending order, and is not empty.
+	epochs     []*epoch
+	syncServer *rostersync.Server
+	// located holds the leaving meters whose next neighborhood has been looked up.
+	located map[keys.Public]bool
+}
+
+type epoch struct {
+	roster *roster.Roster
+	scheme scheme.Epoch
+	sizes  scheme.Sizes
+	// linkKeys is indexed by slot. A zero key has not been derived yet, and all
+	// keys below derivedCount have been.
+	linkKeys     []keys.Symmetric
+	derivedCount int
+}
+
+func (c *neighborhoodConfig) getLatestEpoch() *epoch { return c.epochs[len(c.epochs)-1] }
+
+// findEpoch returns the epoch with the given number, or nil.
+func (c *neighborhoodConfig) findEpoch(number uint16) *epoch {
+	for _, e := range c.epochs {
+		if e.roster.Epoch == number {
+			return e
+		}
+	}
+	return nil
+}
+
+// findEpochInForce returns the epoch of interval, or nil.
+func (c *neighborhoodConfig) findEpochInForce(interval uint32) *epoch {
+	for _, e := range slices.Backward(c.epochs) {
+		if e.roster.FirstInterval <= interval {
+			return e
+		}
+	}
+	return nil
+}
+
+// findMeter returns the latest epoch that lists key, or nil, and the key's slot.
+func (c *neighborhoodConfig) findMeter(key keys.Public) (*epoch, int) {
+	for _, e := range slices.Backward(c.epochs) {
+		if slot := e.findSlot(key); slot >= 0 {
+			return e, slot
+		}
+	}
+	return nil, 0
+}
+
+// findSlot returns the slot of key, or -1.
+func (e *epoch) findSlot(key keys.Public) int {
+	for slot := range e.roster.Members {
+		if member := &e.roster.Members[slot]; member.Key[0] == key[0] && member.Key == key {
+			return slot
+		}
+	}
+	return -1
+}
+
+// hasSameMeters reports whether other is a version of e that enrolls the same meters for interval.
+func (e *epoch) hasSameMeters(other *epoch, interval uint32) bool {
+	return e == other || e.roster.Epoch == other.roster.Epoch && e.roster.Seed == other.roster.Seed &&
+		slices.Equal(e.roster.Enrolled(interval), other.roster.Enrolled(interval))
+}
+
+// hasCurrentConfig reports whether the group has the config that the center last
+// announced.
+func (g *group) hasCurrentConfig() bool {
+	return g.config != nil && g.config.version >= g.latestConfigVersion
+}
+
+func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
+	if g.config != nil && encoded.Version <= g.config.version {
+		return
+	}
+	if len(encoded.Epochs) == 0 {
+		g.unusableConfigVersion = encoded.Version
+		return
+	}
+	config, err := g.node.parseConfig(encoded)
+	if err != nil {
+		g.logger.Error("invalid neighborhood config", "version", encoded.Version, "error", err)
+		g.unusableConfigVersion = encoded.Version
+		return
+	}
+	if g.config != nil {
+		for _, e := range config.epochs {
+			if previous := g.config.findEpoch(e.roster.Epoch); previous != nil &&
+				previous.roster.Seed == e.roster.Seed {
+				e.derivedCount = min(previous.derivedCount, copy(e.linkKeys, previous.linkKeys))
+			}
+		}
+	}
+	g.config = config
+	g.Records.Reserve(len(config.getLatestEpoch().roster.Members))
+	g.node.hasUnderivedLinkKeys = true
+	g.handleChange()
+}
+
+func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig, error) {
+	route, err := roster.ParseRoute(encoded.Route)
+	if err != nil {
+		return nil, err
+	}
+	config := &neighborhoodConfig{
+		version: encoded.Version, route: route, located: map[keys.Public]bool{},
+	}
+	var served []rostersync.Epoch
+	for _, encodedEpoch := range encoded.Epochs {
+		parsed, err := roster.Parse(encodedEpoch.Roster)
+		if err != nil {
+			return nil, err
+		}
+		instance, err := schemes.NewEpoch(parsed.SchemeParams(n.Deployment))
+		if err != nil {
+			return nil, fmt.Errorf("epoch %d: %w", parsed.Epoch, err)
+		}
+		config.epochs = append(config.epochs, &epoch{
+			roster: parsed, scheme: instance, sizes: instance.Sizes(),
+			linkKeys: make([]keys.Symmetric, len(parsed.Members)),
+		})
+		served = append(served, rostersync.Epoch{Roster: parsed, Grants: encodedEpoch.Grants})
+	}
+	config.syncServer, err = rostersync.NewServer(n.Deployment, encoded.Route, served)
+	return config, err
+}
+
+// getLinkKey returns the key that this node shares with the meter in slot, or
+// nil if there is no such meter.
+func (n *Node) getLinkKey(e *epoch, slot int) *keys.Symmetric {
+	if e == nil || slot >= len(e.linkKeys) {
+		return nil
+	}
+	if e.linkKeys[slot] == (keys.Symmetric{}) {
+		meterKey := e.roster.Members[slot].Key
+		secret, err := n.Key.Agree(meterKey)
+		if err != nil {
+			return nil
+		}
+		e.linkKeys[slot] = wire.DeriveLinkKey(secret, n.Deployment.ID, meterKey, n.Key.Public())
+	}
+	return &e.linkKeys[slot]
+}
+
+// deriveLinkKeys derives one batch of link keys ahead of their first use, and
+// reports whether it found any. It starts with the neighborhoods that this node
+// leads, and pauses while reports arrive.
+func (n *Node) deriveLinkKeys() bool {
+	if !n.hasUnderivedLinkKeys || n.canDatagramsWait() {
+		return false
+	}
+	for _, isLed := range []bool{true, false} {
+		for _, m := range n.meshes {
+			for _, g := range m.groups {
+				if g.config != nil && (m.leader != nil) == isLed &&
+					slices.ContainsFunc(g.config.epochs, n.deriveLinkKeyBatch) {
+					return true
+				}
+			}
+		}
+	}
+	n.hasUnderivedLinkKeys = false
+	return false
+}
+
+func (n *Node) deriveLinkKeyBatch(e *epoch) (derived bool) {
+	for end := min(e.derivedCount+linkKeyBatchSize, len(e.linkKeys)); e.derivedCount < end; e.derivedCount++ {
+		n.getLinkKey(e, e.derivedCount)
+		derived = true
+	}
+	return derived
+}

@@ -1,0 +1,150 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// HandleEnvelope processes an envelope from the authenticated node sender, and takes
+// ownership of it.
+func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
+	p := n.findPeer(sender)
+	if p == nil {
+		n.center.requestPoll()
+		return
+	}
+	messages, ok := p.Receive(n.now, n.incarnation, envelope)
+	if !ok {
+		return
+	}
+	for _, status := range envelope.Meshes {
+		if m := n.findMesh(status.Mesh); m != nil && m.hasReplica(sender) {
+			m.handleStatus(status)
+		}
+	}
+	for _, message := range messages {
+		n.handleMessage(p, message)
+	}
+	n.log.MarkStored(sender, envelope.Incarnation, envelope.Batch)
+	n.scheduleWrite(envelope.AwaitsDisk)
+}
+
+func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
+	g := n.groups[message.Neighborhood]
+	if g == nil || !g.mesh.hasReplica(p.Node) {
+		n.stats.RefusedMessages++
+		n.unassignedSenders[p.Node] = true
+		n.center.requestPoll()
+		if message.GetAppend() != nil {
+			p.ResetSession()
+		}
+		return
+	}
+	switch kind := message.Kind.(type) {
+	case *rpc.GroupMessage_Uplink:
+		g.handleRelayedUplink(p, kind.Uplink)
+	case *rpc.GroupMessage_Downlink:
+		g.handleRelayedDownlink(kind.Downlink)
+	default:
+		if err := g.HandleMessage(n.now, p, message); err != nil {
+			g.logger.Error("invalid replication message", "peer", p.Node, "error", err)
+		}
+		if message.GetSyncReply() != nil {
+			n.scheduleFlush(0)
+		}
+	}
+}
+
+// HandleDisconnect records that the connection from sender has closed, which
+// reveals a crashed process sooner than a timeout does.
+func (n *Node) HandleDisconnect(sender uint32) {
+	if p := n.findPeer(sender); p != nil {
+		p.Disconnect()
+	}
+}
+
+func (n *Node) expirePeers() {
+	for _, p := range n.peers {
+		if p.IsReachable() && n.now >= p.GetExpiry() {
+			p.Disconnect()
+		} else if p.IsReachable() {
+			n.wakeBy(p.GetExpiry())
+		}
+	}
+}
+
+type health struct {
+	isCenterUnreachable bool
+	reachable           []uint32
+}
+
+// announceHealth makes an envelope to every peer due if the node's health has changed.
+func (n *Node) announceHealth() {
+	reachable := make([]uint32, 0, 16)
+	for _, p := range n.peers {
+		if p.IsReachable() {
+			reachable = append(reachable, p.Node)
+		}
+	}
+	isCenterUnreachable := n.isCenterUnreachable()
+	if isCenterUnreachable == n.announced.isCenterUnreachable && slices.Equal(reachable, n.announced.reachable) {
+		return
+	}
+	n.announced = health{isCenterUnreachable, slices.Clone(reachable)}
+	n.Logger.Info("reachability changed", "peers", n.announced.reachable, "center", !isCenterUnreachable)
+	for _, p := range n.peers {
+		p.Expedite()
+	}
+}
+
+// emitEnvelopes sends the due heartbeats and, after a flush, the queued messages.
+func (n *Node) emitEnvelopes(isFlushed bool) {
+	n.announceHealth()
+	// A heartbeat that is due before the next flush shares the wake-up of this one.
+	dueBefore := n.now
+	if isFlushed && n.flushAt != never {
+		dueBefore = n.flushAt - 1
+	}
+	for _, p := range n.peers {
+		period, durableBatch := n.getHeartbeatPeriod(p), n.log.GetDurableBatch(p.Node)
+		isDue := p.SendAt <= dueBefore || p.SendAt > n.now+period+n.tuning.heartbeat || isFlushed && p.HasMessages() ||
+			p.Heartbeat.GetAwaitsDisk() && durableBatch != p.ConfirmedBatch
+		for ; isDue; isDue = p.HasMessages() {
+			envelope := p.TakeEnvelope(n.now, n.incarnation, period)
+			envelope.CenterUnreachable, envelope.Reachable = n.announced.isCenterUnreachable, n.announced.reachable
+			envelope.DurableBatch, p.ConfirmedBatch = durableBatch, durableBatch
+			n.addLeaderStatus(p, envelope)
+			n.output.Envelopes = append(n.output.Envelopes, Envelope{
+				Node: p.Node, Address: p.Address, Message: envelope,
+			})
+		}
+		n.wakeBy(p.SendAt)
+	}
+}
+
+func (n *Node) addLeaderStatus(p *peer.Peer, envelope *rpc.Envelope) {
+	for _, m := range n.meshes {
+		if m.leader != nil && m.hasReplica(p.Node) {
+			envelope.Meshes = append(envelope.Meshes, m.leader.getStatus())
+			envelope.AwaitsDisk = envelope.AwaitsDisk || m.leader.awaitsDisks()
+		}
+	}
+	if len(envelope.Meshes) > 0 && !p.HasMessages() {
+		envelope.Batch = n.log.GetBatch()
+	}
+}
+
+// getHeartbeatPeriod returns the time within which p is promised the next envelope. It is
+// short only while a shared mesh is collecting, and an idle period ends at the next close.
+func (n *Node) getHeartbeatPeriod(p *peer.Peer) time.Duration {
+	period := n.tuning.idlePeriod
+	for _, m := range n.meshes {
+		if m.hasReplica(p.Node) {
+			period = min(period, m.heartbeatPeriod)
+		}
+	}
+	return period
+}

@@ -1,0 +1,177 @@
+package node
+
+// Every replica is a gateway: it checks the tags of the datagrams that it receives, adds
+// its own to those that it sends, and relays both for the leader.
+
+import (
+	"net/netip"
+	"slices"
+
+	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+const datagramBufferSize = 16 << 10
+
+// meter is one slot of one epoch.
+type meter struct {
+	group *group
+	epoch *epoch
+	slot  int
+}
+
+func (m meter) getID() link.Meter {
+	return link.Meter{Neighborhood: m.group.neighborhood, Epoch: m.epoch.roster.Epoch, Slot: uint16(m.slot)}
+}
+
+func (m meter) makeHeader(datagramType wire.Type) wire.Header {
+	id := m.getID()
+	return wire.Header{Type: datagramType, Neighborhood: id.Neighborhood, Epoch: id.Epoch, Slot: id.Slot}
+}
+
+// path is a meter's address, and the replica that exchanges datagrams with it.
+type path struct {
+	address netip.AddrPort
+	gateway uint32
+}
+
+// uplink is an authenticated datagram from a meter.
+type uplink struct {
+	meter
+	from   path
+	header wire.Header
+	body   []byte
+}
+
+// HandleDatagram processes a datagram from the meter link. It keeps no reference
+// to datagram.
+func (n *Node) HandleDatagram(source netip.AddrPort, datagram []byte) {
+	n.stats.Datagrams[n.routeDatagram(source, datagram)]++
+}
+
+// HandleOverload records that datagrams arrive faster than the node reads them. The socket
+// then drops the answers of control meters as it drops reports, so no rule depends on this.
+func (n *Node) HandleOverload() { n.stats.Overloads++ }
+
+func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition {
+	header, body, err := wire.Split(datagram)
+	if len(datagram) > wire.MaxDatagramSize {
+		return Oversized
+	} else if err != nil || !header.Type.IsFromMeter() {
+		return Malformed
+	}
+	g := n.groups[header.Neighborhood]
+	sender, found := g.findSender(header, body)
+	if !found {
+		return UnknownMeter
+	}
+	if linkKey := n.getLinkKey(sender.epoch, sender.slot); linkKey == nil || !wire.Verify(datagram, linkKey) {
+		return Forged
+	}
+	u := uplink{meter: sender, from: path{address: source, gateway: n.Node}, header: header, body: body}
+	if g.mesh.leader != nil {
+		return g.mesh.leader.handleUplink(u)
+	}
+	if recorded := g.mesh.getRecordedLeader(); recorded != nil && n.findPeer(recorded.Node).IsReachable() {
+		relay := newRelay(source, header, body)
+		g.relay(n.findPeer(recorded.Node), &rpc.GroupMessage{Kind: &rpc.GroupMessage_Uplink{Uplink: relay}})
+		return Relayed
+	}
+	if header.Type == wire.TypeSyncRequest {
+		sender.storeFirstAddress(source)
+		return g.serveRoster(u, func(reply wire.Header, body []byte) { sender.send(u.from, reply, body) })
+	}
+	return Unavailable
+}
+
+// findSender returns the meter that a datagram names. g may be nil.
+func (g *group) findSender(header wire.Header, body []byte) (m meter, found bool) {
+	if g == nil || g.config == nil {
+		return meter{}, false
+	}
+	if header.Type != wire.TypeSyncRequest {
+		return g.findSlot(header.Epoch, int(header.Slot))
+	}
+	key, err := rostersync.RequestKey(body)
+	e, slot := g.config.findMeter(key)
+	return meter{g, e, slot}, err == nil && e != nil
+}
+
+func (g *group) findSlot(epoch uint16, slot int) (m meter, found bool) {
+	if g.config == nil {
+		return meter{}, false
+	}
+	e := g.config.findEpoch(epoch)
+	return meter{g, e, slot}, e != nil && slot < len(e.roster.Members)
+}
+
+func newRelay(address netip.AddrPort, header wire.Header, body []byte) *rpc.Relay {
+	encoded, _ := address.MarshalBinary() // it never fails
+	return &rpc.Relay{Address: encoded, Datagram: append(wire.AppendHeader(nil, header), body...)}
+}
+
+func parseRelay(relay *rpc.Relay) (address netip.AddrPort, header wire.Header, body []byte, ok bool) {
+	header, body, err := wire.ParseHeader(relay.GetDatagram())
+	ok = err == nil && address.UnmarshalBinary(relay.Address) == nil && address.IsValid()
+	return address, header, body, ok
+}
+
+func (g *group) relay(p *peer.Peer, message *rpc.GroupMessage) {
+	message.Neighborhood = g.neighborhood
+	p.Send(message)
+	p.Expedite()
+}
+
+func (g *group) handleRelayedUplink(p *peer.Peer, relay *rpc.Relay) {
+	address, header, body, ok := parseRelay(relay)
+	if sender, found := g.findSender(header, body); ok && found && g.mesh.leader != nil {
+		g.mesh.leader.handleUplink(uplink{meter: sender, from: path{address, p.Node}, header: header, body: body})
+	}
+}
+
+func (g *group) handleRelayedDownlink(relay *rpc.Relay) {
+	n := g.node
+	address, header, body, ok := parseRelay(relay)
+	if !ok || header.Type.IsFromMeter() || header.Neighborhood != g.neighborhood {
+		return
+	}
+	n.relaysUntil = n.now + 3*g.mesh.timing.RadioTimeout()
+	if header.Slot == wire.MulticastSlot {
+		g.multicast(n.Node, header, body)
+	} else if receiver, found := g.findSlot(uint16(relay.Epoch), int(uint16(relay.Slot))); found {
+		receiver.send(path{address, n.Node}, header, body)
+	}
+}
+
+// send sends a datagram through the gateway of to or, if that is not reachable, directly.
+func (m meter) send(to path, header wire.Header, body []byte) {
+	n := m.group.node
+	if p := n.findPeer(to.gateway); p.IsReachable() {
+		relay := newRelay(to.address, header, body)
+		relay.Epoch, relay.Slot = uint32(m.epoch.roster.Epoch), uint32(m.slot)
+		m.group.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Downlink{Downlink: relay}})
+	} else if linkKey := n.getLinkKey(m.epoch, m.slot); linkKey != nil {
+		if cap(n.datagramBuffer) < wire.MaxDatagramSize {
+			n.datagramBuffer = make([]byte, 0, datagramBufferSize)
+		}
+		data := wire.AppendTag(append(wire.AppendHeader(n.datagramBuffer, header), body...), linkKey)
+		n.datagramBuffer = data[len(data):]
+		n.output.Datagrams = append(n.output.Datagrams, Datagram{Address: to.address, Data: slices.Clip(data)})
+	}
+}
+
+// multicast is send for all meters of the neighborhood.
+func (g *group) multicast(gateway uint32, header wire.Header, body []byte) {
+	n, address := g.node, g.mesh.multicastGroup
+	if p := n.findPeer(gateway); p.IsReachable() {
+		g.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Downlink{Downlink: newRelay(address, header, body)}})
+	} else if address.IsValid() {
+		n.multicastCount++
+		sender := wire.MulticastSender{Node: n.Node, Incarnation: n.incarnation, Counter: n.multicastCount}
+		data := wire.SignMulticast(header, body, sender, n.Deployment.ID, n.signingKey)
+		n.output.Datagrams = append(n.output.Datagrams, Datagram{Address: address, Data: data})
+	}
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"log/slog"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/replication"
+	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// group is what this node holds of one neighborhood.
+type group struct {
+	*replication.Group
+	node         *Node
+	mesh         *mesh
+	neighborhood uint32
+	logger       *slog.Logger
+	operations   operations
+
+	// config and state are nil until the center has answered.
+	config              *neighborhoodConfig
+	latestConfigVersion uint64
+	// unusableConfigVersion is the last config version that had no valid roster.
+	unusableConfigVersion uint64
+	state                 *rpc.GroupState
+	// stateReadAt is the time of the center's last answer for this group.
+	stateReadAt time.Duration
+}
+
+func newGroup(n *Node, neighborhood uint32) *group {
+	return &group{
+		Group: n.log.NewGroup(neighborhood), node: n, neighborhood: neighborhood,
+		logger: n.Logger.With("neighborhood", neighborhood), operations: newOperations(n),
+	}
+}
+
+func (g *group) advance() {
+	g.operations.expireRetries()
+	if !g.hasCurrentConfig() && g.unusableConfigVersion < g.latestConfigVersion {
+		g.request(operationKey{kind: operationGetConfig}, func() *rpc.Operation {
+			return &rpc.Operation{Kind: &rpc.Operation_GetConfig{GetConfig: &rpc.GetConfig{}}}
+		}, func(result *rpc.Result) {
+			if result.Config != nil {
+				g.applyConfig(result.Config)
+			}
+		})
+	}
+}
+
+// request is operations.request for this neighborhood. It applies the result's state first.
+func (g *group) request(key operationKey, build func() *rpc.Operation, handle func(*rpc.Result)) {
+	g.operations.request(key, func() *rpc.Operation {
+		operation := build()
+		operation.Neighborhood = g.neighborhood
+		return operation
+	}, func(result *rpc.Result) {
+		if g.node.groups[g.neighborhood] == g && result.State != nil {
+			g.applyState(result.State)
+			handle(result)
+		}
+	})
+}
+
+// refreshState reads the group's state from the center once it is older than maxAge.
+func (g *group) refreshState(maxAge time.Duration) {
+	if dueAt := g.stateReadAt + maxAge; dueAt > g.node.now {
+		g.node.wakeBy(dueAt)
+		return
+	}
+	g.request(operationKey{kind: operationGetState}, func() *rpc.Operation {
+		return &rpc.Operation{Kind: &rpc.Operation_GetState{GetState: &rpc.GetState{}}}
+	}, func(*rpc.Result) {})
+}
+
+func (g *group) applyState(state *rpc.GroupState) {
+	g.stateReadAt = g.node.now
+	if g.state != nil && state.Revision <= g.state.Revision {
+		return
+	}
+	g.state = state
+	g.SetSettledBefore(state.SettledBefore)
+	g.handleChange()
+}
+
+// handleChange follows a change of the group's state or config.
+func (g *group) handleChange() {
+	g.Records.DeleteTables(func(key store.TableKey) bool {
+		if key.Kind == store.KindReport {
+			return g.state.IsSettled(key.Interval)
+		}
+		return g.config != nil && key.Epoch < g.config.epochs[0].roster.Epoch
+	})
+	if l := g.mesh.leader; l != nil {
+		l.areTotalsStale = true
+		g.node.scheduleFlush(g.node.tuning.heartbeat)
+	}
+}
+
+func (g *group) getOffsets(e *epoch) *store.Table {
+	return g.Records.Table(store.TableKey{Kind: store.KindOffsets, Epoch: e.roster.Epoch})
+}
+
+// storeRecord stores and replicates record, and reports whether it is new.
+func (g *group) storeRecord(record store.Record) bool {
+	isNew, err := g.Put(record)
+	if err != nil {
+		g.logger.Error("cannot store a record", "slot", record.Slot, "error", err)
+	}
+	g.node.scheduleFlush(g.node.tuning.heartbeat)
+	return isNew
+}

@@ -1,0 +1,233 @@
+package node
+
+import (
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/fog/leadership"
+	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// mesh is this node's part in the replica group of one substation's meters.
+type mesh struct {
+	node       *Node
+	logger     *slog.Logger
+	operations operations
+	state      *rpc.MeshState
+	timing     deployment.Timing
+	// multicastGroup is not valid if the mesh has no multicast.
+	multicastGroup netip.AddrPort
+	// groups is in ascending order, and peers in the order of the replicas.
+	groups []*group
+	peers  []*peer.Peer
+	// heartbeatPeriod is what the mesh needs of this node's envelopes, as of the last advance.
+	heartbeatPeriod time.Duration
+
+	// leader is nil unless the center names this node at this incarnation.
+	leader  *leader
+	elector leadership.Elector
+	// leaderStatus is the last that a leader sent, at leaderStatusAt. The next leader starts from it.
+	leaderStatus   *rpc.LeaderStatus
+	leaderStatusAt time.Duration
+}
+
+func newMesh(n *Node, number uint32) *mesh {
+	return &mesh{node: n, logger: n.Logger.With("mesh", number), operations: newOperations(n), leaderStatusAt: n.now}
+}
+
+func (m *mesh) getNumber() uint32 { return m.state.Mesh.GetNumber() }
+
+func (m *mesh) getRadio() *rpc.Radio { return m.state.Mesh.GetRadio() }
+
+func (m *mesh) hasReplica(node uint32) bool { return slices.Contains(m.state.Mesh.GetReplicas(), node) }
+
+// getRecordedLeader returns the leader that the center names, or nil.
+func (m *mesh) getRecordedLeader() *rpc.Member {
+	if len(m.state.Members) == 0 {
+		return nil
+	}
+	return m.state.Members[0]
+}
+
+func (n *Node) isSelf(member *rpc.Member) bool {
+	return member != nil && member.Node == n.Node && member.Incarnation == n.incarnation
+}
+
+func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
+	n, previous := m.node, m.state
+	m.state = state
+	isSameFence := state.Fence == previous.GetFence()
+	if isSameFence && proto.Equal(state.Mesh, previous.GetMesh()) && slices.Equal(groups, m.groups) {
+		return
+	}
+	if m.leader != nil && !isSameFence {
+		m.elector.HandleReplacement(n.now-m.leader.since > 4*m.timing.Interval)
+	}
+	m.elector.HandleNewLeader()
+	m.resign()
+	m.timing = state.Mesh.ApplyTiming(n.Deployment.Timing)
+	m.multicastGroup, _ = netip.ParseAddrPort(m.getRadio().GetMulticastGroup()) // the center has validated it
+	m.groups, m.peers = groups, nil
+	for _, g := range groups {
+		g.RaiseFence(state.Fence)
+	}
+	for _, node := range state.Mesh.GetReplicas() {
+		if p := n.findPeer(node); p != nil {
+			m.peers = append(m.peers, p)
+		}
+	}
+	if n.isSelf(m.getRecordedLeader()) {
+		if !isSameFence {
+			n.stats.Leaderships++
+			m.logger.Info("leading", "fence", state.Fence)
+		}
+		m.leader = newLeader(m)
+	}
+}
+
+func (m *mesh) resign() {
+	if m.leader != nil {
+		m.leaderStatus, m.leaderStatusAt, m.leader = m.leader.getStatus(), m.node.now, nil
+		for _, g := range m.groups {
+			g.Resign()
+		}
+	}
+}
+
+func (m *mesh) handleStatus(status *rpc.LeaderStatus) {
+	if status.Fence > m.state.Fence {
+		m.node.center.requestPoll()
+	}
+	if status.Fence >= m.state.Fence {
+		m.leaderStatus, m.leaderStatusAt = status, m.node.now
+	}
+}
+
+// advance does whatever the mesh's state calls for.
+func (m *mesh) advance() {
+	n := m.node
+	m.operations.expireRetries()
+	for _, g := range m.groups {
+		g.advance()
+	}
+	openInterval := m.timing.IntervalAt(n.clock.origin.Add(n.now))
+	closeAt := m.timing.CloseTime(openInterval).Sub(n.clock.origin)
+	if m.leader != nil {
+		m.leader.advance()
+	} else {
+		m.monitorLeader()
+	}
+	// A total waits for the detection of a failed leader, and hardly ever for a follower's.
+	switch {
+	case m.leader != nil && m.leader.isCollecting():
+		m.heartbeatPeriod = n.tuning.heartbeat
+		n.scheduleFlush(n.tuning.heartbeat)
+	case m.leader == nil && !m.leaderStatus.GetIdle():
+		m.heartbeatPeriod = 2 * n.tuning.stallTimeout
+	default:
+		m.heartbeatPeriod = min(max(closeAt-n.now, 0), n.tuning.idlePeriod) + n.tuning.heartbeat
+	}
+}
+
+// monitorLeader asks for the leadership if package leadership says so.
+func (m *mesh) monitorLeader() {
+	n := m.node
+	if n.isCenterUnreachable() {
+		m.elector.HandleNewLeader()
+		return
+	}
+	observation := leadership.Observation{Leader: m.judgeLeader(), HasMajority: m.reachesMajority(), Rank: m.getRank()}
+	observation.IsReadyPrimary = m.state.Mesh.Replicas[0] == n.Node && m.isJoined()
+	if !observation.HasMajority {
+		observation.HasOverdueTotal = m.pollOverdueTotals()
+	}
+	config := leadership.Config{
+		RankDelay: n.tuning.stallTimeout/2 + 2*n.center.roundTrip, HoldTime: m.timing.Cutoff / 4,
+	}
+	if claimAt := m.elector.Observe(n.now, config, observation); claimAt > n.now {
+		n.wakeBy(claimAt)
+	} else {
+		m.requestLead(nil)
+	}
+}
+
+func (m *mesh) judgeLeader() leadership.Leader {
+	n, recorded := m.node, m.getRecordedLeader()
+	if recorded == nil {
+		return leadership.LeaderNone
+	}
+	switch p := n.findPeer(recorded.Node); {
+	case p == nil || p.Heartbeat.GetIncarnation() > recorded.Incarnation:
+		return leadership.LeaderNone
+	case !p.IsReachable():
+		// If only this node's link is broken, the leader would take the mesh back for the same reason.
+		if !slices.ContainsFunc(m.peers, func(other *peer.Peer) bool { return other.Reaches(p.Node) }) {
+			return leadership.LeaderFailed
+		}
+	case p.Heartbeat.CenterUnreachable:
+		// After an outage of the center, the leader may just not have retried yet.
+		if n.now >= n.center.recoveredAt+n.getCenterTimeout() {
+			return leadership.LeaderFailed
+		}
+	case m.leaderStatus.GetIdle() && m.leaderStatus.Fence == m.state.Fence:
+		return leadership.LeaderIdle
+	}
+	return leadership.LeaderWorking
+}
+
+// getRank returns the number of preferred replicas that should get to ask first. Before the
+// first leader, that includes those that may still be starting.
+func (m *mesh) getRank() (rank int) {
+	replicas := m.state.Mesh.Replicas
+	for _, node := range replicas[:max(slices.Index(replicas, m.node.Node), 0)] {
+		if p := m.node.findPeer(node); m.getRecordedLeader() == nil ||
+			p.IsReachable() && !p.Heartbeat.CenterUnreachable {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (m *mesh) reachesMajority() bool {
+	count := 1
+	for _, p := range m.peers {
+		if p.IsReachable() {
+			count++
+		}
+	}
+	return 2*count > len(m.state.Mesh.Replicas)
+}
+
+// isJoined reports whether this node leads, or has the records of the leader.
+func (m *mesh) isJoined() bool {
+	if m.leader != nil {
+		return true
+	}
+	return m.leaderStatus.GetFence() == m.state.Fence && slices.ContainsFunc(m.leaderStatus.GetMembers(), m.node.isSelf)
+}
+
+// pollOverdueTotals keeps the groups' states fresh, and reports whether one was read after a
+// deadline and lacks that outcome.
+func (m *mesh) pollOverdueTotals() (found bool) {
+	for _, g := range m.groups {
+		g.refreshState(m.timing.Cutoff / 4)
+		overdue := m.timing.IntervalAt(m.node.clock.origin.Add(g.stateReadAt-m.timing.Deadline)) - 1
+		found = found || g.config != nil && !g.state.IsSettled(overdue)
+	}
+	return found
+}
+
+// requestLead asks the center to name this node as the leader, and synced as its members.
+func (m *mesh) requestLead(synced []*rpc.Member) {
+	m.operations.request(operationKey{kind: operationLead}, func() *rpc.Operation {
+		members := append([]*rpc.Member{{Node: m.node.Node, Incarnation: m.node.incarnation}}, synced...)
+		lead := &rpc.Lead{Mesh: m.getNumber(), Fence: m.state.Fence, Members: members}
+		return &rpc.Operation{Kind: &rpc.Operation_Lead{Lead: lead}}
+	}, func(*rpc.Result) {})
+}

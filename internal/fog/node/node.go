@@ -1,0 +1,202 @@
+// Package node is the state machine of one fog node. It does no I/O: the caller sets
+// the time, passes in what has arrived, calls Step, and carries out the Output. Equal
+// inputs give equal outputs.
+//
+// For each of its meshes the node authenticates meter datagrams, and is either the leader
+// or a follower. This package encodes messages and connects the packages that hold the
+// rules: scheduler, collection, recovery, replication, link, peer and leadership.
+package node
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/fog/replication"
+	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// Config identifies a fog node.
+type Config struct {
+	Node       uint32
+	Deployment *deployment.Deployment
+	Key        *keys.Private
+	// Version is the software version that the node reports to the center.
+	Version string
+	Logger  *slog.Logger
+}
+
+// Datagram is a message to a meter, or to a multicast group.
+type Datagram struct {
+	Address netip.AddrPort
+	Data    []byte
+}
+
+// Envelope is a message to another fog node. It may be lost.
+type Envelope struct {
+	Node    uint32
+	Address string
+	Message *rpc.Envelope
+}
+
+// Exchange is a request to the center. Exactly one HandleExchange must follow.
+type Exchange struct {
+	ID      uint64
+	Request *rpc.ExchangeRequest
+}
+
+// Output is the work that one Step produced. The caller owns all of it.
+type Output struct {
+	Datagrams []Datagram
+	Envelopes []Envelope
+	Exchanges []Exchange
+	// Write, if not nil, must be followed by HandleSynced once it is durable. No
+	// other Write is issued until then.
+	Write *store.Write
+	// WakeAt is the monotonic time of the next Step, if nothing arrives sooner.
+	WakeAt time.Duration
+	// DatagramsCanWait means that datagrams may be left in the socket until WakeAt,
+	// to be handled as one batch.
+	DatagramsCanWait bool
+}
+
+// Node is the state of one fog node. It is not safe for concurrent use.
+type Node struct {
+	Config
+	tuning     tuning
+	signingKey ed25519.PrivateKey
+	log        *replication.Log
+	center     centerClient
+	clock      centerClock
+	output     Output
+	stats      Stats
+	now        time.Duration
+
+	// incarnation is 0 until the center has registered the node.
+	incarnation       uint64
+	assignmentVersion uint64
+	// meshes and peers are in ascending order.
+	meshes []*mesh
+	peers  []*peer.Peer
+	groups map[uint32]*group
+	// unassignedSenders holds the peers whose messages this node has dropped for lack of
+	// an assignment.
+	unassignedSenders map[uint32]bool
+	// announced is the part of a heartbeat whose change is sent at once.
+	announced health
+
+	// flushAt is the end of the open batch of records. At a fog node's usual load a wake-up
+	// costs far more than a report, so it reads, replicates and sends heartbeats in one.
+	flushAt time.Duration
+	// relaysUntil is the time until which a leader awaits answers to datagrams relayed here.
+	relaysUntil    time.Duration
+	multicastCount uint32
+	// hasUnderivedLinkKeys means that some link key may not have been derived yet.
+	hasUnderivedLinkKeys bool
+	// datagramBuffer is the unused end of the array behind output.Datagrams.
+	datagramBuffer []byte
+}
+
+// New returns an unregistered node. All of state must be durable.
+func New(config Config, state *store.State) *Node {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Node{
+		Config: config, tuning: newTuning(config.Deployment.Timing), signingKey: wire.DeriveSigningKey(config.Key),
+		log: replication.NewLog(config.Node, state), center: newCenterClient(), flushAt: never,
+		unassignedSenders: map[uint32]bool{},
+	}
+}
+
+// SetTime sets the time for the calls that follow. wall may step in either
+// direction. monotonic is not negative and never decreases.
+func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
+	if monotonic-n.output.WakeAt > n.tuning.heartbeatTolerance {
+		// The process did not run, so the silence of others means nothing.
+		for _, p := range n.peers {
+			p.ExtendExpiry(monotonic - n.now)
+		}
+		n.center.restartWait(monotonic)
+	}
+	n.now, n.output.WakeAt = monotonic, monotonic
+	if step := n.clock.setWall(wall, monotonic); step.Abs() > n.Deployment.Timing.RadioTimeout()/4 {
+		n.center.requestPoll()
+	}
+}
+
+// Step runs everything that is due, and returns the resulting work.
+func (n *Node) Step() Output {
+	n.output.WakeAt = never
+	n.expirePeers()
+	for _, m := range n.meshes {
+		m.advance()
+	}
+	isFlushDue := n.now >= n.flushAt
+	if isFlushDue {
+		n.flush()
+	}
+	if write := n.log.TakeWrite(n.now, n.isCollecting()); write != nil {
+		n.output.Write = write
+	}
+	n.emitExchanges()
+	n.emitEnvelopes(isFlushDue)
+	n.wakeBy(min(n.flushAt, n.log.GetWriteTime()))
+	if n.deriveLinkKeys() {
+		n.wakeBy(n.now)
+	}
+	output := n.output
+	output.DatagramsCanWait = n.canDatagramsWait()
+	n.output = Output{WakeAt: output.WakeAt}
+	return output
+}
+
+// wakeBy makes the next Step happen no later than at.
+func (n *Node) wakeBy(at time.Duration) { n.output.WakeAt = min(n.output.WakeAt, at) }
+
+// scheduleFlush ends the open batch within delay.
+func (n *Node) scheduleFlush(delay time.Duration) { n.flushAt = min(n.flushAt, n.now+delay) }
+
+func (n *Node) flush() {
+	n.log.Flush()
+	if n.flushAt = never; n.isCollecting() {
+		n.scheduleFlush(n.tuning.heartbeat)
+	}
+	n.scheduleWrite(n.hasLeader((*leader).awaitsDisks))
+}
+
+// scheduleWrite lets changes accumulate unless something waits for them. No total does.
+func (n *Node) scheduleWrite(isAwaited bool) {
+	if isAwaited {
+		n.log.ScheduleWrite(n.now)
+	} else {
+		n.log.ScheduleWrite(n.now + 2*n.tuning.heartbeat)
+	}
+}
+
+// HandleSynced records that the last Write is durable.
+func (n *Node) HandleSynced() { n.log.HandleSynced() }
+
+// hasLeader reports whether isCounted holds for some mesh that this node leads.
+func (n *Node) hasLeader(isCounted func(*leader) bool) bool {
+	for _, m := range n.meshes {
+		if m.leader != nil && isCounted(m.leader) {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *Node) isCollecting() bool { return n.hasLeader((*leader).isCollecting) }
+
+// canDatagramsWait reports whether no total would be delayed by leaving datagrams
+// unread until the next heartbeat.
+func (n *Node) canDatagramsWait() bool {
+	return n.isCollecting() && !n.hasLeader((*leader).awaitsDatagram) && n.now >= n.relaysUntil
+}

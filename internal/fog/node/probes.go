@@ -1,0 +1,127 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/scheduler"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// probing is the state of the probe rounds that no batch of requests accompanies.
+type probing struct {
+	lastRoundAt, nextRoundAt time.Duration
+	// cursor rotates through the neighborhoods and their meters.
+	cursor int
+}
+
+// getProbeTime returns the time of the next round: when requests go unanswered, when a
+// decision needs evidence that the link works, or when the meters' time is in question.
+func (l *leader) getProbeTime() time.Duration {
+	at := never
+	if since, found := l.monitor.GetUnansweredSince(); found {
+		at = since + l.monitor.GetTimeout()
+	}
+	for _, t := range l.totals {
+		if t.isCollecting {
+			at = min(at, t.GetProbeTime(l.getConditions(t)))
+		}
+	}
+	switch sampledAt, found := l.meterClock.GetSampleTime(); {
+	case !l.origin.Equal(l.node.clock.origin):
+		at = min(at, sampledAt+l.timing.RadioTimeout())
+	case len(l.totals) > 0 && (!found || l.node.now > sampledAt+4*l.timing.Interval):
+		// By then meters behind a NAT can be reached too.
+		at = min(at, l.getCloseTime(l.totals[len(l.totals)-1].interval)+l.timing.Burst()/4)
+	}
+	return max(at, l.probing.nextRoundAt)
+}
+
+// probeMeters sends a round of probes if one is due. After an unanswered round it uses the
+// next replica as the gateway, because the fault may be in this node's own link.
+func (l *leader) probeMeters() {
+	now, p := l.node.now, &l.probing
+	if now < l.getProbeTime() {
+		return
+	}
+	delay := l.monitor.GetTimeout()
+	if since, found := l.monitor.GetUnansweredSince(); found && since <= p.lastRoundAt {
+		l.rotateGateway()
+		delay = max(delay, min((now-since)/16, l.timing.MaxBackoff()/4))
+	}
+	l.sendProbes(link.ClockSampleCount)
+	p.lastRoundAt, p.nextRoundAt = now, now+delay
+}
+
+func (l *leader) rotateGateway() {
+	replicas := l.mesh.state.Mesh.Replicas
+	for offset := range replicas {
+		node := replicas[(slices.Index(replicas, l.gateway)+1+offset)%len(replicas)]
+		if node == l.node.Node || l.node.findPeer(node).IsReachable() {
+			l.setGateway(node)
+			return
+		}
+	}
+}
+
+func (l *leader) setGateway(node uint32) {
+	l.gateway = node
+	l.scheduler.ResetBaseDelay()
+}
+
+// sendProbes sends up to count probes.
+func (l *leader) sendProbes(count int) (probes []*link.Probe) {
+	for range count {
+		probe := l.monitor.StartProbe(l.node.now, l.selectAnyMeter)
+		if probe == nil {
+			break
+		}
+		m, found := l.node.groups[probe.Meter.Neighborhood].findSlot(probe.Meter.Epoch, int(probe.Meter.Slot))
+		if !found {
+			continue
+		}
+		if to, found := l.selectPath(m); found {
+			l.transmit(scheduler.ClassControl, m, to, m.makeHeader(wire.TypeProbe),
+				wire.Probe{Nonce: probe.Nonce}.Append(nil))
+			l.book(scheduler.ClassControl, l.scheduler.GetCost(wire.Overhead+wire.ProbeReplySize))
+			probes = append(probes, probe)
+		}
+	}
+	return probes
+}
+
+// selectAnyMeter returns a meter whose address is known. Consecutive calls select other
+// neighborhoods and distant slots, because a dark street occupies adjacent ones.
+func (l *leader) selectAnyMeter() (_ link.Meter, found bool) {
+	const primeStride = 8419
+	groups := l.mesh.groups
+	for range groups {
+		l.probing.cursor++
+		g, round := groups[l.probing.cursor%len(groups)], l.probing.cursor/len(groups)
+		if g.config == nil {
+			continue
+		}
+		for _, e := range slices.Backward(g.config.epochs) {
+			slotCount := len(e.roster.Members)
+			for offset := range slotCount {
+				m := meter{g, e, (round%slotCount*primeStride + offset) % slotCount}
+				if m.getStoredAddress().IsValid() {
+					return m.getID(), true
+				}
+			}
+		}
+	}
+	return link.Meter{}, false
+}
+
+func (l *leader) handleProbeReply(u uplink, reply wire.ProbeReply) (_ Disposition, isRequested bool) {
+	now := l.node.now
+	delay, ok := l.monitor.FinishProbe(now, u.getID(), reply.Nonce)
+	if !ok {
+		return Replayed, false
+	}
+	l.monitor.AddRoundTrip(delay)
+	l.meterClock.AddSample(now-delay/2, reply.Time)
+	return Accepted, true
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/scheduler"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// initialSessionCost is the cost assumed of one meter's sync, until some are measured.
+const initialSessionCost = 6000
+
+// setup admits the meters' syncs no faster than the mesh completes them. A meter that is
+// being served retries quickly, and one that waits for its first reply does not.
+type setup struct {
+	admitted, waiting scheduler.Queue[string]
+	// servedAt holds the time of the last reply to each meter.
+	servedAt map[link.Meter]time.Duration
+	// sessionAirtime is the average setup airtime between two admissions. bookedAirtime is the
+	// total at the last one.
+	sessionAirtime, bookedAirtime time.Duration
+	admitAt                       time.Duration
+}
+
+func (s *setup) hasWork() bool { return !s.admitted.IsEmpty() || !s.waiting.IsEmpty() }
+
+// queueSyncReply answers a sync request when the radio is idle.
+func (l *leader) queueSyncReply(u uplink) Disposition {
+	s := &l.setup
+	queue := &s.waiting
+	if servedAt, found := s.servedAt[u.getID()]; !l.isScheduled ||
+		found && l.node.now < servedAt+l.timing.SessionTimeout() {
+		queue = &s.admitted
+	}
+	u.body = slices.Clone(u.body)
+	queue.Add(string(u.body), func() {
+		u.group.serveRoster(u, func(header wire.Header, body []byte) {
+			if end := l.transmit(scheduler.ClassSetup, u.meter, u.from, header, body); l.isScheduled {
+				s.servedAt[u.getID()] = end
+			}
+		})
+	})
+	return Accepted
+}
+
+// sendNextSyncReply sends one reply, and reports whether one was due.
+func (l *leader) sendNextSyncReply() bool {
+	s, now := &l.setup, l.node.now
+	switch {
+	case s.admitted.SendNext():
+		return true
+	case s.waiting.IsEmpty():
+		return false
+	case now < s.admitAt:
+		l.node.wakeBy(s.admitAt)
+		return false
+	}
+	booked := l.scheduler.GetBookedAirtime()[scheduler.ClassSetup]
+	s.sessionAirtime += (booked - s.bookedAirtime - s.sessionAirtime) / 16
+	s.bookedAirtime, s.admitAt = booked, now+s.sessionAirtime/2
+	return s.waiting.SendNext()
+}
+
+// serveRoster passes the reply to a sync request to send, now or after a call to the center.
+func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Disposition {
+	key, config := u.epoch.roster.Members[u.slot].Key, g.config
+	e, slot := config.findMeter(key)
+	if e == nil {
+		return UnknownMeter
+	}
+	// A meter that leaves must not get an answer before the center has said where it goes.
+	if isLeaving := e.roster.Members[slot].Until != 0 || e != config.getLatestEpoch(); isLeaving &&
+		!config.located[key] {
+		u.body = slices.Clone(u.body)
+		g.request(operationKey{kind: operationLocateMeter, subject: uint32(slot)}, func() *rpc.Operation {
+			return &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: key[:]}}}
+		}, func(result *rpc.Result) {
+			if config.located[key] = true; len(result.Route) > 0 {
+				config.syncServer.SetForward(key, result.Route)
+			}
+			g.serveRoster(u, send)
+		})
+		return Unavailable
+	}
+	reply, err := config.syncServer.Respond(key, u.body)
+	if err != nil {
+		return Malformed
+	}
+	u.header.Type = wire.TypeSyncReply
+	send(u.header, reply)
+	return Accepted
+}

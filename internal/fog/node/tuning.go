@@ -1,0 +1,66 @@
+package node
+
+import (
+	"math"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// Nothing in this file affects safety, and nodes need not agree on it.
+
+const never = time.Duration(math.MaxInt64)
+
+const (
+	// maxReportSize bounds the memory for unsettled reports, past which meters keep
+	// the reports of older intervals until they are requested.
+	maxReportSize = 256 << 20
+
+	maxExchangesInFlight     = 4
+	maxOperationsPerExchange = 256
+	maxConfigsPerExchange    = 6
+
+	// Per neighborhood: overdue totals that are collected at once, and as many that are recovered.
+	maxBacklogTotals = 4
+	// Per neighborhood: requests for old frozen sets, and the sets kept for acks.
+	maxFrozenLookups  = 16
+	maxCachedOutcomes = 32
+
+	// maxUnicastBatchSize bounds the requests that share their controls.
+	maxUnicastBatchSize = 64
+	// unbatchedReportCount is the number of last reports of an interval that are
+	// handled as they arrive, so that batching does not delay the seal.
+	unbatchedReportCount = 8
+	// linkKeyBatchSize is the number of key agreements between two Steps.
+	linkKeyBatchSize = 64
+)
+
+// tuning holds the times for a fast network. Measured round trips are added to them.
+type tuning struct {
+	// heartbeat is the period of a collecting leader's envelopes and batches.
+	heartbeat          time.Duration
+	heartbeatTolerance time.Duration
+	// idlePeriod is the period of heartbeats and of polls of the center between collections.
+	idlePeriod time.Duration
+	// stallTimeout is the time that a disk or the center may take to respond.
+	stallTimeout time.Duration
+	centerRetry  time.Duration
+}
+
+// GetFailureTimeout returns the silence after which a collecting leader counts as failed,
+// on a fast network.
+func GetFailureTimeout(timing deployment.Timing) time.Duration {
+	return min(max(timing.Cutoff/5, 300*time.Millisecond), time.Second)
+}
+
+func newTuning(timing deployment.Timing) tuning {
+	failureTimeout := GetFailureTimeout(timing)
+	heartbeat := min(failureTimeout*2/5, timing.Cutoff/50)
+	return tuning{
+		heartbeat:          heartbeat,
+		heartbeatTolerance: failureTimeout - heartbeat,
+		idlePeriod:         max(failureTimeout, timing.Interval/30),
+		stallTimeout:       3 * failureTimeout / 2,
+		centerRetry:        failureTimeout / 16,
+	}
+}

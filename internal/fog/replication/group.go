@@ -1,0 +1,239 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// Group is one replica's records of one neighborhood.
+type Group struct {
+	Records      *store.Group
+	log          *Log
+	neighborhood uint32
+	// fence is the highest known, and leader is the peer that has synced under it, or nil.
+	fence  uint64
+	leader *peer.Peer
+	// settledBefore is the interval below which reports are obsolete.
+	settledBefore uint32
+
+	// The leader's fields.
+	isLeader    bool
+	followers   []follower
+	batch       []byte
+	isUnflushed bool
+}
+
+// follower is the leader's knowledge of another replica.
+type follower struct {
+	*peer.Peer
+	// session is the peer's session in which the last Sync was sent.
+	session    uint64
+	syncSentAt time.Duration
+	// syncedBatch is the first batch with which the follower has all records, or 0.
+	syncedBatch uint64
+	// isMerged means that the leader has every record that the follower confirmed to another.
+	isMerged bool
+}
+
+func (f *follower) isSynced() bool { return f.syncedBatch != 0 && f.session == f.GetSession() }
+
+// NewGroup returns the group of neighborhood, as a follower.
+func (l *Log) NewGroup(neighborhood uint32) *Group {
+	return &Group{Records: l.State.Group(neighborhood), log: l, neighborhood: neighborhood}
+}
+
+// RaiseFence makes the group refuse leaders with a lower fence. The fence is not stored, so a
+// node calls this with the center's before it handles any message.
+func (g *Group) RaiseFence(fence uint64) {
+	if fence > g.fence {
+		g.Resign()
+		g.fence, g.leader = fence, nil
+	}
+}
+
+// Lead makes this node the leader under fence, with peers as the other replicas.
+func (g *Group) Lead(fence uint64, peers []*peer.Peer) {
+	g.RaiseFence(fence)
+	g.Resign()
+	if g.isLeader = fence == g.fence; g.isLeader {
+		for _, p := range peers {
+			g.followers = append(g.followers, follower{Peer: p})
+		}
+	}
+}
+
+// Resign ends this node's leadership.
+func (g *Group) Resign() { g.isLeader, g.followers, g.batch = false, nil, nil }
+
+// Put stores a record at the leader, and reports whether it is new.
+func (g *Group) Put(record store.Record) (isNew bool, err error) {
+	if isNew, err = g.Records.Put(record); isNew && len(g.followers) > 0 {
+		g.batch = record.Append(g.batch)
+		g.markUnflushed()
+	}
+	return isNew, err
+}
+
+// GetSettledBefore returns the interval below which a leader has seen every outcome.
+func (g *Group) GetSettledBefore() uint32 { return g.settledBefore }
+
+// SetSettledBefore deletes the reports below interval, here and on the followers.
+func (g *Group) SetSettledBefore(interval uint32) {
+	if interval != g.settledBefore {
+		g.settledBefore = interval
+		g.Records.DeleteTables(func(key store.TableKey) bool {
+			return key.Kind == store.KindReport && key.Interval < interval
+		})
+		g.markUnflushed()
+	}
+}
+
+func (g *Group) markUnflushed() {
+	if !g.isUnflushed && len(g.followers) > 0 {
+		g.isUnflushed = true
+		g.log.unflushed = append(g.log.unflushed, g)
+	}
+}
+
+func (g *Group) flush() {
+	for index := range g.followers {
+		if f := &g.followers[index]; f.isSynced() {
+			g.sendAppend(f.Peer, g.batch)
+		}
+	}
+	g.batch, g.isUnflushed = make([]byte, 0, len(g.batch)), false
+}
+
+func (g *Group) sendAppend(p *peer.Peer, records []byte) {
+	message := &rpc.Append{Records: records, SettledBefore: g.settledBefore}
+	p.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_Append{Append: message}})
+}
+
+// SyncFollowers starts a sync with each reachable follower that may have missed a message.
+func (g *Group) SyncFollowers(now time.Duration) {
+	for index := range g.followers {
+		if f := &g.followers[index]; f.IsReachable() && f.session != f.GetSession() {
+			g.sendSync(now, f)
+		}
+	}
+}
+
+func (g *Group) sendSync(now time.Duration, f *follower) {
+	f.session, f.syncSentAt, f.syncedBatch = f.GetSession(), now, 0
+	sync := &rpc.Sync{Fence: g.fence, Inventory: listInventory(g.Records)}
+	f.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_Sync{Sync: sync}})
+	f.Expedite()
+}
+
+// HandleMessage processes a Sync, SyncReply or Append from another replica.
+func (g *Group) HandleMessage(now time.Duration, p *peer.Peer, message *rpc.GroupMessage) error {
+	switch kind := message.Kind.(type) {
+	case *rpc.GroupMessage_Sync:
+		g.handleSync(p, kind.Sync)
+		return nil
+	case *rpc.GroupMessage_SyncReply:
+		return g.handleSyncReply(now, p, kind.SyncReply)
+	case *rpc.GroupMessage_Append:
+		return g.handleAppend(p, kind.Append)
+	}
+	return fmt.Errorf("message has kind %T, expected sync, sync_reply or append", message.Kind)
+}
+
+func (g *Group) handleSync(p *peer.Peer, sync *rpc.Sync) {
+	if sync.GetFence() < g.fence {
+		return
+	}
+	g.RaiseFence(sync.GetFence())
+	g.leader = p
+	reply := &rpc.SyncReply{Fence: g.fence, Inventory: listInventory(g.Records)}
+	for reply.Records, reply.Truncated = range encodeMissingRecords(g.Records, sync.GetInventory()) {
+		break
+	}
+	p.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_SyncReply{SyncReply: reply}})
+	p.Expedite()
+}
+
+func (g *Group) handleSyncReply(now time.Duration, p *peer.Peer, reply *rpc.SyncReply) error {
+	index := slices.IndexFunc(g.followers, func(f follower) bool { return f.Peer == p })
+	if index < 0 || reply.GetFence() != g.fence || g.followers[index].syncedBatch != 0 {
+		return nil
+	}
+	f := &g.followers[index]
+	if err := store.ForEachRecord(reply.Records, g.Put); err != nil {
+		return err
+	}
+	if reply.Truncated {
+		g.sendSync(now, f)
+		return nil
+	}
+	for records := range encodeMissingRecords(g.Records, reply.Inventory) {
+		g.sendAppend(p, records)
+	}
+	f.syncedBatch, f.isMerged = g.log.batch+1, true
+	return nil
+}
+
+// handleAppend resets the session unless it stores the records, so that their batch is
+// never confirmed.
+func (g *Group) handleAppend(p *peer.Peer, message *rpc.Append) error {
+	if p != g.leader {
+		p.ResetSession()
+		return nil
+	}
+	if err := store.ForEachRecord(message.GetRecords(), g.Records.Put); err != nil {
+		p.ResetSession()
+		return err
+	}
+	g.SetSettledBefore(message.GetSettledBefore())
+	return nil
+}
+
+// GetMergeTime returns the time from which the leader may act as if it had the records of
+// every reachable replica. One that ignores a Sync is not awaited for long.
+func (g *Group) GetMergeTime() (at time.Duration) {
+	for index := range g.followers {
+		if f := &g.followers[index]; f.IsReachable() && !f.isMerged {
+			at = max(at, f.syncSentAt+4*f.GetTimeout())
+		}
+	}
+	return at
+}
+
+// HasMergedMajority reports whether the leader has the records of a majority of the
+// replicas, and still reaches them.
+func (g *Group) HasMergedMajority() bool {
+	return g.hasMajority(true, func(f *follower) bool { return f.isMerged && f.IsReachable() })
+}
+
+// IsDurable reports whether a majority of the replicas has fsynced the records up to batch.
+func (g *Group) IsDurable(batch uint64) bool {
+	isOnOwnDisk := g.log.GetDurableBatch(g.log.node) >= batch
+	return g.hasMajority(isOnOwnDisk, func(f *follower) bool { return f.hasBatch(batch) })
+}
+
+func (f *follower) hasBatch(batch uint64) bool {
+	return f.isSynced() && f.Heartbeat.DurableBatch >= max(batch, f.syncedBatch)
+}
+
+// HasCaughtUp reports whether p has fsynced all that it lacked at its last sync.
+func (g *Group) HasCaughtUp(p *peer.Peer) bool {
+	return slices.ContainsFunc(g.followers, func(f follower) bool { return f.Peer == p && f.hasBatch(0) })
+}
+
+func (g *Group) hasMajority(isLeaderCounted bool, isCounted func(*follower) bool) bool {
+	count := 0
+	if isLeaderCounted {
+		count++
+	}
+	for index := range g.followers {
+		if isCounted(&g.followers[index]) {
+			count++
+		}
+	}
+	return g.isLeader && 2*count > len(g.followers)+1
+}
