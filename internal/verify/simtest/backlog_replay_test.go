@@ -54,7 +54,5 @@ func TestReplayedReportPostponesWithholdingOnlyForABoundedTime(t *testing.T) {
 		t.Logf("withheld %s after the close",
 			time.UnixMilli(s.history.totals[id].record.SettledUnixMs).Sub(s.Timing.CloseTime(firstInterval)))
 	})
-	if violation := s.runToEnd().Violation; violation != nil {
-		t.Fatal(violation)
-	}
+	requireNoViolation(t, s)
 }

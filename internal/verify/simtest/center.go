@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
 	"fogsum.example/fogsum/internal/center/consensus/memnode"
@@ -23,6 +24,7 @@ type centerNode struct {
 	// images holds the disk before each sync.
 	images []*memnode.Disk
 
+	clock     *clock.Clock
 	service   *service.Service
 	raft      *memnode.Node
 	isSyncing bool
@@ -52,13 +54,13 @@ func (c *centerNode) startProgram() bool {
 	}
 	c.service = service.New(service.Config{Deployment: s.deployment, Secrets: s.centerSecrets})
 	c.raft = requireValue(memnode.Open(config, c.disk, observedLedger{c.service.Ledger(), c}))
-	var tick func()
-	tick = c.bindCallback(func() {
+	c.clock = clock.New(c.getWallTime, c.getMonotonicTime)
+	c.runPeriodically(core.TickInterval, func() {
 		c.raft.Tick()
 		c.flushOutput()
-		s.scheduleAfter(core.TickInterval, tick)
 	})
-	s.scheduleAfter(drawDuration(s.random, core.TickInterval), tick)
+	c.runPeriodically(clockPollPeriod, c.pollClocks)
+	c.runPeriodically(expiryPeriod, c.expireIntervals)
 	c.flushOutput()
 	return true
 }
@@ -100,14 +102,14 @@ func (c *centerNode) completeSync() {
 }
 
 // canLoseDisk holds for a minority, so that every quorum has an undamaged disk.
-func (c *centerNode) canLoseDisk() bool { return int(c.number) < c.sim.CenterCount/2 }
+func (c *centerNode) canLoseDisk() bool { return int(c.number) < (c.sim.CenterCount-1)/2 }
 
 func (c *centerNode) isReady() bool {
 	if !c.isRunning || c.sim.now < c.resumeAt {
 		return false
 	}
 	status := c.raft.GetStatus()
-	return status.HasLeader && status.CaughtUp
+	return status.HasLeader && status.CaughtUp && c.clock.IsSynchronized()
 }
 
 // serveExchange calls respond at most once.
@@ -122,14 +124,14 @@ func (c *centerNode) serveExchange(
 		response, err := c.service.Respond(c.raft.Reader(), fog, request, applied)
 		if ledger.AsRejection(err) == nil {
 			requireNoError(err)
-			response.NowUnixMs = c.getWallTime().UnixMilli()
+			response.NowUnixMs = c.clock.Now().UnixMilli()
 		}
 		respond(response, err)
 	}
 	propose := func(err error) {
 		var entry []byte
 		if err == nil {
-			entry = requireValue(c.service.Prepare(c.raft.Reader(), fog, request, c.getWallTime()))
+			entry = requireValue(c.service.Prepare(c.raft.Reader(), fog, request, c.clock.Now()))
 		}
 		if entry != nil {
 			err = c.raft.Propose(entry, finish)
@@ -138,6 +140,7 @@ func (c *centerNode) serveExchange(
 			finish(nil, err)
 		}
 	}
+	c.clock.RecordFogRequest(fog, request.NowUnixMs)
 	switch {
 	case !c.isReady():
 		respond(nil, errUnavailable)

@@ -32,9 +32,8 @@ type fogDisk struct {
 	failureSource *rand.Rand
 	// images holds the durable content before each write.
 	images []*vfs.MemFS
-	// damagedAt is the last time at which synced data was lost, and rolledBackAt the
-	// last time at which that was undetectable. Zero means never.
-	damagedAt, rolledBackAt time.Duration
+	// damagedAt is the last time at which synced data was lost. Zero means never.
+	damagedAt time.Duration
 }
 
 // cloneSyncedData keeps no unsynced block, because MemFS would select them in map
@@ -60,7 +59,7 @@ func (d *fogDisk) eraseContent(s *simulation) { d.MemFS, d.damagedAt = vfs.NewCr
 
 func (d *fogDisk) restoreOldImage(s *simulation) {
 	if len(d.images) > 0 {
-		d.MemFS, d.damagedAt, d.rolledBackAt = cloneSyncedData(drawOldImage(s.random, d.images)), s.now, s.now
+		d.MemFS, d.damagedAt = cloneSyncedData(drawOldImage(s.random, d.images)), s.now
 	}
 }
 

@@ -14,8 +14,8 @@ type trigger int
 
 const (
 	triggerAck trigger = iota
-	triggerBeginView
-	triggerActivateView
+	triggerRequest
+	triggerLead
 	triggerFreeze
 	triggerPublish
 	triggerCommit
@@ -41,10 +41,8 @@ func (s *simulation) scheduleEpisodes() {
 
 func (s *simulation) fireOperationTrigger(operation *rpc.Operation, sender *fogNode) {
 	switch operation.Kind.(type) {
-	case *rpc.Operation_BeginView:
-		s.fireTrigger(triggerBeginView, &sender.process)
-	case *rpc.Operation_ActivateView:
-		s.fireTrigger(triggerActivateView, &sender.process)
+	case *rpc.Operation_Lead:
+		s.fireTrigger(triggerLead, &sender.process)
 	case *rpc.Operation_Freeze, *rpc.Operation_Withhold:
 		s.fireTrigger(triggerFreeze, &sender.process)
 		if s.now >= sender.requestsHeldUntil {
@@ -65,8 +63,11 @@ func (s *simulation) fireTrigger(kind trigger, cause *process) {
 // startEpisode schedules each fault as an event of its own, so that no process
 // crashes in the middle of a step. cause may be nil.
 func (s *simulation) startEpisode(cause *process) {
-	at := s.now
-	for range 1 + s.random.IntN(4) {
+	at, faultCount := s.now, 1+s.random.IntN(4)
+	if s.MaxAddedLatency > 0 {
+		faultCount = 1
+	}
+	for range faultCount {
 		if drawChance(s.random, 50) {
 			at += drawLogDuration(s.random, time.Millisecond, s.Timing.Cutoff/2)
 		}

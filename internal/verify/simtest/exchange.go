@@ -28,12 +28,17 @@ func (f *fogNode) startExchange(exchange node.Exchange) {
 	}
 	call := &exchangeCall{
 		Exchange: exchange, caller: f, startCount: f.startCount,
-		hedgeDelay: node.GetFailureTimeout(s.Timing), firstCenter: f.preferredCenter,
+		hedgeDelay: node.GetFailureTimeout(s.Timing) + 10*s.Backhaul.BaseDelay, firstCenter: f.preferredCenter,
 	}
 	if exchange.Request.Incarnation == 0 {
-		call.hedgeDelay *= 3
+		exchange.Request.RegistrationNonce = s.random.Uint64()
 	}
 	for _, operation := range exchange.Request.Operations {
+		if freeze := operation.GetFreeze(); freeze != nil {
+			s.observeProposal(f, totalID{operation.Neighborhood, freeze.Interval}, freeze.Fence, freeze.Included)
+		} else if withhold := operation.GetWithhold(); withhold != nil {
+			s.observeProposal(f, totalID{operation.Neighborhood, withhold.Interval}, withhold.Fence, withhold.Reported)
+		}
 		s.fireOperationTrigger(operation, f)
 	}
 	// Sending is a separate event, so that a triggered fault can precede it.
@@ -91,7 +96,7 @@ func (c *exchangeCall) handleRefusal() {
 func (c *exchangeCall) finishCall(response *rpc.ExchangeResponse) {
 	if f := c.caller; c.isPending() {
 		c.isFinished = true
-		f.observeConfigs(response)
+		f.observeResponse(response)
 		f.handleInput(func() { f.machine.HandleExchange(c.ID, response) })
 	}
 }

@@ -37,9 +37,12 @@ const (
 	CenterPause     Fault = "center_pause"
 	CenterClockStep Fault = "center_clock_step"
 	CenterPartition Fault = "center_partition"
-	MeterDark       Fault = "meter_dark"
-	MeterReboot     Fault = "meter_reboot"
-	MeterClockStep  Fault = "meter_clock_step"
+	// ServerClockStep hits fog and center nodes together.
+	ServerClockStep Fault = "server_clock_step"
+
+	MeterDark      Fault = "meter_dark"
+	MeterReboot    Fault = "meter_reboot"
+	MeterClockStep Fault = "meter_clock_step"
 )
 
 // Partitions have many shapes, so they are listed more than once.
@@ -53,11 +56,11 @@ var (
 		CenterPartition,
 	}
 	meterFaults = []Fault{MeterDark, MeterReboot, MeterClockStep}
-	// viewFaults are those most likely to lose an acked report in a view change.
-	viewFaults = []Fault{
+	// failoverFaults are those most likely to lose a receipted report.
+	failoverFaults = []Fault{
 		FogPowerLoss, FogPowerLoss, FogFalseSuspicion, FogDelayedRequests, FogPartition, FogSlowDisk, FogEmptyDisk,
 	}
-	allFaults = slices.Concat(fogFaults, centerFaults, meterFaults)
+	allFaults = slices.Concat(fogFaults, centerFaults, meterFaults, []Fault{ServerClockStep})
 )
 
 // injectFault hits one or more processes of the fault's tier. They include
@@ -74,13 +77,20 @@ func (s *simulation) injectFault(fault Fault, preferred *process) {
 		preferred = drawElement(s.random, candidates...)
 	}
 	targets := drawSubset(s.random, drawElement(s.random, 0, 0, 0, 30, 50, 100), candidates)
-	if fault == FogPowerLoss {
+	if fault == FogPowerLoss || fault == ServerClockStep {
 		targets = drawSubset(s.random, drawElement(s.random, 60, 100, 100), candidates)
 	}
 	if !slices.Contains(targets, preferred) {
 		targets = append(targets, preferred)
 	}
+	if s.MaxAddedLatency > 0 && fault != ServerClockStep {
+		targets = []*process{preferred}
+	}
 	s.counts["fault/"+string(fault)]++
+	if slices.Contains([]Fault{FogClockStep, CenterClockStep, ServerClockStep, MeterClockStep}, fault) {
+		s.injectClockStep(fault, targets)
+		return
+	}
 	if fault == FogPartition || fault == CenterPartition {
 		s.injectPartition(targets)
 		return
@@ -117,11 +127,21 @@ func (s *simulation) injectPowerLoss(targets []*process) {
 
 // findFogLeader returns the leader of neighborhood 0, or else its primary.
 func (s *simulation) findFogLeader() *process {
-	state := s.history.state.GetGroup(0).State
-	if state.View == nil {
-		return &s.fogs[state.Replicas[0]].process
+	mesh := s.findMesh(0)
+	if len(mesh.Members) == 0 {
+		return &s.fogs[mesh.Definition.Replicas[0]].process
 	}
-	return &s.fogs[state.View.Members[0].Node].process
+	return &s.fogs[mesh.Members[0].Node].process
+}
+
+func (s *simulation) listServers() (servers []*process) {
+	for _, f := range s.fogs {
+		servers = append(servers, &f.process)
+	}
+	for _, c := range s.centers {
+		servers = append(servers, &c.process)
+	}
+	return servers
 }
 
 func (s *simulation) drawFaultDuration() time.Duration {
@@ -130,7 +150,12 @@ func (s *simulation) drawFaultDuration() time.Duration {
 }
 
 func (s *simulation) listCandidates(fault Fault) (candidates []*process) {
+	centers := s.listServers()[len(s.fogs):]
 	switch {
+	case fault == ServerClockStep && s.SparesMajority:
+		return slices.Concat(s.listCandidates(FogClockStep), centers[s.Seed%3:][:(s.CenterCount-1)/2])
+	case fault == ServerClockStep:
+		return s.listServers()
 	case slices.Contains(fogFaults, fault):
 		for _, f := range s.fogs {
 			if len(s.history.state.ListAssignedGroups(f.number)) > 0 {
@@ -142,9 +167,7 @@ func (s *simulation) listCandidates(fault Fault) (candidates []*process) {
 		}
 	case s.SparesMajority:
 	case slices.Contains(centerFaults, fault):
-		for _, c := range s.centers {
-			candidates = append(candidates, &c.process)
-		}
+		return centers
 	default:
 		for _, m := range s.meters {
 			if m.isInstalled() {
@@ -163,11 +186,6 @@ func (s *simulation) applyFault(fault Fault, target *process, duration time.Dura
 		target.crashFor(duration)
 	case FogPause, CenterPause:
 		target.resumeAt = max(target.resumeAt, end)
-	case FogClockStep, CenterClockStep, MeterClockStep:
-		magnitude := drawLogDuration(s.random, s.Timing.Cutoff/8, 8*s.Timing.Interval)
-		step := drawElement(s.random, -magnitude, magnitude)
-		target.stepClock(step)
-		s.scheduleAt(end, func() { target.stepClock(-step) })
 	default:
 	}
 	switch node := target.program.(type) {
@@ -182,16 +200,10 @@ func (s *simulation) applyFault(fault Fault, target *process, duration time.Dura
 	}
 }
 
-func (p *process) stepClock(step time.Duration) {
-	p.clockStep += step
-	p.sim.tracef("fault: the clock of %s is off by %s", p.name, p.clockStep)
-	if m, isMeter := p.program.(*meterNode); isMeter {
-		p.deliverInput(m.tickMachine)
-	}
-}
-
 func (f *fogNode) applyNodeFault(fault Fault, end time.Duration) {
 	switch fault {
+	case FogPause:
+		f.unavailableUntil = max(f.unavailableUntil, end)
 	case FogEmptyDisk:
 		f.disk.eraseContent(f.sim)
 	case FogOldDisk:

@@ -27,16 +27,14 @@ const faultyRunMeterCount = 10
 func newFaultyRun(id scheme.ID, meterCount int) *simulation {
 	plan := NewFaultFreePlan(1)
 	plan.Scheme, plan.Timing, plan.MeterCounts, plan.IntervalCount = id, shortTiming, []int{meterCount}, 1
-	return newSimulation(plan, nil)
+	return newTestSimulation(plan)
 }
 
 // finishFaultyRun returns the outcome of firstInterval. Every published total has
 // been checked for exactness, and the next interval must be unaffected.
 func finishFaultyRun(t *testing.T, s *simulation) *ledger.Record {
 	t.Helper()
-	if violation := s.runToEnd().Violation; violation != nil {
-		t.Fatal(violation)
-	}
+	requireNoViolation(t, s)
 	if next := s.history.totals[totalID{0, firstInterval + 1}].record; next.Status != outcome.Published ||
 		len(next.FaultyHolders) > 0 {
 		t.Errorf("the next interval is %s with faulty holders %v, expected published with none",

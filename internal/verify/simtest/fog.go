@@ -20,6 +20,11 @@ type fogNode struct {
 	disk    fogDisk
 	// isDecommissioned means that the node never starts again.
 	isDecommissioned bool
+	// wasReplaced means that the node has been told to delete the records of a mesh.
+	wasReplaced bool
+	// unavailableUntil is the end of the last pause, or the time at which the node got its
+	// first assignment after a restart.
+	unavailableUntil time.Duration
 	// The ends of FogFalseSuspicion and FogDelayedRequests.
 	suspiciousUntil, requestsHeldUntil time.Duration
 
@@ -43,7 +48,7 @@ func (f *fogNode) startProgram() bool {
 	if log.WasDamaged() {
 		s.counts["fog_damage_detected"]++
 		if f.disk.damagedAt == 0 {
-			s.failf(JustifiedWithholding, "%s discards its markers as damaged after a mere crash", f.name)
+			s.failf(NoFailure, "%s reports a damaged log after a crash that kept its disk", f.name)
 		}
 	}
 	f.log, f.rosterVersions = log, map[uint32]uint16{}
@@ -62,7 +67,7 @@ func (f *fogNode) stopProgram() {
 			s.counts["fog_interrupted_writes"]++
 		}
 	}
-	f.machine, f.log, f.pendingWrite = nil, nil, nil
+	f.machine, f.log, f.pendingWrite, f.unavailableUntil = nil, nil, nil, never
 	f.disk.dropUnsyncedData()
 	// A killed process closes its connections. A machine that loses power does not.
 	if drawChance(s.random, 50) {

@@ -1,7 +1,7 @@
 package simtest
 
 // This file records what the center commits and what crosses the radio, and
-// passes each new fact to the checks in safety.go.
+// passes each new fact to the checks.
 
 import (
 	"bytes"
@@ -11,11 +11,11 @@ import (
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/meter"
 )
 
 type history struct {
@@ -28,17 +28,8 @@ type history struct {
 	entries   map[uint64][]byte
 	lastIndex uint64
 	state     *ledger.State
-	// activeViews lists each neighborhood's activated views in order.
-	activeViews map[uint32][]*activeView
-	// begunAt is the time of each neighborhood's latest BeginView.
-	begunAt map[uint32]time.Duration
-	totals  map[totalID]*total
-}
-
-type activeView struct {
-	*rpc.View
-	begunAt    time.Duration
-	ackHorizon uint32
+	proposals map[totalID][]proposal
+	totals    map[totalID]*total
 }
 
 type totalID struct{ neighborhood, interval uint32 }
@@ -62,9 +53,8 @@ func newHistory() history {
 	return history{
 		metersByID: map[string]*meterNode{}, signedRosters: map[string]*roster.Roster{},
 		committedRosters: map[uint32][]*roster.Roster{},
-		entries:          map[uint64][]byte{}, activeViews: map[uint32][]*activeView{},
-		begunAt: map[uint32]time.Duration{},
-		totals:  map[totalID]*total{},
+		entries:          map[uint64][]byte{}, proposals: map[totalID][]proposal{},
+		totals: map[totalID]*total{},
 	}
 }
 
@@ -81,10 +71,13 @@ func (h *history) findRoster(id totalID) *roster.Roster {
 	return nil
 }
 
+func (h *history) findMeter(id totalID, slot int) *meterNode {
+	return h.metersByID[h.findRoster(id).Members[slot].ID]
+}
+
 func (h *history) listMeters(id totalID, slots slotset.Set) (meters []*meterNode) {
-	members := h.findRoster(id).Members
 	for slot := range slots.All() {
-		meters = append(meters, h.metersByID[members[slot].ID])
+		meters = append(meters, h.findMeter(id, slot))
 	}
 	return meters
 }
@@ -111,10 +104,15 @@ func (s *simulation) observeLogEntry(
 	for _, group := range result.State.Groups() {
 		s.observeGroup(group)
 		for _, interval := range slices.Concat(group.State.Frozen, group.State.Settled) {
-			s.observeTotal(reader, group, interval)
+			s.observeTotal(reader, result.State, group, interval)
 		}
 		for interval := uint32(firstInterval); interval < group.State.SettledBefore; interval++ {
-			s.observeTotal(reader, group, interval)
+			s.observeTotal(reader, result.State, group, interval)
+		}
+	}
+	for number, mesh := range result.State.Meshes() {
+		if h.state != nil && mesh.Fence != h.state.GetMesh(number).Fence {
+			s.checkNewLeader(mesh, h.state.GetMesh(number))
 		}
 	}
 	h.state = result.State
@@ -135,24 +133,9 @@ func (s *simulation) observeGroup(group *ledger.Group) {
 		s.failf(Finality, "the revision of neighborhood %d fell from %d to %d",
 			number, previous.Revision, state.Revision)
 	}
-	if state.LastActiveView.GetNumber() > previous.LastActiveView.GetNumber() {
-		s.tracef("commit: neighborhood %d activates %v with doubts %v", number, state.LastActiveView, state.Doubts)
-		s.counts["views_activated"]++
-		s.counts["doubts_raised"] += max(len(state.Doubts)-len(previous.Doubts), 0)
-		h.activeViews[number] = append(h.activeViews[number], &activeView{
-			View: state.LastActiveView, begunAt: h.begunAt[number],
-		})
-	}
-	// One entry can activate a view and then begin the next.
-	if state.View.GetNumber() > previous.View.GetNumber() {
-		h.begunAt[number] = s.now
-	}
-	if views := h.activeViews[number]; len(views) > 0 {
-		views[len(views)-1].ackHorizon = state.AckHorizon
-	}
 }
 
-func (s *simulation) observeTotal(reader consensus.Reader, group *ledger.Group, interval uint32) {
+func (s *simulation) observeTotal(reader consensus.Reader, state *ledger.State, group *ledger.Group, interval uint32) {
 	h, id := &s.history, totalID{group.Number, interval}
 	if h.isSettled(id) {
 		return
@@ -169,6 +152,10 @@ func (s *simulation) observeTotal(reader consensus.Reader, group *ledger.Group, 
 		s.failf(Finality, "%s: the frozen set changed", id)
 	}
 	h.totals[id] = current
+	s.checkNotEarly(current)
+	if previous == nil && (current.record == nil || current.record.Reason != outcome.ReasonExpired) {
+		s.checkProposal(current, h.state.GetMesh(group.Mesh).Fence, state.GetMesh(group.Mesh).Fence)
+	}
 	if previous == nil && current.isFrozen {
 		s.tracef("commit: %s is frozen with %d meters", id, len(current.meters))
 		s.checkFrozenSet(current)
@@ -186,7 +173,7 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 	requireNoError(err)
 	if receiver == &m.process {
 		s.observeContact(m, header.Neighborhood)
-	} else if !slices.Contains(s.history.state.GetGroup(header.Neighborhood).State.Replicas,
+	} else if !slices.Contains(s.findMesh(header.Neighborhood).Definition.Replicas,
 		uint32(receiver.endpoint)) {
 		m.markImpaired(s.now) // its route is outdated
 	}
@@ -204,6 +191,11 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 		ack := requireValue(wire.ParseAck(body))
 		summary = ack
 		s.observeAck(sender, m, totalID{header.Neighborhood, ack.Interval}, ack.Status)
+	case wire.TypeReportRequest:
+		summary = requireValue(wire.ParseReportRequest(body))
+		s.fireTrigger(triggerRequest, sender)
+	case wire.TypeNoReport:
+		summary = requireValue(wire.ParseNoReport(body))
 	default:
 	}
 	if s.isTracing() {
@@ -216,33 +208,20 @@ func (s *simulation) observeMulticast(sender *fogNode, datagram []byte) wire.Hea
 	s.mixBytes(datagram)
 	header, _, err := wire.Split(datagram)
 	requireNoError(err)
-	s.tracef("%s -> multicast: %v %d", sender.name, header, len(datagram))
+	var summary any
+	if body := requireValue(wire.ParseMulticast(datagram)).Body; header.Type == wire.TypeAck {
+		ack := requireValue(wire.ParseAck(body))
+		summary = ack
+		s.observeMulticastAck(&sender.process, totalID{header.Neighborhood, ack.Interval}, ack)
+	} else {
+		summary = requireValue(wire.ParseReportRequest(body))
+		s.fireTrigger(triggerRequest, &sender.process)
+	}
+	s.tracef("%s -> multicast: %v %+v", sender.name, header, summary)
 	return header
 }
 
-// observeAck treats an ack as a promise when it is sent, even if it is then lost.
-func (s *simulation) observeAck(sender *process, m *meterNode, id totalID, status wire.Status) {
-	switch status {
-	case wire.StatusAcked:
-		m.readings[id.interval].isAcked = true
-		s.fireTrigger(triggerAck, sender)
-	case wire.StatusTooLate:
-		m.readings[id.interval].isTooLate = true
-	default:
-		if status == wire.StatusWrongEpoch {
-			m.readings[id.interval].isWrongEpoch = true
-		}
-		return
-	}
-	if decided := s.history.totals[id]; decided != nil {
-		s.checkAck(decided, m)
-	}
-}
-
-func (s *simulation) observeMeterEvent(m *meterNode, event meter.Event) {
-	s.tracef("%s: event %v", m.name, event)
-	s.counts["meter/"+event.Kind.String()]++
-	if event.Kind == meter.EventAcked || event.Kind == meter.EventTooLate || event.Kind == meter.EventDropped {
-		m.readings[event.Interval].isFinished = true
-	}
+// findMesh returns the committed record of a neighborhood's mesh.
+func (s *simulation) findMesh(neighborhood uint32) *ledgerpb.Mesh {
+	return s.history.state.GetMesh(s.history.state.GetGroup(neighborhood).Mesh)
 }

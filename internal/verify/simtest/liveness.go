@@ -7,7 +7,7 @@ import (
 
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // maxRecoveryIntervals is the time that a healed cluster may take to finish all
@@ -52,6 +52,26 @@ func (s *simulation) checkFreshness(t *total) {
 	if delay := s.now - closeTime; delay > s.Timing.Deadline {
 		s.failf(Freshness, "%s: published %s after the close, expected at most %s", t, delay, s.Timing.Deadline)
 	}
+	if added := s.now - s.findReadyTime(t.totalID); s.MaxAddedLatency > 0 && added > s.MaxAddedLatency {
+		s.failf(Freshness, "%s: published %s after it was ready, expected at most %s", t, added, s.MaxAddedLatency)
+	}
+}
+
+// checkNewLeader allows a first leader, any leader during faults, and the primary after them.
+func (s *simulation) checkNewLeader(mesh, previous *ledgerpb.Mesh) {
+	number, leader := mesh.Definition.Number, mesh.Members[0].Node
+	s.tracef("commit: fog%d leads mesh %d under fence %d", leader, number, mesh.Fence)
+	s.counts["leaderships"]++
+	hasFaults := s.EpisodeCount > 0 || s.HasScriptedOutage || s.HasScriptedFailure || len(s.Changes) > 0 ||
+		s.Backhaul != s.Backhaul.removeImpairments()
+	switch {
+	case mesh.Fence < previous.Fence:
+		s.failf(Finality, "the fence of mesh %d fell from %d to %d", number, previous.Fence, mesh.Fence)
+	case len(previous.Members) == 0:
+	case hasFaults && (s.now < s.getHealTime()+s.Timing.Deadline || leader == mesh.Definition.Replicas[0]):
+	default:
+		s.failf(StableLeader, "fog%d replaces fog%d in the healthy mesh %d", leader, previous.Members[0].Node, number)
+	}
 }
 
 // checkLiveness runs the healed cluster until it has no outstanding work, up to
@@ -81,14 +101,9 @@ func (s *simulation) findOutstandingWork(end uint32) string {
 			}
 		}
 	}
-	for number, group := range s.history.state.Groups() {
-		for _, node := range group.State.Replicas {
-			isMember := slices.ContainsFunc(group.State.View.GetMembers(), func(member *rpc.Member) bool {
-				return member.Node == node
-			})
-			if !isMember || !s.history.state.IsServing(group) {
-				return fmt.Sprintf("neighborhood %d has no active view with fog%d", number, node)
-			}
+	for number, mesh := range s.history.state.Meshes() {
+		if members := s.history.state.ListCurrentMembers(mesh); len(members) != len(mesh.Definition.Replicas) {
+			return fmt.Sprintf("mesh %d has the members %v, expected %v", number, members, mesh.Definition.Replicas)
 		}
 	}
 	return ""

@@ -31,6 +31,7 @@ type meterNode struct {
 	darkUntil       time.Duration
 	// impairedUntil is the end of the last fault of the meter itself or its radio.
 	impairedUntil time.Duration
+	lastLossAt    time.Duration
 	// staleRosterThrough is the last interval that an outdated fog node confirmed.
 	staleRosterThrough uint32
 	hasMoved           bool
@@ -43,9 +44,12 @@ type reading struct {
 	// availableAt is the first time at which the meter had the reading and was not dark.
 	availableAt time.Duration
 	// report is the untagged datagram, once it has been sent to neighborhood.
-	report                           []byte
-	neighborhood                     uint32
-	isAcked, isTooLate, isWrongEpoch bool
+	report       []byte
+	neighborhood uint32
+	isWrongEpoch bool
+	// holders had fsynced the report at receiptedAt, which is 0 without a receipt.
+	holders     []*fogNode
+	receiptedAt time.Duration
 	// isFinished means that the meter has stopped sending it.
 	isFinished bool
 }

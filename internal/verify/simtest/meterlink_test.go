@@ -16,8 +16,8 @@ import (
 func newDefaultCutoffRun(seed uint64, interval time.Duration) (s *simulation, closeTime time.Duration) {
 	plan := NewFaultFreePlan(seed)
 	plan.Timing, plan.IntervalCount, plan.MeterCounts = deployment.DefaultTiming(), 1, []int{20}
-	plan.Timing.Interval = interval
-	s = newSimulation(plan, nil)
+	plan.Timing.Interval, plan.HasScriptedFailure = interval, true
+	s = newTestSimulation(plan)
 	return s, s.getCloseTime(firstInterval)
 }
 
@@ -36,20 +36,11 @@ func TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds(t *testing.
 			t.Run(fmt.Sprintf("%s at %s", name, afterClose), func(t *testing.T) {
 				t.Parallel()
 				s, closeTime := newDefaultCutoffRun(1, 15*time.Minute)
-				var readyAt time.Duration
-				if afterClose > 30*time.Second {
+				if s.MaxAddedLatency = 3 * time.Second; afterClose > 30*time.Second {
 					s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0)
-					readyAt = closeTime + s.Timing.Cutoff
 				}
 				s.scheduleAt(closeTime+afterClose, func() { applyFault(s) })
 				requireAllPublished(t, s)
-				for _, m := range s.meters {
-					readyAt = max(readyAt, m.readings[firstInterval].recordedAt)
-				}
-				settledAt := time.UnixMilli(s.history.totals[totalID{0, firstInterval}].record.SettledUnixMs)
-				if delay := settledAt.Sub(s.Timing.StartTime(firstInterval)) - readyAt; delay > 3*time.Second {
-					t.Errorf("published %s after it was ready, expected at most 3s", delay)
-				}
 			})
 		}
 	}
@@ -97,16 +88,14 @@ func requireWithheldByTheDeadline(t *testing.T, s *simulation, closeTime time.Du
 			t.Error("the total is pending at the deadline, expected withheld")
 		}
 	})
-	if violation := s.runToEnd().Violation; violation != nil {
-		t.Fatal(violation)
-	}
+	requireNoViolation(t, s)
 }
 
 func TestLeaderOfManyNeighborhoodsPacesItsShareRequests(t *testing.T) {
 	const neighborhoodCount, meterCount = 150, 10
 	plan := NewFaultFreePlan(1)
 	plan.MeterCounts, plan.IntervalCount = slices.Repeat([]int{meterCount}, neighborhoodCount), 1
-	s := newSimulation(plan, nil)
+	s := newTestSimulation(plan)
 	// With one meter dark, every neighborhood freezes at the cutoff.
 	for neighborhood := range neighborhoodCount {
 		s.scheduleFault(MeterDark, s.getCloseTime(firstInterval), s.getHealTime(), neighborhood*meterCount)

@@ -36,6 +36,8 @@ type partition struct {
 
 type network struct {
 	partitions []partition
+	// partitionedUntil holds the end of the last partition of each link.
+	partitionedUntil [endpointCount][endpointCount]time.Duration
 	// lastArrival keeps each backhaul link in order.
 	lastArrival [endpointCount][endpointCount]time.Duration
 	traffic     map[trafficClass]*traffic
@@ -53,6 +55,13 @@ func (s *simulation) addPartition(added partition) {
 		added.senders, added.receivers, added.end, added.buffersMessages)
 	n := &s.network
 	n.partitions = append(slices.DeleteFunc(n.partitions, func(p partition) bool { return p.end <= s.now }), added)
+	for sender := range endpointCount {
+		for receiver := range endpointCount {
+			if end := &n.partitionedUntil[sender][receiver]; added.blocksLink(s.now, sender, receiver) {
+				*end = max(*end, added.end)
+			}
+		}
+	}
 }
 
 func (p partition) blocksLink(now time.Duration, sender, receiver int) bool {
@@ -60,9 +69,7 @@ func (p partition) blocksLink(now time.Duration, sender, receiver int) bool {
 }
 
 func (s *simulation) isPartitioned(sender, receiver int) bool {
-	return slices.ContainsFunc(s.network.partitions, func(p partition) bool {
-		return p.blocksLink(s.now, sender, receiver)
-	})
+	return s.now < s.network.partitionedUntil[sender][receiver]
 }
 
 func (s *simulation) sendMessage(sender, receiver *process, deliver func()) {

@@ -25,7 +25,7 @@ const (
 	ChangeScheme Change = "change_scheme"
 	// DrainFog replaces a running fog node by a spare one.
 	DrainFog Change = "drain_fog"
-	// ReplaceLostFog destroys a fog node, declares it lost and replaces it.
+	// ReplaceLostFog destroys a fog node and replaces it.
 	ReplaceLostFog Change = "replace_lost_fog"
 )
 
@@ -132,11 +132,10 @@ func (s *simulation) startEpoch(current *roster.Roster, schemeID scheme.ID, amen
 func (s *simulation) buildFogReplacement(isLost bool) *rpc.ApplyRequest {
 	request := &rpc.ApplyRequest{}
 	replaced := s.fogs[drawElement(s.random, s.operator.meshes[0].definition.Replicas...)]
-	if isLost {
+	if replaced.wasReplaced = true; isLost {
 		replaced.isDecommissioned = true
 		replaced.crashFor(never / 2)
 		replaced.disk.eraseContent(s)
-		request.LostFogNodes = []uint32{replaced.number}
 	}
 	for _, m := range s.operator.meshes {
 		definition := m.definition.CloneVT()
@@ -190,7 +189,7 @@ func (s *simulation) submitChange(request *rpc.ApplyRequest, done func(rejection
 		// The request fits one log entry, so ApplyChange proposes once, and its
 		// result can arrive later. After a refused proposal the next attempt follows.
 		propose := func(_ context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
-			_ = c.raft.Propose(ledger.EncodeCommand(command, c.getWallTime()), handleResult)
+			_ = c.raft.Propose(ledger.EncodeCommand(command, c.clock.Now()), handleResult)
 			return &ledger.Result{}, nil
 		}
 		s.operator.lastUploadID++

@@ -28,6 +28,8 @@ type Plan struct {
 	// MaxClockSkew bounds the constant error of every wall clock, and MaxMeterClockSkew
 	// an additional one of each meter's.
 	MaxClockSkew, MaxMeterClockSkew time.Duration
+	// The largest steps of a wall clock. The default is 8 intervals.
+	MaxServerClockStep, MaxMeterClockStep time.Duration
 	// Burst is the period after the close in which readings become available. The
 	// default is two thirds of the cutoff.
 	Burst time.Duration
@@ -46,7 +48,16 @@ type Plan struct {
 	// HasScriptedOutage exempts a plan without episodes from the deadline, until the
 	// faults that its test schedules have healed.
 	HasScriptedOutage bool
-	Changes           []Change
+	// HasScriptedFailure allows a plan without episodes to change leaders.
+	HasScriptedFailure bool
+	// MaxAddedLatency, if not 0, limits each episode to one fault of one fog node or of a
+	// minority of the clocks, and bounds the time from a total being ready to its outcome.
+	MaxAddedLatency time.Duration
+	// DarkAfterReceiptPercent of the meters go dark as they get a receipt.
+	DarkAfterReceiptPercent int
+	// SkipsReceiptChecks is for runs in which reading the disks at each receipt is too slow.
+	SkipsReceiptChecks bool
+	Changes            []Change
 }
 
 // Link describes a class of network links.
@@ -63,6 +74,7 @@ func (l Link) removeImpairments() Link { return Link{BaseDelay: l.BaseDelay, Max
 
 // Timer events dominate the cost of a run, so most runs use short intervals.
 var (
+	longTiming   = deployment.Timing{Interval: 130 * time.Second, Cutoff: 45 * time.Second, Deadline: 120 * time.Second}
 	mediumTiming = deployment.Timing{Interval: 30 * time.Second, Cutoff: 6 * time.Second, Deadline: 16 * time.Second}
 	shortTiming  = deployment.Timing{Interval: 10 * time.Second, Cutoff: 3 * time.Second, Deadline: 8 * time.Second}
 )
@@ -82,12 +94,24 @@ func DrawPlan(seed uint64) Plan {
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := NewFaultFreePlan(seed)
 	p.drawTopology(random)
-	p.drawEnvironment(random)
 	p.IntervalCount = 2 + random.IntN(3)
-	if drawChance(random, 30) {
-		p.concentrateOnViews(random)
-		return p
+	switch family := random.IntN(100); {
+	case family < 25:
+		p.drawFailovers(random)
+	case family < 35:
+		p.drawClockSteps(random)
+	case family < 40:
+		p.drawSingleFailure(random)
+	case family < 45:
+		p.drawHealthyCluster(random)
+	default:
+		p.drawMixedFaults(random)
 	}
+	return p
+}
+
+func (p *Plan) drawMixedFaults(random *rand.Rand) {
+	p.drawEnvironment(random)
 	if drawChance(random, 30) {
 		p.drawChanges(random)
 	}
@@ -99,13 +123,39 @@ func DrawPlan(seed uint64) Plan {
 		p.SparesMajority = true
 		p.Radio, p.Backhaul = p.Radio.removeImpairments(), p.Backhaul.removeImpairments()
 	}
-	return p
+}
+
+// drawClockSteps combines large steps of many server clocks with faults that hide the meters' time.
+func (p *Plan) drawClockSteps(random *rand.Rand) {
+	p.drawEnvironment(random)
+	p.MaxServerClockStep, p.MaxMeterClockStep, p.EpisodeCount = maxClockStep, 0, 1+random.IntN(5)
+	p.Faults = append(drawSubset(random, 30, []Fault{FogCrash, FogPartition, CenterCrash, MeterDark}),
+		ServerClockStep, ServerClockStep)
+}
+
+func (p *Plan) drawSingleFailure(random *rand.Rand) {
+	p.Timing, p.IntervalCount, p.MaxServerClockStep = longTiming, 1, maxClockStep
+	p.DropoutPercent, p.Mesh.MulticastCost = drawElement(random, 0, 5), drawElement(random, 0, 2)
+	p.EpisodeCount, p.SparesMajority, p.MaxAddedLatency = 1, true, 3*time.Second
+	p.Faults = []Fault{
+		FogCrash, FogEmptyDisk, FogOldDisk, FogCorruptDisk, FogFullDisk, FogSlowDisk, FogPause, FogPartition,
+		FogPartition, FogPartition, ServerClockStep, ServerClockStep, ServerClockStep,
+	}
+}
+
+func (p *Plan) drawHealthyCluster(random *rand.Rand) {
+	p.Timing, p.IntervalCount = longTiming, 1
+	p.drawEnvironment(random)
+	p.Backhaul = p.Backhaul.removeImpairments()
+	p.Backhaul.MaxDelay = drawLogDuration(random, time.Millisecond, 100*time.Millisecond)
+	maxBaseDelay := 750*time.Millisecond - p.Backhaul.MaxDelay
+	p.Backhaul.BaseDelay = drawElement(random, maxBaseDelay, drawDuration(random, maxBaseDelay))
 }
 
 func (p *Plan) drawTopology(random *rand.Rand) {
 	p.Timing = drawElement(random, mediumTiming, shortTiming)
-	if random.IntN(200) == 0 {
-		p.Timing = deployment.DefaultTiming()
+	if random.IntN(50) == 0 {
+		p.Timing = drawElement(random, deployment.DefaultTiming(), longTiming, longTiming, longTiming)
 	}
 	if drawChance(random, 3) {
 		p.Scheme = scheme.Paillier
@@ -114,7 +164,7 @@ func (p *Plan) drawTopology(random *rand.Rand) {
 	if drawChance(random, 30) {
 		p.MeterCounts = append(p.MeterCounts, drawElement(random, 1, 4, 5, 7, 10, 20))
 	}
-	p.ReplicaCount, p.CenterCount = drawElement(random, 3, 3, 5), drawElement(random, 3, 3, 3, 5)
+	p.ReplicaCount, p.CenterCount = drawElement(random, 3, 3, 5), drawElement(random, 3, 3, 3, 4, 4, 5, 6)
 	p.FogCount, p.MeshCount = p.ReplicaCount+2, drawElement(random, 1, 2)
 	p.RetainedLogBytes = drawElement(random, 0, 256)
 }
@@ -132,19 +182,40 @@ func (p *Plan) drawEnvironment(random *rand.Rand) {
 	}
 	p.MaxClockSkew = drawElement(random, 0, p.Timing.Cutoff/20)
 	p.DropoutPercent, p.StragglerPercent = drawElement(random, 0, 0, 3, 10), drawElement(random, 0, 5, 10)
+	// If the meters agreed with the servers on a distant time, nothing could recognize it as wrong.
+	*drawElement(random, &p.MaxServerClockStep, &p.MaxMeterClockStep) = maxClockStep
+	p.drawLinks(random)
 }
 
-// concentrateOnViews keeps the center and the meters healthy. Its neighborhood
-// tolerates several missing meters, so that two leaders can freeze different sets.
-func (p *Plan) concentrateOnViews(random *rand.Rand) {
+// drawLinks scales real links with the timing.
+func (p *Plan) drawLinks(random *rand.Rand) {
+	if drawChance(random, 40) {
+		p.Mesh.FrameOverheadBytes = 160
+		p.Mesh.BitsPerSecond = drawElement(random, 30_000, 60_000, 150_000) * int(longTiming.Cutoff/p.Timing.Cutoff)
+	}
+	if drawChance(random, 25) {
+		p.Mesh.NATTimeout = p.Timing.Cutoff * 2 / 3
+	} else {
+		p.Mesh.MulticastCost = drawElement(random, 0, 0, 1, 3)
+	}
+	if drawChance(random, 20) {
+		p.Backhaul.BaseDelay = drawDuration(random, p.Timing.Cutoff/60)
+	}
+}
+
+// drawFailovers keeps the center healthy. Its neighborhood tolerates several missing
+// meters, so that two leaders can freeze different sets. Behind a NAT, every report gets a receipt.
+func (p *Plan) drawFailovers(random *rand.Rand) {
 	p.Timing, p.Scheme, p.CenterCount = shortTiming, scheme.ElGamal, 3
-	p.MeterCounts = []int{drawElement(random, 20, 30)}
-	p.Radio.MaxDelay, p.MaxClockSkew = min(p.Radio.MaxDelay, p.Timing.RadioTimeout()/3),
-		min(p.MaxClockSkew, p.Timing.Cutoff/20)
+	p.drawEnvironment(random)
+	if drawChance(random, 50) {
+		p.Mesh.NATTimeout, p.Mesh.MulticastCost = p.Timing.Cutoff*2/3, 0
+	}
+	p.MeterCounts, p.DarkAfterReceiptPercent = []int{drawElement(random, 20, 30)}, drawElement(random, 0, 5)
 	p.DropoutPercent, p.Radio.LossPercent = 3, random.IntN(12)
 	p.IntervalCount, p.EpisodeCount = 5, 2+random.IntN(5)
 	for len(p.Faults) == 0 {
-		p.Faults = drawSubset(random, 25, viewFaults)
+		p.Faults = drawSubset(random, 25, failoverFaults)
 	}
 }
 

@@ -30,7 +30,9 @@ type process struct {
 	startedAt            time.Duration
 	restartAt, resumeAt  time.Duration
 	clockSkew, clockStep time.Duration
-	timerAt              time.Duration
+	// maxClockStep is the highest value that clockStep has had.
+	maxClockStep time.Duration
+	timerAt      time.Duration
 }
 
 func (s *simulation) newProcess(tier string, index, endpoint int, implementation program) process {
@@ -89,6 +91,16 @@ func (p *process) deliverInput(run func()) {
 	default:
 		run()
 	}
+}
+
+// runPeriodically calls run at a random phase, until the process crashes.
+func (p *process) runPeriodically(period time.Duration, run func()) {
+	var tick func()
+	tick = p.bindCallback(func() {
+		run()
+		p.sim.scheduleAfter(period, tick)
+	})
+	p.sim.scheduleAfter(drawDuration(p.sim.random, period), tick)
 }
 
 // setTimer makes the process's one timer fire no later than the monotonic time.

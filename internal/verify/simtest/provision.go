@@ -173,7 +173,7 @@ func (s *simulation) createNeighborhood(meterCount int) *neighborhood {
 	}
 	spec := roster.Spec{
 		Neighborhood: definition.Number, NeighborhoodID: definition.Id, Epoch: 1, Version: 1, Scheme: s.Scheme,
-		FirstInterval: s.getFirstRosterInterval(), ExpiryInterval: firstInterval + deployment.RetainedIntervals,
+		FirstInterval: s.getFirstRosterInterval(), ExpiryInterval: firstInterval + 2*deployment.RetainedIntervals,
 	}
 	for range meterCount {
 		spec.Members = append(spec.Members, s.createMeter().getMember())

@@ -66,7 +66,7 @@ type transmission struct {
 	airtime, endTime time.Duration
 }
 
-// reserveAirtime returns nil if the queue of n's mesh is full.
+// reserveAirtime returns nil if the queue of the neighborhood's mesh is full.
 func (s *simulation) reserveAirtime(header wire.Header, data []byte, isMulticast bool) *transmission {
 	class := trafficClass{header.Type, isMulticast}
 	if s.network.traffic[class] == nil {
@@ -179,7 +179,8 @@ func (m *meterNode) propagateDatagram(sent *transmission, sender, receiver *proc
 	isImpaired := m.sim.sendMessageAt(sent.endTime, sender, receiver, deliver)
 	if isImpaired {
 		m.sim.tracef("the radio of %s loses or delays that datagram", m.name)
-		m.markImpaired(m.sim.now)
+		m.markImpaired(m.lastLossAt) // one loss alone must not make a meter absent
+		m.lastLossAt = m.sim.now
 	}
 	return !isImpaired
 }

@@ -3,7 +3,6 @@ package simtest
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -79,11 +78,12 @@ func loadTemplate(plan Plan) *simulation {
 	return load.(func() *simulation)()
 }
 
-func (c radioCase) measureSeed(seed uint64, traceOutput io.Writer) (measurement, Result) {
+func (c radioCase) measureSeed(seed uint64) (measurement, Result) {
 	plan := c.plan
 	// The links must not heal while a late total is outstanding.
 	plan.Seed, plan.HasScriptedOutage, plan.IntervalCount = seed, true, plan.IntervalCount+2
-	r := &radioRun{simulation: newSimulation(plan, traceOutput), radioCase: c}
+	plan.SkipsReceiptChecks = true
+	r := &radioRun{simulation: newTestSimulation(plan), radioCase: c}
 	r.minLiveFraction = 1
 	run := r.runIntervals
 	if c.name == keySetupCaseName {

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"regexp"
 	"runtime"
 	"slices"
@@ -27,9 +25,8 @@ func TestRadio(t *testing.T) {
 	if *casePattern == "" {
 		t.Skip("the cases need a fog that schedules the radio; select them with -case")
 	}
-	var traceOutput io.Writer
 	if *isTraceEnabled {
-		traceOutput, *radioSeedCount = os.Stdout, 1
+		*radioSeedCount = 1
 	}
 	pattern := regexp.MustCompile("^(" + *casePattern + ")$")
 	for _, c := range radioCases {
@@ -43,7 +40,7 @@ func TestRadio(t *testing.T) {
 			var workers errgroup.Group
 			for index := range measurements {
 				workers.Go(func() error {
-					measurements[index] = c.reportSeed(t, *firstSeed+uint64(index), traceOutput)
+					measurements[index] = c.reportSeed(t, *firstSeed+uint64(index))
 					return nil
 				})
 			}
@@ -56,9 +53,9 @@ func TestRadio(t *testing.T) {
 // runSlots bounds the runs in progress, and with them the memory.
 var runSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 
-func (c radioCase) reportSeed(t *testing.T, seed uint64, traceOutput io.Writer) measurement {
+func (c radioCase) reportSeed(t *testing.T, seed uint64) measurement {
 	runSlots <- struct{}{}
-	m, result := c.measureSeed(seed, traceOutput)
+	m, result := c.measureSeed(seed)
 	<-runSlots
 	maps.DeleteFunc(result.Counts, func(name string, _ int) bool {
 		return !strings.HasSuffix(name, "_ms") && !strings.HasPrefix(name, "leader_")

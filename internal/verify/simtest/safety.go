@@ -42,35 +42,9 @@ func (s *simulation) checkFrozenSet(t *total) {
 			s.failf(Exactness, "%s: the frozen set includes %s, which is not enrolled", t, m.name)
 		}
 	}
-	s.checkAcks(t)
-}
-
-func (s *simulation) checkAcks(t *total) {
-	for _, m := range s.meters {
-		s.checkAck(t, m)
-	}
-}
-
-// checkAck is stricter than the promise: an acked report must also be among those
-// counted for a dropout. Only data_lost may lack it.
-func (s *simulation) checkAck(t *total, m *meterNode) {
-	r := m.readings[t.interval]
-	isPublished := t.record != nil && t.record.Status == outcome.Published
-	switch isIncluded := slices.Contains(t.meters, m); {
-	case r == nil || r.neighborhood != t.neighborhood:
-	case t.record != nil && t.record.Reason == outcome.ReasonDataLost:
-	case s.network.interceptExchange != nil && !isPublished:
-	case r.isAcked && !isIncluded && s.isLossUndetectable(t.totalID, r):
-		s.counts["acks_lost_outside_fault_assumption"]++
-	case r.isAcked && !isIncluded:
-		s.failf(DurableAcks, "%s: decided without the acked report of %s", t, m.name)
-	case r.isTooLate && isIncluded && t.isFrozen:
-		s.failf(Exactness, "%s: %s is included, and was answered too_late", t, m.name)
-	}
 }
 
 func (s *simulation) checkOutcome(t *total) {
-	s.checkAcks(t)
 	s.checkFreshness(t)
 	if t.record.Status != outcome.Published {
 		s.checkWithholding(t)

@@ -17,6 +17,7 @@ import (
 
 // scheduleFault makes fault hit the given nodes of its tier during [start, end).
 func (s *simulation) scheduleFault(fault Fault, start, end time.Duration, indexes ...int) {
+	s.HasScriptedFailure = s.HasScriptedFailure || !slices.Contains(meterFaults, fault)
 	s.scheduleAt(start, func() {
 		for _, index := range indexes {
 			if target := s.listCandidates(fault)[index]; fault == FogPartition {
@@ -28,17 +29,34 @@ func (s *simulation) scheduleFault(fault Fault, start, end time.Duration, indexe
 	})
 }
 
-func newScriptedRun(timing deployment.Timing, intervalCount int) *simulation {
-	plan := NewFaultFreePlan(1)
-	plan.Timing, plan.IntervalCount = timing, intervalCount
-	return newSimulation(plan, nil)
+// runForSeeds runs test in parallel on seedCount plans without faults.
+func runForSeeds(t *testing.T, name string, seedCount uint64, test func(*testing.T, Plan)) {
+	for seed := range seedCount {
+		t.Run(fmt.Sprintf("%s/seed %d", name, seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, NewFaultFreePlan(seed))
+		})
+	}
 }
 
-func requireAllPublished(t *testing.T, s *simulation) {
+func newTestSimulation(plan Plan) *simulation { return newSimulation(plan, getTraceOutput()) }
+
+func requireNoViolation(t *testing.T, s *simulation) {
 	t.Helper()
 	if violation := s.runToEnd().Violation; violation != nil {
 		t.Fatal(violation)
 	}
+}
+
+func newScriptedRun(timing deployment.Timing, intervalCount int) *simulation {
+	plan := NewFaultFreePlan(1)
+	plan.Timing, plan.IntervalCount = timing, intervalCount
+	return newTestSimulation(plan)
+}
+
+func requireAllPublished(t *testing.T, s *simulation) {
+	t.Helper()
+	requireNoViolation(t, s)
 	for id, total := range s.history.totals {
 		if total.record != nil && total.record.Status != outcome.Published {
 			t.Fatalf("%s is withheld (%s), expected published", id, total.record.Reason)
@@ -63,33 +81,31 @@ func TestBacklogOfADayDrainsWithoutDelayingCurrentTotals(t *testing.T) {
 }
 
 func TestOneFogFailureDelaysATotalByAtMostThreeSeconds(t *testing.T) {
-	// measureDelay returns the time from the cutoff to publication. One meter is
-	// dark, so the total is ready at the cutoff.
-	measureDelay := func(t *testing.T, fault Fault, node int, afterClose time.Duration) time.Duration {
-		timing := deployment.DefaultTiming()
-		timing.Interval = 130 * time.Second
-		s := newScriptedRun(timing, 1)
-		closeTime := s.getCloseTime(firstInterval)
-		s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0)
-		s.scheduleFault(fault, closeTime+afterClose, s.getHealTime(), node)
-		requireAllPublished(t, s)
-		settledAt := time.UnixMilli(s.history.totals[totalID{0, firstInterval}].record.SettledUnixMs)
-		return settledAt.Sub(timing.CloseTime(firstInterval).Add(timing.Cutoff))
-	}
 	for _, fault := range []Fault{FogCrash, FogPause, FogPartition, FogSlowDisk} {
-		for node := range 2 {
-			t.Run(fmt.Sprintf("%s of fog%d", fault, node), func(t *testing.T) {
-				t.Parallel()
-				for _, afterClose := range []time.Duration{
-					15 * time.Second, 44990 * time.Millisecond, 45020 * time.Millisecond,
-				} {
-					delay := measureDelay(t, fault, node, afterClose)
-					if t.Logf("at %s: %s", afterClose, delay); delay > 3*time.Second {
-						t.Errorf("published %s after the cutoff, expected at most 3s", delay)
-					}
-				}
+		for _, afterClose := range []time.Duration{15 * time.Second, 44990 * time.Millisecond, 45020 * time.Millisecond} {
+			runForSeeds(t, fmt.Sprintf("%s at %s", fault, afterClose), 4, func(t *testing.T, plan Plan) {
+				plan.Timing, plan.IntervalCount, plan.MaxAddedLatency = longTiming, 1, 3*time.Second
+				s := newTestSimulation(plan)
+				closeTime := s.getCloseTime(firstInterval)
+				s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0) // the total is ready at the cutoff
+				s.scheduleFault(fault, closeTime+afterClose, s.getHealTime(), int(s.Seed%2))
+				requireAllPublished(t, s)
 			})
 		}
+	}
+}
+
+func TestHealthyMeshOnASlowBackhaulKeepsItsLeader(t *testing.T) {
+	for _, roundTrip := range []time.Duration{500 * time.Millisecond, time.Second, 1500 * time.Millisecond} {
+		runForSeeds(t, fmt.Sprint(roundTrip), 6, func(t *testing.T, plan Plan) {
+			const jitter = 100 * time.Millisecond
+			plan.Timing, plan.DropoutPercent = longTiming, 3
+			plan.Backhaul = Link{BaseDelay: roundTrip/2 - jitter, MaxDelay: jitter}
+			s := newTestSimulation(plan)
+			if requireNoViolation(t, s); s.counts["leaderships"] != 1 || s.counts["deadlines_checked"] == 0 {
+				t.Errorf("the counts are %v, expected one leadership and a total on time", s.counts)
+			}
+		})
 	}
 }
 
@@ -141,7 +157,5 @@ func TestFormerHoldersStayReachableForAPendingTotal(t *testing.T) {
 			s.applyFault(MeterReboot, &m.process, time.Second)
 		}
 	})
-	if violation := s.runToEnd().Violation; violation != nil {
-		t.Fatal(violation)
-	}
+	requireNoViolation(t, s)
 }

@@ -26,10 +26,15 @@ type Property string
 
 // The properties that every run checks.
 const (
-	Exactness    Property = "exactness"
-	Finality     Property = "finality"
-	DurableAcks  Property = "durable_acks"
-	PrivacyFloor Property = "privacy_floor"
+	Exactness       Property = "exactness"
+	Finality        Property = "finality"
+	DurableAcks     Property = "durable_acks"
+	PrivacyFloor    Property = "privacy_floor"
+	DurableReceipts Property = "durable_receipts"
+	// NoEarlyDecision: no server's clock makes a seal, a withholding or an expiry come early.
+	NoEarlyDecision Property = "no_early_decision"
+	// StableLeader: a mesh without faults keeps its leader.
+	StableLeader Property = "stable_leader"
 	// JustifiedWithholding: an outage alone never withholds a total.
 	JustifiedWithholding Property = "justified_withholding"
 	Freshness            Property = "freshness"

@@ -31,10 +31,16 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestSeeds(t *testing.T) {
-	var traceOutput io.Writer
+func getTraceOutput() io.Writer {
 	if *isTraceEnabled {
-		traceOutput, *seedCount = os.Stdout, 1
+		return os.Stdout
+	}
+	return nil
+}
+
+func TestSeeds(t *testing.T) {
+	if *isTraceEnabled {
+		*seedCount = 1
 	}
 	var mutex sync.Mutex
 	counts := map[string]int{}
@@ -42,7 +48,7 @@ func TestSeeds(t *testing.T) {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
 		workers.Go(func() error {
-			result := Run(DrawPlan(seed), traceOutput)
+			result := Run(DrawPlan(seed), getTraceOutput())
 			mutex.Lock()
 			defer mutex.Unlock()
 			counts["seeds"]++

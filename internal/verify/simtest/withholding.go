@@ -1,11 +1,9 @@
 package simtest
 
-// This file decides whether the injected faults justify a withheld total or a
-// lost report.
+// This file decides whether the injected faults justify a withheld total.
 
 import (
 	"slices"
-	"time"
 
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -16,7 +14,7 @@ func (s *simulation) checkWithholding(t *total) {
 	switch reason := t.record.Reason; {
 	case reason == outcome.ReasonDropout || reason == outcome.ReasonTooFewMeters:
 		s.checkDropout(t)
-	case reason == outcome.ReasonDataLost && s.isDataLossPossible(t.totalID):
+	case reason == outcome.ReasonExpired: // checkNotEarly accounts for it
 	case reason == outcome.ReasonUndecodable && s.hasFaultyParticipant():
 	default:
 		s.failf(JustifiedWithholding, "%s: no fault explains the reason %s", t, reason)
@@ -45,8 +43,6 @@ func (s *simulation) canReport(m *meterNode, id totalID) bool {
 	switch r := m.readings[id.interval]; {
 	case r == nil || m.impairedUntil >= s.getCloseTime(id.interval)-s.Timing.MaxBackoff():
 		return false
-	case r.isAcked: // checkAck accounts for it
-		return false
 	case r.isWrongEpoch && id.interval <= m.staleRosterThrough:
 		s.counts["readings_lost_to_late_roster"]++
 		return false
@@ -55,8 +51,11 @@ func (s *simulation) canReport(m *meterNode, id totalID) bool {
 	}
 }
 
-// observeConfigs records the roster versions that f receives.
-func (f *fogNode) observeConfigs(response *rpc.ExchangeResponse) {
+// observeResponse records the first assignment and the roster versions that f receives.
+func (f *fogNode) observeResponse(response *rpc.ExchangeResponse) {
+	if response.GetAssignment() != nil && (f.unavailableUntil == never || len(f.sim.Changes) > 0) {
+		f.unavailableUntil = f.sim.now
+	}
 	for _, result := range response.GetResults() {
 		for _, epoch := range result.Config.GetEpochs() {
 			r := requireValue(roster.Parse(epoch.Roster))
@@ -74,33 +73,4 @@ func (s *simulation) observeContact(m *meterNode, neighborhood uint32) {
 	}) {
 		m.staleRosterThrough = s.Timing.IntervalAt(m.getWallTime().Add(s.Timing.RadioTimeout())) + 1
 	}
-}
-
-func (s *simulation) hasMember(view *activeView, predicate func(*fogNode) bool) bool {
-	return slices.ContainsFunc(view.Members, func(member *rpc.Member) bool { return predicate(s.fogs[member.Node]) })
-}
-
-func (s *simulation) areAllDisksDamaged(view *activeView, since time.Duration) bool {
-	return !s.hasMember(view, func(f *fogNode) bool { return f.disk.damagedAt < since })
-}
-
-// isDataLossPossible reports whether a view that could ack for id has lost the
-// disks of all its members, or a member that the operator declared lost.
-func (s *simulation) isDataLossPossible(id totalID) bool {
-	return slices.ContainsFunc(s.history.activeViews[id.neighborhood], func(view *activeView) bool {
-		return view.ackHorizon >= id.interval &&
-			(s.areAllDisksDamaged(view, view.begunAt) ||
-				s.hasMember(view, func(f *fogNode) bool { return f.isDecommissioned }))
-	})
-}
-
-// isLossUndetectable reports whether the faults exceed the assumption of durable
-// acks: since r was taken, every disk of a view that could ack it was damaged, and
-// one of them undetectably.
-func (s *simulation) isLossUndetectable(id totalID, r *reading) bool {
-	return slices.ContainsFunc(s.history.activeViews[id.neighborhood], func(view *activeView) bool {
-		since := max(r.recordedAt, view.begunAt)
-		return view.ackHorizon >= id.interval && s.areAllDisksDamaged(view, since) &&
-			s.hasMember(view, func(f *fogNode) bool { return f.disk.rolledBackAt >= since })
-	})
 }

@@ -1,10 +1,12 @@
 package simtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/meter"
 )
 
 func TestRefusedWithholdingIsRepeatedWhileAMeterRetries(t *testing.T) {
@@ -19,7 +21,7 @@ func TestRefusedWithholdingIsRepeatedWhileAMeterRetries(t *testing.T) {
 		for _, operation := range request.Operations {
 			if withhold := operation.GetWithhold(); withhold != nil &&
 				s.now < closeTime+s.Timing.Deadline+s.Timing.MaxBackoff() {
-				isRefused, withhold.View = true, 0
+				isRefused, withhold.Fence = true, withhold.Fence+1
 			}
 		}
 	}
@@ -28,9 +30,7 @@ func TestRefusedWithholdingIsRepeatedWhileAMeterRetries(t *testing.T) {
 			t.Errorf("%s: refused is %t and settled is %t, expected both", id, isRefused, s.history.isSettled(id))
 		}
 	})
-	if violation := s.runToEnd().Violation; violation != nil {
-		t.Fatal(violation)
-	}
+	requireNoViolation(t, s)
 }
 
 func TestAckUnderAFastMeterClockDoesNotConfirmALaterEpoch(t *testing.T) {
@@ -55,29 +55,47 @@ func TestAckUnderAFastMeterClockDoesNotConfirmALaterEpoch(t *testing.T) {
 	requireAllPublished(t, s)
 }
 
-func TestBacklogWindowCoversAReplicaThatReturnsDuringIt(t *testing.T) {
-	// Of seeds 0 to 399, only this one's jitter exceeds a window that covers fog3 alone.
-	plan := NewFaultFreePlan(112)
-	plan.Timing, plan.MeterCounts, plan.HasScriptedOutage = shortTiming, []int{5}, true
-	plan.ReplicaCount, plan.FogCount, plan.IntervalCount = 5, 5, 3
-	s := newSimulation(plan, nil)
-	closeTime := s.getCloseTime(firstInterval)
-	s.scheduleFault(FogCrash, closeTime, closeTime+6700*time.Millisecond, 0, 1, 4)
-	s.scheduleFault(FogCrash, closeTime-3*time.Second, closeTime+10*time.Second, 2)
-	s.scheduleFault(FogCrash, closeTime-3*time.Second, s.getHealTime(), 3)
-	requireAllPublished(t, s)
+// Behind a NAT, the report of an overdue total arrives only when its meter retries, at the
+// maximum backoff. Here each of three retries goes to a replica that cannot receive just then,
+// while the other meters have reported and answer probes.
+func TestOverdueTotalWaitsForAMeterThatRetriesThroughFailedReplicas(t *testing.T) {
+	const failedRetryCount = 3
+	for _, clockStep := range []time.Duration{0, -11600 * time.Millisecond, 11600 * time.Millisecond} {
+		runForSeeds(t, fmt.Sprint("leader's clock off by ", clockStep), 8, func(t *testing.T, plan Plan) {
+			plan.Timing, plan.MeterCounts, plan.HasScriptedOutage = shortTiming, []int{5}, true
+			plan.ReplicaCount, plan.FogCount, plan.IntervalCount, plan.Mesh.NATTimeout = 5, 5, 4, time.Minute
+			s := newTestSimulation(plan)
+			closeTime := s.getCloseTime(firstInterval)
+			outageEnd := closeTime + 2*s.Timing.Interval
+			s.scheduleFault(FogCrash, closeTime, outageEnd, 0, 1, 2, 3, 4)
+			s.scheduleAt(closeTime, func() { s.fogs[0].stepClockUntil(clockStep, s.getHealTime()) })
+			failedNodes, receiptedCount := map[uint32]bool{}, 0
+			s.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
+				if m != s.meters[0] || s.now < outageEnd || len(failedNodes) == failedRetryCount {
+					return
+				}
+				s.fogs[datagram.Node].disconnectFrom(meterEndpoints, s.now+1)
+				if datagram.IsReport {
+					failedNodes[datagram.Node], receiptedCount = true, s.counts["meter/receipted"]
+				}
+			}
+			if requireAllPublished(t, s); len(failedNodes) != failedRetryCount || receiptedCount == 0 {
+				t.Errorf("retries to %v failed, the last after %d receipts; expected %d failures, and a receipt",
+					failedNodes, receiptedCount, failedRetryCount)
+			}
+		})
+	}
 }
 
-func TestCurrentWindowCoversAReplicaThatReturnsDuringIt(t *testing.T) {
-	for seed := range uint64(40) {
-		plan := NewFaultFreePlan(seed)
-		plan.Timing, plan.MeterCounts, plan.IntervalCount, plan.HasScriptedOutage = mediumTiming, []int{5}, 2, true
-		s := newSimulation(plan, nil)
+func TestTotalWaitsForAMajorityThatReturnsBeforeTheDeadline(t *testing.T) {
+	runForSeeds(t, "two crashes", 40, func(t *testing.T, plan Plan) {
+		plan.MeterCounts, plan.HasScriptedOutage = []int{5}, true
+		s := newTestSimulation(plan)
 		closeTime := s.getCloseTime(firstInterval)
 		s.scheduleFault(FogCrash, closeTime+3700*time.Millisecond, closeTime+13*time.Second, 0)
 		s.scheduleFault(FogCrash, closeTime+3700*time.Millisecond, closeTime+8300*time.Millisecond, 1)
 		requireAllPublished(t, s)
-	}
+	})
 }
 
 func TestRollingRestartDoesNotDelayWithholding(t *testing.T) {
@@ -87,11 +105,4 @@ func TestRollingRestartDoesNotDelayWithholding(t *testing.T) {
 		s.scheduleFault(FogCrash, start, start+5*time.Second, node)
 	}
 	requireWithheldByTheDeadline(t, s, closeTime)
-}
-
-func TestSlowFogClockDoesNotCountTheBacklogPauseAsService(t *testing.T) {
-	// In this seed 2 of 5 replicas are down, and the leader's clock is 11.6 s behind.
-	if violation := Run(DrawPlan(764523), nil).Violation; violation != nil {
-		t.Fatal(violation)
-	}
 }

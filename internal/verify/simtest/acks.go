@@ -1,0 +1,67 @@
+package simtest
+
+// An ack counts as a promise when it is sent, even if it is then lost.
+
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter"
+)
+
+var finalStatuses = map[meter.EventKind]wire.Status{
+	meter.EventAcked: wire.StatusIncluded, meter.EventTooLate: wire.StatusExcluded,
+	meter.EventWithheld: wire.StatusWithheld,
+}
+
+func (s *simulation) observeAck(sender *process, m *meterNode, id totalID, status wire.Status) {
+	switch status {
+	case wire.StatusIncluded, wire.StatusExcluded, wire.StatusWithheld:
+		s.checkFinalAck(m, id, status)
+		s.fireTrigger(triggerAck, sender)
+	case wire.StatusReceipt:
+		s.observeReceipt(m, id)
+		s.fireTrigger(triggerAck, sender)
+	case wire.StatusWrongEpoch:
+		m.readings[id.interval].isWrongEpoch = true
+	default:
+	}
+}
+
+func (s *simulation) observeMulticastAck(sender *process, id totalID, ack wire.Ack) {
+	for slot := range s.history.findRoster(id).Enrolled(id.interval).All() {
+		s.observeAck(sender, s.history.findMeter(id, slot), id, ack.Status.ForSlot(ack.Included, slot))
+	}
+}
+
+func (s *simulation) observeMeterEvent(m *meterNode, event meter.Event) {
+	s.tracef("%s: event %v", m.name, event)
+	s.counts["meter/"+event.Kind.String()]++
+	status, isFinal := finalStatuses[event.Kind]
+	if !isFinal && event.Kind != meter.EventDropped {
+		return
+	}
+	r := m.readings[event.Interval]
+	if r.isFinished = true; isFinal && r.report != nil {
+		s.checkFinalAck(m, totalID{r.neighborhood, event.Interval}, status)
+	} else if event.Kind == meter.EventAcked {
+		s.failf(DurableAcks, "%s has an ack for interval %d, which it never reported", m.name, event.Interval)
+	}
+}
+
+// checkFinalAck is stricter than the promise: status must state an outcome that is committed.
+func (s *simulation) checkFinalAck(m *meterNode, id totalID, status wire.Status) {
+	expected := wire.StatusExcluded
+	switch t := s.history.totals[id]; {
+	case !s.history.isSettled(id):
+		expected = wire.StatusPending
+	case t.record.Status != outcome.Published:
+		expected = wire.StatusWithheld
+	case slices.Contains(t.meters, m):
+		expected = wire.StatusIncluded
+	}
+	if status != expected {
+		s.failf(DurableAcks, "%s: the ack of %s is %s, expected %s", id, m.name, status, expected)
+	}
+}

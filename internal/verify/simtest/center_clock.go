@@ -1,0 +1,48 @@
+package simtest
+
+// This file replaces the center's background tasks that depend on time.
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+const (
+	clockPollPeriod = 250 * time.Millisecond
+	expiryPeriod    = 2 * time.Second
+)
+
+func (c *centerNode) pollClocks() {
+	var peers []uint32
+	for _, peer := range c.sim.centers {
+		if peer != c {
+			peers = append(peers, peer.number)
+			c.pollClock(peer)
+		}
+	}
+	c.clock.SetPeers(peers)
+}
+
+func (c *centerNode) pollClock(peer *centerNode) {
+	s, sentAt, receiver := c.sim, c.sim.now, c.clock
+	request := &rpc.ReadClocksRequest{IncludeFogNodes: c.getMonotonicTime()%time.Second < clockPollPeriod}
+	s.sendMessage(&c.process, &peer.process, func() {
+		response := peer.clock.ReadClocks(request)
+		s.sendMessage(&peer.process, &c.process, func() {
+			receiver.RecordPeerResponse(peer.number, response, s.now-sentAt)
+		})
+	})
+}
+
+// expireIntervals ignores a refused proposal, because the next period repeats it.
+func (c *centerNode) expireIntervals() {
+	if c.isReady() && c.raft.GetStatus().IsLeader &&
+		c.service.Ledger().GetState().NeedsExpiry(c.sim.Timing, c.clock.Now()) {
+		command := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
+		_ = c.raft.Propose(ledger.EncodeCommand(command, c.clock.Now()), func(any, error) {})
+		c.flushOutput()
+	}
+}

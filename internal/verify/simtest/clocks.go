@@ -1,0 +1,94 @@
+package simtest
+
+// This file steps wall clocks, and checks that no decision comes early because of them.
+
+import (
+	"cmp"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+)
+
+const maxClockStep = 50 * 365 * 24 * time.Hour
+
+func (s *simulation) drawClockStep(fault Fault) time.Duration {
+	limit := s.MaxServerClockStep
+	if fault == MeterClockStep {
+		limit = s.MaxMeterClockStep
+	}
+	// Steps of about an interval are the hardest to recognize, so they are drawn more often.
+	limit = cmp.Or(drawElement(s.random, 0, limit), 8*s.Timing.Interval)
+	magnitude := drawLogDuration(s.random, s.Timing.Cutoff/32, limit)
+	return drawElement(s.random, -magnitude, magnitude)
+}
+
+// injectClockStep gives targets one common error, as a wrong time server does, or one each.
+func (s *simulation) injectClockStep(fault Fault, targets []*process) {
+	step, duration, isCommon := s.drawClockStep(fault), s.drawFaultDuration(), drawChance(s.random, 60)
+	for _, target := range targets {
+		target.stepClockUntil(step, s.now+duration)
+		if !isCommon {
+			step, duration = s.drawClockStep(fault), s.drawFaultDuration()
+		}
+	}
+}
+
+func (p *process) stepClockUntil(step, end time.Duration) {
+	if m, isMeter := p.program.(*meterNode); isMeter {
+		m.markImpaired(end)
+	}
+	p.stepClock(step)
+	p.sim.scheduleAt(end, func() { p.stepClock(-step) })
+}
+
+func (p *process) stepClock(step time.Duration) {
+	p.clockStep += step
+	p.maxClockStep = max(p.maxClockStep, p.clockStep)
+	p.sim.tracef("fault: the clock of %s is off by %s", p.name, p.clockStep)
+	if m, isMeter := p.program.(*meterNode); isMeter {
+		p.deliverInput(m.tickMachine)
+	}
+}
+
+// getEarliestDecisionTime returns the time before which t must be neither frozen nor withheld.
+func (s *simulation) getEarliestDecisionTime(t *total) time.Duration {
+	closeTime := s.getCloseTime(t.interval)
+	switch {
+	case t.record != nil && t.record.Reason == outcome.ReasonExpired:
+		if t.interval < s.history.findRoster(t.totalID).ExpiryInterval {
+			return s.getCloseTime(t.interval + deployment.RetainedIntervals)
+		}
+		return closeTime
+	case !t.isFrozen:
+		return closeTime + s.Timing.WithholdDelay()
+	case len(t.meters) < len(s.history.listEnrolledMeters(t.totalID)):
+		return closeTime + s.Timing.Cutoff
+	}
+	return closeTime
+}
+
+// getClockTolerance returns how far a fog node's time may be ahead. That is the error of
+// the servers' clocks, but at most that of the meters' plus the error of measuring it.
+func (s *simulation) getClockTolerance() time.Duration {
+	var serverStep, meterStep time.Duration
+	for _, server := range s.listServers() {
+		serverStep = max(serverStep, server.maxClockStep)
+	}
+	for _, m := range s.meters {
+		meterStep = max(meterStep, m.maxClockStep)
+	}
+	// Center nodes read each other's clocks across a link that may be slow in one direction.
+	serverStep += s.Backhaul.MaxDelay + time.Millisecond
+	if s.EpisodeCount > 0 || s.Backhaul != s.Backhaul.removeImpairments() {
+		serverStep += 1500 * time.Millisecond
+	}
+	return s.MaxClockSkew + min(serverStep, meterStep+s.MaxMeterClockSkew+2*s.Timing.RadioTimeout())
+}
+
+func (s *simulation) checkNotEarly(t *total) {
+	if early, tolerance := s.getEarliestDecisionTime(t)-s.now, s.getClockTolerance(); early > tolerance {
+		s.failf(NoEarlyDecision, "%s: decided with %d meters %s early, expected at most %s",
+			t, len(t.meters), early, tolerance)
+	}
+}
