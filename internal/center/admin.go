@@ -20,7 +20,7 @@ import (
 
 const (
 	// maxChangeSize bounds one atomic change: about twice the fleet's rosters.
-	maxChangeSize = 256 << 20
+	maxChangeSize = 512 << 20
 	// streamChunkSize is the size in bytes at which a streamed response is split.
 	streamChunkSize = 1 << 20
 )
@@ -128,6 +128,23 @@ func (s *adminServer) ListRosters(
 			err = stream.Send(response)
 		}
 		return err
+	})
+}
+
+func (s *adminServer) ListEpochKeys(
+	request *rpc.ListEpochKeysRequest, stream grpc.ServerStreamingServer[rpc.ListEpochKeysResponse],
+) error {
+	return s.serveOperator(stream.Context(), func() error {
+		for _, neighborhood := range request.Neighborhoods {
+			list, err := s.service.ListEpochKeys(s.raft.Reader(), neighborhood)
+			if err == nil {
+				err = stream.Send(&rpc.ListEpochKeysResponse{Keys: list})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

@@ -41,7 +41,7 @@ func newNeighborhood(fleet *centertest.Fleet, r *roster.Roster, secrets []keys.S
 		key.Add(key, schemetest.Must(edwards25519.NewScalar().SetCanonicalBytes(pad[:])))
 	}
 	state, _, err := n.epoch.SetUpMeter(scheme.MeterSecrets{
-		Key:   centertest.DeriveKey(r.Members[0].ID),
+		Key:   centertest.DeriveEpochKey(r.Members[0].ID),
 		Scale: centerlink.DeriveScaleSeed(fleet.Secrets.Agreement, params.Context),
 	})
 	n.state = schemetest.Must(state, err)

@@ -40,6 +40,9 @@ func deriveSeed(name string) []byte {
 // DeriveKey returns the private key of the meter or node called name.
 func DeriveKey(name string) *keys.Private { return schemetest.Must(keys.NewPrivate(deriveSeed(name))) }
 
+// DeriveEpochKey returns the private epoch key of the meter with an ID.
+func DeriveEpochKey(id string) *keys.Private { return DeriveKey(id + "/epoch") }
+
 // NewFleet returns a deployment with the default timing.
 func NewFleet() *Fleet {
 	paillierPublic, paillierPrivate := schemetest.PaillierKeys()
@@ -62,9 +65,9 @@ func NewFleet() *Fleet {
 	return f
 }
 
-// NewMember returns the meter with an ID, whose private epoch key is DeriveKey(id).
+// NewMember returns the meter with an ID, whose private keys are DeriveKey(id) and DeriveEpochKey(id).
 func NewMember(id string) roster.Member {
-	return roster.Member{ID: id, Key: DeriveKey(id).Public(), EpochKey: DeriveKey(id).Public()}
+	return roster.Member{ID: id, Key: DeriveKey(id).Public(), EpochKey: DeriveEpochKey(id).Public()}
 }
 
 // NewSpec describes the first roster of neighborhood "nN", with meters "nN-m0" and so on.
@@ -127,7 +130,7 @@ func (f *Fleet) RunInterval(
 	params := r.SchemeParams(f.Deployment)
 	epoch := schemetest.Must(schemes.NewEpoch(params))
 	getSecrets := func(slot int) scheme.MeterSecrets {
-		key := DeriveKey(r.Members[slot].ID)
+		key := DeriveEpochKey(r.Members[slot].ID)
 		secret := schemetest.Must(key.Agree(f.Deployment.CenterAgreementKey))
 		grant := served.Grants[slot*centerlink.GrantSize:][:centerlink.GrantSize]
 		return scheme.MeterSecrets{

@@ -11,13 +11,16 @@ import (
 // from <= interval < until. It saves the apply loop a scan of the roster, which
 // is never in the processor's cache, for every freeze.
 type enrollment struct {
-	roster      *roster.Roster
-	from, until uint32
-	slots       slotset.Set
+	roster       *roster.Roster
+	from, until  uint32
+	slots        slotset.Set
+	keylessSlots []int
 }
 
 func newEnrollment(r *roster.Roster, from uint32) *enrollment {
-	e := &enrollment{roster: r, from: from, until: math.MaxUint32, slots: r.Enrolled(from)}
+	e := &enrollment{
+		roster: r, from: from, until: math.MaxUint32, slots: r.Enrolled(from), keylessSlots: listKeylessSlots(r),
+	}
 	for slot := range r.Members {
 		for _, boundary := range [...]uint32{r.Members[slot].From, r.Members[slot].Until} {
 			if boundary > from {
@@ -46,4 +49,20 @@ func (g *Group) cacheEnrollment() {
 	if r := g.FindRoster(interval); r != nil && !g.enrollment.coversInterval(r, interval) {
 		g.enrollment = newEnrollment(r, interval)
 	}
+}
+
+func listKeylessSlots(r *roster.Roster) (slots []int) {
+	for slot := range r.Members {
+		if !r.CanReport(slot) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+func (g *Group) findKeylessSlots(r *roster.Roster) []int {
+	if g.enrollment != nil && g.enrollment.roster == r {
+		return g.enrollment.keylessSlots
+	}
+	return listKeylessSlots(r)
 }

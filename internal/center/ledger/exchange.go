@@ -74,6 +74,8 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 		result = u.withholdInterval(group, caller, kind.Withhold)
 	case *ledgerpb.Write_SetDiagnosis:
 		result = u.setDiagnosis(group, caller, kind.SetDiagnosis)
+	case *ledgerpb.Write_StoreEpochKey:
+		result = u.storeEpochKey(group, kind.StoreEpochKey)
 	case *ledgerpb.Write_Settle:
 		result = u.settleFrozen(group, kind.Settle)
 	default:

@@ -7,6 +7,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/center/consensus"
@@ -86,6 +87,8 @@ func (u *update) freezeInterval(group *Group, caller *rpc.Member, request *rpc.F
 		case !current.Limits.Permit(includedCount, enrolledCount):
 			return Failf(rpc.Code_CODE_INVALID, "included has %d of %d enrolled meters, expected at least %d",
 				includedCount, enrolledCount, current.Limits.CountRequired(enrolledCount))
+		case slices.ContainsFunc(group.findKeylessSlots(current), included.Contains):
+			return Failf(rpc.Code_CODE_INVALID, "included has a slot without an epoch key")
 		case len(request.Aggregate) == 0:
 			return Failf(rpc.Code_CODE_INVALID, "aggregate is empty")
 		case includedCount < enrolledCount && !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).Cutoff):

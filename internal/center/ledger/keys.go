@@ -19,6 +19,7 @@ const (
 	prefixMesh      = 0x16 // mesh: ledgerpb.Mesh
 	prefixRoster    = 0x20 // neighborhood, epoch: the epoch's latest signed roster
 	prefixSignature = 0x21 // neighborhood, version: the signature of that roster
+	prefixNextKey   = 0x22 // neighborhood, slot: the signed epoch key last uploaded for a next epoch
 	prefixOutcome   = 0x30 // block, neighborhood, interval within the block: outcome record
 	prefixFeed      = 0x31 // sequence of the last entry: neighborhood and interval of each
 )

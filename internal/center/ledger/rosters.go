@@ -42,6 +42,7 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 		// Without a roster no report was acked, so no earlier view can have lost one.
 		group.FirstInterval, group.State.SettledBefore, group.LostBefore = next.FirstInterval, next.FirstInterval, 0
 	case previous.Epoch == next.Epoch:
+		next.LateKeys = previous.LateKeys
 		version.FirstInterval = max(min(earliestChange, previous.ExpiryInterval), next.FirstInterval)
 		group.Rosters = group.Rosters[:len(group.Rosters)-1]
 	}
@@ -49,7 +50,7 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 	group.RosterVersions = append(group.RosterVersions, version)
 	group.ConfigVersion++
 	u.storeGroup(group)
-	u.setValue(makeKey(prefixRoster, group.Number, version.Epoch), data)
+	u.storeRoster(next)
 	u.setValue(signatureKey, next.Signature)
 	u.Metadata.DirectoryRevision++
 	u.result.Count++

@@ -27,7 +27,7 @@ import (
 
 // A file is formatVersion, and then the secrets of one epoch's first slots under
 // AES-256-GCM with a random nonce. The associated data is formatVersion and the
-// public keys of those slots.
+// epoch keys of those slots.
 const (
 	formatVersion  = 1
 	keyLabel       = "fogsum/v1/secret-cache"
@@ -62,10 +62,11 @@ func (c *Cache) getPath(r *roster.Roster) string {
 	return c.fs.PathJoin(c.directory, fmt.Sprintf(fileNameFormat, r.Neighborhood, r.Epoch))
 }
 
-func encodeAssociatedData(members []roster.Member) []byte {
-	data := append(make([]byte, 0, 1+len(members)*keys.Size), formatVersion)
-	for slot := range members {
-		data = append(data, members[slot].Key[:]...)
+func encodeAssociatedData(r *roster.Roster, slotCount int) []byte {
+	data := append(make([]byte, 0, 1+slotCount*keys.Size), formatVersion)
+	for slot := range slotCount {
+		key := r.GetEpochKey(slot)
+		data = append(data, key[:]...)
 	}
 	return data
 }
@@ -97,7 +98,7 @@ func (c *Cache) decryptFile(r *roster.Roster) ([]byte, error) {
 	case data[0] != formatVersion:
 		return nil, fmt.Errorf("format version is %d, expected %d", data[0], formatVersion)
 	}
-	return c.aead.Open(data[1:1], nil, data[1:size], encodeAssociatedData(r.Members[:(size-overhead)/keys.Size]))
+	return c.aead.Open(data[1:1], nil, data[1:size], encodeAssociatedData(r, (size-overhead)/keys.Size))
 }
 
 // SaveSecrets implements service.SecretCache.
@@ -108,7 +109,7 @@ func (c *Cache) SaveSecrets(r *roster.Roster, secrets []keys.Secret) {
 	}
 	path := c.getPath(r)
 	c.logFailure(path, c.writeFile(path,
-		c.aead.Seal([]byte{formatVersion}, nil, plaintext, encodeAssociatedData(r.Members))))
+		c.aead.Seal([]byte{formatVersion}, nil, plaintext, encodeAssociatedData(r, len(r.Members)))))
 }
 
 func (c *Cache) writeFile(path string, data []byte) error {

@@ -35,8 +35,8 @@ func TestOperationOutsideTheCallersGroupsRevealsNothing(t *testing.T) {
 	freeze, publish := c.BuildInterval(0, 0, 100, schemetest.NewSlotRange(0, 10))
 	expectedState := centertest.RequireOK(c.RunOperation(0, 0, freeze)).State
 	kinds := []proto.Message{
-		&rpc.GetState{}, &rpc.GetConfig{}, &rpc.GetFrozen{Interval: 100}, &rpc.LocateMeter{},
-&rpc.SetDiagnosis{}, &rpc.CheckDiagnostic{Epoch: 1},
+		&rpc.SetDiagnosis{}, &rpc.CheckDiagnostic{Epoch: 1},
+		&rpc.GetState{}, &rpc.GetConfig{}, &rpc.GetFrozen{Interval: 100}, &rpc.LocateMeter{}, &rpc.StoreEpochKey{},
 		&rpc.BeginView{PreviousView: 1, Members: c.ListMembers(3, 0, 1)}, &rpc.ActivateView{View: 1},
 		&rpc.ExtendHorizon{View: 1, AckHorizon: 102}, freeze, &rpc.Withhold{View: 1, Interval: 100, Epoch: 1}, publish,
 	}
@@ -79,7 +79,7 @@ func TestHoldersAreAuthorizedOnlyForTheSetThatWon(t *testing.T) {
 	r := c.GetGroup(0).GetLatestRoster()
 	context := r.ComputeContext(c.Deployment.ID)
 	for holder, slot := range r.Committee {
-		secret := schemetest.Must(centertest.DeriveKey(r.Members[slot].ID).Agree(c.Deployment.CenterAgreementKey))
+		secret := schemetest.Must(centertest.DeriveEpochKey(r.Members[slot].ID).Agree(c.Deployment.CenterAgreementKey))
 		key, tag := centerlink.DeriveAuthorizationKey(secret, context),
 			keys.Tag(frozen.Authorizations[holder*keys.TagSize:])
 		if !centerlink.VerifySet(&key, 100, centerlink.HashIncludedSet(context, r.EpochKeys(), first), tag) {

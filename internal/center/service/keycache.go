@@ -66,7 +66,10 @@ func (c *keyCache) containsRoster(r *roster.Roster) bool {
 }
 
 func (k *epochKeys) coversRoster(r *roster.Roster) bool {
-	return k != nil && len(k.secrets) >= len(r.Members)
+	return k != nil && len(k.secrets) >= len(r.Members) &&
+		!slices.ContainsFunc(r.LateKeys, func(late roster.LateKey) bool {
+			return k.secrets[late.Slot] == keys.Secret{}
+		})
 }
 
 // getKeys returns the keys for every slot of r, and computes those not yet cached.
@@ -90,7 +93,7 @@ func (s *Service) getKeys(r *roster.Roster) (*epochKeys, error) {
 }
 
 // computeSecrets runs the key agreements for the slots of r that are neither in
-// previous, which may be nil, nor in the SecretCache.
+// previous, which may be nil, nor in the SecretCache. A slot without a key has a zero secret.
 func (s *Service) computeSecrets(r *roster.Roster, previous *epochKeys) (secrets []keys.Secret, err error) {
 	cache := s.config.SecretCache
 	if previous != nil {
@@ -98,14 +101,17 @@ func (s *Service) computeSecrets(r *roster.Roster, previous *epochKeys) (secrets
 	} else if cache != nil {
 		secrets = cache.LoadSecrets(r)
 	}
-	if len(secrets) == len(r.Members) {
-		return secrets, nil
+	secrets = slices.Concat(secrets, make([]keys.Secret, max(len(r.Members)-len(secrets), 0)))
+	hasNewSecret := false
+	for slot := range r.Members {
+		if secrets[slot] == (keys.Secret{}) && r.CanReport(slot) {
+			if secrets[slot], err = s.getSecrets(r.Center.Serial).Agreement.Agree(r.GetEpochKey(slot)); err != nil {
+				return nil, err
+			}
+			hasNewSecret = true
+		}
 	}
-	added, err := s.getSecrets(r.Center.Serial).Agreement.AgreeAll(r.EpochKeys()[len(secrets):])
-	if err != nil {
-		return nil, err
-	}
-	if secrets = slices.Concat(secrets, added); cache != nil {
+	if hasNewSecret && len(secrets) == len(r.Members) && cache != nil {
 		cache.SaveSecrets(r, secrets)
 	}
 	return secrets, nil

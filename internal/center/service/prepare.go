@@ -60,7 +60,7 @@ func (s *Service) Prepare(
 		exchange.SigningKey, exchange.Version = request.SigningKey, request.Version
 	}
 	state := s.ledger.GetState()
-	var decryptions []func() error
+	var computations []func() error
 	for index, operation := range request.Operations {
 		if size := operation.SizeVT(); size > MaxOperationSize {
 			return nil, ledger.Rejectf("operation %d has %d bytes, expected at most %d", index, size, MaxOperationSize)
@@ -70,9 +70,15 @@ func (s *Service) Prepare(
 		}
 		write := convertWrite(operation)
 		exchange.Writes = append(exchange.Writes, write)
+		if upload := operation.GetStoreEpochKey(); upload != nil {
+			computations = append(computations, func() error {
+				s.verifyEpochKey(upload, write.GetStoreEpochKey())
+				return nil
+			})
+		}
 		if group := state.GetAssignedGroup(node, write.Neighborhood); group != nil &&
 			isFirstSettle(exchange.Writes, write) {
-			decryptions = append(decryptions, func() error {
+			computations = append(computations, func() error {
 				return s.decryptFrozen(reader, group, operation.GetPublish(), now, write.GetSettle())
 			})
 		}
@@ -80,7 +86,7 @@ func (s *Service) Prepare(
 	if request.Incarnation != 0 && len(exchange.Writes) == 0 {
 		return nil, nil
 	}
-	if err := s.runEach(len(decryptions), func(index int) error { return decryptions[index]() }); err != nil {
+	if err := s.runEach(len(computations), func(index int) error { return computations[index]() }); err != nil {
 		return nil, err
 	}
 	return ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}, now), nil
@@ -136,6 +142,9 @@ func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
 		write.Kind = &ledgerpb.Write_Withhold{Withhold: kind.Withhold}
 	case *rpc.Operation_SetDiagnosis:
 		write.Kind = &ledgerpb.Write_SetDiagnosis{SetDiagnosis: kind.SetDiagnosis}
+	case *rpc.Operation_StoreEpochKey:
+		unverified := &rpc.StoreEpochKey{MeterKey: kind.StoreEpochKey.GetMeterKey()}
+		write.Kind = &ledgerpb.Write_StoreEpochKey{StoreEpochKey: unverified}
 	case *rpc.Operation_Publish:
 		write.Kind = &ledgerpb.Write_Settle{Settle: &ledgerpb.Settle{Interval: kind.Publish.GetInterval()}}
 	}

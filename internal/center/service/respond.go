@@ -8,6 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -142,7 +143,7 @@ func (s *Service) addPayload(
 	group := state.GetGroup(operation.Neighborhood)
 	switch kind := operation.Kind.(type) {
 	case *rpc.Operation_GetConfig:
-		result.Config, err = s.buildConfig(state, group)
+		result.Config, err = s.buildConfig(reader, state, group)
 	case *rpc.Operation_GetFrozen:
 		if interval := kind.GetFrozen.GetInterval(); group.IsSettled(interval) {
 			err = addSettled(reader, group, interval, result)
@@ -166,7 +167,9 @@ func (s *Service) addPayload(
 	return err
 }
 
-func (s *Service) buildConfig(state *ledger.State, group *ledger.Group) (*rpc.NeighborhoodConfig, error) {
+func (s *Service) buildConfig(
+	reader consensus.Reader, state *ledger.State, group *ledger.Group,
+) (*rpc.NeighborhoodConfig, error) {
 	route, err := s.signRoute(state, group)
 	if err != nil {
 		return nil, err
@@ -177,9 +180,18 @@ func (s *Service) buildConfig(state *ledger.State, group *ledger.Group) (*rpc.Ne
 		if err != nil {
 			return nil, err
 		}
-		epoch := &rpc.EpochConfig{Grants: make([]byte, 0, len(r.Members)*centerlink.GrantSize)}
+		epoch := &rpc.EpochConfig{Grants: make([]byte, len(r.Members)*centerlink.GrantSize)}
 		for slot := range r.Members {
-			epoch.Grants = append(epoch.Grants, centerlink.SealGrant(k.secrets[slot], k.context, slot, k.scale)...)
+			if r.CanReport(slot) {
+				copy(epoch.Grants[slot*centerlink.GrantSize:],
+					centerlink.SealGrant(k.secrets[slot], k.context, slot, k.scale))
+			}
+		}
+		if r == group.GetLatestRoster() {
+			addSlot := func(slot int, _ identity.EpochKey) { (*slotset.Set)(&epoch.NextKeySlots).Add(slot) }
+			if err := ledger.ScanNextKeys(reader, r, addSlot); err != nil {
+				return nil, err
+			}
 		}
 		if epoch.Roster, err = r.MarshalBinary(); err != nil {
 			return nil, err
@@ -255,7 +267,7 @@ func hashIncludedSet(context [32]byte, r *roster.Roster, included slotset.Set) [
 	*buffer = slices.Grow(*buffer, len(r.Members))
 	memberKeys := (*buffer)[:len(r.Members)]
 	for slot := range memberKeys {
-		memberKeys[slot] = r.Members[slot].Key
+		memberKeys[slot] = r.GetEpochKey(slot)
 	}
 	return centerlink.HashIncludedSet(context, memberKeys, included)
 }

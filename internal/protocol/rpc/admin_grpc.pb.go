@@ -30,6 +30,7 @@ const (
 	Admin_ListMeshes_FullMethodName        = "/fogsum.v1.Admin/ListMeshes"
 	Admin_ListNeighborhoods_FullMethodName = "/fogsum.v1.Admin/ListNeighborhoods"
 	Admin_ListRosters_FullMethodName       = "/fogsum.v1.Admin/ListRosters"
+	Admin_ListEpochKeys_FullMethodName     = "/fogsum.v1.Admin/ListEpochKeys"
 	Admin_ListTokens_FullMethodName        = "/fogsum.v1.Admin/ListTokens"
 	Admin_AddCenterNode_FullMethodName     = "/fogsum.v1.Admin/AddCenterNode"
 	Admin_RemoveCenterNode_FullMethodName  = "/fogsum.v1.Admin/RemoveCenterNode"
@@ -53,6 +54,8 @@ type AdminClient interface {
 	ListNeighborhoods(ctx context.Context, in *ListNeighborhoodsRequest, opts ...grpc.CallOption) (*ListNeighborhoodsResponse, error)
 	// ListRosters sends the latest roster of each neighborhood that has one.
 	ListRosters(ctx context.Context, in *ListRostersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListRostersResponse], error)
+	// ListEpochKeys sends the keys that meters have uploaded for their next epoch.
+	ListEpochKeys(ctx context.Context, in *ListEpochKeysRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListEpochKeysResponse], error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	AddCenterNode(ctx context.Context, in *AddCenterNodeRequest, opts ...grpc.CallOption) (*AddCenterNodeResponse, error)
 	RemoveCenterNode(ctx context.Context, in *RemoveCenterNodeRequest, opts ...grpc.CallOption) (*RemoveCenterNodeResponse, error)
@@ -146,6 +149,25 @@ func (c *adminClient) ListRosters(ctx context.Context, in *ListRostersRequest, o
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_ListRostersClient = grpc.ServerStreamingClient[ListRostersResponse]
 
+func (c *adminClient) ListEpochKeys(ctx context.Context, in *ListEpochKeysRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListEpochKeysResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[2], Admin_ListEpochKeys_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListEpochKeysRequest, ListEpochKeysResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_ListEpochKeysClient = grpc.ServerStreamingClient[ListEpochKeysResponse]
+
 func (c *adminClient) ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListTokensResponse)
@@ -178,7 +200,7 @@ func (c *adminClient) RemoveCenterNode(ctx context.Context, in *RemoveCenterNode
 
 func (c *adminClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[2], Admin_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[3], Admin_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -239,6 +261,8 @@ type AdminServer interface {
 	ListNeighborhoods(context.Context, *ListNeighborhoodsRequest) (*ListNeighborhoodsResponse, error)
 	// ListRosters sends the latest roster of each neighborhood that has one.
 	ListRosters(*ListRostersRequest, grpc.ServerStreamingServer[ListRostersResponse]) error
+	// ListEpochKeys sends the keys that meters have uploaded for their next epoch.
+	ListEpochKeys(*ListEpochKeysRequest, grpc.ServerStreamingServer[ListEpochKeysResponse]) error
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	AddCenterNode(context.Context, *AddCenterNodeRequest) (*AddCenterNodeResponse, error)
 	RemoveCenterNode(context.Context, *RemoveCenterNodeRequest) (*RemoveCenterNodeResponse, error)
@@ -277,6 +301,9 @@ func (UnimplementedAdminServer) ListNeighborhoods(context.Context, *ListNeighbor
 }
 func (UnimplementedAdminServer) ListRosters(*ListRostersRequest, grpc.ServerStreamingServer[ListRostersResponse]) error {
 	return status.Error(codes.Unimplemented, "method ListRosters not implemented")
+}
+func (UnimplementedAdminServer) ListEpochKeys(*ListEpochKeysRequest, grpc.ServerStreamingServer[ListEpochKeysResponse]) error {
+	return status.Error(codes.Unimplemented, "method ListEpochKeys not implemented")
 }
 func (UnimplementedAdminServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
@@ -409,6 +436,17 @@ func _Admin_ListRosters_Handler(srv interface{}, stream grpc.ServerStream) error
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_ListRostersServer = grpc.ServerStreamingServer[ListRostersResponse]
+
+func _Admin_ListEpochKeys_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ListEpochKeysRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).ListEpochKeys(m, &grpc.GenericServerStream[ListEpochKeysRequest, ListEpochKeysResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_ListEpochKeysServer = grpc.ServerStreamingServer[ListEpochKeysResponse]
 
 func _Admin_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListTokensRequest)
@@ -586,6 +624,11 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ListRosters",
 			Handler:       _Admin_ListRosters_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ListEpochKeys",
+			Handler:       _Admin_ListEpochKeys_Handler,
 			ServerStreams: true,
 		},
 		{

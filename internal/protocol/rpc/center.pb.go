@@ -710,6 +710,7 @@ type Operation struct {
 	//	*Operation_Freeze
 	//	*Operation_Withhold
 	//	*Operation_Publish
+	//	*Operation_StoreEpochKey
 	//	*Operation_LocateMeter
 	//	*Operation_Lead
 	//	*Operation_SetDiagnosis
@@ -844,6 +845,15 @@ func (x *Operation) GetPublish() *Publish {
 	return nil
 }
 
+func (x *Operation) GetStoreEpochKey() *StoreEpochKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_StoreEpochKey); ok {
+			return x.StoreEpochKey
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetLocateMeter() *LocateMeter {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_LocateMeter); ok {
@@ -922,6 +932,10 @@ type Operation_Publish struct {
 	Publish *Publish `protobuf:"bytes,10,opt,name=publish,proto3,oneof"`
 }
 
+type Operation_StoreEpochKey struct {
+	StoreEpochKey *StoreEpochKey `protobuf:"bytes,30,opt,name=store_epoch_key,json=storeEpochKey,proto3,oneof"`
+}
+
 type Operation_LocateMeter struct {
 	// A read.
 	LocateMeter *LocateMeter `protobuf:"bytes,11,opt,name=locate_meter,json=locateMeter,proto3,oneof"`
@@ -959,6 +973,8 @@ func (*Operation_Freeze) isOperation_Kind() {}
 func (*Operation_Withhold) isOperation_Kind() {}
 
 func (*Operation_Publish) isOperation_Kind() {}
+
+func (*Operation_StoreEpochKey) isOperation_Kind() {}
 
 func (*Operation_LocateMeter) isOperation_Kind() {}
 
@@ -1148,6 +1164,61 @@ func (x *GetFrozen) GetInterval() uint32 {
 	return 0
 }
 
+// StoreEpochKey passes on a meter's upload: its key for the epoch after the latest,
+// or the late key of a slot that was signed without one.
+type StoreEpochKey struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MeterKey []byte                 `protobuf:"bytes,1,opt,name=meter_key,json=meterKey,proto3" json:"meter_key,omitempty"`
+	// As encoded by package identity.
+	SignedKey     []byte `protobuf:"bytes,2,opt,name=signed_key,json=signedKey,proto3" json:"signed_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreEpochKey) Reset() {
+	*x = StoreEpochKey{}
+	mi := &file_center_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreEpochKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreEpochKey) ProtoMessage() {}
+
+func (x *StoreEpochKey) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreEpochKey.ProtoReflect.Descriptor instead.
+func (*StoreEpochKey) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *StoreEpochKey) GetMeterKey() []byte {
+	if x != nil {
+		return x.MeterKey
+	}
+	return nil
+}
+
+func (x *StoreEpochKey) GetSignedKey() []byte {
+	if x != nil {
+		return x.SignedKey
+	}
+	return nil
+}
+
 // LocateMeter finds the route of the neighborhood to which a meter has moved.
 type LocateMeter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1158,7 +1229,7 @@ type LocateMeter struct {
 
 func (x *LocateMeter) Reset() {
 	*x = LocateMeter{}
-	mi := &file_center_proto_msgTypes[13]
+	mi := &file_center_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1241,7 @@ func (x *LocateMeter) String() string {
 func (*LocateMeter) ProtoMessage() {}
 
 func (x *LocateMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[13]
+	mi := &file_center_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1254,7 @@ func (x *LocateMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMeter.ProtoReflect.Descriptor instead.
 func (*LocateMeter) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{13}
+	return file_center_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LocateMeter) GetMeterKey() []byte {
@@ -1206,7 +1277,7 @@ type BeginView struct {
 
 func (x *BeginView) Reset() {
 	*x = BeginView{}
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1289,7 @@ func (x *BeginView) String() string {
 func (*BeginView) ProtoMessage() {}
 
 func (x *BeginView) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1302,7 @@ func (x *BeginView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginView.ProtoReflect.Descriptor instead.
 func (*BeginView) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{14}
+	return file_center_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BeginView) GetPreviousView() uint64 {
@@ -1261,7 +1332,7 @@ type ActivateView struct {
 
 func (x *ActivateView) Reset() {
 	*x = ActivateView{}
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1344,7 @@ func (x *ActivateView) String() string {
 func (*ActivateView) ProtoMessage() {}
 
 func (x *ActivateView) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1357,7 @@ func (x *ActivateView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateView.ProtoReflect.Descriptor instead.
 func (*ActivateView) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{15}
+	return file_center_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ActivateView) GetView() uint64 {
@@ -1321,7 +1392,7 @@ type DiskMarkers struct {
 
 func (x *DiskMarkers) Reset() {
 	*x = DiskMarkers{}
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1404,7 @@ func (x *DiskMarkers) String() string {
 func (*DiskMarkers) ProtoMessage() {}
 
 func (x *DiskMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1417,7 @@ func (x *DiskMarkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskMarkers.ProtoReflect.Descriptor instead.
 func (*DiskMarkers) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{16}
+	return file_center_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiskMarkers) GetNode() uint32 {
@@ -1373,7 +1444,7 @@ type ExtendHorizon struct {
 
 func (x *ExtendHorizon) Reset() {
 	*x = ExtendHorizon{}
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1456,7 @@ func (x *ExtendHorizon) String() string {
 func (*ExtendHorizon) ProtoMessage() {}
 
 func (x *ExtendHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1469,7 @@ func (x *ExtendHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendHorizon.ProtoReflect.Descriptor instead.
 func (*ExtendHorizon) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{17}
+	return file_center_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExtendHorizon) GetView() uint64 {
@@ -1433,7 +1504,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1516,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1529,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{18}
+	return file_center_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Freeze) GetView() uint64 {
@@ -1526,7 +1597,7 @@ type Withhold struct {
 
 func (x *Withhold) Reset() {
 	*x = Withhold{}
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1609,7 @@ func (x *Withhold) String() string {
 func (*Withhold) ProtoMessage() {}
 
 func (x *Withhold) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1622,7 @@ func (x *Withhold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withhold.ProtoReflect.Descriptor instead.
 func (*Withhold) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{19}
+	return file_center_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Withhold) GetView() uint64 {
@@ -1612,7 +1683,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1695,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1708,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{20}
+	return file_center_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Publish) GetInterval() uint32 {
@@ -1689,7 +1760,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1772,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1785,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetCode() Code {
@@ -1776,7 +1847,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1859,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1872,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -1829,7 +1900,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1912,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1925,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *View) GetNumber() uint64 {
@@ -1883,7 +1954,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1966,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1979,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{24}
+	return file_center_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Doubt) GetView() *View {
@@ -1953,7 +2024,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[25]
+	mi := &file_center_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2036,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[25]
+	mi := &file_center_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2049,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{25}
+	return file_center_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -2065,7 +2136,7 @@ type NeighborhoodConfig struct {
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[26]
+	mi := &file_center_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2148,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[26]
+	mi := &file_center_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2161,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{26}
+	return file_center_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -2118,15 +2189,17 @@ type EpochConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed roster, as encoded by package roster.
 	Roster []byte `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
-	// centerlink.GrantSize bytes for each slot.
-	Grants        []byte `protobuf:"bytes,2,opt,name=grants,proto3" json:"grants,omitempty"`
+	// centerlink.GrantSize bytes for each slot, all zero if it has no epoch key.
+	Grants []byte `protobuf:"bytes,2,opt,name=grants,proto3" json:"grants,omitempty"`
+	// In the latest epoch: the slots whose key for the next epoch is stored.
+	NextKeySlots  []byte `protobuf:"bytes,10,opt,name=next_key_slots,json=nextKeySlots,proto3" json:"next_key_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[27]
+	mi := &file_center_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2211,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[27]
+	mi := &file_center_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2224,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{27}
+	return file_center_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -2164,6 +2237,13 @@ func (x *EpochConfig) GetRoster() []byte {
 func (x *EpochConfig) GetGrants() []byte {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *EpochConfig) GetNextKeySlots() []byte {
+	if x != nil {
+		return x.NextKeySlots
 	}
 	return nil
 }
@@ -2185,7 +2265,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[28]
+	mi := &file_center_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2277,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[28]
+	mi := &file_center_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2290,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{28}
+	return file_center_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -2310,7 +2390,7 @@ const file_center_proto_rawDesc = "" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\x90\x06\n" +
+	"rpcAddress\"\xd4\x06\n" +
 	"\tOperation\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x122\n" +
 	"\tget_state\x18\x02 \x01(\v2\x13.fogsum.v1.GetStateH\x00R\bgetState\x125\n" +
@@ -2325,7 +2405,8 @@ const file_center_proto_rawDesc = "" +
 	"\x06freeze\x18\b \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x121\n" +
 	"\bwithhold\x18\t \x01(\v2\x13.fogsum.v1.WithholdH\x00R\bwithhold\x12.\n" +
 	"\apublish\x18\n" +
-	" \x01(\v2\x12.fogsum.v1.PublishH\x00R\apublish\x12;\n" +
+	" \x01(\v2\x12.fogsum.v1.PublishH\x00R\apublish\x12B\n" +
+	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKey\x12;\n" +
 	"\flocate_meter\x18\v \x01(\v2\x16.fogsum.v1.LocateMeterH\x00R\vlocateMeter\x12%\n" +
 	"\x04lead\x18\f \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
 	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12G\n" +
@@ -2339,7 +2420,11 @@ const file_center_proto_rawDesc = "" +
 	"\bGetState\"\v\n" +
 	"\tGetConfig\"'\n" +
 	"\tGetFrozen\x12\x1a\n" +
-	"\binterval\x18\x01 \x01(\rR\binterval\"*\n" +
+	"\binterval\x18\x01 \x01(\rR\binterval\"K\n" +
+	"\rStoreEpochKey\x12\x1b\n" +
+	"\tmeter_key\x18\x01 \x01(\fR\bmeterKey\x12\x1d\n" +
+	"\n" +
+	"signed_key\x18\x02 \x01(\fR\tsignedKey\"*\n" +
 	"\vLocateMeter\x12\x1b\n" +
 	"\tmeter_key\x18\x01 \x01(\fR\bmeterKey\"]\n" +
 	"\tBeginView\x12#\n" +
@@ -2415,10 +2500,12 @@ const file_center_proto_rawDesc = "" +
 	"\x12NeighborhoodConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05route\x18\x02 \x01(\fR\x05route\x12.\n" +
-	"\x06epochs\x18\x03 \x03(\v2\x16.fogsum.v1.EpochConfigR\x06epochs\"=\n" +
+	"\x06epochs\x18\x03 \x03(\v2\x16.fogsum.v1.EpochConfigR\x06epochs\"c\n" +
 	"\vEpochConfig\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x16\n" +
-	"\x06grants\x18\x02 \x01(\fR\x06grants\"\xc3\x01\n" +
+	"\x06grants\x18\x02 \x01(\fR\x06grants\x12$\n" +
+	"\x0enext_key_slots\x18\n" +
+	" \x01(\fR\fnextKeySlots\"\xc3\x01\n" +
 	"\x06Frozen\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12%\n" +
@@ -2452,7 +2539,7 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
@@ -2468,70 +2555,72 @@ var file_center_proto_goTypes = []any{
 	(*GetState)(nil),             // 11: fogsum.v1.GetState
 	(*GetConfig)(nil),            // 12: fogsum.v1.GetConfig
 	(*GetFrozen)(nil),            // 13: fogsum.v1.GetFrozen
-	(*LocateMeter)(nil),          // 14: fogsum.v1.LocateMeter
-	(*BeginView)(nil),            // 15: fogsum.v1.BeginView
-	(*ActivateView)(nil),         // 16: fogsum.v1.ActivateView
-	(*DiskMarkers)(nil),          // 17: fogsum.v1.DiskMarkers
-	(*ExtendHorizon)(nil),        // 18: fogsum.v1.ExtendHorizon
-	(*Freeze)(nil),               // 19: fogsum.v1.Freeze
-	(*Withhold)(nil),             // 20: fogsum.v1.Withhold
-	(*Publish)(nil),              // 21: fogsum.v1.Publish
-	(*Result)(nil),               // 22: fogsum.v1.Result
-	(*Member)(nil),               // 23: fogsum.v1.Member
-	(*View)(nil),                 // 24: fogsum.v1.View
-	(*Doubt)(nil),                // 25: fogsum.v1.Doubt
-	(*GroupState)(nil),           // 26: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 27: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 28: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 29: fogsum.v1.Frozen
-	(*SetDiagnosis)(nil),         // 30: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 31: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 32: fogsum.v1.Diagnosis
+	(*StoreEpochKey)(nil),        // 14: fogsum.v1.StoreEpochKey
+	(*LocateMeter)(nil),          // 15: fogsum.v1.LocateMeter
+	(*BeginView)(nil),            // 16: fogsum.v1.BeginView
+	(*ActivateView)(nil),         // 17: fogsum.v1.ActivateView
+	(*DiskMarkers)(nil),          // 18: fogsum.v1.DiskMarkers
+	(*ExtendHorizon)(nil),        // 19: fogsum.v1.ExtendHorizon
+	(*Freeze)(nil),               // 20: fogsum.v1.Freeze
+	(*Withhold)(nil),             // 21: fogsum.v1.Withhold
+	(*Publish)(nil),              // 22: fogsum.v1.Publish
+	(*Result)(nil),               // 23: fogsum.v1.Result
+	(*Member)(nil),               // 24: fogsum.v1.Member
+	(*View)(nil),                 // 25: fogsum.v1.View
+	(*Doubt)(nil),                // 26: fogsum.v1.Doubt
+	(*GroupState)(nil),           // 27: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 28: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 29: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 30: fogsum.v1.Frozen
+	(*SetDiagnosis)(nil),         // 31: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 32: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 33: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	9,  // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
 	3,  // 1: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	22, // 2: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	23, // 2: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
 	7,  // 3: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
 	8,  // 4: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
 	6,  // 5: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
 	5,  // 6: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
 	4,  // 7: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	23, // 8: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	24, // 8: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
 	11, // 9: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
 	12, // 10: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
 	13, // 11: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	15, // 12: fogsum.v1.Operation.begin_view:type_name -> fogsum.v1.BeginView
-	16, // 13: fogsum.v1.Operation.activate_view:type_name -> fogsum.v1.ActivateView
-	18, // 14: fogsum.v1.Operation.extend_horizon:type_name -> fogsum.v1.ExtendHorizon
-	19, // 15: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	20, // 16: fogsum.v1.Operation.withhold:type_name -> fogsum.v1.Withhold
-	21, // 17: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	14, // 18: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	10, // 19: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	30, // 20: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	31, // 21: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	23, // 22: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	23, // 23: fogsum.v1.BeginView.members:type_name -> fogsum.v1.Member
-	17, // 24: fogsum.v1.ActivateView.markers:type_name -> fogsum.v1.DiskMarkers
-	0,  // 25: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	26, // 26: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	27, // 27: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	29, // 28: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	23, // 29: fogsum.v1.View.members:type_name -> fogsum.v1.Member
-	24, // 30: fogsum.v1.Doubt.view:type_name -> fogsum.v1.View
-	24, // 31: fogsum.v1.GroupState.view:type_name -> fogsum.v1.View
-	24, // 32: fogsum.v1.GroupState.last_active_view:type_name -> fogsum.v1.View
-	25, // 33: fogsum.v1.GroupState.doubts:type_name -> fogsum.v1.Doubt
-	32, // 34: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	28, // 35: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	1,  // 36: fogsum.v1.Center.Exchange:input_type -> fogsum.v1.ExchangeRequest
-	2,  // 37: fogsum.v1.Center.Exchange:output_type -> fogsum.v1.ExchangeResponse
-	37, // [37:38] is the sub-list for method output_type
-	36, // [36:37] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	16, // 12: fogsum.v1.Operation.begin_view:type_name -> fogsum.v1.BeginView
+	17, // 13: fogsum.v1.Operation.activate_view:type_name -> fogsum.v1.ActivateView
+	19, // 14: fogsum.v1.Operation.extend_horizon:type_name -> fogsum.v1.ExtendHorizon
+	20, // 15: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	21, // 16: fogsum.v1.Operation.withhold:type_name -> fogsum.v1.Withhold
+	22, // 17: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	14, // 18: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	15, // 19: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	10, // 20: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	31, // 21: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	32, // 22: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	24, // 23: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	24, // 24: fogsum.v1.BeginView.members:type_name -> fogsum.v1.Member
+	18, // 25: fogsum.v1.ActivateView.markers:type_name -> fogsum.v1.DiskMarkers
+	0,  // 26: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	27, // 27: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	28, // 28: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	30, // 29: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	24, // 30: fogsum.v1.View.members:type_name -> fogsum.v1.Member
+	25, // 31: fogsum.v1.Doubt.view:type_name -> fogsum.v1.View
+	25, // 32: fogsum.v1.GroupState.view:type_name -> fogsum.v1.View
+	25, // 33: fogsum.v1.GroupState.last_active_view:type_name -> fogsum.v1.View
+	26, // 34: fogsum.v1.GroupState.doubts:type_name -> fogsum.v1.Doubt
+	33, // 35: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	29, // 36: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	1,  // 37: fogsum.v1.Center.Exchange:input_type -> fogsum.v1.ExchangeRequest
+	2,  // 38: fogsum.v1.Center.Exchange:output_type -> fogsum.v1.ExchangeResponse
+	38, // [38:39] is the sub-list for method output_type
+	37, // [37:38] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2550,6 +2639,7 @@ func file_center_proto_init() {
 		(*Operation_Freeze)(nil),
 		(*Operation_Withhold)(nil),
 		(*Operation_Publish)(nil),
+		(*Operation_StoreEpochKey)(nil),
 		(*Operation_LocateMeter)(nil),
 		(*Operation_Lead)(nil),
 		(*Operation_SetDiagnosis)(nil),
@@ -2561,7 +2651,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

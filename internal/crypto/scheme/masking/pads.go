@@ -9,7 +9,6 @@
 package masking
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
@@ -42,6 +41,7 @@ type Material [64]byte
 type Pad [PadSize]byte
 
 // SlotPads is the concatenation of a holder's or the center's pad for each slot.
+// It is zero for a slot that has no epoch key yet.
 type SlotPads []byte
 
 // Get returns the pad of slot.
@@ -50,9 +50,9 @@ func (p SlotPads) Get(slot int) *Pad { return (*Pad)(p[slot*PadSize : slot*PadSi
 // CheckSlots returns an error unless p has each included slot. That is the
 // caller's error and not scheme.ErrUndecodable, which would withhold the total.
 func (p SlotPads) CheckSlots(included slotset.Set) error {
-	for slot := len(p) / PadSize; slot < 8*len(included); slot++ {
-		if included.Contains(slot) {
-			return fmt.Errorf("included slot %d is beyond the %d slots that have a pad", slot, len(p)/PadSize)
+	for slot := range included.All() {
+		if slot >= len(p)/PadSize || *p.Get(slot) == (Pad{}) {
+			return fmt.Errorf("included slot %d has no pad among the %d slots", slot, len(p)/PadSize)
 		}
 	}
 	return nil
@@ -83,7 +83,9 @@ func (d *Deriver) DeriveCenterPad(secret keys.Secret, slot int) Pad {
 func (d *Deriver) DeriveCenterPads(secrets []keys.Secret) SlotPads {
 	pads := make(SlotPads, len(secrets)*PadSize)
 	for slot, secret := range secrets {
-		*pads.Get(slot) = d.DeriveCenterPad(secret, slot)
+		if secret != (keys.Secret{}) {
+			*pads.Get(slot) = d.DeriveCenterPad(secret, slot)
+		}
 	}
 	return pads
 }
@@ -126,18 +128,22 @@ func (d *Deriver) SetUpHolder(
 	if knownCount > len(members) {
 		return nil, fmt.Errorf("previous holder state has %d slots, but there are %d members", knownCount, len(members))
 	}
-	shared, err := d.agreeAll(secrets.Key, members[knownCount:])
+	state := slices.Concat(previousState, make([]byte, (len(members)-knownCount)*PadSize))
+	pads := SlotPads(state[len(fingerprint):])
+	newSlots, newKeys := make([]int, 0, len(members)), make([]keys.Public, 0, len(members))
+	for slot, key := range members {
+		if key != (keys.Public{}) && *pads.Get(slot) == (Pad{}) {
+			newSlots, newKeys = append(newSlots, slot), append(newKeys, key)
+		}
+	}
+	shared, err := d.agreeAll(secrets.Key, newKeys)
 	if err != nil {
 		return nil, fmt.Errorf("key agreement with the members: %w", err)
 	}
-	state := bytes.NewBuffer(make([]byte, 0, len(previousState)+len(shared)*PadSize))
-	state.Write(previousState)
-	for index, secret := range shared {
-		slot := knownCount + index
-		pad := d.derivePad(secret, binding, slot, members[slot], holder)
-		state.Write(pad[:])
+	for index, slot := range newSlots {
+		*pads.Get(slot) = d.derivePad(shared[index], binding, slot, members[slot], holder)
 	}
-	return state.Bytes(), nil
+	return state, nil
 }
 
 // GetHolderPads returns the pads in a holder's state.

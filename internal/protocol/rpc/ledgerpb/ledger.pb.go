@@ -279,6 +279,7 @@ type Write struct {
 	//	*Write_Settle
 	//	*Write_Lead
 	//	*Write_SetDiagnosis
+	//	*Write_StoreEpochKey
 	Kind          isWrite_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -400,6 +401,15 @@ func (x *Write) GetSetDiagnosis() *rpc.SetDiagnosis {
 	return nil
 }
 
+func (x *Write) GetStoreEpochKey() *rpc.StoreEpochKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_StoreEpochKey); ok {
+			return x.StoreEpochKey
+		}
+	}
+	return nil
+}
+
 type isWrite_Kind interface {
 	isWrite_Kind()
 }
@@ -436,6 +446,11 @@ type Write_SetDiagnosis struct {
 	SetDiagnosis *rpc.SetDiagnosis `protobuf:"bytes,20,opt,name=set_diagnosis,json=setDiagnosis,proto3,oneof"`
 }
 
+type Write_StoreEpochKey struct {
+	// signed_key is empty unless the proposer has verified it.
+	StoreEpochKey *rpc.StoreEpochKey `protobuf:"bytes,30,opt,name=store_epoch_key,json=storeEpochKey,proto3,oneof"`
+}
+
 func (*Write_BeginView) isWrite_Kind() {}
 
 func (*Write_ActivateView) isWrite_Kind() {}
@@ -451,6 +466,8 @@ func (*Write_Settle) isWrite_Kind() {}
 func (*Write_Lead) isWrite_Kind() {}
 
 func (*Write_SetDiagnosis) isWrite_Kind() {}
+
+func (*Write_StoreEpochKey) isWrite_Kind() {}
 
 // Settle is a Publish that the proposer has decrypted.
 type Settle struct {
@@ -1493,7 +1510,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1f\n" +
 	"\vsigning_key\x18\x05 \x01(\fR\n" +
 	"signingKey\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\xe8\x03\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\"\xac\x04\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x125\n" +
 	"\n" +
@@ -1504,7 +1521,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bwithhold\x18\x06 \x01(\v2\x13.fogsum.v1.WithholdH\x00R\bwithhold\x122\n" +
 	"\x06settle\x18\a \x01(\v2\x18.fogsum.ledger.v1.SettleH\x00R\x06settle\x12%\n" +
 	"\x04lead\x18\b \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
-	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosisB\x06\n" +
+	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12B\n" +
+	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKeyB\x06\n" +
 	"\x04kind\"i\n" +
 	"\x06Settle\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
@@ -1634,10 +1652,11 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*rpc.Withhold)(nil),      // 20: fogsum.v1.Withhold
 	(*rpc.Lead)(nil),          // 21: fogsum.v1.Lead
 	(*rpc.SetDiagnosis)(nil),  // 22: fogsum.v1.SetDiagnosis
-	(*rpc.FogNode)(nil),       // 23: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),          // 24: fogsum.v1.Mesh
-	(*rpc.Member)(nil),        // 25: fogsum.v1.Member
-	(*rpc.GroupState)(nil),    // 26: fogsum.v1.GroupState
+	(*rpc.StoreEpochKey)(nil), // 23: fogsum.v1.StoreEpochKey
+	(*rpc.FogNode)(nil),       // 24: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),          // 25: fogsum.v1.Mesh
+	(*rpc.Member)(nil),        // 26: fogsum.v1.Member
+	(*rpc.GroupState)(nil),    // 27: fogsum.v1.GroupState
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	1,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -1655,18 +1674,19 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	3,  // 12: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
 	21, // 13: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
 	22, // 14: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	8,  // 15: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	10, // 16: fogsum.ledger.v1.Metadata.clocks:type_name -> fogsum.ledger.v1.Clock
-	23, // 17: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	24, // 18: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	25, // 19: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	26, // 20: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	14, // 21: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 15: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	8,  // 16: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	10, // 17: fogsum.ledger.v1.Metadata.clocks:type_name -> fogsum.ledger.v1.Clock
+	24, // 18: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	25, // 19: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	26, // 20: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	27, // 21: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	14, // 22: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -1691,6 +1711,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Write_Settle)(nil),
 		(*Write_Lead)(nil),
 		(*Write_SetDiagnosis)(nil),
+		(*Write_StoreEpochKey)(nil),
 	}
 	file_ledgerpb_ledger_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

@@ -261,6 +261,21 @@ func (m *Write_SetDiagnosis) CloneVT() isWrite_Kind {
 	return r
 }
 
+func (m *Write_StoreEpochKey) CloneVT() isWrite_Kind {
+	if m == nil {
+		return (*Write_StoreEpochKey)(nil)
+	}
+	r := new(Write_StoreEpochKey)
+	if rhs := m.StoreEpochKey; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *rpc.StoreEpochKey }); ok {
+			r.StoreEpochKey = vtpb.CloneVT()
+		} else {
+			r.StoreEpochKey = proto.Clone(rhs).(*rpc.StoreEpochKey)
+		}
+	}
+	return r
+}
+
 func (m *Settle) CloneVT() *Settle {
 	if m == nil {
 		return (*Settle)(nil)
@@ -1148,6 +1163,39 @@ func (m *Write_SetDiagnosis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Write_StoreEpochKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Write_StoreEpochKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.StoreEpochKey != nil {
+		if vtmsg, ok := interface{}(m.StoreEpochKey).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.StoreEpochKey)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2356,6 +2404,24 @@ func (m *Write_SetDiagnosis) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.SetDiagnosis)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Write_StoreEpochKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StoreEpochKey != nil {
+		if size, ok := interface{}(m.StoreEpochKey).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.StoreEpochKey)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3752,6 +3818,63 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				m.Kind = &Write_SetDiagnosis{SetDiagnosis: v}
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreEpochKey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Write_StoreEpochKey); ok {
+				if unmarshal, ok := interface{}(oneof.StoreEpochKey).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.StoreEpochKey); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &rpc.StoreEpochKey{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Kind = &Write_StoreEpochKey{StoreEpochKey: v}
 			}
 			iNdEx = postIndex
 		default:

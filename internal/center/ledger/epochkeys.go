@@ -1,0 +1,69 @@
+package ledger
+
+// A next key is stored under its meter's slot in the latest roster, and is current
+// while its epoch follows that roster's. A late key is stored in its roster.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/protocol/identity"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// storeEpochKey stores a key whose signature the proposer has verified.
+func (u *update) storeEpochKey(group *Group, request *rpc.StoreEpochKey) *rpc.Result {
+	signed, err := identity.ParseEpochKey(request.GetSignedKey())
+	if err != nil || signed.Neighborhood != group.Number {
+		return Failf(rpc.Code_CODE_INVALID, "meter %x did not sign a valid epoch key for neighborhood %d",
+			request.GetMeterKey(), group.Number)
+	}
+	r, latest := group.FindEpoch(uint32(signed.Epoch)), group.GetLatestRoster()
+	if latest != nil && signed.Epoch == latest.Epoch+1 {
+		r = latest
+	}
+	slot := -1
+	if r != nil {
+		slot = slices.IndexFunc(r.Members, func(m roster.Member) bool {
+			return bytes.Equal(m.Key[:], request.MeterKey)
+		})
+	}
+	switch {
+	case slot < 0:
+		return Failf(rpc.Code_CODE_NOT_FOUND, "meter %x needs no key for epoch %d", request.MeterKey, signed.Epoch)
+	case r.Epoch != signed.Epoch:
+		u.setValue(makeKey(prefixNextKey, group.Number, uint32(slot)), request.SignedKey)
+	case !r.CanReport(slot):
+		next := r.AddLateKeys(roster.LateKey{Slot: slot, Key: signed.Key, Signature: signed.Signature})
+		group.Rosters[slices.Index(group.Rosters, r)] = next
+		group.ConfigVersion++
+		u.storeGroup(group)
+		u.storeRoster(next)
+	case r.GetEpochKey(slot) != signed.Key:
+		return Failf(rpc.Code_CODE_INVALID, "slot %d of epoch %d has another key", slot, r.Epoch)
+	}
+	return nil
+}
+
+func (u *update) storeRoster(r *roster.Roster) {
+	data, _ := r.MarshalBinary() // only an unsigned roster fails
+	u.setValue(makeKey(prefixRoster, r.Neighborhood, uint32(r.Epoch)), data)
+}
+
+// ScanNextKeys calls visit for each remaining member of latest that has uploaded a
+// key for the next epoch.
+func ScanNextKeys(reader consensus.Reader, latest *roster.Roster, visit func(slot int, key identity.EpochKey)) error {
+	lower, upper := makeKey(prefixNextKey, latest.Neighborhood, 0),
+		makeKey(prefixNextKey, latest.Neighborhood, uint32(len(latest.Members)))
+	return scanRange(reader, lower, upper, func(key, value []byte) error {
+		slot := int(binary.BigEndian.Uint32(key[len(key)-4:]))
+		signed, err := identity.ParseEpochKey(value)
+		if err == nil && signed.Epoch == latest.Epoch+1 && latest.Members[slot].Until == 0 {
+			visit(slot, signed)
+		}
+		return err
+	})
+}
