@@ -105,9 +105,10 @@ func (s *simulation) createDeployment() {
 		Signing:   ed25519.NewKeyFromSeed(s.drawBytes(ed25519.SeedSize)),
 		Paillier:  paillierPrivateKey,
 	}
+	root, _ := trust.SelfCertify(s.operator.authorityKey)
 	s.deployment = &deployment.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: s.drawBytes(deployment.IDSize), Timing: s.Timing,
-		AuthorityKey:       deployment.Hex(s.operator.authorityKey.Public().(ed25519.PublicKey)),
+		Root:               root,
 		CenterSigningKey:   deployment.Hex(s.centerSecrets.Signing.Public().(ed25519.PublicKey)),
 		CenterAgreementKey: s.centerSecrets.Agreement.Public(),
 		CenterPaillierKey:  paillierPublicKey,
