@@ -5,12 +5,15 @@ package meter
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"fogsum.example/fogsum/internal/platform/filelock"
 )
 
 const (
@@ -20,40 +23,49 @@ const (
 	temporaryFileName = "meter.state.tmp"
 )
 
-// FileStorage is a Storage in one checksummed file, which every commit replaces
-// atomically. With a single file, no partial loss can keep the private key and
+// FileStorage is a Storage in one checksummed file. A small commit writes within one
+// 512-byte sector, which the device must do atomically, and any other replaces the
+// file. With a single file, no partial loss can keep the private key and
 // drop the record of what was sent under it.
 type FileStorage struct {
 	directory *os.File // holds the exclusive lock
 	content   MemoryStorage
+	// file is nil until the first commit to a new storage.
+	file   *os.File
+	logEnd logPosition
 }
 
 // OpenFileStorage opens the storage in directory, which must exist, and locks
 // it against other processes until Close.
 func OpenFileStorage(directory string) (*FileStorage, error) {
-	handle, err := os.Open(directory)
+	handle, err := filelock.LockDirectory(directory)
 	if err != nil {
 		return nil, fmt.Errorf("open state directory: %w", err)
 	}
 	storage := &FileStorage{directory: handle}
-	if err := storage.lockAndLoad(); err != nil {
-		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), handle.Close())
+	if err := storage.loadFile(); err != nil {
+		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), storage.Close())
 	}
 	return storage, nil
 }
 
-func (s *FileStorage) lockAndLoad() error {
-	if err := unix.Flock(int(s.directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return errors.New("locked by another meter process")
+func (s *FileStorage) loadFile() (err error) {
+	s.file, err = os.OpenFile(filepath.Join(s.directory.Name(), stateFileName), os.O_RDWR|unix.O_DSYNC, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	} else if err != nil {
 		return err
 	}
-	// A previous process may have died between its rename and its fsync. What it
-	// wrote must be durable before this process sends it.
-	if err := s.directory.Sync(); err != nil {
+	data, err := io.ReadAll(s.file)
+	if err == nil {
+		s.logEnd, err = decodeStateFile(data, &s.content)
+	}
+	if err != nil {
 		return err
 	}
-	return readStateFile(s.directory.Name(), &s.content)
+	// A previous process may have died before its write or rename was durable. What
+	// it wrote must be durable before this process sends it.
+	return errors.Join(s.file.Sync(), s.directory.Sync())
 }
 
 // readStateFile leaves content empty if directory has no state file.
@@ -64,7 +76,8 @@ func readStateFile(directory string, content *MemoryStorage) error {
 	} else if err != nil {
 		return err
 	}
-	return content.UnmarshalBinary(data)
+	_, err = decodeStateFile(data, content)
+	return err
 }
 
 // ReadPublicKey is LoadPublicKey for the FileStorage in directory. It takes no
@@ -91,21 +104,30 @@ func (s *FileStorage) Commit(changes ...Entry) error {
 	}
 	next := MemoryStorage{entries: slices.Clone(s.content.entries)}
 	next.applyChanges(changes)
-	if err := s.replaceFile(next.encodeEntries()); err != nil {
+	if err := s.writeChanges(changes, &next); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	s.content = next
 	return nil
 }
 
-func (s *FileStorage) replaceFile(data []byte) error {
+func (s *FileStorage) writeChanges(changes []Entry, content *MemoryStorage) error {
+	data, offset := s.logEnd.encodeCommit(changes)
+	if data == nil || slices.ContainsFunc(changes, func(change Entry) bool { return change.Purge }) {
+		data, s.logEnd = encodeStateFile(content)
+		return s.replaceFile(data)
+	}
+	_, err := s.file.WriteAt(data, int64(offset))
+	return err
+}
+
+func (s *FileStorage) replaceFile(data []byte) (err error) {
+	_ = s.file.Close() // It may be nil, and has no unwritten data.
 	temporaryPath := filepath.Join(s.directory.Name(), temporaryFileName)
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
+	if s.file, err = os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|unix.O_DSYNC, 0o600); err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if _, err := s.file.Write(data); err != nil {
 		return err
 	}
 	if err := os.Rename(temporaryPath, filepath.Join(s.directory.Name(), stateFileName)); err != nil {
@@ -119,6 +141,7 @@ func (s *FileStorage) Close() error {
 	if s.directory == nil {
 		return nil
 	}
+	_ = s.file.Close()
 	err := s.directory.Close()
 	*s = FileStorage{}
 	return err

@@ -49,7 +49,7 @@ func LoadPublicKey(storage Storage) (PublicKey, error) {
 func EraseState(storage Storage) error {
 	var deletions []Entry
 	for _, key := range storage.List(0, math.MaxUint64) {
-		deletions = append(deletions, Entry{Key: key})
+		deletions = append(deletions, Entry{Key: key, Purge: true})
 	}
 	if err := storage.Commit(deletions...); err != nil {
 		return fmt.Errorf("%w: %w", ErrStorage, err)

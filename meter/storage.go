@@ -14,6 +14,8 @@ import (
 type Entry struct {
 	Key   uint64
 	Value []byte
+	// Purge means that no copy of the key's earlier values may remain after the commit.
+	Purge bool
 }
 
 // Storage holds all persistent state of one meter, its private key included, so
