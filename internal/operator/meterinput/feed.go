@@ -17,37 +17,66 @@ const (
 	maxLineSize  = 4096
 )
 
+var errLongLine = fmt.Errorf("longer than %d bytes", maxLineSize)
+
+// recorder is the part of meter.Client that takes readings.
+type recorder interface {
+	CheckReading(meter.Reading) error
+	Record(meter.Reading) error
+	PendingCount() int
+}
+
 // feeder passes readings to a client.
 type feeder struct {
-	client *meter.Client
-	timing meter.Timing
+	format
+	converter
+	client recorder
 	origin time.Time
 	clock  clockMonitor
 }
 
-// newFeeder returns a feeder for client.
-func newFeeder(client *meter.Client, timing meter.Timing) *feeder {
-	return &feeder{client: client, timing: timing, origin: time.Now()}
+func (p *Process) newFeeder(client recorder) *feeder {
+	f := &feeder{
+		format:    format{p.Config.Deployment.Timing, p.Location, p.IsRegister},
+		converter: &fractionCarrier{checkReading: client.CheckReading}, client: client, origin: time.Now(),
+	}
+	if p.IsRegister {
+		f.converter = &registerSubtractor{rolloverWh: p.RolloverWh, maxReadingWh: meter.MaxReadingWh}
+	}
+	return f
 }
 
 // feedFile records the readings of the file at path as their intervals close. It records
-// nothing if the meter would refuse one of them, except that it skips those
-// older than the meter's history, so that a long file can be resumed.
-func (f *feeder) feedFile(ctx context.Context, path string, readings []FileReading, handleRefusal func(error)) error {
+// nothing if the meter would refuse one of them. It skips those older than the meter's
+// history, so that a long file can be resumed, and the gaps and resets of a register.
+func (f *feeder) feedFile(ctx context.Context, path string, handleRefusal func(error)) error {
+	samples, err := f.readFile(path)
+	if err != nil {
+		return err
+	}
+	var readings []fileSample
 	evictedCount := 0
-	for _, reading := range readings {
-		if err := f.client.CheckReading(reading.Reading); errors.Is(err, meter.ErrEvicted) {
+	for _, s := range samples {
+		if s.Reading, err = f.convertSample(s.sample); err == nil {
+			err = f.client.CheckReading(s.Reading)
+		}
+		switch {
+		case err == nil:
+			readings = append(readings, s)
+		case errors.Is(err, meter.ErrEvicted):
 			evictedCount++
-		} else if err != nil {
-			return fmt.Errorf("%s row %d: %w", path, reading.RowNumber, err)
+		case errors.Is(err, errRegisterGap), errors.Is(err, errRegisterReset):
+			handleRefusal(fmt.Errorf("%s row %d: %w", path, s.rowNumber, err))
+		case !errors.Is(err, errBaseline):
+			return fmt.Errorf("%s row %d: %w", path, s.rowNumber, addRemedy(err))
 		}
 	}
 	if evictedCount > 0 {
 		handleRefusal(fmt.Errorf("%s: skipped %d rows: %w", path, evictedCount, meter.ErrEvicted))
 	}
-	for _, reading := range readings[evictedCount:] {
+	for _, reading := range readings {
 		if err := f.recordAfterClose(ctx, reading.Reading); errors.Is(err, meter.ErrEvicted) {
-			handleRefusal(fmt.Errorf("%s row %d: %w", path, reading.RowNumber, err))
+			handleRefusal(fmt.Errorf("%s row %d: %w", path, reading.rowNumber, err))
 		} else if err != nil {
 			return err
 		}
@@ -55,56 +84,73 @@ func (f *feeder) feedFile(ctx context.Context, path string, readings []FileReadi
 	return nil
 }
 
+func addRemedy(err error) error {
+	if errors.Is(err, meter.ErrOutOfRange) {
+		return fmt.Errorf("%w; pass --register for a cumulative register, or raise --max-reading-wh", err)
+	}
+	return err
+}
+
 // feedLines records one reading per line of input, until its end. It passes the
 // error for a bad line to handleRefusal, and continues with the next.
 func (f *feeder) feedLines(ctx context.Context, input io.Reader, handleRefusal func(error)) error {
-	scanner := bufio.NewScanner(input)
-	scanner.Buffer(nil, maxLineSize)
+	reader := bufio.NewReaderSize(input, maxLineSize)
 	for lineNumber := 1; ; lineNumber++ {
-		if hasLine, err := f.scanLine(ctx, scanner); err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
-		} else if !hasLine {
+		line, err := f.readLine(ctx, reader)
+		switch {
+		case errors.Is(err, io.EOF):
 			return nil
-		}
-		line := strings.TrimSpace(scanner.Text())
-		if line == "" || line == "interval_start,wh" || line == "interval_start,wh,duration_s" {
-			continue
-		}
-		if strings.Contains(strings.ToLower(line), "wh") {
-			// The lines below a header such as interval_start,kwh would be misread.
-			return fmt.Errorf("line %d: header is %.60q, expected interval_start,wh; pass a CSV file with --readings",
-				lineNumber, line)
-		}
-		reading, err := parseLine(line, f.timing, f.clock.measureDuration)
-		if err == nil {
-			err = f.client.Record(reading)
-		}
-		if errors.Is(err, meter.ErrDuration) && strings.Count(line, ",") == 1 {
-			err = fmt.Errorf("%w; without duration_s, only the time that this process observed counts", err)
+		case errors.Is(err, errLongLine):
+		case err != nil:
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		case headerPattern.MatchString(line):
+			if err := f.checkHeader(line); err != nil {
+				return fmt.Errorf("line %d: %w", lineNumber, err)
+			}
+		case line != "":
+			err = f.recordLine(line)
 		}
 		if errors.Is(err, meter.ErrStorage) || errors.Is(err, meter.ErrNoKey) {
 			return err
-		} else if err != nil {
-			handleRefusal(fmt.Errorf("line %d: %w", lineNumber, err))
+		} else if err != nil && !errors.Is(err, errBaseline) {
+			handleRefusal(fmt.Errorf("line %d: %w", lineNumber, addRemedy(err)))
 		}
 	}
 }
 
-// scanLine is scanner.Scan, but samples the clocks and observes ctx while it blocks.
-func (f *feeder) scanLine(ctx context.Context, scanner *bufio.Scanner) (hasLine bool, err error) {
-	result := make(chan bool, 1)
-	go func() { result <- scanner.Scan() }()
+func (f *feeder) recordLine(line string) error {
+	s, err := f.parseLine(line, f.clock.measureDuration)
+	if err == nil {
+		s.Reading, err = f.convertSample(s)
+	}
+	if err == nil {
+		err = f.client.Record(s.Reading)
+	}
+	if errors.Is(err, meter.ErrDuration) && len(splitLine(line)) < len(f.listLineFields()) {
+		return fmt.Errorf("%w; without duration_s, only the time that this process observed counts", err)
+	}
+	return err
+}
+
+// readLine returns the next line, trimmed. It samples the clocks and observes ctx while it blocks.
+func (f *feeder) readLine(ctx context.Context, reader *bufio.Reader) (string, error) {
+	var line string
+	result := make(chan error, 1)
+	go func() {
+		content, isPrefix, err := reader.ReadLine()
+		for line = string(content); isPrefix; err = errLongLine {
+			_, isPrefix, _ = reader.ReadLine() // The next call gets any error again.
+		}
+		result <- err
+	}()
 	for {
 		f.sampleClocks()
 		select {
-		case hasLine := <-result:
+		case err := <-result:
 			f.sampleClocks()
-			if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-				return false, fmt.Errorf("longer than %d bytes", maxLineSize)
-			}
-			return hasLine, scanner.Err()
+			return strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")), err
 		case <-ctx.Done():
-			return false, ctx.Err()
+			return "", ctx.Err()
 		case <-time.After(samplePeriod):
 		}
 	}

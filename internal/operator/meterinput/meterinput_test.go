@@ -2,8 +2,7 @@ package meterinput
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -15,19 +14,13 @@ import (
 
 var (
 	timing    = deployment.DefaultTiming()
-	testStart = time.Date(2027, 1, 18, 10, 0, 0, 0, time.UTC)
+	testStart = time.Date(2021, 1, 18, 10, 0, 0, 0, time.UTC)
 )
 
 func readText(t *testing.T, text string) (readings []meter.Reading, err error) {
-	path := filepath.Join(t.TempDir(), "readings.csv")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	rows, err := ReadFile(path, timing, time.FixedZone("CET", 3600))
-	for _, row := range rows {
-		readings = append(readings, row.Reading)
-	}
-	return readings, err
+	client := &fakeRecorder{}
+	_, err = feedText(t, newTestFeeder(Process{}, client), true, text)
+	return client.readings, err
 }
 
 func TestReadFileAcceptsEquivalentSpellings(t *testing.T) {
@@ -37,8 +30,8 @@ func TestReadFileAcceptsEquivalentSpellings(t *testing.T) {
 		{Interval: first + 2, Wh: -35, Duration: timing.Interval},
 	}
 	for _, text := range []string{
-		"interval_start,wh\n2027-01-18T10:30:00Z,-35\n2027-01-18T10:15:00Z,\n2027-01-18T10:00:00Z,1001\n2027-01-18T10:00:00Z,1001\n",
-		"Export\r\n\r\nkWh;Interval Start;Meter;Duration (s)\r\n1,001;18.01.2027 11:00;a;900\r\n-0,035;18.01.2027 " +
+		"interval_start,wh\n2021-01-18T10:30:00Z,-35\n2021-01-18T10:15:00Z,\n2021-01-18T10:00:00Z,1001\n2021-01-18T10:00:00Z,1001\n",
+		"Export\r\n\r\nkWh;Interval Start;Meter;Duration (s)\r\n1,001;18.01.2021 11:00;a;900\r\n-0,035;18.01.2021 " +
 			"11:30;a;900\r\n",
 	} {
 		if readings, err := readText(t, text); err != nil || !slices.Equal(readings, expected) {
@@ -49,18 +42,16 @@ func TestReadFileAcceptsEquivalentSpellings(t *testing.T) {
 
 func TestReadFileNamesTheInvalidRow(t *testing.T) {
 	for expected, text := range map[string]string{
-		`row 2: wh is "8388609"`:     "interval_start,wh\n2027-01-18T10:00:00Z,8388609\n",
-		`row 2: wh is "1.5"`:         "interval_start,wh\n2027-01-18T10:00:00Z,1.5\n",
-		`row 2: kwh is "0.0005"`:     "interval_start,kwh\n2027-01-18T10:00:00Z,0.0005\n",
-		`row 2: kwh is "-8388.609"`:  "interval_start,kwh\n2027-01-18T10:00:00Z,-8388.609\n",
-		"row 2: interval_start is":   "interval_start,wh\n2027-01-18T10:01:00Z,1\n",
-		"row 2: duration_s is -2":    "interval_start,wh,Duration\n2027-01-18T10:00:00Z,1,-2\n",
-		"row 2: duration_s is -1":    "interval_start,wh,duration_s\n2027-01-18T10:00:00Z,1,-1\n",
-		"row 3: reading conflicts":   "interval_start,wh\n2027-01-18T10:00:00Z,1\n2027-01-18T11:00:00+01:00,2\n",
-		`row 3: meter is "b"`:        "meter,interval_start,wh\na,2027-01-18T10:00:00Z,1\nb,2027-01-18T10:15:00Z,2\n",
+		"8388609 Wh, expected":       "interval_start,wh\n2021-01-18T10:00:00Z,8388609\n",
+		`row 2: kwh is "-1e30"`:      "interval_start,kwh\n2021-01-18T10:00:00Z,-1e30\n",
+		"row 2: interval_start is":   "interval_start,wh\n2021-01-18T10:01:00Z,1\n",
+		"row 2: duration_s is -2":    "interval_start,wh,Duration\n2021-01-18T10:00:00Z,1,-2\n",
+		"row 2: duration_s is -1":    "interval_start,wh,duration_s\n2021-01-18T10:00:00Z,1,-1\n",
+		"row 3: reading conflicts":   "interval_start,wh\n2021-01-18T10:00:00Z,1\n2021-01-18T11:00:00+01:00,2\n",
+		`row 3: meter is "b"`:        "meter,interval_start,wh\na,2021-01-18T10:00:00Z,1\nb,2021-01-18T10:15:00Z,2\n",
 		"has no readings":            "interval_start,wh\n",
-		`row 2: duration_s is ""`:    "interval_start,wh,duration_s\n2027-01-18T10:00:00Z,1,\n",
-		"exactly one of the columns": "interval_start,energy\n2027-01-18T10:00:00Z,1\n",
+		`row 2: duration_s is ""`:    "interval_start,wh,duration_s\n2021-01-18T10:00:00Z,1,\n",
+		"exactly one of the columns": "interval_start,energy\n2021-01-18T10:00:00Z,1\n",
 	} {
 		if _, err := readText(t, text); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
@@ -114,11 +105,11 @@ func TestClockMonitorCountsOnlyObservedTime(t *testing.T) {
 }
 
 func FuzzParseLine(f *testing.F) {
-	f.Add("2027-01-18T10:00:00Z,412")
-	f.Add("2027-01-18T11:15:00+01:00, -35, 899.5")
+	f.Add("2021-01-18T10:00:00Z,412")
+	f.Add("2021-01-18T11:15:00+01:00, -35, 899.5")
 	f.Add("1969-01-01T00:00:00Z,1,NaN")
 	f.Fuzz(func(t *testing.T, line string) {
-		reading, err := parseLine(line, timing, new(clockMonitor).measureDuration)
+		reading, err := format{timing: timing}.parseLine(line, new(clockMonitor).measureDuration)
 		if err != nil {
 			return
 		}
@@ -131,13 +122,12 @@ func FuzzParseLine(f *testing.F) {
 }
 
 func FuzzReadFile(f *testing.F) {
-	f.Add("interval_start;kwh;duration_s\n2027-01-18 10:00;0,5;900\n2027-01-18 10:15;-8e3;\n")
+	f.Add("interval_start;kwh;duration_s\n2021-01-18 10:00;0,5;900\n2021-01-18 10:15;-8e3;\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		readings, _ := readText(t, text)
-		for index, reading := range readings {
-			if max(reading.Wh, -reading.Wh) > meter.MaxReadingWh ||
-				index > 0 && reading.Interval <= readings[index-1].Interval {
-				t.Errorf("reading %d is out of range or order: %v", index, readings)
+		samples, _ := format{timing: timing, location: time.UTC}.readFile(writeText(t, text))
+		for index, s := range samples {
+			if !(math.Abs(s.energyWh) < 1<<energyBits) || index > 0 && s.Interval <= samples[index-1].Interval {
+				t.Errorf("sample %d is out of range or order: %v", index, samples)
 			}
 		}
 	})

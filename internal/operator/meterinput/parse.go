@@ -8,38 +8,56 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/meter"
 )
 
-// maxDurationSeconds keeps a duration within the range of time.Duration.
-const maxDurationSeconds = 1e9
+const (
+	// maxDurationSeconds keeps a duration within the range of time.Duration.
+	maxDurationSeconds = 1e9
+	// energyBits keeps a signed number of Wh exact in a float64.
+	energyBits = 48
+)
 
-var fileColumns = []table.Column{
-	{Name: "interval_start"},
-	{Name: "wh", Optional: true},
-	{Name: "kwh", Optional: true},
-	{Name: "duration_s", Aliases: []string{"duration", "duration_sec", "duration_seconds"}, Optional: true},
-	{Name: "meter", Optional: true},
+// format describes the samples of a source.
+type format struct {
+	timing meter.Timing
+	// location applies to a file's times that have no UTC offset.
+	location *time.Location
+	// isRegister means that values are cumulative, and that times are those of reading them.
+	isRegister bool
 }
 
-// FileReading is a reading and the row that states it.
-type FileReading struct {
-	meter.Reading
-	RowNumber int
+func (f format) listColumns() []table.Column {
+	columns := []table.Column{{Name: "interval_start"}, {Name: "wh", Optional: true}, {Name: "kwh", Optional: true}}
+	if f.isRegister {
+		columns = []table.Column{
+			{Name: "read_at", Synonyms: []string{"interval_end", "timestamp", "time"}},
+			{Name: "wh", Aliases: []string{"import_wh"}, Optional: true},
+			{Name: "kwh", Aliases: []string{"import_kwh"}, Optional: true},
+			{Name: "export_wh", Optional: true}, {Name: "export_kwh", Optional: true},
+		}
+	}
+	return append(columns, table.Column{Name: "meter", Optional: true}, table.Column{
+		Name: "duration_s", Aliases: []string{"duration", "duration_sec", "duration_seconds"}, Optional: true,
+	})
 }
 
-// ReadFile returns the readings in the CSV file at path, in ascending order of
-// interval. A time without a UTC offset is in location. A row with an empty
-// value is skipped, and without a duration_s column each row covers its whole interval.
-func ReadFile(path string, timing meter.Timing, location *time.Location) ([]FileReading, error) {
-	readings := map[uint32]FileReading{}
+// fileSample is a sample and the row that states it.
+type fileSample struct {
+	sample
+	rowNumber int
+}
+
+// readFile returns the samples in the CSV file at path, in ascending order of
+// interval. A row with an empty value is skipped, and without a duration_s column
+// each row covers its whole interval.
+func (f format) readFile(path string) ([]fileSample, error) {
+	samples, columns := map[uint32]fileSample{}, f.listColumns()
 	var meterID string
-	err := table.ReadFile(path, fileColumns, func(row table.Row) error {
+	err := table.ReadFile(path, columns, func(row table.Row) error {
 		if row.Has("wh") == row.Has("kwh") {
 			return fmt.Errorf("%s: expected exactly one of the columns wh and kwh", path)
 		}
@@ -49,74 +67,85 @@ func ReadFile(path string, timing meter.Timing, location *time.Location) ([]File
 		if row.Text("wh") == "" && row.Text("kwh") == "" {
 			return nil
 		}
-		reading, err := parseRow(row, timing, location)
+		s, err := f.parseRow(row, columns[0].Name)
 		if err != nil {
 			return err
 		}
-		if earlier, found := readings[reading.Interval]; found && earlier.Reading != reading {
-			return row.Errorf("%w: row %d has the same interval_start", meter.ErrConflict, earlier.RowNumber)
+		if earlier, found := samples[s.Interval]; found && earlier.sample != s {
+			return row.Errorf("%w: row %d has the same %s", meter.ErrConflict, earlier.rowNumber, columns[0].Name)
 		}
-		readings[reading.Interval] = FileReading{Reading: reading, RowNumber: row.Number}
+		samples[s.Interval] = fileSample{s, row.Number}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	if len(readings) == 0 {
+	if len(samples) == 0 {
 		return nil, fmt.Errorf("%s has no readings", path)
 	}
-	return slices.SortedFunc(maps.Values(readings), func(a, b FileReading) int {
+	return slices.SortedFunc(maps.Values(samples), func(a, b fileSample) int {
 		return cmp.Compare(a.Interval, b.Interval)
 	}), nil
 }
 
-func parseRow(row table.Row, timing meter.Timing, location *time.Location) (reading meter.Reading, err error) {
-	start, err := row.ParseTime("interval_start", location)
+func (f format) parseRow(row table.Row, timeColumn string) (s sample, err error) {
+	instant, err := row.ParseTime(timeColumn, f.location)
 	if err != nil {
-		return reading, err
+		return s, err
 	}
-	if reading.Interval, err = convertStartTime(start, timing); err != nil {
-		return reading, row.Errorf("%w", err)
+	if s.Interval, err = f.convertTime(instant); err != nil {
+		return s, row.Errorf("%w", err)
 	}
-	if reading.Wh, err = parseEnergy(row); err != nil {
-		return reading, err
+	if s.energyWh, err = parseEnergy(row, ""); err != nil {
+		return s, err
 	}
-	reading.Duration = timing.Interval
+	if row.Has("export_wh") || row.Has("export_kwh") {
+		if s.exportWh, err = parseEnergy(row, "export_"); err != nil {
+			return s, err
+		}
+	}
+	s.Duration = f.timing.Interval
 	if !row.Has("duration_s") {
-		return reading, nil
+		return s, nil
 	}
 	seconds, err := row.ParseNumber("duration_s")
 	if err != nil {
-		return reading, err
+		return s, err
 	}
-	if reading.Duration, err = convertSeconds(seconds); err != nil {
-		return reading, row.Errorf("%w", err)
+	if s.Duration, err = convertSeconds(seconds); err != nil {
+		return s, row.Errorf("%w", err)
 	}
-	return reading, nil
+	return s, nil
 }
 
-func parseEnergy(row table.Row) (int64, error) {
-	if row.Has("wh") {
-		return row.ParseInteger("wh", -meter.MaxReadingWh, meter.MaxReadingWh)
+// parseEnergy returns the value in Wh of the column prefix+"wh" or prefix+"kwh".
+func parseEnergy(row table.Row, prefix string) (float64, error) {
+	column, whPerUnit := prefix+"wh", 1.0
+	if row.Has(prefix + "kwh") {
+		column, whPerUnit = prefix+"kwh", 1000
 	}
-	kwh, err := row.ParseNumber("kwh")
-	if err != nil {
-		return 0, err
+	value, err := row.ParseNumber(column)
+	wh := value * whPerUnit
+	if math.Abs(wh) >= 1<<(energyBits-1) {
+		return 0, row.Errorf("%s is %q: %w", column, row.Text(column), meter.ErrOutOfRange)
 	}
 	const representationErrorWh = 1e-6
-	wh := math.Round(1000 * kwh)
-	if math.Abs(wh) > meter.MaxReadingWh || math.Abs(1000*kwh-wh) > representationErrorWh {
-		return 0, row.Errorf("kwh is %q, expected at most 3 decimals and a magnitude of at most %.3f",
-			row.Text("kwh"), meter.MaxReadingWh/1000.0)
+	if math.Abs(wh-math.Round(wh)) < representationErrorWh {
+		wh = math.Round(wh)
 	}
-	return int64(wh), nil
+	return wh, err
 }
 
-func convertStartTime(start time.Time, timing meter.Timing) (uint32, error) {
-	interval := timing.IntervalAt(start)
-	if expected := timing.StartTime(interval); !expected.Equal(start) {
-		return 0, fmt.Errorf("interval_start is %s, expected the start of an interval of %s, such as %s",
-			start.Format(time.RFC3339Nano), timing.Interval, expected.Format(time.RFC3339Nano))
+// convertTime returns the interval that starts at instant or, for a register, closes at it.
+func (f format) convertTime(instant time.Time) (uint32, error) {
+	interval := f.timing.IntervalAt(instant)
+	if expected := f.timing.StartTime(interval); !expected.Equal(instant) || interval == 0 {
+		return 0, fmt.Errorf("%s is %s, expected the start of an interval of %s, such as %s", f.listLineFields()[0],
+			instant.Format(time.RFC3339Nano), f.timing.Interval,
+			f.timing.StartTime(max(interval, 1)).Format(time.RFC3339Nano))
+	}
+	if f.isRegister {
+		interval--
 	}
 	return interval, nil
 }
@@ -126,41 +155,4 @@ func convertSeconds(seconds float64) (time.Duration, error) {
 		return time.Duration(seconds * float64(time.Second)), nil
 	}
 	return 0, fmt.Errorf("duration_s is %v, expected 0 to %v", seconds, maxDurationSeconds)
-}
-
-// parseLine decodes "interval_start,wh[,duration_s]". Programs write this
-// format, so it has one spelling. measureDuration supplies an absent duration.
-func parseLine(
-	line string, timing meter.Timing, measureDuration func(start, end time.Time) time.Duration,
-) (reading meter.Reading, err error) {
-	fields := strings.Split(line, ",")
-	if len(fields) != 2 && len(fields) != 3 {
-		return reading, fmt.Errorf("%d comma-separated fields, expected interval_start,wh or "+
-			"interval_start,wh,duration_s", len(fields))
-	}
-	for index := range fields {
-		fields[index] = strings.TrimSpace(fields[index])
-	}
-	start, err := time.Parse(time.RFC3339, fields[0])
-	if err != nil {
-		return reading, fmt.Errorf("interval_start is %.40q, expected an RFC 3339 time such as 2027-01-08T10:15:00Z",
-			fields[0])
-	}
-	if reading.Interval, err = convertStartTime(start, timing); err != nil {
-		return reading, err
-	}
-	if reading.Wh, err = strconv.ParseInt(fields[1], 10, 64); err != nil {
-		return reading, fmt.Errorf("wh is %.40q, expected a whole number from %d to %d",
-			fields[1], -meter.MaxReadingWh, meter.MaxReadingWh)
-	}
-	if len(fields) == 2 {
-		reading.Duration = measureDuration(start, timing.CloseTime(reading.Interval))
-		return reading, nil
-	}
-	seconds, err := strconv.ParseFloat(fields[2], 64)
-	if err != nil {
-		return reading, fmt.Errorf("duration_s is %.40q, expected a number", fields[2])
-	}
-	reading.Duration, err = convertSeconds(seconds)
-	return reading, err
 }

@@ -24,6 +24,10 @@ type Process struct {
 	// Location applies to the file's times that have no UTC offset.
 	Location *time.Location
 	Input    io.Reader
+	// IsRegister means that the source gives cumulative registers. They restart from
+	// zero at RolloverWh, unless that is zero.
+	IsRegister bool
+	RolloverWh int64
 	// Output receives one JSON object per event.
 	Output io.Writer
 	// ExitWhenDone ends Run once every reading of the source is settled. A share
@@ -33,14 +37,7 @@ type Process struct {
 
 // Run runs the meter until ctx is done, the meter retires, or an error occurs.
 func (p *Process) Run(ctx context.Context) (err error) {
-	timing := p.Config.Deployment.Timing
-	var readings []FileReading
-	if p.ReadingsPath != "" {
-		if readings, err = ReadFile(p.ReadingsPath, timing, p.Location); err != nil {
-			return err
-		}
-	}
-	log := &eventLog{encoder: json.NewEncoder(p.Output), timing: timing}
+	log := &eventLog{encoder: json.NewEncoder(p.Output), timing: p.Config.Deployment.Timing}
 	client, err := meter.NewClient(p.Config, p.Socket, log.writeEvent)
 	if err != nil {
 		return err
@@ -50,7 +47,7 @@ func (p *Process) Run(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return client.Run(ctx) })
 	group.Go(func() error {
-		err := p.feedReadings(ctx, newFeeder(client, timing), readings, log)
+		err := p.feedReadings(ctx, p.newFeeder(client), log)
 		if p.ExitWhenDone {
 			cancel()
 		}
@@ -62,7 +59,7 @@ func (p *Process) Run(ctx context.Context) (err error) {
 	return nil
 }
 
-func (p *Process) feedReadings(ctx context.Context, feeder *feeder, readings []FileReading, log *eventLog) (err error) {
+func (p *Process) feedReadings(ctx context.Context, feeder *feeder, log *eventLog) (err error) {
 	var firstRefusal error
 	handleRefusal := func(err error) {
 		if firstRefusal == nil {
@@ -71,7 +68,7 @@ func (p *Process) feedReadings(ctx context.Context, feeder *feeder, readings []F
 		log.writeEvent(meter.Event{Kind: meter.EventRefused, Err: err})
 	}
 	if p.ReadingsPath != "" {
-		err = feeder.feedFile(ctx, p.ReadingsPath, readings, handleRefusal)
+		err = feeder.feedFile(ctx, p.ReadingsPath, handleRefusal)
 	} else {
 		err = feeder.feedLines(ctx, p.Input, handleRefusal)
 	}

@@ -72,6 +72,16 @@ func matchHeader(fields []string, columns []Column) header {
 			result.indexes[column.Name] = index
 		}
 	}
+	for _, column := range columns {
+		for _, synonym := range column.Synonyms {
+			index := slices.IndexFunc(fields, func(field string) bool {
+				return normalizeName(field) == normalizeName(synonym)
+			})
+			if _, isMatched := result.indexes[column.Name]; !isMatched && index >= 0 {
+				result.indexes[column.Name] = index
+			}
+		}
+	}
 	return result
 }
 

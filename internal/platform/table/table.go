@@ -39,8 +39,10 @@ var carriageReturnMapper = runes.Map(func(character rune) rune {
 // Column describes a column. Headers match Name and Aliases regardless of
 // letter case, spaces and punctuation. Other columns of a file are ignored.
 type Column struct {
-	Name     string
-	Aliases  []string
+	Name    string
+	Aliases []string
+	// Synonyms are tried in order, and only if no header matches Name or Aliases.
+	Synonyms []string
 	Optional bool
 }
 

@@ -69,6 +69,9 @@ func parseTime(text string, location *time.Location, inferOrder func() dateOrder
 	if err != nil {
 		return time.Time{}, err
 	}
+	if clockText == "" {
+		return findDayStart(date, location), nil
+	}
 	clock, ok := parseLayouts(strings.Join(strings.Fields(clockText), ""), clockLayouts)
 	if !ok {
 		return time.Time{}, errNotTime
@@ -87,6 +90,16 @@ func parseTime(text string, location *time.Location, inferOrder func() dateOrder
 		return time.Time{}, fmt.Errorf("daylight saving in %s skips or repeats this time; add its UTC offset", location)
 	}
 	return instant, nil
+}
+
+// findDayStart returns the first instant of date, whose midnight daylight saving may skip or repeat.
+func findDayStart(date time.Time, location *time.Location) time.Time {
+	const zoneResolution = 15 * time.Minute
+	start := time.Date(date.Year(), date.Month(), date.Day(), 12, 0, 0, 0, location)
+	for start.Add(-zoneResolution).Day() == date.Day() {
+		start = start.Add(-zoneResolution)
+	}
+	return start
 }
 
 func splitTime(text string) (dateText, clockText, offsetText string) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -91,11 +92,36 @@ func Decode(path string, content []byte, destination any) error {
 			}
 		}
 		err = errors.New(strings.Join(typeError.Errors, "\n  "))
+	} else if document := new(yaml.Node); err != nil && yaml.Unmarshal(content, document) == nil {
+		path += locateInvalidValue(document, document, reflect.TypeOf(destination).Elem())
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// locateInvalidValue returns the keys below node that lead to the first value whose own
+// type rejects it, each after ": ". The decoder gives such an error no position, so
+// this decodes document with one child of node at a time.
+func locateInvalidValue(document, node *yaml.Node, fileType reflect.Type) string {
+	width := 1
+	if node.Kind == yaml.MappingNode {
+		width = 2
+	}
+	for child := range slices.Chunk(node.Content, width) {
+		node.Content = child
+		if err := document.Decode(reflect.New(fileType).Interface()); err == nil ||
+			errors.As(err, new(*yaml.TypeError)) {
+			continue
+		}
+		keys := locateInvalidValue(document, child[width-1], fileType)
+		if node.Kind == yaml.MappingNode {
+			return fmt.Sprintf(": %s (line %d)%s", child[0].Value, child[0].Line, keys)
+		}
+		return keys
+	}
+	return ""
 }
 
 func checkNoMoreDocuments(decoder *yaml.Decoder) error {
