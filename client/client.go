@@ -6,23 +6,8 @@ package client
 
 import (
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
-	"fmt"
-	"net/http"
-	"net/url"
-	"os"
-	"strings"
-	"sync/atomic"
-	"time"
-)
 
-const (
-	// responseTimeout bounds the time until a node's response header.
-	responseTimeout = time.Minute
-	// pingTimeout is the silence after which a connection is probed, and then the
-	// time after which it is closed. It ends a response body that has stalled.
-	pingTimeout = 5 * time.Second
+	"fogsum.example/fogsum/internal/platform/failover"
 )
 
 // Config holds the parameters of New.
@@ -32,59 +17,30 @@ type Config struct {
 	// Token is a bearer token of the deployment.
 	Token string
 	// CAFile is the PEM certificate of the deployment's certificate authority. If
-	// it is empty, the system's roots are used.
+	// it is empty, the roots of TLS are used, or else the system's.
 	CAFile string
+	// TLS, unless nil, configures the connections. New copies it.
+	TLS *tls.Config
+	// Deployment, unless nil, makes ListTotals, FollowFeed and GetIncluded fail on a
+	// row that does not pass VerifyTotal. Roll-ups and exports are not verified.
+	Deployment *Deployment
 }
 
 // Client is safe for concurrent use.
 type Client struct {
-	urls  []string
-	token string
-	http  *http.Client
-	// preferredIndex is the index in urls of the node that answered last.
-	preferredIndex atomic.Int32
+	nodes      *failover.Pool
+	token      string
+	deployment *Deployment
 }
 
 // New returns a Client. It does not connect.
 func New(config Config) (*Client, error) {
-	if len(config.URLs) == 0 {
-		return nil, errors.New("no URL of a center node is configured")
+	nodes, err := failover.NewPool(config.URLs, config.TLS, config.CAFile)
+	if err != nil {
+		return nil, err
 	}
-	c := &Client{token: config.Token}
-	for _, address := range config.URLs {
-		if parsed, err := url.Parse(address); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
-			return nil, fmt.Errorf("URL is %q, expected https://HOST:PORT", address)
-		}
-		c.urls = append(c.urls, strings.TrimSuffix(address, "/"))
-	}
-	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12}
-	if config.CAFile != "" {
-		certificates, err := os.ReadFile(config.CAFile)
-		if err != nil {
-			return nil, fmt.Errorf("read CA certificate: %w", err)
-		}
-		tlsConfig.RootCAs = x509.NewCertPool()
-		if !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("%s contains no PEM certificate", config.CAFile)
-		}
-	}
-	c.http = &http.Client{Transport: &http.Transport{
-		Proxy:                 http.ProxyFromEnvironment,
-		TLSClientConfig:       tlsConfig,
-		TLSHandshakeTimeout:   2 * pingTimeout,
-		ResponseHeaderTimeout: responseTimeout,
-		IdleConnTimeout:       responseTimeout,
-		ForceAttemptHTTP2:     true,
-		HTTP2:                 &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
-	}}
-	return c, nil
-}
-
-// SelectNode returns a Client that uses only Config.URLs[index]. It shares the
-// connections of c.
-func (c *Client) SelectNode(index int) *Client {
-	return &Client{urls: c.urls[index : index+1], token: c.token, http: c.http}
+	return &Client{nodes: nodes, token: config.Token, deployment: config.Deployment}, nil
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() { c.nodes.Close() }

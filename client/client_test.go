@@ -2,9 +2,12 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"iter"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -144,5 +147,55 @@ func TestClientRequiresTrustedTLS(t *testing.T) {
 	if _, err := readFirstBatch(ctx, apitest.NewClient(t, config), ""); err == nil || ctx.Err() != nil ||
 		!strings.Contains(err.Error(), "certificate") {
 		t.Errorf("error with another deployment's CA is %v, expected a certificate error", err)
+	}
+}
+
+func TestGetIncludedFollowsFilteredAndSortedTotals(t *testing.T) {
+	state := newState(9)
+	cluster := apitest.StartCluster(t, 1, state)
+	batch, err := readFirstBatch(newContext(t), cluster.Client, "")
+	apitest.RequireNoError(t, err)
+	batch.Totals = []client.Total{batch.Totals[7], batch.Totals[2]}
+	totals, err := cluster.Client.GetIncluded(newContext(t), batch)
+	if err != nil || !slices.EqualFunc(totals, []int{7, 2}, func(total client.Total, index int) bool {
+		return slices.Equal(total.Included, apitest.ListMeterIDs(&state.Outcomes[index]))
+	}) {
+		t.Errorf("totals are %+v with error %v, expected the lists of rows 7 and 2", totals, err)
+	}
+	batch.Totals[1].Interval++
+	for _, foreign := range []client.Batch{batch, {Totals: batch.Totals[:1], Cursor: batch.Cursor}} {
+		if _, err := cluster.Client.GetIncluded(newContext(t), foreign); err == nil {
+			t.Error("GetIncluded accepted a total that is not from the batch")
+		}
+	}
+}
+
+func TestClientUsesTheRootsOfATLSConfig(t *testing.T) {
+	config := apitest.StartCluster(t, 1, newState(1)).Config
+	certificate, err := os.ReadFile(config.CAFile)
+	apitest.RequireNoError(t, err)
+	config.CAFile, config.TLS = "", &tls.Config{RootCAs: x509.NewCertPool()}
+	config.TLS.RootCAs.AppendCertsFromPEM(certificate)
+	_, err = apitest.NewClient(t, config).GetInfo(newContext(t))
+	if err != nil || config.TLS.NextProtos != nil {
+		t.Errorf("error is %v and the caller's NextProtos is %v, expected neither", err, config.TLS.NextProtos)
+	}
+}
+
+func TestClientWithADeploymentRejectsAnAlteredTotal(t *testing.T) {
+	for offsetWh, expected := range []error{nil, client.ErrSignature} {
+		state := newState(2)
+		state.Outcomes[1].TotalWh += int64(offsetWh)
+		config := apitest.StartCluster(t, 1, state).Config
+		config.Deployment = apitest.Signer.Deployment
+		c := apitest.NewClient(t, config)
+		_, feedErr := readFirstBatch(newContext(t), c, "")
+		var listErr error
+		for _, err := range c.ListTotals(newContext(t), client.Query{}) {
+			listErr = err
+		}
+		if !errors.Is(feedErr, expected) || !errors.Is(listErr, expected) {
+			t.Errorf("errors are %v and %v, expected %v", feedErr, listErr, expected)
+		}
 	}
 }

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
-	"math"
 	"time"
+
+	"fogsum.example/fogsum/internal/platform/failover"
 )
 
 // feedWait is how long a node holds a feed request that has no outcome to
@@ -19,6 +21,8 @@ type FeedOptions struct {
 	// Included requests Total.Included, which needs the scope "meters". It makes
 	// rows about 15 times larger: see also Client.GetIncluded.
 	Included bool
+	// OnRetry, unless nil, repeatedly gets the cause of an outage longer than 5 s.
+	OnRetry func(error)
 }
 
 // Batch is a non-empty run of consecutive outcomes of the feed.
@@ -28,7 +32,9 @@ type Batch struct {
 	// once, store it in the same transaction as the totals.
 	Cursor string
 
+	// These locate the batch in the feed, whatever the caller does to Totals.
 	previousCursor string
+	rowCount       int
 }
 
 // FollowFeed iterates over every published and withheld total in commit order,
@@ -38,7 +44,7 @@ type Batch struct {
 func (c *Client) FollowFeed(ctx context.Context, options FeedOptions) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		for cursor := options.Cursor; ; {
-			batch, err := c.readBatch(ctx, cursor, Query{Included: options.Included})
+			batch, err := c.readBatch(ctx, cursor, Query{Included: options.Included}, options.OnRetry)
 			if !yield(batch, err) || err != nil {
 				return
 			}
@@ -47,32 +53,57 @@ func (c *Client) FollowFeed(ctx context.Context, options FeedOptions) iter.Seq2[
 	}
 }
 
-// GetIncluded reads the totals of batch again, with their included meter lists.
-// Called from another goroutine, it keeps the lists from delaying the feed. It
-// retries as FollowFeed does.
+// GetIncluded returns batch.Totals with their included meter lists. The caller may
+// have filtered or sorted them. Called from another goroutine, it keeps the lists
+// from delaying the feed. It retries as FollowFeed does.
 func (c *Client) GetIncluded(ctx context.Context, batch Batch) ([]Total, error) {
-	totals := make([]Total, 0, len(batch.Totals))
-	for cursor := batch.previousCursor; len(totals) < len(batch.Totals); {
-		part, err := c.readBatch(ctx, cursor, Query{Included: true, PageSize: len(batch.Totals) - len(totals)})
+	type totalKey struct {
+		neighborhood string
+		interval     uint32
+	}
+	rows := make(map[totalKey]Total, batch.rowCount)
+	for cursor := batch.previousCursor; len(rows) < batch.rowCount && len(batch.Totals) > 0; {
+		part, err := c.readBatch(ctx, cursor, Query{Included: true, PageSize: batch.rowCount - len(rows)}, nil)
 		if err != nil {
 			return nil, err
 		}
-		totals, cursor = append(totals, part.Totals...), part.Cursor
+		for _, total := range part.Totals {
+			rows[totalKey{total.Neighborhood, total.Interval}] = total
+		}
+		cursor = part.Cursor
+	}
+	totals := make([]Total, len(batch.Totals))
+	for index, total := range batch.Totals {
+		var found bool
+		if totals[index], found = rows[totalKey{total.Neighborhood, total.Interval}]; !found {
+			return nil, fmt.Errorf("batch.Totals[%d] (neighborhood %q, interval %d) is not from this batch of the feed",
+				index, total.Neighborhood, total.Interval)
+		}
 	}
 	return totals, nil
 }
 
-func (c *Client) readBatch(ctx context.Context, cursor string, query Query) (Batch, error) {
+func (c *Client) readBatch(ctx context.Context, cursor string, query Query, onRetry func(error)) (Batch, error) {
 	parameters := query.encode()
 	parameters.Set("cursor", cursor)
 	parameters.Set("wait", feedWait.String())
 	for {
-		result, err := getJSON[page[Total]](ctx, c, request{"/v1/feed", parameters, feedWait}, math.MaxInt64)
+		result, err := getJSON[page[Total]](ctx, c, request{"/v1/feed", parameters, feedWait}, retryTimeout)
+		if err == nil {
+			err = c.verifyTotals(result.Rows...)
+		} else if failover.IsRetryable(err) && ctx.Err() == nil {
+			if onRetry != nil {
+				onRetry(err)
+			}
+			continue
+		}
 		if err != nil {
 			return Batch{}, err
 		}
 		if len(result.Rows) > 0 {
-			return Batch{Totals: result.Rows, Cursor: result.NextCursor, previousCursor: cursor}, nil
+			return Batch{
+				Totals: result.Rows, Cursor: result.NextCursor, previousCursor: cursor, rowCount: len(result.Rows),
+			}, nil
 		}
 	}
 }

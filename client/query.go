@@ -56,7 +56,20 @@ func (q Query) encode() url.Values {
 // ListTotals iterates over one row for each selected neighborhood and interval,
 // pending ones too, in order of time. An error is the last element.
 func (c *Client) ListTotals(ctx context.Context, query Query) iter.Seq2[Total, error] {
-	return listRows[Total](ctx, c, "/v1/totals", query)
+	return func(yield func(Total, error) bool) {
+		for total, err := range listRows[Total](ctx, c, "/v1/totals", query) {
+			if err == nil {
+				err = c.verifyTotals(total)
+			}
+			if err != nil {
+				yield(Total{}, err)
+				return
+			}
+			if !yield(total, nil) {
+				return
+			}
+		}
+	}
 }
 
 // ListRollups iterates over one row for each selected group and period, in order
@@ -108,7 +121,7 @@ func (c *Client) export(ctx context.Context, path string, query Query, format st
 	parameters := query.encode()
 	parameters.Set("format", format)
 	response, err := retry(ctx, retryTimeout, func() (*http.Response, error) {
-		return c.sendHedged(ctx, request{path: path, parameters: parameters}, c.newHeader())
+		return c.sendRequest(ctx, request{path: path, parameters: parameters})
 	})
 	if err != nil {
 		return err

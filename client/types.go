@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/platform/failover"
+)
 
 // The values of Total.Status. Published and withheld are final.
 const (
@@ -182,13 +186,6 @@ type Info struct {
 	Remedies map[string]string `json:"remedies"`
 }
 
-// Error is a response with a status other than 200.
-type Error struct {
-	StatusCode int `json:"-"`
-	// Code is a stable name, such as invalid_parameter or cursor_expired.
-	Code    string `json:"code"`
-	Message string `json:"message"`
-}
-
-// Error implements the error interface.
-func (e *Error) Error() string { return e.Message + " (" + e.Code + ")" }
+// Error is a response with a status other than 200. Its fields are StatusCode, Message
+// and Code, a stable name such as invalid_parameter or cursor_expired.
+type Error = failover.Error

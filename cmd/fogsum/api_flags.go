@@ -33,28 +33,34 @@ func (f *apiFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.tokenPath, "token-file", "", "file that holds the API token (default: $"+tokenVariable+")")
 }
 
-func (f *apiFlags) newClient() (c *client.Client, token string, err error) {
-	clientConfig := client.Config{URLs: f.urls, CAFile: f.caPath}
+func (f *apiFlags) newClient() (*client.Client, error) {
+	clientConfig, err := f.loadClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(clientConfig)
+}
+
+func (f *apiFlags) loadClientConfig() (clientConfig client.Config, err error) {
+	clientConfig = client.Config{URLs: f.urls, CAFile: f.caPath}
 	if len(f.urls) == 0 {
 		f.configPath = cmp.Or(f.configPath, os.Getenv(configVariable))
 	}
 	if f.configPath != "" {
 		operator, err := config.LoadOperator(f.configPath)
 		if err != nil {
-			return nil, "", err
+			return clientConfig, err
 		}
 		if clientConfig.CAFile = cmp.Or(f.caPath, operator.TLS.CA); len(f.urls) == 0 {
 			clientConfig.URLs = operator.APIURLs
 		}
 	}
 	if len(clientConfig.URLs) == 0 {
-		return nil, "", errors.New("no center node is given: pass --url, or --config with an operator configuration")
+		return clientConfig,
+			errors.New("no center node is given: pass --url, or --config with an operator configuration")
 	}
-	if clientConfig.Token, err = f.readToken(); err != nil {
-		return nil, "", err
-	}
-	c, err = client.New(clientConfig)
-	return c, clientConfig.Token, err
+	clientConfig.Token, err = f.readToken()
+	return clientConfig, err
 }
 
 func (f *apiFlags) readToken() (string, error) {

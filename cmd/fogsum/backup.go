@@ -1,6 +1,10 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
 
 func init() {
 	rootCommand.AddCommand(newParentCommand("backup", "Back up the center, and import outcomes after a restore",
@@ -13,11 +17,17 @@ func init() {
 					call.arguments[0])
 			}),
 		addOperatorFlags(&cobra.Command{
-			Use: "import EXPORT.jsonl", Short: "Give a restored center the signed outcomes that its backup lacked",
-			Args: cobra.ExactArgs(1),
+			Use: "import EXPORT.jsonl...", Short: "Give a restored center the signed outcomes that its backup lacked",
+			Args: cobra.MinimumNArgs(1),
 		},
 			func(call operatorCall) error {
-				count, err := call.client.ImportOutcomes(call.Context(), call.arguments[0])
-				return call.confirmf(err, "Outcomes imported: %d.", count)
+				importedCount := 0
+				for _, path := range call.arguments {
+					count, err := call.client.ImportOutcomes(call.Context(), path)
+					if importedCount += count; err != nil {
+						return fmt.Errorf("after %d imported outcomes: %w", importedCount, err)
+					}
+				}
+				return call.confirmf(nil, "Outcomes imported: %d.", importedCount)
 			})))
 }

@@ -21,12 +21,11 @@ A browser that trusts the deployment's certificate authority can instead open an
 center node's URL.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			c, token, err := f.newClient()
+			clientConfig, err := f.loadClientConfig()
 			if err != nil {
 				return err
 			}
-			defer c.Close()
-			return dashboard.ServeLoopback(command.Context(), listen, c, token, func(url string) {
+			return dashboard.ServeLoopback(command.Context(), listen, clientConfig, func(url string) {
 				fmt.Fprintln(command.OutOrStdout(), "Open", url)
 			})
 		},

@@ -33,8 +33,8 @@ func init() {
 			options.OnOutcome = demo.NewNarrator(s, output)
 			if serve {
 				options.OnOutcome = nil
-				options.ServeAPI = func(ctx context.Context, c *client.Client, token string) error {
-					return dashboard.ServeLoopback(ctx, listen, c, token, func(url string) {
+				options.ServeAPI = func(ctx context.Context, clientConfig client.Config) error {
+					return dashboard.ServeLoopback(ctx, listen, clientConfig, func(url string) {
 						fmt.Fprintf(output, "Dashboard: %s\nTotals:    %s\nPress Ctrl-C to stop.\n",
 							url, sim.FormatTotalsCommand(options.OutputDirectory))
 					})

@@ -71,7 +71,7 @@ func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
 	if query.To, err = f.parseTime("--to", f.to); err != nil {
 		return err
 	}
-	c, _, err := f.newClient()
+	c, err := f.newClient()
 	if err != nil {
 		return err
 	}

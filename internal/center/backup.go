@@ -2,15 +2,17 @@ package center
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"slices"
 
 	"google.golang.org/grpc"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/center/api/export"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -49,7 +51,7 @@ func (s *adminServer) ImportOutcomes(
 			if total.Status == client.StatusPending {
 				continue
 			}
-			verified, err := export.VerifyTotal(s.config.Deployment, &total)
+			verified, err := verifyOutcome(s.config.Deployment, &total)
 			if err != nil {
 				return ledger.Rejectf("outcomes[%d]: neighborhood %q, interval %d: %v",
 					index, total.Neighborhood, total.Interval, err)
@@ -62,4 +64,26 @@ func (s *adminServer) ImportOutcomes(
 		response.NewOutcomeCount = uint32(count)
 		return err
 	})
+}
+
+// verifyOutcome returns the outcome that total describes, without its Neighborhood
+// number, if the center of d signed it.
+func verifyOutcome(d *deployment.Deployment, total *client.Total) (result outcome.Outcome, err error) {
+	if err := client.VerifyTotal(d, total); err != nil {
+		return result, err
+	}
+	// Every field of a verified total is well-formed.
+	result.Status, _ = outcome.ParseStatus(total.Status)
+	result.Reason, _ = outcome.ParseReason(total.Reason)
+	_, _ = hex.Decode(result.IncludedHash[:], []byte(total.IncludedHash))
+	_, _ = hex.Decode(result.Signature[:], []byte(total.Signature))
+	result.Interval = total.Interval
+	result.ReportedCount, result.EnrolledCount = uint32(*total.ReportedCount), uint32(total.EnrolledCount)
+	if !total.SettledAt.IsZero() {
+		result.SettledUnixMs = total.SettledAt.UnixMilli()
+	}
+	if total.TotalWh != nil {
+		result.TotalWh = *total.TotalWh
+	}
+	return result, nil
 }

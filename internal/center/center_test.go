@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/center/api/export"
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -84,7 +83,7 @@ func TestEveryNodeServesTheSignedTotal(t *testing.T) {
 		expected[1].Reason != "open" {
 		t.Fatalf("totals are %+v, expected 54 Wh of 9 meters and an open interval", expected)
 	}
-	if _, err := export.VerifyTotal(c.Deployment, &expected[0]); err != nil {
+	if err := client.VerifyTotal(c.Deployment, &expected[0]); err != nil {
 		t.Error(err)
 	}
 

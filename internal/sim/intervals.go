@@ -77,7 +77,7 @@ func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage reco
 	defer stopObserver()
 	if r.ServeAPI != nil {
 		defer runInBackground(ctx, func(ctx context.Context) {
-			if err := r.ServeAPI(ctx, o.client, r.plan.Token); err != nil && ctx.Err() == nil {
+			if err := r.ServeAPI(ctx, r.newClientConfig(r.operator.config.APIURLs...)); err != nil && ctx.Err() == nil {
 				r.fail(err)
 			}
 		})()

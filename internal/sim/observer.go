@@ -37,8 +37,8 @@ type sighting struct {
 // It follows the feed of every center node, so that a fault on one does not
 // delay an observation, and fetches the large included lists separately.
 type observer struct {
-	run    *run
-	client *client.Client
+	run     *run
+	clients []*client.Client // by center node
 	// otherWriter receives the outcomes of intervals outside the scenario.
 	writer, otherWriter *record.Writer[record.Total]
 	neighborhoodIDs     map[string]bool
@@ -60,12 +60,14 @@ func newObserver(r *run) (o *observer, err error) {
 	for _, n := range r.neighborhoods {
 		o.neighborhoodIDs[n.ID] = true
 	}
-	if o.client, err = client.New(client.Config{
-		URLs: r.operator.config.APIURLs, Token: r.plan.Token, CAFile: r.operator.config.TLS.CA,
-	}); err != nil {
-		return nil, err
+	for _, url := range r.operator.config.APIURLs {
+		centerClient, err := client.New(r.newClientConfig(url))
+		if err != nil {
+			return nil, err
+		}
+		r.addCleanup(centerClient.Close)
+		o.clients = append(o.clients, centerClient)
 	}
-	r.addCleanup(o.client.Close)
 	if o.writer, err = record.NewWriter[record.Total](r.recordDirectory, record.TotalsFile, r.Compress); err != nil {
 		return nil, err
 	}
@@ -109,7 +111,7 @@ func (o *observer) observeOutcomes(ctx context.Context) {
 
 func (o *observer) followFeed(ctx context.Context, center int) {
 	firstInterval := o.run.plan.FirstInterval
-	for batch, err := range o.client.SelectNode(center).FollowFeed(ctx, client.FeedOptions{}) {
+	for batch, err := range o.clients[center].FollowFeed(ctx, client.FeedOptions{}) {
 		if err != nil {
 			if ctx.Err() == nil {
 				o.run.fail(fmt.Errorf("feed of center node %d: %w", center, err))
@@ -153,7 +155,7 @@ func (o *observer) recordSightings(ctx context.Context, sightings []sighting) {
 		query := client.Query{
 			Neighborhoods: slices.Sorted(maps.Keys(missing)), From: first.Start, To: first.End, Included: true,
 		}
-		for total, err := range o.client.SelectNode(center%o.run.Scenario.CenterNodes).ListTotals(queryContext, query) {
+		for total, err := range o.clients[center%o.run.Scenario.CenterNodes].ListTotals(queryContext, query) {
 			if s, isMissing := missing[total.Neighborhood]; err == nil && isMissing {
 				delete(missing, total.Neighborhood)
 				o.recordFirstObservation(s, total)
@@ -241,7 +243,7 @@ func (o *observer) readCenter(ctx context.Context, center int, neighborhoodIDs [
 	idleTimer := time.AfterFunc(catchUpTimeout, cancel)
 	defer idleTimer.Stop()
 	timing, firstInterval := o.run.Scenario.Timing, o.run.plan.FirstInterval
-	for total, err := range o.client.SelectNode(center).ListTotals(ctx, client.Query{
+	for total, err := range o.clients[center].ListTotals(ctx, client.Query{
 		Neighborhoods: neighborhoodIDs, Included: true,
 		From: timing.StartTime(firstInterval), To: timing.StartTime(firstInterval + uint32(o.run.Scenario.Intervals)),
 	}) {
@@ -256,4 +258,8 @@ func (o *observer) readCenter(ctx context.Context, center int, neighborhoodIDs [
 		}
 	}
 	return nil
+}
+
+func (r *run) newClientConfig(urls ...string) client.Config {
+	return client.Config{URLs: urls, Token: r.plan.Token, CAFile: r.operator.config.TLS.CA}
 }

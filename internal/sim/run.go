@@ -59,8 +59,8 @@ type Options struct {
 	Progress io.Writer
 	// OnOutcome, if not nil, is called for one new outcome at a time.
 	OnOutcome func(record.Total)
-	// ServeAPI, if not nil, runs during the measured intervals with an API client.
-	ServeAPI func(ctx context.Context, c *client.Client, token string) error
+	// ServeAPI, if not nil, runs during the measured intervals with an API client's configuration.
+	ServeAPI func(ctx context.Context, config client.Config) error
 }
 
 // run is this host's part of a simulation.

@@ -6,7 +6,6 @@ package api
 
 import (
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/center/api/export"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
@@ -181,7 +180,7 @@ func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
 		if rollup.ExpectedCount == 0 {
 			continue
 		}
-		rollup.CoveragePercent = export.ComputeCoveragePercent(rollup.IncludedCount, g.readingCount)
+		rollup.CoveragePercent = outcome.ComputeCoveragePercent(rollup.IncludedCount, g.readingCount)
 		if rollup.PublishedCount > 0 {
 			rollup.PublishedWh = &g.sumWh
 		}

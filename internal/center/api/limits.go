@@ -24,6 +24,7 @@ const (
 	maxQueries      = 32
 	maxFeedRequests = 256
 
+	// maxConnections applies once to those that have presented a token, and once to the others.
 	maxConnections          = 1024
 	maxStreamsPerConnection = 64
 	maxHeaderSize           = 64 << 10
@@ -37,8 +38,9 @@ const (
 
 	maxFeedWait    = 30 * time.Second
 	barrierTimeout = 3 * time.Second
-	headerTimeout  = 10 * time.Second
-	idleTimeout    = 2 * time.Minute
+	// readTimeout bounds the TLS handshake, and each request with its body.
+	readTimeout = 10 * time.Second
+	idleTimeout = 2 * time.Minute
 	// writeTimeout is the time in which a client must accept one write.
 	writeTimeout = time.Minute
 	// writeSize is the size of one write.
@@ -73,7 +75,7 @@ type lease struct {
 	hasWorker bool
 }
 
-func (p *pool) admit(tokenName string) (*lease, error) {
+func (p *pool) acquireLease(tokenName string) (*lease, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.activeCount >= p.capacity || p.countByToken[tokenName] >= p.capacity/2 {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/center/api/export"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
@@ -115,7 +114,7 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 			Interval: row.Interval, Start: s.timing.StartTime(row.Interval), End: s.timing.CloseTime(row.Interval),
 			Status: row.Status.String(), Reason: row.Reason.String(),
 			IncludedCount: int(row.IncludedCount()), EnrolledCount: int(row.EnrolledCount),
-			CoveragePercent: export.ComputeCoveragePercent(int64(row.IncludedCount()), int64(row.EnrolledCount)),
+			CoveragePercent: outcome.ComputeCoveragePercent(int64(row.IncludedCount()), int64(row.EnrolledCount)),
 		}
 		if row.Status != outcome.Pending {
 			reportedCount, total.ReportedCount = int(row.ReportedCount), &reportedCount

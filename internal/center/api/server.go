@@ -16,7 +16,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
 	"fogsum.example/fogsum/internal/center/api/dashboard"
@@ -42,7 +41,8 @@ type Config struct {
 
 type server struct {
 	Config
-	timing deployment.Timing
+	timing      deployment.Timing
+	connections connectionTable
 	// The feed has its own pool, so that exports cannot delay it.
 	queryPool, feedPool *pool
 	unknownTokenLimiter *rate.Limiter
@@ -82,20 +82,22 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	s := newServer(config)
 	httpServer := &http.Server{
-		Handler:           s.newHandler(),
-		TLSConfig:         config.TLS,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: headerTimeout,
-		WriteTimeout:      maxFeedWait + writeTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderSize,
+		Handler:        s.newHandler(),
+		TLSConfig:      config.TLS,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		ConnContext:    s.connections.addConnection,
+		ConnState:      s.connections.observeState,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   maxFeedWait + writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderSize,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: writeTimeout,
 		},
 	}
 	context.AfterFunc(ctx, func() { _ = httpServer.Close() }) // Clients fail over, so nothing is drained.
-	err := httpServer.ServeTLS(netutil.LimitListener(listener, maxConnections), "", "")
+	err := httpServer.ServeTLS(listener, "", "")
 	cancel()
 	s.storeUsers.Lock() // Never unlocked: later requests are refused.
 	if errors.Is(err, http.ErrServerClosed) {
@@ -153,6 +155,7 @@ func (s *server) runCall(c *call, e endpoint) (err error) {
 	if c.token, err = s.authenticate(c.request); err != nil {
 		return err
 	}
+	s.connections.recordToken(c.ctx, c.token.Name)
 	if err := c.requireScope(e.scope); err != nil {
 		return err
 	}
@@ -169,7 +172,7 @@ func (s *server) runCall(c *call, e endpoint) (err error) {
 	if e.path == feedPath && !c.withIncluded {
 		requestPool = s.feedPool
 	}
-	if c.lease, err = requestPool.admit(c.token.Name); err != nil {
+	if c.lease, err = requestPool.acquireLease(c.token.Name); err != nil {
 		return err
 	}
 	defer c.lease.close()

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -42,18 +43,22 @@ func (c *Client) ImportOutcomes(ctx context.Context, path string) (newCount int,
 	defer file.Close()
 	scanner := bufio.NewScanner(file)
 	scanner.Buffer(nil, maxOutcomeLineSize)
+	var syntaxErr error
 	for lineCount := 0; ; {
 		request, firstLine := &rpc.ImportOutcomesRequest{}, lineCount+1
-		for size := 0; size < partSize && scanner.Scan(); lineCount++ {
-			if line := bytes.Trim(scanner.Bytes(), "\ufeff \t"); len(line) > 0 {
+		for size := 0; size < partSize && syntaxErr == nil && scanner.Scan(); lineCount++ {
+			if line := bytes.Trim(scanner.Bytes(), "\ufeff \t"); json.Valid(line) {
 				request.Outcomes, size = append(request.Outcomes, bytes.Clone(line)), size+len(line)
+			} else if len(line) > 0 {
+				syntaxErr = fmt.Errorf("%s: line %d is truncated or not JSON; the earlier lines were imported",
+					path, lineCount+1)
 			}
 		}
 		if err := scanner.Err(); err != nil {
 			return newCount, fmt.Errorf("%s line %d: %w", path, lineCount+1, err)
 		}
 		if len(request.Outcomes) == 0 {
-			return newCount, nil
+			return newCount, syntaxErr
 		}
 		response, err := callUnary(ctx, c, rpc.AdminClient.ImportOutcomes, request)
 		if err != nil {

@@ -12,25 +12,29 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/platform/failover"
 )
 
 const headerTimeout = 10 * time.Second
 
 // ServeLoopback serves the dashboard over plain HTTP until ctx is done, for a
 // browser that does not trust the deployment's certificate authority. It calls
-// announce with the page's URL, whose fragment contains token.
+// announce with the page's URL, whose fragment contains config.Token.
 //
-// listen must be a loopback address. API requests go to the center through c,
+// listen must be a loopback address. API requests go to the center
 // over TLS and with the browser's credentials only, so another local user or a
 // web page gains nothing by reaching the port.
-func ServeLoopback(
-	ctx context.Context, listen string, c *client.Client, token string, announce func(url string),
-) error {
+func ServeLoopback(ctx context.Context, listen string, config client.Config, announce func(url string)) error {
 	address, err := net.ResolveTCPAddr("tcp", listen)
 	if err != nil || !address.IP.IsLoopback() {
 		return fmt.Errorf("listen address is %q, expected a loopback address such as 127.0.0.1:8080, because the "+
 			"port has no TLS", listen)
 	}
+	nodes, err := failover.NewPool(config.URLs, config.TLS, config.CAFile)
+	if err != nil {
+		return err
+	}
+	defer nodes.Close()
 	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		return err
@@ -38,21 +42,22 @@ func ServeLoopback(
 	mux := http.NewServeMux()
 	mux.Handle("GET /", NewHandler())
 	mux.HandleFunc("GET /v1/", func(response http.ResponseWriter, request *http.Request) {
-		forwardRequest(c, response, request)
+		forwardRequest(nodes, response, request)
 	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	announce("http://" + listener.Addr().String() + "/#token=" + url.QueryEscape(token))
+	announce("http://" + listener.Addr().String() + "/#token=" + url.QueryEscape(config.Token))
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
 }
 
-func forwardRequest(c *client.Client, response http.ResponseWriter, request *http.Request) {
+func forwardRequest(nodes *failover.Pool, response http.ResponseWriter, request *http.Request) {
 	response.Header().Set("Cache-Control", "no-store")
 	response.Header().Set("X-Content-Type-Options", "nosniff")
-	upstream, err := c.Forward(request)
+	upstream, err := nodes.Get(request.Context(), request.URL.EscapedPath()+"?"+request.URL.Query().Encode(),
+		http.Header{"Authorization": request.Header.Values("Authorization")}, 0)
 	if err != nil {
 		refusal, isRefusal := errors.AsType[*client.Error](err)
 		if !isRefusal {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/api/dashboard"
 )
@@ -14,7 +15,7 @@ func startLoopback(t *testing.T, cluster *apitest.Cluster) string {
 	t.Helper()
 	urls, result := make(chan string), make(chan error, 1)
 	go func() {
-		result <- dashboard.ServeLoopback(t.Context(), "127.0.0.1:0", cluster.Client, apitest.Token, func(url string) {
+		result <- dashboard.ServeLoopback(t.Context(), "127.0.0.1:0", cluster.Config, func(url string) {
 			urls <- url
 		})
 		close(urls)
@@ -48,7 +49,7 @@ func TestLoopbackAddsNoCredentialAndFailsOver(t *testing.T) {
 
 func TestLoopbackRefusesWildcardAddress(t *testing.T) {
 	for _, listen := range []string{":0", "0.0.0.0:0", "[::]:0", "8080"} {
-		err := dashboard.ServeLoopback(t.Context(), listen, nil, "", func(url string) {
+		err := dashboard.ServeLoopback(t.Context(), listen, client.Config{}, func(url string) {
 			t.Fatalf("listen %q was served at %s", listen, url)
 		})
 		if err == nil || !strings.Contains(err.Error(), "expected a loopback address") {

@@ -37,7 +37,7 @@ type Report struct {
 // without the network. It returns an error if the file cannot be read, a row is
 // invalid, or no row is signed.
 func VerifyFile(ctx context.Context, d *deployment.Deployment, path, formatName string) (Report, error) {
-	v := verifier{deployment: d, seen: map[seenKey]uint64{}, firstIntervals: map[string]uint32{}}
+	v := verifier{deployment: d, seen: rowSet{}, firstIntervals: map[string]uint32{}}
 	err := readTotals(path, formatName, func(rowNumber int, total *client.Total) error {
 		if v.batch = append(v.batch, checkedRow{number: rowNumber, total: total}); len(v.batch) == verifyBatchRows {
 			v.verifyBatch()
@@ -62,15 +62,10 @@ type verifier struct {
 	Report
 	deployment *deployment.Deployment
 	batch      []checkedRow
-	// seen has one bit for each valid row, which may come in any order.
-	seen           map[seenKey]uint64
+	// seen has the valid rows, which may come in any order.
+	seen           rowSet
 	firstIntervals map[string]uint32
 	lastInterval   uint32
-}
-
-type seenKey struct {
-	neighborhood string
-	wordIndex    uint32
 }
 
 type checkedRow struct {
@@ -85,7 +80,7 @@ func (v *verifier) verifyBatch() {
 	for worker := range workerCount {
 		workers.Go(func() {
 			for index := worker; index < len(v.batch); index += workerCount {
-				v.batch[index].err = v.verifyRow(v.batch[index].total)
+				v.batch[index].err = client.VerifyTotal(v.deployment, v.batch[index].total)
 			}
 		})
 	}
@@ -105,23 +100,10 @@ func (v *verifier) verifyBatch() {
 	v.batch = v.batch[:0]
 }
 
-func (v *verifier) verifyRow(total *client.Total) error {
-	if total.Status != client.StatusPending {
-		_, err := VerifyTotal(v.deployment, total)
-		return err
-	}
-	if total.TotalWh != nil || total.IncludedCount != 0 || len(total.Included) > 0 || total.Signature != "" {
-		return errors.New("status is pending, but the row has a total, included meters or a signature")
-	}
-	return nil
-}
-
 func (v *verifier) countRow(total *client.Total) error {
-	key, bit := seenKey{total.Neighborhood, total.Interval / 64}, uint64(1)<<(total.Interval%64)
-	if v.seen[key]&bit != 0 {
+	if !v.seen.add(total.Neighborhood, total.Interval) {
 		return fmt.Errorf("interval %d occurs in an earlier row too", total.Interval)
 	}
-	v.seen[key] |= bit
 	if first, exists := v.firstIntervals[total.Neighborhood]; !exists || total.Interval < first {
 		v.firstIntervals[total.Neighborhood] = total.Interval
 	}

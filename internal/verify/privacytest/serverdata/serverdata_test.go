@@ -103,7 +103,7 @@ func (s *scanner) scanMetrics(name, address string) error {
 }
 
 // scanContinuously also sees the reports that fog nodes delete once settled.
-func (s *scanner) scanContinuously(ctx context.Context, _ *client.Client, _ string) error {
+func (s *scanner) scanContinuously(ctx context.Context, _ client.Config) error {
 	cluster, addresses := provision.Directory{Path: filepath.Join(s.directory, "cluster")}, map[string]string{}
 	for node := range uint32(3) {
 		addresses[fmt.Sprint("metrics/fog-",

@@ -1,4 +1,4 @@
-package export
+package client
 
 import (
 	"encoding/hex"
@@ -8,15 +8,30 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
-// VerifyTotal returns the outcome that total describes, if the center of d signed
-// it and every derived field agrees with the signed ones. It checks the included
-// list if there is one. The result's Neighborhood number is not set.
-func VerifyTotal(d *deployment.Deployment, total *client.Total) (outcome.Outcome, error) {
+// Deployment is the content of the public file deployment.yaml, which holds the
+// center's signing keys.
+type Deployment = deployment.Deployment
+
+// ErrSignature reports a total that the center did not sign.
+var ErrSignature = outcome.ErrSignature
+
+// LoadDeployment reads and validates a deployment file.
+func LoadDeployment(path string) (*Deployment, error) { return deployment.Load(path) }
+
+// VerifyTotal returns nil if the center of d signed total, and its times, counts and
+// included list, if present, agree with the signed fields. A pending row has no
+// signature, and passes only if it has no value. It does not use the network.
+func VerifyTotal(d *Deployment, total *Total) error {
+	if total.Status == StatusPending {
+		if total.TotalWh != nil || total.IncludedCount != 0 || len(total.Included) > 0 || total.Signature != "" {
+			return errors.New("status is pending, but the row has a total, included meters or a signature")
+		}
+		return nil
+	}
 	result, err := convertTotal(d.Timing, total)
 	if err == nil {
 		err = result.Verify(d, total.Neighborhood)
@@ -25,14 +40,26 @@ func VerifyTotal(d *deployment.Deployment, total *client.Total) (outcome.Outcome
 		err = verifyIncluded(&result, total)
 	}
 	// Zero is also the value of an absent field.
-	coverage := ComputeCoveragePercent(int64(total.IncludedCount), int64(total.EnrolledCount))
+	coverage := outcome.ComputeCoveragePercent(int64(total.IncludedCount), int64(total.EnrolledCount))
 	if err == nil && total.CoveragePercent != 0 && total.CoveragePercent != coverage {
 		err = fmt.Errorf("coverage_percent is %g, expected %g", total.CoveragePercent, coverage)
 	}
-	return result, err
+	return err
 }
 
-func convertTotal(timing deployment.Timing, total *client.Total) (result outcome.Outcome, err error) {
+func (c *Client) verifyTotals(totals ...Total) error {
+	if c.deployment == nil {
+		return nil
+	}
+	for _, total := range totals {
+		if err := VerifyTotal(c.deployment, &total); err != nil {
+			return fmt.Errorf("neighborhood %.100q, interval %d: %w", total.Neighborhood, total.Interval, err)
+		}
+	}
+	return nil
+}
+
+func convertTotal(timing deployment.Timing, total *Total) (result outcome.Outcome, err error) {
 	if result.Status, err = outcome.ParseStatus(total.Status); err != nil {
 		return result, err
 	}
@@ -68,13 +95,7 @@ func convertTotal(timing deployment.Timing, total *client.Total) (result outcome
 	return result, errors.Join(err, decodeHex("signature", total.Signature, result.Signature[:]))
 }
 
-// ComputeCoveragePercent returns includedCount as a percentage of expectedCount. It
-// rounds down to two decimals, so that 100 means that no reading is missing.
-func ComputeCoveragePercent(includedCount, expectedCount int64) float64 {
-	return float64(10_000*includedCount/max(expectedCount, 1)) / 100
-}
-
-func verifyIncluded(signed *outcome.Outcome, total *client.Total) error {
+func verifyIncluded(signed *outcome.Outcome, total *Total) error {
 	var salt outcome.Salt
 	if err := decodeHex("included_salt", total.IncludedSalt, salt[:]); err != nil {
 		return err

@@ -1,0 +1,65 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/platform/filelock"
+)
+
+// FollowFeed appends every outcome, with its meter lists, to the archive in directory
+// exactly once. Once connected, it waits through outages. It returns nil when ctx is done.
+func FollowFeed(ctx context.Context, c *client.Client, directory string, logger *slog.Logger) (err error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	a := &archive{rowsByFile: map[string]rowSet{}}
+	if a.directory, err = filelock.LockDirectory(directory); err != nil {
+		return err
+	}
+	defer a.directory.Close()
+	for err = a.readCheckpoint(); err == nil; {
+		err = a.copyFeed(ctx, c, logger)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "cursor_expired" {
+			logger.Warn("the cursor has expired, as after a restore; reading the feed from its start")
+			a.Cursor, err = "", nil
+		}
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (a *archive) copyFeed(ctx context.Context, c *client.Client, logger *slog.Logger) error {
+	info, err := c.GetInfo(ctx)
+	if err != nil {
+		return err
+	}
+	if a.DeploymentID != "" && a.DeploymentID != info.DeploymentID {
+		return fmt.Errorf("%s holds the totals of deployment %s, but the center belongs to %s",
+			a.directory.Name(), a.DeploymentID, info.DeploymentID)
+	}
+	a.DeploymentID = info.DeploymentID
+	logger.Info("following the feed", "directory", a.directory.Name())
+	failureLog := rate.Sometimes{Interval: time.Minute}
+	options := client.FeedOptions{Cursor: a.Cursor, Included: true, OnRetry: func(err error) {
+		failureLog.Do(func() { logger.Warn("cannot read the feed", "error", err) })
+	}}
+	for batch, err := range c.FollowFeed(ctx, options) {
+		if err == nil {
+			err = a.appendBatch(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+// Package failover sends requests to the HTTPS API of whichever center node answers.
+package failover
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	// responseTimeout bounds the time until a node's response header.
+	responseTimeout = time.Minute
+	// pingTimeout is the silence after which a connection is probed, and then the
+	// time after which it is closed. It ends a response body that has stalled.
+	pingTimeout = 5 * time.Second
+	// hedgeDelay is how long a node may be silent, beyond the request's own wait,
+	// before the next node is asked too. A paused node refuses nothing, so errors
+	// alone do not suffice to fail over.
+	hedgeDelay = 500 * time.Millisecond
+	// maxErrorSize bounds the body of an error response.
+	maxErrorSize = 64 << 10
+)
+
+// Error is a response with a status other than 200.
+type Error struct {
+	StatusCode int `json:"-"`
+	// Code is a stable name, such as invalid_parameter or cursor_expired.
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// Error implements the error interface.
+func (e *Error) Error() string { return e.Message + " (" + e.Code + ")" }
+
+var errUntrusted = errors.New("no center node has a trusted certificate: check the CA certificate and the URLs")
+
+// IsRetryable reports whether another node, or a later attempt, may succeed.
+func IsRetryable(err error) bool {
+	if errors.Is(err, errUntrusted) {
+		return false
+	}
+	refusal, ok := errors.AsType[*Error](err)
+	return !ok || refusal.StatusCode == http.StatusTooManyRequests ||
+		refusal.StatusCode >= http.StatusInternalServerError
+}
+
+// Pool holds the connections to the center nodes. It is safe for concurrent use.
+type Pool struct {
+	urls []string
+	http *http.Client
+	// preferredIndex is the index in urls of the node that answered last.
+	preferredIndex atomic.Int32
+}
+
+// NewPool returns a Pool, and does not connect. tlsConfig may be nil. caFile, unless
+// empty, replaces its roots.
+func NewPool(urls []string, tlsConfig *tls.Config, caFile string) (*Pool, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("no URL of a center node is configured")
+	}
+	p := &Pool{}
+	for _, address := range urls {
+		if parsed, err := url.Parse(address); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
+			return nil, fmt.Errorf("URL is %q, expected https://HOST:PORT", address)
+		}
+		p.urls = append(p.urls, strings.TrimSuffix(address, "/"))
+	}
+	tlsConfig = cmp.Or(tlsConfig.Clone(), &tls.Config{MinVersion: tls.VersionTLS12})
+	if caFile != "" {
+		certificates, err := os.ReadFile(caFile)
+		if err != nil {
+			return nil, fmt.Errorf("read CA certificate: %w", err)
+		}
+		tlsConfig.RootCAs = x509.NewCertPool()
+		if !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("%s contains no PEM certificate", caFile)
+		}
+	}
+	p.http = &http.Client{Transport: &http.Transport{
+		Proxy:                 http.ProxyFromEnvironment,
+		TLSClientConfig:       tlsConfig,
+		TLSHandshakeTimeout:   2 * pingTimeout,
+		ResponseHeaderTimeout: responseTimeout,
+		IdleConnTimeout:       responseTimeout,
+		ForceAttemptHTTP2:     true,
+		HTTP2:                 &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+	}}
+	return p, nil
+}
+
+// Close closes the idle connections.
+func (p *Pool) Close() { p.http.CloseIdleConnections() }
+
+// Get asks each node at most once, starting with the preferred one, and
+// returns the first response that has status 200 or a permanent error. target is a
+// path and query, and wait is the time for which a healthy node may hold the request.
+func (p *Pool) Get(ctx context.Context, target string, header http.Header, wait time.Duration) (*http.Response, error) {
+	type result struct {
+		index    int
+		response *http.Response
+		err      error
+	}
+	// Cancelling an attempt also releases a response that nobody receives.
+	results := make(chan result, len(p.urls))
+	cancels := map[int]context.CancelFunc{}
+	defer func() {
+		for _, cancel := range cancels {
+			cancel()
+		}
+	}()
+	firstIndex := int(p.preferredIndex.Load())
+	var failures []error
+	for len(failures) < len(p.urls) {
+		var hedge <-chan time.Time
+		if len(cancels) < len(p.urls) {
+			index := (firstIndex + len(cancels)) % len(p.urls)
+			attemptContext, cancel := context.WithCancel(ctx)
+			cancels[index] = cancel
+			go func() {
+				response, err := p.send(attemptContext, p.urls[index]+target, header)
+				results <- result{index, response, err}
+			}()
+			hedge = time.After(wait + hedgeDelay)
+		}
+		select {
+		case <-hedge:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case first := <-results:
+			if first.err == nil {
+				p.preferredIndex.Store(int32(first.index))
+				first.response.Body = cancelingBody{first.response.Body, cancels[first.index]}
+				delete(cancels, first.index)
+				return first.response, nil
+			}
+			if !IsRetryable(first.err) {
+				return nil, first.err
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", p.urls[first.index], first.err))
+		}
+	}
+	if !slices.ContainsFunc(failures, func(err error) bool {
+		return !errors.As(err, new(*tls.CertificateVerificationError))
+	}) {
+		failures = append(failures, errUntrusted)
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (p *Pool) send(ctx context.Context, address string, header http.Header) (*http.Response, error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header = header
+	response, err := p.http.Do(httpRequest)
+	if err != nil {
+		return nil, errors.Unwrap(err) // Without the *url.Error, which repeats the whole query.
+	}
+	if response.StatusCode == http.StatusOK {
+		return response, nil
+	}
+	defer response.Body.Close()
+	refusal := &Error{StatusCode: response.StatusCode}
+	if json.UnmarshalRead(io.LimitReader(response.Body, maxErrorSize), refusal) != nil || refusal.Code == "" {
+		refusal.Code, refusal.Message = "unexpected_response", "HTTP status "+response.Status
+	}
+	return nil, refusal
+}
+
+// cancelingBody releases a request's context when its response is closed.
+type cancelingBody struct {
+	io.ReadCloser
+	cancel context.CancelFunc
+}
+
+func (b cancelingBody) Close() error {
+	defer b.cancel()
+	return b.ReadCloser.Close()
+}
