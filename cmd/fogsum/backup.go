@@ -4,10 +4,12 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/cmd/internal/cli"
 )
 
 func init() {
-	rootCommand.AddCommand(newParentCommand("backup", "Back up the center, and import outcomes after a restore",
+	rootCommand.AddCommand(cli.NewParentCommand("backup", "Back up the center, and import outcomes after a restore",
 		addOperatorFlags(&cobra.Command{
 			Use: "create FILE", Short: "Write a consistent copy of the running center's ledger",
 			Args: cobra.ExactArgs(1),

@@ -11,7 +11,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center"
 	"fogsum.example/fogsum/internal/operator/enrollment"
-	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/table"
@@ -78,7 +78,7 @@ the latest outcomes. Use it when the center has lost its quorum permanently.
 For a running center, use "fogsum backup create".`,
 		Args: cobra.ExactArgs(1),
 	}, func(_ *cobra.Command, c *config.Center, arguments []string) error {
-		return provision.StreamFile(arguments[0], 0o600, func(output io.Writer) error {
+		return atomicfile.Stream(arguments[0], 0o600, func(output io.Writer) error {
 			return center.BackUpOffline(c, host.System(), output)
 		})
 	})

@@ -3,12 +3,13 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/pki"
 )
 
 func init() {
-	rootCommand.AddCommand(newParentCommand("certificate",
+	rootCommand.AddCommand(cli.NewParentCommand("certificate",
 		"Rotate the nodes' certificates and their certificate authority (CA)",
 		newCertificateRotateCommand(),
 		addDirectoryFlags(&cobra.Command{

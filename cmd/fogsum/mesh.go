@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -17,7 +18,7 @@ import (
 const maxMeshDelay = 24 * time.Hour
 
 func init() {
-	rootCommand.AddCommand(newParentCommand("mesh", "List and configure the substations' meter networks",
+	rootCommand.AddCommand(cli.NewParentCommand("mesh", "List and configure the substations' meter networks",
 		newMeshListCommand(), newMeshSetCommand()))
 }
 

@@ -3,11 +3,13 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
 )
 
 func init() {
-	rootCommand.AddCommand(newParentCommand("neighborhood", "List and update neighborhoods, and export their routes",
+	rootCommand.AddCommand(cli.NewParentCommand("neighborhood",
+		"List and update neighborhoods, and export their routes",
 		addOperatorFlags(&cobra.Command{
 			Use: "list", Short: "List the neighborhoods and their replicas", Args: cobra.NoArgs,
 		},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/operator/provision"
@@ -15,7 +16,7 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newParentCommand("node", "List, add, replace, drain and restart fog and center nodes",
+	rootCommand.AddCommand(cli.NewParentCommand("node", "List, add, replace, drain and restart fog and center nodes",
 		addOperatorFlags(&cobra.Command{Use: "list", Short: "List the nodes and their state", Args: cobra.NoArgs},
 			func(call operatorCall) error { return call.client.WriteNodes(call.Context(), call.OutOrStdout()) }),
 		addDirectoryFlags(&cobra.Command{
@@ -115,7 +116,7 @@ func newNodeDeclareLostCommand() *cobra.Command {
 		Use: "declare-lost FOG_NODE", Short: "Declare that a fog node's disk will never return",
 		Args: cobra.ExactArgs(1),
 	}
-	askConfirmation := addConfirmation(command)
+	askConfirmation := cli.AddConfirmation(command)
 	return addOperatorFlags(command, func(call operatorCall) error {
 		identity, err := parseNode(call.arguments[0], pki.RoleFog)
 		if err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newParentCommand("roster", "Propose and apply changes of meters, epochs and expiry",
+	rootCommand.AddCommand(cli.NewParentCommand("roster", "Propose and apply changes of meters, epochs and expiry",
 		newRosterChangeCommand(), newRosterRotateCommand(), newRosterRenewCommand(), newRosterApplyCommand(),
 		newRosterShowCommand()))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/sim"
 	"fogsum.example/fogsum/internal/sim/checker"
 	"fogsum.example/fogsum/internal/sim/record"
@@ -14,7 +15,8 @@ import (
 )
 
 func init() {
-	command := newParentCommand("sim", "Run simulated meters and faults against a real cluster, and check the record")
+	command := cli.NewParentCommand("sim",
+		"Run simulated meters and faults against a real cluster, and check the record")
 	command.AddCommand(newSimRunCommand(), newSimCheckCommand(), &cobra.Command{
 		Use: "node", Short: "Run one node under the simulator's control", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

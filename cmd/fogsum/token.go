@@ -5,11 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/center/api"
 )
 
 func init() {
-	rootCommand.AddCommand(newParentCommand("token", "Create, list and revoke API tokens",
+	rootCommand.AddCommand(cli.NewParentCommand("token", "Create, list and revoke API tokens",
 		newTokenCreateCommand(),
 		addOperatorFlags(&cobra.Command{
 			Use: "list", Short: "List the tokens' names, scopes and expiry", Args: cobra.NoArgs,

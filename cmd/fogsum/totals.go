@@ -12,7 +12,7 @@ import (
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/export"
-	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/table"
 )
 
@@ -95,7 +95,7 @@ func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
 		return fmt.Errorf("--output is %s, whose extension names no format: pass --format with one of %s",
 			f.outputPath, strings.Join(export.ListFormatNames(), ", "))
 	}
-	return provision.StreamFile(f.outputPath, permissions, write)
+	return atomicfile.Stream(f.outputPath, permissions, write)
 }
 
 func (f *totalsFlags) parseTime(flagName, text string) (instant time.Time, err error) {

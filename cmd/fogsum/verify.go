@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/internal/center/api/export"
-	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 func init() { rootCommand.AddCommand(newVerifyCommand()) }
@@ -23,7 +23,7 @@ repeated. The signatures do not cover the columns feeder and settled_at.`,
 		Example: "  fogsum verify --deployment deployment.yaml january.parquet",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			d, err := config.LoadDeployment(deploymentPath)
+			d, err := deployment.Load(deploymentPath)
 			if err != nil {
 				return fmt.Errorf("--deployment: %w", err)
 			}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/sim/record"
 )
 
@@ -88,7 +89,7 @@ func (r *run) lockDirectory(directory string) error {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return fmt.Errorf("another simulation is using %s: %w", directory, err)
 	}
-	return provision.SyncDirectory(directory)
+	return atomicfile.SyncDirectory(directory)
 }
 
 func (r *run) removePreviousRun() (err error) {

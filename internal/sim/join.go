@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/sim/coordination"
 	"fogsum.example/fogsum/internal/sim/launcher"
 	"fogsum.example/fogsum/internal/sim/scenario"
@@ -147,14 +148,14 @@ func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.
 	var err error
 	if node.Tier == scenario.TierCenter {
 		c.Parameters.ConfigPath = r.cluster.CenterConfigPath(uint32(node.Index))
-		err = config.ReadYAML(c.Parameters.ConfigPath, &centerFile)
+		err = yamlfile.Read(c.Parameters.ConfigPath, &centerFile)
 		// The runtime spends processors that it takes for idle on spinning and on garbage collection.
 		if coreCount := runtime.GOMAXPROCS(0); localNodeCount > coreCount {
 			c.MaxProcs = max(coreCount/4, 2)
 		}
 	} else {
 		c.Parameters.ConfigPath = r.cluster.FogConfigPath(uint32(node.Index))
-		err = config.ReadYAML(c.Parameters.ConfigPath, &fogFile)
+		err = yamlfile.Read(c.Parameters.ConfigPath, &fogFile)
 		c.MaxProcs = r.FogMaxProcs
 	}
 	c.DataDirectory = filepath.Join(filepath.Dir(c.Parameters.ConfigPath),

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/sim/fleet"
 	"fogsum.example/fogsum/internal/sim/launcher"
@@ -50,7 +50,7 @@ func (r *run) computeFleetFingerprint() (string, error) {
 
 // createState runs key setup, stops everything and writes the state directory.
 func (r *run) createState(ctx context.Context) error {
-	return provision.CreateAtomically(r.StateDirectory, func(directory string) (err error) {
+	return atomicfile.CreateDirectory(r.StateDirectory, func(directory string) (err error) {
 		if err := r.setUp(ctx); err != nil {
 			return err
 		}

@@ -9,7 +9,7 @@ import (
 	"io"
 	"os"
 
-	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -24,7 +24,7 @@ func (c *Client) WriteBackup(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
-		return provision.StreamFile(path, 0o600, func(file io.Writer) error {
+		return atomicfile.Stream(path, 0o600, func(file io.Writer) error {
 			return receiveAll(stream, func(response *rpc.BackupResponse) error {
 				_, err := file.Write(response.Chunk)
 				return err

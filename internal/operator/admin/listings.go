@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/pki"
 )
 
@@ -115,7 +116,7 @@ func (c *Client) ExportRoutes(ctx context.Context, outputDirectory string) (int,
 	}
 	for _, status := range topology.Neighborhoods {
 		path := filepath.Join(outputDirectory, url.PathEscape(status.Neighborhood.Id)+".route")
-		if err := provision.WriteFile(path, status.Route, 0o644); err != nil {
+		if err := atomicfile.Write(path, status.Route, 0o644); err != nil {
 			return 0, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 )
 
 type file struct {
@@ -30,7 +31,7 @@ func newIssuerFile(ca *pki.CA) file {
 // writeFiles calls WriteFile for each of files in directory.
 func writeFiles(directory string, files ...file) error {
 	for _, f := range files {
-		if err := WriteFile(filepath.Join(directory, f.name), f.content, f.mode); err != nil {
+		if err := atomicfile.Write(filepath.Join(directory, f.name), f.content, f.mode); err != nil {
 			return err
 		}
 	}
@@ -38,7 +39,7 @@ func writeFiles(directory string, files ...file) error {
 }
 
 func readVersionedFile(path string, destination any, formatVersion *int) error {
-	err := config.ReadYAML(path, destination)
+	err := yamlfile.Read(path, destination)
 	if err == nil && *formatVersion != config.FormatVersion {
 		err = fmt.Errorf("%s: format_version is %d, expected %d", path, *formatVersion, config.FormatVersion)
 	}
@@ -49,7 +50,7 @@ func readVersionedFile(path string, destination any, formatVersion *int) error {
 // and keeps the operator's other edits and comments.
 func replaceYAMLValues(path string, valueByKey map[string]any) error {
 	var document yaml.Node
-	if err := config.ReadYAML(path, &document); err != nil {
+	if err := yamlfile.Read(path, &document); err != nil {
 		return err
 	}
 	for pair := range slices.Chunk(document.Content[0].Content, 2) {
@@ -59,7 +60,7 @@ func replaceYAMLValues(path string, valueByKey map[string]any) error {
 			}
 		}
 	}
-	return WriteFile(path, config.EncodeYAML(&document), 0o644)
+	return atomicfile.Write(path, yamlfile.Encode(&document), 0o644)
 }
 
 // Former names of the functions of package atomicfile.

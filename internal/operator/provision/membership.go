@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/pki"
 )
 
@@ -88,7 +89,7 @@ func (d *Directory) RetireIdentity(identity pki.Identity) error {
 	if err := os.Rename(d.IdentityPath(identity), retiredPath); err != nil {
 		return err
 	}
-	return errors.Join(SyncDirectory(filepath.Dir(retiredPath)), SyncDirectory(d.Path))
+	return errors.Join(atomicfile.SyncDirectory(filepath.Dir(retiredPath)), atomicfile.SyncDirectory(d.Path))
 }
 
 // AddCenter creates a center node at address, unless there is one, and adds it

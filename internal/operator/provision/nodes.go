@@ -6,8 +6,11 @@ import (
 	"path/filepath"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/secretfile"
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 )
 
 // AddFog creates the subdirectory of a fog node, with a new key and certificate.
@@ -20,8 +23,8 @@ func (d *Directory) AddFog(node FogNode) error {
 		NodeFile:    newNodeFile(node.Node, node.RPCAddress, node.MetricsAddress),
 		MeterListen: node.MeterAddress.String(),
 		Centers:     d.listCenterAddresses(),
-	}, newSecretFile(secretsName, config.EncodeSecret(config.SecretFog, key.Bytes())),
-		newPublicFile(substationName, config.EncodeYAML(substationFile{config.FormatVersion, node})))
+	}, newSecretFile(secretsName, secretfile.Encode(config.SecretFog, key.Bytes())),
+		newPublicFile(substationName, yamlfile.Encode(substationFile{config.FormatVersion, node})))
 }
 
 // LoadFogPublicKey returns the key under which the center registers a fog node.
@@ -57,13 +60,13 @@ func (d *Directory) createIdentity(identity pki.Identity, hosts []string, config
 	if err != nil {
 		return err
 	}
-	return CreateAtomically(d.IdentityPath(identity), func(temporaryPath string) error {
+	return atomicfile.CreateDirectory(d.IdentityPath(identity), func(temporaryPath string) error {
 		return writeFiles(temporaryPath, append(extraFiles,
-			newPublicFile(deploymentName, config.EncodeYAML(d.Deployment)),
+			newPublicFile(deploymentName, yamlfile.Encode(d.Deployment)),
 			newPublicFile(caName, d.trustedCAs),
 			newPublicFile(certificateName, pair.Certificate),
 			newSecretFile(keyName, pair.Key),
-			newPublicFile(configName, config.EncodeYAML(configFile)))...)
+			newPublicFile(configName, yamlfile.Encode(configFile)))...)
 	})
 }
 

@@ -13,8 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
@@ -81,7 +83,7 @@ func Create(path string, spec Spec) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = CreateAtomically(path, func(temporaryPath string) error {
+	err = atomicfile.CreateDirectory(path, func(temporaryPath string) error {
 		d.Path = temporaryPath
 		return d.writeInitialFiles(spec.Fogs)
 	})
@@ -97,7 +99,7 @@ func Open(path string) (d *Directory, err error) {
 	if d.Path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
-	if d.Deployment, err = config.LoadDeployment(d.DeploymentPath()); err != nil {
+	if d.Deployment, err = deployment.Load(d.DeploymentPath()); err != nil {
 		return nil, fmt.Errorf("%s is not a deployment directory: %w", path, err)
 	}
 	if d.Secrets, err = config.LoadCenterSecrets(filepath.Join(d.Path, centerSecretsName), d.Deployment); err != nil {
@@ -145,7 +147,7 @@ func (d *Directory) writeInitialFiles(fogs []FogNode) error {
 	group.SetLimit(writerCount)
 	group.Go(func() error {
 		return writeFiles(d.Path,
-			newPublicFile(deploymentName, config.EncodeYAML(d.Deployment)),
+			newPublicFile(deploymentName, yamlfile.Encode(d.Deployment)),
 			newPublicFile(caName, d.trustedCAs),
 			d.newCentersFile(),
 			newIssuerFile(d.ca),
@@ -162,5 +164,5 @@ func (d *Directory) writeInitialFiles(fogs []FogNode) error {
 }
 
 func (d *Directory) newCentersFile() file {
-	return newPublicFile(centersName, config.EncodeYAML(centersFile{config.FormatVersion, d.Centers}))
+	return newPublicFile(centersName, yamlfile.Encode(centersFile{config.FormatVersion, d.Centers}))
 }

@@ -11,6 +11,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
@@ -62,7 +63,7 @@ func LoadOperator(path string) (*Operator, error) { return loadFile(path, (*Oper
 
 func loadFile[File, Config any](path string, resolve func(*File, string) (*Config, error)) (*Config, error) {
 	var file File
-	if err := ReadYAML(path, &file); err != nil {
+	if err := yamlfile.Read(path, &file); err != nil {
 		return nil, err
 	}
 	directory, err := filepath.Abs(filepath.Dir(path))
@@ -90,7 +91,7 @@ func (f *CommonFile) resolve(directory string) (*deployment.Deployment, pki.Iden
 	); err != nil {
 		return nil, pki.Identity{}, err
 	}
-	d, err := LoadDeployment(f.Deployment)
+	d, err := deployment.Load(f.Deployment)
 	if err != nil {
 		return nil, pki.Identity{}, fmt.Errorf("deployment: %w", err)
 	}

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
@@ -121,7 +121,7 @@ func NewDefault() *Scenario {
 // Load reads and prepares the scenario file at path.
 func Load(path string) (*Scenario, error) {
 	s := NewDefault()
-	if err := config.ReadYAML(path, s); err != nil {
+	if err := yamlfile.Read(path, s); err != nil {
 		return nil, err
 	}
 	if s.Readings.File != "" && !filepath.IsAbs(s.Readings.File) {
