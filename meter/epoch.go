@@ -30,6 +30,8 @@ type epoch struct {
 	// authorizationKey is nil unless the meter is a share holder.
 	authorizationKey *keys.Symmetric
 
+	// latestSettled is the highest interval whose report of this epoch was settled since the start.
+	latestSettled uint32
 	offsetsUnsent bool
 	offsetsTimer  setupTimer
 }

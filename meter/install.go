@@ -111,15 +111,10 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 	if !isNewMember && !candidate.IsHolder() {
 		return changes, nil
 	}
-	centerSecret, err := m.key.Agree(e.header.GetCenterKeys(m.deployment).Agreement)
+	secrets, err := m.openSecrets(e, candidate.Grant)
 	if err != nil {
 		return nil, err
 	}
-	scale, err := centerlink.OpenGrant(centerSecret, e.context, e.slot, candidate.Grant)
-	if err != nil {
-		return nil, err
-	}
-	secrets := scheme.MeterSecrets{Slot: e.slot, Key: m.key, Center: centerSecret, Scale: scale}
 	if isNewMember {
 		state, offsets, err := e.scheme.SetUpMeter(secrets)
 		if err != nil {
@@ -140,8 +135,18 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 		if err != nil {
 			return nil, err
 		}
-		e.authorizationKey = new(centerlink.DeriveAuthorizationKey(centerSecret, e.context))
+		e.authorizationKey = new(centerlink.DeriveAuthorizationKey(secrets.Center, e.context))
 		changes = append(changes, Entry{Key: key, Value: state})
 	}
 	return changes, nil
+}
+
+// openSecrets returns the meter's secret inputs for e. grant holds the scale seed.
+func (m *Meter) openSecrets(e *epoch, grant []byte) (scheme.MeterSecrets, error) {
+	centerSecret, err := m.key.Agree(e.header.GetCenterKeys(m.deployment).Agreement)
+	if err != nil {
+		return scheme.MeterSecrets{}, err
+	}
+	scale, err := centerlink.OpenGrant(centerSecret, e.context, e.slot, grant)
+	return scheme.MeterSecrets{Slot: e.slot, Key: m.key, Center: centerSecret, Scale: scale}, err
 }

@@ -268,6 +268,11 @@ func (m *Meter) dispatchMessage(
 	case wire.TypeSyncReply:
 		m.markServed(now)
 		return m.handleSyncReply(now, n, replica, body, out)
+	case wire.TypeDiagnosisRequest:
+		e := n.findEpochByNumber(header.Epoch)
+		if request, err := wire.ParseDiagnosisRequest(body); err == nil && e != nil && e.slot == int(header.Slot) {
+			m.handleDiagnosisRequest(e, replica, request, out)
+		}
 	case wire.TypeProbe:
 		if probe, err := wire.ParseProbe(body); err == nil {
 			m.answerProbe(now, n, replica, header, probe, out)

@@ -131,6 +131,9 @@ func (m *Meter) settleReport(index int, kind EventKind, reason error, out *Outpu
 	if err := m.commitChanges(Entry{Key: kindReport.makeKey(uint64(interval))}); err != nil {
 		return err
 	}
+	if e := m.pending[index].epoch; e != nil {
+		e.latestSettled = max(e.latestSettled, interval)
+	}
 	m.pending = slices.Delete(m.pending, index, index+1)
 	if len(m.pending) == 0 && cap(m.pending) > 1 {
 		m.pending = nil // release the capacity of a drained backlog

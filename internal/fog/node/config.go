@@ -28,6 +28,7 @@ type epoch struct {
 	roster *roster.Roster
 	scheme scheme.Epoch
 	sizes  scheme.Sizes
+	grants []byte
 	// linkKeys is indexed by slot. A zero key has not been derived yet, and all
 	// keys below derivedCount have been.
 	linkKeys     []keys.Symmetric
@@ -135,7 +136,7 @@ func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig
 			return nil, fmt.Errorf("epoch %d: %w", parsed.Epoch, err)
 		}
 		config.epochs = append(config.epochs, &epoch{
-			roster: parsed, scheme: instance, sizes: instance.Sizes(),
+			roster: parsed, scheme: instance, sizes: instance.Sizes(), grants: encodedEpoch.Grants,
 			linkKeys: make([]keys.Symmetric, len(parsed.Members)),
 		})
 		served = append(served, rostersync.Epoch{Roster: parsed, Grants: encodedEpoch.Grants})

@@ -17,12 +17,14 @@ const (
 	operationLead
 	operationDecide
 	operationPublish
+	operationSetDiagnosis
+	operationCheckDiagnostic
 )
 
 // operationKey identifies an operation that is in flight at most once.
 type operationKey struct {
 	kind operationKind
-	// subject is an interval or a slot, if the kind has one.
+	// subject is an interval, a slot, an epoch or a check, if the kind has one.
 	subject uint32
 }
 

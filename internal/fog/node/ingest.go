@@ -49,6 +49,10 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isRequested bool) {
 		if response, err := wire.ParseShareResponse(u.body); err == nil {
 			return l.handleShareResponse(u, response)
 		}
+	case wire.TypeDiagnosisResponse:
+		if response, err := wire.ParseDiagnosisResponse(u.body); err == nil {
+			return l.handleDiagnosisResponse(u, response)
+		}
 	case wire.TypePoll:
 		if poll, err := wire.ParsePoll(u.body); err == nil {
 			return l.handlePoll(u, poll), false
@@ -79,7 +83,7 @@ func (m meter) isInForce(interval uint32) bool {
 
 func (l *leader) handleReport(u uplink, report wire.Report) (_ Disposition, isRequested bool) {
 	n, g, interval := l.node, u.group, report.Interval
-	offsets := g.getOffsets(u.epoch).Get(u.slot)
+	offsets := l.getOffsets(u.meter)
 	// A meter that sends by itself retries until it gets a reply.
 	needsReply := l.hasNAT || l.isOverdue(interval)
 	switch {
@@ -129,13 +133,17 @@ func (l *leader) acceptReport(u uplink, report wire.Report, offsets []byte) (Dis
 	case t.GetReported().Contains(u.slot):
 		return Replayed, t.AddReport(l.getConditions(t), u.slot)
 	}
-	if err := t.aggregator.Add(report.Payload, offsets); err != nil {
-		u.group.logger.Warn("malformed report", "interval", t.interval, "meter", u.epoch.roster.Members[u.slot].ID,
-			"error", err)
+	isIncluded, err := l.aggregateReport(t, u.slot, report.Payload, offsets)
+	if err != nil {
 		return Malformed, t.AddRefusal(l.node.now, u.slot, collection.RefusalNoReading)
 	}
+	disposition := Replayed
 	if u.group.storeRecord(record) {
+		disposition = Accepted
 		t.examinedCount++
+	}
+	if !isIncluded {
+		return disposition, t.AddRefusal(l.node.now, u.slot, collection.RefusalNoReading)
 	}
 	return Accepted, t.AddReport(l.getConditions(t), u.slot)
 }

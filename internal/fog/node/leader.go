@@ -47,6 +47,7 @@ type leader struct {
 	conditions collection.Conditions
 	// retryCursor rotates through the totals that will probably be withheld.
 	retryCursor int
+	diagnoses   []*activeDiagnosis
 
 	acks  acks
 	setup setup
@@ -105,6 +106,10 @@ func (l *leader) advance() {
 	}
 	l.monitor.ExpireProbes(n.now)
 	l.updateConditions()
+	l.updateDiagnoses()
+	for _, d := range l.diagnoses {
+		l.advanceDiagnosis(d)
+	}
 	for _, t := range l.totals {
 		l.advanceTotal(t)
 	}
@@ -112,6 +117,10 @@ func (l *leader) advance() {
 	l.useAirtime()
 	for _, t := range l.totals {
 		n.wakeBy(l.getWakeTime(t))
+	}
+	for _, d := range l.diagnoses {
+		l.recordDiagnosis(d)
+		n.wakeBy(d.GetWakeTime())
 	}
 	n.wakeBy(l.getProbeTime())
 }
@@ -153,6 +162,9 @@ func (l *leader) useAirtime() {
 		l.sendWhile(func() bool { return !t.IsUnlikely() && l.requestReports(scheduler.ClassReports, t) })
 	}
 	l.retryUnlikelyTotals(scheduler.ClassReports, current, false)
+	for _, d := range l.diagnoses {
+		l.sendWhile(func() bool { return !l.monitor.IsDown(l.node.now) && l.sendDiagnosisRequest(d) })
+	}
 	l.sendWhile(l.sendNextAck)
 	for _, t := range backlog {
 		l.sendWhile(func() bool { return l.requestShare(scheduler.ClassBacklog, t) })
@@ -258,6 +270,9 @@ func (l *leader) awaitsDisks() bool {
 
 // awaitsDatagram reports whether the next datagram may decide a total, or is being timed.
 func (l *leader) awaitsDatagram() bool {
+	if slices.ContainsFunc(l.diagnoses, (*activeDiagnosis).IsActive) {
+		return true
+	}
 	_, isUnanswered := l.monitor.GetUnansweredSince()
 	return isUnanswered || l.node.now < l.probing.nextRoundAt || slices.ContainsFunc(l.totals, func(t *total) bool {
 		return t.recovery != nil || t.HasRequestsInFlight() || t.CountMissing() <= unbatchedReportCount ||

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/fog/recovery"
@@ -17,6 +18,17 @@ type activeRecovery struct {
 	authorizations []byte
 	// requestBody is the encoded wire.ShareRequest of the last holder asked.
 	requestBody []byte
+	included    slotset.Set
+	// confirmAt is the time from which the holders may be asked to confirm their responses.
+	confirmAt time.Duration
+	// isFailureReported means that the diagnosis knows of the first failed attempt.
+	isFailureReported bool
+}
+
+// buildRequest returns a body that is valid until the next call.
+func (r *activeRecovery) buildRequest(holder int) []byte {
+	wire.SetAuthorization(r.requestBody, keys.Tag(r.authorizations[holder*keys.TagSize:]))
+	return r.requestBody
 }
 
 // newRecovery returns nil if frozen needs a roster that this node has yet to fetch.
@@ -41,6 +53,7 @@ func (l *leader) newRecovery(t *total, frozen *rpc.Frozen) *activeRecovery {
 	}
 	return &activeRecovery{
 		Session: recovery.NewSession(config), authorizations: frozen.Authorizations, requestBody: request.Append(nil),
+		included: included,
 	}
 }
 
@@ -64,7 +77,14 @@ func (l *leader) advanceRecovery(t *total) {
 	for range r.ExpireRequests(l.node.now) {
 		l.monitor.AddLossSample(true)
 	}
+	if d := l.findDiagnosis(t.group, t.epoch); d != nil {
+		wrongHolders := slotset.Set(d.GetRecord().WrongHolders)
+		r.SetWrongHolders(func(holder int) bool { return wrongHolders.Contains(t.epoch.roster.Committee[holder]) })
+	}
 	attempt := r.NextAttempt()
+	if r.HasFailed() {
+		attempt = l.diagnoseFailure(t, attempt)
+	}
 	if attempt == nil {
 		return
 	}
@@ -78,6 +98,8 @@ func (l *leader) advanceRecovery(t *total) {
 		if result.Code == rpc.Code_CODE_UNDECODABLE {
 			l.node.stats.FailedDecryptions++
 			r.Reject()
+		} else if result.Code == rpc.Code_CODE_OK && !attempt.Conclusive {
+			l.updateWrongHolders(t, attempt)
 		}
 	})
 }
@@ -95,8 +117,7 @@ func (l *leader) requestShare(class scheduler.Class, t *total) bool {
 	m := t.getMeter(t.epoch.roster.Committee[holder])
 	sentAt := l.node.now
 	if to, found := l.selectPath(m); found {
-		wire.SetAuthorization(r.requestBody, keys.Tag(r.authorizations[holder*keys.TagSize:]))
-		sentAt = l.transmit(class, m, to, m.makeHeader(wire.TypeShareRequest), r.requestBody)
+		sentAt = l.transmit(class, m, to, m.makeHeader(wire.TypeShareRequest), r.buildRequest(holder))
 		l.book(class, l.getResponseCost(t.epoch))
 		l.monitor.AddRequest(sentAt)
 		l.node.stats.ShareRequests++
@@ -116,6 +137,9 @@ func (l *leader) findRecovery(m meter, interval uint32) (r *activeRecovery, hold
 func (l *leader) handleShareResponse(u uplink, response wire.ShareResponse) (_ Disposition, isRequested bool) {
 	r, holder := l.findRecovery(u.meter, response.Interval)
 	if r == nil {
+		if d := l.findDiagnosis(u.group, u.epoch); d != nil && d.HandleShareResponse(u.slot, response) {
+			return Accepted, true
+		}
 		return Late, false
 	}
 	delay, isNew := r.AddResponse(l.node.now, holder, response.Value)

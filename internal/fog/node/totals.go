@@ -5,11 +5,13 @@ package node
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/diagnosis"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -173,8 +175,10 @@ func (l *leader) advanceTotal(t *total) {
 	l.scheduler.Release(t.Advance(conditions, l.monitor.GetLoss()))
 	decision := t.Decide(conditions)
 	_, hasMeterTime := l.meterClock.GetSampleTime()
-	if decision == collection.SealComplete || hasMeterTime && (decision == collection.Seal ||
-		decision == collection.Withhold && g.HasMergedMajority()) {
+	isDecided := decision == collection.SealComplete || hasMeterTime && (decision == collection.Seal ||
+		decision == collection.Withhold && g.HasMergedMajority())
+	if isDecided && l.knowsDiagnoses(g) && !l.awaitsTests(t) {
+		l.removeSuspects(t)
 		l.proposeDecision(t)
 	} else {
 		t.isCollecting = true
@@ -202,12 +206,28 @@ func (l *leader) aggregateStoredReports(t *total) {
 		return
 	}
 	t.examinedCount = reports.Count() + offsets.Count()
-	for slot := range reports.Slots().All() {
-		isUsable := t.epoch.roster.IsEnrolled(slot, t.interval) && t.epoch.roster.CanReport(slot) &&
-			len(offsets.Get(slot)) == t.epoch.sizes.Offsets
-		if isUsable && !t.GetReported().Contains(slot) &&
-			t.aggregator.Add(reports.Get(slot), offsets.Get(slot)) == nil {
-			t.AddStoredReport(slot)
+	for report := range l.iterateStoredReports(t) {
+		if t.GetReported().Contains(report.Slot) {
+			continue
+		}
+		if isIncluded, _ := l.aggregateReport(t, report.Slot, report.Payload, report.Offsets); isIncluded {
+			t.AddStoredReport(report.Slot)
+		}
+	}
+}
+
+// iterateStoredReports yields the reports for t of the enrolled meters whose key setup is complete.
+func (l *leader) iterateStoredReports(t *total) iter.Seq[diagnosis.Report] {
+	return func(yield func(diagnosis.Report) bool) {
+		reports, r := t.group.Records.Table(t.getReportKey()), t.epoch.roster
+		for slot := range reports.Slots().All() {
+			offsets := l.getOffsets(t.getMeter(slot))
+			if r.IsEnrolled(slot, t.interval) && r.CanReport(slot) && len(offsets) == t.epoch.sizes.Offsets &&
+				!yield(diagnosis.Report{
+					Slot: slot, Interval: t.interval, Payload: reports.Get(slot), Offsets: offsets,
+				}) {
+				return
+			}
 		}
 	}
 }

@@ -18,6 +18,7 @@ type holder struct {
 	Holder
 	attemptCount           int
 	isAwaited, hasAnswered bool
+	isWrong                bool
 	askedAt                time.Duration
 	// dueAt is the expiry of the request if isAwaited, and else the time of the next one.
 	dueAt time.Duration
@@ -41,17 +42,18 @@ func CountSpares(missingCount int, loss float64) int {
 // FindDueHolder returns the committee index of the holder to ask now. loss is that of a round trip.
 func (s *Session) FindDueHolder(now time.Duration, loss float64) (index int, found bool) {
 	var best *holder
-	awaitedCount := 0
+	awaitedCount, needsWrongHolders := 0, s.needsWrongHolders()
 	for position := range s.holders {
 		if h := &s.holders[position]; h.isAwaited {
 			awaitedCount++
-		} else if !h.hasAnswered && h.dueAt <= now && (best == nil || h.getRank() < best.getRank()) {
+		} else if !h.hasAnswered && h.dueAt <= now && (!h.isWrong || needsWrongHolders) &&
+			(best == nil || h.getRank() < best.getRank()) {
 			best = h
 		}
 	}
 	missingCount := max(s.requiredCount-len(s.responses), 0)
 	if best == nil || s.attempt != nil ||
-		!s.isRejected && awaitedCount >= missingCount+CountSpares(missingCount, loss) {
+		!s.isRejected && !needsWrongHolders && awaitedCount >= missingCount+CountSpares(missingCount, loss) {
 		return 0, false
 	}
 	return best.Index, true
@@ -115,11 +117,15 @@ func (s *Session) HasRequestsInFlight() bool {
 	return slices.ContainsFunc(s.holders, func(h holder) bool { return h.isAwaited })
 }
 
-// hasAskedAll reports whether every holder has answered or is probably dark.
-func (s *Session) hasAskedAll() bool {
+// hasAsked reports whether every holder with that value of isWrong has answered or is probably dark.
+func (s *Session) hasAsked(isWrong bool) bool {
 	return !slices.ContainsFunc(s.holders, func(h holder) bool {
-		return !h.hasAnswered && h.attemptCount <= undelayedAttemptCount
+		return h.isWrong == isWrong && !h.hasAnswered && h.attemptCount <= undelayedAttemptCount
 	})
+}
+
+func (s *Session) needsWrongHolders() bool {
+	return len(s.wrongHolders) > 0 && s.hasAsked(false) && len(s.ListResponses()) < s.requiredCount
 }
 
 // GetWakeTime returns the next time after now at which a request expires or becomes due.

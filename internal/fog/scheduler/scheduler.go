@@ -15,6 +15,7 @@ const (
 	ClassControl Class = iota
 	ClassShares
 	ClassReports
+	ClassDiagnosis
 	ClassAcks
 	ClassBacklog
 	ClassSetup
@@ -22,7 +23,7 @@ const (
 )
 
 func (c Class) String() string {
-	return [ClassCount]string{"control", "shares", "reports", "acks", "backlog", "setup"}[c]
+	return [ClassCount]string{"control", "shares", "reports", "diagnosis", "acks", "backlog", "setup"}[c]
 }
 
 // A link that is no bottleneck is paced as if it had these properties, so that a node

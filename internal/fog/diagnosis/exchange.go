@@ -1,0 +1,160 @@
+package diagnosis
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// A silent meter gets minAttemptCount requests if enough others have answered, and
+// otherwise maxAttemptCount.
+const minAttemptCount, maxAttemptCount = 2, 6
+
+// Request is one datagram for a meter.
+type Request struct {
+	Slot int
+	Type wire.Type
+	Body []byte
+	// ResponseSize is the length of the datagram that answers it.
+	ResponseSize int
+}
+
+// replies holds well-formed payloads by slot.
+type replies map[int][]byte
+
+func (r replies) listSlots() (slots slotset.Set) {
+	for slot := range r {
+		slots.Add(slot)
+	}
+	return slots
+}
+
+// exchange puts one question to several meters, with retries.
+type exchange struct {
+	// id is that of a DiagnosisRequest, or the interval of a ShareRequest.
+	id          uint64
+	requestType wire.Type
+	// buildRequest also returns the length of a well-formed payload.
+	buildRequest func(slot int) (body []byte, payloadSize int)
+	enoughCount  int
+	// accept, if not nil, is called for each reply as it arrives.
+	accept func(slot int, payload []byte)
+	finish func(replies)
+
+	due      []int
+	inFlight []sentRequest
+	// unanswered holds the meters that have been asked.
+	unanswered map[int]question
+	replies    replies
+}
+
+type question struct{ attemptCount, payloadSize int }
+
+type sentRequest struct {
+	slot      int
+	expiresAt time.Duration
+}
+
+func (s *Session) startExchange(slots slotset.Set, e *exchange) {
+	e.due, e.unanswered, e.replies = slices.Collect(slots.All()), map[int]question{}, replies{}
+	if e.isFinished() {
+		e.finish(nil)
+		return
+	}
+	s.exchanges = append(s.exchanges, e)
+}
+
+// startQuery is startExchange for diagnosis requests.
+func (s *Session) startQuery(
+	slots slotset.Set, e *exchange, build func(slot int) (_ wire.DiagnosisRequest, payloadSize int),
+) {
+	e.id, e.requestType = s.drawID(), wire.TypeDiagnosisRequest
+	e.buildRequest = func(slot int) ([]byte, int) {
+		request, payloadSize := build(slot)
+		request.ID = e.id
+		return request.Append(nil), payloadSize
+	}
+	s.startExchange(slots, e)
+}
+
+// SendNext passes the next request to send, and reports whether one was due. send returns the
+// time at which the request counts as lost. A pass starts only here, so that it includes every
+// meter that became due while the radio was busy.
+func (s *Session) SendNext(send func(Request) (expiresAt time.Duration)) bool {
+	if !s.isPassRunning {
+		s.startPass()
+	}
+	// The newest goes first: it is short, and an older one may be for all meters.
+	for _, e := range slices.Backward(s.exchanges) {
+		if len(e.due) > 0 {
+			slot := e.due[0]
+			body, payloadSize := e.buildRequest(slot)
+			expiresAt := send(Request{slot, e.requestType, body, wire.DiagnosisResponseOverhead + payloadSize})
+			e.due, e.inFlight = e.due[1:], append(e.inFlight, sentRequest{slot, expiresAt})
+			e.unanswered[slot] = question{e.unanswered[slot].attemptCount + 1, payloadSize}
+			return true
+		}
+	}
+	return false
+}
+
+// HandleResponse reports whether response is the first answer to a request. Call Advance next.
+func (s *Session) HandleResponse(slot int, response wire.DiagnosisResponse) bool {
+	return s.addReply(wire.TypeDiagnosisRequest, response.ID, slot, response.Payload)
+}
+
+func (s *Session) addReply(requestType wire.Type, id uint64, slot int, payload []byte) bool {
+	for _, e := range s.exchanges {
+		asked, isAsked := e.unanswered[slot]
+		if !isAsked || e.requestType != requestType || e.id != id {
+			continue
+		}
+		delete(e.unanswered, slot)
+		e.due = slices.DeleteFunc(e.due, func(due int) bool { return due == slot })
+		e.inFlight = slices.DeleteFunc(e.inFlight, func(request sentRequest) bool { return request.slot == slot })
+		if len(payload) == asked.payloadSize {
+			if e.replies[slot] = bytes.Clone(payload); e.accept != nil {
+				e.accept(slot, e.replies[slot])
+			}
+		}
+		return true
+	}
+	return false
+}
+
+func (e *exchange) expireRequests(now time.Duration) {
+	attemptLimit := maxAttemptCount
+	if len(e.replies) >= e.enoughCount {
+		attemptLimit = minAttemptCount
+	}
+	for _, request := range e.inFlight {
+		if request.expiresAt <= now && e.unanswered[request.slot].attemptCount < attemptLimit {
+			e.due = append(e.due, request.slot)
+		}
+	}
+	e.inFlight = slices.DeleteFunc(e.inFlight, func(request sentRequest) bool { return request.expiresAt <= now })
+}
+
+func (e *exchange) isFinished() bool { return len(e.due) == 0 && len(e.inFlight) == 0 }
+
+// Check is a question for the center.
+type Check struct {
+	ID uint64
+	*rpc.CheckDiagnostic
+	finish func(isZero bool)
+}
+
+// ListChecks returns the checks without a result. The slice is valid until the next call to s.
+func (s *Session) ListChecks() []*Check { return s.checks }
+
+// HandleCheck records the center's result for check. A repeated one has no effect.
+func (s *Session) HandleCheck(check *Check, isZero bool) {
+	if index := slices.Index(s.checks, check); index >= 0 {
+		s.checks = slices.Delete(s.checks, index, index+1)
+		check.finish(isZero)
+	}
+}

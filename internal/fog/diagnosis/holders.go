@@ -1,0 +1,153 @@
+package diagnosis
+
+import (
+	"bytes"
+	"slices"
+
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// Holders are compared with witnessCount meters at a time, in up to maxVettingCount rounds,
+// because the witnesses may be faulty or dark themselves.
+const witnessCount, maxVettingCount = 4, 4
+
+// shares holds, by holder slot, the concatenated responses for the groups of one request.
+type shares = replies
+
+func (s *Session) requestShares(holders slotset.Set, request wire.DiagnosisRequest, finish func(shares)) {
+	request.Query = wire.QueryShares
+	size := len(request.ListGroups()) * s.config.Scheme.Sizes().Response
+	s.startQuery(holders, &exchange{enoughCount: s.countEnoughHolders(holders), finish: finish},
+		func(int) (wire.DiagnosisRequest, int) { return request, size })
+}
+
+// countEnoughHolders returns the threshold and most of the spares, some of which may be wrong.
+func (s *Session) countEnoughHolders(holders slotset.Set) int {
+	return holders.Count() - (holders.Count()-s.config.Threshold)/3
+}
+
+func (s *Session) requestDigests(slots slotset.Set, nonce uint64, enoughCount int, finish func(replies)) {
+	s.startQuery(slots, &exchange{enoughCount: enoughCount, finish: finish},
+		func(slot int) (wire.DiagnosisRequest, int) {
+			request := wire.DiagnosisRequest{Query: wire.QueryPadDigests, Nonce: nonce, Grant: s.config.GetGrant(slot)}
+			return request, len(s.config.Committee) * scheme.DigestSize
+		})
+}
+
+// listResponses returns the responses of holders for the group at groupIndex.
+func (s *Session) listResponses(received shares, groupIndex int, holders slotset.Set) (responses []scheme.Response) {
+	size := s.config.Scheme.Sizes().Response
+	for holder, slot := range s.config.Committee {
+		if holders.Contains(slot) {
+			responses = append(responses, scheme.Response{
+				Holder: holder, Value: received[slot][groupIndex*size:][:size],
+			})
+		}
+	}
+	return responses
+}
+
+// listMatches returns the holders whose response for one meter has that meter's digest.
+func (s *Session) listMatches(received shares, groupIndex int, digests []byte) (matches slotset.Set) {
+	for _, response := range s.listResponses(received, groupIndex, received.listSlots()) {
+		if bytes.HasPrefix(digests[response.Holder*scheme.DigestSize:], scheme.DigestResponse(response.Value)) {
+			matches.Add(s.config.Committee[response.Holder])
+		}
+	}
+	return matches
+}
+
+// vetHolders finds the holders whose pad matches that of a witness. If they reach the threshold,
+// the witnesses are credible, and each other holder that has answered is wrong.
+func (s *Session) vetHolders(remainingCount int, finish func(hasThreshold bool)) {
+	if remainingCount == 0 {
+		finish(false)
+		return
+	}
+	committee, nonce := s.config.Committee, s.drawID()
+	var witnesses slotset.Set
+	for range witnessCount {
+		s.witnessIndex = (s.witnessIndex + 1) % len(committee)
+		witnesses.Add(committee[s.witnessIndex])
+	}
+	s.requestDigests(witnesses, nonce, witnessCount/2, func(digests replies) {
+		if len(digests) == 0 {
+			s.vetHolders(remainingCount-1, finish)
+			return
+		}
+		request := wire.DiagnosisRequest{Nonce: nonce, Slots: digests.listSlots(), GroupSize: 1}
+		s.requestShares(slotset.New(committee...), request, func(received shares) {
+			var matches slotset.Set
+			for groupIndex, witness := range slices.Collect(request.Slots.All()) {
+				matches = slotset.Unite(matches, s.listMatches(received, groupIndex, digests[witness]))
+			}
+			switch {
+			case len(received) < s.config.Threshold:
+				finish(false)
+			case matches.Count() < s.config.Threshold:
+				s.vetHolders(remainingCount-1, finish)
+			default:
+				s.vetted = matches
+				s.ExcludeHolders(received.listSlots().Subtract(matches))
+				finish(true)
+			}
+		})
+	})
+}
+
+// ConfirmResponses asks holders to compute their responses for a frozen set again, and excludes
+// each that gets another value. That finds the faults that spare diagnostics. It requires !IsConfirming.
+func (s *Session) ConfirmResponses(interval uint32, included slotset.Set, responses []scheme.Response) {
+	values := replies{}
+	for _, response := range responses {
+		values[s.config.Committee[response.Holder]] = response.Value
+	}
+	s.isConfirming = true
+	s.startQuery(values.listSlots(), &exchange{
+		enoughCount: len(values),
+		accept: func(slot int, payload []byte) {
+			if !bytes.Equal(payload, values[slot]) {
+				s.ExcludeHolders(slotset.New(slot))
+			}
+		},
+		finish: func(replies) { s.isConfirming = false },
+	}, func(int) (wire.DiagnosisRequest, int) {
+		request := wire.DiagnosisRequest{Query: wire.QueryConfirmation, Interval: interval, Slots: included}
+		return request, s.config.Scheme.Sizes().Response
+	})
+}
+
+// IsConfirming reports whether a call of ConfirmResponses is in progress.
+func (s *Session) IsConfirming() bool { return s.isConfirming }
+
+// RetestHolders sends each wrong holder the share request of a total that has been published
+// without it, and reinstates it if its response is correct.
+func (s *Session) RetestHolders(
+	interval uint32, buildRequest func(holder int) []byte, isCorrect func(scheme.Response) bool,
+) {
+	committee := slotset.New(s.config.Committee...)
+	s.startExchange(committee.Subtract(committee.Subtract(s.record.WrongHolders)), &exchange{
+		id: uint64(interval), requestType: wire.TypeShareRequest,
+		buildRequest: func(slot int) ([]byte, int) {
+			return buildRequest(slices.Index(s.config.Committee, slot)), s.config.Scheme.Sizes().Response
+		},
+		accept: func(slot int, payload []byte) {
+			if isCorrect(scheme.Response{Holder: slices.Index(s.config.Committee, slot), Value: payload}) {
+				removeSlot(slot, &s.record.WrongHolders)
+			}
+		},
+		finish: func(replies) {},
+	})
+}
+
+// HandleShareResponse is HandleResponse for RetestHolders.
+func (s *Session) HandleShareResponse(slot int, response wire.ShareResponse) bool {
+	return s.addReply(wire.TypeShareRequest, uint64(response.Interval), slot, response.Value)
+}
+
+// ExcludeHolders records that the responses of the holders in slots are wrong.
+func (s *Session) ExcludeHolders(slots slotset.Set) {
+	s.record.WrongHolders = slotset.Unite(s.record.WrongHolders, slots)
+}

@@ -1,0 +1,229 @@
+package diagnosis
+
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// splitCount is the number of groups into which a failing group is split. See journal/diagnosis.md.
+const splitCount = 8
+
+// pass tests some meters at one nonce. It collects their diagnostics, vets the holders if
+// necessary, and splits each group that does not decrypt to zero until single meters remain.
+type pass struct {
+	*Session
+	nonce      uint64
+	diagnostic scheme.Diagnostic
+	// untested holds the meters without a result, by slot.
+	untested map[int]*sample
+	// holders is the value of vetted at the start of the search.
+	holders slotset.Set
+	// rounds holds the sets still to be tested, each with its group size.
+	rounds []wire.DiagnosisRequest
+}
+
+// sample is a subject with its meter's answer.
+type sample struct {
+	*subject
+	ciphertext, offsets []byte
+}
+
+func (s *Session) startPass() {
+	var slots slotset.Set
+	for slot, subject := range s.subjects {
+		if subject.dueAt <= s.now {
+			slots.Add(slot)
+		}
+	}
+	if len(slots) == 0 {
+		return
+	}
+	p := &pass{Session: s, nonce: s.drawID(), untested: map[int]*sample{}}
+	p.diagnostic, s.isPassRunning = s.config.Scheme.NewDiagnostic(p.nonce), true
+	for slot := range slots.All() {
+		p.untested[slot] = &sample{subject: s.subjects[slot]}
+	}
+	sizes, quarantined := s.config.Scheme.Sizes(), s.record.ListQuarantined()
+	e := &exchange{enoughCount: len(p.untested), accept: p.addSample, finish: p.startSearch}
+	s.startQuery(slots, e, func(slot int) (wire.DiagnosisRequest, int) {
+		request := wire.DiagnosisRequest{
+			Query: wire.QueryDiagnostic, Nonce: p.nonce, Interval: p.untested[slot].Interval,
+			Grant: s.config.GetGrant(slot),
+		}
+		if quarantined.Contains(slot) {
+			request.Query = wire.QueryDiagnosticAndOffsets
+			return request, sizes.Report + sizes.Proof + sizes.Offsets
+		}
+		return request, sizes.Report + sizes.Proof
+	})
+}
+
+func (p *pass) addSample(slot int, payload []byte) {
+	sizes, m := p.config.Scheme.Sizes(), p.untested[slot]
+	m.ciphertext, m.offsets = payload[:sizes.Report], payload[sizes.Report+sizes.Proof:]
+	if len(m.offsets) == 0 {
+		m.offsets = m.Offsets
+	}
+	if !p.diagnostic.VerifyReport(slot, m.Interval, m.Payload, m.ciphertext, payload[sizes.Report:][:sizes.Proof]) ||
+		p.config.Scheme.NewAggregator().Add(m.ciphertext, m.offsets) != nil {
+		p.recordResult(slotset.New(slot), false)
+	}
+}
+
+// startSearch counts the silence of a meter only if other meters or the holders have just answered.
+func (p *pass) startSearch(answers replies) {
+	search := func(hasThreshold bool) {
+		var sampled slotset.Set
+		for slot, m := range p.untested {
+			if m.ciphertext != nil {
+				sampled.Add(slot)
+			} else if hasThreshold {
+				m.ignoredCount++
+			}
+		}
+		if hasThreshold && len(sampled) > 0 {
+			// A few meters probably all pass, and one group shows that.
+			groupSize := sampled.Count()
+			if groupSize > splitCount*splitCount {
+				groupSize = divideGroup(groupSize)
+			}
+			p.holders = p.vetted
+			p.addRounds(sampled, groupSize)
+		}
+		p.startRound()
+	}
+	if len(answers) == 0 || p.vetted == nil && len(p.untested) > 0 {
+		p.vetHolders(maxVettingCount, search)
+	} else {
+		search(true)
+	}
+}
+
+func divideGroup(groupSize int) int { return (groupSize + splitCount - 1) / splitCount }
+
+func (p *pass) addRounds(slots slotset.Set, groupSize int) {
+	for chunk := range slices.Chunk(slices.Collect(slots.All()), wire.MaxGroupCount*groupSize) {
+		p.rounds = append(p.rounds, wire.DiagnosisRequest{
+			Nonce: p.nonce, Slots: slotset.New(chunk...), GroupSize: groupSize,
+		})
+	}
+}
+
+func (p *pass) startRound() {
+	if len(p.rounds) == 0 {
+		p.finishPass()
+		return
+	}
+	round := p.rounds[0]
+	p.rounds = p.rounds[1:]
+	p.requestShares(p.holders, round, func(received shares) {
+		if len(received) < p.config.Threshold {
+			p.vetted = nil
+			p.finishPass()
+			return
+		}
+		var tests []groupTest
+		for index, group := range round.ListGroups() {
+			tests = append(tests, groupTest{group, p.listResponses(received, index, received.listSlots())})
+		}
+		p.testGroups(tests, func(failing slotset.Set) {
+			if round.GroupSize == 1 {
+				p.attributeFailures(round, received, failing)
+				return
+			}
+			p.addRounds(failing, divideGroup(round.GroupSize))
+			p.startRound()
+		})
+	})
+}
+
+type groupTest struct {
+	slots     slotset.Set
+	responses []scheme.Response
+}
+
+// testGroups releases the groups that decrypt to zero, and passes the union of the others to finish.
+func (p *pass) testGroups(tests []groupTest, finish func(failing slotset.Set)) {
+	var failing slotset.Set
+	for _, test := range tests {
+		var samples []scheme.Sample
+		for slot := range test.slots.All() {
+			m := p.untested[slot]
+			samples = append(samples, scheme.Sample{Slot: slot, Ciphertext: m.ciphertext, Offsets: m.offsets})
+		}
+		unmasked, err := p.diagnostic.Unmask(samples, test.responses)
+		if failing = slotset.Unite(failing, test.slots); err != nil {
+			continue // A response is malformed.
+		}
+		request := &rpc.CheckDiagnostic{Epoch: p.record.Epoch, Nonce: p.nonce, Slots: test.slots, Unmasked: unmasked}
+		p.checks = append(p.checks, &Check{ID: p.drawID(), CheckDiagnostic: request, finish: func(isZero bool) {
+			if isZero {
+				failing = failing.Subtract(test.slots)
+				p.recordResult(test.slots, true)
+			}
+			if len(p.checks) == 0 {
+				finish(failing)
+			}
+		}})
+	}
+	if len(p.checks) == 0 {
+		finish(failing)
+	}
+}
+
+// attributeFailures decides between each failing meter and the holders, by comparing their pads. A
+// meter is faulty if it differs from most holders, or fails with only those that match it.
+func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, failing slotset.Set) {
+	p.requestDigests(failing, p.nonce, failing.Count(), func(digests replies) {
+		var tests []groupTest
+		mismatches := map[int]slotset.Set{}
+		for index, slot := range slices.Collect(round.Slots.All()) {
+			if !failing.Contains(slot) {
+				continue
+			} else if digests[slot] == nil {
+				p.untested[slot].ignoredCount++
+				continue
+			}
+			if matches := p.listMatches(received, index, digests[slot]); matches.Count() >= p.config.Threshold {
+				mismatches[slot] = received.listSlots().Subtract(matches)
+				tests = append(tests, groupTest{slotset.New(slot), p.listResponses(received, index, matches)})
+			} else if 2*matches.Count() <= len(received) {
+				p.recordResult(slotset.New(slot), false)
+			}
+		}
+		p.testGroups(tests, func(faulty slotset.Set) {
+			p.recordResult(faulty, false)
+			for slot, holders := range mismatches {
+				if !faulty.Contains(slot) {
+					p.ExcludeHolders(holders)
+				}
+			}
+			p.startRound()
+		})
+	})
+}
+
+func (p *pass) recordResult(slots slotset.Set, hasPassed bool) {
+	for slot := range slots.All() {
+		m := p.untested[slot]
+		delete(p.untested, slot)
+		if m.passCount, m.dueAt = maxPassCount, never; hasPassed {
+			p.releaseMeter(m.Report, m.offsets)
+		} else {
+			p.quarantineMeter(slot, &p.record.Failed)
+		}
+	}
+}
+
+func (p *pass) finishPass() {
+	p.isPassRunning = false
+	for _, m := range p.untested {
+		if m.passCount, m.dueAt = m.passCount+1, p.now+p.config.RetryDelay; m.passCount == maxPassCount {
+			m.dueAt = never
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package node
+
+import (
+	"encoding/binary"
+	"hash/fnv"
+	"iter"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/fog/diagnosis"
+	"fogsum.example/fogsum/internal/fog/scheduler"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// activeDiagnosis connects the diagnosis of one epoch to the meter link and the center.
+type activeDiagnosis struct {
+	*diagnosis.Session
+	group *group
+	epoch *epoch
+	// quarantined is the set that the open totals reflect.
+	quarantined slotset.Set
+}
+
+// getRecord returns nil if d is nil.
+func (d *activeDiagnosis) getRecord() *rpc.Diagnosis {
+	if d == nil {
+		return nil
+	}
+	return d.GetRecord()
+}
+
+func (d *activeDiagnosis) isRecorded() bool {
+	return proto.Equal(d.GetRecord(), d.group.state.FindDiagnosis(d.epoch.roster.Epoch))
+}
+
+// findDiagnosis returns nil for an epoch without any fault, as nearly all are.
+func (l *leader) findDiagnosis(g *group, e *epoch) *activeDiagnosis {
+	for _, d := range l.diagnoses {
+		if d.group == g && d.epoch.roster.Epoch == e.roster.Epoch {
+			return d
+		}
+	}
+	return nil
+}
+
+// knowsDiagnoses reports whether the state of g has what the previous leader recorded.
+func (l *leader) knowsDiagnoses(g *group) bool { return g.config != nil && !l.hasOldState(g) }
+
+// updateDiagnoses follows the state and the rosters of the groups.
+func (l *leader) updateDiagnoses() {
+	l.diagnoses = slices.DeleteFunc(l.diagnoses, func(d *activeDiagnosis) bool {
+		return !slices.Contains(l.mesh.groups, d.group) || d.group.config.findEpoch(d.epoch.roster.Epoch) == nil
+	})
+	for _, g := range l.mesh.groups {
+		if !l.knowsDiagnoses(g) {
+			continue
+		}
+		var previous *activeDiagnosis
+		for _, e := range g.config.epochs {
+			d := l.findDiagnosis(g, e)
+			if record := g.state.FindDiagnosis(e.roster.Epoch); d != nil {
+				d.epoch = e
+			} else if record != nil {
+				d = l.startDiagnosis(g, e, record)
+			} else if record = previous.carryOver(e); record != nil && e.roster.FirstInterval < l.openInterval {
+				d = l.startDiagnosis(g, e, record)
+			}
+			previous = d
+		}
+	}
+}
+
+// carryOver returns the first record of the next epoch, or nil if d has no finding. d may be nil.
+func (d *activeDiagnosis) carryOver(next *epoch) *rpc.Diagnosis {
+	r := d.getRecord()
+	if len(slotset.Unite(r.ListQuarantined(), r.GetSuspects(), r.GetWrongHolders())) == 0 {
+		return nil
+	}
+	convert := func(slots slotset.Set) (converted slotset.Set) {
+		for slot := range slots.All() {
+			if slot >= len(d.epoch.roster.Members) {
+				break // The record is newer than this node's roster.
+			} else if slot = next.findSlot(d.epoch.roster.Members[slot].Key); slot >= 0 {
+				converted.Add(slot)
+			}
+		}
+		return converted
+	}
+	return &rpc.Diagnosis{
+		Epoch: uint32(next.roster.Epoch), Suspects: convert(r.Suspects), Failed: convert(r.Failed),
+		Malformed: convert(r.Malformed), Unresponsive: convert(r.Unresponsive),
+	}
+}
+
+// ensureDiagnosis requires knowsDiagnoses.
+func (l *leader) ensureDiagnosis(t *total) *activeDiagnosis {
+	l.updateDiagnoses()
+	if d := l.findDiagnosis(t.group, t.epoch); d != nil {
+		return d
+	}
+	return l.startDiagnosis(t.group, t.epoch, &rpc.Diagnosis{Epoch: uint32(t.epoch.roster.Epoch)})
+}
+
+func (l *leader) startDiagnosis(g *group, e *epoch, record *rpc.Diagnosis) *activeDiagnosis {
+	n, d, seed := l.node, &activeDiagnosis{group: g, epoch: e}, fnv.New64a()
+	for _, value := range []uint64{uint64(n.Node), n.incarnation, l.fence, uint64(n.now)} {
+		seed.Write(binary.BigEndian.AppendUint64(nil, value))
+	}
+	d.Session = diagnosis.NewSession(diagnosis.Config{
+		Scheme: e.scheme, Threshold: e.roster.Threshold, Committee: e.roster.Committee,
+		RetryDelay: l.timing.MaxBackoff(), FirstID: seed.Sum64(),
+		GetGrant: func(slot int) []byte { return d.epoch.grants[slot*centerlink.GrantSize:][:centerlink.GrantSize] },
+	}, record)
+	l.diagnoses = append(l.diagnoses, d)
+	l.submitStoredReports(d)
+	return d
+}
+
+// iterateTotals yields the open totals of the epoch of d.
+func (l *leader) iterateTotals(d *activeDiagnosis) iter.Seq[*total] {
+	return func(yield func(*total) bool) {
+		for _, t := range l.totals {
+			if l.findDiagnosis(t.group, t.epoch) == d && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+func (l *leader) submitStoredReports(d *activeDiagnosis) {
+	for t := range l.iterateTotals(d) {
+		for report := range l.iterateStoredReports(t) {
+			d.AddReport(report)
+		}
+	}
+}
+
+// advanceDiagnosis does whatever is due in d, without using airtime.
+func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
+	d.Advance(l.node.now)
+	for _, check := range d.ListChecks() {
+		d.group.request(operationKey{kind: operationCheckDiagnostic, subject: uint32(check.ID)}, func() *rpc.Operation {
+			return &rpc.Operation{Kind: &rpc.Operation_CheckDiagnostic{CheckDiagnostic: check.CheckDiagnostic}}
+		}, func(result *rpc.Result) {
+			if result.Code == rpc.Code_CODE_OK {
+				d.HandleCheck(check, result.IsZero)
+			}
+		})
+	}
+	l.applyQuarantine(d)
+}
+
+func (l *leader) recordDiagnosis(d *activeDiagnosis) {
+	if !d.isRecorded() {
+		d.group.request(operationKey{kind: operationSetDiagnosis, subject: d.GetRecord().Epoch}, func() *rpc.Operation {
+			request := &rpc.SetDiagnosis{Fence: l.fence, Diagnosis: d.GetRecord().CloneVT()}
+			return &rpc.Operation{Kind: &rpc.Operation_SetDiagnosis{SetDiagnosis: request}}
+		}, func(*rpc.Result) {})
+	}
+}
+
+// sendDiagnosisRequest sends the next request of d, and reports whether one was due.
+func (l *leader) sendDiagnosisRequest(d *activeDiagnosis) bool {
+	return d.SendNext(func(request diagnosis.Request) time.Duration {
+		m, answerAt := meter{d.group, d.epoch, request.Slot}, l.node.now
+		if to, found := l.selectPath(m); found {
+			l.transmit(scheduler.ClassDiagnosis, m, to, m.makeHeader(request.Type), request.Body)
+			answerAt = l.book(scheduler.ClassDiagnosis, l.scheduler.GetCost(request.ResponseSize))
+		}
+		return answerAt + l.monitor.GetTimeout()
+	})
+}
+
+func (l *leader) handleDiagnosisResponse(u uplink, response wire.DiagnosisResponse) (_ Disposition, isRequested bool) {
+	if d := l.findDiagnosis(u.group, u.epoch); d != nil && d.HandleResponse(u.slot, response) {
+		return Accepted, true
+	}
+	return Late, false
+}

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/fog/recovery"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// diagnoseFailure starts the diagnosis of a total that has failed to decrypt, and returns what
+// to submit in place of attempt. Either may be nil.
+func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.Attempt {
+	n, r, d := l.node, t.recovery, l.ensureDiagnosis(t)
+	if !r.isFailureReported {
+		r.isFailureReported = true
+		d.HandleFailure(r.included, t.epoch.roster.Enrolled(t.interval))
+		l.submitStoredReports(d)
+	}
+	closeAt := l.getCloseTime(t.interval)
+	if r.IsExhausted() && !d.IsConfirming() {
+		if r.confirmAt > 0 && r.included.Intersects(d.GetRecord().ListQuarantined()) {
+			attempt = &recovery.Attempt{Conclusive: true}
+		} else if n.now >= r.confirmAt {
+			d.ConfirmResponses(t.interval, r.included, r.ListResponses())
+			r.confirmAt = n.now + max((n.now-closeAt)/2, l.timing.RadioTimeout())
+		}
+		if attempt == nil {
+			n.wakeBy(r.confirmAt)
+		}
+	}
+	if attempt == nil || !attempt.Conclusive {
+		return attempt
+	}
+	// The outcome deletes the reports, which a new leader would need in order to continue.
+	if withholdAt := closeAt + l.timing.WithholdDelay(); n.now < withholdAt && d.IsTesting(r.included) {
+		n.wakeBy(withholdAt)
+		return nil
+	} else if !d.isRecorded() {
+		return nil
+	}
+	return attempt
+}
+
+// updateWrongHolders follows the publication of t, which shows that attempt was right.
+func (l *leader) updateWrongHolders(t *total, attempt *recovery.Attempt) {
+	d, r := l.findDiagnosis(t.group, t.epoch), t.recovery
+	if d == nil {
+		return
+	}
+	d.RetestHolders(t.interval, r.buildRequest, func(response scheme.Response) bool {
+		return r.IsConsistent(attempt, response)
+	})
+	for _, holder := range attempt.FaultyHolders {
+		d.ExcludeHolders(slotset.New(t.epoch.roster.Committee[holder]))
+	}
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+
+	"fogsum.example/fogsum/internal/fog/diagnosis"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// A quarantined meter's report is stored and tested, but joins a total only if the meter
+// passes before the seal. A suspect's report joins at once, and may be removed before the seal.
+
+// getOffsets returns the share offsets of m, or nil.
+func (l *leader) getOffsets(m meter) []byte {
+	offsets := m.group.getOffsets(m.epoch).Get(m.slot)
+	for _, repaired := range l.findDiagnosis(m.group, m.epoch).getRecord().GetRepairedOffsets() {
+		if int(repaired.Slot) == m.slot {
+			offsets = repaired.Offsets
+		}
+	}
+	return offsets
+}
+
+// aggregateReport adds a report to the aggregate of t unless its meter is quarantined, and
+// submits it for a test if the meter needs one. An error means that it is malformed.
+func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (isIncluded bool, err error) {
+	d := l.findDiagnosis(t.group, t.epoch)
+	if isIncluded = !d.getRecord().IsQuarantined(slot); isIncluded {
+		err = t.aggregator.Add(payload, offsets)
+	} else {
+		// The stored offsets may be what is malformed, and the test asks for them again.
+		err = t.epoch.scheme.NewAggregator().Add(payload, make([]byte, len(offsets)))
+	}
+	if err != nil {
+		t.group.logger.Warn("malformed report", "interval", t.interval, "meter", t.epoch.roster.Members[slot].ID,
+			"error", err)
+		if l.knowsDiagnoses(t.group) {
+			l.ensureDiagnosis(t).AddMalformedReport(slot)
+		}
+		return false, err
+	}
+	if d != nil {
+		d.AddReport(diagnosis.Report{Slot: slot, Interval: t.interval, Payload: payload, Offsets: offsets})
+	}
+	return isIncluded, nil
+}
+
+// applyQuarantine updates the open totals after a change of the quarantined meters.
+func (l *leader) applyQuarantine(d *activeDiagnosis) {
+	quarantined := d.GetRecord().ListQuarantined()
+	if bytes.Equal(quarantined, d.quarantined) {
+		return
+	}
+	d.quarantined = quarantined
+	d.group.logger.Warn("quarantine changed", "epoch", d.epoch.roster.Epoch, "slots", slices.Collect(quarantined.All()))
+	for t := range l.iterateTotals(d) {
+		l.removeReports(t, quarantined)
+		t.examinedCount = 0
+	}
+}
+
+// removeReports makes slots count as missing, and aggregates the stored reports of the others.
+func (l *leader) removeReports(t *total, slots slotset.Set) {
+	if !t.GetReported().Intersects(slots) {
+		return
+	}
+	var aggregated slotset.Set
+	t.aggregator = t.epoch.scheme.NewAggregator()
+	for report := range l.iterateStoredReports(t) {
+		if t.GetReported().Contains(report.Slot) && !slots.Contains(report.Slot) &&
+			t.aggregator.Add(report.Payload, report.Offsets) == nil {
+			aggregated.Add(report.Slot)
+		}
+	}
+	t.RemoveReports(l.node.now, t.GetReported().Subtract(aggregated))
+}
+
+// awaitsTests reports whether the seal of t waits for the results of suspects, which it does for
+// as long as the deadline permits. Before the cutoff, no meter may be left out.
+func (l *leader) awaitsTests(t *total) bool {
+	d, conditions := l.findDiagnosis(t.group, t.epoch), l.getConditions(t)
+	suspects := slotset.Set(d.getRecord().GetSuspects())
+	if !t.GetReported().Intersects(suspects) || !t.MeetsFloor() {
+		return false
+	}
+	hasTime := conditions.IsOverdue() || conditions.Now < conditions.GetLastSealTime()
+	return conditions.Now < conditions.CloseAt+l.timing.Cutoff || hasTime && d.IsTesting(suspects)
+}
+
+// removeSuspects leaves out the meters that have not passed, unless t needs them.
+func (l *leader) removeSuspects(t *total) {
+	suspects := l.findDiagnosis(t.group, t.epoch).getRecord().GetSuspects()
+	if len(suspects) > 0 && t.MeetsFloorWithout(suspects) {
+		l.removeReports(t, suspects)
+	}
+}

@@ -1,0 +1,112 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+const (
+	// MaxGroupCount bounds the groups of one QueryShares.
+	MaxGroupCount = 32
+	// DiagnosisResponseOverhead is the length of a datagram with an empty DiagnosisResponse.
+	DiagnosisResponseOverhead = Overhead + requestIDSize
+
+	requestIDSize              = 8
+	diagnosisRequestPrefixSize = 1 + requestIDSize + 8 + 4 + 2
+)
+
+// Query is what a DiagnosisRequest asks for.
+type Query uint8
+
+// The queries. The first three go to any meter, and the others to a holder.
+const (
+	// QueryDiagnostic asks for the diagnostic at Nonce, and the proof for the report of Interval.
+	QueryDiagnostic Query = iota + 1
+	// QueryDiagnosticAndOffsets also asks for the meter's per-epoch share offsets.
+	QueryDiagnosticAndOffsets
+	// QueryPadDigests asks for the digests of the meter's pads at Nonce.
+	QueryPadDigests
+	// QueryShares asks for the response at Nonce for each of ListGroups.
+	QueryShares
+	// QueryConfirmation asks a holder that has answered for Interval and Slots to compute that
+	// answer again, and to repeat it if it is the same.
+	QueryConfirmation
+)
+
+// DiagnosisRequest asks a meter for a value that hides no reading.
+type DiagnosisRequest struct {
+	Query Query
+	// ID is echoed in the response.
+	ID, Nonce uint64
+	Interval  uint32
+	GroupSize int
+	// Grant is the meter's sealed scale seed, in a query for any meter.
+	Grant []byte
+	// Slots takes the position of Grant in a query for a holder.
+	Slots slotset.Set
+}
+
+// Append appends the encoded body to dst.
+func (r DiagnosisRequest) Append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint64(append(dst, byte(r.Query)), r.ID)
+	dst = binary.BigEndian.AppendUint64(dst, r.Nonce)
+	dst = binary.BigEndian.AppendUint32(dst, r.Interval)
+	dst = binary.BigEndian.AppendUint16(dst, uint16(r.GroupSize))
+	return append(append(dst, r.Grant...), r.Slots...)
+}
+
+// ParseDiagnosisRequest decodes a body of TypeDiagnosisRequest.
+func ParseDiagnosisRequest(body []byte) (DiagnosisRequest, error) {
+	if err := checkMinimumSize(TypeDiagnosisRequest, body, diagnosisRequestPrefixSize); err != nil {
+		return DiagnosisRequest{}, err
+	}
+	r := DiagnosisRequest{
+		Query: Query(body[0]), ID: binary.BigEndian.Uint64(body[1:]), Nonce: binary.BigEndian.Uint64(body[9:]),
+		Interval: binary.BigEndian.Uint32(body[17:]), GroupSize: int(binary.BigEndian.Uint16(body[21:])),
+	}
+	switch r.Query {
+	case QueryDiagnostic, QueryDiagnosticAndOffsets, QueryPadDigests:
+		r.Grant = body[diagnosisRequestPrefixSize:]
+	case QueryShares, QueryConfirmation:
+		r.Slots = body[diagnosisRequestPrefixSize:]
+	default:
+		return DiagnosisRequest{}, fmt.Errorf("diagnosis query %d is unknown", r.Query)
+	}
+	if r.Query == QueryShares && (r.GroupSize == 0 || r.Slots.Count() > MaxGroupCount*r.GroupSize) {
+		return DiagnosisRequest{},
+			fmt.Errorf("diagnosis request has %d slots in groups of %d, expected at most %d groups",
+				r.Slots.Count(), r.GroupSize, MaxGroupCount)
+	}
+	return r, nil
+}
+
+// ListGroups splits Slots, in ascending order, into groups of GroupSize. The last may be smaller.
+func (r DiagnosisRequest) ListGroups() (groups []slotset.Set) {
+	for slots := range slices.Chunk(slices.Collect(r.Slots.All()), r.GroupSize) {
+		groups = append(groups, slotset.New(slots...))
+	}
+	return groups
+}
+
+// DiagnosisResponse answers a DiagnosisRequest.
+type DiagnosisResponse struct {
+	ID uint64
+	// Payload is empty if the meter cannot answer.
+	Payload []byte
+}
+
+// Append appends the encoded body to dst.
+func (r DiagnosisResponse) Append(dst []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(dst, r.ID), r.Payload...)
+}
+
+// ParseDiagnosisResponse decodes a body of TypeDiagnosisResponse.
+func ParseDiagnosisResponse(body []byte) (DiagnosisResponse, error) {
+	if err := checkMinimumSize(TypeDiagnosisResponse, body, requestIDSize); err != nil {
+		return DiagnosisResponse{}, err
+	}
+	return DiagnosisResponse{ID: binary.BigEndian.Uint64(body), Payload: body[requestIDSize:]}, nil
+}
