@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/fog/recovery"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -17,9 +19,10 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 	}
 	closeAt := l.getCloseTime(t.interval)
 	if r.IsExhausted() && !d.IsConfirming() {
-		if r.confirmAt > 0 && r.included.Intersects(d.GetRecord().ListQuarantined()) {
+		if r.confirmAt > 0 && (r.included.Intersects(d.GetRecord().ListQuarantined()) || r.isAggregateWrong) {
 			attempt = &recovery.Attempt{Conclusive: true}
 		} else if n.now >= r.confirmAt {
+			r.isAggregateWrong = l.differsFromStoredReports(t)
 			d.ConfirmResponses(t.interval, r.included, r.ListResponses())
 			r.confirmAt = n.now + max((n.now-closeAt)/2, l.timing.RadioTimeout())
 		}
@@ -38,6 +41,12 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 		return nil
 	}
 	return attempt
+}
+
+// differsFromStoredReports reports whether this node can show that the frozen aggregate of t is wrong.
+func (l *leader) differsFromStoredReports(t *total) bool {
+	aggregator, aggregated := l.combineStoredReports(t, t.recovery.included)
+	return aggregated.Count() == t.recovery.included.Count() && !bytes.Equal(aggregator.Bytes(), t.recovery.aggregate)
 }
 
 // updateWrongHolders follows the publication of t, which shows that attempt was right.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
@@ -66,14 +67,19 @@ func (l *leader) removeReports(t *total, slots slotset.Set) {
 		return
 	}
 	var aggregated slotset.Set
-	t.aggregator = t.epoch.scheme.NewAggregator()
+	t.aggregator, aggregated = l.combineStoredReports(t, t.GetReported().Subtract(slots))
+	t.RemoveReports(l.node.now, t.GetReported().Subtract(aggregated))
+}
+
+// combineStoredReports returns the aggregate of those of slots that have a valid stored report for t.
+func (l *leader) combineStoredReports(t *total, slots slotset.Set) (_ scheme.Aggregator, aggregated slotset.Set) {
+	aggregator := t.epoch.scheme.NewAggregator()
 	for report := range l.iterateStoredReports(t) {
-		if t.GetReported().Contains(report.Slot) && !slots.Contains(report.Slot) &&
-			t.aggregator.Add(report.Payload, report.Offsets) == nil {
+		if slots.Contains(report.Slot) && aggregator.Add(report.Payload, report.Offsets) == nil {
 			aggregated.Add(report.Slot)
 		}
 	}
-	t.RemoveReports(l.node.now, t.GetReported().Subtract(aggregated))
+	return aggregator, aggregated
 }
 
 // awaitsTests reports whether the seal of t waits for the results of suspects, which it does for

@@ -19,10 +19,12 @@ type activeRecovery struct {
 	// requestBody is the encoded wire.ShareRequest of the last holder asked.
 	requestBody []byte
 	included    slotset.Set
+	aggregate   []byte
 	// confirmAt is the time from which the holders may be asked to confirm their responses.
 	confirmAt time.Duration
 	// isFailureReported means that the diagnosis knows of the first failed attempt.
 	isFailureReported bool
+	isAggregateWrong  bool
 }
 
 // buildRequest returns a body that is valid until the next call.
@@ -53,7 +55,7 @@ func (l *leader) newRecovery(t *total, frozen *rpc.Frozen) *activeRecovery {
 	}
 	return &activeRecovery{
 		Session: recovery.NewSession(config), authorizations: frozen.Authorizations, requestBody: request.Append(nil),
-		included: included,
+		included: included, aggregate: frozen.Aggregate,
 	}
 }
 

@@ -247,7 +247,7 @@ func (l *leader) proposeDecision(t *total) {
 		return &rpc.Operation{Kind: &rpc.Operation_Freeze{Freeze: &rpc.Freeze{
 			Fence: l.fence, Interval: t.interval, Epoch: epoch, Included: reported, Aggregate: t.aggregator.Bytes(),
 		}}}
-	}, func(result *rpc.Result) { l.applyFrozen(t.group, t.interval, result) })
+	}, func(result *rpc.Result) { l.applyFrozen(t.getID(), result.Frozen) })
 }
 
 func (l *leader) requestFrozen(g *group, interval uint32) {
@@ -256,19 +256,20 @@ func (l *leader) requestFrozen(g *group, interval uint32) {
 	}
 	g.request(operationKey{kind: operationGetFrozen, subject: interval}, func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_GetFrozen{GetFrozen: &rpc.GetFrozen{Interval: interval}}}
-	}, func(result *rpc.Result) { l.applyFrozen(g, interval, result) })
+	}, func(result *rpc.Result) {
+		// Acks cannot come from the frozen set, because a frozen total may still be withheld.
+		switch id := (totalID{g.neighborhood, interval}); {
+		case !result.State.IsSettled(interval):
+			l.applyFrozen(id, result.Frozen)
+		case result.Frozen != nil || result.Code == rpc.Code_CODE_NOT_FOUND:
+			l.storeOutcome(id, outcome{included: result.Frozen.GetIncluded(), isHeld: result.Frozen == nil})
+		}
+	})
 }
 
-// applyFrozen takes the set that the center has committed for interval from result.
-func (l *leader) applyFrozen(g *group, interval uint32, result *rpc.Result) {
-	id := totalID{g.neighborhood, interval}
-	switch {
-	case result.Frozen != nil:
-		l.storeOutcome(id, outcome{included: result.Frozen.Included})
-		if t := l.totalsByID[id]; t != nil && t.recovery == nil && len(result.Frozen.Aggregate) > 0 {
-			t.recovery = l.newRecovery(t, result.Frozen)
-		}
-	case result.Code == rpc.Code_CODE_NOT_FOUND && result.State.IsSettled(interval):
-		l.storeOutcome(id, outcome{isHeld: true})
+// applyFrozen starts the recovery of the set that the center has committed. frozen may be nil.
+func (l *leader) applyFrozen(id totalID, frozen *rpc.Frozen) {
+	if t := l.totalsByID[id]; t != nil && t.recovery == nil && len(frozen.GetAggregate()) > 0 {
+		t.recovery = l.newRecovery(t, frozen)
 	}
 }

@@ -232,7 +232,7 @@ func TestWrongHoldersDoNotBlockATotalAndAreNamed(t *testing.T) {
 	}
 }
 
-func TestCorruptCiphertextIsWithheldAsUndecodable(t *testing.T) {
+func TestCorruptCiphertextCostsATotalOnlyIfItIsWellFormed(t *testing.T) {
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
 		for _, isWellFormed := range []bool{true, false} {
 			s := newFaultyRun(id, faultyRunMeterCount)
@@ -242,7 +242,12 @@ func TestCorruptCiphertextIsWithheldAsUndecodable(t *testing.T) {
 					corruptValue(id, report.Payload, isWellFormed)
 				}
 			})
-			expectUndecodable(t, finishFaultyRun(t, s))
+			if record := finishFaultyRun(t, s); isWellFormed {
+				expectUndecodable(t, record)
+			} else if record.Status != outcome.Published || record.Slots.Count() != faultyRunMeterCount-1 {
+				t.Errorf("the outcome is %s with %d meters, expected published without one",
+					record.Status, record.Slots.Count())
+			}
 		}
 	})
 }
