@@ -15,6 +15,8 @@ const (
 	maxMulticastAttempts = 4
 	// darkFraction is the prior probability that a meter is dark, for overbooking.
 	darkFraction = 0.05
+	// minYieldWeight is the size of a batch whose yield is a usable estimate.
+	minYieldWeight = 100
 )
 
 // Request is a meter that should be asked for its report.
@@ -37,6 +39,7 @@ type Batch struct {
 
 	controlSlots              []int
 	askedCount, answeredCount int
+	weight                    float64
 	lastSlot                  int
 }
 
@@ -44,6 +47,7 @@ type Batch struct {
 func (b *Batch) Add(request Request) {
 	b.Slots.Add(request.Slot)
 	b.lastSlot = request.Slot
+	b.weight += request.Weight
 }
 
 // getExpiry ends a multicast batch early if it begins with silence. The request was then
@@ -172,11 +176,18 @@ func (c *Collection) answerControl(slot int) (isAwaited bool) {
 	return false
 }
 
+// Feedback is what the expired batches show of the channel.
+type Feedback struct {
+	// Unused is booked airtime in which no answer will come.
+	Unused time.Duration
+	// Yield is the fraction of a large batch that answered, or 0 if none has expired.
+	Yield float64
+}
+
 // Advance expires the batches that are due. loss is the link's usual loss of a round trip.
-// It returns the booked airtime that will not be used.
-func (c *Collection) Advance(conditions *Conditions, loss float64) (unused time.Duration) {
+func (c *Collection) Advance(conditions *Conditions, loss float64) (feedback Feedback) {
 	if conditions.Now < conditions.getFirstRequestTime() && c.missing == nil {
-		return 0
+		return feedback
 	}
 	c.listMissing()
 	c.batches = slices.DeleteFunc(c.batches, func(batch *Batch) bool {
@@ -185,12 +196,14 @@ func (c *Collection) Advance(conditions *Conditions, loss float64) (unused time.
 		}
 		if batch.answeredCount == 0 {
 			c.silentCount++
-			unused += max(batch.End-conditions.Now, 0)
+			feedback.Unused += max(batch.End-conditions.Now, 0)
+		} else if batch.weight >= minYieldWeight {
+			feedback.Yield = float64(batch.answeredCount) / batch.weight
 		}
 		c.expireBatch(conditions.Now, batch, loss)
 		return true
 	})
-	return unused
+	return feedback
 }
 
 func (c *Collection) expireBatch(now time.Duration, batch *Batch, loss float64) {

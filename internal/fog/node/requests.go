@@ -65,7 +65,8 @@ func (l *leader) requestByMulticast(class scheduler.Class, t *total, request wir
 		}
 		batch.Add(due)
 		request.Slots.Add(due.Slot)
-		if answerCost += int(due.Weight * float64(reportCost)); l.scheduler.GetAirtime(answerCost) >= limit {
+		answerCost += int(due.Weight * l.scheduler.GetSendFraction() * float64(reportCost))
+		if l.scheduler.GetAirtime(answerCost) >= limit {
 			break
 		}
 	}

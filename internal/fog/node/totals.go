@@ -172,7 +172,10 @@ func (l *leader) advanceTotal(t *total) {
 		n.wakeBy(mergeAt)
 		return
 	}
-	l.scheduler.Release(t.Advance(conditions, l.monitor.GetLoss()))
+	feedback := t.Advance(conditions, l.monitor.GetLoss())
+	if l.scheduler.Release(feedback.Unused); feedback.Yield > 0 {
+		l.scheduler.SetYield(feedback.Yield, l.monitor.GetLoss())
+	}
 	decision := t.Decide(conditions)
 	_, hasMeterTime := l.meterClock.GetSampleTime()
 	isDecided := decision == collection.SealComplete || hasMeterTime && (decision == collection.Seal ||

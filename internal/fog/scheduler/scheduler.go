@@ -35,6 +35,9 @@ const (
 	maxLookaheadCost = 200 << 10
 )
 
+// minSendFraction is a little below that of a mesh at the dropout limit with 10% loss.
+const minSendFraction = 0.78
+
 // Config is what the operator knows of the radio.
 type Config struct {
 	// BitsPerSecond is the nominal rate, or 0 if the link is no bottleneck.
@@ -48,8 +51,9 @@ type Config struct {
 // Scheduler is the timeline of one mesh. Its times are monotonic, and a cost is a
 // number of bytes on the air.
 type Scheduler struct {
-	config Config
-	rate   rateEstimator
+	config       Config
+	rate         rateEstimator
+	sendFraction float64
 	// freeAt is the end of the booked airtime.
 	freeAt time.Duration
 	booked [ClassCount]time.Duration
@@ -63,7 +67,7 @@ func New(config Config, ratePermille int) *Scheduler {
 	if config.BitsPerSecond == 0 {
 		config.BitsPerSecond, config.FrameOverhead = uncappedBitsPerSecond, uncappedFrameOverhead
 	}
-	return &Scheduler{config: config, rate: newRateEstimator(config, ratePermille)}
+	return &Scheduler{config: config, sendFraction: 1, rate: newRateEstimator(config, ratePermille)}
 }
 
 // GetCost returns the cost of a unicast datagram with size bytes of UDP payload.
@@ -116,6 +120,18 @@ func (s *Scheduler) BookUnrequested(now time.Duration, class Class, cost int) {
 		s.Book(now, class, cost)
 	}
 }
+
+// SetYield records that the given fraction of a large batch answered, with loss on each round
+// trip. The others did not all use their airtime, so the next batches are overbooked. A very
+// low yield may come from congestion, and ends the overbooking.
+func (s *Scheduler) SetYield(yield, loss float64) {
+	if s.sendFraction = min(yield/(1-loss/2), 1); s.sendFraction < minSendFraction {
+		s.sendFraction = 1
+	}
+}
+
+// GetSendFraction returns the fraction of the meters in a multicast request that will transmit.
+func (s *Scheduler) GetSendFraction() float64 { return s.sendFraction }
 
 // Release frees airtime that was booked for answers that will not come.
 func (s *Scheduler) Release(airtime time.Duration) { s.freeAt -= airtime }

@@ -36,7 +36,9 @@ func (t *tracer) newLogger(name string) *slog.Logger {
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(t.output, &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("process", name)
+	return slog.New(slog.NewTextHandler(t.output, &slog.HandlerOptions{
+		Level: slog.LevelDebug, ReplaceAttr: replaceTime,
+	})).With("process", name)
 }
 
 func (t *tracer) mixInteger(value uint64) {
