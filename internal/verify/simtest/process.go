@@ -105,7 +105,7 @@ func (p *process) runPeriodically(period time.Duration, run func()) {
 
 // setTimer makes the process's one timer fire no later than the monotonic time.
 func (p *process) setTimer(monotonic time.Duration, run func()) {
-	at := max(p.startedAt+monotonic, p.sim.now)
+	at := max(p.startedAt+min(monotonic, never-p.startedAt), p.sim.now)
 	if at >= p.timerAt {
 		return
 	}
