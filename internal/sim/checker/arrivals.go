@@ -11,11 +11,17 @@ func (t *totalState) measureArrivals(enrolledCount int, cutoffMs int64) {
 			continue
 		}
 		availableTimes = append(availableTimes, r.availableMs)
+		includedCount := 0
+		if _, isIncluded := slices.BinarySearch(t.included, int32(index)); isIncluded {
+			includedCount = 1
+		}
 		if r.availableMs <= cutoffMs {
 			t.result.LiveCount++
-			if _, isIncluded := slices.BinarySearch(t.included, int32(index)); isIncluded {
-				t.result.LiveIncludedCount++
-			}
+			t.result.LiveIncludedCount += includedCount
+		}
+		if r.receiptedMs <= cutoffMs {
+			t.result.ReceiptedCount++
+			t.result.ReceiptedIncludedCount += includedCount
 		}
 		if r.firstSentMs == never {
 			continue

@@ -22,6 +22,10 @@ type outage struct {
 	restarted, diskDamaged bool
 }
 
+func (o outage) contains(instantMs int64) bool { return o.startMs <= instantMs && instantMs < o.endMs }
+
+func (o outage) getStartIn(window period) int64 { return max(o.startMs, window.startMs) }
+
 // faultHistory answers which nodes and share holders were available when.
 type faultHistory struct {
 	outages      map[scenario.Node][]outage
@@ -100,38 +104,32 @@ func (h *faultHistory) countNodes(group []scenario.Node, matches func(outage) bo
 func (h *faultHistory) hasMajority(group []scenario.Node, window period) bool {
 	// The number of unreachable nodes peaks at the start of an outage.
 	return h.countNodes(group, func(o outage) bool {
-		instantMs := max(o.startMs, window.startMs)
-		return o.overlaps(window) && 2*h.countNodes(group, func(other outage) bool {
-			return other.startMs <= instantMs && instantMs < other.endMs
-		}) >= len(group)
+		return o.overlaps(window) &&
+			2*h.countNodes(group, func(other outage) bool { return other.contains(o.getStartIn(window)) }) >= len(group)
 	}) == 0
 }
 
-// awaitsAbsentNode reports whether, during window, one node of group was absent
-// while at least restartCount others had restarted in its absence. Those cannot
-// rule out that their disks were rolled back, so they have not caught up.
-func (h *faultHistory) awaitsAbsentNode(group []scenario.Node, window period, restartCount int) bool {
-	for position, node := range group {
-		others := slices.Delete(slices.Clone(group), position, position+1)
-		for _, absence := range h.outages[node] {
-			if absence.overlaps(window) && h.countNodes(others, func(o outage) bool {
-				return o.restarted && o.overlaps(absence.period) && o.startMs <= window.endMs
-			}) >= restartCount {
-				return true
-			}
-		}
-	}
-	return false
+// awaitsAbsentCenter reports whether, during window, a majority of the center needed nodes
+// that had restarted in the absence of others. Those cannot rule out that their disks were
+// rolled back until they hear every node or, in a center of even size, all but one.
+func (h *faultHistory) awaitsAbsentCenter(window period) bool {
+	toleratedCount := 1 - len(h.centers)%2
+	return h.countNodes(h.centers, func(absence outage) bool {
+		absentCount := h.countNodes(h.centers, func(o outage) bool { return o.contains(absence.getStartIn(window)) })
+		behindCount := h.countNodes(h.centers, func(o outage) bool {
+			return o.contains(absence.getStartIn(window)) ||
+				o.restarted && o.overlaps(absence.period) && o.startMs <= window.endMs
+		})
+		return absence.overlaps(window) && absentCount > toleratedCount && 2*behindCount >= len(h.centers)
+	}) > 0
 }
 
 // canPublish reports whether the documented assumptions of the freshness
-// promise held throughout window: a caught-up majority of the replicas and of
-// the center, and a threshold of share holders.
+// promise held throughout window: a majority of the replicas, a caught-up
+// majority of the center, and a threshold of share holders.
 func (h *faultHistory) canPublish(neighborhood *record.Neighborhood, window period) bool {
-	replicas := h.listReplicas(neighborhood, window.startMs)
-	return h.hasMajority(replicas, window) && !h.awaitsAbsentNode(replicas, window, len(replicas)-1) &&
-		h.hasMajority(h.centers, window) && !h.awaitsAbsentNode(h.centers, window, len(h.centers)/2) &&
-		h.hasThreshold(neighborhood, window)
+	return h.hasMajority(h.listReplicas(neighborhood, window.startMs), window) &&
+		h.hasMajority(h.centers, window) && !h.awaitsAbsentCenter(window) && h.hasThreshold(neighborhood, window)
 }
 
 // maxWrongHolders is the number of wrong responses that must not block a total.
@@ -164,8 +162,10 @@ func (h *faultHistory) listMeterFaults(
 	return faults
 }
 
-// mayHaveLostData reports whether all disks of one view, which is a majority of
-// the replicas, were damaged during window.
-func (h *faultHistory) mayHaveLostData(replicas []scenario.Node, window period) bool {
-	return 2*h.countNodes(replicas, func(o outage) bool { return o.diskDamaged && o.overlaps(window) }) > len(replicas)
+// keepsReceipts reports whether a receipted report must survive window. A receipt rests on
+// some majority of the disks, and a leader merges another, so they may share only one.
+func (h *faultHistory) keepsReceipts(replicas []scenario.Node, window period) bool {
+	damagedCount := h.countNodes(replicas, func(o outage) bool { return o.diskDamaged && o.overlaps(window) })
+	affectedCount := h.countNodes(replicas, func(o outage) bool { return o.overlaps(window) })
+	return h.hasMajority(replicas, window) && (damagedCount == 0 || 2*affectedCount < len(replicas))
 }

@@ -25,7 +25,8 @@ const (
 	WithheldEarly    = "withheld_early"
 	WronglyExpired   = "wrongly_expired"
 	// Durable acks.
-	AckedReadingMissing = "acked_reading_missing"
+	AckedReadingMissing     = "acked_reading_missing"
+	ReceiptedReadingMissing = "receipted_reading_missing"
 	// Privacy floor.
 	BelowPrivacyFloor = "below_privacy_floor"
 	// Freshness.

@@ -121,6 +121,24 @@ func checkRecords(t *testing.T, externalFaults []record.Fault, directories ...st
 	return report
 }
 
+func coldStartCenter(nodeCount, returningCount int) func(*fixture) {
+	return func(f *fixture) {
+		f.delayTotal()
+		f.topology.CenterNodes = nodeCount
+		nodes := []int{0, 1, 2, 3, 4, 5}[:nodeCount]
+		f.killNodes(scenario.TierCenter, scenario.DiskKeep, -20_000, offsetTime(-19_000), nodes[:returningCount]...)
+		f.killNodes(scenario.TierCenter, scenario.DiskKeep, -20_000, nil, nodes[returningCount:]...)
+	}
+}
+
+func loseReceiptedReport(emptiedNodes ...int) func(*fixture) {
+	return func(f *fixture) {
+		f.excludeMeters(1)
+		f.readings[499].ReceiptedMs, f.readings[499].AckedMs = offsetTime(600), nil
+		f.killNodes(scenario.TierFog, scenario.DiskEmpty, 1000, offsetTime(2000), emptiedNodes...)
+	}
+}
+
 func TestViolations(t *testing.T) {
 	const fog, center, keep = scenario.TierFog, scenario.TierCenter, scenario.DiskKeep
 	runViolationTests(t, []violationTest{
@@ -217,14 +235,21 @@ func TestViolations(t *testing.T) {
 			f.withholdTotal("dropout")
 			f.killNodes(fog, keep, 0, offsetTime(99_000), 0, 1, 2)
 		}, []string{WronglyWithheld}},
-		{"data lost with one disk", func(f *fixture) {
-			f.withholdTotal(reasonDataLost)
-			f.killNodes(fog, scenario.DiskEmpty, 0, offsetTime(9000), 0)
-		}, []string{WronglyWithheld}},
 		{"data lost with all disks", func(f *fixture) {
-			f.withholdTotal(reasonDataLost)
+			f.withholdTotal("data_lost")
 			f.killNodes(fog, scenario.DiskEmpty, 0, offsetTime(9000), 0, 1, 2)
-		}, nil},
+		}, []string{WronglyWithheld}},
+		{"late after a power cut that one replica did not survive", func(f *fixture) {
+			f.delayTotal()
+			f.killNodes(fog, keep, -9000, nil, 0)
+			f.killNodes(fog, keep, -9000, offsetTime(-8000), 1, 2)
+		}, []string{LateOutcome}},
+		{"late after a cold start of 4 of 5 center nodes", coldStartCenter(5, 4), nil},
+		{"late after a cold start of 5 of 6 center nodes", coldStartCenter(6, 5), []string{LateOutcome}},
+		{"late after a cold start of 4 of 6 center nodes", coldStartCenter(6, 4), nil},
+		{"late after a cold start of 3 of 4 center nodes", coldStartCenter(4, 3), []string{LateOutcome}},
+		{"receipted report lost with one disk", loseReceiptedReport(0), []string{ReceiptedReadingMissing}},
+		{"receipted report lost with two disks", loseReceiptedReport(0, 1), nil},
 		{"undecodable without a corrupt report", func(f *fixture) {
 			f.withholdTotal(reasonUndecodable)
 		}, []string{WronglyWithheld}},

@@ -7,14 +7,11 @@ import (
 
 // The reasons for withholding that a fault can justify.
 const (
-	reasonDataLost    = "data_lost"
-	reasonExpired     = "expired"
-	reasonUndecodable = "undecodable"
+	reasonDropout      = "dropout"
+	reasonTooFewMeters = "too_few_meters"
+	reasonExpired      = "expired"
+	reasonUndecodable  = "undecodable"
 )
-
-// ackHorizonIntervals bounds how many intervals ahead a view may ack. The loss
-// of its disks puts that many future intervals in doubt.
-const ackHorizonIntervals = 4
 
 // verdict is a result, judged with the faults of the run.
 type verdict struct {
@@ -53,6 +50,12 @@ func judgeFreshness(r *run, history *faultHistory, neighborhood *record.Neighbor
 		v.violation = new(newViolation(result, WronglyWithheld,
 			"withheld as %q although %d of %d readings were available",
 			result.Reason, result.AvailableCount, neighborhood.MeterCount))
+	case result.Status == record.StatusPublished && result.ReceiptedIncludedCount < result.ReceiptedCount &&
+		history.keepsReceipts(replicas, period{closeMs, observedMs}) &&
+		len(history.listMeterFaults(neighborhood, period{0, observedMs}, scenario.CorruptReports)) == 0:
+		v.violation = new(newViolation(result, ReceiptedReadingMissing,
+			"%d of the %d reports with a receipt by the cutoff are included",
+			result.ReceiptedIncludedCount, result.ReceiptedCount))
 	case observedMs <= window.endMs:
 	case result.Status == record.StatusPending:
 		finalWindow := period{max(closeMs, r.usage.EndMs-topology.DeadlineMs), never}
@@ -70,19 +73,15 @@ func judgeFreshness(r *run, history *faultHistory, neighborhood *record.Neighbor
 func isWithholdingJustified(
 	r *run, history *faultHistory, neighborhood *record.Neighborhood, result *record.Result, readyInTime bool,
 ) bool {
-	closeTimes := r.topology.IntervalCloseMs
-	unsettled := period{closeTimes[result.Interval], *result.ObservedMs}
+	unsettled := period{r.topology.GetCloseMs(result.Interval), *result.ObservedMs}
 	switch result.Reason {
-	case reasonDataLost:
-		leased := period{0, unsettled.endMs}
-		if result.Interval >= ackHorizonIntervals {
-			leased.startMs = closeTimes[result.Interval-ackHorizonIntervals]
-		}
-		return history.mayHaveLostData(history.listReplicas(neighborhood, unsettled.startMs), leased)
 	case reasonExpired:
 		return true // checkOutcomeTime judges it
 	case reasonUndecodable:
 		return len(history.listMeterFaults(neighborhood, unsettled, scenario.CorruptReports)) > 0
+	case reasonDropout, reasonTooFewMeters:
+	default:
+		return false
 	}
 	if !readyInTime {
 		return true
@@ -94,5 +93,6 @@ func isWithholdingJustified(
 			darkCount += fault.MeterCount
 		}
 	}
-	return max(result.AckedCount, result.AvailableCount-darkCount) < countRequired(neighborhood.MeterCount)
+	return max(result.AckedCount, result.ReceiptedCount,
+		result.AvailableCount-darkCount) < countRequired(neighborhood.MeterCount)
 }

@@ -21,8 +21,8 @@ const never = math.MaxInt64
 
 // reading is the compact form of record.Reading: a fleet has millions.
 type reading struct {
-	taken                                 bool
-	wh, availableMs, firstSentMs, ackedMs int64
+	taken                                              bool
+	wh, availableMs, firstSentMs, receiptedMs, ackedMs int64
 }
 
 type neighborhoodState struct {
@@ -123,7 +123,9 @@ func (n *neighborhoodState) addReading(line *record.Reading) error {
 	}
 	// In a record without available_ms, meters sent each reading as soon as they had it.
 	availableMs := getTime(cmp.Or(line.AvailableMs, line.FirstSentMs))
-	total.readings[index] = reading{true, line.Wh, availableMs, getTime(line.FirstSentMs), getTime(line.AckedMs)}
+	total.readings[index] = reading{
+		true, line.Wh, availableMs, getTime(line.FirstSentMs), getTime(line.ReceiptedMs), getTime(line.AckedMs),
+	}
 	return nil
 }
 

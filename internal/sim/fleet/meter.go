@@ -126,6 +126,10 @@ func (m *simulatedMeter) handleEvent(event meter.Event) {
 		if index := m.findReading(event.Interval); index >= 0 {
 			m.finishReading(index, event.Kind == meter.EventAcked)
 		}
+	case meter.EventReceipted:
+		if index := m.findReading(event.Interval); index >= 0 && m.readings[index].receiptedMs == 0 {
+			m.readings[index].receiptedMs = time.Now().UnixMilli()
+		}
 	case meter.EventSetUp:
 		m.shard.finishSetup(m)
 	case meter.EventRetired:

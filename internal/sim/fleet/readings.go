@@ -15,7 +15,7 @@ type openReading struct {
 	hasArrived bool
 	wh         int64
 	// The times are 0 until their event.
-	availableMs, firstSentMs int64
+	availableMs, firstSentMs, receiptedMs int64
 }
 
 func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Duration) {
@@ -69,6 +69,9 @@ func (m *simulatedMeter) finishReading(index int, isAcked bool) {
 	}
 	if reading.firstSentMs != 0 {
 		line.FirstSentMs = &reading.firstSentMs
+	}
+	if reading.receiptedMs != 0 {
+		line.ReceiptedMs = &reading.receiptedMs
 	}
 	if isAcked {
 		line.AckedMs = new(time.Now().UnixMilli())

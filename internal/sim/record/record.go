@@ -75,6 +75,7 @@ type Reading struct {
 	// AvailableMs is the first instant at which the meter had the reading and was not dark.
 	AvailableMs *int64 `json:"available_ms"`
 	FirstSentMs *int64 `json:"first_sent_ms"`
+	ReceiptedMs *int64 `json:"receipted_ms,omitempty"`
 	AckedMs     *int64 `json:"acked_ms"`
 }
 

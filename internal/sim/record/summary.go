@@ -90,6 +90,9 @@ type Result struct {
 	// LiveIncludedCount the included ones among them.
 	LiveCount         int `json:"live_count"`
 	LiveIncludedCount int `json:"live_included_count"`
+	// These count the same for the reports with a receipt by the cutoff.
+	ReceiptedCount         int `json:"receipted_count"`
+	ReceiptedIncludedCount int `json:"receipted_included_count"`
 	// ReadyMs is nil if too few readings were ever available, and ObservedMs if pending.
 	ReadyMs    *int64 `json:"ready_ms"`
 	ObservedMs *int64 `json:"observed_ms"`

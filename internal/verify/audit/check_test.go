@@ -227,7 +227,18 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 			r.addFault("kill", "fog", "keep", 0, 1000, 2, 3)
 			r.outcomes[1].Reason = "data_lost"
 		}},
-		{"data_lost with every disk empty", "", func(r *Record) {
+		{"late after a power cut that one replica did not survive", "late_outcome", func(r *Record) {
+			r.addFault("kill", "fog", "keep", -9000, neverMs, 0)
+			r.addFault("kill", "fog", "keep", -9000, -8000, 1, 2)
+			delayTotal(r)
+		}},
+		{"late after a cold start of 3 of 4 center nodes", "late_outcome", func(r *Record) {
+			r.topology.CenterNodes = 4
+			r.addFault("kill", "center", "keep", -20_000, neverMs, 0)
+			r.addFault("kill", "center", "keep", -20_000, -19_000, 1, 2, 3)
+			delayTotal(r)
+		}},
+		{"data_lost with every disk empty", "wrongly_withheld", func(r *Record) {
 			r.addFault("kill", "fog", "empty", 0, 1000, 1, 2, 3)
 			r.outcomes[1].Reason = "data_lost"
 		}},

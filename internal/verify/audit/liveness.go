@@ -47,17 +47,6 @@ func (c *checker) checkWithholding(t *total) {
 		// A decision after the deadline moves the midpoint by as much.
 		lastSendMs := c.getMidpointMs(t) + max(0, t.observedMs-t.closeMs-c.topology.DeadlineMs)
 		isJustified = liveCount < t.countRequired() && t.floorMs > lastSendMs
-	case "data_lost":
-		// The smallest view that acks is a majority, and all of its disks must be lost.
-		isDamaged := map[int]bool{}
-		for _, f := range c.listFaults("fog", t.neighborhood.Fog) {
-			if f.Disk != "keep" && f.StartMs < t.observedMs {
-				isDamaged[f.Node] = true
-			}
-		}
-		outages := c.listOutages("fog", t.neighborhood.Fog, true)
-		isJustified = 2*len(isDamaged) > len(t.neighborhood.Fog) && len(outages) > 0 &&
-			outages[0].startMs < t.observedMs
 	case "expired":
 		return // checkOutcomeTimes judges it
 	case "undecodable":

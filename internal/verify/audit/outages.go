@@ -20,7 +20,8 @@ func (c *checker) listFaults(tier string, nodes []int) []nodeFault {
 
 // listOutages returns the periods in which no majority of nodes was reachable.
 // With requiresCatchUp, a restarted node counts only from the first instant at
-// which a majority of caught-up nodes, or every node, is reachable.
+// which a majority of caught-up nodes, or every node, is reachable. An even number of
+// nodes may lack one.
 func (c *checker) listOutages(tier string, nodes []int, requiresCatchUp bool) (outages []period) {
 	faults := c.listFaults(tier, nodes)
 	boundariesMs := []int64{neverMs}
@@ -44,7 +45,7 @@ func (c *checker) listOutages(tier string, nodes []int, requiresCatchUp bool) (o
 				servingCount++
 			}
 		}
-		if len(isDown) > 0 && 2*servingCount <= len(nodes) {
+		if (len(isDown) > 1-len(nodes)%2 || 2*len(isDown) >= len(nodes)) && 2*servingCount <= len(nodes) {
 			outages = append(outages, period{nowMs, boundariesMs[index+1]})
 			continue
 		}
@@ -61,7 +62,7 @@ func (c *checker) listSystemOutages(t *total) []period {
 	for index := range centers {
 		centers[index] = index
 	}
-	outages := append(c.listOutages("fog", t.neighborhood.Fog, true), c.listOutages("center", centers, true)...)
+	outages := append(c.listOutages("fog", t.neighborhood.Fog, false), c.listOutages("center", centers, true)...)
 	slices.SortFunc(outages, func(a, b period) int { return cmp.Compare(a.startMs, b.startMs) })
 	return outages
 }
