@@ -73,6 +73,17 @@ func TestFaults(t *testing.T) {
 	}
 }
 
+// TestLinks uses the default scheme, for whose report size the scenarios' bandwidths are chosen.
+func TestLinks(t *testing.T) {
+	markClusterTest(t)
+	for _, path := range listScenarios(t, "links/*.yaml") {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
+			t.Parallel()
+			startScenario(t, path, createOutputDirectory(t)).expectExitCode(t, 0)
+		})
+	}
+}
+
 func checkMemoryIsFlat(t *testing.T, directory string, peakBytes int64) {
 	t.Helper()
 	samples, err := record.ReadAllLines[record.Sample](filepath.Join(directory, record.SamplesFile))
