@@ -67,7 +67,7 @@ func (c *Conditions) getBurstEnd() time.Duration { return c.CloseAt + c.Timing.B
 // meter is what is known of an enrolled meter without a report.
 type meter struct {
 	slot         int32
-	attemptCount uint8
+	attemptCount uint16
 	// isAwaited means that the meter is in a Batch that has not expired.
 	isAwaited bool
 	refusal   Refusal
@@ -105,10 +105,12 @@ type Collection struct {
 	batches []*Batch
 	// nextSlot is where IterateDue starts.
 	nextSlot int
-	// returnedAt is the time of the last report from a meter that seemed absent.
-	returnedAt time.Duration
+	// reportedAt is the time of the last report from a meter that had been silent.
+	reportedAt time.Duration
 	// silentCount is the number of consecutive batches without an answer.
 	silentCount int
+	// silentMulticastCount is the same for multicast batches after the burst.
+	silentMulticastCount int
 	// lastReporters holds the meters that can serve as controls of a multicast request.
 	lastReporters [ControlCount]int
 }
@@ -153,8 +155,8 @@ func (c *Collection) AddReport(conditions *Conditions, slot int) Answer {
 	answer := c.answerRequest(conditions.Now, m)
 	answer.IsReturn = m.refusal == 0 && m.isAbsent() ||
 		conditions.Now > conditions.CloseAt+conditions.Timing.Cutoff && m.attemptCount == 0
-	if answer.IsReturn {
-		c.returnedAt = conditions.Now
+	if m.refusal == 0 {
+		c.reportedAt = conditions.Now
 	}
 	return answer
 }

@@ -66,7 +66,7 @@ func (c *Collection) isAbsentSince(conditions *Conditions, m *meter, since time.
 	if m.isAbsent() && m.checkedAt >= since {
 		return true
 	}
-	return c.getReach(int(m.slot)) != ReachRequest && conditions.AnsweredAt >= conditions.getSilenceEnd(c.returnedAt)
+	return c.getReach(int(m.slot)) != ReachRequest && conditions.AnsweredAt >= conditions.getSilenceEnd(c.reportedAt)
 }
 
 // isDropout reports whether m counts toward withholding.
@@ -118,7 +118,7 @@ func (c *Collection) GetProbeTime(conditions *Conditions) time.Duration {
 	if !c.MeetsFloor() {
 		return max(c.getConfirmationTime(conditions), conditions.AnsweredAt+2*conditions.Timing.RadioTimeout())
 	}
-	if silenceEnd := conditions.getSilenceEnd(c.returnedAt); conditions.AnsweredAt < silenceEnd {
+	if silenceEnd := conditions.getSilenceEnd(c.reportedAt); conditions.AnsweredAt < silenceEnd {
 		for index := range c.missing {
 			if c.getReach(int(c.missing[index].slot)) != ReachRequest {
 				return silenceEnd

@@ -11,8 +11,12 @@ import (
 const (
 	// ControlCount is the number of live meters that are asked along with each Batch.
 	ControlCount = 2
-	// maxMulticastAttempts bounds the requests that a meter with a broken multicast misses.
-	maxMulticastAttempts = 4
+	// Every unicastPeriod-th request to a meter is unicast, in case its multicast is broken. So are all
+	// requests after maxSilentMulticasts, because unicast ones can take controls from other neighborhoods.
+	unicastPeriod       = 6
+	maxSilentMulticasts = 3
+	// priorControlCount is the weight of the link's usual loss against that of one batch's controls.
+	priorControlCount = 2
 	// darkFraction is the prior probability that a meter is dark, for overbooking.
 	darkFraction = 0.05
 	// minYieldWeight is the size of a batch whose yield is a usable estimate.
@@ -50,6 +54,10 @@ func (b *Batch) Add(request Request) {
 	b.weight += request.Weight
 }
 
+func (b *Batch) hasAnswer() bool {
+	return b.answeredCount > 0 || slices.ContainsFunc(b.Controls, func(isAnswered *bool) bool { return *isAnswered })
+}
+
 // getExpiry ends a multicast batch early if it begins with silence. The request was then
 // probably lost, and all its airtime would be idle.
 func (b *Batch) getExpiry() time.Duration {
@@ -71,9 +79,10 @@ func (c *Conditions) getFirstRequestTime() time.Duration {
 }
 
 // getConfirmationTime returns the time from which a meter must ignore one more request to be
-// left out: that of the last request that expires by the cutoff, or of another meter's return.
+// left out: that of the last request that expires by the cutoff, or of the last report.
+// For as long as requests yield reports, some of the silent meters are evidently alive.
 func (c *Collection) getConfirmationTime(conditions *Conditions) time.Duration {
-	return max(conditions.CloseAt+conditions.Timing.Cutoff-conditions.Timing.RadioTimeout(), c.returnedAt)
+	return max(conditions.CloseAt+conditions.Timing.Cutoff-conditions.Timing.RadioTimeout(), c.reportedAt)
 }
 
 // ExpectsReadings reports whether a meter that lacks its reading should say so. Before that,
@@ -111,7 +120,8 @@ func (c *Collection) IterateDue(conditions *Conditions) iter.Seq[Request] {
 			if c.getDueTime(conditions, m) > conditions.Now || c.getReach(int(m.slot)) != ReachRequest {
 				continue
 			}
-			request := Request{Slot: int(m.slot), Weight: 1, NeedsUnicast: m.attemptCount >= maxMulticastAttempts}
+			request := Request{Slot: int(m.slot), Weight: 1}
+			request.NeedsUnicast = (m.attemptCount+1)%unicastPeriod == 0 || c.silentMulticastCount >= maxSilentMulticasts
 			if m.refusal == 0 {
 				request.Weight = m.falseAbsence / (m.falseAbsence*(1-darkFraction) + darkFraction)
 			}
@@ -139,7 +149,7 @@ func (c *Collection) AddBatch(batch *Batch) {
 	sendAt, spacing := batch.Start, (batch.End-batch.Start)/time.Duration(batch.askedCount)
 	for slot := range batch.Slots.All() {
 		m := c.findMissing(slot)
-		m.isAwaited, m.askedAt, m.attemptCount = true, sendAt, min(m.attemptCount+1, maxMulticastAttempts)
+		m.isAwaited, m.askedAt, m.attemptCount = true, sendAt, m.attemptCount+1
 		sendAt += spacing
 	}
 	c.batches, c.nextSlot = append(c.batches, batch), batch.lastSlot+1
@@ -200,6 +210,11 @@ func (c *Collection) Advance(conditions *Conditions, loss float64) (feedback Fee
 		} else if batch.weight >= minYieldWeight {
 			feedback.Yield = float64(batch.answeredCount) / batch.weight
 		}
+		if batch.IsMulticast && batch.Start >= conditions.getBurstEnd() {
+			if c.silentMulticastCount++; batch.hasAnswer() {
+				c.silentMulticastCount = 0
+			}
+		}
 		c.expireBatch(conditions.Now, batch, loss)
 		return true
 	})
@@ -219,7 +234,9 @@ func (c *Collection) expireBatch(now time.Duration, batch *Batch, loss float64) 
 				c.replaceControl(batch.controlSlots[index])
 			}
 		}
-		batchLoss = min(batchLoss, float64(lostCount)/float64(len(batch.Controls)))
+		if lostCount < len(batch.Controls) {
+			batchLoss = min(batchLoss, (float64(lostCount)+priorControlCount*loss)/float64(len(batch.Controls)+priorControlCount))
+		}
 	}
 	for slot := range batch.Slots.All() {
 		m := c.findMissing(slot)

@@ -17,7 +17,7 @@ const (
 	maxCandidateCount = 16
 	// The loss of a round trip is an average over about lossSampleCount probes and share
 	// requests, which starts from initialLoss.
-	initialLoss     = 0.1
+	initialLoss     = 0.08
 	minLoss         = 0.03
 	lossSampleCount = 64
 )

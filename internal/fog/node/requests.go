@@ -11,6 +11,8 @@ import (
 // typicalSetSize is the size of the fields that only a multicast datagram has.
 const typicalSetSize = 40
 
+const multicastRequestSize = wire.MulticastOverhead + wire.ReportRequestSize + typicalSetSize
+
 // requestReports sends the next batch of requests for t, and reports whether one was due.
 func (l *leader) requestReports(class scheduler.Class, t *total) bool {
 	if !t.isCollecting {
@@ -48,13 +50,13 @@ func (l *leader) getBatchLimit(t *total) time.Duration {
 	if !conditions.IsOverdue() {
 		end = conditions.GetLastSealTime()
 	}
-	return min(max(end-conditions.Now, l.timing.RadioTimeout()/2), 5*l.timing.RadioTimeout()/2)
+	requestAirtime := l.scheduler.GetAirtime(l.scheduler.GetMulticastCost(multicastRequestSize))
+	return min(max(end-conditions.Now, 4*requestAirtime), max(20*requestAirtime, 3*l.timing.RadioTimeout()/2))
 }
 
 // requestByMulticast returns nil if that is impossible, or costs more than unicast.
 func (l *leader) requestByMulticast(class scheduler.Class, t *total, request wire.ReportRequest) *collection.Batch {
-	const size = wire.MulticastOverhead + wire.ReportRequestSize + typicalSetSize
-	if !l.scheduler.PrefersMulticast(size, wire.Overhead+wire.ReportRequestSize, t.CountMissing()) {
+	if !l.scheduler.PrefersMulticast(multicastRequestSize, wire.Overhead+wire.ReportRequestSize, t.CountMissing()) {
 		return nil
 	}
 	batch, reportCost, limit := &collection.Batch{IsMulticast: true}, l.getReportCost(t.epoch), l.getBatchLimit(t)
@@ -70,7 +72,7 @@ func (l *leader) requestByMulticast(class scheduler.Class, t *total, request wir
 			break
 		}
 	}
-	if !l.scheduler.PrefersMulticast(size, wire.Overhead+wire.ReportRequestSize, batch.Slots.Count()) {
+	if !l.scheduler.PrefersMulticast(multicastRequestSize, wire.Overhead+wire.ReportRequestSize, batch.Slots.Count()) {
 		return nil
 	}
 	if request.ExpectsReading {
