@@ -4,7 +4,7 @@ import "errors"
 
 // Errors with which Meter.Record refuses a reading. The meter is unchanged.
 var (
-	// ErrOutOfRange means that the reading's magnitude exceeds MaxReadingWh.
+	// ErrOutOfRange means that the reading's magnitude exceeds Config.MaxReadingWh.
 	ErrOutOfRange = errors.New("reading is out of range")
 	// ErrConflict means that another value was recorded for the interval.
 	ErrConflict = errors.New("reading conflicts with an earlier one")

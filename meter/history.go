@@ -20,8 +20,12 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
-// MaxReadingWh bounds a reading: -MaxReadingWh <= Wh <= MaxReadingWh.
-const MaxReadingWh = scheme.MaxReadingWh
+const (
+	// DefaultMaxReadingWh is the default of Config.MaxReadingWh: 1 MW for 15 minutes.
+	DefaultMaxReadingWh = 250_000
+	// MaxReadingWh is the highest value of Config.MaxReadingWh.
+	MaxReadingWh = scheme.MaxReadingWh
+)
 
 const (
 	// A kindReadings page is a list of entries: interval%readingsPerPage in one
@@ -85,8 +89,8 @@ func (m *Meter) CheckReading(reading Reading) error {
 		return m.stopErr
 	}
 	length := m.deployment.Timing.Interval
-	if reading.Wh < -MaxReadingWh || reading.Wh > MaxReadingWh {
-		return fmt.Errorf("%w: %d Wh, expected %d to %d", ErrOutOfRange, reading.Wh, -MaxReadingWh, MaxReadingWh)
+	if reading.Wh < -m.maxReadingWh || reading.Wh > m.maxReadingWh {
+		return fmt.Errorf("%w: expected %d to %d Wh", ErrOutOfRange, -m.maxReadingWh, m.maxReadingWh)
 	}
 	earlierWh, isRecorded := m.findReading(reading.Interval)
 	if tolerance := length / durationToleranceDivisor; !isRecorded &&

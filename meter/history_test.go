@@ -25,13 +25,15 @@ func TestRecordChecksBothSidesOfEachLimit(t *testing.T) {
 		reading  meter.Reading
 		expected error
 	}{
-		"largest":  {meter.Reading{Interval: firstInterval, Wh: meter.MaxReadingWh, Duration: length}, nil},
-		"smallest": {meter.Reading{Interval: firstInterval, Wh: -meter.MaxReadingWh, Duration: length}, nil},
+		"largest":  {meter.Reading{Interval: firstInterval, Wh: meter.DefaultMaxReadingWh, Duration: length}, nil},
+		"smallest": {meter.Reading{Interval: firstInterval, Wh: -meter.DefaultMaxReadingWh, Duration: length}, nil},
 		"too large": {
-			meter.Reading{Interval: firstInterval, Wh: meter.MaxReadingWh + 1, Duration: length}, meter.ErrOutOfRange,
+			meter.Reading{Interval: firstInterval, Wh: meter.DefaultMaxReadingWh + 1, Duration: length},
+			meter.ErrOutOfRange,
 		},
 		"too small": {
-			meter.Reading{Interval: firstInterval, Wh: -meter.MaxReadingWh - 1, Duration: length}, meter.ErrOutOfRange,
+			meter.Reading{Interval: firstInterval, Wh: -meter.DefaultMaxReadingWh - 1, Duration: length},
+			meter.ErrOutOfRange,
 		},
 		"shortest":          {meter.Reading{Interval: firstInterval, Duration: length * 9 / 10}, nil},
 		"longest":           {meter.Reading{Interval: firstInterval, Duration: length * 11 / 10}, nil},
@@ -49,6 +51,23 @@ func TestRecordChecksBothSidesOfEachLimit(t *testing.T) {
 				t.Errorf("error is %v with %d reports, expected error %v", err, len(g.reports), test.expected)
 			}
 		})
+	}
+}
+
+func TestReadingLimitIsConfigurable(t *testing.T) {
+	n := newNetwork(t)
+	n.startGroup(scheme.ElGamal, 5)
+	config := meter.Config{Deployment: n.deployment, Storage: n.devices[0].storage, MaxReadingWh: meter.MaxReadingWh}
+	m := requireValue(meter.New(config))
+	for wh, expected := range map[int64]error{-meter.MaxReadingWh: nil, meter.MaxReadingWh + 1: meter.ErrOutOfRange} {
+		reading := n.devices[0].makeReading(firstInterval)
+		if reading.Wh = wh; !errors.Is(m.CheckReading(reading), expected) {
+			t.Errorf("%d Wh gave error %v, expected %v", wh, m.CheckReading(reading), expected)
+		}
+	}
+	config.MaxReadingWh++
+	if _, err := meter.New(config); err == nil {
+		t.Error("New accepted a limit above MaxReadingWh")
 	}
 }
 

@@ -21,6 +21,7 @@
 package meter
 
 import (
+	"cmp"
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -63,6 +64,9 @@ type Config struct {
 	// not transmit at once. With 0, the caller chooses the time by calling Record.
 	// It has no effect on a mesh whose fog nodes schedule the reports.
 	ReportSpread time.Duration
+	// MaxReadingWh bounds the magnitude of a reading, so that a cumulative register or
+	// a wrong unit cannot enter a total. Zero selects DefaultMaxReadingWh.
+	MaxReadingWh int64
 
 	// Cache is optional, and useful only to a process that runs many meters.
 	Cache *Cache
@@ -78,6 +82,7 @@ type Meter struct {
 	jitter       rand.PCG
 	cache        *Cache
 	reportSpread time.Duration
+	maxReadingWh int64
 	hook         simhook.Hook
 
 	key       *keys.Private
@@ -107,6 +112,9 @@ type Meter struct {
 
 // New starts a meter from the state in config.Storage. Call Tick next.
 func New(config Config) (*Meter, error) {
+	if config.MaxReadingWh < 0 || config.MaxReadingWh > MaxReadingWh {
+		return nil, fmt.Errorf("MaxReadingWh is %d, expected 0 to %d", config.MaxReadingWh, MaxReadingWh)
+	}
 	if config.Deployment == nil || config.Storage == nil {
 		return nil, errors.New("meter.Config needs Deployment and Storage")
 	}
@@ -114,7 +122,8 @@ func New(config Config) (*Meter, error) {
 		return nil, fmt.Errorf("deployment: %w", err)
 	}
 	m := &Meter{
-		deployment: config.Deployment, storage: config.Storage, random: selectRandom(config.Random),
+		maxReadingWh: cmp.Or(config.MaxReadingWh, DefaultMaxReadingWh),
+		deployment:   config.Deployment, storage: config.Storage, random: selectRandom(config.Random),
 		cache: config.Cache, reportSpread: config.ReportSpread, hook: config.Hook,
 	}
 	var seed [16]byte

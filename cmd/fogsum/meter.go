@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"time"
@@ -103,6 +104,7 @@ func newMeterRetireCommand() *cobra.Command {
 
 func newMeterRunCommand() *cobra.Command {
 	var process meterinput.Process
+	var rolloverKWh float64
 	var deploymentPath, routePath, listenAddress, timeZone string
 	command := &cobra.Command{
 		Use:   "run",
@@ -112,6 +114,8 @@ func newMeterRunCommand() *cobra.Command {
 Standard input takes one line per closed interval: interval_start,wh[,duration_s],
 for example 2027-01-08T10:15:00Z,412. With --readings, the rows of a CSV file
 (columns interval_start and wh or kwh) are recorded as their intervals close.
+With --register, a line is read_at,import_wh,export_wh[,duration_s], and a file has
+the columns read_at, wh or kwh, and optionally export_wh or export_kwh.
 Events are printed as JSON lines.`,
 		Args: cobra.NoArgs,
 		RunE: runWithMeterStorage(func(command *cobra.Command, storage meter.Storage) (err error) {
@@ -130,6 +134,10 @@ Events are printed as JSON lines.`,
 			} else if config.ReportSpread < 0 || config.ReportSpread > cutoff {
 				return fmt.Errorf("--spread is %s, expected 0 to the cutoff (%s)", config.ReportSpread, cutoff)
 			}
+			if isValid := process.IsRegister && rolloverKWh > 0 && rolloverKWh <= 1e11; !isValid && rolloverKWh != 0 {
+				return fmt.Errorf("--register-rollover-kwh is %g, expected 0 to 1e11, and --register", rolloverKWh)
+			}
+			process.RolloverWh = int64(math.Round(1000 * rolloverKWh))
 			if process.Location, err = time.LoadLocation(timeZone); err != nil {
 				return fmt.Errorf("--time-zone: %w", err)
 			}
@@ -147,6 +155,11 @@ Events are printed as JSON lines.`,
 	flags.StringVar(&deploymentPath, "deployment", "", "the deployment file")
 	flags.StringVar(&routePath, "route", "", "the neighborhood's signed route; needed at the first start")
 	flags.StringVar(&process.ReadingsPath, "readings", "", "CSV file of readings (default: lines on standard input)")
+	flags.Int64Var(&process.Config.MaxReadingWh, "max-reading-wh", meter.DefaultMaxReadingWh,
+		fmt.Sprintf("refuse a reading of a larger magnitude; at most %d", meter.MaxReadingWh))
+	flags.BoolVar(&process.IsRegister, "register", false, "values are cumulative registers, read at each close")
+	flags.Float64Var(&rolloverKWh, "register-rollover-kwh", 0,
+		"the value at which a register restarts from zero, such as 100000 (default: every decrease is a reset)")
 	flags.StringVar(&timeZone, "time-zone", "UTC", "time zone of the file's times that have no UTC offset")
 	flags.StringVar(&listenAddress, "listen", ":0", "local UDP address")
 	flags.DurationVar(&process.Config.ReportSpread, "spread", 0,

@@ -29,6 +29,7 @@ const (
 type adminServer struct {
 	rpc.UnimplementedAdminServer
 	*node
+	startTime time.Time
 }
 
 // serveOperator checks the caller's role, brings the local ledger up to date and
@@ -186,6 +187,7 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 	}
 	response.Node, response.Ready = s.config.Node, s.isReady(raftStatus)
 	response.Term, response.AppliedIndex = raftStatus.Term, raftStatus.Applied
+	response.UptimeMs = new(time.Since(s.startTime).Milliseconds())
 	if raftStatus.HasLeader {
 		response.Leader = &raftStatus.Leader
 	}

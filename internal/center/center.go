@@ -119,7 +119,7 @@ func runService(
 	n.raft.Register(rpcServer)
 	rpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
 	rpc.RegisterClockServer(rpcServer, &clockServer{clock: n.clock})
-	rpc.RegisterAdminServer(rpcServer, &adminServer{node: n})
+	rpc.RegisterAdminServer(rpcServer, &adminServer{node: n, startTime: time.Now()})
 	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address",
 		apiListener.Addr().String())
 

@@ -90,6 +90,9 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 		return fmt.Errorf("meter_listen: %w", err)
 	}
 	defer s.socket.Close()
+	if err := s.socket.CheckBufferSize(); err != nil {
+		logger.Warn("a burst of meter datagrams can overflow the socket", "error", err)
+	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.RPCListen)
 	if err != nil {
 		return fmt.Errorf("rpc_listen: %w", err)

@@ -10,11 +10,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// probeTimeout bounds the wait for one center node's own status.
-const probeTimeout = 5 * time.Second
+// probeTimeout bounds the wait for one center node's own status. A new connection
+// takes four round trips.
+const probeTimeout = 2*time.Second + 4*transport.MaxRoundTrip
 
 // centerProbe is one center node's answer, or the reason for its absence.
 type centerProbe struct {

@@ -67,20 +67,20 @@ func (c *Client) dialNode(address string) (rpc.AdminClient, error) {
 	return rpc.NewAdminClient(c.connections[address]), nil
 }
 
-// waitUntil polls check until it returns an error or an empty obstacle. After
-// the timeout, the error states the last obstacle.
-func (c *Client) waitUntil(ctx context.Context, check func() (obstacle string, err error)) error {
+// waitUntil polls check until it returns an error or an empty unmetCondition. After
+// the timeout, the error states the last unmetCondition.
+func (c *Client) waitUntil(ctx context.Context, check func() (unmetCondition string, err error)) error {
 	for deadline := time.Now().Add(c.timeout); ; {
-		obstacle, err := check()
-		if err != nil || obstacle == "" {
+		unmetCondition, err := check()
+		if err != nil || unmetCondition == "" {
 			return err
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("timeout after %s: %s", c.timeout, obstacle)
+			return fmt.Errorf("timeout after %s: %s", c.timeout, unmetCondition)
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%w: %s", ctx.Err(), obstacle)
+			return fmt.Errorf("%w: %s", ctx.Err(), unmetCondition)
 		case <-time.After(pollInterval):
 		}
 	}
@@ -90,7 +90,7 @@ func (c *Client) waitUntil(ctx context.Context, check func() (obstacle string, e
 // unavailable.
 func (c *Client) callCenter(ctx context.Context, call func(rpc.AdminClient) error) error {
 	return c.waitUntil(ctx, func() (string, error) {
-		obstacle := "no center node can serve the request"
+		unmetCondition := "no center node can serve the request"
 		for range c.Centers {
 			address := c.Centers[c.preferredIndex]
 			node, err := c.dialNode(address)
@@ -101,13 +101,13 @@ func (c *Client) callCenter(ctx context.Context, call func(rpc.AdminClient) erro
 			case codes.OK:
 				return "", nil
 			case codes.Unavailable, codes.DeadlineExceeded:
-				obstacle += fmt.Sprintf("\n  %s: %s", address, result.Message())
+				unmetCondition += fmt.Sprintf("\n  %s: %s", address, result.Message())
 				c.preferredIndex = (c.preferredIndex + 1) % len(c.Centers)
 			default:
 				return "", errors.New(result.Message())
 			}
 		}
-		return obstacle, nil
+		return unmetCondition, nil
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -106,7 +107,11 @@ func (c *Client) restartCenter(ctx context.Context, restart RollingRestart, targ
 	if err := waitUntilReady(false); err != nil {
 		return fmt.Errorf("%s was not restarted: %w", identity, err)
 	}
+	commandStart := time.Now()
 	if err := restart.runCommand(ctx, identity, target.RpcAddress); err != nil {
+		return err
+	}
+	if err := c.waitForCenterStart(ctx, target, commandStart); err != nil {
 		return err
 	}
 	if err := waitUntilReady(true); err != nil {
@@ -116,16 +121,28 @@ func (c *Client) restartCenter(ctx context.Context, restart RollingRestart, targ
 	return nil
 }
 
+// waitForCenterStart returns once target answers from a process that started after earliestStart.
+func (c *Client) waitForCenterStart(ctx context.Context, target *rpc.CenterNode, earliestStart time.Time) error {
+	return c.waitUntil(ctx, func() (string, error) {
+		probe := c.probeCenters(ctx, []string{target.RpcAddress}, 0)[0]
+		if probe.err == nil && probe.status.UptimeMs != nil &&
+			*probe.status.UptimeMs <= time.Since(earliestStart).Milliseconds() {
+			return "", nil
+		}
+		return fmt.Sprintf("%s has not restarted", newCenterIdentity(target.Node)), nil
+	})
+}
+
 func (c *Client) restartFogBatch(
 	ctx context.Context, restart RollingRestart, pending []uint32, batchSize int,
 ) (batch []uint32, err error) {
 	var before Topology
-	err = c.waitUntil(ctx, func() (obstacle string, err error) {
+	err = c.waitUntil(ctx, func() (unmetCondition string, err error) {
 		before, err = c.FetchTopology(ctx)
 		if batch = chooseBatch(before, pending, batchSize); len(batch) == 0 {
-			obstacle = "each remaining fog node shares a neighborhood with a replica that does not serve"
+			unmetCondition = "each remaining fog node shares a neighborhood with a replica that does not serve"
 		}
-		return obstacle, err
+		return unmetCondition, err
 	})
 	if err != nil {
 		return nil, err

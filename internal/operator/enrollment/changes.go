@@ -3,8 +3,10 @@ package enrollment
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/inventory"
@@ -22,11 +24,13 @@ type meterEntry struct {
 // spellings maps the lower-case form of each known ID to the ID.
 type spellings map[string]string
 
-// addID rejects an ID that differs from a known one only in letter case, because
-// such a typing error would split a neighborhood or feeder in two.
-func (s spellings) addID(column, id string) error {
+// addID rejects an ID that differs from a known one only in letter case or by a
+// spreadsheet's conversion, because that would split a neighborhood or feeder in two.
+func (s spellings) addID(column, id string, altered inventory.AlteredIDs) error {
 	if known, ok := s[strings.ToLower(id)]; ok && known != id {
 		return fmt.Errorf("%s %q differs from %q only in letter case", column, id, known)
+	} else if err := altered.CheckID(column, id); !ok && err != nil {
+		return err
 	}
 	if err := roster.ValidateID(id); err != nil {
 		return fmt.Errorf("%s %w", column, err)
@@ -42,6 +46,9 @@ type changePlanner struct {
 	meterByKey                             map[keys.Public]string
 	fogByName                              map[string]uint32
 	neighborhoodSpellings, feederSpellings spellings
+	// These index the IDs that existed before the file. Meters are indexed only after an error.
+	alteredNeighborhoods, alteredFeeders, alteredSubstations inventory.AlteredIDs
+	getAlteredMeters                                         func() inventory.AlteredIDs
 }
 
 // PlanChanges proposes the rosters that result from every row of file. If any
@@ -62,6 +69,12 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 			p.meters[member.ID], p.meterByKey[member.Key] = meterEntry{neighborhood: n}, member.ID
 		}
 	}
+	p.alteredNeighborhoods = inventory.NewAlteredIDs(maps.Values(p.neighborhoodSpellings))
+	p.alteredFeeders = inventory.NewAlteredIDs(maps.Values(p.feederSpellings))
+	p.getAlteredMeters = sync.OnceValue(func() inventory.AlteredIDs {
+		return inventory.NewAlteredIDs(maps.Keys(p.meters))
+	})
+	p.alteredSubstations = inventory.NewAlteredIDs(maps.Keys(p.fogByName))
 	var rowErrors inventory.ErrorList
 	for index := range file.Changes {
 		change := &file.Changes[index]
@@ -109,7 +122,7 @@ func (p *changePlanner) removeMeter(
 	case n == nil && entry.rowNumber != 0:
 		return member, "", fmt.Errorf("meter %q is already removed by row %d", id, entry.rowNumber)
 	case n == nil:
-		return member, "", fmt.Errorf("meter %q is not enrolled", id)
+		return member, "", cmp.Or(p.getAlteredMeters().CheckID("meter", id), fmt.Errorf("meter %q is not enrolled", id))
 	case expectedID != "" && n.Id != expectedID:
 		return member, "", fmt.Errorf("meter %q is in neighborhood %q, not %q", id, n.Id, expectedID)
 	}
@@ -143,10 +156,11 @@ func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighbor
 		return nil, fmt.Errorf("neighborhood %q does not exist; to create it, give its feeder and substation",
 			site.Neighborhood)
 	case site.Substation != "" && !hasFogNode && (n == nil || n.isNew):
-		return nil, fmt.Errorf("substation %q has no fog node", site.Substation)
+		return nil, cmp.Or(p.alteredSubstations.CheckID("substation", site.Substation),
+			fmt.Errorf("substation %q has no fog node", site.Substation))
 	case n == nil:
-		if err := cmp.Or(p.neighborhoodSpellings.addID("neighborhood", site.Neighborhood),
-			p.feederSpellings.addID("feeder", site.Feeder)); err != nil {
+		if err := cmp.Or(p.neighborhoodSpellings.addID("neighborhood", site.Neighborhood, p.alteredNeighborhoods),
+			p.feederSpellings.addID("feeder", site.Feeder, p.alteredFeeders)); err != nil {
 			return nil, err
 		}
 		n = &neighborhood{isNew: true, Neighborhood: &rpc.Neighborhood{

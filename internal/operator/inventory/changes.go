@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 	"unicode"
 	"unique"
@@ -52,23 +51,34 @@ type ChangeFile struct {
 }
 
 var (
-	meterColumn       = table.Column{Name: "meter", Aliases: []string{"meter_id", "new_meter"}}
+	meterColumn = table.Column{
+		Name: "meter", Aliases: []string{"meter_id", "new_meter"},
+		Synonyms: append(listSynonyms("meter"), "meter_serial", "meter_serial_number", "serial_number", "serial_no",
+			"serial", "device_id"),
+	}
 	substationAliases = []string{"substation_id"}
+	keySynonyms       = []string{"enrollment_record", "record", "meter_public_key"}
 	changeColumns     = []table.Column{
 		meterColumn,
 		{Name: "action", Optional: true},
-		{Name: "public_key", Optional: true},
-		{Name: "replaces", Aliases: []string{"old_meter"}, Optional: true},
+		{Name: "public_key", Synonyms: keySynonyms, Optional: true},
+		{
+			Name: "replaces", Aliases: []string{"old_meter"},
+			Synonyms: append(listSynonyms("old_meter"), "old_meter_id"), Optional: true,
+		},
 		{
 			Name: "neighborhood", Aliases: []string{"neighborhood_id", "neighbourhood", "neighbourhood_id"},
-			Optional: true,
+			Synonyms: append(listSynonyms("neighborhood"), listSynonyms("neighbourhood")...), Optional: true,
 		},
-		{Name: "feeder", Aliases: []string{"feeder_id"}, Optional: true},
-		{Name: "substation", Aliases: substationAliases, Optional: true},
+		{Name: "feeder", Aliases: []string{"feeder_id"}, Synonyms: listSynonyms("feeder"), Optional: true},
+		{Name: "substation", Aliases: substationAliases, Synonyms: listSynonyms("substation"), Optional: true},
 	}
-	// roundedNumberPattern matches what a spreadsheet makes of a long serial number.
-	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
 )
+
+// listSynonyms returns the headers under which utilities export the ID of a noun.
+func listSynonyms(noun string) []string {
+	return []string{noun + "_number", noun + "_no", noun + "_nr", noun + "_num", noun + "_code", noun + "_name"}
+}
 
 // ReadChanges reads a meters file. A row without a public key takes it from the
 // file at keysPath, which has the columns meter and public_key, and may be "".
@@ -86,7 +96,7 @@ func ReadChanges(path, keysPath string) (*ChangeFile, error) {
 		}
 		return err
 	})
-	if err != nil {
+	if err = cmp.Or(file.checkPrecision(), err); err != nil {
 		return nil, err
 	}
 	return file, nil
@@ -97,7 +107,9 @@ func readKeys(path string) (map[string]keys.Public, error) {
 	if path == "" {
 		return keyByMeter, nil
 	}
-	return keyByMeter, readRows(path, []table.Column{meterColumn, {Name: "public_key"}}, func(row table.Row) error {
+	return keyByMeter, readRows(path, []table.Column{
+		meterColumn, {Name: "public_key", Synonyms: keySynonyms},
+	}, func(row table.Row) error {
 		key, err := parseKey(row, keyByMeter)
 		if err == nil {
 			keyByMeter[strings.Clone(getID(row, "meter"))] = key
@@ -125,7 +137,7 @@ func parseChange(row table.Row, keyByMeter map[string]keys.Public) (change Chang
 	default:
 		err = fmt.Errorf("action is %q, expected add, retire, swap or move", row.Text("action"))
 	}
-	if err = cmp.Or(checkID("meter", change.Meter), err); err != nil {
+	if err = cmp.Or(checkID("meter", change.Meter), checkUnaltered("feeder", site.Feeder), err); err != nil {
 		return change, err
 	}
 	if change.Replaces != "" && change.Action != ActionSwap {
@@ -182,12 +194,8 @@ func checkID(column, id string) error {
 	if id == "" {
 		return errors.New(column + " is missing")
 	}
-	if strings.Contains(id, "E+") && roundedNumberPattern.MatchString(id) {
-		return fmt.Errorf("%s is %q, a number that a spreadsheet has rounded; format the column as text and "+
-			"export it again", column, id)
-	}
 	if err := roster.ValidateID(id); err != nil {
 		return fmt.Errorf("%s %w", column, err)
 	}
-	return nil
+	return checkUnaltered(column, id)
 }

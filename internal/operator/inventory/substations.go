@@ -11,7 +11,7 @@ import (
 )
 
 var substationColumns = append([]table.Column{
-	{Name: "substation", Aliases: substationAliases},
+	{Name: "substation", Aliases: substationAliases, Synonyms: listSynonyms("substation")},
 	{Name: "ip_address", Aliases: []string{"ip", "substation_ip"}},
 	{Name: "failure_domain", Optional: true},
 	{Name: "meter_address", Optional: true},

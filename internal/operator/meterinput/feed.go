@@ -2,6 +2,7 @@ package meterinput
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,9 @@ func (p *Process) newFeeder(client recorder) *feeder {
 		converter: &fractionCarrier{checkReading: client.CheckReading}, client: client, origin: time.Now(),
 	}
 	if p.IsRegister {
-		f.converter = &registerSubtractor{rolloverWh: p.RolloverWh, maxReadingWh: meter.MaxReadingWh}
+		f.converter = &registerSubtractor{
+			rolloverWh: p.RolloverWh, maxReadingWh: cmp.Or(p.Config.MaxReadingWh, meter.DefaultMaxReadingWh),
+		}
 	}
 	return f
 }

@@ -16,7 +16,7 @@ import (
 type fakeRecorder struct{ readings []meter.Reading }
 
 func (r *fakeRecorder) CheckReading(reading meter.Reading) error {
-	if max(reading.Wh, -reading.Wh) > 250_000 {
+	if max(reading.Wh, -reading.Wh) > meter.DefaultMaxReadingWh {
 		return fmt.Errorf("%w: %d Wh, expected less", meter.ErrOutOfRange, reading.Wh)
 	}
 	if slices.ContainsFunc(r.readings, func(earlier meter.Reading) bool {

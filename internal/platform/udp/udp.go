@@ -7,6 +7,7 @@ package udp
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -103,6 +104,15 @@ func (s *Socket) LocalAddr() net.Addr { return s.batches.LocalAddr() }
 
 // Capacity returns a number of datagrams that the receive buffer can hold.
 func (s *Socket) Capacity() int { return s.capacity }
+
+// CheckBufferSize returns an error, with the remedy, if the kernel has capped the receive buffer.
+func (s *Socket) CheckBufferSize() error {
+	if expected := requestedBufferSize / kernelDatagramSize; s.capacity < expected {
+		return fmt.Errorf("the receive buffer holds %d datagrams, expected at least %d: set the sysctls "+
+			"net.core.rmem_max and net.core.wmem_max to %d", s.capacity, expected, requestedBufferSize)
+	}
+	return nil
+}
 
 // Watch returns a channel that is closed once a datagram is waiting.
 func (s *Socket) Watch() <-chan struct{} {

@@ -1609,13 +1609,15 @@ type GetStatusResponse struct {
 	// Absent if the node knows no Raft leader.
 	Leader *uint32 `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
 	// The node has passed its restart gate, caught up and knows a leader.
-	Ready             bool          `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
-	Term              uint64        `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	AppliedIndex      uint64        `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	CenterNodes       []*CenterNode `protobuf:"bytes,6,rep,name=center_nodes,json=centerNodes,proto3" json:"center_nodes,omitempty"`
-	NowUnixMs         int64         `protobuf:"varint,7,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
-	FogNodeCount      uint32        `protobuf:"varint,8,opt,name=fog_node_count,json=fogNodeCount,proto3" json:"fog_node_count,omitempty"`
-	NeighborhoodCount uint32        `protobuf:"varint,9,opt,name=neighborhood_count,json=neighborhoodCount,proto3" json:"neighborhood_count,omitempty"`
+	Ready        bool          `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Term         uint64        `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	AppliedIndex uint64        `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	CenterNodes  []*CenterNode `protobuf:"bytes,6,rep,name=center_nodes,json=centerNodes,proto3" json:"center_nodes,omitempty"`
+	NowUnixMs    int64         `protobuf:"varint,7,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	// The monotonic time since the node started. Absent from a node of an earlier release.
+	UptimeMs          *int64 `protobuf:"varint,30,opt,name=uptime_ms,json=uptimeMs,proto3,oneof" json:"uptime_ms,omitempty"`
+	FogNodeCount      uint32 `protobuf:"varint,8,opt,name=fog_node_count,json=fogNodeCount,proto3" json:"fog_node_count,omitempty"`
+	NeighborhoodCount uint32 `protobuf:"varint,9,opt,name=neighborhood_count,json=neighborhoodCount,proto3" json:"neighborhood_count,omitempty"`
 	// Groups whose current view is active, with every member at its current
 	// incarnation.
 	ActiveGroupCount uint32 `protobuf:"varint,10,opt,name=active_group_count,json=activeGroupCount,proto3" json:"active_group_count,omitempty"`
@@ -1711,6 +1713,13 @@ func (x *GetStatusResponse) GetCenterNodes() []*CenterNode {
 func (x *GetStatusResponse) GetNowUnixMs() int64 {
 	if x != nil {
 		return x.NowUnixMs
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetUptimeMs() int64 {
+	if x != nil && x.UptimeMs != nil {
+		return *x.UptimeMs
 	}
 	return 0
 }
@@ -2232,7 +2241,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x16ImportOutcomesResponse\x12*\n" +
 	"\x11new_outcome_count\x18\x01 \x01(\rR\x0fnewOutcomeCount\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xd0\x06\n" +
+	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\x80\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -2240,7 +2249,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x128\n" +
 	"\fcenter_nodes\x18\x06 \x03(\v2\x15.fogsum.v1.CenterNodeR\vcenterNodes\x12\x1e\n" +
-	"\vnow_unix_ms\x18\a \x01(\x03R\tnowUnixMs\x12$\n" +
+	"\vnow_unix_ms\x18\a \x01(\x03R\tnowUnixMs\x12 \n" +
+	"\tuptime_ms\x18\x1e \x01(\x03H\x01R\buptimeMs\x88\x01\x01\x12$\n" +
 	"\x0efog_node_count\x18\b \x01(\rR\ffogNodeCount\x12-\n" +
 	"\x12neighborhood_count\x18\t \x01(\rR\x11neighborhoodCount\x12,\n" +
 	"\x12active_group_count\x18\n" +
@@ -2256,7 +2266,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x12FindingCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\t\n" +
-	"\a_leader\"u\n" +
+	"\a_leaderB\f\n" +
+	"\n" +
+	"_uptime_ms\"u\n" +
 	"\n" +
 	"CenterNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +

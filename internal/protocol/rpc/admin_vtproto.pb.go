@@ -705,6 +705,10 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 		}
 		r.CenterNodes = tmpContainer
 	}
+	if rhs := m.UptimeMs; rhs != nil {
+		tmpVal := *rhs
+		r.UptimeMs = &tmpVal
+	}
 	if rhs := m.FindingCounts; rhs != nil {
 		tmpContainer := make(map[string]uint32, len(rhs))
 		for k, v := range rhs {
@@ -2359,6 +2363,13 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UptimeMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UptimeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.SilentMeterCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentMeterCount))
 		i--
@@ -3425,6 +3436,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	}
 	if m.SilentMeterCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilentMeterCount))
+	}
+	if m.UptimeMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UptimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7533,6 +7547,26 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UptimeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

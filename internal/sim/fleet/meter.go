@@ -46,7 +46,7 @@ func (m *simulatedMeter) bootMeter() {
 	hook.SyncSlot = m.syncID
 	machine, err := meter.New(meter.Config{
 		Deployment: m.shard.fleet.Deployment, Route: m.route, Storage: &m.storage,
-		Cache: m.neighborhood.cache, Hook: hook,
+		Cache: m.neighborhood.cache, Hook: hook, MaxReadingWh: m.shard.fleet.Scenario.GetMaxReadingWh(),
 	})
 	if err != nil {
 		m.shard.fleet.Fail(fmt.Errorf("boot meter %s: %w", m.id, err))

@@ -28,6 +28,17 @@ func (s *Scenario) DrawReading(meter, interval int) (wh int64, ok bool) {
 	return s.drawHouseholdReading(meter, interval), true
 }
 
+// GetMaxReadingWh returns the largest magnitude of a reading that the scenario states, or 0.
+func (s *Scenario) GetMaxReadingWh() int64 {
+	switch {
+	case s.fileReadings != nil:
+		return s.fileReadings.maxMagnitudeWh
+	case s.Readings.MinWh != nil:
+		return max(*s.Readings.MaxWh, -*s.Readings.MinWh)
+	}
+	return 0
+}
+
 // drawHouseholdReading models a day of 96 intervals from 06:00: a base load,
 // a morning and an evening peak, and solar panels on a quarter of the homes.
 func (s *Scenario) drawHouseholdReading(meter, interval int) int64 {
@@ -55,6 +66,8 @@ type fileReadings struct {
 	meterIDs []string
 	times    []int64
 	values   map[readingKey]int64
+
+	maxMagnitudeWh int64
 }
 
 var readingColumns = []table.Column{
@@ -91,7 +104,7 @@ func loadFileReadings(path string) (*fileReadings, error) {
 			return row.Errorf("meter %q has two readings for %s: %d Wh and %d Wh",
 				meterID, row.Text("interval_start"), previous, wh)
 		}
-		readings.values[key] = wh
+		readings.values[key], readings.maxMagnitudeWh = wh, max(readings.maxMagnitudeWh, wh, -wh)
 		return nil
 	})
 	if err == nil && len(readings.values) == 0 {
