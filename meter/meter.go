@@ -31,7 +31,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/simhook"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -45,7 +44,7 @@ type Deployment = deployment.Deployment
 type Timing = deployment.Timing
 
 // LoadDeployment reads and validates the deployment file at path.
-func LoadDeployment(path string) (*Deployment, error) { return config.LoadDeployment(path) }
+func LoadDeployment(path string) (*Deployment, error) { return deployment.Load(path) }
 
 // Config configures a Meter.
 type Config struct {

@@ -10,12 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/meterinput"
 	"fogsum.example/fogsum/meter"
 )
 
 func init() {
-	command := newParentCommand("meter", "Run a standalone meter and manage its key",
+	command := cli.NewParentCommand("meter", "Run a standalone meter and manage its key",
 		newMeterKeygenCommand(), newMeterPublicKeyCommand(), newMeterRunCommand(), newMeterRetireCommand())
 	for _, child := range command.Commands() {
 		child.Flags().String("state", "", "`directory` that holds the meter's key and state; never copy or restore it")

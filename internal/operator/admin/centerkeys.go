@@ -34,3 +34,26 @@ func (c *Client) CheckPreviousKeysUnused(ctx context.Context) (time.Time, error)
 	}
 	return now, nil
 }
+
+// CheckCenterKeys fails if a center node that answers lacks the keys of one of rosters.
+// That node would stop when it applies the roster.
+func (c *Client) CheckCenterKeys(ctx context.Context, rosters [][]byte) error {
+	var serial uint32
+	for _, encoded := range rosters {
+		r, err := roster.Parse(encoded)
+		if err != nil {
+			return err
+		}
+		serial = max(serial, uint32(r.Center.Serial))
+	}
+	if serial == 0 {
+		return nil
+	}
+	for _, probe := range c.probeCenters(ctx, c.Centers, 0) {
+		if probe.err == nil && probe.status.CenterKeySerial < serial {
+			return fmt.Errorf("center-%d lacks the keys of serial %d; copy secrets.pem and deployment.yaml to it, "+
+				"and restart it", probe.status.Node, serial)
+		}
+	}
+	return nil
+}

@@ -1631,6 +1631,8 @@ type GetStatusResponse struct {
 	OverdueCount uint64 `protobuf:"varint,15,opt,name=overdue_count,json=overdueCount,proto3" json:"overdue_count,omitempty"`
 	// The sum of the meters in all silent_meters findings.
 	SilentMeterCount uint32 `protobuf:"varint,18,opt,name=silent_meter_count,json=silentMeterCount,proto3" json:"silent_meter_count,omitempty"`
+	// The serial of the newest center keys that this node has.
+	CenterKeySerial uint32 `protobuf:"varint,35,opt,name=center_key_serial,json=centerKeySerial,proto3" json:"center_key_serial,omitempty"`
 	// By Finding.kind.
 	FindingCounts map[string]uint32 `protobuf:"bytes,16,rep,name=finding_counts,json=findingCounts,proto3" json:"finding_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Findings      []*Finding        `protobuf:"bytes,17,rep,name=findings,proto3" json:"findings,omitempty"`
@@ -1787,6 +1789,13 @@ func (x *GetStatusResponse) GetSilentMeterCount() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetCenterKeySerial() uint32 {
+	if x != nil {
+		return x.CenterKeySerial
+	}
+	return 0
+}
+
 func (x *GetStatusResponse) GetFindingCounts() map[string]uint32 {
 	if x != nil {
 		return x.FindingCounts
@@ -1876,7 +1885,7 @@ type Finding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of: no_active_view, degraded_group, in_doubt, overdue, restore_hold,
 	// near_dropout_limit, silent_meters, faulty_holders, no_roster,
-	// roster_expiring, thin_committee.
+	// roster_expiring, authority_expiring, thin_committee.
 	Kind           string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	NeighborhoodId string `protobuf:"bytes,2,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
 	Detail         string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -2241,7 +2250,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x16ImportOutcomesResponse\x12*\n" +
 	"\x11new_outcome_count\x18\x01 \x01(\rR\x0fnewOutcomeCount\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\x80\a\n" +
+	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xac\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -2260,7 +2269,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fpublished_count\x18\r \x01(\x04R\x0epublishedCount\x12%\n" +
 	"\x0ewithheld_count\x18\x0e \x01(\x04R\rwithheldCount\x12#\n" +
 	"\roverdue_count\x18\x0f \x01(\x04R\foverdueCount\x12,\n" +
-	"\x12silent_meter_count\x18\x12 \x01(\rR\x10silentMeterCount\x12V\n" +
+	"\x12silent_meter_count\x18\x12 \x01(\rR\x10silentMeterCount\x12*\n" +
+	"\x11center_key_serial\x18# \x01(\rR\x0fcenterKeySerial\x12V\n" +
 	"\x0efinding_counts\x18\x10 \x03(\v2/.fogsum.v1.GetStatusResponse.FindingCountsEntryR\rfindingCounts\x12.\n" +
 	"\bfindings\x18\x11 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\x1a@\n" +
 	"\x12FindingCountsEntry\x12\x10\n" +

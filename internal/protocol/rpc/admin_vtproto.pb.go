@@ -694,6 +694,7 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	r.WithheldCount = m.WithheldCount
 	r.OverdueCount = m.OverdueCount
 	r.SilentMeterCount = m.SilentMeterCount
+	r.CenterKeySerial = m.CenterKeySerial
 	if rhs := m.Leader; rhs != nil {
 		tmpVal := *rhs
 		r.Leader = &tmpVal
@@ -2363,6 +2364,13 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CenterKeySerial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CenterKeySerial))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.UptimeMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UptimeMs))
 		i--
@@ -3439,6 +3447,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	}
 	if m.UptimeMs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UptimeMs))
+	}
+	if m.CenterKeySerial != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CenterKeySerial))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7567,6 +7578,25 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UptimeMs = &v
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CenterKeySerial", wireType)
+			}
+			m.CenterKeySerial = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CenterKeySerial |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
