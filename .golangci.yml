@@ -4,6 +4,7 @@ linters:
   default: standard
   enable:
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - intrange
@@ -14,6 +15,145 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # The import direction. internal/verify/importtest applies it to transitive imports.
+    depguard:
+      rules:
+        # Cryptography does no I/O.
+        crypto:
+          list-mode: lax
+          files:
+            - "${base-path}/internal/crypto/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}, {pkg: net$}]
+          allow:
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/protocol/slotset
+        # The protocol depends on no role.
+        protocol:
+          list-mode: lax
+          files:
+            - "${base-path}/internal/protocol/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}]
+          allow:
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/protocol
+            - fogsum.example/fogsum/internal/platform/atomicfile
+            - fogsum.example/fogsum/internal/platform/yamlfile
+        # Nor does the platform.
+        platform:
+          list-mode: lax
+          files:
+            - "${base-path}/internal/platform/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}]
+          allow:
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/platform
+            - fogsum.example/fogsum/internal/protocol
+        # A meter contains no server code.
+        meter:
+          list-mode: lax
+          files:
+            - "${base-path}/meter/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}, {pkg: google.golang.org/grpc}, {pkg: github.com/cockroachdb}, {pkg: crypto/tls}]
+          allow:
+            - fogsum.example/fogsum/meter
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/protocol
+            - fogsum.example/fogsum/internal/platform/atomicfile
+            - fogsum.example/fogsum/internal/platform/filelock
+            - fogsum.example/fogsum/internal/platform/simhook
+            - fogsum.example/fogsum/internal/platform/yamlfile
+        # Nor does an API client.
+        client:
+          list-mode: lax
+          files:
+            - "${base-path}/client/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}, {pkg: google.golang.org/grpc}, {pkg: github.com/cockroachdb}]
+          allow:
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/protocol
+            - fogsum.example/fogsum/internal/platform/failover
+            - fogsum.example/fogsum/internal/platform/yamlfile
+        # The authority contains no network, database or operator code.
+        authority:
+          list-mode: lax
+          files:
+            - "${base-path}/internal/authority/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}, {pkg: net}, {pkg: github.com/cockroachdb}, {pkg: os/exec}]
+          allow:
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/protocol
+            - fogsum.example/fogsum/internal/platform/atomicfile
+            - fogsum.example/fogsum/internal/platform/filelock
+            - fogsum.example/fogsum/internal/platform/secretfile
+            - fogsum.example/fogsum/internal/platform/table
+            - fogsum.example/fogsum/internal/platform/yamlfile
+            - net/netip
+        # Its flag parser imports net, for flags that hold addresses.
+        authority-program:
+          list-mode: lax
+          files:
+            - "${base-path}/cmd/fogsum-authority/**"
+            - "${base-path}/cmd/internal/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}, {pkg: google.golang.org/grpc}, {pkg: github.com/cockroachdb}, {pkg: crypto/tls}]
+          allow:
+            - fogsum.example/fogsum/cmd/internal
+            - fogsum.example/fogsum/internal/authority
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/protocol
+            - fogsum.example/fogsum/internal/platform/atomicfile
+            - fogsum.example/fogsum/internal/platform/filelock
+            - fogsum.example/fogsum/internal/platform/secretfile
+            - fogsum.example/fogsum/internal/platform/table
+            - fogsum.example/fogsum/internal/platform/yamlfile
+        # Fog and center know each other through the protocol only.
+        fog:
+          list-mode: lax
+          files:
+            - "${base-path}/internal/fog/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}]
+          allow:
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/fog
+            - fogsum.example/fogsum/internal/platform
+            - fogsum.example/fogsum/internal/protocol
+        # The API shares its types with the client.
+        center:
+          list-mode: lax
+          files:
+            - "${base-path}/internal/center/**"
+            - "!${base-path}/internal/center/centerbench/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}]
+          allow:
+            - fogsum.example/fogsum/client
+            - fogsum.example/fogsum/internal/center
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/platform
+            - fogsum.example/fogsum/internal/protocol
+        # The operator holds no authority code.
+        operator:
+          list-mode: lax
+          files:
+            - "${base-path}/internal/operator/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}]
+          allow:
+            - fogsum.example/fogsum/client
+            - fogsum.example/fogsum/meter
+            - fogsum.example/fogsum/internal/center/api
+            - fogsum.example/fogsum/internal/center/site
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/operator
+            - fogsum.example/fogsum/internal/platform
+            - fogsum.example/fogsum/internal/protocol
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
     nolintlint:

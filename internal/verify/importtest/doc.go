@@ -1,0 +1,2 @@
+// Package importtest checks the trust boundaries between the packages.
+package importtest
