@@ -70,7 +70,9 @@ type meter struct {
 	attemptCount uint16
 	// isAwaited means that the meter is in a Batch that has not expired.
 	isAwaited bool
-	refusal   Refusal
+	// wasUnicast is the delivery mode of the last request.
+	wasUnicast bool
+	refusal    Refusal
 	// falseAbsence is the probability that a live meter ignores the requests counted so far.
 	falseAbsence float64
 	// askedAt is the send time that the last request assigned, and checkedAt that of the last

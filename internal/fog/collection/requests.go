@@ -30,6 +30,8 @@ type Request struct {
 	Weight float64
 	// NeedsUnicast means that the meter has ignored too many multicast requests.
 	NeedsUnicast bool
+	// NeedsMulticast means that it has ignored a unicast request, so that its address may be stale.
+	NeedsMulticast bool
 }
 
 // Batch is the requests that were sent together, by one replica and in one delivery mode.
@@ -120,7 +122,7 @@ func (c *Collection) IterateDue(conditions *Conditions) iter.Seq[Request] {
 			if c.getDueTime(conditions, m) > conditions.Now || c.getReach(int(m.slot)) != ReachRequest {
 				continue
 			}
-			request := Request{Slot: int(m.slot), Weight: 1}
+			request := Request{Slot: int(m.slot), Weight: 1, NeedsMulticast: m.wasUnicast && m.refusal == 0}
 			request.NeedsUnicast = (m.attemptCount+1)%unicastPeriod == 0 || c.silentMulticastCount >= maxSilentMulticasts
 			if m.refusal == 0 {
 				request.Weight = m.falseAbsence / (m.falseAbsence*(1-darkFraction) + darkFraction)
@@ -150,6 +152,7 @@ func (c *Collection) AddBatch(batch *Batch) {
 	for slot := range batch.Slots.All() {
 		m := c.findMissing(slot)
 		m.isAwaited, m.askedAt, m.attemptCount = true, sendAt, m.attemptCount+1
+		m.wasUnicast = !batch.IsMulticast
 		sendAt += spacing
 	}
 	c.batches, c.nextSlot = append(c.batches, batch), batch.lastSlot+1

@@ -174,6 +174,9 @@ func (l *leader) continueAnnouncement(a *announcement, e *epoch, status wire.Sta
 	const multicastSize = wire.MulticastOverhead + wire.AckSize + typicalSetSize
 	if a.nextSlot == 0 && l.scheduler.PrefersMulticast(multicastSize, wire.Overhead+wire.AckSize,
 		max(a.slots.Count(), included.Count())/multicastAckCopies) {
+		if l.scheduler.BookGuard(l.node.now, multicastSize) {
+			return true
+		}
 		ack := wire.Ack{Interval: a.interval, Status: status, Generation: a.group.config.syncServer.Generation()}
 		ack.Included = included
 		l.transmitMulticast(scheduler.ClassAcks, a.group, e, wire.TypeAck, ack.Append(nil))

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/collection"
@@ -23,9 +24,14 @@ func (l *leader) requestReports(class scheduler.Class, t *total) bool {
 		Interval: t.interval, Generation: t.group.config.syncServer.Generation(),
 		ExpectsReading: t.ExpectsReadings(conditions),
 	}
-	batch := l.requestByMulticast(class, t, request)
-	if batch == nil {
+	batch, answerCost := l.planMulticast(t)
+	switch {
+	case batch == nil:
 		batch = l.requestByUnicast(class, t, request)
+	case l.scheduler.BookGuard(l.node.now, multicastRequestSize):
+		return true
+	default:
+		l.requestByMulticast(class, t, request, batch, answerCost)
 	}
 	if batch == nil {
 		return false
@@ -50,35 +56,43 @@ func (l *leader) getBatchLimit(t *total) time.Duration {
 	if !conditions.IsOverdue() {
 		end = conditions.GetLastSealTime()
 	}
-	requestAirtime := l.scheduler.GetAirtime(l.scheduler.GetMulticastCost(multicastRequestSize))
-	return min(max(end-conditions.Now, 4*requestAirtime), max(20*requestAirtime, 3*l.timing.RadioTimeout()/2))
+	requestTime := l.scheduler.GetMulticastTime(multicastRequestSize)
+	return min(max(end-conditions.Now, 4*requestTime), max(20*requestTime, 3*l.timing.RadioTimeout()/2))
 }
 
-// requestByMulticast returns nil if that is impossible, or costs more than unicast.
-func (l *leader) requestByMulticast(class scheduler.Class, t *total, request wire.ReportRequest) *collection.Batch {
-	if !l.scheduler.PrefersMulticast(multicastRequestSize, wire.Overhead+wire.ReportRequestSize, t.CountMissing()) {
-		return nil
+// planMulticast returns the next multicast batch of t and the cost of its answers, or nil if
+// unicast is better.
+func (l *leader) planMulticast(t *total) (batch *collection.Batch, answerCost int) {
+	if !l.scheduler.HasMulticast() {
+		return nil, 0
 	}
-	batch, reportCost, limit := &collection.Batch{IsMulticast: true}, l.getReportCost(t.epoch), l.getBatchLimit(t)
-	answerCost := 0
+	reportCost, limit := l.scheduler.GetSendFraction()*float64(l.getReportCost(t.epoch)), l.getBatchLimit(t)
+	batch, isNeeded := &collection.Batch{IsMulticast: true}, false
 	for due := range t.IterateDue(l.getConditions(t)) {
 		if due.NeedsUnicast {
 			continue
 		}
 		batch.Add(due)
-		request.Slots.Add(due.Slot)
-		answerCost += int(due.Weight * l.scheduler.GetSendFraction() * float64(reportCost))
-		if l.scheduler.GetAirtime(answerCost) >= limit {
+		isNeeded = isNeeded || due.NeedsMulticast
+		if answerCost += int(due.Weight * reportCost); l.scheduler.GetAirtime(answerCost) >= limit {
 			break
 		}
 	}
-	if !l.scheduler.PrefersMulticast(multicastRequestSize, wire.Overhead+wire.ReportRequestSize, batch.Slots.Count()) {
-		return nil
+	const unicastSize = wire.Overhead + wire.ReportRequestSize
+	if !isNeeded && !l.scheduler.PrefersMulticast(multicastRequestSize, unicastSize, batch.Slots.Count()) {
+		return nil, 0
 	}
+	return batch, answerCost
+}
+
+func (l *leader) requestByMulticast(
+	class scheduler.Class, t *total, request wire.ReportRequest, batch *collection.Batch, answerCost int,
+) {
+	request.Slots = slices.Clone(batch.Slots)
 	if request.ExpectsReading {
 		for _, slot := range t.AddMulticastControls(batch) {
 			request.Slots.Add(slot)
-			answerCost += reportCost
+			answerCost += l.getReportCost(t.epoch)
 		}
 	}
 	request.Spacing = l.scheduler.GetAirtime(answerCost) / time.Duration(request.Slots.Count())
@@ -86,7 +100,6 @@ func (l *leader) requestByMulticast(class scheduler.Class, t *total, request wir
 	batch.End = batch.Start + l.scheduler.GetAirtime(answerCost)
 	l.book(class, answerCost)
 	l.node.stats.ReportRequests++
-	return batch
 }
 
 // requestByUnicast returns nil if no request is due. It sends no more at once than the mesh can queue.
@@ -104,7 +117,7 @@ func (l *leader) requestByUnicast(class scheduler.Class, t *total, request wire.
 		batch.Add(due)
 		batch.End = l.book(class, int(due.Weight*float64(reportCost)))
 		l.node.stats.ReportRequests++
-		if count++; count == maxUnicastBatchSize || batch.End-batch.Start >= l.timing.RadioTimeout()/6 {
+		if count++; count == maxUnicastBatchSize || batch.End-batch.Start >= l.scheduler.GetQueueLimit() {
 			break
 		}
 	}

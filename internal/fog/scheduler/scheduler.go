@@ -56,7 +56,9 @@ type Scheduler struct {
 	sendFraction float64
 	// freeAt is the end of the booked airtime.
 	freeAt time.Duration
-	booked [ClassCount]time.Duration
+	// guardEnd equals freeAt if the last booking is a guard time.
+	guardEnd time.Duration
+	booked   [ClassCount]time.Duration
 	// unrequestedUntil is the time until which BookUnrequested has used its allowance.
 	unrequestedUntil time.Duration
 }
@@ -76,10 +78,40 @@ func (s *Scheduler) GetCost(size int) int { return size + s.config.FrameOverhead
 // GetMulticastCost is GetCost for a datagram to a whole neighborhood.
 func (s *Scheduler) GetMulticastCost(size int) int { return s.GetCost(size) * s.config.MulticastCost }
 
+// HasMulticast reports whether the mesh has multicast.
+func (s *Scheduler) HasMulticast() bool { return s.config.MulticastCost > 0 }
+
+// GetMulticastTime returns the time that a multicast datagram takes from other traffic.
+func (s *Scheduler) GetMulticastTime(size int) time.Duration {
+	return s.GetAirtime(s.GetMulticastCost(size)) + s.getGuardTime(size)
+}
+
 // PrefersMulticast reports whether one multicast datagram of multicastSize is possible,
 // and cheaper than count datagrams of unicastSize.
 func (s *Scheduler) PrefersMulticast(multicastSize, unicastSize, count int) bool {
-	return s.config.MulticastCost > 0 && s.GetMulticastCost(multicastSize) < count*s.GetCost(unicastSize)
+	return s.HasMulticast() && s.GetMulticastTime(multicastSize) < s.GetAirtime(count*s.GetCost(unicastSize))
+}
+
+// GetQueueLimit returns the airtime that may be sent at once.
+func (s *Scheduler) GetQueueLimit() time.Duration { return s.config.RadioTimeout / 6 }
+
+// getGuardTime returns the silence that must precede a multicast datagram. One that exceeds
+// the queue limit is dropped unless the last answers have left the channel.
+func (s *Scheduler) getGuardTime(size int) time.Duration {
+	if s.GetAirtime(s.GetMulticastCost(size)) <= s.GetQueueLimit() {
+		return 0
+	}
+	return s.config.RadioTimeout / 3
+}
+
+// BookGuard books the silence before a multicast datagram, and reports whether the datagram
+// has to wait for it. It may then be sent as soon as there is airtime.
+func (s *Scheduler) BookGuard(now time.Duration, size int) (mustWait bool) {
+	if guard := s.getGuardTime(size); guard > 0 && s.guardEnd != s.freeAt {
+		s.freeAt += guard
+		s.guardEnd = s.freeAt
+	}
+	return !s.HasAirtime(now)
 }
 
 // GetAirtime returns the time that cost takes at the estimated rate.
