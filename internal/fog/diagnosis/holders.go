@@ -98,7 +98,8 @@ func (s *Session) vetHolders(remainingCount int, finish func(hasThreshold bool))
 }
 
 // ConfirmResponses asks holders to compute their responses for a frozen set again, and excludes
-// each that gets another value. That finds the faults that spare diagnostics. It requires !IsConfirming.
+// each that gets another value. That finds the faults that spare diagnostics. It then vets the
+// holders, because an earlier vetting may have missed one. It requires !IsConfirming.
 func (s *Session) ConfirmResponses(interval uint32, included slotset.Set, responses []scheme.Response) {
 	values := replies{}
 	for _, response := range responses {
@@ -112,7 +113,7 @@ func (s *Session) ConfirmResponses(interval uint32, included slotset.Set, respon
 				s.ExcludeHolders(slotset.New(slot))
 			}
 		},
-		finish: func(replies) { s.isConfirming = false },
+		finish: func(replies) { s.vetHolders(maxVettingCount, func(bool) { s.isConfirming = false }) },
 	}, func(int) (wire.DiagnosisRequest, int) {
 		request := wire.DiagnosisRequest{Query: wire.QueryConfirmation, Interval: interval, Slots: included}
 		return request, s.config.Scheme.Sizes().Response

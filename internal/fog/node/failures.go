@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/fog/recovery"
@@ -55,10 +56,18 @@ func (l *leader) updateWrongHolders(t *total, attempt *recovery.Attempt) {
 	if d == nil {
 		return
 	}
-	d.RetestHolders(t.interval, r.buildRequest, func(response scheme.Response) bool {
-		return r.IsConsistent(attempt, response)
-	})
-	for _, holder := range attempt.FaultyHolders {
+	isCorrect := func(response scheme.Response) bool { return r.IsConsistent(attempt, response) }
+	d.RetestHolders(t.interval, r.buildRequest, isCorrect)
+	wrongHolders := slices.Clone(attempt.FaultyHolders)
+	if len(d.GetRecord().WrongHolders) > 0 {
+		// Others may have the same fault, so it is worth checking the spare responses.
+		for _, response := range r.ListUnusedResponses(attempt) {
+			if !isCorrect(response) {
+				wrongHolders = append(wrongHolders, response.Holder)
+			}
+		}
+	}
+	for _, holder := range wrongHolders {
 		d.ExcludeHolders(slotset.New(t.epoch.roster.Committee[holder]))
 	}
 }

@@ -139,6 +139,11 @@ func (s *Session) ListResponses() []scheme.Response {
 	return removeResponses(s.responses, s.wrongHolders)
 }
 
+// ListUnusedResponses returns those of ListResponses that attempt did not need.
+func (s *Session) ListUnusedResponses(attempt *Attempt) []scheme.Response {
+	return removeResponses(s.ListResponses(), listHolders(attempt.responses))
+}
+
 // HasFailed reports whether an attempt was rejected, or responses were found to be inconsistent.
 func (s *Session) HasFailed() bool { return s.isRejected }
 

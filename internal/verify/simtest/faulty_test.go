@@ -162,7 +162,8 @@ func TestFaultyFogNodeNeverGetsAWrongTotalPublished(t *testing.T) {
 						if freeze := operation.GetFreeze(); freeze.GetInterval() == firstInterval &&
 							test.alterFreeze != nil {
 							test.alterFreeze(f, freeze)
-						} else if publish := operation.GetPublish(); publish.GetInterval() == firstInterval {
+						} else if publish := operation.GetPublish(); publish.GetInterval() == firstInterval &&
+							len(publish.Unmasked) > 0 {
 							f.transformCiphertext(publish.Unmasked, test.factor, test.addend)
 						}
 					}

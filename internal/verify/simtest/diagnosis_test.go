@@ -1,0 +1,247 @@
+package simtest
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter"
+)
+
+var diagnosisSeedCount = flag.Int("diagnosis-seeds", 1, "number of seeds of each case of TestDiagnosis")
+
+// The kinds of a meter's stored records, from its state format.
+const (
+	meterSecretKind  = 13
+	holderSecretKind = 14
+	offsetsKind      = 15
+
+	// The faults last for faultyIntervalCount intervals, and then are repaired.
+	faultyIntervalCount, repairedIntervalCount = 4, 2
+)
+
+// diagnosisCase has faults in neighborhood 0. In each faulty interval another 5% of all meters
+// are dark, and the leader crashes during the first diagnosis.
+type diagnosisCase struct {
+	name string
+	plan Plan
+	// The numbers of meters, and of holders, with each fault.
+	keyCount, ciphertextCount, offsetsCount int
+	padCount, responseCount                 int
+	maxLostCount                            int
+}
+
+func useDiagnosisTiming(p *Plan) { p.Timing = deployment.DefaultTiming() }
+
+func useOneNeighborhood(id scheme.ID, meterCount int) func(*Plan) {
+	return func(p *Plan) { p.Scheme, p.MeterCounts = id, []int{meterCount} }
+}
+
+var (
+	uncappedPlan = newMeshPlan(0, useDiagnosisTiming, useLongBurst, useOneNeighborhood(scheme.ElGamal, 500))
+	paillierPlan = newMeshPlan(0, useDiagnosisTiming, useLongBurst, useOneNeighborhood(scheme.Paillier, 250))
+	narrowPlan   = newMeshPlan(60, useDiagnosisTiming)
+
+	diagnosisCases = []diagnosisCase{
+		{name: "meters", plan: uncappedPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3, maxLostCount: 1},
+		{name: "meters-paillier", plan: paillierPlan, keyCount: 10, maxLostCount: 1},
+		{name: "meters-60kbps", plan: narrowPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3, maxLostCount: 2},
+		{name: "keys-60kbps", plan: narrowPlan, keyCount: 10, maxLostCount: 2},
+		{name: "holders", plan: uncappedPlan, padCount: 10, responseCount: 10},
+		{name: "holders-paillier", plan: paillierPlan, padCount: 10, responseCount: 10},
+		{name: "holders-60kbps", plan: narrowPlan, padCount: 10, responseCount: 10},
+	}
+)
+
+// diagnosisRun is one seed of a diagnosisCase. Meter k of neighborhood 0 has slot k.
+type diagnosisRun struct {
+	*simulation
+	diagnosisCase
+	t                                    *testing.T
+	keys, ciphertexts, offsets           slotset.Set
+	pads, responses                      slotset.Set
+	isRepaired                           bool
+	responseCountAtCrash, diagnosisCount int
+}
+
+func TestDiagnosis(t *testing.T) {
+	for _, c := range diagnosisCases {
+		getTemplate := sync.OnceValue(c.buildTemplate)
+		for seed := *firstSeed; seed < *firstSeed+uint64(*diagnosisSeedCount); seed++ {
+			t.Run(fmt.Sprint(c.name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				plan := c.plan
+				plan.Seed, plan.HasScriptedOutage, plan.SkipsReceiptChecks = seed, true, true
+				plan.IntervalCount = faultyIntervalCount + repairedIntervalCount + 1
+				r := &diagnosisRun{simulation: newTestSimulation(plan), diagnosisCase: c, t: t}
+				if result := r.catchViolation(func() { r.runIntervals(getTemplate()) }); result.Violation != nil {
+					t.Error(result.Violation)
+				}
+			})
+		}
+	}
+}
+
+// buildTemplate runs key setup, in which the first offsetsCount meters upload damaged offsets.
+func (c diagnosisCase) buildTemplate() *simulation {
+	plan := NewFaultFreePlan(0)
+	plan.Timing, plan.MeterCounts, plan.MeshCount, plan.Scheme = c.plan.Timing, c.plan.MeterCounts, 1, c.plan.Scheme
+	s := newSimulation(plan, nil)
+	rewriteBodies(s, func(header wire.Header, body []byte) {
+		if header.Type == wire.TypeOffsets && header.Neighborhood == 0 && int(header.Slot) < c.offsetsCount {
+			flipScalars(body, int(header.Slot))
+		}
+	})
+	s.runKeySetup()
+	s.runUntil(s.now + time.Second)
+	return s
+}
+
+// flipScalars flips one bit in each 32 bytes. It depends on slot, or the errors could cancel in a total.
+func flipScalars(value []byte, slot int) {
+	for scalar := range slices.Chunk(value, 32) {
+		scalar[16+slot%15] ^= 1 << (slot % 8)
+	}
+}
+
+func (r *diagnosisRun) drawFaults() {
+	drawSlots := func(candidates *[]int, count int) slotset.Set {
+		r.random.Shuffle(len(*candidates), reflect.Swapper(*candidates))
+		drawn := slotset.New((*candidates)[:count]...)
+		*candidates = (*candidates)[count:]
+		return drawn
+	}
+	meters := slices.Collect(schemetest.NewSlotRange(r.offsetsCount, r.MeterCounts[0]).All())
+	holders := slices.Clone(r.operator.neighborhoods[0].roster.Committee)
+	r.offsets, r.keys, r.ciphertexts = slotset.NewFull(r.offsetsCount), drawSlots(&meters, r.keyCount),
+		drawSlots(&meters, r.ciphertextCount)
+	r.pads, r.responses = drawSlots(&holders, r.padCount), drawSlots(&holders, r.responseCount)
+	// A diagnosis has a response from each live meter, and then at least two from each correct holder.
+	r.responseCountAtCrash = 1 + r.random.IntN(r.MeterCounts[0]*9/10+2*44+20*r.keyCount)
+}
+
+// toggleStoredFaults damages the meters' storage, or repairs it.
+func (r *diagnosisRun) toggleStoredFaults() {
+	toggle := func(slots slotset.Set, kind uint64, selectBytes func([]byte) []byte) {
+		for slot := range slots.All() {
+			storage := r.meters[slot].config.Storage
+			key := storage.List(kind<<56, (kind+1)<<56-1)[0]
+			value := slices.Clone(storage.Get(key))
+			flipScalars(selectBytes(value), slot)
+			requireNoError(storage.Commit(meter.Entry{Key: key, Value: value}))
+		}
+	}
+	toggle(r.keys, meterSecretKind, func(state []byte) []byte { return state[:32] })
+	toggle(r.pads, holderSecretKind, func(state []byte) []byte { return state[32:] })
+	toggle(r.offsets, offsetsKind, func(offsets []byte) []byte { return offsets })
+}
+
+func (r *diagnosisRun) interceptBody(header wire.Header, body []byte) {
+	switch slot := int(header.Slot); {
+	case header.Neighborhood != 0 || r.isRepaired:
+	case header.Type == wire.TypeReport && r.ciphertexts.Contains(slot):
+		corruptValue(r.Scheme, requireValue(wire.ParseReport(body)).Payload, true)
+	case header.Type == wire.TypeShareResponse && r.responses.Contains(slot):
+		corruptValue(r.Scheme, requireValue(wire.ParseShareResponse(body)).Value, true)
+	case header.Type == wire.TypeDiagnosisResponse:
+		if r.diagnosisCount++; r.diagnosisCount == r.responseCountAtCrash {
+			r.scheduleAfter(0, func() { killProcess(r.findFogLeader()) })
+		}
+	}
+}
+
+// darkenMeters spares the holders if only 44 of them are correct.
+func (r *diagnosisRun) darkenMeters() {
+	for _, n := range r.operator.neighborhoods {
+		slots := slices.DeleteFunc(r.random.Perm(len(n.meters)), func(slot int) bool {
+			return r.padCount > 0 && slices.Contains(n.roster.Committee, slot)
+		})
+		for _, slot := range slots[:len(n.meters)/20] {
+			r.applyFault(MeterDark, &n.meters[slot].process, r.Timing.Interval)
+		}
+	}
+}
+
+func (r *diagnosisRun) getDiagnosis() *rpc.Diagnosis {
+	return r.history.state.GetGroup(0).State.FindDiagnosis(r.operator.neighborhoods[0].roster.Epoch)
+}
+
+func (r *diagnosisRun) runIntervals(template *simulation) {
+	r.restoreCluster(template)
+	r.drawFaults()
+	r.toggleStoredFaults()
+	rewriteBodies(r.simulation, r.interceptBody)
+	faulty, wrong := slotset.Unite(r.keys, r.ciphertexts, r.offsets), slotset.Unite(r.pads, r.responses)
+	for index := range uint32(faultyIntervalCount + repairedIntervalCount + 1) {
+		for end := r.getCloseTime(firstInterval+index) - 5*time.Second; r.now < end; {
+			r.runUntil(min(r.now+time.Second, end))
+			if d := r.getDiagnosis(); len(d.ListQuarantined().Subtract(faulty)) > 0 ||
+				len(slotset.Set(d.GetWrongHolders()).Subtract(wrong)) > 0 {
+				r.t.Fatalf("a healthy meter is quarantined or counts as a wrong holder at %s: %v", r.now, d)
+			}
+		}
+		switch {
+		case index < faultyIntervalCount-1:
+			r.darkenMeters()
+		case index == faultyIntervalCount:
+			r.checkNamed(faulty, wrong)
+			r.isRepaired = true
+			r.toggleStoredFaults()
+		}
+	}
+	r.checkNamed(nil, nil)
+	if r.diagnosisCount < r.responseCountAtCrash {
+		r.t.Errorf("the leader has not crashed: %d diagnosis responses, expected %d",
+			r.diagnosisCount, r.responseCountAtCrash)
+	}
+	r.checkTotals()
+}
+
+func (r *diagnosisRun) checkNamed(quarantined, wrongHolders slotset.Set) {
+	list := func(set slotset.Set) []int { return slices.Collect(set.All()) }
+	if d := r.getDiagnosis(); !bytes.Equal(d.ListQuarantined(), quarantined) ||
+		!bytes.Equal(d.GetWrongHolders(), wrongHolders) {
+		r.t.Errorf("quarantined meters are %v and wrong holders %v, expected %v and %v",
+			list(d.ListQuarantined()), list(d.GetWrongHolders()), list(quarantined), list(wrongHolders))
+	}
+}
+
+// checkTotals exempts only the first total of neighborhood 0 from the deadline.
+func (r *diagnosisRun) checkTotals() {
+	const end = firstInterval + faultyIntervalCount + repairedIntervalCount
+	var lostCount int
+	var summary []string
+	for _, id := range r.listTotalIDs(end) {
+		if !r.history.isSettled(id) {
+			r.t.Fatalf("%s is pending", id)
+		}
+		record := r.history.totals[id].record
+		delay := time.UnixMilli(record.SettledUnixMs).Sub(r.Timing.CloseTime(id.interval))
+		if record.Status != outcome.Published {
+			lostCount++
+		}
+		if id.neighborhood == 0 {
+			summary = append(summary,
+				fmt.Sprintf("%s %d at %.0f s", record.Status, record.Slots.Count(), delay.Seconds()))
+		}
+		if id != (totalID{0, firstInterval}) && record.Status == outcome.Published && delay > r.Timing.Deadline {
+			r.t.Errorf("%s took %s", id, delay)
+		}
+	}
+	if r.t.Logf("%d lost: %s", lostCount, strings.Join(summary, ", ")); lostCount > r.maxLostCount {
+		r.t.Errorf("%d totals are lost, expected at most %d", lostCount, r.maxLostCount)
+	}
+}
