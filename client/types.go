@@ -158,12 +158,12 @@ type FogNode struct {
 	Node          uint32 `json:"node"`
 	Name          string `json:"name"`
 	FailureDomain string `json:"failure_domain"`
-	// State is serving, degraded, down, idle, unregistered or lost.
+	// State is serving, degraded, down, idle or unregistered.
 	State string `json:"state"`
 	// Neighborhoods lists those of which the node is a replica.
 	Neighborhoods []string `json:"neighborhoods"`
-	// MemberCount and LeaderCount are the numbers of active views that contain
-	// the node, and that it leads.
+	// MemberCount and LeaderCount are the numbers of neighborhoods whose current
+	// records the node has, and that it leads.
 	MemberCount int `json:"member_count"`
 	LeaderCount int `json:"leader_count"`
 }

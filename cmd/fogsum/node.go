@@ -26,8 +26,7 @@ func init() {
 			func(call operatorCall, directory *provision.Directory) error {
 				return admin.WriteScrapeTargets(call.OutOrStdout(), directory)
 			}),
-		newNodeAddCommand(), newNodeReplaceCommand(), newNodeDrainCommand(), newNodeDeclareLostCommand(),
-		newNodeRestartCommand()))
+		newNodeAddCommand(), newNodeReplaceCommand(), newNodeDrainCommand(), newNodeRestartCommand()))
 }
 
 func parseNode(name string, roles ...pki.Role) (pki.Identity, error) {
@@ -108,26 +107,6 @@ func newNodeDrainCommand() *cobra.Command {
 			err = call.client.DrainFogNode(call.Context(), directory, identity.Node, call.OutOrStdout())
 		}
 		return call.confirmf(err, "Removed %s. Stop it, and erase its disk.", identity)
-	})
-}
-
-func newNodeDeclareLostCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "declare-lost FOG_NODE", Short: "Declare that a fog node's disk will never return",
-		Args: cobra.ExactArgs(1),
-	}
-	askConfirmation := cli.AddConfirmation(command)
-	return addOperatorFlags(command, func(call operatorCall) error {
-		identity, err := parseNode(call.arguments[0], pki.RoleFog)
-		if err != nil {
-			return err
-		}
-		if err := askConfirmation(fmt.Sprintf("Totals that wait for the disk of %s will be withheld permanently.",
-			identity)); err != nil {
-			return err
-		}
-		return call.confirmf(call.client.DeclareLost(call.Context(), identity.Node),
-			"Declared %s lost. Replace or drain it next.", identity)
 	})
 }
 

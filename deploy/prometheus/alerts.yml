@@ -15,17 +15,11 @@ groups:
         annotations:
           summary: "{{ $value }} neighborhoods have totals past their deadline. Run fogsum status, then fogsum explain."
       - alert: FogsumGroupWithoutService
-        expr: max(fogsum_center_findings{kind="no_active_view"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max(fogsum_center_findings{kind="no_leader"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} neighborhoods lack a majority of their fog replicas."
-      - alert: FogsumReportsInDoubt
-        expr: max(fogsum_center_findings{kind="in_doubt"} and on (instance) fogsum_center_is_leader == 1) > 0
-        for: 5m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} neighborhoods wait for the disk of an absent fog node. Start it, or declare it lost."
+          summary: "{{ $value }} neighborhoods have no fog replica that serves."
       - alert: FogsumRosterMissing
         expr: max(fogsum_center_findings{kind="no_roster"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 5m

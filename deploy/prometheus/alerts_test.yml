@@ -8,8 +8,7 @@ tests:
       - {series: 'fogsum_center_is_leader{instance="follower"}', values: 0x220}
       - {series: 'fogsum_center_findings{instance="follower",kind="overdue"}', values: 9x220}
       - {series: 'fogsum_center_findings{instance="leader",kind="overdue"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="no_active_view"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="in_doubt"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_findings{instance="leader",kind="no_leader"}', values: 0x120 2x100}
       - {series: 'fogsum_center_findings{instance="leader",kind="no_roster"}', values: 0x120 2x100}
       - {series: 'fogsum_center_findings{instance="leader",kind="degraded_group"}', values: 0x120 2x100}
       - {series: 'fogsum_center_findings{instance="leader",kind="near_dropout_limit"}', values: 0x120 2x100}
@@ -30,5 +29,5 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 20}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 19}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}

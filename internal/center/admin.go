@@ -82,7 +82,7 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest,
 		}
 	}
 	logger := s.logger.With("fog_node_count", len(change.FogNodes), "neighborhood_count", len(change.Neighborhoods),
-		"lost_fog_nodes", change.LostFogNodes, "removed_fog_nodes", change.RemovedFogNodes,
+		"mesh_count", len(change.Meshes), "removed_fog_nodes", change.RemovedFogNodes,
 		"token_count", len(change.Tokens), "revoked_token_names", change.RevokedTokenNames)
 	uploadID := uint64(s.now().Add(rand.N(time.Hour)).UnixNano())
 	rosterCount, err := s.service.ApplyChange(ctx, s.proposeCommand, change, uploadID)

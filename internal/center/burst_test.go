@@ -101,13 +101,14 @@ func (r *burst) provisionFleet() {
 	}
 	runOnFogNodes(func(node uint32) { r.fogNodes[node].incarnation = r.sendRequest(node, nil).Incarnation })
 	runOnFogNodes(func(node uint32) {
-		begin := &rpc.BeginView{}
+		// The center numbers the meshes in the order of their first neighborhoods.
+		lead := &rpc.Lead{Mesh: node + 1}
 		for _, replica := range listReplicas(node) {
-			begin.Members = append(begin.Members, &rpc.Member{
+			lead.Members = append(lead.Members, &rpc.Member{
 				Node: replica, Incarnation: r.fogNodes[replica].incarnation,
 			})
 		}
-		r.runOnLedGroups(node, begin, &rpc.ActivateView{View: 1})
+		centertest.RequireOK(r.sendRequest(node, []*rpc.Operation{centertest.NewOperation(0, lead)}).Results[0])
 	})
 	for node := range clusterSize {
 		r.waitForStatus(node, func(s *rpc.GetStatusResponse) bool {
@@ -164,7 +165,7 @@ func (r *burst) measureIntervals(b *testing.B) {
 		}
 		aggregate := r.meters.CombineReports(r.meters.EncryptReadings(interval, readings), included)
 		freeze := &rpc.Freeze{
-			View: 1, Interval: interval, Epoch: 1, Included: included, Aggregate: aggregate, AckHorizon: interval + 1,
+			Fence: 1, Interval: interval, Epoch: 1, Included: included, Aggregate: aggregate,
 		}
 		publish := &rpc.Publish{
 			Interval: interval, Unmasked: schemetest.Must(r.meters.Unmask(interval, aggregate,

@@ -37,7 +37,7 @@ func newPublishingCluster(t *testing.T) *cluster {
 		},
 	)
 	c.RegisterNodes(0, 1, 2, 3)
-	c.StartView(0, 0, 1, 2)
+	c.LeadMesh(0, 0, 1, 2)
 	c.publishAtCutoff(100)
 	return c
 }
@@ -307,7 +307,7 @@ func TestRestoreYieldsNoDifferentTotal(t *testing.T) {
 	c.startNodes(0, 1, 2)
 	c.applyToken()
 	c.RegisterNodes(0, 1, 2)
-	c.StartView(0, 0, 1, 2)
+	c.LeadMesh(0, 0, 1, 2)
 	c.PublishInterval(0, 0, 101, schemetest.NewSlotRange(0, 10))
 	c.publishAtCutoff(102)
 	if totals := c.listTotals(0, 103); totals[1].Reason != "restore_hold" ||

@@ -85,8 +85,8 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 	}
 	emitGauge("fog_nodes", "Fog nodes in the ledger.", uint64(status.FogNodeCount))
 	emitGauge("neighborhoods", "Neighborhoods in the ledger.", uint64(status.NeighborhoodCount))
-	emitGauge("active_groups", "Replica groups with an active view.", uint64(status.ActiveGroupCount))
-	emitGauge("complete_groups", "Replica groups whose active view has all replicas.",
+	emitGauge("active_groups", "Neighborhoods whose mesh has a leader.", uint64(status.ActiveGroupCount))
+	emitGauge("complete_groups", "Neighborhoods whose replicas all have their leader's records.",
 		uint64(status.CompleteGroupCount))
 	emitGauge("unprepared_epochs", "Epochs whose meter keys this node has yet to precompute.",
 		uint64(status.UnpreparedEpochCount))

@@ -39,7 +39,7 @@ func (s *apiStore) ListNeighborhoods() []api.Neighborhood {
 		current.neighborhoods = append(current.neighborhoods, api.Neighborhood{
 			Number: number, ID: group.Id, FirstInterval: group.FirstInterval,
 			Sites:    site.History{{Name: group.Id, Feeder: group.Feeder}},
-			Replicas: group.State.Replicas,
+			Replicas: group.Replicas,
 		})
 	}
 	s.directory.Store(current)

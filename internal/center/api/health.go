@@ -29,11 +29,9 @@ func (s *server) serveFogNodes(c *call) error {
 	})
 }
 
-// classifyFogNode infers a node's state from the views that contain it.
+// classifyFogNode infers a node's state from what the leaders of its meshes report.
 func classifyFogNode(status *rpc.FogNodeStatus) string {
 	switch {
-	case status.Lost:
-		return "lost"
 	case status.Incarnation == 0:
 		return "unregistered"
 	case status.ReplicaCount == 0:

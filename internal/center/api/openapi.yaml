@@ -254,7 +254,7 @@ components:
     Reason:
       type: string
       description: Empty if published. The next five are withheld, and the rest pending. Later releases may add reasons.
-      x-extensible-enum: ["", too_few_meters, dropout, undecodable, data_lost, expired, open, collecting, recovering, no_active_view, in_doubt, no_roster, restore_hold]
+      x-extensible-enum: ["", too_few_meters, dropout, undecodable, data_lost, expired, open, collecting, recovering, no_leader, no_roster, restore_hold]
     TotalPage:
       type: object
       required: [rows, next_cursor]
@@ -362,8 +362,8 @@ components:
         failure_domain: {type: string}
         state:
           type: string
-          enum: [serving, degraded, down, idle, unregistered, lost]
-          description: A node is serving, degraded or down if it is in the active view of all, some or none of its neighborhoods.
+          enum: [serving, degraded, down, idle, unregistered]
+          description: A node is serving, degraded or down if it has the leader's records of all, some or none of its neighborhoods.
         neighborhoods: {type: array, items: {type: string}}
         member_count: {type: integer}
         leader_count: {type: integer}

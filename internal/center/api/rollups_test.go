@@ -136,7 +136,7 @@ func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup) (sumW
 			case apitest.Timing.CloseTime(key.Interval).After(state.Now):
 				expectedGaps[key], expected.PendingCount = "pending open", expected.PendingCount+1
 			default:
-				expectedGaps[key], expected.PendingCount = "pending no_active_view", expected.PendingCount+1
+				expectedGaps[key], expected.PendingCount = "pending no_leader", expected.PendingCount+1
 			}
 		}
 	}

@@ -63,7 +63,7 @@ func TestEveryIntervalHasOneRow(t *testing.T) {
 	cluster := apitest.StartCluster(t, 1, newSampleState())
 	rows := []string{
 		"n0 00:00 published() -7 19/20", "n1 00:00 withheld(dropout) null 0/20",
-		"n0 00:15 pending(no_active_view) null 0/20", "n1 00:15 published() 0 19/20", "n2 00:15 published() 30 19/20",
+		"n0 00:15 pending(no_leader) null 0/20", "n1 00:15 published() 0 19/20", "n2 00:15 published() 30 19/20",
 		"n0 00:30 pending(open) null 0/20", "n1 00:30 pending(open) null 0/20", "n2 00:30 pending(open) null 0/20",
 	}
 	for name, testCase := range map[string]struct {

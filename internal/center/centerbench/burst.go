@@ -54,7 +54,7 @@ func (f *fleet) buildOperations(interval uint32) (freezes, publishes []proto.Mes
 		aggregate := make([]byte, n.epoch.Sizes().Report+n.epoch.Sizes().Offsets)
 		schemetest.Must(rand.Read(aggregate))
 		freezes[number] = &rpc.Freeze{
-			View: 1, Interval: interval, Epoch: 1, Included: n.included, Aggregate: aggregate, AckHorizon: interval + 1,
+			Fence: 1, Interval: interval, Epoch: 1, Included: n.included, Aggregate: aggregate,
 		}
 		publishes[number] = &rpc.Publish{
 			Interval: interval,
@@ -75,6 +75,7 @@ func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func(
 	f.cluster.setClock(timing.CloseTime(interval))
 	time.Sleep(*collectionDuration)
 	f.cluster.setClock(timing.CloseTime(interval).Add(timing.Cutoff))
+	f.cluster.waitForClock(ctx)
 	readCPUTime := func() (sum time.Duration) {
 		if fault == nil {
 			for _, n := range f.cluster.nodes {

@@ -121,6 +121,19 @@ func (c *cluster) setClock(now time.Time) {
 	}
 }
 
+// waitForClock returns once each running node has read the new clocks of its peers.
+func (c *cluster) waitForClock(ctx context.Context) {
+	for _, n := range c.nodes {
+		for n.admin != nil {
+			status, err := n.admin.GetStatus(ctx, &rpc.GetStatusRequest{})
+			if err != nil || status.NowUnixMs >= c.now.UnixMilli() {
+				break
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
 func (c *cluster) startNode(ctx context.Context, n *nodeProcess) {
 	n.start(ctx, c.now)
 	// The backoff of an old connection would count as start-up time.

@@ -37,7 +37,9 @@ type fogNode struct {
 	clients                        []rpc.CenterClient
 	clientIndex                    int
 	incarnation, assignmentVersion uint64
-	led                            []uint32
+	// mesh, which has the neighborhoods in led, is 0 if there are none.
+	mesh uint32
+	led  []uint32
 }
 
 func newFleet(c *cluster) *fleet {
@@ -100,25 +102,32 @@ func (f *fleet) enrollNeighborhoods(ctx context.Context) {
 		})
 }
 
-func (f *fleet) activateViews(ctx context.Context) {
+func (f *fleet) leadMeshes(ctx context.Context) {
 	runInParallel(fogNodeCount, batchLength, func(node uint32) {
 		fog, files := &f.fogNodes[node], f.cluster.issueFiles(pki.Identity{Role: pki.RoleFog, Node: node})
 		for _, n := range f.cluster.nodes {
 			fog.clients = append(fog.clients, rpc.NewCenterClient(dialNode(n, files)))
 		}
 		fog.clientIndex = int(node)
-		fog.incarnation = fog.sendRequest(ctx, nil).Incarnation
+		response := fog.sendRequest(ctx, nil)
+		fog.incarnation = response.Incarnation
+		for _, state := range response.Assignment.Meshes {
+			if state.Mesh.Replicas[0] == node {
+				fog.mesh = state.Mesh.Number
+			}
+		}
 	})
 	runInParallel(fogNodeCount, fogNodeCount, func(node uint32) {
-		begin := &rpc.BeginView{}
+		lead := &rpc.Lead{Mesh: f.fogNodes[node].mesh}
 		for _, replica := range listReplicas(node) {
-			begin.Members = append(begin.Members, &rpc.Member{
+			lead.Members = append(lead.Members, &rpc.Member{
 				Node: replica, Incarnation: f.fogNodes[replica].incarnation,
 			})
 		}
-		f.fogNodes[node].runSteps(ctx,
-			func(uint32) proto.Message { return begin },
-			func(uint32) proto.Message { return &rpc.ActivateView{View: 1} })
+		if lead.Mesh != 0 {
+			operations := []*rpc.Operation{centertest.NewOperation(0, lead)}
+			centertest.RequireOK(f.fogNodes[node].sendRequest(ctx, operations).Results[0])
+		}
 	})
 }
 

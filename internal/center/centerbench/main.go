@@ -62,7 +62,7 @@ func runBenchmark(ctx context.Context, directory string) {
 		c.startNode(ctx, c.nodes[0])
 	}
 	printDuration("add the other nodes", func() { c.addOtherNodes(ctx) })
-	printDuration("register fog nodes and activate views", func() { f.activateViews(ctx) })
+	printDuration("register fog nodes and lead meshes", func() { f.leadMeshes(ctx) })
 	for range *burstCount {
 		fmt.Println("burst:", f.runBurst(ctx, c.nodes[0], nil))
 	}

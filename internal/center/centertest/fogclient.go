@@ -2,6 +2,7 @@ package centertest
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -68,15 +69,24 @@ func (c *FogClient) ListMembers(nodes ...uint32) []*rpc.Member {
 	return members
 }
 
-// StartView begins and activates a view of nodes with intact disks.
-func (c *FogClient) StartView(neighborhood uint32, nodes ...uint32) {
-	state := c.RunOperation(nodes[0], neighborhood, &rpc.GetState{}).State
-	previous := state.View.GetNumber()
-	markers := []*rpc.DiskMarkers{{Node: nodes[0], Views: []uint64{state.LastActiveView.GetNumber()}}}
-	RequireOK(c.RunOperation(nodes[0], neighborhood, &rpc.BeginView{
-		PreviousView: previous, Members: c.ListMembers(nodes...),
+// fetchMesh returns the mesh of a neighborhood, from the assignment of node. The request
+// has a write that fails, because the response to a read may be stale.
+func (c *FogClient) fetchMesh(node, neighborhood uint32) *rpc.MeshState {
+	assignment := schemetest.Must(c.Exchange(node, c.NewRequest(node, neighborhood, &rpc.Lead{}))).Assignment
+	index := slices.IndexFunc(assignment.Neighborhoods, func(n *rpc.AssignedNeighborhood) bool {
+		return n.Neighborhood == neighborhood
+	})
+	return assignment.Meshes[slices.IndexFunc(assignment.Meshes, func(state *rpc.MeshState) bool {
+		return state.Mesh.Number == assignment.Neighborhoods[index].Mesh
+	})]
+}
+
+// LeadMesh makes nodes[0] the leader of a neighborhood's mesh, with nodes as its members.
+func (c *FogClient) LeadMesh(neighborhood uint32, nodes ...uint32) {
+	state := c.fetchMesh(nodes[0], neighborhood)
+	RequireOK(c.RunOperation(nodes[0], neighborhood, &rpc.Lead{
+		Mesh: state.Mesh.Number, Fence: state.Fence, Members: c.ListMembers(nodes...),
 	}))
-	RequireOK(c.RunOperation(nodes[0], neighborhood, &rpc.ActivateView{View: previous + 1, Markers: markers}))
 }
 
 // BuildInterval returns the operations with which leader publishes the readings
@@ -86,7 +96,7 @@ func (c *FogClient) BuildInterval(
 ) (*rpc.Freeze, *rpc.Publish) {
 	result := RequireOK(c.RunOperation(leader, neighborhood, &rpc.GetConfig{}))
 	freeze, publish := &rpc.Freeze{
-		View: result.State.View.GetNumber(), Interval: interval, Included: included,
+		Fence: c.fetchMesh(leader, neighborhood).Fence, Interval: interval, Included: included,
 	}, &rpc.Publish{Interval: interval}
 	var inForce *rpc.EpochConfig
 	for _, epoch := range result.Config.Epochs {

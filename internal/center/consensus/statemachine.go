@@ -1,6 +1,10 @@
 package consensus
 
-import "fmt"
+import (
+	"fmt"
+
+	"fogsum.example/fogsum/internal/center/keyvalue"
+)
 
 // The first byte of a state machine's key is at least MinKeyPrefix and at most
 // MaxKeyPrefix. Snapshots and backups contain exactly that range.
@@ -10,22 +14,10 @@ const (
 )
 
 // Reader reads the state machine's keys.
-type Reader interface {
-	// Get returns the value of key. The caller may retain it but not modify it.
-	Get(key []byte) (value []byte, found bool, err error)
-	// Scan calls visit for each key in [lower, upper) in ascending order, until
-	// visit returns false. A nil bound is unlimited. The scan is a point-in-time
-	// view, and the arguments of visit are valid only during the call.
-	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
-}
+type Reader = keyvalue.Reader
 
-// Transaction is an atomic update that reads its own writes. Set and Delete
-// copy their arguments.
-type Transaction interface {
-	Reader
-	Set(key, value []byte) error
-	Delete(key []byte) error
-}
+// Transaction updates the state machine's keys.
+type Transaction = keyvalue.Transaction
 
 // StateMachine is the replicated state. Its methods are never called concurrently.
 type StateMachine interface {

@@ -35,9 +35,6 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	}); err != nil {
 		return err
 	}
-	if err := applyEach(change.LostFogNodes, u.declareLost); err != nil {
-		return err
-	}
 	if err := applyEach(change.RemovedFogNodes, u.removeFogNode); err != nil {
 		return err
 	}
@@ -55,7 +52,7 @@ func applyEach[T any](values []T, apply func(T) error) error {
 }
 
 // assembleChange counts upload, and merges and deletes its staged parts. It also
-// deletes the parts that abandoned or rejected uploads left behind.
+// deletes the parts that interrupted or rejected uploads left behind.
 func (u *update) assembleChange(upload *ledgerpb.Upload) (*rpc.ApplyRequest, error) {
 	if upload != nil && upload.ExpectedChangeCount != nil && *upload.ExpectedChangeCount != u.Metadata.ChangeCount {
 		return nil, &Rejection{Message: "another change was applied after this one was submitted", IsTransient: true}
@@ -124,13 +121,13 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 		return Rejectf("neighborhood %d has the id %q, which cannot change to %q",
 			group.Number, group.Id, neighborhood.Id)
 	case group.Feeder == neighborhood.Feeder && group.Mesh == neighborhood.Mesh &&
-		slices.Equal(group.State.Replicas, neighborhood.Replicas):
+		slices.Equal(group.Replicas, neighborhood.Replicas):
 		return nil
 	default:
 		group = group.clone()
 	}
 	group.Feeder = neighborhood.Feeder
-	if group.Mesh != neighborhood.Mesh || !slices.Equal(group.State.Replicas, neighborhood.Replicas) {
+	if group.Mesh != neighborhood.Mesh || !slices.Equal(group.Replicas, neighborhood.Replicas) {
 		group.Mesh = neighborhood.Mesh
 		group.setReplicas(neighborhood.Replicas, u.timing.IntervalAt(u.now))
 		group.RouteVersion++
@@ -138,14 +135,15 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	}
 	if u.Metadata.History > 0 && u.GetGroup(group.Number) == nil {
 		// The previous center may have used this number after the backup.
-		fenceGroup(group, u.Metadata.History)
+		raiseCounters(group, u.Metadata.History)
 	}
 	u.Metadata.DirectoryRevision++
 	u.storeGroup(group)
 	return nil
 }
 
-// resolveMesh sets both Mesh and Replicas of neighborhood, from either.
+// resolveMesh gives neighborhood the replicas of its mesh. Without one, it joins the mesh
+// of its first replica's substation, or creates that mesh with its replicas.
 func (u *update) resolveMesh(neighborhood *rpc.Neighborhood) (err error) {
 	if neighborhood.Mesh == 0 {
 		if err := u.validateReplicas(neighborhood.Replicas); err != nil {
@@ -154,11 +152,6 @@ func (u *update) resolveMesh(neighborhood *rpc.Neighborhood) (err error) {
 		if neighborhood.Mesh = u.findSubstationMesh(neighborhood.Replicas[0]); neighborhood.Mesh == 0 {
 			neighborhood.Mesh, err = u.addPrimaryMesh(neighborhood.Replicas)
 			return err
-		}
-		if group := u.GetGroup(neighborhood.Number); group != nil && group.Mesh == neighborhood.Mesh {
-			definition := u.GetMesh(group.Mesh).Definition.CloneVT()
-			definition.Replicas = neighborhood.Replicas
-			return u.putMesh(definition)
 		}
 	}
 	mesh := u.GetMesh(neighborhood.Mesh)

@@ -33,8 +33,8 @@ func newValidChange(c *centertest.Center) *rpc.ApplyRequest {
 	return &rpc.ApplyRequest{
 		FogNodes:        centertest.NewFogNodes(7)[6:],
 		Neighborhoods:   []*rpc.Neighborhood{centertest.NewNeighborhood(1, 6, 0, 1)},
+		Meshes:          []*rpc.Mesh{{Number: 7, Name: "west", Replicas: []uint32{3}, Radio: &rpc.Radio{}}},
 		Rosters:         [][]byte{c.SignRoster(centertest.NewSpec(1, 5))},
-		LostFogNodes:    []uint32{4},
 		RemovedFogNodes: []uint32{5},
 		Tokens:          []*rpc.Token{{Name: "billing", Hash: make([]byte, 32)}},
 	}
@@ -62,9 +62,15 @@ func TestInvalidChangeNamesItsCauseAndChangesNothing(t *testing.T) {
 		"is not above the current version": func(r *rpc.ApplyRequest) {
 			r.Rosters[0] = c.SignRoster(centertest.NewSpec(0, 6))
 		},
-		"lost_fog_nodes: 9":         func(r *rpc.ApplyRequest) { r.LostFogNodes[0] = 9 },
-		"node 6 still participates": func(r *rpc.ApplyRequest) { r.RemovedFogNodes[0] = 6 },
-		"hash has 0 bytes":          func(r *rpc.ApplyRequest) { r.Tokens[0].Hash = nil },
+		"node 6 still serves":          func(r *rpc.ApplyRequest) { r.RemovedFogNodes[0] = 6 },
+		"number is 0":                  func(r *rpc.ApplyRequest) { r.Meshes[0].Number = 0 },
+		`the same name "fog0"`:         func(r *rpc.ApplyRequest) { r.Meshes[0].Name = "fog0" },
+		"node 5 is still a replica":    func(r *rpc.ApplyRequest) { r.Meshes[0].Replicas[0] = 5 },
+		"the rate is 60 bit/s":         func(r *rpc.ApplyRequest) { r.Meshes[0].Radio.BitsPerSecond = 60 },
+		`multicast_group is "ff05::1"`: func(r *rpc.ApplyRequest) { r.Meshes[0].Radio.MulticastGroup = "ff05::1" },
+		"deadline is 45s":              func(r *rpc.ApplyRequest) { r.Meshes[0].DeadlineMs = 45_000 },
+		"mesh 9 does not exist":        func(r *rpc.ApplyRequest) { r.Neighborhoods[0].Mesh = 9 },
+		"hash has 0 bytes":             func(r *rpc.ApplyRequest) { r.Tokens[0].Hash = nil },
 		"the hash of another token": func(r *rpc.ApplyRequest) {
 			r.Tokens = append(r.Tokens, &rpc.Token{Name: "copy", Hash: r.Tokens[0].Hash})
 		},
@@ -138,7 +144,7 @@ func TestChangeOfSeveralLogEntriesIsAtomic(t *testing.T) {
 func listCounters(c *centertest.Center, neighborhood uint32) []uint64 {
 	group, node := c.GetGroup(neighborhood), c.Ledger().GetState().GetFogNode(0)
 	return []uint64{
-		node.Incarnation, node.AssignmentVersion, group.State.View.GetNumber(), group.State.Revision,
+		node.Incarnation, node.AssignmentVersion, c.GetMesh(neighborhood).Fence, group.State.Revision,
 		group.ConfigVersion, uint64(group.RouteVersion),
 	}
 }
@@ -152,13 +158,14 @@ func TestRestoreExceedsEveryIssuedCounter(t *testing.T) {
 			centertest.NewNeighborhood(0, replicas...), centertest.NewNeighborhood(1, replicas...),
 		}
 		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Neighborhoods: neighborhoods}))
+		schemetest.Must(c.CommitChange(c.BuildReplicaChange(0, replicas...)))
 	}
 	for range 2 {
 		for replica := uint32(2); replica < 6; replica++ {
 			putReplicas(0, 1, replica)
 			c.RegisterNodes(0, 1)
-			c.StartView(0, 0, 1)
-			c.StartView(1, 0, 1)
+			c.LeadMesh(0, 0, 1)
+			c.LeadMesh(1, 0, 1)
 		}
 		issued, now := slices.Concat(listCounters(c, 0), listCounters(c, 1)), c.Now.Add(time.Minute)
 		c = centertest.NewCenter(backup.Clone())
@@ -185,7 +192,7 @@ func TestRestoreReplaysLaterRosters(t *testing.T) {
 	change.FogNodes, change.Neighborhoods = centertest.NewFogNodes(8),
 		append(change.Neighborhoods, centertest.NewNeighborhood(0, 7))
 	result := schemetest.Must(c.Restore(c.Store, change, c.Now, c.Now))
-	if replicas := c.GetGroup(0).State.Replicas; len(replicas) != 3 || result.State.GetFogNode(7) != nil {
+	if replicas := c.GetGroup(0).Replicas; len(replicas) != 3 || result.State.GetFogNode(7) != nil {
 		t.Errorf("replicas are %v and fog node 7 is %v, expected the backup's placement",
 			replicas, result.State.GetFogNode(7))
 	}

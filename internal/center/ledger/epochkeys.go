@@ -8,7 +8,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -55,7 +55,7 @@ func (u *update) storeRoster(r *roster.Roster) {
 
 // ScanNextKeys calls visit for each remaining member of latest that has uploaded a
 // key for the next epoch.
-func ScanNextKeys(reader consensus.Reader, latest *roster.Roster, visit func(slot int, key identity.EpochKey)) error {
+func ScanNextKeys(reader keyvalue.Reader, latest *roster.Roster, visit func(slot int, key identity.EpochKey)) error {
 	lower, upper := makeKey(prefixNextKey, latest.Neighborhood, 0),
 		makeKey(prefixNextKey, latest.Neighborhood, uint32(len(latest.Members)))
 	return scanRange(reader, lower, upper, func(key, value []byte) error {

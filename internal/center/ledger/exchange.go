@@ -15,7 +15,7 @@ func Failf(code rpc.Code, format string, arguments ...any) *rpc.Result {
 
 // NewNotAssignedResult returns the result for a nil State.GetAssignedGroup.
 func NewNotAssignedResult(node, neighborhood uint32) *rpc.Result {
-	return Failf(rpc.Code_CODE_NOT_ASSIGNED, "fog node %d does not participate in neighborhood %d", node, neighborhood)
+	return Failf(rpc.Code_CODE_NOT_ASSIGNED, "fog node %d is not a replica of neighborhood %d", node, neighborhood)
 }
 
 // NewUnknownNodeError returns the error for a caller that is not a fog node. It
@@ -24,25 +24,29 @@ func NewUnknownNodeError(node uint32) error {
 	return &Rejection{Message: fmt.Sprintf("fog node %d has not been added to the center", node), IsTransient: true}
 }
 
-func (u *update) applyExchange(exchange *ledgerpb.Exchange) error {
-	record := u.GetFogNode(exchange.Node)
-	if record == nil {
-		return NewUnknownNodeError(exchange.Node)
-	}
-	response := &rpc.ExchangeResponse{}
-	u.result.Exchange = response
-	switch exchange.Incarnation {
-	case 0:
+// identifyCaller registers the caller if exchange asks for that. It returns nil and no
+// error if the caller's incarnation is stale.
+func (u *update) identifyCaller(exchange *ledgerpb.Exchange) (*rpc.Member, error) {
+	switch record := u.GetFogNode(exchange.Node); {
+	case record == nil:
+		return nil, NewUnknownNodeError(exchange.Node)
+	case exchange.Incarnation == 0:
 		u.registerFogNode(exchange)
-		record = u.GetFogNode(exchange.Node)
-		response.Incarnation = record.Incarnation
-	case record.Incarnation:
-	default:
-		response.StaleIncarnation = true
-		return nil
+	case exchange.Incarnation != record.Incarnation:
+		return nil, nil
 	}
+	return &rpc.Member{Node: exchange.Node, Incarnation: u.GetFogNode(exchange.Node).Incarnation}, nil
+}
 
-	caller := &rpc.Member{Node: exchange.Node, Incarnation: record.Incarnation}
+func (u *update) applyExchange(exchange *ledgerpb.Exchange) error {
+	caller, err := u.identifyCaller(exchange)
+	response := &rpc.ExchangeResponse{StaleIncarnation: caller == nil}
+	if u.result.Exchange = response; caller == nil {
+		return err
+	}
+	if exchange.Incarnation == 0 {
+		response.Incarnation = caller.Incarnation
+	}
 	response.Results = make([]*rpc.Result, len(exchange.Writes))
 	for index, operation := range exchange.Writes {
 		response.Results[index] = u.applyWrite(caller, operation)
@@ -62,16 +66,14 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 	group = group.clone()
 	var result *rpc.Result
 	switch kind := operation.Kind.(type) {
-	case *ledgerpb.Write_BeginView:
-		result = u.beginView(group, caller, kind.BeginView)
-	case *ledgerpb.Write_ActivateView:
-		result = u.activateView(group, caller, kind.ActivateView)
-	case *ledgerpb.Write_ExtendHorizon:
-		result = u.extendHorizon(group, caller, kind.ExtendHorizon)
 	case *ledgerpb.Write_Freeze:
-		result = u.freezeInterval(group, caller, kind.Freeze)
+		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Freeze.Fence); result == nil {
+			result = u.freezeInterval(group, kind.Freeze)
+		}
 	case *ledgerpb.Write_Withhold:
-		result = u.withholdInterval(group, caller, kind.Withhold)
+		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Withhold.Fence); result == nil {
+			result = u.withholdInterval(group, kind.Withhold)
+		}
 	case *ledgerpb.Write_SetDiagnosis:
 		result = u.setDiagnosis(group, caller, kind.SetDiagnosis)
 	case *ledgerpb.Write_StoreEpochKey:

@@ -11,7 +11,6 @@ import (
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
-	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // maxExpiryCount bounds the signatures that one command computes, to about 25 ms.
@@ -55,15 +54,6 @@ func (u *update) expireOverdue() error {
 	return nil
 }
 
-func (s *State) getClock(node uint32) (unixMs int64) {
-	for _, clock := range s.Metadata.Clocks {
-		if clock.Node == node {
-			return clock.UnixMs
-		}
-	}
-	return 0
-}
-
 // findExpired returns an unsettled interval that can no longer be published:
 // meters have evicted it, or it is past its deadline and no roster covers it.
 func (g *Group) findExpired(overdueBefore uint32) (interval uint32, found bool) {
@@ -77,36 +67,12 @@ func (g *Group) findExpired(overdueBefore uint32) (interval uint32, found bool) 
 	for _, r := range g.Rosters {
 		for interval = max(r.ExpiryInterval, first); interval < overdueBefore &&
 			g.FindRoster(interval) == r; interval++ {
-			if !g.IsSettled(interval) {
+			if !g.State.IsSettled(interval) {
 				return interval, true
 			}
 		}
 	}
 	return 0, false
-}
-
-func (u *update) reportClock(report *ledgerpb.ReportClock) error {
-	if !slices.Contains(report.Members, report.Node) {
-		return Rejectf("center node %d is not among the members %v", report.Node, report.Members)
-	}
-	u.Metadata.Clocks = slices.DeleteFunc(u.Metadata.Clocks, func(clock *ledgerpb.Clock) bool {
-		return clock.Node == report.Node || !slices.Contains(report.Members, clock.Node)
-	})
-	u.Metadata.Clocks = append(u.Metadata.Clocks, &ledgerpb.Clock{Node: report.Node, UnixMs: u.now.UnixMilli()})
-
-	clocks := make([]int64, len(report.Members))
-	for index, member := range report.Members {
-		clocks[index] = u.getClock(member)
-	}
-	slices.Sort(clocks)
-	// The proposer's own clock is the only one known to be current.
-	majorityTime := time.UnixMilli(min(clocks[(len(clocks)-1)/2], u.now.UnixMilli()))
-	for _, group := range u.clone().Groups() {
-		if err := u.expireIntervals(group, u.timing.IntervalAt(majorityTime.Add(-u.timing.Deadline))); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (u *update) expireIntervals(group *Group, overdueBefore uint32) error {
@@ -120,7 +86,7 @@ func (u *update) expireIntervals(group *Group, overdueBefore uint32) error {
 		if err != nil {
 			return err
 		}
-		u.storeWithheld(group, interval, outcome.ReasonExpired, frozen.Included, group.IsFrozen(interval))
+		u.storeWithheld(group, interval, outcome.ReasonExpired, frozen.Included, group.State.IsFrozen(interval))
 		u.result.Count++
 	}
 	u.storeGroup(group)

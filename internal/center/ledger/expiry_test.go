@@ -13,7 +13,7 @@ func TestSilentNeighborhoodExpiresOnlyWithHalfOfTheFleet(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5), centertest.NewSpec(1, 5), centertest.NewSpec(2, 5))
 	c.SetClock(772, 2*time.Minute)
 	for neighborhood := range uint32(2) {
-		c.StartView(neighborhood, neighborhood, neighborhood+1)
+		c.LeadMesh(neighborhood, neighborhood, neighborhood+1)
 		c.PublishInterval(neighborhood, neighborhood, 772, schemetest.NewSlotRange(0, 5))
 		command := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
 		schemetest.Must(c.ProposeCommand(t.Context(), command))

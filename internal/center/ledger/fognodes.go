@@ -69,7 +69,7 @@ func (u *update) putFogNode(definition *rpc.FogNode) error {
 			group.ConfigVersion++
 			u.storeGroup(group)
 		case previous.RpcAddress != definition.RpcAddress:
-			u.bumpAssignmentVersions(group.ListParticipants())
+			u.raiseAssignmentVersions(group.listAssignedNodes())
 		}
 	}
 	return nil
@@ -91,27 +91,9 @@ func (u *update) registerFogNode(registration *ledgerpb.Exchange) {
 	}
 }
 
-// declareLost states that no disk that node has had so far will return.
-func (u *update) declareLost(node uint32) error {
-	record := u.GetFogNode(node).CloneVT()
-	if record == nil {
-		return Rejectf("lost_fog_nodes: %d is not a fog node", node)
-	}
-	record.LostBefore = record.Incarnation + 1
-	u.storeFogNode(record)
-	for _, group := range u.ListAssignedGroups(node) {
-		if len(group.State.Doubts) > 0 {
-			group = group.clone()
-			u.abandonLostViews(group)
-			u.storeGroup(group)
-		}
-	}
-	return nil
-}
-
 func (u *update) removeFogNode(node uint32) error {
 	if groups := u.ListAssignedGroups(node); len(groups) > 0 {
-		return Rejectf("removed_fog_nodes: node %d still participates in %d neighborhoods, such as %q",
+		return Rejectf("removed_fog_nodes: node %d still serves %d neighborhoods, such as %q",
 			node, len(groups), groups[0].Id)
 	}
 	if meshes := u.ListAssignedMeshes(node); len(meshes) > 0 {

@@ -3,14 +3,14 @@ package ledger
 // Invariants:
 //   - A frozen set is enrolled in the epoch in force, and meets its limits.
 //   - Nothing is frozen or settled earlier than the skew tolerance before the
-//     interval's close, by the proposer's clock.
+//     interval's close, by the center's time.
 
 import (
 	"bytes"
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -20,43 +20,23 @@ import (
 
 // proposal is what rpc.Freeze and rpc.Withhold have in common.
 type proposal interface {
-	GetView() uint64
-	GetFence() uint64
 	GetInterval() uint32
 	GetEpoch() uint32
-	GetAckHorizon() uint32
 }
 
 // decideInterval makes the checks that Freeze and Withhold share, and calls decide
 // with the roster in force if the proposal is the one to decide its interval.
 func (u *update) decideInterval(
-	group *Group, caller *rpc.Member, request proposal, slots slotset.Set, decide func(*roster.Roster) *rpc.Result,
+	group *Group, request proposal, slots slotset.Set, decide func(*roster.Roster) *rpc.Result,
 ) *rpc.Result {
-	failure := checkActiveLeader(group, caller, request.GetView())
-	if request.GetFence() != 0 {
-		failure = checkFence(u.GetMesh(group.Mesh), caller, request.GetFence())
-		group.State.Doubts, group.LostBefore = nil, 0
-	}
-	if failure != nil {
-		return failure
-	}
 	interval := request.GetInterval()
-	isRaised := u.raiseHorizon(group, request.GetAckHorizon())
-	current := group.FindRoster(interval)
-	switch doubt := group.FindDoubt(interval); {
-	case group.IsDecided(interval):
-		if !isRaised {
-			return nil
-		}
+	switch current := group.FindRoster(interval); {
+	case group.State.IsDecided(interval):
+		return nil
 	case current == nil:
 		return Failf(rpc.Code_CODE_INVALID, "no roster is in force for interval %d", interval)
 	case !u.hasElapsed(interval, 0):
 		return u.failTooEarly(interval, "close")
-	case interval < group.LostBefore:
-		u.storeWithheld(group, interval, outcome.ReasonDataLost, nil, false)
-	case doubt != nil:
-		return Failf(rpc.Code_CODE_IN_DOUBT, "view %d may have acked reports up to interval %d",
-			doubt.View.GetNumber(), doubt.AckHorizon)
 	case !current.Covers(interval):
 		u.storeWithheld(group, interval, outcome.ReasonExpired, nil, false)
 	case request.GetEpoch() != uint32(current.Epoch):
@@ -73,16 +53,14 @@ func (u *update) decideInterval(
 			return failure
 		}
 	}
-	if u.Metadata.FormatVersion > 1 && group.IsDecided(interval) {
-		group.PassedBefore = max(group.PassedBefore, interval+1)
-	}
+	group.PassedBefore = max(group.PassedBefore, interval+1)
 	u.storeGroup(group)
 	return nil
 }
 
-func (u *update) freezeInterval(group *Group, caller *rpc.Member, request *rpc.Freeze) *rpc.Result {
+func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
 	interval, included := request.Interval, slotset.Set(bytes.TrimRight(request.Included, "\x00"))
-	return u.decideInterval(group, caller, request, included, func(current *roster.Roster) *rpc.Result {
+	return u.decideInterval(group, request, included, func(current *roster.Roster) *rpc.Result {
 		switch includedCount, enrolledCount := included.Count(), group.FindEnrolled(current, interval).Count(); {
 		case !current.Limits.Permit(includedCount, enrolledCount):
 			return Failf(rpc.Code_CODE_INVALID, "included has %d of %d enrolled meters, expected at least %d",
@@ -107,9 +85,9 @@ func (u *update) freezeInterval(group *Group, caller *rpc.Member, request *rpc.F
 	})
 }
 
-func (u *update) withholdInterval(group *Group, caller *rpc.Member, request *rpc.Withhold) *rpc.Result {
+func (u *update) withholdInterval(group *Group, request *rpc.Withhold) *rpc.Result {
 	interval, reported := request.Interval, slotset.Set(request.Reported)
-	return u.decideInterval(group, caller, request, reported, func(current *roster.Roster) *rpc.Result {
+	return u.decideInterval(group, request, reported, func(current *roster.Roster) *rpc.Result {
 		reason := outcome.ReasonDropout
 		switch reportedCount, enrolledCount := reported.Count(), group.FindEnrolled(current, interval).Count(); {
 		case current.Limits.Permit(reportedCount, enrolledCount):
@@ -128,7 +106,7 @@ func (u *update) withholdInterval(group *Group, caller *rpc.Member, request *rpc
 // hasElapsed reports whether delay may have passed since the close of interval on
 // a fog node's clock.
 func (u *update) hasElapsed(interval uint32, delay time.Duration) bool {
-	return !u.now.Add(u.getSkewTolerance()).Before(u.timing.CloseTime(interval).Add(delay))
+	return !u.now.Add(u.timing.SkewTolerance()).Before(u.timing.CloseTime(interval).Add(delay))
 }
 
 func (u *update) failTooEarly(interval uint32, event string) *rpc.Result {
@@ -138,9 +116,9 @@ func (u *update) failTooEarly(interval uint32, event string) *rpc.Result {
 
 func (u *update) settleFrozen(group *Group, request *ledgerpb.Settle) *rpc.Result {
 	switch {
-	case group.IsSettled(request.Interval):
+	case group.State.IsSettled(request.Interval):
 		return nil
-	case !group.IsFrozen(request.Interval):
+	case !group.State.IsFrozen(request.Interval):
 		return Failf(rpc.Code_CODE_NOT_FOUND, "interval %d is not frozen", request.Interval)
 	case request.DecryptionFailed:
 		return Failf(rpc.Code_CODE_UNDECODABLE, "unmasked does not decrypt to a total of the frozen set of interval %d",
@@ -157,7 +135,7 @@ func (u *update) settleFrozen(group *Group, request *ledgerpb.Settle) *rpc.Resul
 }
 
 // ReadFrozen is the function ReadFrozen for g. It reads the latest set from memory.
-func (g *Group) ReadFrozen(reader consensus.Reader, interval uint32) (*rpc.Frozen, error) {
+func (g *Group) ReadFrozen(reader keyvalue.Reader, interval uint32) (*rpc.Frozen, error) {
 	if g.latestFrozen != nil && g.latestFrozen.Interval == interval {
 		return g.latestFrozen.CloneVT(), nil
 	}
@@ -166,7 +144,7 @@ func (g *Group) ReadFrozen(reader consensus.Reader, interval uint32) (*rpc.Froze
 
 // ReadFrozen returns the frozen set of a decided interval, without authorizations.
 // The aggregate is empty once the interval is settled.
-func ReadFrozen(reader consensus.Reader, neighborhood, interval uint32) (*rpc.Frozen, error) {
+func ReadFrozen(reader keyvalue.Reader, neighborhood, interval uint32) (*rpc.Frozen, error) {
 	frozen := &rpc.Frozen{Interval: interval}
 	// Settling replaces the first record with the second atomically, so reading in
 	// this order finds one of them.

@@ -34,12 +34,19 @@ func checkTransition(t *testing.T, before, after *centertest.Center) {
 		!slices.Equal(previousFeed, feed[:len(previousFeed)]) {
 		t.Fatalf("the feed changed from %v to %v", previousFeed, feed)
 	}
+	for number, a := range before.Ledger().GetState().Meshes() {
+		b := after.Ledger().GetState().GetMesh(number)
+		hasNewLeader := len(b.Members) > 0 && (len(a.Members) == 0 || !proto.Equal(a.Members[0], b.Members[0]))
+		if b.Fence < a.Fence || hasNewLeader && b.Fence == a.Fence ||
+			len(b.Members) > 0 && !slices.Contains(b.Definition.Replicas, b.Members[0].Node) {
+			t.Fatalf("the mesh changed from %v to %v", a, b)
+		}
+	}
 	for number, previous := range before.Ledger().GetState().Groups() {
 		a, b := previous.State, after.GetGroup(number).State
-		if b.AckHorizon < a.AckHorizon || b.SettledBefore < a.SettledBefore ||
-			b.View.GetNumber() < a.View.GetNumber() ||
+		if b.SettledBefore < a.SettledBefore ||
 			b.Revision <= a.Revision && !proto.Equal(a, b) ||
-			slices.ContainsFunc(b.Frozen, after.GetGroup(number).IsSettled) {
+			slices.ContainsFunc(b.Frozen, after.GetGroup(number).State.IsSettled) {
 			t.Fatalf("the state changed from %v to %v", a, b)
 		}
 		for _, interval := range a.Frozen {
@@ -57,24 +64,19 @@ func checkTransition(t *testing.T, before, after *centertest.Center) {
 // drawRequest returns a request for neighborhood 0 that is often, but not always, valid.
 func drawRequest(random *rand.Rand, c *centertest.Center) (node uint32, request *rpc.ExchangeRequest) {
 	state := c.GetGroup(0).State
-	view, interval := state.View.GetNumber(), state.SettledBefore+random.Uint32N(5)
-	slots := schemetest.NewSlotRange(0, 7+random.IntN(5))
-	if node = random.Uint32N(4); len(state.View.GetMembers()) > 0 && random.IntN(8) > 0 {
-		node = state.View.Members[0].Node
+	mesh, interval := c.GetMesh(0), state.SettledBefore+random.Uint32N(5)
+	fence, slots := mesh.Fence-random.Uint64N(8)/7, schemetest.NewSlotRange(0, 7+random.IntN(5))
+	if node = random.Uint32N(4); len(mesh.Members) > 0 && random.IntN(4) > 0 {
+		node = mesh.Members[0].Node
 	}
 	kinds := []proto.Message{
-		&rpc.BeginView{
-			PreviousView: view, Members: c.ListMembers(node, (node+1)%4, (node+2)%4, (node+3)%4)[:2+random.IntN(3)],
+		&rpc.Lead{
+			Mesh: 1, Fence: fence, Members: c.ListMembers(node, (node+1)%4, (node+2)%4, (node+3)%4)[:1+random.IntN(4)],
 		},
-		&rpc.ActivateView{
-			View: view, AckHorizon: interval,
-			Markers: []*rpc.DiskMarkers{{Node: node, Views: []uint64{view - random.Uint64N(3)}}},
-		},
-		&rpc.ExtendHorizon{View: view, AckHorizon: interval},
 		&rpc.Freeze{
-			View: view, Interval: interval, Epoch: 1, Included: slots, Aggregate: []byte{byte(random.Uint32())},
+			Fence: fence, Interval: interval, Epoch: 1, Included: slots, Aggregate: []byte{byte(random.Uint32())},
 		},
-		&rpc.Withhold{View: view, Interval: interval, Epoch: 1, Reported: slots},
+		&rpc.Withhold{Fence: fence, Interval: interval, Epoch: 1, Reported: slots},
 		&rpc.Publish{Interval: interval, Conclusive: random.IntN(2) == 0, FaultyHolders: []uint32{random.Uint32N(99)}},
 		&rpc.GetFrozen{Interval: interval}, &rpc.GetConfig{}, &rpc.LocateMeter{MeterKey: make([]byte, 32)},
 	}
@@ -89,12 +91,8 @@ func runRandomStep(random *rand.Rand, c *centertest.Center) {
 	switch node := random.Uint32N(4); random.IntN(24) {
 	case 0, 1:
 		c.RegisterNodes(node, random.Uint32N(4))
-	case 2:
-		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{
-			Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, node, (node+1)%4, (node+2)%4)},
-		}))
-	case 3:
-		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{LostFogNodes: []uint32{node}}))
+	case 2, 3:
+		schemetest.Must(c.CommitChange(c.BuildReplicaChange(0, node, (node+1)%4, (node+2)%4)))
 	case 4, 5, 6:
 		c.Now = c.Now.Add(11 * time.Minute)
 	default:
@@ -124,22 +122,21 @@ func TestRandomHistoriesAreConsistentAndReplay(t *testing.T) {
 			reasons[settled.Reason] = true
 		}
 	}
-	if !reasons[outcome.ReasonDataLost] || !reasons[outcome.ReasonDropout] || !reasons[outcome.ReasonUndecodable] {
-		t.Errorf("the histories reached only the reasons %v", reasons)
+	if reasons[outcome.ReasonDataLost] || !reasons[outcome.ReasonDropout] || !reasons[outcome.ReasonUndecodable] {
+		t.Errorf("the histories reached the reasons %v, expected dropout and undecodable", reasons)
 	}
 }
 
-// newFuzzCenter returns a center with an outcome, a frozen set and a doubt.
+// newFuzzCenter returns a center with an outcome, a frozen set and a second leader.
 func newFuzzCenter() *centertest.Center {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10))
-	c.StartView(0, 0, 1, 2)
+	c.LeadMesh(0, 0, 1, 2)
 	c.SetClock(104, 2*time.Minute)
 	c.PublishInterval(0, 0, 100, schemetest.NewSlotRange(0, 10))
 	freeze, _ := c.BuildInterval(0, 0, 101, schemetest.NewSlotRange(0, 9))
-	freeze.AckHorizon = 102
 	centertest.RequireOK(c.RunOperation(0, 0, freeze))
 	c.RegisterNodes(0, 1)
-	c.StartView(0, 0, 1)
+	c.LeadMesh(0, 0, 1)
 	return c
 }
 

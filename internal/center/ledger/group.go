@@ -11,7 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-// Group is the record of one neighborhood and its replica group.
+// Group is the record of one neighborhood.
 type Group struct {
 	*ledgerpb.Group
 	// Rosters holds the latest roster of each epoch in RosterVersions, ascending.
@@ -28,28 +28,15 @@ func (g *Group) clone() *Group {
 	return &cloned
 }
 
-// ListParticipants returns, in ascending order, the replicas and the members of
-// the current view, the last active view and the views in doubt.
-func (g *Group) ListParticipants() []uint32 {
-	nodes := append(make([]uint32, 0, 16), g.State.Replicas...)
-	addMembers := func(view *rpc.View) {
-		for _, member := range view.GetMembers() {
-			nodes = append(nodes, member.Node)
-		}
-	}
-	addMembers(g.State.View)
-	addMembers(g.State.LastActiveView)
-	for _, doubt := range g.State.Doubts {
-		addMembers(doubt.View)
-	}
-	slices.Sort(nodes)
-	return slices.Compact(nodes)
+// listAssignedNodes returns, in ascending order, the nodes that may operate on g.
+func (g *Group) listAssignedNodes() []uint32 {
+	return uniteSorted(g.Replicas, g.listViewMembers())
 }
 
 // ListReplicaSince returns, for each replica, the interval in which it became one,
 // or 0 for an initial replica.
 func (g *Group) ListReplicaSince() []uint32 {
-	intervals := make([]uint32, len(g.State.Replicas))
+	intervals := make([]uint32, len(g.Replicas))
 	copy(intervals, g.ReplicaSince)
 	return intervals
 }
@@ -58,16 +45,12 @@ func (g *Group) setReplicas(replicas []uint32, interval uint32) {
 	if previous := g.ListReplicaSince(); len(previous) > 0 {
 		g.ReplicaSince = slices.Repeat([]uint32{interval}, len(replicas))
 		for index, node := range replicas {
-			if previousIndex := slices.Index(g.State.Replicas, node); previousIndex >= 0 {
+			if previousIndex := slices.Index(g.Replicas, node); previousIndex >= 0 {
 				g.ReplicaSince[index] = previous[previousIndex]
 			}
 		}
 	}
-	g.State.Replicas = replicas
-}
-
-func (g *Group) isViewActive() bool {
-	return g.State.View != nil && g.State.View.Number == g.State.LastActiveView.GetNumber()
+	g.Replicas = replicas
 }
 
 // GetLatestRoster returns the roster with the highest version, or nil.
@@ -112,28 +95,6 @@ func (g *Group) findRosterVersion(interval uint32) uint32 {
 	return 0
 }
 
-// IsSettled reports whether interval has an outcome, is held after a restore, or
-// precedes the first roster.
-func (g *Group) IsSettled(interval uint32) bool {
-	return interval < g.State.SettledBefore || containsSorted(g.State.Settled, interval)
-}
-
-// IsFrozen reports whether interval is frozen and not settled.
-func (g *Group) IsFrozen(interval uint32) bool { return containsSorted(g.State.Frozen, interval) }
-
-// IsDecided reports whether interval is frozen or settled.
-func (g *Group) IsDecided(interval uint32) bool { return g.IsSettled(interval) || g.IsFrozen(interval) }
-
-// FindDoubt returns a doubt that prevents freezing interval, or nil.
-func (g *Group) FindDoubt(interval uint32) *rpc.Doubt {
-	for _, doubt := range g.State.Doubts {
-		if interval <= doubt.AckHorizon {
-			return doubt
-		}
-	}
-	return nil
-}
-
 // CountUnsettled returns the number of unsettled intervals below end.
 func (g *Group) CountUnsettled(end uint32) uint32 {
 	if len(g.Rosters) == 0 || end <= g.State.SettledBefore {
@@ -142,25 +103,18 @@ func (g *Group) CountUnsettled(end uint32) uint32 {
 	return end - g.State.SettledBefore - countBelow(g.State.Settled, end)
 }
 
-// hasUndecided reports whether an interval up to last is neither frozen nor settled.
-func (g *Group) hasUndecided(last uint32) bool {
-	return g.CountUnsettled(last+1) > countBelow(g.State.Frozen, last+1)
-}
-
 // FindEarliestChange returns the lowest interval that a roster stored at now may
-// change. No report for it has been acked, so a fog node with the previous roster
-// cannot have acked a meter that the new one omits.
+// change. Meters get notice of it even if the center's time is behind theirs.
 func (g *Group) FindEarliestChange(timing deployment.Timing, now time.Time) uint32 {
 	if len(g.Rosters) == 0 {
 		return timing.IntervalAt(now)
 	}
-	return max(timing.IntervalAt(now)+roster.MinLead, g.findFirstUnusedInterval())
+	return max(max(timing.IntervalAt(now), g.PassedBefore)+roster.MinLead, g.findFirstUnusedInterval())
 }
 
-// findFirstUnusedInterval returns the interval after the last one that may have
-// been acked, frozen or settled.
+// findFirstUnusedInterval returns the interval after the last one that is frozen or settled.
 func (g *Group) findFirstUnusedInterval() uint32 {
-	first := max(g.State.AckHorizon+1, g.State.SettledBefore)
+	first := g.State.SettledBefore
 	for _, interval := range slices.Concat(g.State.Settled, g.State.Frozen) {
 		first = max(first, interval+1)
 	}
@@ -184,15 +138,12 @@ func (g *Group) advanceWatermark(minimum uint32) {
 	}
 }
 
-// dropObsolete removes the cached set of a settled interval, the doubts that cover
-// no undecided interval, and the epochs before the last fully settled one.
+// dropObsolete removes the cached set of a settled interval, and
+// the epochs before the last fully settled one.
 func (g *Group) dropObsolete() {
-	if !g.IsFrozen(g.latestFrozen.GetInterval()) {
+	if !g.State.IsFrozen(g.latestFrozen.GetInterval()) {
 		g.latestFrozen = nil
 	}
-	g.State.Doubts = slices.DeleteFunc(g.State.Doubts, func(doubt *rpc.Doubt) bool {
-		return !g.hasUndecided(doubt.AckHorizon)
-	})
 	for len(g.Rosters) > len(g.ListUnsettledRosters())+1 {
 		epoch := uint32(g.Rosters[0].Epoch)
 		g.Rosters = slices.Delete(g.Rosters, 0, 1)
@@ -216,6 +167,12 @@ func containsSorted(sorted []uint32, value uint32) bool {
 func countBelow(sorted []uint32, end uint32) uint32 {
 	index, _ := slices.BinarySearch(sorted, end)
 	return uint32(index)
+}
+
+func uniteSorted(a, b []uint32) []uint32 {
+	union := slices.Concat(a, b)
+	slices.Sort(union)
+	return slices.Compact(union)
 }
 
 func insertSorted(sorted []uint32, value uint32) []uint32 {

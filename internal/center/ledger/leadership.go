@@ -20,13 +20,17 @@ import (
 // not restarted. It returns nil if the mesh has no leader, or the leader has restarted.
 func (s *State) ListCurrentMembers(mesh *ledgerpb.Mesh) (nodes []uint32) {
 	for index, member := range mesh.GetMembers() {
-		if member.Incarnation == s.GetFogNode(member.Node).GetIncarnation() && member.Incarnation != 0 {
+		if !s.hasRestarted(member) {
 			nodes = append(nodes, member.Node)
 		} else if index == 0 {
 			return nil
 		}
 	}
 	return nodes
+}
+
+func (s *State) hasRestarted(member *rpc.Member) bool {
+	return member.Incarnation == 0 || member.Incarnation != s.GetFogNode(member.Node).GetIncarnation()
 }
 
 func (u *update) leadMesh(caller *rpc.Member, request *rpc.Lead) *rpc.Result {
@@ -55,7 +59,8 @@ func selectReplicas(members []*rpc.Member, replicas []uint32) (selected []*rpc.M
 	unselected := slices.Clone(replicas)
 	for _, member := range members {
 		if index := slices.Index(unselected, member.Node); index >= 0 {
-			selected, unselected = append(selected, member), slices.Delete(unselected, index, index+1)
+			selected = append(selected, &rpc.Member{Node: member.Node, Incarnation: member.Incarnation})
+			unselected = slices.Delete(unselected, index, index+1)
 		} else if len(selected) == 0 {
 			return nil
 		}
@@ -75,5 +80,5 @@ func checkFence(mesh *ledgerpb.Mesh, caller *rpc.Member, fence uint64) *rpc.Resu
 }
 
 func isFirstMember(members []*rpc.Member, member *rpc.Member) bool {
-	return len(members) > 0 && isSameMember(members[0], member)
+	return len(members) > 0 && members[0].Node == member.Node && members[0].Incarnation == member.Incarnation
 }

@@ -1,5 +1,5 @@
 // Package ledger is the center's replicated state machine: fog nodes, rosters,
-// replica groups, frozen sets and outcomes.
+// meshes, frozen sets and outcomes.
 //
 // Invariants:
 //   - Apply is a function of the state and the command. It reads no clock, and
@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -103,7 +103,7 @@ func (l *Ledger) WatchState() (*State, <-chan struct{}) {
 }
 
 // Apply implements consensus.StateMachine. The result is a *Result.
-func (l *Ledger) Apply(tx consensus.Transaction, index uint64, entry []byte) (any, error) {
+func (l *Ledger) Apply(tx keyvalue.Transaction, index uint64, entry []byte) (any, error) {
 	if len(entry) > 0 && entry[0] > formatVersion {
 		// Skipping an entry that upgraded nodes apply would make this copy diverge.
 		return nil, fmt.Errorf("log entry %d has format version %d, expected %d: upgrade this node",
@@ -124,12 +124,12 @@ func (l *Ledger) Apply(tx consensus.Transaction, index uint64, entry []byte) (an
 	return result, nil
 }
 
-func (l *Ledger) newUpdate(tx consensus.Transaction) *update {
+func (l *Ledger) newUpdate(tx keyvalue.Transaction) *update {
 	return &update{State: l.applied.clone(), tx: tx, signer: l.signer, timing: l.signer.Deployment.Timing}
 }
 
 // runUpdate keeps the effects of run, unless it fails.
-func (l *Ledger) runUpdate(tx consensus.Transaction, run func(*update) error) (*Result, error) {
+func (l *Ledger) runUpdate(tx keyvalue.Transaction, run func(*update) error) (*Result, error) {
 	u := l.newUpdate(tx)
 	if err := run(u); err != nil {
 		return nil, err
@@ -156,7 +156,7 @@ func (l *Ledger) Committed(uint64) {
 
 // Reload implements consensus.StateMachine. It reads no outcome, so its duration
 // does not depend on the length of the history.
-func (l *Ledger) Reload(reader consensus.Reader) error {
+func (l *Ledger) Reload(reader keyvalue.Reader) error {
 	state, err := loadState(reader)
 	if err != nil {
 		return fmt.Errorf("load ledger: %w", err)

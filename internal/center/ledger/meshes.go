@@ -221,7 +221,7 @@ func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	}
 	u.indexMesh(mesh)
 	u.setMessage(makeKey(prefixMesh, number), mesh)
-	u.bumpAssignmentVersions(slices.Compact(slices.Sorted(slices.Values(slices.Concat(previousReplicas, replicas)))))
+	u.raiseAssignmentVersions(uniteSorted(previousReplicas, replicas))
 	if buildLink(previous) != buildLink(mesh) || !slices.Equal(previousReplicas, replicas) {
 		u.raiseRouteVersions(u.ListMeshGroups(number))
 	}

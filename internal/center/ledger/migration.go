@@ -18,11 +18,16 @@ func (u *update) migrateRecords() error {
 	if u.Metadata.FormatVersion == formatVersion {
 		return nil
 	}
-	u.Metadata.FormatVersion = formatVersion
+	u.Metadata.FormatVersion, u.Metadata.Format1Clocks = formatVersion, nil
 	u.Metadata.DirectoryRevision++
+	for _, record := range u.clone().FogNodes() {
+		record = record.CloneVT()
+		record.Format1LostBefore = 0
+		u.storeFogNode(record)
+	}
 	groupsByPrimary := make(map[uint32][]*Group)
 	for _, group := range u.Groups() {
-		primary := group.State.Replicas[0]
+		primary := group.Replicas[0]
 		groupsByPrimary[primary] = append(groupsByPrimary[primary], group)
 	}
 	for _, primary := range slices.Sorted(maps.Keys(groupsByPrimary)) {
@@ -41,8 +46,8 @@ func (u *update) mergeIntoMesh(groups []*Group) error {
 		return nil
 	}
 	replicas := slices.Clone(slices.MaxFunc(groups, func(a, b *Group) int {
-		return cmp.Compare(len(a.State.Replicas), len(b.State.Replicas))
-	}).State.Replicas)
+		return cmp.Compare(len(a.Replicas), len(b.Replicas))
+	}).Replicas)
 	var merged, remaining []*Group
 	for _, group := range groups {
 		known := u.listKnownReplicas(group)
@@ -62,7 +67,7 @@ func (u *update) mergeIntoMesh(groups []*Group) error {
 	}
 	for _, group := range merged {
 		group = group.clone()
-		group.Mesh = number
+		group.Mesh, group.Format1, group.Format1LostBefore = number, nil, 0
 		group.setReplicas(replicas, u.Metadata.LatestInterval+1)
 		group.RouteVersion++
 		group.ConfigVersion++
@@ -77,7 +82,7 @@ func (s *State) listKnownReplicas(group *Group) (nodes []uint32) {
 	intervals := group.ListReplicaSince()
 	for index, since := range intervals {
 		if since == slices.Min(intervals) || since+deployment.RetainedIntervals <= s.Metadata.LatestInterval {
-			nodes = append(nodes, group.State.Replicas[index])
+			nodes = append(nodes, group.Replicas[index])
 		}
 	}
 	return nodes

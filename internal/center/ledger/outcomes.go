@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
@@ -29,7 +29,7 @@ func (u *update) storeOutcome(group *Group, interval uint32, record []byte) {
 	u.Metadata.LatestInterval = max(u.Metadata.LatestInterval, interval)
 	u.setValue(makeOutcomeKey(group.Number, interval), record)
 	u.feedEntries = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(u.feedEntries, group.Number), interval)
-	if group.IsFrozen(interval) {
+	if group.State.IsFrozen(interval) {
 		u.deleteKey(makeKey(prefixFrozen, group.Number, interval))
 	}
 	group.markSettled(interval)
@@ -51,7 +51,7 @@ func (u *update) storeWithheld(group *Group, interval uint32, reason outcome.Rea
 }
 
 // ReadRecord returns the outcome of a neighborhood's interval, or nil.
-func ReadRecord(reader consensus.Reader, neighborhood, interval uint32) (*Record, error) {
+func ReadRecord(reader keyvalue.Reader, neighborhood, interval uint32) (*Record, error) {
 	value, found, err := reader.Get(makeOutcomeKey(neighborhood, interval))
 	if !found || err != nil {
 		return nil, err
@@ -63,7 +63,7 @@ func ReadRecord(reader consensus.Reader, neighborhood, interval uint32) (*Record
 // with from <= Interval < to. The intervals of one neighborhood are visited in
 // ascending order. visit must not retain its argument.
 func ScanOutcomes(
-	reader consensus.Reader, neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome),
+	reader keyvalue.Reader, neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome),
 ) error {
 	var parsed outcome.Outcome
 	return scanEncodedRecords(reader, neighborhoods, from, to,
@@ -76,7 +76,7 @@ func ScanOutcomes(
 }
 
 // ScanRecords is ScanOutcomes for whole records, which visit may retain.
-func ScanRecords(reader consensus.Reader, neighborhoods []uint32, from, to uint32, visit func(*Record)) error {
+func ScanRecords(reader keyvalue.Reader, neighborhoods []uint32, from, to uint32, visit func(*Record)) error {
 	return scanEncodedRecords(reader, neighborhoods, from, to, func(neighborhood, interval uint32, value []byte) error {
 		record, err := parseRecord(neighborhood, interval, value)
 		if err == nil {
@@ -87,7 +87,7 @@ func ScanRecords(reader consensus.Reader, neighborhoods []uint32, from, to uint3
 }
 
 func scanEncodedRecords(
-	reader consensus.Reader, neighborhoods []uint32, from, to uint32,
+	reader keyvalue.Reader, neighborhoods []uint32, from, to uint32,
 	visit func(neighborhood, interval uint32, value []byte) error,
 ) error {
 	for len(neighborhoods) > 0 && from < to {
@@ -117,7 +117,7 @@ func scanEncodedRecords(
 
 // ReadFeed returns up to limit outcomes in commit order, beginning with sequence
 // after+1. The first outcome has sequence 1.
-func ReadFeed(reader consensus.Reader, after uint64, limit int) ([]outcome.Outcome, error) {
+func ReadFeed(reader keyvalue.Reader, after uint64, limit int) ([]outcome.Outcome, error) {
 	var entries []byte
 	err := reader.Scan(append(makeFeedKey(after), 0), makeKey(prefixFeed+1), func(key, value []byte) bool {
 		unreadCount := min(binary.BigEndian.Uint64(key[1:])-after, uint64(len(value)/feedEntrySize))

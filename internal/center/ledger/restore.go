@@ -4,16 +4,14 @@ package ledger
 // and its stop. Invariants:
 //   - Every interval that the previous center could have settled is held: fog
 //     nodes see it as settled, and only a signed outcome can be imported for it.
-//   - Every counter exceeds any value that the previous center issued.
-//   - Reports that an unknown view acked for later intervals are treated as those
-//     of a view of all participants, each of which has restarted.
+//   - Every counter and fence exceeds any value that the previous center issued.
+//   - No mesh has a leader.
 //   - No token of the backup is valid, because any may have been revoked since.
 
 import (
-	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -27,7 +25,7 @@ const historyShift = 20
 // previous center committed nothing after stopped. change has the verified rosters
 // that were applied after the backup, with their neighborhoods and fog nodes.
 // Result.Count is the number of intervals held.
-func (l *Ledger) Restore(tx consensus.Transaction, change *rpc.ApplyRequest, stopped, now time.Time) (*Result, error) {
+func (l *Ledger) Restore(tx keyvalue.Transaction, change *rpc.ApplyRequest, stopped, now time.Time) (*Result, error) {
 	if err := l.Reload(tx); err != nil {
 		return nil, err
 	}
@@ -42,7 +40,7 @@ func (l *Ledger) Restore(tx consensus.Transaction, change *rpc.ApplyRequest, sto
 
 func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) error {
 	// One tolerance is that of hasElapsed, the other is for the center's own clocks.
-	heldBefore := u.timing.IntervalAt(stopped.Add(2 * u.getSkewTolerance()))
+	heldBefore := u.timing.IntervalAt(stopped.Add(2 * u.timing.SkewTolerance()))
 	switch text := stopped.UTC().Format(time.RFC3339); {
 	case stopped.After(u.now):
 		return Rejectf("the stop time %s is in the future", text)
@@ -53,15 +51,9 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	u.Metadata.NodeCounter = max(u.Metadata.NodeCounter, u.Metadata.History)
 	for _, record := range u.clone().FogNodes() {
 		record = record.CloneVT()
-		isLost := record.Incarnation < record.LostBefore
 		// No process has this incarnation, so every node learns that its own is stale.
 		record.Incarnation, record.AssignmentVersion, record.RegistrationNonce = u.issueNodeCounter(),
 			u.issueNodeCounter(), 0
-		// Members of the substitute view have incarnation 0, so only a node that is
-		// still lost may keep a LostBefore.
-		if record.LostBefore = 0; isLost {
-			record.LostBefore = record.Incarnation + 1
-		}
 		u.storeFogNode(record)
 	}
 
@@ -84,12 +76,7 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	for _, group := range u.clone().Groups() {
 		group = group.clone()
 		u.holdIntervals(group, heldBefore)
-		fenceGroup(group, u.Metadata.History)
-		// The substitute for the unknown last active view keeps the backup's number,
-		// as the lower bound that isDiskIntact uses.
-		state := group.State
-		state.LastActiveView = &rpc.View{Number: state.LastActiveView.GetNumber(), Members: state.View.Members}
-		state.AckHorizon = max(state.AckHorizon, u.findMaxHorizon(stopped.Add(u.getSkewTolerance())))
+		raiseCounters(group, u.Metadata.History)
 		u.storeGroup(group)
 	}
 	return nil
@@ -138,18 +125,9 @@ func (u *update) holdIntervals(group *Group, end uint32) {
 	group.advanceWatermark(end)
 }
 
-// fenceGroup moves the counters of group above those of the previous center. Its
-// view becomes one that never activates, of every node that may have been a member.
-func fenceGroup(group *Group, history uint64) {
-	state := group.State
-	view := &rpc.View{Number: max(state.View.GetNumber()+1, history)}
-	for _, node := range group.ListParticipants() {
-		if slices.Contains(state.Replicas, node) || findMember(state.View, node) != nil ||
-			findMember(state.LastActiveView, node) != nil {
-			view.Members = append(view.Members, &rpc.Member{Node: node})
-		}
-	}
-	state.View, state.Revision = view, max(state.Revision, history)
+// raiseCounters moves the counters of group above those of the previous center.
+func raiseCounters(group *Group, history uint64) {
+	group.State.Revision = max(group.State.Revision, history)
 	group.ConfigVersion = max(group.ConfigVersion, history)
 	group.RouteVersion = max(group.RouteVersion, uint32(history>>historyShift))
 }
@@ -177,7 +155,7 @@ func (u *update) importOutcomes(request *ledgerpb.ImportOutcomes) error {
 			return Rejectf("neighborhood %q has no roster for the interval at %s", group.Id, startTime)
 		case stored == nil:
 			group = group.clone()
-			if group.IsSettled(item.Interval) {
+			if group.State.IsSettled(item.Interval) {
 				group.HeldCount--
 			}
 			u.storeOutcome(group, item.Interval, item.Record)

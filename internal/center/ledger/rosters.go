@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -39,8 +39,7 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 	}
 	switch {
 	case previous == nil:
-		// Without a roster no report was acked, so no earlier view can have lost one.
-		group.FirstInterval, group.State.SettledBefore, group.LostBefore = next.FirstInterval, next.FirstInterval, 0
+		group.FirstInterval, group.State.SettledBefore = next.FirstInterval, next.FirstInterval
 	case previous.Epoch == next.Epoch:
 		next.LateKeys = previous.LateKeys
 		version.FirstInterval = max(min(earliestChange, previous.ExpiryInterval), next.FirstInterval)
@@ -59,7 +58,7 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 
 // ReadRoster returns the latest roster of any stored epoch of g. minVersion is that
 // of a record in reader, which may be newer than g.
-func (g *Group) ReadRoster(reader consensus.Reader, epoch, minVersion uint32) (*roster.Roster, error) {
+func (g *Group) ReadRoster(reader keyvalue.Reader, epoch, minVersion uint32) (*roster.Roster, error) {
 	if cached := g.FindEpoch(epoch); cached != nil && uint32(cached.Version) >= minVersion {
 		return cached, nil
 	}
@@ -67,7 +66,7 @@ func (g *Group) ReadRoster(reader consensus.Reader, epoch, minVersion uint32) (*
 }
 
 // ReadRosterInForce is FindRoster over all stored epochs.
-func (g *Group) ReadRosterInForce(reader consensus.Reader, interval uint32) (inForce *roster.Roster, err error) {
+func (g *Group) ReadRosterInForce(reader keyvalue.Reader, interval uint32) (inForce *roster.Roster, err error) {
 	if cached := g.FindRoster(interval); cached != nil {
 		return cached, nil
 	}
@@ -82,7 +81,7 @@ func (g *Group) ReadRosterInForce(reader consensus.Reader, interval uint32) (inF
 	return inForce, err
 }
 
-func readRoster(reader consensus.Reader, neighborhood, epoch uint32) (*roster.Roster, error) {
+func readRoster(reader keyvalue.Reader, neighborhood, epoch uint32) (*roster.Roster, error) {
 	value, found, err := reader.Get(makeKey(prefixRoster, neighborhood, epoch))
 	if err != nil {
 		return nil, err

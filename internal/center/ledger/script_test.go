@@ -7,7 +7,7 @@ package ledger_test
 //
 // A line is "command key=value ...", optionally followed by "=> expected output".
 // Without that, the expected output is "ok". A trailing "..." matches any text.
-// Fog operations default to the current view and its leader.
+// Fog operations default to the current fence and its leader.
 
 import (
 	"context"
@@ -92,10 +92,14 @@ func checkReload(t *testing.T, c *centertest.Center) {
 func dumpState(c *centertest.Center) []string {
 	state := c.Ledger().GetState()
 	lines := []string{
-		fmt.Sprint(state.CountOutcomes(), state.Metadata.NodeCounter, state.Metadata.Clocks, state.Tokens),
+		fmt.Sprint(state.CountOutcomes(), state.Metadata.NodeCounter, state.Tokens),
 	}
 	for node, record := range state.FogNodes() {
-		lines = append(lines, fmt.Sprint(record, len(state.ListAssignedGroups(node))))
+		lines = append(lines, fmt.Sprint(record, len(state.ListAssignedGroups(node)),
+			len(state.ListAssignedMeshes(node))))
+	}
+	for number, mesh := range state.Meshes() {
+		lines = append(lines, fmt.Sprint(mesh, len(state.ListMeshGroups(number))))
 	}
 	for _, group := range state.Groups() {
 		lines = append(lines, group.String())
@@ -158,8 +162,9 @@ func (s *script) runCommand(name string) string {
 		s.RegisterNodes(s.takeList("nodes", "")...)
 	case "state":
 		return formatState(s.GetGroup(0).State)
-	case "participants":
-		return fmt.Sprint(s.GetGroup(0).ListParticipants())
+	case "leader":
+		mesh := s.GetMesh(0)
+		return fmt.Sprintf("fence=%d members=%v", mesh.Fence, s.Ledger().GetState().ListCurrentMembers(mesh))
 	case "epochs":
 		var epochs []uint16
 		for _, r := range s.GetGroup(0).Rosters {
@@ -185,7 +190,7 @@ func (s *script) runCommand(name string) string {
 	case "import":
 		count, err := s.ImportOutcomes(context.Background(), s.ProposeCommand, s.Store, s.exported)
 		return formatResult(err, fmt.Sprintf("imported %d", count))
-	case "replicas", "declare-lost", "remove", "amend", "rotate":
+	case "replicas", "remove", "amend", "rotate":
 		_, err := s.CommitChange(s.buildChange(name))
 		return formatResult(err, "ok")
 	default:
@@ -227,8 +232,6 @@ func (s *script) buildChange(name string) *rpc.ApplyRequest {
 	switch name {
 	case "replicas":
 		return s.BuildReplicaChange(0, s.takeList("nodes", "")...)
-	case "declare-lost":
-		return &rpc.ApplyRequest{LostFogNodes: s.takeList("nodes", "")}
 	case "remove":
 		return &rpc.ApplyRequest{RemovedFogNodes: s.takeList("nodes", "")}
 	case "amend":
@@ -244,14 +247,14 @@ func (s *script) buildChange(name string) *rpc.ApplyRequest {
 }
 
 func (s *script) runFogOperation(name string) string {
-	current := s.GetGroup(0).State.View
+	current := s.GetMesh(0)
 	var caller uint32
 	if len(current.GetMembers()) > 0 {
 		caller = current.Members[0].Node
 	}
-	kind := s.buildOperation(name, caller, s.takeCounter("view", current.GetNumber()))
-	if begin, isBegin := kind.(*rpc.BeginView); isBegin {
-		caller = begin.Members[0].Node
+	kind := s.buildOperation(name, caller, s.takeCounter("fence", current.Fence))
+	if lead, isLead := kind.(*rpc.Lead); isLead && len(lead.Members) > 0 {
+		caller = lead.Members[0].Node
 	}
 	caller = s.takeNumber("by", caller)
 	request := s.NewRequest(caller, 0, kind)
@@ -267,30 +270,16 @@ func (s *script) runFogOperation(name string) string {
 	return strings.ToLower(strings.TrimPrefix(result.Code.String(), "CODE_"))
 }
 
-func (s *script) buildOperation(name string, leader uint32, view uint64) proto.Message {
-	interval, horizon, epoch := s.takeNumber("interval", 0), s.takeNumber("horizon", 0), s.takeNumber("epoch", 1)
+func (s *script) buildOperation(name string, leader uint32, fence uint64) proto.Message {
+	interval, epoch := s.takeNumber("interval", 0), s.takeNumber("epoch", 1)
 	slots := schemetest.NewSlotRange(0, int(s.takeNumber("slots", scriptMeterCount)))
 	switch name {
-	case "begin":
-		return &rpc.BeginView{PreviousView: view, Members: s.ListMembers(s.takeList("members", "")...)}
-	case "activate":
-		activate := &rpc.ActivateView{View: view, AckHorizon: horizon}
-		// The argument is markers=NODE:VIEW,NODE:VIEW.
-		for list := s.takeList("markers", ""); len(list) > 0; list = list[2:] {
-			activate.Markers = append(activate.Markers, &rpc.DiskMarkers{
-				Node: list[0], Views: []uint64{uint64(list[1])},
-			})
-		}
-		return activate
-	case "extend":
-		return &rpc.ExtendHorizon{View: view, AckHorizon: horizon}
+	case "lead":
+		return &rpc.Lead{Mesh: s.GetGroup(0).Mesh, Fence: fence, Members: s.ListMembers(s.takeList("members", "")...)}
 	case "freeze":
-		return &rpc.Freeze{
-			View: view, Interval: interval, Epoch: epoch, Included: slots, Aggregate: []byte("opaque"),
-			AckHorizon: horizon,
-		}
+		return &rpc.Freeze{Fence: fence, Interval: interval, Epoch: epoch, Included: slots, Aggregate: []byte("opaque")}
 	case "withhold":
-		return &rpc.Withhold{View: view, Interval: interval, Epoch: epoch, Reported: slots, AckHorizon: horizon}
+		return &rpc.Withhold{Fence: fence, Interval: interval, Epoch: epoch, Reported: slots}
 	case "get-frozen":
 		return &rpc.GetFrozen{Interval: interval}
 	case "publish":
@@ -315,16 +304,12 @@ func (s *script) formatOutcome(interval uint32) string {
 }
 
 func formatState(state *rpc.GroupState) string {
-	text := fmt.Sprintf("view=%d active=%d horizon=%d settled_before=%d",
-		state.View.GetNumber(), state.LastActiveView.GetNumber(), state.AckHorizon, state.SettledBefore)
+	text := fmt.Sprint("settled_before=", state.SettledBefore)
 	if len(state.Settled) > 0 {
 		text += fmt.Sprint(" settled=", state.Settled)
 	}
 	if len(state.Frozen) > 0 {
 		text += fmt.Sprint(" frozen=", state.Frozen)
-	}
-	for _, doubt := range state.Doubts {
-		text += fmt.Sprintf(" doubt=%d:%d", doubt.View.Number, doubt.AckHorizon)
 	}
 	return text
 }

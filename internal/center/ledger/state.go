@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 
 	"github.com/RaduBerinde/btreemap"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -27,15 +26,9 @@ type State struct {
 
 	fogNodes *btreemap.BTreeMap[uint32, *ledgerpb.FogNode]
 	groups   *btreemap.BTreeMap[uint32, *Group]
-	// assignments is keyed by makeAssignmentKey, and is derived from groups.
-	assignments *btreemap.BTreeMap[uint64, struct{}]
-	meshes      *btreemap.BTreeMap[uint32, *ledgerpb.Mesh]
+	meshes   *btreemap.BTreeMap[uint32, *ledgerpb.Mesh]
 	// The relations are derived from the records.
-	meshesByNode, groupsByMesh relation
-}
-
-func makeAssignmentKey(node, neighborhood uint32) uint64 {
-	return uint64(node)<<32 | uint64(neighborhood)
+	meshesByNode, groupsByNode, groupsByMesh relation
 }
 
 // newState returns the state before the first log entry, which may be of any format.
@@ -44,7 +37,7 @@ func newState() *State {
 		Metadata:     &ledgerpb.Metadata{FormatVersion: 1},
 		fogNodes:     btreemap.New[uint32, *ledgerpb.FogNode](treeDegree, cmp.Compare),
 		groups:       btreemap.New[uint32, *Group](treeDegree, cmp.Compare),
-		assignments:  btreemap.New[uint64, struct{}](treeDegree, cmp.Compare),
+		groupsByNode: newRelation(),
 		meshes:       btreemap.New[uint32, *ledgerpb.Mesh](treeDegree, cmp.Compare),
 		meshesByNode: newRelation(),
 		groupsByMesh: newRelation(),
@@ -59,7 +52,7 @@ func (s *State) clone() *State {
 		Tokens:       s.Tokens,
 		fogNodes:     s.fogNodes.Clone(),
 		groups:       s.groups.Clone(),
-		assignments:  s.assignments.Clone(),
+		groupsByNode: s.groupsByNode.clone(),
 		meshes:       s.meshes.Clone(),
 		meshesByNode: s.meshesByNode.clone(),
 		groupsByMesh: s.groupsByMesh.clone(),
@@ -81,10 +74,10 @@ func (s *State) GetGroup(neighborhood uint32) *Group {
 	return group
 }
 
-// GetAssignedGroup returns the group of a neighborhood if node participates in
+// GetAssignedGroup returns the group of a neighborhood if node is a replica of
 // it, and otherwise nil. It is the authorization check of every fog operation.
 func (s *State) GetAssignedGroup(node, neighborhood uint32) *Group {
-	if !s.assignments.Has(makeAssignmentKey(node, neighborhood)) {
+	if !s.groupsByNode.hasPair(node, neighborhood) {
 		return nil
 	}
 	return s.GetGroup(neighborhood)
@@ -100,34 +93,12 @@ func (s *State) Groups() iter.Seq2[uint32, *Group] {
 	return s.groups.Ascend(btreemap.Min[uint32](), btreemap.Max[uint32]())
 }
 
-// ListAssignedGroups returns the groups in which node participates, ascending.
+// ListAssignedGroups returns the groups of which node is a replica, ascending.
 func (s *State) ListAssignedGroups(node uint32) []*Group {
-	var groups []*Group
-	for key := range s.assignments.Ascend(btreemap.GE(makeAssignmentKey(node, 0)),
-		btreemap.LE(makeAssignmentKey(node, math.MaxUint32))) {
-		groups = append(groups, s.GetGroup(uint32(key)))
-	}
-	return groups
+	return listRelated(s.groupsByNode, node, s.GetGroup)
 }
 
-// FindRestartedMember returns a member of view whose incarnation is not current,
-// or nil.
-func (s *State) FindRestartedMember(view *rpc.View) *rpc.Member {
-	for _, member := range view.GetMembers() {
-		if member.Incarnation == 0 || member.Incarnation != s.GetFogNode(member.Node).GetIncarnation() {
-			return member
-		}
-	}
-	return nil
-}
-
-// IsServing reports whether the view of group is active and no member has restarted.
-func (s *State) IsServing(group *Group) bool {
-	return len(s.ListCurrentMembers(s.GetMesh(group.Mesh))) > 0 ||
-		group.isViewActive() && s.FindRestartedMember(group.State.View) == nil
-}
-
-func loadState(reader consensus.Reader) (*State, error) {
+func loadState(reader keyvalue.Reader) (*State, error) {
 	state := newState()
 	var tokens rpc.ListTokensResponse
 	if _, err := readMessage(reader, metadataKey, state.Metadata); err != nil {
@@ -175,7 +146,7 @@ func (s *State) loadMesh(_, value []byte) error {
 	return nil
 }
 
-func (s *State) loadGroup(reader consensus.Reader, value []byte) error {
+func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 	group := &Group{Group: &ledgerpb.Group{}}
 	if err := group.UnmarshalVT(value); err != nil {
 		return err
@@ -192,13 +163,18 @@ func (s *State) loadGroup(reader consensus.Reader, value []byte) error {
 			group.Rosters = append(group.Rosters, stored)
 		}
 	}
-	for _, node := range group.ListParticipants() {
-		if s.GetFogNode(node) == nil {
-			return fmt.Errorf("participant %d is not a fog node", node)
+	if s.Metadata.FormatVersion == 1 {
+		if err := group.decodeFormat1(); err != nil {
+			return err
 		}
-		s.assignments.ReplaceOrInsert(makeAssignmentKey(node, group.Number), struct{}{})
 	}
-	if err := s.validateReplicas(group.State.Replicas); err != nil {
+	for _, node := range group.listAssignedNodes() {
+		if s.GetFogNode(node) == nil {
+			return fmt.Errorf("replica %d is not a fog node", node)
+		}
+		s.groupsByNode.addPair(node, group.Number)
+	}
+	if err := s.validateReplicas(group.Replicas); err != nil {
 		return err
 	}
 	if s.Metadata.FormatVersion > 1 && s.GetMesh(group.Mesh) == nil {
@@ -210,7 +186,7 @@ func (s *State) loadGroup(reader consensus.Reader, value []byte) error {
 	return nil
 }
 
-func readMessage(reader consensus.Reader, key []byte, destination message) (found bool, err error) {
+func readMessage(reader keyvalue.Reader, key []byte, destination message) (found bool, err error) {
 	value, found, err := reader.Get(key)
 	if found {
 		err = destination.UnmarshalVT(value)
@@ -222,7 +198,7 @@ func readMessage(reader consensus.Reader, key []byte, destination message) (foun
 }
 
 // scanRange is Reader.Scan for a visit function that stops by returning an error.
-func scanRange(reader consensus.Reader, lower, upper []byte, visit func(key, value []byte) error) error {
+func scanRange(reader keyvalue.Reader, lower, upper []byte, visit func(key, value []byte) error) error {
 	var visitErr error
 	err := reader.Scan(lower, upper, func(key, value []byte) bool {
 		if visitErr = visit(key, value); visitErr != nil {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -20,10 +20,10 @@ const maxInterval = math.MaxUint32 - 1<<20
 // do not see the command's own writes.
 type update struct {
 	*State
-	tx     consensus.Transaction
+	tx     keyvalue.Transaction
 	signer outcome.Signer
 	timing deployment.Timing
-	// now is the proposer's wall clock.
+	// now is the center's time at the proposer.
 	now time.Time
 
 	writes []write
@@ -55,6 +55,13 @@ func (u *update) applyEntry(entry []byte) error {
 	if command.NowUnixMs < 0 || u.timing.IntervalAt(u.now) > maxInterval {
 		return Rejectf("now_unix_ms %d is out of range", command.NowUnixMs)
 	}
+	if u.Metadata.FormatVersion == 1 {
+		return u.replayFormat1(&command, entry[1:])
+	}
+	return u.applyCommand(&command)
+}
+
+func (u *update) applyCommand(command *ledgerpb.Command) error {
 	switch kind := command.Kind.(type) {
 	case *ledgerpb.Command_Exchange:
 		return u.applyExchange(kind.Exchange)
@@ -69,8 +76,6 @@ func (u *update) applyEntry(entry []byte) error {
 		return u.applyChange(change, func(group *Group) uint32 { return group.FindEarliestChange(u.timing, u.now) })
 	case *ledgerpb.Command_Expire:
 		return u.expireOverdue()
-	case *ledgerpb.Command_ReportClock:
-		return u.reportClock(kind.ReportClock)
 	case *ledgerpb.Command_ImportOutcomes:
 		return u.importOutcomes(kind.ImportOutcomes)
 	default:
@@ -119,7 +124,7 @@ func (u *update) storeFogNode(record *ledgerpb.FogNode) {
 	u.setMessage(makeKey(prefixFogNode, record.Definition.Node), record)
 }
 
-func (u *update) bumpAssignmentVersions(nodes []uint32) {
+func (u *update) raiseAssignmentVersions(nodes []uint32) {
 	for _, node := range nodes {
 		record := u.GetFogNode(node).CloneVT()
 		record.AssignmentVersion = u.issueNodeCounter()
@@ -130,33 +135,32 @@ func (u *update) bumpAssignmentVersions(nodes []uint32) {
 // storeGroup replaces a group with a modified clone, and updates what derives
 // from it. The caller does not modify group afterwards.
 func (u *update) storeGroup(group *Group) {
+	previous := u.GetGroup(group.Number)
+	if u.Metadata.FormatVersion == 1 {
+		group.normalizeFormat1(previous)
+	}
 	group.dropObsolete()
 	group.cacheEnrollment()
 	group.State.Revision++
 	u.setMessage(makeKey(prefixGroup, group.Number), group.Group)
+	u.groups.ReplaceOrInsert(group.Number, group)
 
-	if previous := u.GetGroup(group.Number); previous == nil {
-		u.groupsByMesh.addPair(group.Mesh, group.Number)
-	} else if previous.Mesh != group.Mesh {
-		u.groupsByMesh.deletePair(previous.Mesh, group.Number)
-		u.groupsByMesh.addPair(group.Mesh, group.Number)
-	}
-	participants := group.ListParticipants()
-	if _, previous, exists := u.groups.ReplaceOrInsert(group.Number, group); exists {
-		previousParticipants := previous.ListParticipants()
-		if previous.ConfigVersion == group.ConfigVersion && slices.Equal(previousParticipants, participants) {
+	nodes := group.listAssignedNodes()
+	if previous != nil {
+		previousNodes := previous.listAssignedNodes()
+		if previous.ConfigVersion == group.ConfigVersion && slices.Equal(previousNodes, nodes) {
 			return
 		}
-		removed := slices.DeleteFunc(previousParticipants, func(node uint32) bool {
-			return containsSorted(participants, node)
-		})
+		removed := slices.DeleteFunc(previousNodes, func(node uint32) bool { return containsSorted(nodes, node) })
 		for _, node := range removed {
-			u.assignments.Delete(makeAssignmentKey(node, group.Number))
+			u.groupsByNode.deletePair(node, group.Number)
 		}
-		u.bumpAssignmentVersions(removed)
+		u.groupsByMesh.deletePair(previous.Mesh, group.Number)
+		u.raiseAssignmentVersions(removed)
 	}
-	for _, node := range participants {
-		u.assignments.ReplaceOrInsert(makeAssignmentKey(node, group.Number), struct{}{})
+	for _, node := range nodes {
+		u.groupsByNode.addPair(node, group.Number)
 	}
-	u.bumpAssignmentVersions(participants)
+	u.groupsByMesh.addPair(group.Mesh, group.Number)
+	u.raiseAssignmentVersions(nodes)
 }

@@ -34,14 +34,11 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 	for node, record := range state.FogNodes() {
 		status := &rpc.FogNodeStatus{
 			Node: record.Definition, Incarnation: record.Incarnation, Version: record.Version,
-			RegisteredUnixMs: record.RegisteredUnixMs, Lost: record.Incarnation < record.LostBefore,
+			RegisteredUnixMs: record.RegisteredUnixMs,
 		}
 		for _, group := range state.ListAssignedGroups(node) {
-			status.ParticipantCount++
-			if slices.Contains(group.State.Replicas, node) {
-				status.ReplicaCount++
-			}
-			if index := findMemberIndex(state, group, node); index >= 0 && state.IsServing(group) {
+			status.ReplicaCount++
+			if index := slices.Index(state.ListCurrentMembers(state.GetMesh(group.Mesh)), node); index >= 0 {
 				status.MemberCount++
 				if index == 0 {
 					status.LeaderCount++
@@ -51,14 +48,6 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 		nodes = append(nodes, status)
 	}
 	return nodes
-}
-
-// findMemberIndex returns the index of node in the current view of group, or -1.
-func findMemberIndex(state *ledger.State, group *ledger.Group, node uint32) int {
-	if members := state.ListCurrentMembers(state.GetMesh(group.Mesh)); len(members) > 0 {
-		return slices.Index(members, node)
-	}
-	return slices.IndexFunc(group.State.View.GetMembers(), func(member *rpc.Member) bool { return member.Node == node })
 }
 
 // ListMeshes returns the meshes in ascending order.
@@ -72,16 +61,8 @@ func (s *Service) ListMeshes() (list []*rpc.MeshStatus) {
 
 func describeMesh(state *ledger.State, number uint32) *rpc.MeshStatus {
 	mesh := state.GetMesh(number)
-	members := state.ListCurrentMembers(mesh)
-	if groups := state.ListMeshGroups(number); len(members) == 0 && len(groups) > 0 {
-		members = slices.DeleteFunc(slices.Clone(mesh.Definition.Replicas), func(node uint32) bool {
-			return slices.ContainsFunc(groups, func(group *ledger.Group) bool {
-				return !state.IsServing(group) || findMemberIndex(state, group, node) < 0
-			})
-		})
-	}
 	return &rpc.MeshStatus{
-		Mesh: mesh.Definition, Members: members, Fence: mesh.Fence,
+		Mesh: mesh.Definition, Members: state.ListCurrentMembers(mesh), Fence: mesh.Fence,
 		NeighborhoodCount: uint32(len(state.ListMeshGroups(number))),
 		MeterCount:        uint32(state.CountMeshMeters(number)),
 	}
@@ -94,7 +75,7 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 	for number, group := range state.Groups() {
 		status := &rpc.NeighborhoodStatus{
 			Neighborhood: &rpc.Neighborhood{
-				Number: number, Id: group.Id, Feeder: group.Feeder, Replicas: group.State.Replicas, Mesh: group.Mesh,
+				Number: number, Id: group.Id, Feeder: group.Feeder, Replicas: group.Replicas, Mesh: group.Mesh,
 			},
 			State: group.State, EarliestChange: group.FindEarliestChange(timing, now),
 			ReplicaSince: group.ListReplicaSince(),

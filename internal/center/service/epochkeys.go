@@ -1,7 +1,7 @@
 package service
 
 import (
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/identity"
@@ -18,7 +18,7 @@ func (s *Service) verifyEpochKey(request, write *rpc.StoreEpochKey) {
 }
 
 // ListEpochKeys returns the keys that the meters of a neighborhood have uploaded for its next epoch.
-func (s *Service) ListEpochKeys(reader consensus.Reader, neighborhood uint32) (list []*rpc.StoreEpochKey, err error) {
+func (s *Service) ListEpochKeys(reader keyvalue.Reader, neighborhood uint32) (list []*rpc.StoreEpochKey, err error) {
 	group := s.ledger.GetState().GetGroup(neighborhood)
 	if group == nil || group.GetLatestRoster() == nil {
 		return nil, nil

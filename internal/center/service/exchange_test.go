@@ -21,11 +21,11 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// newServingCenter returns a center whose neighborhood 0 has an active view, after
+// newServingCenter returns a center whose neighborhood 0 has a leader, after
 // the deadline of interval 100.
 func newServingCenter(meterCount int) *centertest.Center {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, meterCount))
-	c.StartView(0, 0, 1, 2)
+	c.LeadMesh(0, 0, 1, 2)
 	c.SetClock(100, 2*time.Minute)
 	return c
 }
@@ -37,8 +37,7 @@ func TestOperationOutsideTheCallersGroupsRevealsNothing(t *testing.T) {
 	kinds := []proto.Message{
 		&rpc.SetDiagnosis{}, &rpc.CheckDiagnostic{Epoch: 1},
 		&rpc.GetState{}, &rpc.GetConfig{}, &rpc.GetFrozen{Interval: 100}, &rpc.LocateMeter{}, &rpc.StoreEpochKey{},
-		&rpc.BeginView{PreviousView: 1, Members: c.ListMembers(3, 0, 1)}, &rpc.ActivateView{View: 1},
-		&rpc.ExtendHorizon{View: 1, AckHorizon: 102}, freeze, &rpc.Withhold{View: 1, Interval: 100, Epoch: 1}, publish,
+		freeze, &rpc.Withhold{Fence: 1, Interval: 100, Epoch: 1}, publish,
 	}
 	lead := &rpc.Lead{Mesh: 1, Members: c.ListMembers(3)}
 	if result := c.RunOperation(3, 0, lead); result.Code != rpc.Code_CODE_NOT_ASSIGNED || result.State != nil {
@@ -69,7 +68,7 @@ func TestOperationOutsideTheCallersGroupsRevealsNothing(t *testing.T) {
 func TestHoldersAreAuthorizedOnlyForTheSetThatWon(t *testing.T) {
 	c := newServingCenter(100)
 	first, second := schemetest.NewSlotRange(0, 95), schemetest.NewSlotRange(0, 96)
-	freeze := &rpc.Freeze{View: 1, Interval: 100, Epoch: 1, Included: first, Aggregate: []byte("first")}
+	freeze := &rpc.Freeze{Fence: 1, Interval: 100, Epoch: 1, Included: first, Aggregate: []byte("first")}
 	centertest.RequireOK(c.RunOperation(0, 0, freeze))
 	freeze.Included, freeze.Aggregate = second, []byte("second")
 	frozen := c.RunOperation(0, 0, freeze).Frozen
@@ -147,7 +146,10 @@ func TestPollCarriesEachNewAssignmentWithoutALogEntry(t *testing.T) {
 		}
 	}
 	checkPoll("[config 2 127.0.0.1:1 127.0.0.1:2]")
-	c.StartView(0, 1, 2, 0)
+	c.LeadMesh(0, 1, 2, 0)
+	checkPoll("[config 2 127.0.0.1:1 127.0.0.1:2]")
+	c.SetClock(100, 0)
+	c.PublishInterval(1, 0, 100, c.GetGroup(0).GetLatestRoster().Enrolled(100))
 	checkPoll("unchanged")
 
 	moved := centertest.NewFogNodes(1)
@@ -166,11 +168,9 @@ func TestPollCarriesEachNewAssignmentWithoutALogEntry(t *testing.T) {
 		roster.Amendment{Interval: 110, Remove: []string{"n0-m0"}})
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{amended}}))
 	checkPoll("[config 4 127.0.0.1:9 127.0.0.1:2]")
-	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{
-		Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, 0, 1, 3)},
-	}))
+	schemetest.Must(c.CommitChange(c.BuildReplicaChange(0, 0, 1, 2, 3)))
 	checkPoll("[config 5 127.0.0.1:9 127.0.0.1:2 127.0.0.1:4]")
-	c.StartView(0, 0, 1, 3)
+	schemetest.Must(c.CommitChange(c.BuildReplicaChange(0, 0, 1, 3)))
 	checkPoll("[]")
 }
 

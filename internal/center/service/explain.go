@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -29,10 +29,7 @@ var remedies = map[outcome.Reason]string{
 		"wait instead of withholding.",
 	outcome.ReasonRecovering: "If the deadline has passed, check the meter link of the fog nodes, and the meters " +
 		"of the committee.",
-	outcome.ReasonNoActiveView: "Start a majority of the replicas, and check that they reach each other " +
-		"and the center.",
-	outcome.ReasonInDoubt: "Start the absent fog nodes with their disks. If a disk is destroyed, run fogsum " +
-		"node declare-lost, which withholds the intervals in doubt.",
+	outcome.ReasonNoLeader: "Start a replica, and check that it reaches the center.",
 	outcome.ReasonNoRoster: "Propose a roster (fogsum roster renew), have the enrollment authority sign " +
 		"it, and apply it.",
 	outcome.ReasonRestoreHold: "Import the signed outcomes from an export of the previous center (fogsum backup " +
@@ -62,21 +59,19 @@ func (s *Service) findPendingReason(
 		return outcome.ReasonRestoreHold
 	case r == nil || !r.Covers(interval):
 		return outcome.ReasonNoRoster
-	case group.IsDecided(interval):
+	case group.State.IsDecided(interval):
 		return outcome.ReasonRecovering
 	case interval >= s.config.Deployment.Timing.IntervalAt(now):
 		return outcome.ReasonOpen
-	case !state.IsServing(group):
-		return outcome.ReasonNoActiveView
-	case group.FindDoubt(interval) != nil:
-		return outcome.ReasonInDoubt
+	case len(state.ListCurrentMembers(state.GetMesh(group.Mesh))) == 0:
+		return outcome.ReasonNoLeader
 	default:
 		return outcome.ReasonCollecting
 	}
 }
 
 // ListIncluded returns the meter IDs with which a published outcome was signed.
-func (s *Service) ListIncluded(reader consensus.Reader, neighborhood, interval uint32) ([]string, error) {
+func (s *Service) ListIncluded(reader keyvalue.Reader, neighborhood, interval uint32) ([]string, error) {
 	record, err := ledger.ReadRecord(reader, neighborhood, interval)
 	if err != nil {
 		return nil, err
@@ -97,7 +92,7 @@ func (s *Service) ListIncluded(reader consensus.Reader, neighborhood, interval u
 
 // Explain describes the state of one neighborhood's interval to an operator.
 func (s *Service) Explain(
-	reader consensus.Reader, neighborhoodID string, interval uint32, now time.Time,
+	reader keyvalue.Reader, neighborhoodID string, interval uint32, now time.Time,
 ) (*rpc.ExplainResponse, error) {
 	state := s.ledger.GetState()
 	group, err := indexGroups(state).findGroup(neighborhoodID)
@@ -146,11 +141,9 @@ func hasReportedSlots(record *ledger.Record) bool {
 
 // describeCause adds the values behind record.Reason. r may be nil.
 func describeCause(state *ledger.State, group *ledger.Group, record *ledger.Record, r *roster.Roster) string {
-	switch doubt := group.FindDoubt(record.Interval); {
-	case record.Reason == outcome.ReasonNoActiveView:
-		return describeInactiveView(state, group)
-	case record.Reason == outcome.ReasonInDoubt && doubt != nil:
-		return describeDoubt(state, group, doubt)
+	switch {
+	case record.Reason == outcome.ReasonNoLeader:
+		return describeMissingLeader(state, group)
 	case r == nil:
 		return ""
 	case record.Reason == outcome.ReasonRecovering:
@@ -165,23 +158,14 @@ func describeCounts(record *ledger.Record, r *roster.Roster) string {
 		record.ReportedCount, record.EnrolledCount, r.Limits.CountRequired(int(record.EnrolledCount)))
 }
 
-func describeInactiveView(state *ledger.State, group *ledger.Group) string {
-	view, cause := group.State.View, "No view has begun."
-	if member := state.FindRestartedMember(view); member != nil {
-		cause = fmt.Sprintf("Fog node %s has restarted since view %d began.",
-			formatNodes(state, member.Node), view.Number)
-	} else if view != nil {
-		cause = fmt.Sprintf("The members of view %d have not merged.", view.Number)
+func describeMissingLeader(state *ledger.State, group *ledger.Group) string {
+	mesh := state.GetMesh(group.Mesh)
+	cause := fmt.Sprintf("No replica leads mesh %s.", mesh.Definition.Name)
+	if len(mesh.Members) > 0 {
+		cause = fmt.Sprintf("Fog node %s led mesh %s, and has restarted.",
+			formatNodes(state, mesh.Members[0].Node), mesh.Definition.Name)
 	}
-	return fmt.Sprintf("%s The replicas are fog nodes %s.", cause, formatNodes(state, group.State.Replicas...))
-}
-
-func describeDoubt(state *ledger.State, group *ledger.Group, doubt *rpc.Doubt) string {
-	var nodes []uint32
-	for _, member := range ledger.ListAbsentMembers(doubt.View, group.State.LastActiveView) {
-		nodes = append(nodes, member.Node)
-	}
-	return fmt.Sprintf("Intervals up to %d wait for fog node %s.", doubt.AckHorizon, formatNodes(state, nodes...))
+	return fmt.Sprintf("%s The replicas are fog nodes %s.", cause, formatNodes(state, group.Replicas...))
 }
 
 func formatNodes(state *ledger.State, nodes ...uint32) string {

@@ -1,7 +1,7 @@
 package service
 
 import (
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
@@ -11,7 +11,7 @@ func GetRemedy(reason outcome.Reason) string { return remedies[reason] }
 
 // ListMissing returns the IDs of the enrolled meters that did not report for an
 // outcome, or nil if they are unknown.
-func (s *Service) ListMissing(reader consensus.Reader, neighborhood, interval uint32) ([]string, error) {
+func (s *Service) ListMissing(reader keyvalue.Reader, neighborhood, interval uint32) ([]string, error) {
 	record, err := ledger.ReadRecord(reader, neighborhood, interval)
 	if err != nil || record == nil || !hasReportedSlots(record) {
 		return nil, err

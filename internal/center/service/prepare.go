@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -36,7 +36,7 @@ func (s *Service) IsBehind(node uint32, request *rpc.ExchangeRequest) bool {
 			return false
 		}
 		group := state.GetAssignedGroup(node, operation.Neighborhood)
-		return group == nil || !group.IsDecided(max(operation.GetPublish().GetInterval(),
+		return group == nil || !group.State.IsDecided(max(operation.GetPublish().GetInterval(),
 			operation.GetGetFrozen().GetInterval()))
 	})
 }
@@ -45,7 +45,7 @@ func (s *Service) IsBehind(node uint32, request *rpc.ExchangeRequest) bool {
 // from the authenticated fog node, or nil if it has neither. It decrypts each
 // Publish. now is this node's wall clock.
 func (s *Service) Prepare(
-	reader consensus.Reader, node uint32, request *rpc.ExchangeRequest, now time.Time,
+	reader keyvalue.Reader, node uint32, request *rpc.ExchangeRequest, now time.Time,
 ) ([]byte, error) {
 	if count := len(request.Operations); count > MaxOperationCount {
 		return nil, ledger.Rejectf("request has %d operations, expected at most %d", count, MaxOperationCount)
@@ -128,12 +128,6 @@ func isRead(operation *rpc.Operation) bool {
 func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
 	write := &ledgerpb.Write{Neighborhood: operation.Neighborhood}
 	switch kind := operation.Kind.(type) {
-	case *rpc.Operation_BeginView:
-		write.Kind = &ledgerpb.Write_BeginView{BeginView: kind.BeginView}
-	case *rpc.Operation_ActivateView:
-		write.Kind = &ledgerpb.Write_ActivateView{ActivateView: kind.ActivateView}
-	case *rpc.Operation_ExtendHorizon:
-		write.Kind = &ledgerpb.Write_ExtendHorizon{ExtendHorizon: kind.ExtendHorizon}
 	case *rpc.Operation_Lead:
 		write.Kind = &ledgerpb.Write_Lead{Lead: kind.Lead}
 	case *rpc.Operation_Freeze:
@@ -155,9 +149,9 @@ func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
 // result if this node does not see the interval as frozen. A frozen set never
 // changes, so a result is valid whenever the ledger comes to apply it.
 func (s *Service) decryptFrozen(
-	reader consensus.Reader, group *ledger.Group, request *rpc.Publish, now time.Time, settle *ledgerpb.Settle,
+	reader keyvalue.Reader, group *ledger.Group, request *rpc.Publish, now time.Time, settle *ledgerpb.Settle,
 ) error {
-	if !group.IsFrozen(settle.Interval) {
+	if !group.State.IsFrozen(settle.Interval) {
 		return nil
 	}
 	frozen, err := group.ReadFrozen(reader, settle.Interval)

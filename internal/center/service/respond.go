@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -24,10 +24,9 @@ const maxConfigBytes = 8 << 20
 // contain that entry's writes. The response shares memory with the ledger's state,
 // so the caller does not modify it.
 //
-// Group states and assignment come from one ledger state. A response therefore
-// never carries an ack horizon without the config versions that precede it.
+// Group states and assignment come from one ledger state.
 func (s *Service) Respond(
-	reader consensus.Reader, node uint32, request *rpc.ExchangeRequest, applied any,
+	reader keyvalue.Reader, node uint32, request *rpc.ExchangeRequest, applied any,
 ) (*rpc.ExchangeResponse, error) {
 	state, written := s.ledger.GetState(), &rpc.ExchangeResponse{}
 	if applied != nil {
@@ -60,7 +59,7 @@ func (s *Service) Respond(
 	for index, operation := range request.Operations {
 		var result *rpc.Result
 		if isRead(operation) {
-			result = admitRead(state, node, operation, &configBytes)
+			result = authorizeRead(state, node, operation, &configBytes)
 		} else {
 			result, writeResults = writeResults[0], writeResults[1:]
 		}
@@ -88,7 +87,6 @@ func buildAssignment(state *ledger.State, node uint32) *rpc.Assignment {
 		assignment.Neighborhoods = append(assignment.Neighborhoods, &rpc.AssignedNeighborhood{
 			Neighborhood: group.Number, ConfigVersion: group.ConfigVersion, Mesh: group.Mesh,
 		})
-		peers = append(peers, group.ListParticipants()...)
 	}
 	for _, mesh := range state.ListAssignedMeshes(node) {
 		assignment.Meshes = append(assignment.Meshes, &rpc.MeshState{
@@ -107,9 +105,9 @@ func buildAssignment(state *ledger.State, node uint32) *rpc.Assignment {
 	return assignment
 }
 
-// admitRead returns the result of a read without its payload, and adds the size
+// authorizeRead returns the result of a read without its payload, and adds the size
 // of a GetConfig payload to configBytes.
-func admitRead(state *ledger.State, node uint32, operation *rpc.Operation, configBytes *int) *rpc.Result {
+func authorizeRead(state *ledger.State, node uint32, operation *rpc.Operation, configBytes *int) *rpc.Result {
 	group := state.GetAssignedGroup(node, operation.Neighborhood)
 	if group == nil {
 		return ledger.NewNotAssignedResult(node, operation.Neighborhood)
@@ -138,14 +136,14 @@ func hasPayload(operation *rpc.Operation) bool {
 }
 
 func (s *Service) addPayload(
-	reader consensus.Reader, state *ledger.State, operation *rpc.Operation, result *rpc.Result,
+	reader keyvalue.Reader, state *ledger.State, operation *rpc.Operation, result *rpc.Result,
 ) (err error) {
 	group := state.GetGroup(operation.Neighborhood)
 	switch kind := operation.Kind.(type) {
 	case *rpc.Operation_GetConfig:
 		result.Config, err = s.buildConfig(reader, state, group)
 	case *rpc.Operation_GetFrozen:
-		if interval := kind.GetFrozen.GetInterval(); group.IsSettled(interval) {
+		if interval := kind.GetFrozen.GetInterval(); group.State.IsSettled(interval) {
 			err = addSettled(reader, group, interval, result)
 		} else {
 			err = s.addFrozen(reader, group, interval, result)
@@ -168,7 +166,7 @@ func (s *Service) addPayload(
 }
 
 func (s *Service) buildConfig(
-	reader consensus.Reader, state *ledger.State, group *ledger.Group,
+	reader keyvalue.Reader, state *ledger.State, group *ledger.Group,
 ) (*rpc.NeighborhoodConfig, error) {
 	route, err := s.signRoute(state, group)
 	if err != nil {
@@ -219,7 +217,7 @@ func (s *Service) signRouteFor(state *ledger.State, group, recipient *ledger.Gro
 
 // addSettled sets the slots from which a fog node derives final acks: those of the
 // published total, or none for a withheld one.
-func addSettled(reader consensus.Reader, group *ledger.Group, interval uint32, result *rpc.Result) error {
+func addSettled(reader keyvalue.Reader, group *ledger.Group, interval uint32, result *rpc.Result) error {
 	record, err := ledger.ReadRecord(reader, group.Number, interval)
 	if record == nil || len(record.IncludedIDs) > 0 {
 		result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "the ledger does not have the slots of the interval"
@@ -234,8 +232,8 @@ func addSettled(reader consensus.Reader, group *ledger.Group, interval uint32, r
 
 // addFrozen authorizes only a set that the ledger has committed, so no fog node
 // can obtain authorizations for two sets of one interval.
-func (s *Service) addFrozen(reader consensus.Reader, group *ledger.Group, interval uint32, result *rpc.Result) error {
-	if !group.IsDecided(interval) {
+func (s *Service) addFrozen(reader keyvalue.Reader, group *ledger.Group, interval uint32, result *rpc.Result) error {
+	if !group.State.IsDecided(interval) {
 		result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "the interval is neither frozen nor settled"
 		return nil
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -14,7 +14,7 @@ import (
 
 // Restore verifies the rosters of change, and calls ledger.Restore.
 func (s *Service) Restore(
-	tx consensus.Transaction, change *rpc.ApplyRequest, stopped, now time.Time,
+	tx keyvalue.Transaction, change *rpc.ApplyRequest, stopped, now time.Time,
 ) (*ledger.Result, error) {
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return nil, err
@@ -38,7 +38,7 @@ type ExportedOutcome struct {
 // ImportOutcomes atomically stores the outcomes that the ledger lacks, and returns
 // their number.
 func (s *Service) ImportOutcomes(
-	ctx context.Context, propose ProposeFunc, reader consensus.Reader, exported []ExportedOutcome,
+	ctx context.Context, propose ProposeFunc, reader keyvalue.Reader, exported []ExportedOutcome,
 ) (int, error) {
 	groups := indexGroups(s.ledger.GetState())
 	request := &ledgerpb.ImportOutcomes{Outcomes: make([]*ledgerpb.ImportedOutcome, len(exported))}
@@ -60,7 +60,7 @@ func (s *Service) ImportOutcomes(
 }
 
 func convertExported(
-	reader consensus.Reader, group *ledger.Group, exported *ExportedOutcome,
+	reader keyvalue.Reader, group *ledger.Group, exported *ExportedOutcome,
 ) (*ledgerpb.ImportedOutcome, error) {
 	record := ledger.Record{Outcome: exported.Outcome, IncludedIDs: exported.IncludedIDs}
 	if len(record.IncludedIDs) != int(record.IncludedCount()) {

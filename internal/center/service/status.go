@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/airtime"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -26,9 +26,8 @@ const (
 
 // findingRemedies has an entry for each rpc.Finding.Kind.
 var findingRemedies = map[string]string{
-	"no_active_view":     remedies[outcome.ReasonNoActiveView],
+	"no_leader":          remedies[outcome.ReasonNoLeader],
 	"degraded_group":     "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
-	"in_doubt":           remedies[outcome.ReasonInDoubt],
 	"slow_mesh":          "Enable multicast, raise the rate or the deadline (fogsum mesh set), or move a neighborhood.",
 	"clock_skew":         "Repair the node's time synchronization.",
 	"overdue":            "Run fogsum explain for the oldest interval.",
@@ -53,7 +52,7 @@ type statusBuilder struct {
 // GetStatus returns the fields of the status that derive from the ledger, with up
 // to findingLimit findings of each kind. FindingCounts has every kind.
 func (s *Service) GetStatus(
-	reader consensus.Reader, findingLimit uint32, now time.Time,
+	reader keyvalue.Reader, findingLimit uint32, now time.Time,
 ) (*rpc.GetStatusResponse, error) {
 	state := s.ledger.GetState()
 	b := statusBuilder{Service: s, state: state, now: now, findingLimit: findingLimit, response: &rpc.GetStatusResponse{
@@ -86,7 +85,7 @@ func (s *Service) GetStatus(
 
 // readRecentRecords returns, by neighborhood and in ascending order, the records of
 // the latest intervals that say which meters reported.
-func readRecentRecords(reader consensus.Reader, state *ledger.State) (map[uint32][]*ledger.Record, error) {
+func readRecentRecords(reader keyvalue.Reader, state *ledger.State) (map[uint32][]*ledger.Record, error) {
 	var numbers []uint32
 	for number := range state.Groups() {
 		numbers = append(numbers, number)
@@ -121,21 +120,19 @@ func (b *statusBuilder) formatStart(interval uint32) string {
 }
 
 func (b *statusBuilder) checkReplicas(group *ledger.Group) {
-	if doubts := group.State.Doubts; len(doubts) > 0 {
-		b.addFinding("in_doubt", group, nil, "%s", describeDoubt(b.state, group, doubts[0]))
-	}
-	if !b.state.IsServing(group) {
-		b.addFinding("no_active_view", group, nil, "%s", describeInactiveView(b.state, group))
+	members := b.state.ListCurrentMembers(b.state.GetMesh(group.Mesh))
+	if len(members) == 0 {
+		b.addFinding("no_leader", group, nil, "%s", describeMissingLeader(b.state, group))
 		return
 	}
 	b.response.ActiveGroupCount++
-	absent := slices.DeleteFunc(slices.Clone(group.State.Replicas), func(node uint32) bool {
-		return findMemberIndex(b.state, group, node) >= 0
+	absent := slices.DeleteFunc(slices.Clone(group.Replicas), func(node uint32) bool {
+		return slices.Contains(members, node)
 	})
 	if len(absent) == 0 {
 		b.response.CompleteGroupCount++
 	} else {
-		b.addFinding("degraded_group", group, nil, "The active view lacks fog node %s.",
+		b.addFinding("degraded_group", group, nil, "Fog node %s lacks the leader's records.",
 			formatNodes(b.state, absent...))
 	}
 }

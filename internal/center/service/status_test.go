@@ -31,33 +31,45 @@ func checkFindings(t *testing.T, c *centertest.Center, expected ...string) {
 
 func TestStatusFollowsTheReplicaGroup(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10))
-	checkFindings(t, c, "no_active_view: No view has begun. The replicas are fog nodes 0 (fog0), 1 "+
-		"(fog1), 2 (fog2). []")
-	c.StartView(0, 0, 1, 2)
-	centertest.RequireOK(c.RunOperation(0, 0, &rpc.ExtendHorizon{View: 1, AckHorizon: 100}))
+	const replicas = " The replicas are fog nodes 0 (fog0), 1 (fog1), 2 (fog2). []"
+	checkFindings(t, c, "no_leader: No replica leads mesh fog0."+replicas)
+	c.LeadMesh(0, 1, 0, 2)
 	checkFindings(t, c)
 	c.RegisterNodes(1, 2)
-	checkFindings(t, c, "no_active_view: Fog node 1 (fog1) has restarted since view 1 began. The replicas are fog "+
-		"nodes 0 (fog0), 1 (fog1), 2 (fog2). []")
-	c.StartView(0, 2, 1)
+	checkFindings(t, c, "no_leader: Fog node 1 (fog1) led mesh fog0, and has restarted."+replicas)
+	c.LeadMesh(0, 2, 1)
 	c.SetClock(102, 119*time.Second)
 	checkFindings(t, c,
-		"in_doubt: Intervals up to 100 wait for fog node 0 (fog0). []",
-		"degraded_group: The active view lacks fog node 0 (fog0). []",
+		"degraded_group: Fog node 0 (fog0) lacks the leader's records. []",
 		"overdue: Intervals pending past their deadline: 2. The oldest starts at 1970-01-02T01:00:00Z, with the "+
-			"reason in_doubt. []")
+			"reason collecting. []")
 
-	var counts [][4]uint32
+	var counts [][3]uint32
 	for _, node := range c.ListFogNodes()[:4] {
-		counts = append(counts, [4]uint32{node.ReplicaCount, node.ParticipantCount, node.MemberCount, node.LeaderCount})
+		counts = append(counts, [3]uint32{node.ReplicaCount, node.MemberCount, node.LeaderCount})
 	}
-	if expected := [][4]uint32{{1, 1, 0, 0}, {1, 1, 1, 0}, {1, 1, 1, 1}, {}}; !slices.Equal(counts, expected) {
+	if expected := [][3]uint32{{1, 0, 0}, {1, 1, 0}, {1, 1, 1}, {}}; !slices.Equal(counts, expected) {
 		t.Errorf("fog node counts are %v, expected %v", counts, expected)
 	}
 	if status := schemetest.Must(c.GetStatus(c.Store, 0, c.Now)); len(status.Findings) > 0 ||
 		status.OverdueCount != 2 || status.ActiveGroupCount != 1 || status.CompleteGroupCount != 0 {
 		t.Errorf("status without findings is %v", status)
 	}
+}
+
+func TestStatusFollowsTheRateAndDeadlineOfAMesh(t *testing.T) {
+	c := newServingCenter(30)
+	c.SetClock(100, 3*time.Minute)
+	change := c.BuildReplicaChange(0, 0, 1, 2)
+	change.Meshes[0].Radio = &rpc.Radio{BitsPerSecond: 2000, FrameOverheadBytes: 160}
+	schemetest.Must(c.CommitChange(change))
+	checkFindings(t, c,
+		"overdue: Intervals pending past their deadline: 1. The oldest starts at 1970-01-02T01:00:00Z, with the "+
+			"reason collecting. []",
+		"slow_mesh: 30 meters need about 2m17.7s at 2 kbit/s, but the deadline is 2m0s, which needs 3 kbit/s. []")
+	change.Meshes[0].DeadlineMs = 200_000
+	schemetest.Must(c.CommitChange(change))
+	checkFindings(t, c)
 }
 
 func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
@@ -74,7 +86,7 @@ func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
 	withholdInterval := func(interval uint32) {
 		c.SetClock(interval, 2*time.Minute)
 		centertest.RequireOK(c.RunOperation(0, 0, &rpc.Withhold{
-			View: 1, Interval: interval, Epoch: 1, Reported: schemetest.NewSlotRange(5, 30),
+			Fence: 1, Interval: interval, Epoch: 1, Reported: schemetest.NewSlotRange(5, 30),
 		}))
 	}
 	withholdInterval(101)
@@ -121,9 +133,7 @@ func TestReplicaKeepsTheIntervalOfItsAddition(t *testing.T) {
 		{[]uint32{2, 0, 3}, []uint32{0, 103, 102}},
 	} {
 		c.SetClock(uint32(100+index), 0)
-		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{
-			Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, step.replicas...)},
-		}))
+		schemetest.Must(c.CommitChange(c.BuildReplicaChange(0, step.replicas...)))
 		if actual := schemetest.Must(c.ListNeighborhoods(c.Now))[0].ReplicaSince; !slices.Equal(actual, step.expected) {
 			t.Errorf("replica_since of %v is %v, expected %v", step.replicas, actual, step.expected)
 		}

@@ -214,12 +214,6 @@ func (c *Client) describeHandover(ctx context.Context, node uint32, before Topol
 	return "", err
 }
 
-// DeclareLost states that the disk of node will never return. Intervals that
-// are in doubt only for lack of it are withheld, which is final.
-func (c *Client) DeclareLost(ctx context.Context, node uint32) error {
-	return c.Apply(ctx, &rpc.ApplyRequest{LostFogNodes: []uint32{node}})
-}
-
 // WriteWarnings writes each of warnings on its own line.
 func WriteWarnings(output io.Writer, warnings []string) {
 	for _, warning := range warnings {

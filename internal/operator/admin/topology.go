@@ -90,8 +90,6 @@ const fogStateUp = "up"
 // counts as up from its first start on.
 func describeFogState(status *rpc.FogNodeStatus) string {
 	switch {
-	case status.Lost:
-		return "lost"
 	case status.Incarnation == 0:
 		return "not started"
 	case status.MemberCount >= status.ReplicaCount:

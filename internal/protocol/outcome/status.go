@@ -46,14 +46,14 @@ const (
 	ReasonTooFewMeters
 	ReasonDropout
 	ReasonUndecodable
+	// ReasonDataLost occurs only in outcomes that ledger format 1 settled.
 	ReasonDataLost
 	ReasonExpired
 
 	ReasonOpen
 	ReasonCollecting
 	ReasonRecovering
-	ReasonNoActiveView
-	ReasonInDoubt
+	ReasonNoLeader
 	ReasonNoRoster
 	ReasonRestoreHold
 )
@@ -77,9 +77,8 @@ var reasons = []struct {
 	ReasonRecovering: {
 		Pending, "recovering", "The included set is frozen, and the share holders' responses are outstanding.",
 	},
-	ReasonNoActiveView: {Pending, "no_active_view", "No majority of the neighborhood's fog replicas is serving."},
-	ReasonInDoubt:      {Pending, "in_doubt", "An absent fog node may hold acknowledged reports that the others lack."},
-	ReasonNoRoster:     {Pending, "no_roster", "No unexpired roster covers the interval."},
+	ReasonNoLeader: {Pending, "no_leader", "No fog replica of the neighborhood is serving."},
+	ReasonNoRoster: {Pending, "no_roster", "No unexpired roster covers the interval."},
 	ReasonRestoreHold: {
 		Pending, "restore_hold", "The center was restored from a backup, and may have settled the interval before.",
 	},
@@ -108,8 +107,14 @@ func ListReasons() []Reason {
 	return list
 }
 
+// formerReasons has the names that only pending rows of earlier releases' exports use.
+var formerReasons = map[string]Reason{"no_active_view": ReasonNoLeader, "in_doubt": ReasonCollecting}
+
 // ParseReason is the inverse of Reason.String.
 func ParseReason(name string) (Reason, error) {
+	if reason, found := formerReasons[name]; found {
+		return reason, nil
+	}
 	for index := range reasons {
 		if reasons[index].name == name {
 			return Reason(index), nil

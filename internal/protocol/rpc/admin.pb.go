@@ -35,10 +35,7 @@ type ApplyRequest struct {
 	// Signed rosters, as encoded by package roster. Those of one neighborhood are
 	// in version order. A roster that is already stored is skipped.
 	Rosters [][]byte `protobuf:"bytes,3,rep,name=rosters,proto3" json:"rosters,omitempty"`
-	// Fog nodes whose disks will never return. Intervals in doubt for lack of
-	// them are withheld as data_lost. A lost node may register again.
-	LostFogNodes []uint32 `protobuf:"varint,4,rep,packed,name=lost_fog_nodes,json=lostFogNodes,proto3" json:"lost_fog_nodes,omitempty"`
-	// Fog nodes to delete. They must participate in no neighborhood.
+	// Fog nodes to delete. They must be replicas of no mesh.
 	RemovedFogNodes   []uint32 `protobuf:"varint,5,rep,packed,name=removed_fog_nodes,json=removedFogNodes,proto3" json:"removed_fog_nodes,omitempty"`
 	Tokens            []*Token `protobuf:"bytes,6,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	RevokedTokenNames []string `protobuf:"bytes,7,rep,name=revoked_token_names,json=revokedTokenNames,proto3" json:"revoked_token_names,omitempty"`
@@ -95,13 +92,6 @@ func (x *ApplyRequest) GetNeighborhoods() []*Neighborhood {
 func (x *ApplyRequest) GetRosters() [][]byte {
 	if x != nil {
 		return x.Rosters
-	}
-	return nil
-}
-
-func (x *ApplyRequest) GetLostFogNodes() []uint32 {
-	if x != nil {
-		return x.LostFogNodes
 	}
 	return nil
 }
@@ -281,9 +271,11 @@ type Neighborhood struct {
 	// The ID of a number never changes.
 	Id     string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Feeder string `protobuf:"bytes,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
-	// Distinct fog nodes, normally 3 or 5, in order of preference for leadership.
-	Replicas      []uint32 `protobuf:"varint,4,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
-	Mesh          uint32   `protobuf:"varint,5,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	// Those of the mesh. A change uses them only if mesh is zero.
+	Replicas []uint32 `protobuf:"varint,4,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	// Zero: the mesh of the substation of replicas[0], which is created with replicas
+	// if it does not exist.
+	Mesh          uint32 `protobuf:"varint,5,opt,name=mesh,proto3" json:"mesh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,14 +502,11 @@ type FogNodeStatus struct {
 	// Zero before the first registration.
 	Incarnation      uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RegisteredUnixMs int64  `protobuf:"varint,3,opt,name=registered_unix_ms,json=registeredUnixMs,proto3" json:"registered_unix_ms,omitempty"`
-	// Declared lost, and not registered since.
-	Lost bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
-	// The number of neighborhoods in which the node is a replica, a participant
-	// (a drained node has none), a member of the active view, and its leader.
-	ReplicaCount     uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	ParticipantCount uint32 `protobuf:"varint,6,opt,name=participant_count,json=participantCount,proto3" json:"participant_count,omitempty"`
-	MemberCount      uint32 `protobuf:"varint,7,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	LeaderCount      uint32 `protobuf:"varint,8,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	// The number of neighborhoods of which the node is a replica, has the leader's
+	// records, and is the leader.
+	ReplicaCount uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	MemberCount  uint32 `protobuf:"varint,7,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	LeaderCount  uint32 `protobuf:"varint,8,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// The software version of the latest registration.
 	Version       string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -575,23 +564,9 @@ func (x *FogNodeStatus) GetRegisteredUnixMs() int64 {
 	return 0
 }
 
-func (x *FogNodeStatus) GetLost() bool {
-	if x != nil {
-		return x.Lost
-	}
-	return false
-}
-
 func (x *FogNodeStatus) GetReplicaCount() uint32 {
 	if x != nil {
 		return x.ReplicaCount
-	}
-	return 0
-}
-
-func (x *FogNodeStatus) GetParticipantCount() uint32 {
-	if x != nil {
-		return x.ParticipantCount
 	}
 	return 0
 }
@@ -1618,10 +1593,9 @@ type GetStatusResponse struct {
 	UptimeMs          *int64 `protobuf:"varint,30,opt,name=uptime_ms,json=uptimeMs,proto3,oneof" json:"uptime_ms,omitempty"`
 	FogNodeCount      uint32 `protobuf:"varint,8,opt,name=fog_node_count,json=fogNodeCount,proto3" json:"fog_node_count,omitempty"`
 	NeighborhoodCount uint32 `protobuf:"varint,9,opt,name=neighborhood_count,json=neighborhoodCount,proto3" json:"neighborhood_count,omitempty"`
-	// Groups whose current view is active, with every member at its current
-	// incarnation.
+	// Neighborhoods whose mesh has a leader that has not restarted.
 	ActiveGroupCount uint32 `protobuf:"varint,10,opt,name=active_group_count,json=activeGroupCount,proto3" json:"active_group_count,omitempty"`
-	// Active groups whose view contains all replicas.
+	// Those of them whose replicas all have the leader's records.
 	CompleteGroupCount uint32 `protobuf:"varint,11,opt,name=complete_group_count,json=completeGroupCount,proto3" json:"complete_group_count,omitempty"`
 	// Epochs whose meter keys this node has yet to precompute.
 	UnpreparedEpochCount uint32 `protobuf:"varint,12,opt,name=unprepared_epoch_count,json=unpreparedEpochCount,proto3" json:"unprepared_epoch_count,omitempty"`
@@ -1880,12 +1854,10 @@ func (x *CenterNode) GetConnected() bool {
 	return false
 }
 
-// Finding is a condition of one neighborhood that needs an operator's attention.
+// Finding is a condition of a neighborhood, mesh or node that needs an operator's attention.
 type Finding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of: no_active_view, degraded_group, in_doubt, overdue, restore_hold,
-	// near_dropout_limit, silent_meters, faulty_holders, no_roster,
-	// roster_expiring, authority_expiring, thin_committee.
+	// docs/operations.md lists the kinds.
 	Kind           string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	NeighborhoodId string `protobuf:"bytes,2,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
 	Detail         string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -2155,16 +2127,15 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\xed\x02\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\xcd\x02\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
-	"\arosters\x18\x03 \x03(\fR\arosters\x12$\n" +
-	"\x0elost_fog_nodes\x18\x04 \x03(\rR\flostFogNodes\x12*\n" +
+	"\arosters\x18\x03 \x03(\fR\arosters\x12*\n" +
 	"\x11removed_fog_nodes\x18\x05 \x03(\rR\x0fremovedFogNodes\x12(\n" +
 	"\x06tokens\x18\x06 \x03(\v2\x10.fogsum.v1.TokenR\x06tokens\x12.\n" +
 	"\x13revoked_token_names\x18\a \x03(\tR\x11revokedTokenNames\x12'\n" +
-	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshes\"9\n" +
+	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshesJ\x04\b\x04\x10\x05\"9\n" +
 	"\rApplyResponse\x12(\n" +
 	"\x10new_roster_count\x18\x01 \x01(\rR\x0enewRosterCount\"\xd8\x01\n" +
 	"\aFogNode\x12\x12\n" +
@@ -2189,17 +2160,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\"\x15\n" +
 	"\x13ListFogNodesRequest\"F\n" +
 	"\x14ListFogNodesResponse\x12.\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x18.fogsum.v1.FogNodeStatusR\x05nodes\"\xcd\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x18.fogsum.v1.FogNodeStatusR\x05nodes\"\x98\x02\n" +
 	"\rFogNodeStatus\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12,\n" +
-	"\x12registered_unix_ms\x18\x03 \x01(\x03R\x10registeredUnixMs\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\bR\x04lost\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12+\n" +
-	"\x11participant_count\x18\x06 \x01(\rR\x10participantCount\x12!\n" +
+	"\x12registered_unix_ms\x18\x03 \x01(\x03R\x10registeredUnixMs\x12#\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fmember_count\x18\a \x01(\rR\vmemberCount\x12!\n" +
 	"\fleader_count\x18\b \x01(\rR\vleaderCount\x12\x18\n" +
-	"\aversion\x18\t \x01(\tR\aversion\"\x13\n" +
+	"\aversion\x18\t \x01(\tR\aversionJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x13\n" +
 	"\x11ListMeshesRequest\"C\n" +
 	"\x12ListMeshesResponse\x12-\n" +
 	"\x06meshes\x18\x01 \x03(\v2\x15.fogsum.v1.MeshStatusR\x06meshes\"\xb1\x01\n" +

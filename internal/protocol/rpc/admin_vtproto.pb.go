@@ -47,11 +47,6 @@ func (m *ApplyRequest) CloneVT() *ApplyRequest {
 		}
 		r.Rosters = tmpContainer
 	}
-	if rhs := m.LostFogNodes; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.LostFogNodes = tmpContainer
-	}
 	if rhs := m.RemovedFogNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -231,9 +226,7 @@ func (m *FogNodeStatus) CloneVT() *FogNodeStatus {
 	r.Node = m.Node.CloneVT()
 	r.Incarnation = m.Incarnation
 	r.RegisteredUnixMs = m.RegisteredUnixMs
-	r.Lost = m.Lost
 	r.ReplicaCount = m.ReplicaCount
-	r.ParticipantCount = m.ParticipantCount
 	r.MemberCount = m.MemberCount
 	r.LeaderCount = m.LeaderCount
 	r.Version = m.Version
@@ -917,26 +910,6 @@ func (m *ApplyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if len(m.LostFogNodes) > 0 {
-		var pksize4 int
-		for _, num := range m.LostFogNodes {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.LostFogNodes {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
-		i--
-		dAtA[i] = 0x22
-	}
 	if len(m.Rosters) > 0 {
 		for iNdEx := len(m.Rosters) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Rosters[iNdEx])
@@ -1357,25 +1330,10 @@ func (m *FogNodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.ParticipantCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParticipantCount))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.ReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
 		i--
 		dAtA[i] = 0x28
-	}
-	if m.Lost {
-		i--
-		if m.Lost {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.RegisteredUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegisteredUnixMs))
@@ -2835,13 +2793,6 @@ func (m *ApplyRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.LostFogNodes) > 0 {
-		l = 0
-		for _, e := range m.LostFogNodes {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
 	if len(m.RemovedFogNodes) > 0 {
 		l = 0
 		for _, e := range m.RemovedFogNodes {
@@ -3021,14 +2972,8 @@ func (m *FogNodeStatus) SizeVT() (n int) {
 	if m.RegisteredUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegisteredUnixMs))
 	}
-	if m.Lost {
-		n += 2
-	}
 	if m.ReplicaCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
-	}
-	if m.ParticipantCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ParticipantCount))
 	}
 	if m.MemberCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberCount))
@@ -3715,82 +3660,6 @@ func (m *ApplyRequest) UnmarshalVT(dAtA []byte) error {
 			m.Rosters = append(m.Rosters, make([]byte, postIndex-iNdEx))
 			copy(m.Rosters[len(m.Rosters)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 4:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.LostFogNodes = append(m.LostFogNodes, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.LostFogNodes) == 0 {
-					m.LostFogNodes = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.LostFogNodes = append(m.LostFogNodes, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostFogNodes", wireType)
-			}
 		case 5:
 			if wireType == 0 {
 				var v uint32
@@ -4963,26 +4832,6 @@ func (m *FogNodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Lost = bool(v != 0)
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
@@ -4998,25 +4847,6 @@ func (m *FogNodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicaCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ParticipantCount", wireType)
-			}
-			m.ParticipantCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ParticipantCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,13 +27,9 @@ type Code int32
 
 const (
 	Code_CODE_OK Code = 0
-	// The caller is not a participant, or the neighborhood does not exist.
+	// The caller is not a replica, or the neighborhood does not exist.
 	Code_CODE_NOT_ASSIGNED Code = 1
-	// The view is not current or not active, the caller does not lead it, or a
-	// member's incarnation is not current.
-	Code_CODE_STALE_VIEW Code = 2
-	Code_CODE_IN_DOUBT   Code = 3
-	// By the center's clock, the cutoff or the withhold delay has not passed.
+	// By the center's time, the cutoff or the withhold delay has not passed.
 	Code_CODE_TOO_EARLY Code = 4
 	// Decryption failed, and the interval stays frozen.
 	Code_CODE_UNDECODABLE Code = 5
@@ -48,8 +44,6 @@ var (
 	Code_name = map[int32]string{
 		0: "CODE_OK",
 		1: "CODE_NOT_ASSIGNED",
-		2: "CODE_STALE_VIEW",
-		3: "CODE_IN_DOUBT",
 		4: "CODE_TOO_EARLY",
 		5: "CODE_UNDECODABLE",
 		6: "CODE_NOT_FOUND",
@@ -59,8 +53,6 @@ var (
 	Code_value = map[string]int32{
 		"CODE_OK":           0,
 		"CODE_NOT_ASSIGNED": 1,
-		"CODE_STALE_VIEW":   2,
-		"CODE_IN_DOUBT":     3,
 		"CODE_TOO_EARLY":    4,
 		"CODE_UNDECODABLE":  5,
 		"CODE_NOT_FOUND":    6,
@@ -278,13 +270,12 @@ func (x *ExchangeResponse) GetNowUnixMs() int64 {
 	return 0
 }
 
-// Assignment lists each neighborhood in which a node participates: as a replica,
-// or as a member of the current view, the last active view or a view in doubt.
+// Assignment lists the meshes of which a node is a replica, and their neighborhoods.
 type Assignment struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Version       uint64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Neighborhoods []*AssignedNeighborhood `protobuf:"bytes,2,rep,name=neighborhoods,proto3" json:"neighborhoods,omitempty"`
-	// The other participants of those neighborhoods.
+	// The other replicas of those meshes.
 	Peers []*FogPeer `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Every change of one of these raises version.
 	Meshes        []*MeshState `protobuf:"bytes,4,rep,name=meshes,proto3" json:"meshes,omitempty"`
@@ -704,9 +695,6 @@ type Operation struct {
 	//	*Operation_GetState
 	//	*Operation_GetConfig
 	//	*Operation_GetFrozen
-	//	*Operation_BeginView
-	//	*Operation_ActivateView
-	//	*Operation_ExtendHorizon
 	//	*Operation_Freeze
 	//	*Operation_Withhold
 	//	*Operation_Publish
@@ -786,33 +774,6 @@ func (x *Operation) GetGetFrozen() *GetFrozen {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_GetFrozen); ok {
 			return x.GetFrozen
-		}
-	}
-	return nil
-}
-
-func (x *Operation) GetBeginView() *BeginView {
-	if x != nil {
-		if x, ok := x.Kind.(*Operation_BeginView); ok {
-			return x.BeginView
-		}
-	}
-	return nil
-}
-
-func (x *Operation) GetActivateView() *ActivateView {
-	if x != nil {
-		if x, ok := x.Kind.(*Operation_ActivateView); ok {
-			return x.ActivateView
-		}
-	}
-	return nil
-}
-
-func (x *Operation) GetExtendHorizon() *ExtendHorizon {
-	if x != nil {
-		if x, ok := x.Kind.(*Operation_ExtendHorizon); ok {
-			return x.ExtendHorizon
 		}
 	}
 	return nil
@@ -907,20 +868,8 @@ type Operation_GetFrozen struct {
 	GetFrozen *GetFrozen `protobuf:"bytes,4,opt,name=get_frozen,json=getFrozen,proto3,oneof"`
 }
 
-type Operation_BeginView struct {
-	// Writes.
-	BeginView *BeginView `protobuf:"bytes,5,opt,name=begin_view,json=beginView,proto3,oneof"`
-}
-
-type Operation_ActivateView struct {
-	ActivateView *ActivateView `protobuf:"bytes,6,opt,name=activate_view,json=activateView,proto3,oneof"`
-}
-
-type Operation_ExtendHorizon struct {
-	ExtendHorizon *ExtendHorizon `protobuf:"bytes,7,opt,name=extend_horizon,json=extendHorizon,proto3,oneof"`
-}
-
 type Operation_Freeze struct {
+	// Writes.
 	Freeze *Freeze `protobuf:"bytes,8,opt,name=freeze,proto3,oneof"`
 }
 
@@ -961,12 +910,6 @@ func (*Operation_GetState) isOperation_Kind() {}
 func (*Operation_GetConfig) isOperation_Kind() {}
 
 func (*Operation_GetFrozen) isOperation_Kind() {}
-
-func (*Operation_BeginView) isOperation_Kind() {}
-
-func (*Operation_ActivateView) isOperation_Kind() {}
-
-func (*Operation_ExtendHorizon) isOperation_Kind() {}
 
 func (*Operation_Freeze) isOperation_Kind() {}
 
@@ -1119,7 +1062,8 @@ func (*GetConfig) Descriptor() ([]byte, []int) {
 	return file_center_proto_rawDescGZIP(), []int{11}
 }
 
-// GetFrozen reads the frozen set of a frozen or settled interval.
+// GetFrozen reads the frozen set of a frozen or published interval. For a withheld
+// one, included is empty. An interval under restore_hold gives CODE_NOT_FOUND.
 type GetFrozen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Interval      uint32                 `protobuf:"varint,1,opt,name=interval,proto3" json:"interval,omitempty"`
@@ -1264,239 +1208,15 @@ func (x *LocateMeter) GetMeterKey() []byte {
 	return nil
 }
 
-// BeginView fences the current view, if its number is previous_view. The caller
-// is members[0]. Members are participants at their current incarnations, and
-// include a majority of the replicas.
-type BeginView struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PreviousView  uint64                 `protobuf:"varint,1,opt,name=previous_view,json=previousView,proto3" json:"previous_view,omitempty"`
-	Members       []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BeginView) Reset() {
-	*x = BeginView{}
-	mi := &file_center_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BeginView) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BeginView) ProtoMessage() {}
-
-func (x *BeginView) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BeginView.ProtoReflect.Descriptor instead.
-func (*BeginView) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *BeginView) GetPreviousView() uint64 {
-	if x != nil {
-		return x.PreviousView
-	}
-	return 0
-}
-
-func (x *BeginView) GetMembers() []*Member {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-// ActivateView states that every member has fsynced the union of the members'
-// records, and the marker of this view.
-type ActivateView struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	View          uint64                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
-	Markers       []*DiskMarkers         `protobuf:"bytes,2,rep,name=markers,proto3" json:"markers,omitempty"`
-	AckHorizon    uint32                 `protobuf:"varint,3,opt,name=ack_horizon,json=ackHorizon,proto3" json:"ack_horizon,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ActivateView) Reset() {
-	*x = ActivateView{}
-	mi := &file_center_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ActivateView) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ActivateView) ProtoMessage() {}
-
-func (x *ActivateView) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ActivateView.ProtoReflect.Descriptor instead.
-func (*ActivateView) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *ActivateView) GetView() uint64 {
-	if x != nil {
-		return x.View
-	}
-	return 0
-}
-
-func (x *ActivateView) GetMarkers() []*DiskMarkers {
-	if x != nil {
-		return x.Markers
-	}
-	return nil
-}
-
-func (x *ActivateView) GetAckHorizon() uint32 {
-	if x != nil {
-		return x.AckHorizon
-	}
-	return 0
-}
-
-// DiskMarkers lists the views for which a member's disk was intact before the merge.
-type DiskMarkers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Views         []uint64               `protobuf:"varint,2,rep,packed,name=views,proto3" json:"views,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DiskMarkers) Reset() {
-	*x = DiskMarkers{}
-	mi := &file_center_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DiskMarkers) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DiskMarkers) ProtoMessage() {}
-
-func (x *DiskMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DiskMarkers.ProtoReflect.Descriptor instead.
-func (*DiskMarkers) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *DiskMarkers) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-func (x *DiskMarkers) GetViews() []uint64 {
-	if x != nil {
-		return x.Views
-	}
-	return nil
-}
-
-type ExtendHorizon struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	View          uint64                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
-	AckHorizon    uint32                 `protobuf:"varint,2,opt,name=ack_horizon,json=ackHorizon,proto3" json:"ack_horizon,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExtendHorizon) Reset() {
-	*x = ExtendHorizon{}
-	mi := &file_center_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExtendHorizon) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExtendHorizon) ProtoMessage() {}
-
-func (x *ExtendHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExtendHorizon.ProtoReflect.Descriptor instead.
-func (*ExtendHorizon) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *ExtendHorizon) GetView() uint64 {
-	if x != nil {
-		return x.View
-	}
-	return 0
-}
-
-func (x *ExtendHorizon) GetAckHorizon() uint32 {
-	if x != nil {
-		return x.AckHorizon
-	}
-	return 0
-}
-
-// Freeze fixes the included set. Only the leader of the current, active view may
+// Freeze fixes the included set. Only the leader under the current fence may
 // freeze, and the first freeze or withhold of an interval wins.
 type Freeze struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	View     uint64                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
 	Interval uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	// The epoch whose slots are in included.
 	Epoch         uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Included      []byte `protobuf:"bytes,4,opt,name=included,proto3" json:"included,omitempty"`
 	Aggregate     []byte `protobuf:"bytes,5,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
-	AckHorizon    uint32 `protobuf:"varint,6,opt,name=ack_horizon,json=ackHorizon,proto3" json:"ack_horizon,omitempty"`
 	Fence         uint64 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1504,7 +1224,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1236,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,14 +1249,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *Freeze) GetView() uint64 {
-	if x != nil {
-		return x.View
-	}
-	return 0
+	return file_center_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Freeze) GetInterval() uint32 {
@@ -1567,13 +1280,6 @@ func (x *Freeze) GetAggregate() []byte {
 	return nil
 }
 
-func (x *Freeze) GetAckHorizon() uint32 {
-	if x != nil {
-		return x.AckHorizon
-	}
-	return 0
-}
-
 func (x *Freeze) GetFence() uint64 {
 	if x != nil {
 		return x.Fence
@@ -1584,12 +1290,10 @@ func (x *Freeze) GetFence() uint64 {
 // Withhold settles an interval below the privacy floor, under Freeze's conditions.
 type Withhold struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	View     uint64                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
 	Interval uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	Epoch    uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The slots that reported, for diagnosis.
 	Reported      []byte `protobuf:"bytes,4,opt,name=reported,proto3" json:"reported,omitempty"`
-	AckHorizon    uint32 `protobuf:"varint,5,opt,name=ack_horizon,json=ackHorizon,proto3" json:"ack_horizon,omitempty"`
 	Fence         uint64 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1597,7 +1301,7 @@ type Withhold struct {
 
 func (x *Withhold) Reset() {
 	*x = Withhold{}
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1313,7 @@ func (x *Withhold) String() string {
 func (*Withhold) ProtoMessage() {}
 
 func (x *Withhold) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,14 +1326,7 @@ func (x *Withhold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withhold.ProtoReflect.Descriptor instead.
 func (*Withhold) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Withhold) GetView() uint64 {
-	if x != nil {
-		return x.View
-	}
-	return 0
+	return file_center_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Withhold) GetInterval() uint32 {
@@ -1653,13 +1350,6 @@ func (x *Withhold) GetReported() []byte {
 	return nil
 }
 
-func (x *Withhold) GetAckHorizon() uint32 {
-	if x != nil {
-		return x.AckHorizon
-	}
-	return 0
-}
-
 func (x *Withhold) GetFence() uint64 {
 	if x != nil {
 		return x.Fence
@@ -1667,7 +1357,7 @@ func (x *Withhold) GetFence() uint64 {
 	return 0
 }
 
-// Publish asks the center to decrypt a frozen interval. Any participant may.
+// Publish asks the center to decrypt a frozen interval. Any replica may.
 type Publish struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Interval uint32                 `protobuf:"varint,1,opt,name=interval,proto3" json:"interval,omitempty"`
@@ -1683,7 +1373,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1385,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1398,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Publish) GetInterval() uint32 {
@@ -1743,7 +1433,7 @@ type Result struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Code   Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=fogsum.v1.Code" json:"code,omitempty"`
 	Detail string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	// The state after the operation. Absent only with CODE_NOT_ASSIGNED.
+	// The state after the operation. Absent only for Lead and with CODE_NOT_ASSIGNED.
 	State *GroupState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// For GetConfig.
 	Config *NeighborhoodConfig `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
@@ -1760,7 +1450,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1462,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1475,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Result) GetCode() Code {
@@ -1847,7 +1537,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1549,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1562,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -1889,127 +1579,11 @@ func (x *Member) GetIncarnation() uint64 {
 	return 0
 }
 
-type View struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// members[0] is the leader.
-	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *View) Reset() {
-	*x = View{}
-	mi := &file_center_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *View) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*View) ProtoMessage() {}
-
-func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use View.ProtoReflect.Descriptor instead.
-func (*View) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *View) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *View) GetMembers() []*Member {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-// Doubt records that reports acked in view may be missing from its successors.
-// Unsettled intervals up to ack_horizon cannot be frozen or withheld.
-type Doubt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	View          *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
-	AckHorizon    uint32                 `protobuf:"varint,2,opt,name=ack_horizon,json=ackHorizon,proto3" json:"ack_horizon,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Doubt) Reset() {
-	*x = Doubt{}
-	mi := &file_center_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Doubt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Doubt) ProtoMessage() {}
-
-func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
-func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *Doubt) GetView() *View {
-	if x != nil {
-		return x.View
-	}
-	return nil
-}
-
-func (x *Doubt) GetAckHorizon() uint32 {
-	if x != nil {
-		return x.AckHorizon
-	}
-	return 0
-}
-
-// GroupState is the center's record of one neighborhood's replica group.
+// GroupState is the center's record of one neighborhood's intervals.
 type GroupState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Increases with every change.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	// In order of preference for leadership, which is also the route's order.
-	Replicas []uint32 `protobuf:"varint,2,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
-	// Absent before the first BeginView.
-	View *View `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
-	// The view is active if last_active_view has the same number.
-	LastActiveView *View `protobuf:"bytes,4,opt,name=last_active_view,json=lastActiveView,proto3" json:"last_active_view,omitempty"`
-	// The highest interval that the last active view may ack. It never decreases.
-	AckHorizon uint32   `protobuf:"varint,5,opt,name=ack_horizon,json=ackHorizon,proto3" json:"ack_horizon,omitempty"`
-	Doubts     []*Doubt `protobuf:"bytes,6,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// Every interval below has an outcome, or precedes the first roster.
 	SettledBefore uint32 `protobuf:"varint,7,opt,name=settled_before,json=settledBefore,proto3" json:"settled_before,omitempty"`
 	// Ascending intervals above settled_before that have an outcome.
@@ -2024,7 +1598,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[26]
+	mi := &file_center_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +1610,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[26]
+	mi := &file_center_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +1623,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{26}
+	return file_center_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -2057,41 +1631,6 @@ func (x *GroupState) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
-}
-
-func (x *GroupState) GetReplicas() []uint32 {
-	if x != nil {
-		return x.Replicas
-	}
-	return nil
-}
-
-func (x *GroupState) GetView() *View {
-	if x != nil {
-		return x.View
-	}
-	return nil
-}
-
-func (x *GroupState) GetLastActiveView() *View {
-	if x != nil {
-		return x.LastActiveView
-	}
-	return nil
-}
-
-func (x *GroupState) GetAckHorizon() uint32 {
-	if x != nil {
-		return x.AckHorizon
-	}
-	return 0
-}
-
-func (x *GroupState) GetDoubts() []*Doubt {
-	if x != nil {
-		return x.Doubts
-	}
-	return nil
 }
 
 func (x *GroupState) GetSettledBefore() uint32 {
@@ -2136,7 +1675,7 @@ type NeighborhoodConfig struct {
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[27]
+	mi := &file_center_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +1687,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[27]
+	mi := &file_center_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +1700,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{27}
+	return file_center_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -2199,7 +1738,7 @@ type EpochConfig struct {
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[28]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +1750,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[28]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +1763,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{28}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -2265,7 +1804,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[29]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +1816,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[29]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +1829,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{29}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -2390,18 +1929,14 @@ const file_center_proto_rawDesc = "" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\xd4\x06\n" +
+	"rpcAddress\"\xa0\x05\n" +
 	"\tOperation\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x122\n" +
 	"\tget_state\x18\x02 \x01(\v2\x13.fogsum.v1.GetStateH\x00R\bgetState\x125\n" +
 	"\n" +
 	"get_config\x18\x03 \x01(\v2\x14.fogsum.v1.GetConfigH\x00R\tgetConfig\x125\n" +
 	"\n" +
-	"get_frozen\x18\x04 \x01(\v2\x14.fogsum.v1.GetFrozenH\x00R\tgetFrozen\x125\n" +
-	"\n" +
-	"begin_view\x18\x05 \x01(\v2\x14.fogsum.v1.BeginViewH\x00R\tbeginView\x12>\n" +
-	"\ractivate_view\x18\x06 \x01(\v2\x17.fogsum.v1.ActivateViewH\x00R\factivateView\x12A\n" +
-	"\x0eextend_horizon\x18\a \x01(\v2\x18.fogsum.v1.ExtendHorizonH\x00R\rextendHorizon\x12+\n" +
+	"get_frozen\x18\x04 \x01(\v2\x14.fogsum.v1.GetFrozenH\x00R\tgetFrozen\x12+\n" +
 	"\x06freeze\x18\b \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x121\n" +
 	"\bwithhold\x18\t \x01(\v2\x13.fogsum.v1.WithholdH\x00R\bwithhold\x12.\n" +
 	"\apublish\x18\n" +
@@ -2411,7 +1946,7 @@ const file_center_proto_rawDesc = "" +
 	"\x04lead\x18\f \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
 	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12G\n" +
 	"\x10check_diagnostic\x18\x15 \x01(\v2\x1a.fogsum.v1.CheckDiagnosticH\x00R\x0fcheckDiagnosticB\x06\n" +
-	"\x04kind\"]\n" +
+	"\x04kindJ\x04\b\x05\x10\b\"]\n" +
 	"\x04Lead\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
@@ -2426,39 +1961,18 @@ const file_center_proto_rawDesc = "" +
 	"\n" +
 	"signed_key\x18\x02 \x01(\fR\tsignedKey\"*\n" +
 	"\vLocateMeter\x12\x1b\n" +
-	"\tmeter_key\x18\x01 \x01(\fR\bmeterKey\"]\n" +
-	"\tBeginView\x12#\n" +
-	"\rprevious_view\x18\x01 \x01(\x04R\fpreviousView\x12+\n" +
-	"\amembers\x18\x02 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"u\n" +
-	"\fActivateView\x12\x12\n" +
-	"\x04view\x18\x01 \x01(\x04R\x04view\x120\n" +
-	"\amarkers\x18\x02 \x03(\v2\x16.fogsum.v1.DiskMarkersR\amarkers\x12\x1f\n" +
-	"\vack_horizon\x18\x03 \x01(\rR\n" +
-	"ackHorizon\"7\n" +
-	"\vDiskMarkers\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
-	"\x05views\x18\x02 \x03(\x04R\x05views\"D\n" +
-	"\rExtendHorizon\x12\x12\n" +
-	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x1f\n" +
-	"\vack_horizon\x18\x02 \x01(\rR\n" +
-	"ackHorizon\"\xbf\x01\n" +
-	"\x06Freeze\x12\x12\n" +
-	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x1a\n" +
+	"\tmeter_key\x18\x01 \x01(\fR\bmeterKey\"\x96\x01\n" +
+	"\x06Freeze\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bincluded\x18\x04 \x01(\fR\bincluded\x12\x1c\n" +
-	"\taggregate\x18\x05 \x01(\fR\taggregate\x12\x1f\n" +
-	"\vack_horizon\x18\x06 \x01(\rR\n" +
-	"ackHorizon\x12\x14\n" +
-	"\x05fence\x18\a \x01(\x04R\x05fence\"\xa3\x01\n" +
-	"\bWithhold\x12\x12\n" +
-	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x1a\n" +
+	"\taggregate\x18\x05 \x01(\fR\taggregate\x12\x14\n" +
+	"\x05fence\x18\a \x01(\x04R\x05fenceJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"z\n" +
+	"\bWithhold\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1a\n" +
-	"\breported\x18\x04 \x01(\fR\breported\x12\x1f\n" +
-	"\vack_horizon\x18\x05 \x01(\rR\n" +
-	"ackHorizon\x12\x14\n" +
-	"\x05fence\x18\x06 \x01(\x04R\x05fence\"\x88\x01\n" +
+	"\breported\x18\x04 \x01(\fR\breported\x12\x14\n" +
+	"\x05fence\x18\x06 \x01(\x04R\x05fenceJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06\"\x88\x01\n" +
 	"\aPublish\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x1a\n" +
 	"\bunmasked\x18\x02 \x01(\fR\bunmasked\x12\x1e\n" +
@@ -2476,27 +1990,14 @@ const file_center_proto_rawDesc = "" +
 	"\ais_zero\x18\x14 \x01(\bR\x06isZero\">\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"K\n" +
-	"\x04View\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12+\n" +
-	"\amembers\x18\x02 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"M\n" +
-	"\x05Doubt\x12#\n" +
-	"\x04view\x18\x01 \x01(\v2\x0f.fogsum.v1.ViewR\x04view\x12\x1f\n" +
-	"\vack_horizon\x18\x02 \x01(\rR\n" +
-	"ackHorizon\"\xfc\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xbb\x01\n" +
 	"\n" +
 	"GroupState\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
-	"\breplicas\x18\x02 \x03(\rR\breplicas\x12#\n" +
-	"\x04view\x18\x03 \x01(\v2\x0f.fogsum.v1.ViewR\x04view\x129\n" +
-	"\x10last_active_view\x18\x04 \x01(\v2\x0f.fogsum.v1.ViewR\x0elastActiveView\x12\x1f\n" +
-	"\vack_horizon\x18\x05 \x01(\rR\n" +
-	"ackHorizon\x12(\n" +
-	"\x06doubts\x18\x06 \x03(\v2\x10.fogsum.v1.DoubtR\x06doubts\x12%\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0esettled_before\x18\a \x01(\rR\rsettledBefore\x12\x18\n" +
 	"\asettled\x18\b \x03(\rR\asettled\x12\x16\n" +
 	"\x06frozen\x18\t \x03(\rR\x06frozen\x122\n" +
-	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnoses\"t\n" +
+	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"t\n" +
 	"\x12NeighborhoodConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05route\x18\x02 \x01(\fR\x05route\x12.\n" +
@@ -2512,17 +2013,15 @@ const file_center_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x03 \x01(\rR\rrosterVersion\x12\x1a\n" +
 	"\bincluded\x18\x04 \x01(\fR\bincluded\x12\x1c\n" +
 	"\taggregate\x18\x05 \x01(\fR\taggregate\x12&\n" +
-	"\x0eauthorizations\x18\x06 \x01(\fR\x0eauthorizations*\xb3\x01\n" +
+	"\x0eauthorizations\x18\x06 \x01(\fR\x0eauthorizations*\x97\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x15\n" +
-	"\x11CODE_NOT_ASSIGNED\x10\x01\x12\x13\n" +
-	"\x0fCODE_STALE_VIEW\x10\x02\x12\x11\n" +
-	"\rCODE_IN_DOUBT\x10\x03\x12\x12\n" +
+	"\x11CODE_NOT_ASSIGNED\x10\x01\x12\x12\n" +
 	"\x0eCODE_TOO_EARLY\x10\x04\x12\x14\n" +
 	"\x10CODE_UNDECODABLE\x10\x05\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x06\x12\x10\n" +
 	"\fCODE_INVALID\x10\a\x12\x0f\n" +
-	"\vCODE_FENCED\x10\b2M\n" +
+	"\vCODE_FENCED\x10\b\"\x04\b\x02\x10\x02\"\x04\b\x03\x10\x032M\n" +
 	"\x06Center\x12C\n" +
 	"\bExchange\x12\x1a.fogsum.v1.ExchangeRequest\x1a\x1b.fogsum.v1.ExchangeResponseB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
@@ -2539,7 +2038,7 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
@@ -2557,70 +2056,54 @@ var file_center_proto_goTypes = []any{
 	(*GetFrozen)(nil),            // 13: fogsum.v1.GetFrozen
 	(*StoreEpochKey)(nil),        // 14: fogsum.v1.StoreEpochKey
 	(*LocateMeter)(nil),          // 15: fogsum.v1.LocateMeter
-	(*BeginView)(nil),            // 16: fogsum.v1.BeginView
-	(*ActivateView)(nil),         // 17: fogsum.v1.ActivateView
-	(*DiskMarkers)(nil),          // 18: fogsum.v1.DiskMarkers
-	(*ExtendHorizon)(nil),        // 19: fogsum.v1.ExtendHorizon
-	(*Freeze)(nil),               // 20: fogsum.v1.Freeze
-	(*Withhold)(nil),             // 21: fogsum.v1.Withhold
-	(*Publish)(nil),              // 22: fogsum.v1.Publish
-	(*Result)(nil),               // 23: fogsum.v1.Result
-	(*Member)(nil),               // 24: fogsum.v1.Member
-	(*View)(nil),                 // 25: fogsum.v1.View
-	(*Doubt)(nil),                // 26: fogsum.v1.Doubt
-	(*GroupState)(nil),           // 27: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 28: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 29: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 30: fogsum.v1.Frozen
-	(*SetDiagnosis)(nil),         // 31: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 32: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 33: fogsum.v1.Diagnosis
+	(*Freeze)(nil),               // 16: fogsum.v1.Freeze
+	(*Withhold)(nil),             // 17: fogsum.v1.Withhold
+	(*Publish)(nil),              // 18: fogsum.v1.Publish
+	(*Result)(nil),               // 19: fogsum.v1.Result
+	(*Member)(nil),               // 20: fogsum.v1.Member
+	(*GroupState)(nil),           // 21: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 22: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 23: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 24: fogsum.v1.Frozen
+	(*SetDiagnosis)(nil),         // 25: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 26: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 27: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	9,  // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
 	3,  // 1: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	23, // 2: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	19, // 2: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
 	7,  // 3: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
 	8,  // 4: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
 	6,  // 5: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
 	5,  // 6: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
 	4,  // 7: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	24, // 8: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	20, // 8: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
 	11, // 9: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
 	12, // 10: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
 	13, // 11: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	16, // 12: fogsum.v1.Operation.begin_view:type_name -> fogsum.v1.BeginView
-	17, // 13: fogsum.v1.Operation.activate_view:type_name -> fogsum.v1.ActivateView
-	19, // 14: fogsum.v1.Operation.extend_horizon:type_name -> fogsum.v1.ExtendHorizon
-	20, // 15: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	21, // 16: fogsum.v1.Operation.withhold:type_name -> fogsum.v1.Withhold
-	22, // 17: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	14, // 18: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	15, // 19: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	10, // 20: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	31, // 21: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	32, // 22: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	24, // 23: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	24, // 24: fogsum.v1.BeginView.members:type_name -> fogsum.v1.Member
-	18, // 25: fogsum.v1.ActivateView.markers:type_name -> fogsum.v1.DiskMarkers
-	0,  // 26: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	27, // 27: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	28, // 28: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	30, // 29: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	24, // 30: fogsum.v1.View.members:type_name -> fogsum.v1.Member
-	25, // 31: fogsum.v1.Doubt.view:type_name -> fogsum.v1.View
-	25, // 32: fogsum.v1.GroupState.view:type_name -> fogsum.v1.View
-	25, // 33: fogsum.v1.GroupState.last_active_view:type_name -> fogsum.v1.View
-	26, // 34: fogsum.v1.GroupState.doubts:type_name -> fogsum.v1.Doubt
-	33, // 35: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	29, // 36: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	1,  // 37: fogsum.v1.Center.Exchange:input_type -> fogsum.v1.ExchangeRequest
-	2,  // 38: fogsum.v1.Center.Exchange:output_type -> fogsum.v1.ExchangeResponse
-	38, // [38:39] is the sub-list for method output_type
-	37, // [37:38] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	16, // 12: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	17, // 13: fogsum.v1.Operation.withhold:type_name -> fogsum.v1.Withhold
+	18, // 14: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	14, // 15: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	15, // 16: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	10, // 17: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	25, // 18: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	26, // 19: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	20, // 20: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	0,  // 21: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	21, // 22: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	22, // 23: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	24, // 24: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	27, // 25: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	23, // 26: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	1,  // 27: fogsum.v1.Center.Exchange:input_type -> fogsum.v1.ExchangeRequest
+	2,  // 28: fogsum.v1.Center.Exchange:output_type -> fogsum.v1.ExchangeResponse
+	28, // [28:29] is the sub-list for method output_type
+	27, // [27:28] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2633,9 +2116,6 @@ func file_center_proto_init() {
 		(*Operation_GetState)(nil),
 		(*Operation_GetConfig)(nil),
 		(*Operation_GetFrozen)(nil),
-		(*Operation_BeginView)(nil),
-		(*Operation_ActivateView)(nil),
-		(*Operation_ExtendHorizon)(nil),
 		(*Operation_Freeze)(nil),
 		(*Operation_Withhold)(nil),
 		(*Operation_Publish)(nil),
@@ -2651,7 +2131,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

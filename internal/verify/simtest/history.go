@@ -141,7 +141,7 @@ func (s *simulation) observeTotal(reader consensus.Reader, state *ledger.State, 
 		return
 	}
 	current := &total{totalID: id, isFrozen: true}
-	if group.IsSettled(interval) {
+	if group.State.IsSettled(interval) {
 		current.record, current.settledAt = requireValue(ledger.ReadRecord(reader, group.Number, interval)), s.now
 		current.isFrozen, current.meters = current.record.IsFrozen, h.listMeters(id, current.record.Slots)
 	} else {

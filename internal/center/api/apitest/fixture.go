@@ -46,7 +46,7 @@ var (
 // whose first interval is the open one. Substations s0, s1, ... have two feeders each.
 func NewState(neighborhoodCount, neighborhoodsPerFeeder int, firstInterval uint32) State {
 	state := State{
-		Now: Timing.StartTime(firstInterval), EnrolledCount: 20, PendingReason: outcome.ReasonNoActiveView,
+		Now: Timing.StartTime(firstInterval), EnrolledCount: 20, PendingReason: outcome.ReasonNoLeader,
 		Tokens: []*rpc.Token{{Name: "test", Hash: api.HashToken(Token), Scopes: api.ListScopes()}},
 	}
 	for number := range neighborhoodCount {

@@ -54,7 +54,7 @@ func TestVerifyRejectsAlteredRows(t *testing.T) {
 		{`"total_wh":0`, `"total_wh":1`, `row 2 (neighborhood "n1"): signature does not match`},
 		{`"total_wh":0`, `"total_wh":null`, "total_wh is present only and always"},
 		{`"dropout","total_wh":null`, `"dropout","total_wh":0`, "total_wh is present only and always"},
-		{`"no_active_view","total_wh":null`, `"no_active_view","total_wh":5`, "status is pending, but"},
+		{`"no_leader","total_wh":null`, `"no_leader","total_wh":5`, "status is pending, but"},
 		{`"total_wh":0`, `"total_wh":9,"TOTAL_WH":0`, `duplicate object member name "TOTAL_WH"`},
 		{`"n0"`, `"n2"`, "signature does not match"},
 		{`"dropout"`, `"expired"`, "signature does not match"},

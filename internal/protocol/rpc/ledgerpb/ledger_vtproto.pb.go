@@ -68,15 +68,6 @@ func (m *Command_Change) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_ReportClock) CloneVT() isCommand_Kind {
-	if m == nil {
-		return (*Command_ReportClock)(nil)
-	}
-	r := new(Command_ReportClock)
-	r.ReportClock = m.ReportClock.CloneVT()
-	return r
-}
-
 func (m *Command_ImportOutcomes) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_ImportOutcomes)(nil)
@@ -145,51 +136,6 @@ func (m *Write) CloneVT() *Write {
 
 func (m *Write) CloneMessageVT() proto.Message {
 	return m.CloneVT()
-}
-
-func (m *Write_BeginView) CloneVT() isWrite_Kind {
-	if m == nil {
-		return (*Write_BeginView)(nil)
-	}
-	r := new(Write_BeginView)
-	if rhs := m.BeginView; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *rpc.BeginView }); ok {
-			r.BeginView = vtpb.CloneVT()
-		} else {
-			r.BeginView = proto.Clone(rhs).(*rpc.BeginView)
-		}
-	}
-	return r
-}
-
-func (m *Write_ActivateView) CloneVT() isWrite_Kind {
-	if m == nil {
-		return (*Write_ActivateView)(nil)
-	}
-	r := new(Write_ActivateView)
-	if rhs := m.ActivateView; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *rpc.ActivateView }); ok {
-			r.ActivateView = vtpb.CloneVT()
-		} else {
-			r.ActivateView = proto.Clone(rhs).(*rpc.ActivateView)
-		}
-	}
-	return r
-}
-
-func (m *Write_ExtendHorizon) CloneVT() isWrite_Kind {
-	if m == nil {
-		return (*Write_ExtendHorizon)(nil)
-	}
-	r := new(Write_ExtendHorizon)
-	if rhs := m.ExtendHorizon; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *rpc.ExtendHorizon }); ok {
-			r.ExtendHorizon = vtpb.CloneVT()
-		} else {
-			r.ExtendHorizon = proto.Clone(rhs).(*rpc.ExtendHorizon)
-		}
-	}
-	return r
 }
 
 func (m *Write_Freeze) CloneVT() isWrite_Kind {
@@ -326,28 +272,6 @@ func (m *Upload) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReportClock) CloneVT() *ReportClock {
-	if m == nil {
-		return (*ReportClock)(nil)
-	}
-	r := new(ReportClock)
-	r.Node = m.Node
-	if rhs := m.Members; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Members = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ReportClock) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *Expire) CloneVT() *Expire {
 	if m == nil {
 		return (*Expire)(nil)
@@ -423,12 +347,12 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.DirectoryRevision = m.DirectoryRevision
 	r.NodeCounter = m.NodeCounter
 	r.ChangeCount = m.ChangeCount
-	if rhs := m.Clocks; rhs != nil {
-		tmpContainer := make([]*Clock, len(rhs))
+	if rhs := m.Format1Clocks; rhs != nil {
+		tmpContainer := make([]*Format1_Clock, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Clocks = tmpContainer
+		r.Format1Clocks = tmpContainer
 	}
 	if rhs := m.DeploymentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -451,24 +375,6 @@ func (m *Metadata) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Clock) CloneVT() *Clock {
-	if m == nil {
-		return (*Clock)(nil)
-	}
-	r := new(Clock)
-	r.Node = m.Node
-	r.UnixMs = m.UnixMs
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Clock) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *FogNode) CloneVT() *FogNode {
 	if m == nil {
 		return (*FogNode)(nil)
@@ -476,7 +382,7 @@ func (m *FogNode) CloneVT() *FogNode {
 	r := new(FogNode)
 	r.Incarnation = m.Incarnation
 	r.RegisteredUnixMs = m.RegisteredUnixMs
-	r.LostBefore = m.LostBefore
+	r.Format1LostBefore = m.Format1LostBefore
 	r.AssignmentVersion = m.AssignmentVersion
 	r.RegistrationNonce = m.RegistrationNonce
 	r.Version = m.Version
@@ -551,11 +457,12 @@ func (m *Group) CloneVT() *Group {
 	r.RouteVersion = m.RouteVersion
 	r.FirstInterval = m.FirstInterval
 	r.LastTotalWh = m.LastTotalWh
-	r.LostBefore = m.LostBefore
+	r.Format1LostBefore = m.Format1LostBefore
 	r.HeldCount = m.HeldCount
 	r.HeldBefore = m.HeldBefore
 	r.Mesh = m.Mesh
 	r.PassedBefore = m.PassedBefore
+	r.Format1 = m.Format1.CloneVT()
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *rpc.GroupState }); ok {
 			r.State = vtpb.CloneVT()
@@ -574,6 +481,11 @@ func (m *Group) CloneVT() *Group {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ReplicaSince = tmpContainer
+	}
+	if rhs := m.Replicas; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Replicas = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -749,25 +661,6 @@ func (m *Command_Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_ReportClock) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Command_ReportClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.ReportClock != nil {
-		size, err := m.ReportClock.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2a
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Command_ImportOutcomes) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -928,99 +821,6 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Write_BeginView) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Write_BeginView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.BeginView != nil {
-		if vtmsg, ok := interface{}(m.BeginView).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.BeginView)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x12
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Write_ActivateView) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Write_ActivateView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.ActivateView != nil {
-		if vtmsg, ok := interface{}(m.ActivateView).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ActivateView)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x1a
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Write_ExtendHorizon) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Write_ExtendHorizon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.ExtendHorizon != nil {
-		if vtmsg, ok := interface{}(m.ExtendHorizon).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ExtendHorizon)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x22
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Write_Freeze) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1309,64 +1109,6 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReportClock) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ReportClock) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ReportClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Members) > 0 {
-		var pksize2 int
-		for _, num := range m.Members {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Members {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x12
-	}
-	if m.Node != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Node))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *Expire) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1549,9 +1291,9 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if len(m.Clocks) > 0 {
-		for iNdEx := len(m.Clocks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Clocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Format1Clocks) > 0 {
+		for iNdEx := len(m.Format1Clocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Format1Clocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1588,49 +1330,6 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Clock) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Clock) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Clock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.UnixMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Node != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Node))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1692,8 +1391,8 @@ func (m *FogNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.LostBefore != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostBefore))
+	if m.Format1LostBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format1LostBefore))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1851,6 +1550,40 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Format1 != nil {
+		size, err := m.Format1.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	if len(m.Replicas) > 0 {
+		var pksize2 int
+		for _, num := range m.Replicas {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Replicas {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.PassedBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedBefore))
 		i--
@@ -1862,22 +1595,22 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x70
 	}
 	if len(m.ReplicaSince) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.ReplicaSince {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.ReplicaSince {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x6a
 	}
@@ -1891,8 +1624,8 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.LostBefore != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostBefore))
+	if m.Format1LostBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format1LostBefore))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -2186,18 +1919,6 @@ func (m *Command_Change) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_ReportClock) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ReportClock != nil {
-		l = m.ReportClock.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *Command_ImportOutcomes) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2271,60 +1992,6 @@ func (m *Write) SizeVT() (n int) {
 	return n
 }
 
-func (m *Write_BeginView) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.BeginView != nil {
-		if size, ok := interface{}(m.BeginView).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.BeginView)
-		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Write_ActivateView) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ActivateView != nil {
-		if size, ok := interface{}(m.ActivateView).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ActivateView)
-		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Write_ExtendHorizon) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ExtendHorizon != nil {
-		if size, ok := interface{}(m.ExtendHorizon).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ExtendHorizon)
-		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *Write_Freeze) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2470,26 +2137,6 @@ func (m *Upload) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReportClock) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Node != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Node))
-	}
-	if len(m.Members) > 0 {
-		l = 0
-		for _, e := range m.Members {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *Expire) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2560,8 +2207,8 @@ func (m *Metadata) SizeVT() (n int) {
 	if m.DirectoryRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryRevision))
 	}
-	if len(m.Clocks) > 0 {
-		for _, e := range m.Clocks {
+	if len(m.Format1Clocks) > 0 {
+		for _, e := range m.Format1Clocks {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2579,22 +2226,6 @@ func (m *Metadata) SizeVT() (n int) {
 	l = len(m.LastChangeHash)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Clock) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Node != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Node))
-	}
-	if m.UnixMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2622,8 +2253,8 @@ func (m *FogNode) SizeVT() (n int) {
 	if m.RegisteredUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegisteredUnixMs))
 	}
-	if m.LostBefore != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostBefore))
+	if m.Format1LostBefore != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Format1LostBefore))
 	}
 	if m.AssignmentVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AssignmentVersion))
@@ -2726,8 +2357,8 @@ func (m *Group) SizeVT() (n int) {
 	if m.LastTotalWh != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.LastTotalWh))
 	}
-	if m.LostBefore != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostBefore))
+	if m.Format1LostBefore != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Format1LostBefore))
 	}
 	if m.HeldCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldCount))
@@ -2747,6 +2378,17 @@ func (m *Group) SizeVT() (n int) {
 	}
 	if m.PassedBefore != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedBefore))
+	}
+	if len(m.Replicas) > 0 {
+		l = 0
+		for _, e := range m.Replicas {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Format1 != nil {
+		l = m.Format1.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2986,47 +2628,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Command_Change{Change: v}
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportClock", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*Command_ReportClock); ok {
-				if err := oneof.ReportClock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &ReportClock{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &Command_ReportClock{ReportClock: v}
 			}
 			iNdEx = postIndex
 		case 6:
@@ -3380,177 +2981,6 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BeginView", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*Write_BeginView); ok {
-				if unmarshal, ok := interface{}(oneof.BeginView).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.BeginView); err != nil {
-						return err
-					}
-				}
-			} else {
-				v := &rpc.BeginView{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
-				}
-				m.Kind = &Write_BeginView{BeginView: v}
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ActivateView", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*Write_ActivateView); ok {
-				if unmarshal, ok := interface{}(oneof.ActivateView).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ActivateView); err != nil {
-						return err
-					}
-				}
-			} else {
-				v := &rpc.ActivateView{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
-				}
-				m.Kind = &Write_ActivateView{ActivateView: v}
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExtendHorizon", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*Write_ExtendHorizon); ok {
-				if unmarshal, ok := interface{}(oneof.ExtendHorizon).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ExtendHorizon); err != nil {
-						return err
-					}
-				}
-			} else {
-				v := &rpc.ExtendHorizon{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
-				}
-				m.Kind = &Write_ExtendHorizon{ExtendHorizon: v}
-			}
-			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Freeze", wireType)
@@ -4166,152 +3596,6 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReportClock) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ReportClock: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReportClock: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)
-			}
-			m.Node = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Node |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.Members = append(m.Members, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.Members) == 0 {
-					m.Members = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Members = append(m.Members, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Members", wireType)
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *Expire) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -4716,7 +4000,7 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Clocks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Format1Clocks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4743,8 +4027,8 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Clocks = append(m.Clocks, &Clock{})
-			if err := m.Clocks[len(m.Clocks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Format1Clocks = append(m.Format1Clocks, &Format1_Clock{})
+			if err := m.Format1Clocks[len(m.Format1Clocks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4854,95 +4138,6 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 				m.LastChangeHash = []byte{}
 			}
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Clock) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Clock: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Clock: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)
-			}
-			m.Node = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Node |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
-			}
-			m.UnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnixMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5078,9 +4273,9 @@ func (m *FogNode) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostBefore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Format1LostBefore", wireType)
 			}
-			m.LostBefore = 0
+			m.Format1LostBefore = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5090,7 +4285,7 @@ func (m *FogNode) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LostBefore |= uint64(b&0x7F) << shift
+				m.Format1LostBefore |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5657,9 +4852,9 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 			m.LastTotalWh = int64(v)
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostBefore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Format1LostBefore", wireType)
 			}
-			m.LostBefore = 0
+			m.Format1LostBefore = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5669,7 +4864,7 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LostBefore |= uint32(b&0x7F) << shift
+				m.Format1LostBefore |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5826,6 +5021,118 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Replicas = append(m.Replicas, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Replicas) == 0 {
+					m.Replicas = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Replicas = append(m.Replicas, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replicas", wireType)
+			}
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format1", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Format1 == nil {
+				m.Format1 = &Format1_GroupState{}
+			}
+			if err := m.Format1.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

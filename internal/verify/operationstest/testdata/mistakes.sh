@@ -89,15 +89,15 @@ expect_result 1 'no node fog-9' node drain fog-9
 wait_until_output 'Status: *published' explain '../a b' latest
 expect_result 0 'first interval starts at' explain '../a b' 2020-01-01
 
-echo '# Totals in doubt are withheld once the absent disk is declared lost.'
+echo '# After a power cut that one replica does not survive, totals are published without an operator.'
+cut_time=$(date -u +%FT%TZ)
 kill -KILL "$(<run/fog-1.pid)" "$(<run/fog-2.pid)" "$(<run/fog-3.pid)"
 fogsum-trial restart fog-1 fog-3
 FOGSUM_TOKEN=$(fogsum token create test)
 export FOGSUM_TOKEN
-wait_until_output in_doubt status
-expect_result 1 'not confirmed' node declare-lost fog-2
-fogsum node declare-lost fog-2 --yes
-wait_until_output 'withheld *data_lost' totals --from "$(date -u -d '-2 minutes' +%FT%TZ)"
+wait_until_output 'Status: *published' explain '../a b' "$cut_time"
+wait_until_output 'Status: *published' explain '../a b' "$(date -u -d '4 seconds' +%FT%TZ)"
+if fogsum totals --from "$cut_time" | grep withheld; then exit 1; fi
 fogsum-trial start fog-2
 
 echo '# A restore repeats the rosters that were applied after its backup.'

@@ -1,0 +1,21 @@
+// Package keyvalue is the storage interface between the ledger and the database, so that
+// the ledger does not import the database.
+package keyvalue
+
+// Reader reads an ordered set of keys.
+type Reader interface {
+	// Get returns the value of key. The caller may retain it but not modify it.
+	Get(key []byte) (value []byte, found bool, err error)
+	// Scan calls visit for each key in [lower, upper) in ascending order, until
+	// visit returns false. A nil bound is unlimited. The scan is a point-in-time
+	// view, and the arguments of visit are valid only during the call.
+	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
+}
+
+// Transaction is an atomic update that reads its own writes. Set and Delete
+// copy their arguments.
+type Transaction interface {
+	Reader
+	Set(key, value []byte) error
+	Delete(key []byte) error
+}
