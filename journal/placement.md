@@ -50,3 +50,18 @@ The same run replaced two of three replicas within seconds, and only luck left t
 route from a replica that they already know, between bursts, so a third drain would have cut them all off
 until someone visited each one. The ledger now records when each replica joined, and a change that keeps
 none older than three intervals needs `--force`.
+
+## Meshes
+
+Replica lists now belong to meshes, so "for each substation" is no longer a merging step inside placement, and that step
+is deleted. The open question was who creates a mesh.
+
+| Option | Problem |
+| --- | --- |
+| `init` and `node add` create one for every substation | A spare node gets replicas and a leader for no meters, and placement does not know the load yet. |
+| The proposal of the first neighborhood carries a numbered mesh | Two proposals that are planned before either is applied take the same number. Signed files of the releases have no mesh. |
+| **The center creates it with the first neighborhood that names the substation's node** | The radio settings must travel with the fog node's definition. |
+
+Moving a neighborhood to another substation used to keep its backups. It now takes the other mesh's whole list, which its
+meters may not know, and is then refused. `mesh set --nodes` lets an operator give both meshes a common replica first. A
+mesh that the move creates starts with the neighborhood's old backups.

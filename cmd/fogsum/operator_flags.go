@@ -68,7 +68,7 @@ func (c operatorCall) confirmf(err error, format string, arguments ...any) error
 }
 
 // Former names of the functions of package cli.
-var newParentCommand, addConfirmation = cli.NewParentCommand, cli.AddConfirmation
+var newParentCommand = cli.NewParentCommand
 
 // addForceFlag gives command the flag for admin.Client.ForcesPlacement. It is off
 // by default because meters could lose every fog node that they know; it is for a

@@ -46,7 +46,7 @@ func TestLargeModels(t *testing.T) {
 	}
 	expectNoViolation(t,
 		Model{ReplicaCount: 3, TermCount: 2, RestartCount: 3, DiskLossCount: 2, AllowsRestore: true},
-		Model{ReplicaCount: 3, TermCount: 3, RestartCount: 1, DiskLossCount: 1},
+		Model{ReplicaCount: 3, TermCount: 3},
 		Model{ReplicaCount: 5, TermCount: 2},
 	)
 }

@@ -83,7 +83,7 @@ func (f *fleet) enrollNeighborhoods(ctx context.Context) {
 	template := centertest.NewSpec(0, meterCount)
 	var secrets []keys.Secret
 	for _, member := range template.Members {
-		secrets = append(secrets, schemetest.Must(f.Secrets.Agreement.Agree(member.Key)))
+		secrets = append(secrets, schemetest.Must(f.Secrets.Agreement.Agree(member.EpochKey)))
 	}
 	const concurrentRequests = 8
 	runInParallel((*neighborhoodCount+batchLength-1)/batchLength, min(concurrentRequests, runtime.NumCPU()),

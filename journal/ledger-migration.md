@@ -1,0 +1,44 @@
+# Migrating the ledger to meshes
+
+## Problem
+
+Format 2 replaces each neighborhood's replicas, views and doubts with a mesh and a fence. Converting stored records is
+easy. The log is not: at an upgrade, nodes have applied different prefixes of it. One has applied a freeze and published
+its total, while another still has that entry ahead of it. Whether the freeze counted depended on views, which format 2
+does not have.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Convert the records when a node starts, and read old entries by the new rules | Two nodes end with different outcomes: one of them accepts a freeze that the other refused as stale or in doubt. |
+| Refuse to start with unapplied old entries | The operator cannot see them, and after a crash there are nearly always some. |
+| Discard the state of a lagging node, and fetch a snapshot | The new leader may be the one that lags. |
+| Upgrade by backup and restore | It holds intervals and revokes every token. |
+| **Replay old entries by the old rules, and convert at the first new entry** | It keeps 300 lines of the old rules. |
+
+None of the first four was built. The conversion is a function of the state alone, so every node runs it at one log index
+with one result. Until then, readers get a converted copy in memory, and no other code knows format 1.
+
+I first expected to keep only the decisions of the old rules. That is not enough. Incarnations and assignment versions come
+from one counter, a view change raised assignment versions, and a later entry is valid only at the right incarnation. The
+replay therefore has to repeat every counter step.
+
+## Evidence
+
+The source of each release generated six random logs of 600 steps, with view changes, restarts, lost nodes, clock reports,
+amendments and rejected changes, and its own records after five prefixes of each. From every prefix and from an empty
+store, the current code reaches byte for byte the records that it gets from the release's final state.
+
+## Which replicas a mesh gets
+
+Neighborhoods with one primary form a mesh. Their backups may differ, after a drain or a later enrollment. The union of the
+lists would make majorities large. One list alone always has the primary, which looked sufficient, but a primary that was
+replaced an hour ago is unknown to a meter that has been dark since. So the mesh takes the longest list, and grows only for
+a neighborhood that would keep neither one of its oldest replicas nor one that it has had for 672 intervals.
+
+## What is not carried over
+
+A doubt is dropped, and its intervals are collected again from the meters. A reading that format 1 acked, that survives on
+no reachable replica, and whose meter is dark, is then missing from a published total. Holding those intervals for good would
+keep the old promise and lose the totals, so the upgrade step asks for a `status` without `in_doubt` instead.
