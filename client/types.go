@@ -164,8 +164,11 @@ type FogNode struct {
 	Neighborhoods []string `json:"neighborhoods"`
 	// MemberCount and LeaderCount are the numbers of neighborhoods whose current
 	// records the node has, and that it leads.
-	MemberCount int `json:"member_count"`
-	LeaderCount int `json:"leader_count"`
+	MemberCount int    `json:"member_count"`
+	LeaderCount int    `json:"leader_count"`
+	Version     string `json:"version"`
+	// LastContact is the last request to any center node, or zero if it is unknown.
+	LastContact time.Time `json:"last_contact,omitzero"`
 }
 
 // Info describes the deployment, the center's clock and the caller's token.

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 	"strconv"
 	"time"
 
@@ -9,6 +11,8 @@ import (
 
 	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func init() { rootCommand.AddCommand(newExplainCommand()) }
@@ -34,11 +38,27 @@ INTERVAL is a time within it (UTC unless it has an offset), its number, or
 			return err
 		}
 		if *printsJSON {
-			return call.printJSON(explanation)
+			return writeExplanationJSON(call.OutOrStdout(), explanation)
 		}
 		call.client.WriteExplanation(call.OutOrStdout(), interval, explanation)
 		return nil
 	})
+}
+
+// writeExplanationJSON writes null for a total that is not published, which protojson cannot.
+func writeExplanationJSON(output io.Writer, explanation *rpc.ExplainResponse) error {
+	encoded, err := protoJSONOptions.Marshal(explanation)
+	if err != nil {
+		return err
+	}
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(encoded, &fields); err != nil {
+		return err
+	}
+	if explanation.Status != outcome.Published.String() {
+		fields["total_wh"] = nil
+	}
+	return writeJSON(output, fields)
 }
 
 func parseInterval(text string, timing deployment.Timing) (uint32, error) {

@@ -1,21 +1,26 @@
 package main
 
 import (
+	"errors"
+	"fmt"
+	"time"
+
 	"github.com/spf13/cobra"
+	"golang.org/x/text/unicode/norm"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/platform/table"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func init() {
 	rootCommand.AddCommand(cli.NewParentCommand("neighborhood",
-		"List and update neighborhoods, and export their routes",
-		addOperatorFlags(&cobra.Command{
-			Use: "list", Short: "List the neighborhoods and their replicas", Args: cobra.NoArgs,
-		},
-			func(call operatorCall) error {
-				return call.client.WriteNeighborhoods(call.Context(), call.OutOrStdout())
-			}),
+		"List and change neighborhoods, and export their routes",
+		newListCommand("List the neighborhoods and their replicas", (*admin.Client).ListNeighborhoods),
+		newShowCommand("NEIGHBORHOOD",
+			"Show a neighborhood's past, present and scheduled names, feeders and substations",
+			(*admin.Client).DescribeNeighborhood),
 		addOperatorFlags(&cobra.Command{
 			Use: "routes DIRECTORY", Short: "Export the route files with which meters find their fog nodes",
 			Args: cobra.ExactArgs(1),
@@ -24,22 +29,80 @@ func init() {
 				count, err := call.client.ExportRoutes(call.Context(), call.arguments[0])
 				return call.confirmf(err, "Route files written to %s: %d.", call.arguments[0], count)
 			}),
-		newNeighborhoodUpdateCommand()))
+		newNeighborhoodUpdateCommand(), newNeighborhoodRenameCommand()))
 }
 
 func newNeighborhoodUpdateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "update NEIGHBORHOOD", Short: "Change a neighborhood's feeder or substation",
+		Use: "update NEIGHBORHOOD", Short: "Change a neighborhood's feeder or substation from a time on",
 		Args: cobra.ExactArgs(1),
 	}
-	feeder := command.Flags().String("feeder", "", "the new feeder")
-	substation := command.Flags().String("substation", "", "the substation whose mesh the neighborhood joins")
+	change := &rpc.SiteChange{}
+	command.Flags().StringVar(&change.Feeder, "feeder", "", "the new feeder")
+	command.Flags().StringVar(&change.Substation, "substation", "",
+		"the new substation, whose mesh the neighborhood joins at once")
 	command.MarkFlagsOneRequired("feeder", "substation")
-	isForced := addForceFlag(command)
+	isForced, askConfirmation, changeSite := addForceFlag(command), cli.AddConfirmation(command), addSiteFlags(command)
 	return addOperatorFlags(command, func(call operatorCall) error {
 		call.client.ForcesPlacement = *isForced
-		warnings, err := call.client.UpdateNeighborhood(call.Context(), call.arguments[0], *feeder, *substation)
-		admin.WriteWarnings(call.ErrOrStderr(), warnings)
-		return call.confirmf(err, "Updated neighborhood %q.", call.arguments[0])
+		return changeSite(call, change, askConfirmation)
 	})
+}
+
+func newNeighborhoodRenameCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rename NEIGHBORHOOD NAME",
+		Short: "Give a neighborhood another name",
+		Long: `Give a neighborhood another name. Commands, files and the API accept every name
+that it has had. Signatures keep covering its permanent ID, which is its first name.`,
+		Args: cobra.ExactArgs(2),
+	}
+	changeSite := addSiteFlags(command)
+	return addOperatorFlags(command, func(call operatorCall) error {
+		return changeSite(call, &rpc.SiteChange{Name: call.arguments[1]}, nil)
+	})
+}
+
+// addSiteFlags gives command a --from flag, and returns the function that applies a
+// change from that time on and prints the result.
+func addSiteFlags(command *cobra.Command) func(operatorCall, *rpc.SiteChange, func(string) error) error {
+	from := command.Flags().String("from", "",
+		"a `time` (UTC unless it has an offset) or a delay such as 48h (default: the start of the open interval)")
+	return func(call operatorCall, change *rpc.SiteChange, askConfirmation func(string) error) error {
+		for _, name := range []*string{&change.Name, &change.Feeder, &change.Substation} {
+			*name = norm.NFC.String(*name)
+		}
+		if change.Name+change.Feeder+change.Substation == "" {
+			return errors.New("the new name is empty")
+		}
+		if timing := call.client.Deployment.Timing; *from != "" {
+			instant, err := parseFromFlag(*from)
+			if err != nil {
+				return err
+			}
+			change.FirstInterval = max(1, timing.IntervalAt(instant.Add(timing.Interval-1)))
+		}
+		warnings, err := call.client.ChangeSite(call.Context(), call.arguments[0], change, askConfirmation)
+		if err != nil {
+			return err
+		}
+		admin.WriteWarnings(call.ErrOrStderr(), warnings)
+		description, err := call.client.DescribeNeighborhood(call.Context(), call.arguments[0])
+		if err != nil {
+			return err
+		}
+		return description.WriteText(call.OutOrStdout())
+	}
+}
+
+// parseFromFlag accepts a time or a delay.
+func parseFromFlag(text string) (time.Time, error) {
+	if delay, err := time.ParseDuration(text); err == nil {
+		return time.Now().Add(delay), nil
+	}
+	instant, err := table.ParseTime(text, time.UTC)
+	if err != nil {
+		return instant, fmt.Errorf("--from is %w, or a delay such as 48h", err)
+	}
+	return instant, nil
 }

@@ -17,8 +17,7 @@ import (
 
 func init() {
 	rootCommand.AddCommand(cli.NewParentCommand("node", "List, add, replace, drain and restart fog and center nodes",
-		addOperatorFlags(&cobra.Command{Use: "list", Short: "List the nodes and their state", Args: cobra.NoArgs},
-			func(call operatorCall) error { return call.client.WriteNodes(call.Context(), call.OutOrStdout()) }),
+		newListCommand("List the nodes with their states and versions", (*admin.Client).ListNodes),
 		addDirectoryFlags(&cobra.Command{
 			Use: "targets", Short: "Print the nodes' metrics addresses for Prometheus's file_sd_configs",
 			Args: cobra.NoArgs,

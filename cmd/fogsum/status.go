@@ -43,9 +43,9 @@ thin committees. The exit status is 1 if the center has no quorum.`,
 	})
 }
 
+var protoJSONOptions = protojson.MarshalOptions{Multiline: true, UseProtoNames: true, EmitDefaultValues: true}
+
 func (c operatorCall) printJSON(message proto.Message) error {
-	encoded, err := protojson.MarshalOptions{
-		Multiline: true, UseProtoNames: true, EmitDefaultValues: true,
-	}.Marshal(message)
+	encoded, err := protoJSONOptions.Marshal(message)
 	return c.confirmf(err, "%s", encoded)
 }

@@ -7,15 +7,13 @@ import (
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/center/api"
+	"fogsum.example/fogsum/internal/operator/admin"
 )
 
 func init() {
 	rootCommand.AddCommand(cli.NewParentCommand("token", "Create, list and revoke API tokens",
 		newTokenCreateCommand(),
-		addOperatorFlags(&cobra.Command{
-			Use: "list", Short: "List the tokens' names, scopes and expiry", Args: cobra.NoArgs,
-		},
-			func(call operatorCall) error { return call.client.WriteTokens(call.Context(), call.OutOrStdout()) }),
+		newListCommand("List the tokens' names, scopes and expiry", (*admin.Client).TabulateTokens),
 		addOperatorFlags(&cobra.Command{Use: "revoke NAME", Short: "Revoke a token", Args: cobra.ExactArgs(1)},
 			func(call operatorCall) error {
 				return call.confirmf(call.client.RevokeToken(call.Context(), call.arguments[0]), "Revoked token %q.",

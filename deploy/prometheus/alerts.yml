@@ -9,65 +9,65 @@ groups:
         annotations:
           summary: "The center has no leader, so no total is published. Run fogsum status."
       - alert: FogsumTotalsOverdue
-        expr: max(fogsum_center_findings{kind="overdue"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="overdue"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} neighborhoods have totals past their deadline. Run fogsum status, then fogsum explain."
+          summary: "Neighborhood {{ $labels.neighborhood }} has totals past their deadline ({{ $labels.reason }}). Run fogsum explain."
       - alert: FogsumGroupWithoutService
-        expr: max(fogsum_center_findings{kind="no_leader"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="no_leader"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} neighborhoods have no fog replica that serves."
+          summary: "Neighborhood {{ $labels.neighborhood }} has no fog replica in service."
       - alert: FogsumRosterMissing
-        expr: max(fogsum_center_findings{kind="no_roster"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="no_roster"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} neighborhoods have no valid roster. Run fogsum roster renew."
+          summary: "Neighborhood {{ $labels.neighborhood }} has no valid roster. Run fogsum roster renew."
       - alert: FogsumGroupDegraded
-        expr: max(fogsum_center_findings{kind="degraded_group"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="degraded_group"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} neighborhoods run without one of their fog replicas."
+          summary: "Neighborhood {{ $labels.neighborhood }} runs without one of its fog replicas."
       - alert: FogsumNearDropoutLimit
-        expr: max(fogsum_center_findings{kind="near_dropout_limit"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="near_dropout_limit"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 20m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} neighborhoods are near or over the dropout limit."
+          summary: "Neighborhood {{ $labels.neighborhood }} is near or over the dropout limit."
       - alert: FogsumRosterExpiring
-        expr: max(fogsum_center_findings{kind="roster_expiring"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="roster_expiring"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} rosters expire soon. Run fogsum roster renew."
+          summary: "Neighborhood {{ $labels.neighborhood }} has a roster that expires soon. Run fogsum roster renew."
       - alert: FogsumCommitteeThin
-        expr: max(fogsum_center_findings{kind="thin_committee"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="thin_committee"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} committees have lost a third of their spare share holders. Run fogsum roster renew."
+          summary: "Neighborhood {{ $labels.neighborhood }} has lost a third of its spare share holders. Run fogsum roster renew."
       - alert: FogsumFaultyHolders
-        expr: max(fogsum_center_findings{kind="faulty_holders"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="faulty_holders"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} neighborhoods have share holders that answer wrongly. fogsum status names them."
+          summary: "Neighborhood {{ $labels.neighborhood }} has share holders that answer wrongly. fogsum status names them."
       - alert: FogsumRestoreIncomplete
-        expr: max(fogsum_center_findings{kind="restore_hold"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="restore_hold"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} neighborhoods lack outcomes since a restore. Run fogsum backup import."
+          summary: "Neighborhood {{ $labels.neighborhood }} lacks outcomes since a restore. Run fogsum backup import."
       - alert: FogsumTotalsWithheld
-        expr: max(increase(fogsum_center_outcomes_total{status="withheld"}[20m]) and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="withheld"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Totals were withheld in the last 20 minutes."
+          summary: "Neighborhood {{ $labels.neighborhood }} had a total withheld ({{ $labels.reason }}). Run fogsum explain."
       - alert: FogsumClockSkewed
         expr: max by (skewed_node) (abs(fogsum_center_clock_skew_seconds) and on (instance) fogsum_center_is_leader == 1) > 3
         for: 2m
@@ -75,11 +75,11 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.skewed_node }} is off by {{ $value | humanizeDuration }}. Repair its time synchronization."
       - alert: FogsumMeshTooSlow
-        expr: max(fogsum_center_findings{kind="slow_mesh"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="slow_mesh"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} meshes are too slow for their deadline. Run fogsum mesh list."
+          summary: "The {{ $labels.subject }} is too slow for its deadline. Run fogsum mesh list."
       - alert: FogsumNodeDown
         expr: up{job="fogsum"} == 0
         for: 5m

@@ -6,18 +6,18 @@ tests:
     input_series:
       - {series: 'fogsum_center_is_leader{instance="leader"}', values: 1x200 0x20}
       - {series: 'fogsum_center_is_leader{instance="follower"}', values: 0x220}
-      - {series: 'fogsum_center_findings{instance="follower",kind="overdue"}', values: 9x220}
-      - {series: 'fogsum_center_findings{instance="leader",kind="overdue"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="no_leader"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="no_roster"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="degraded_group"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="near_dropout_limit"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="roster_expiring"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="thin_committee"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="faulty_holders"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="restore_hold"}', values: 0x120 2x100}
-      - {series: 'fogsum_center_outcomes_total{instance="leader",status="withheld"}', values: 7x120 8+1x100}
-      - {series: 'fogsum_center_findings{instance="leader",kind="slow_mesh"}', values: 0x120 2x100}
+      - {series: 'fogsum_center_finding{instance="follower",kind="overdue"}', values: 1x220}
+      - {series: 'fogsum_center_finding{instance="leader",kind="overdue"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="no_leader"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="no_roster"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="degraded_group"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="near_dropout_limit"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="roster_expiring"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="thin_committee"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="faulty_holders"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="restore_hold"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="withheld",neighborhood="elm",reason="dropout"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="slow_mesh"}', values: _x121 1x100}
       - {series: 'fogsum_center_clock_skew_seconds{instance="leader",skewed_node="fog-3"}', values: _x121 -60x100}
       - {series: 'up{job="fogsum"}', values: 1x120 0x100}
       - {series: 'fogsum_center_ready', values: 1x120 0x100}
@@ -31,3 +31,9 @@ tests:
       # Every rule but FogsumCenterHasNoLeader.
       - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 19}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
+    alert_rule_test:
+      - eval_time: 195m
+        alertname: FogsumTotalsWithheld
+        exp_alerts:
+          - exp_labels: {severity: warning, neighborhood: elm, reason: dropout}
+            exp_annotations: {summary: Neighborhood elm had a total withheld (dropout). Run fogsum explain.}

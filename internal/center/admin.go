@@ -14,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/platform/telemetry"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -188,6 +189,7 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 	response.Node, response.Ready = s.config.Node, s.isReady(raftStatus)
 	response.Term, response.AppliedIndex = raftStatus.Term, raftStatus.Applied
 	response.UptimeMs = new(time.Since(s.startTime).Milliseconds())
+	response.Version = telemetry.GetVersion()
 	if raftStatus.HasLeader {
 		response.Leader = &raftStatus.Leader
 	}

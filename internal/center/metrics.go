@@ -10,7 +10,11 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-const metricPrefix = "fogsum_center_"
+const (
+	metricPrefix = "fogsum_center_"
+	// maxFindingSeries bounds the series, and so the alerts, of one kind of finding.
+	maxFindingSeries = 100
+)
 
 // metrics counts the requests of fog nodes. The other metrics are computed from
 // the node's status at each scrape.
@@ -78,7 +82,7 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(offsetMs)/1000)
 	}
 
-	status, err := n.service.GetStatus(n.raft.Reader(), 0, n.now())
+	status, err := n.service.GetStatus(n.raft.Reader(), maxFindingSeries, n.now())
 	if err != nil {
 		n.logger.Error("ledger metrics are unavailable", "error", err)
 		return
@@ -95,6 +99,13 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 	for name, count := range map[string]uint64{"published": status.PublishedCount, "withheld": status.WithheldCount} {
 		emitMetric(prometheus.CounterValue, "outcomes_total", "Outcomes in the ledger.", count,
 			prometheus.Labels{"status": name})
+	}
+	for _, finding := range status.Findings {
+		emitMetric(prometheus.GaugeValue, "finding", "1 for each finding of fogsum status, up to 100 of a kind.", 1,
+			prometheus.Labels{
+				"kind": finding.Kind, "neighborhood": finding.NeighborhoodId, "subject": finding.Subject,
+				"reason": finding.Reason,
+			})
 	}
 	for kind, count := range status.FindingCounts {
 		emitMetric(prometheus.GaugeValue, "findings", "Neighborhoods, meshes or nodes with a finding of fogsum status.",

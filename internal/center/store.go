@@ -38,7 +38,7 @@ func (s *apiStore) ListNeighborhoods() []api.Neighborhood {
 	for number, group := range state.Groups() {
 		current.neighborhoods = append(current.neighborhoods, api.Neighborhood{
 			Number: number, ID: group.Id, FirstInterval: group.FirstInterval,
-			Sites:    site.History{{Name: group.Id, Feeder: group.Feeder}},
+			Sites:    site.BuildHistory(state.ListSiteChanges(group)),
 			Replicas: group.Replicas,
 		})
 	}
@@ -99,7 +99,9 @@ func (s *apiStore) FindToken(hash []byte) *rpc.Token {
 func (s *apiStore) ListFogNodes() []*rpc.FogNodeStatus { return s.service.ListFogNodes() }
 
 func (s *apiStore) CountOverdue(neighborhood uint32) (count, oldestInterval uint32) {
-	group, timing := s.getState().GetGroup(neighborhood), s.config.Deployment.Timing
+	state := s.getState()
+	group := state.GetGroup(neighborhood)
+	timing := state.ApplyMeshTiming(group, s.config.Deployment.Timing)
 	return group.CountUnsettled(timing.IntervalAt(s.now().Add(-timing.Deadline))), group.State.SettledBefore
 }
 

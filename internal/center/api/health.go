@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -20,20 +21,26 @@ func (s *server) serveFogNodes(c *call) error {
 	}
 	return sendList(c, s.Store.ListFogNodes(), func(status *rpc.FogNodeStatus) *client.FogNode {
 		node := status.GetNode()
-		return &client.FogNode{
+		row := &client.FogNode{
 			Node: node.GetNode(), Name: node.GetName(), FailureDomain: node.GetFailureDomain(),
 			State:         classifyFogNode(status),
 			Neighborhoods: append([]string{}, neighborhoodsByNode[node.GetNode()]...),
-			MemberCount:   int(status.MemberCount), LeaderCount: int(status.LeaderCount),
+			MemberCount:   int(status.MemberCount), LeaderCount: int(status.LeaderCount), Version: status.Version,
 		}
+		if status.LastContactUnixMs != 0 {
+			row.LastContact = time.UnixMilli(status.LastContactUnixMs).UTC()
+		}
+		return row
 	})
 }
 
-// classifyFogNode infers a node's state from what the leaders of its meshes report.
+// classifyFogNode infers a node's state from its last contact, and from the leaders of its meshes.
 func classifyFogNode(status *rpc.FogNodeStatus) string {
 	switch {
 	case status.Incarnation == 0:
 		return "unregistered"
+	case status.Silent:
+		return "down"
 	case status.ReplicaCount == 0:
 		return "idle"
 	case status.MemberCount == 0:

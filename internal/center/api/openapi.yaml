@@ -355,7 +355,7 @@ components:
         kind_count: {type: integer, description: "The number of findings of this kind, including unlisted ones."}
     FogNode:
       type: object
-      required: [node, name, failure_domain, state, neighborhoods, member_count, leader_count]
+      required: [node, name, failure_domain, state, neighborhoods, member_count, leader_count, version]
       properties:
         node: {type: integer, format: int64}
         name: {type: string}
@@ -363,10 +363,12 @@ components:
         state:
           type: string
           enum: [serving, degraded, down, idle, unregistered]
-          description: A node is serving, degraded or down if it has the leader's records of all, some or none of its neighborhoods.
+          description: A node is serving, degraded or down if it serves all, some or none of its neighborhoods. It is also down after two missed polls of the center.
         neighborhoods: {type: array, items: {type: string}}
         member_count: {type: integer}
         leader_count: {type: integer}
+        version: {type: string}
+        last_contact: {type: string, format: date-time, description: The last request to any center node. Absent if unknown.}
     Info:
       type: object
       required: [deployment_id, now, interval_ms, cutoff_ms, deadline_ms, latest_interval_start, feed_cursor, scopes, reasons, remedies]

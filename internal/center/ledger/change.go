@@ -27,7 +27,7 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := u.putMeshes(change.Meshes); err != nil {
 		return err
 	}
-	if err := u.putNeighborhoods(change.Neighborhoods); err != nil {
+	if err := u.putNeighborhoods(change.Neighborhoods, change.SiteChanges); err != nil {
 		return err
 	}
 	if err := applyEach(change.Rosters, func(data []byte) error {
@@ -85,21 +85,17 @@ func (u *update) assembleChange(upload *ledgerpb.Upload) (*rpc.ApplyRequest, err
 	})
 }
 
-func (u *update) putNeighborhoods(neighborhoods []*rpc.Neighborhood) error {
-	if len(neighborhoods) == 0 {
+func (u *update) putNeighborhoods(neighborhoods []*rpc.Neighborhood, siteChanges []*rpc.SiteChange) error {
+	if len(neighborhoods)+len(siteChanges) == 0 {
 		return nil
 	}
 	if err := applyEach(neighborhoods, u.putNeighborhood); err != nil {
 		return err
 	}
-	numberByID := make(map[string]uint32, u.groups.Len())
-	for number, group := range u.Groups() {
-		if other, exists := numberByID[group.Id]; exists {
-			return Rejectf("neighborhoods %d and %d have the same id %q", other, number, group.Id)
-		}
-		numberByID[group.Id] = number
+	if err := applyEach(siteChanges, u.changeSite); err != nil {
+		return err
 	}
-	return nil
+	return u.checkNamesUnique()
 }
 
 func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
@@ -126,7 +122,12 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	default:
 		group = group.clone()
 	}
-	group.Feeder = neighborhood.Feeder
+	// Log entries of format 1 have no SiteChange, and replace the feeder.
+	if u.GetGroup(group.Number) == nil || u.Metadata.FormatVersion == 1 {
+		group.Feeder = neighborhood.Feeder
+	} else {
+		group.SiteChanges = u.ListSiteChanges(group) // The first substation outlives a change of mesh.
+	}
 	if group.Mesh != neighborhood.Mesh || !slices.Equal(group.Replicas, neighborhood.Replicas) {
 		group.Mesh = neighborhood.Mesh
 		group.setReplicas(neighborhood.Replicas, u.timing.IntervalAt(u.now))

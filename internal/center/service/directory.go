@@ -5,17 +5,20 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// groupIndex maps neighborhood IDs to groups.
+// groupIndex maps neighborhood IDs and names to groups.
 type groupIndex map[string]*ledger.Group
 
 func indexGroups(state *ledger.State) groupIndex {
 	index := make(groupIndex)
 	for _, group := range state.Groups() {
-		index[group.Id] = group
+		for _, name := range group.ListNames() {
+			index[name] = group
+		}
 	}
 	return index
 }
@@ -36,9 +39,11 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 			Node: record.Definition, Incarnation: record.Incarnation, Version: record.Version,
 			RegisteredUnixMs: record.RegisteredUnixMs,
 		}
+		status.LastContactUnixMs, status.Silent = s.getFogContact(node)
 		for _, group := range state.ListAssignedGroups(node) {
 			status.ReplicaCount++
-			if index := slices.Index(state.ListCurrentMembers(state.GetMesh(group.Mesh)), node); index >= 0 {
+			if index := slices.Index(state.ListCurrentMembers(state.GetMesh(group.Mesh)), node); index >= 0 &&
+				!status.Silent {
 				status.MemberCount++
 				if index == 0 {
 					status.LeaderCount++
@@ -73,12 +78,14 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 	state, timing := s.ledger.GetState(), s.config.Deployment.Timing
 	var list []*rpc.NeighborhoodStatus
 	for number, group := range state.Groups() {
+		siteChanges := state.ListSiteChanges(group)
+		feeder := site.BuildHistory(siteChanges).FindSite(timing.IntervalAt(now)).Feeder
 		status := &rpc.NeighborhoodStatus{
 			Neighborhood: &rpc.Neighborhood{
-				Number: number, Id: group.Id, Feeder: group.Feeder, Replicas: group.Replicas, Mesh: group.Mesh,
+				Number: number, Id: group.Id, Feeder: feeder, Replicas: group.Replicas, Mesh: group.Mesh,
 			},
 			State: group.State, EarliestChange: group.FindEarliestChange(timing, now),
-			ReplicaSince: group.ListReplicaSince(),
+			ReplicaSince: group.ListReplicaSince(), SiteChanges: siteChanges,
 		}
 		if latest := group.GetLatestRoster(); latest != nil {
 			interval := max(timing.IntervalAt(now), group.Rosters[0].FirstInterval)

@@ -29,6 +29,8 @@ var findingRemedies = map[string]string{
 	"no_leader":          remedies[outcome.ReasonNoLeader],
 	"degraded_group":     "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
 	"slow_mesh":          "Enable multicast, raise the rate or the deadline (fogsum mesh set), or move a neighborhood.",
+	"fog_node_down":      "Start the node, and check that it reaches the center.",
+	"withheld":           "Run fogsum explain for the interval.",
 	"clock_skew":         "Repair the node's time synchronization.",
 	"overdue":            "Run fogsum explain for the oldest interval.",
 	"restore_hold":       remedies[outcome.ReasonRestoreHold],
@@ -76,10 +78,12 @@ func (s *Service) GetStatus(
 		b.response.NeighborhoodCount++
 		b.checkReplicas(group)
 		b.checkProgress(group)
+		b.checkWithheld(group)
 		b.checkRoster(group, b.checkMeters(group, recentRecords[number]))
 	}
 	b.checkMeshes()
 	b.checkClocks()
+	b.checkFogContact()
 	return b.response, nil
 }
 
@@ -125,9 +129,13 @@ func (b *statusBuilder) checkReplicas(group *ledger.Group) {
 		b.addFinding("no_leader", group, nil, "%s", describeMissingLeader(b.state, group))
 		return
 	}
+	if !b.isInContact(members[0]) {
+		b.addFinding("no_leader", group, nil, "The leader, fog node %s, is down.", formatNodes(b.state, members[0]))
+		return
+	}
 	b.response.ActiveGroupCount++
 	absent := slices.DeleteFunc(slices.Clone(group.Replicas), func(node uint32) bool {
-		return slices.Contains(members, node)
+		return slices.Contains(members, node) && b.isInContact(node)
 	})
 	if len(absent) == 0 {
 		b.response.CompleteGroupCount++
@@ -147,14 +155,31 @@ func (b *statusBuilder) checkMeshes() {
 	}
 }
 
+// checkWithheld reports a withheld total for two intervals after it was settled.
+func (b *statusBuilder) checkWithheld(group *ledger.Group) {
+	last := group.LastWithheld
+	if last == nil || b.now.Sub(time.UnixMilli(last.SettledUnixMs)) > 2*b.config.Deployment.Timing.Interval {
+		return
+	}
+	reason := outcome.Reason(last.Reason)
+	b.appendFinding(&rpc.Finding{
+		Kind: "withheld", NeighborhoodId: group.Id, Reason: reason.String(),
+		Detail: fmt.Sprintf("The total of %s was withheld, with the reason %s.", b.formatStart(last.Interval), reason),
+	})
+}
+
 func (b *statusBuilder) checkProgress(group *ledger.Group) {
 	timing := b.state.ApplyMeshTiming(group, b.config.Deployment.Timing)
 	if count := group.CountUnsettled(timing.IntervalAt(b.now.Add(-timing.Deadline))); count > 0 {
 		oldest := group.State.SettledBefore
 		b.response.OverdueCount += uint64(count)
-		b.addFinding("overdue", group, nil,
-			"Intervals pending past their deadline: %d. The oldest starts at %s, with the reason %s.",
-			count, b.formatStart(oldest), b.findPendingReason(b.state, group, oldest, b.now))
+		reason := b.findPendingReason(b.state, group, oldest, b.now)
+		b.appendFinding(&rpc.Finding{
+			Kind: "overdue", NeighborhoodId: group.Id, Reason: reason.String(),
+			Detail: fmt.Sprintf("Intervals pending past their deadline: %d. The oldest starts at %s, with "+
+				"the reason %s.",
+				count, b.formatStart(oldest), reason),
+		})
 	}
 	if group.HeldCount > 0 {
 		b.addFinding("restore_hold", group, nil, "Intervals before %s without an outcome: %d.",

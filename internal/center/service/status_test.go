@@ -91,13 +91,17 @@ func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
 	}
 	withholdInterval(101)
 	withholdInterval(102)
+	const withheld = "withheld: The total of %s was withheld, with the reason dropout. []"
 	const counts = "25 of 30 enrolled meters reported, and a total needs 27."
-	checkFindings(t, c, "near_dropout_limit: At 1970-01-02T01:30:00Z, "+counts+" []", faulty)
+	checkFindings(t, c, fmt.Sprintf(withheld, "1970-01-02T01:30:00Z"),
+		"near_dropout_limit: At 1970-01-02T01:30:00Z, "+counts+" []", faulty)
 	withholdInterval(103)
-	checkFindings(t, c, "near_dropout_limit: At 1970-01-02T01:45:00Z, "+counts+" []", faulty,
+	checkFindings(t, c, fmt.Sprintf(withheld, "1970-01-02T01:45:00Z"),
+		"near_dropout_limit: At 1970-01-02T01:45:00Z, "+counts+" []", faulty,
 		"silent_meters: Meters that missed each of the last 4 intervals: 2. [n0-m0 n0-m1]")
 	withholdInterval(104)
-	checkFindings(t, c, "near_dropout_limit: At 1970-01-02T02:00:00Z, "+counts+" []",
+	checkFindings(t, c, fmt.Sprintf(withheld, "1970-01-02T02:00:00Z"),
+		"near_dropout_limit: At 1970-01-02T02:00:00Z, "+counts+" []",
 		"silent_meters: Meters that missed each of the last 4 intervals: 5. [n0-m0 n0-m1 n0-m2 n0-m3 n0-m4]",
 		"thin_committee: 5 of 30 share holders are retired or silent, and a total needs 21. []")
 

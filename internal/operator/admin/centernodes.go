@@ -65,22 +65,27 @@ func (c *Client) FetchStatus(ctx context.Context, findingLimit uint32) (*rpc.Get
 
 const centerStateReady = "ready"
 
-// describeCenterStates returns the state of each of members.
-func (c *Client) describeCenterStates(ctx context.Context, members []*rpc.CenterNode) []string {
-	addresses, states := make([]string, len(members)), make([]string, len(members))
+// probeMembers returns the state and the software version of each of members.
+func (c *Client) probeMembers(ctx context.Context, members []*rpc.CenterNode) (states, versions []string) {
+	addresses := make([]string, len(members))
 	for index, member := range members {
 		addresses[index] = member.RpcAddress
 	}
 	for index, probe := range c.probeCenters(ctx, addresses, 0) {
-		switch {
-		case probe.err != nil || probe.status.Node != members[index].Node:
-			states[index] = "unreachable"
-		case !probe.status.Ready || !members[index].Voter:
-			states[index] = "not ready"
-		default:
-			states[index] = centerStateReady
+		state := centerStateReady
+		if probe.err != nil || probe.status.Node != members[index].Node {
+			state = "unreachable"
+		} else if !probe.status.Ready || !members[index].Voter {
+			state = "not ready"
 		}
+		states, versions = append(states, state), append(versions, probe.status.GetVersion())
 	}
+	return states, versions
+}
+
+// describeCenterStates returns the state of each of members.
+func (c *Client) describeCenterStates(ctx context.Context, members []*rpc.CenterNode) []string {
+	states, _ := c.probeMembers(ctx, members)
 	return states
 }
 

@@ -9,8 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"text/tabwriter"
 	"time"
 
 	"fogsum.example/fogsum/internal/operator/provision"
@@ -18,49 +16,39 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 )
 
-func newTable(output io.Writer, columns ...string) *tabwriter.Writer {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, strings.Join(columns, "\t"))
-	return table
-}
-
-// WriteNodes writes a table of the center and fog nodes.
-func (c *Client) WriteNodes(ctx context.Context, output io.Writer) error {
+// ListNodes returns a table of the center and fog nodes.
+func (c *Client) ListNodes(ctx context.Context) (*Table, error) {
 	topology, err := c.FetchTopology(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	status, err := c.FetchStatus(ctx, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	table := newTable(output, "NODE", "STATE", "ADDRESS", "SUBSTATION", "FAILURE DOMAIN", "REPLICAS", "SERVING",
-		"LEADING")
-	for index, state := range c.describeCenterStates(ctx, status.CenterNodes) {
-		member := status.CenterNodes[index]
-		fmt.Fprintf(table, "%s\t%s\t%s\t-\t-\t-\t-\t-\n", newCenterIdentity(member.Node), state, member.RpcAddress)
+	table := &Table{columns: []string{
+		"node", "state", "address", "substation", "failure_domain", "replicas", "serving", "leading", "version",
+		"last_contact",
+	}}
+	states, versions := c.probeMembers(ctx, status.CenterNodes)
+	for index, member := range status.CenterNodes {
+		table.addRow(newCenterIdentity(member.Node).String(), states[index], member.RpcAddress,
+			nil, nil, nil, nil, nil, versions[index], nil)
 	}
 	for _, fog := range topology.FogNodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\n", newFogIdentity(fog.Node.Node), describeFogState(fog),
-			fog.Node.RpcAddress, fog.Node.Name, fog.Node.FailureDomain, fog.ReplicaCount, fog.MemberCount,
-			fog.LeaderCount)
+		table.addRow(newFogIdentity(fog.Node.Node).String(), describeFogState(fog), fog.Node.RpcAddress,
+			fog.Node.Name, fog.Node.FailureDomain, fog.ReplicaCount, fog.MemberCount, fog.LeaderCount,
+			fog.Version, makeTimeCell(fog.LastContactUnixMs))
 	}
-	return table.Flush()
+	return table, nil
 }
 
-// WriteNeighborhoods writes a table of the neighborhoods.
-func (c *Client) WriteNeighborhoods(ctx context.Context, output io.Writer) error {
-	topology, err := c.FetchTopology(ctx)
-	if err != nil {
-		return err
+// makeTimeCell returns nil for 0.
+func makeTimeCell(unixMs int64) any {
+	if unixMs == 0 {
+		return nil
 	}
-	table := newTable(output, "NEIGHBORHOOD", "FEEDER", "METERS", "EPOCH", "VERSION", "REPLICAS", "SERVING")
-	for _, status := range topology.Neighborhoods {
-		n := status.Neighborhood
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%s\t%d\n", n.Id, n.Feeder, status.EnrolledCount,
-			status.Epoch, status.RosterVersion, formatFogNodes(n.Replicas), len(topology.findMesh(n.Mesh).GetMembers()))
-	}
-	return table.Flush()
+	return formatTime(time.UnixMilli(unixMs))
 }
 
 // WriteRoster writes the latest roster of a neighborhood.
@@ -87,21 +75,14 @@ func (c *Client) WriteRoster(ctx context.Context, output io.Writer, neighborhood
 	return table.Flush()
 }
 
-// WriteTokens writes a table of the API tokens.
-func (c *Client) WriteTokens(ctx context.Context, output io.Writer) error {
+// TabulateTokens returns a table of the API tokens.
+func (c *Client) TabulateTokens(ctx context.Context) (*Table, error) {
 	tokens, err := c.ListTokens(ctx)
-	if err != nil {
-		return err
-	}
-	table := newTable(output, "NAME", "SCOPES", "EXPIRES")
+	table := &Table{columns: []string{"name", "scopes", "expires"}}
 	for _, token := range tokens {
-		expiry := "never"
-		if token.ExpiryUnixMs != 0 {
-			expiry = formatTime(time.UnixMilli(token.ExpiryUnixMs))
-		}
-		fmt.Fprintf(table, "%s\t%s\t%s\n", token.Name, strings.Join(token.Scopes, ","), expiry)
+		table.addRow(token.Name, token.Scopes, makeTimeCell(token.ExpiryUnixMs))
 	}
-	return table.Flush()
+	return table, err
 }
 
 // ExportRoutes writes each neighborhood's signed route to outputDirectory, in a

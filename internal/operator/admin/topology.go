@@ -3,11 +3,8 @@ package admin
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
-
-	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -86,12 +83,13 @@ func (t Topology) MapSubstations() map[string]uint32 {
 
 const fogStateUp = "up"
 
-// describeFogState judges a node by its meshes, so one without neighborhoods
-// counts as up from its first start on.
+// describeFogState judges a node by its last contact, and by the leaders of its meshes.
 func describeFogState(status *rpc.FogNodeStatus) string {
 	switch {
 	case status.Incarnation == 0:
 		return "not started"
+	case status.Silent:
+		return "down"
 	case status.MemberCount >= status.ReplicaCount:
 		return fogStateUp
 	case status.MemberCount == 0:
@@ -112,48 +110,4 @@ func formatFogNodes(nodes []uint32) string {
 		names[index] = newFogIdentity(node).String()
 	}
 	return strings.Join(names, " ")
-}
-
-// UpdateNeighborhood sets a neighborhood's feeder, and moves it to the mesh of a
-// substation. An empty value leaves its field unchanged.
-func (c *Client) UpdateNeighborhood(
-	ctx context.Context, id, feeder, substation string,
-) (warnings []string, err error) {
-	topology, err := c.FetchTopology(ctx)
-	if err != nil {
-		return nil, err
-	}
-	index := slices.IndexFunc(topology.Neighborhoods, func(status *rpc.NeighborhoodStatus) bool {
-		return status.Neighborhood.Id == id
-	})
-	if index < 0 {
-		return nil, fmt.Errorf("neighborhood %q does not exist", id)
-	}
-	status := topology.Neighborhoods[index]
-	n := proto.CloneOf(status.Neighborhood)
-	n.Feeder = cmp.Or(feeder, n.Feeder)
-	if substation != "" && substation != topology.findMesh(n.Mesh).GetMesh().GetName() {
-		if warnings, err = c.moveNeighborhood(topology, status, n, substation); err != nil {
-			return nil, err
-		}
-	}
-	return warnings, c.Apply(ctx, &rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{n}})
-}
-
-// moveNeighborhood puts n, a copy of status.Neighborhood, into the mesh of substation.
-func (c *Client) moveNeighborhood(
-	topology Topology, status *rpc.NeighborhoodStatus, n *rpc.Neighborhood, substation string,
-) (warnings []string, err error) {
-	primary, ok := topology.MapSubstations()[substation]
-	if !ok {
-		return nil, fmt.Errorf("substation %q has no fog node", substation)
-	}
-	// A new mesh takes its backups from the replicas that the meters know.
-	replicaCount := len(n.Replicas)
-	backups := slices.DeleteFunc(n.Replicas, func(node uint32) bool { return node == primary })
-	n.Replicas = append([]uint32{primary}, backups...)[:replicaCount]
-	if warnings, err = topology.PlaceReplicas([]Unplaced{{n, int(status.EnrolledCount), replicaCount}}); err != nil {
-		return nil, err
-	}
-	return warnings, c.checkRoutable(status, n.Replicas)
 }

@@ -40,7 +40,9 @@ type ApplyRequest struct {
 	Tokens            []*Token `protobuf:"bytes,6,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	RevokedTokenNames []string `protobuf:"bytes,7,rep,name=revoked_token_names,json=revokedTokenNames,proto3" json:"revoked_token_names,omitempty"`
 	// Applied after fog_nodes and before neighborhoods.
-	Meshes        []*Mesh `protobuf:"bytes,8,rep,name=meshes,proto3" json:"meshes,omitempty"`
+	Meshes []*Mesh `protobuf:"bytes,8,rep,name=meshes,proto3" json:"meshes,omitempty"`
+	// Applied after neighborhoods.
+	SiteChanges   []*SiteChange `protobuf:"bytes,30,rep,name=site_changes,json=siteChanges,proto3" json:"site_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +126,92 @@ func (x *ApplyRequest) GetMeshes() []*Mesh {
 	return nil
 }
 
+func (x *ApplyRequest) GetSiteChanges() []*SiteChange {
+	if x != nil {
+		return x.SiteChanges
+	}
+	return nil
+}
+
+// SiteChange sets a neighborhood's name, feeder or substation from an interval on.
+type SiteChange struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	// In a request, zero means the open interval.
+	FirstInterval uint32 `protobuf:"varint,2,opt,name=first_interval,json=firstInterval,proto3" json:"first_interval,omitempty"`
+	// An empty field keeps its previous value.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Feeder        string `protobuf:"bytes,4,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Substation    string `protobuf:"bytes,5,opt,name=substation,proto3" json:"substation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteChange) Reset() {
+	*x = SiteChange{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteChange) ProtoMessage() {}
+
+func (x *SiteChange) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteChange.ProtoReflect.Descriptor instead.
+func (*SiteChange) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SiteChange) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *SiteChange) GetFirstInterval() uint32 {
+	if x != nil {
+		return x.FirstInterval
+	}
+	return 0
+}
+
+func (x *SiteChange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SiteChange) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *SiteChange) GetSubstation() string {
+	if x != nil {
+		return x.Substation
+	}
+	return ""
+}
+
 type ApplyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of rosters that were not already stored.
@@ -134,7 +222,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +234,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +247,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ApplyResponse) GetNewRosterCount() uint32 {
@@ -188,7 +276,7 @@ type FogNode struct {
 
 func (x *FogNode) Reset() {
 	*x = FogNode{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +288,7 @@ func (x *FogNode) String() string {
 func (*FogNode) ProtoMessage() {}
 
 func (x *FogNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +301,7 @@ func (x *FogNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNode.ProtoReflect.Descriptor instead.
 func (*FogNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FogNode) GetNode() uint32 {
@@ -269,7 +357,8 @@ type Neighborhood struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// The ID of a number never changes.
-	Id     string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// A put sets only the first feeder: see SiteChange. A listing has the current one.
 	Feeder string `protobuf:"bytes,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// Those of the mesh. A change uses them only if mesh is zero.
 	Replicas []uint32 `protobuf:"varint,4,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
@@ -282,7 +371,7 @@ type Neighborhood struct {
 
 func (x *Neighborhood) Reset() {
 	*x = Neighborhood{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +383,7 @@ func (x *Neighborhood) String() string {
 func (*Neighborhood) ProtoMessage() {}
 
 func (x *Neighborhood) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +396,7 @@ func (x *Neighborhood) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Neighborhood.ProtoReflect.Descriptor instead.
 func (*Neighborhood) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Neighborhood) GetNumber() uint32 {
@@ -360,7 +449,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +461,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +474,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Token) GetName() string {
@@ -424,7 +513,7 @@ type ListFogNodesRequest struct {
 
 func (x *ListFogNodesRequest) Reset() {
 	*x = ListFogNodesRequest{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +525,7 @@ func (x *ListFogNodesRequest) String() string {
 func (*ListFogNodesRequest) ProtoMessage() {}
 
 func (x *ListFogNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +538,7 @@ func (x *ListFogNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFogNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListFogNodesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type ListFogNodesResponse struct {
@@ -461,7 +550,7 @@ type ListFogNodesResponse struct {
 
 func (x *ListFogNodesResponse) Reset() {
 	*x = ListFogNodesResponse{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +562,7 @@ func (x *ListFogNodesResponse) String() string {
 func (*ListFogNodesResponse) ProtoMessage() {}
 
 func (x *ListFogNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +575,7 @@ func (x *ListFogNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFogNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListFogNodesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListFogNodesResponse) GetNodes() []*FogNodeStatus {
@@ -508,14 +597,18 @@ type FogNodeStatus struct {
 	MemberCount  uint32 `protobuf:"varint,7,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	LeaderCount  uint32 `protobuf:"varint,8,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// The software version of the latest registration.
-	Version       string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	// The last request to any center node. Zero if it is unknown.
+	LastContactUnixMs int64 `protobuf:"varint,30,opt,name=last_contact_unix_ms,json=lastContactUnixMs,proto3" json:"last_contact_unix_ms,omitempty"`
+	// No center node has had a request within the timeout.
+	Silent        bool `protobuf:"varint,31,opt,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FogNodeStatus) Reset() {
 	*x = FogNodeStatus{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +620,7 @@ func (x *FogNodeStatus) String() string {
 func (*FogNodeStatus) ProtoMessage() {}
 
 func (x *FogNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +633,7 @@ func (x *FogNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNodeStatus.ProtoReflect.Descriptor instead.
 func (*FogNodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FogNodeStatus) GetNode() *FogNode {
@@ -592,6 +685,20 @@ func (x *FogNodeStatus) GetVersion() string {
 	return ""
 }
 
+func (x *FogNodeStatus) GetLastContactUnixMs() int64 {
+	if x != nil {
+		return x.LastContactUnixMs
+	}
+	return 0
+}
+
+func (x *FogNodeStatus) GetSilent() bool {
+	if x != nil {
+		return x.Silent
+	}
+	return false
+}
+
 type ListMeshesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -600,7 +707,7 @@ type ListMeshesRequest struct {
 
 func (x *ListMeshesRequest) Reset() {
 	*x = ListMeshesRequest{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +719,7 @@ func (x *ListMeshesRequest) String() string {
 func (*ListMeshesRequest) ProtoMessage() {}
 
 func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +732,7 @@ func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeshesRequest.ProtoReflect.Descriptor instead.
 func (*ListMeshesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type ListMeshesResponse struct {
@@ -637,7 +744,7 @@ type ListMeshesResponse struct {
 
 func (x *ListMeshesResponse) Reset() {
 	*x = ListMeshesResponse{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +756,7 @@ func (x *ListMeshesResponse) String() string {
 func (*ListMeshesResponse) ProtoMessage() {}
 
 func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +769,7 @@ func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeshesResponse.ProtoReflect.Descriptor instead.
 func (*ListMeshesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListMeshesResponse) GetMeshes() []*MeshStatus {
@@ -687,7 +794,7 @@ type MeshStatus struct {
 
 func (x *MeshStatus) Reset() {
 	*x = MeshStatus{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +806,7 @@ func (x *MeshStatus) String() string {
 func (*MeshStatus) ProtoMessage() {}
 
 func (x *MeshStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +819,7 @@ func (x *MeshStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeshStatus.ProtoReflect.Descriptor instead.
 func (*MeshStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MeshStatus) GetMesh() *Mesh {
@@ -758,7 +865,7 @@ type ListNeighborhoodsRequest struct {
 
 func (x *ListNeighborhoodsRequest) Reset() {
 	*x = ListNeighborhoodsRequest{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +877,7 @@ func (x *ListNeighborhoodsRequest) String() string {
 func (*ListNeighborhoodsRequest) ProtoMessage() {}
 
 func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +890,7 @@ func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsRequest.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type ListNeighborhoodsResponse struct {
@@ -795,7 +902,7 @@ type ListNeighborhoodsResponse struct {
 
 func (x *ListNeighborhoodsResponse) Reset() {
 	*x = ListNeighborhoodsResponse{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +914,7 @@ func (x *ListNeighborhoodsResponse) String() string {
 func (*ListNeighborhoodsResponse) ProtoMessage() {}
 
 func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +927,7 @@ func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsResponse.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListNeighborhoodsResponse) GetNeighborhoods() []*NeighborhoodStatus {
@@ -845,14 +952,18 @@ type NeighborhoodStatus struct {
 	EarliestChange uint32 `protobuf:"varint,7,opt,name=earliest_change,json=earliestChange,proto3" json:"earliest_change,omitempty"`
 	// For each replica, the interval in which it became one, or 0 for an initial
 	// replica. Meters may not yet know a recent one.
-	ReplicaSince  []uint32 `protobuf:"varint,8,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaSince []uint32 `protobuf:"varint,8,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
+	// Ascending. The first has first_interval 0, and sets every field.
+	SiteChanges []*SiteChange `protobuf:"bytes,30,rep,name=site_changes,json=siteChanges,proto3" json:"site_changes,omitempty"`
+	// The interval after the neighborhood's last. Zero if no closure is scheduled.
+	ClosingInterval uint32 `protobuf:"varint,31,opt,name=closing_interval,json=closingInterval,proto3" json:"closing_interval,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NeighborhoodStatus) Reset() {
 	*x = NeighborhoodStatus{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +975,7 @@ func (x *NeighborhoodStatus) String() string {
 func (*NeighborhoodStatus) ProtoMessage() {}
 
 func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +988,7 @@ func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodStatus.ProtoReflect.Descriptor instead.
 func (*NeighborhoodStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NeighborhoodStatus) GetNeighborhood() *Neighborhood {
@@ -936,6 +1047,20 @@ func (x *NeighborhoodStatus) GetReplicaSince() []uint32 {
 	return nil
 }
 
+func (x *NeighborhoodStatus) GetSiteChanges() []*SiteChange {
+	if x != nil {
+		return x.SiteChanges
+	}
+	return nil
+}
+
+func (x *NeighborhoodStatus) GetClosingInterval() uint32 {
+	if x != nil {
+		return x.ClosingInterval
+	}
+	return 0
+}
+
 type ListRostersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty: every neighborhood.
@@ -946,7 +1071,7 @@ type ListRostersRequest struct {
 
 func (x *ListRostersRequest) Reset() {
 	*x = ListRostersRequest{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1083,7 @@ func (x *ListRostersRequest) String() string {
 func (*ListRostersRequest) ProtoMessage() {}
 
 func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1096,7 @@ func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersRequest.ProtoReflect.Descriptor instead.
 func (*ListRostersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRostersRequest) GetNeighborhoodIds() []string {
@@ -990,7 +1115,7 @@ type ListRostersResponse struct {
 
 func (x *ListRostersResponse) Reset() {
 	*x = ListRostersResponse{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1127,7 @@ func (x *ListRostersResponse) String() string {
 func (*ListRostersResponse) ProtoMessage() {}
 
 func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1140,7 @@ func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersResponse.ProtoReflect.Descriptor instead.
 func (*ListRostersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRostersResponse) GetRosters() [][]byte {
@@ -1034,7 +1159,7 @@ type ListEpochKeysRequest struct {
 
 func (x *ListEpochKeysRequest) Reset() {
 	*x = ListEpochKeysRequest{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1171,7 @@ func (x *ListEpochKeysRequest) String() string {
 func (*ListEpochKeysRequest) ProtoMessage() {}
 
 func (x *ListEpochKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1184,7 @@ func (x *ListEpochKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochKeysRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListEpochKeysRequest) GetNeighborhoods() []uint32 {
@@ -1079,7 +1204,7 @@ type ListEpochKeysResponse struct {
 
 func (x *ListEpochKeysResponse) Reset() {
 	*x = ListEpochKeysResponse{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1216,7 @@ func (x *ListEpochKeysResponse) String() string {
 func (*ListEpochKeysResponse) ProtoMessage() {}
 
 func (x *ListEpochKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1229,7 @@ func (x *ListEpochKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochKeysResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListEpochKeysResponse) GetKeys() []*StoreEpochKey {
@@ -1122,7 +1247,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1259,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1272,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type ListTokensResponse struct {
@@ -1159,7 +1284,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1296,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1309,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -1204,7 +1329,7 @@ type AddCenterNodeRequest struct {
 
 func (x *AddCenterNodeRequest) Reset() {
 	*x = AddCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1341,7 @@ func (x *AddCenterNodeRequest) String() string {
 func (*AddCenterNodeRequest) ProtoMessage() {}
 
 func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1354,7 @@ func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddCenterNodeRequest) GetNode() uint32 {
@@ -1254,7 +1379,7 @@ type AddCenterNodeResponse struct {
 
 func (x *AddCenterNodeResponse) Reset() {
 	*x = AddCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1391,7 @@ func (x *AddCenterNodeResponse) String() string {
 func (*AddCenterNodeResponse) ProtoMessage() {}
 
 func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1404,7 @@ func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type RemoveCenterNodeRequest struct {
@@ -1291,7 +1416,7 @@ type RemoveCenterNodeRequest struct {
 
 func (x *RemoveCenterNodeRequest) Reset() {
 	*x = RemoveCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1428,7 @@ func (x *RemoveCenterNodeRequest) String() string {
 func (*RemoveCenterNodeRequest) ProtoMessage() {}
 
 func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1441,7 @@ func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveCenterNodeRequest) GetNode() uint32 {
@@ -1334,7 +1459,7 @@ type RemoveCenterNodeResponse struct {
 
 func (x *RemoveCenterNodeResponse) Reset() {
 	*x = RemoveCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1471,7 @@ func (x *RemoveCenterNodeResponse) String() string {
 func (*RemoveCenterNodeResponse) ProtoMessage() {}
 
 func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1484,7 @@ func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type BackupRequest struct {
@@ -1370,7 +1495,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1507,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1520,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type BackupResponse struct {
@@ -1407,7 +1532,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1544,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1557,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1452,7 +1577,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1589,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1602,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ImportOutcomesRequest) GetOutcomes() [][]byte {
@@ -1497,7 +1622,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1634,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1647,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ImportOutcomesResponse) GetNewOutcomeCount() uint32 {
@@ -1542,7 +1667,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1679,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1692,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatusRequest) GetFindingLimit() uint32 {
@@ -1590,7 +1715,9 @@ type GetStatusResponse struct {
 	CenterNodes  []*CenterNode `protobuf:"bytes,6,rep,name=center_nodes,json=centerNodes,proto3" json:"center_nodes,omitempty"`
 	NowUnixMs    int64         `protobuf:"varint,7,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	// The monotonic time since the node started. Absent from a node of an earlier release.
-	UptimeMs          *int64 `protobuf:"varint,30,opt,name=uptime_ms,json=uptimeMs,proto3,oneof" json:"uptime_ms,omitempty"`
+	UptimeMs *int64 `protobuf:"varint,30,opt,name=uptime_ms,json=uptimeMs,proto3,oneof" json:"uptime_ms,omitempty"`
+	// The software version.
+	Version           string `protobuf:"bytes,31,opt,name=version,proto3" json:"version,omitempty"`
 	FogNodeCount      uint32 `protobuf:"varint,8,opt,name=fog_node_count,json=fogNodeCount,proto3" json:"fog_node_count,omitempty"`
 	NeighborhoodCount uint32 `protobuf:"varint,9,opt,name=neighborhood_count,json=neighborhoodCount,proto3" json:"neighborhood_count,omitempty"`
 	// Neighborhoods whose mesh has a leader that has not restarted.
@@ -1616,7 +1743,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1755,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1768,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStatusResponse) GetNode() uint32 {
@@ -1698,6 +1825,13 @@ func (x *GetStatusResponse) GetUptimeMs() int64 {
 		return *x.UptimeMs
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 func (x *GetStatusResponse) GetFogNodeCount() uint32 {
@@ -1798,7 +1932,7 @@ type CenterNode struct {
 
 func (x *CenterNode) Reset() {
 	*x = CenterNode{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1944,7 @@ func (x *CenterNode) String() string {
 func (*CenterNode) ProtoMessage() {}
 
 func (x *CenterNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1957,7 @@ func (x *CenterNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CenterNode.ProtoReflect.Descriptor instead.
 func (*CenterNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CenterNode) GetNode() uint32 {
@@ -1866,14 +2000,16 @@ type Finding struct {
 	// For silent_meters and faulty_holders.
 	MeterIds []string `protobuf:"bytes,5,rep,name=meter_ids,json=meterIds,proto3" json:"meter_ids,omitempty"`
 	// Replaces neighborhood_id in a finding about a mesh or a node, as in "mesh north" or "fog-3".
-	Subject       string `protobuf:"bytes,10,opt,name=subject,proto3" json:"subject,omitempty"`
+	Subject string `protobuf:"bytes,10,opt,name=subject,proto3" json:"subject,omitempty"`
+	// For overdue and withheld: the reason of the HTTP API.
+	Reason        string `protobuf:"bytes,30,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2021,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2034,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Finding) GetKind() string {
@@ -1943,6 +2079,13 @@ func (x *Finding) GetSubject() string {
 	return ""
 }
 
+func (x *Finding) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type ExplainRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	NeighborhoodId string                 `protobuf:"bytes,1,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
@@ -1953,7 +2096,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2108,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2121,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExplainRequest) GetNeighborhoodId() string {
@@ -2018,7 +2161,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2173,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2186,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExplainResponse) GetStatus() string {
@@ -2123,11 +2266,187 @@ func (x *ExplainResponse) GetMesh() *MeshStatus {
 	return nil
 }
 
+type FindMeterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MeterId       string                 `protobuf:"bytes,1,opt,name=meter_id,json=meterId,proto3" json:"meter_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindMeterRequest) Reset() {
+	*x = FindMeterRequest{}
+	mi := &file_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindMeterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindMeterRequest) ProtoMessage() {}
+
+func (x *FindMeterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindMeterRequest.ProtoReflect.Descriptor instead.
+func (*FindMeterRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *FindMeterRequest) GetMeterId() string {
+	if x != nil {
+		return x.MeterId
+	}
+	return ""
+}
+
+type FindMeterResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of time, and never empty.
+	Enrollments []*EnrollmentPeriod `protobuf:"bytes,1,rep,name=enrollments,proto3" json:"enrollments,omitempty"`
+	// The last interval whose outcome counts a report of the meter, or zero.
+	LastReportedInterval uint32 `protobuf:"varint,2,opt,name=last_reported_interval,json=lastReportedInterval,proto3" json:"last_reported_interval,omitempty"`
+	// The number of later outcomes for which the meter was enrolled.
+	MissedCount   uint32 `protobuf:"varint,3,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindMeterResponse) Reset() {
+	*x = FindMeterResponse{}
+	mi := &file_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindMeterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindMeterResponse) ProtoMessage() {}
+
+func (x *FindMeterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindMeterResponse.ProtoReflect.Descriptor instead.
+func (*FindMeterResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *FindMeterResponse) GetEnrollments() []*EnrollmentPeriod {
+	if x != nil {
+		return x.Enrollments
+	}
+	return nil
+}
+
+func (x *FindMeterResponse) GetLastReportedInterval() uint32 {
+	if x != nil {
+		return x.LastReportedInterval
+	}
+	return 0
+}
+
+func (x *FindMeterResponse) GetMissedCount() uint32 {
+	if x != nil {
+		return x.MissedCount
+	}
+	return 0
+}
+
+type EnrollmentPeriod struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	NeighborhoodId string                 `protobuf:"bytes,1,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
+	// The intervals are from <= t < until. An until of zero means no end.
+	From          uint32 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Until         uint32 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnrollmentPeriod) Reset() {
+	*x = EnrollmentPeriod{}
+	mi := &file_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnrollmentPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnrollmentPeriod) ProtoMessage() {}
+
+func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnrollmentPeriod.ProtoReflect.Descriptor instead.
+func (*EnrollmentPeriod) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *EnrollmentPeriod) GetNeighborhoodId() string {
+	if x != nil {
+		return x.NeighborhoodId
+	}
+	return ""
+}
+
+func (x *EnrollmentPeriod) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *EnrollmentPeriod) GetUntil() uint32 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *EnrollmentPeriod) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\xcd\x02\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\x87\x03\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
@@ -2135,7 +2454,17 @@ const file_admin_proto_rawDesc = "" +
 	"\x11removed_fog_nodes\x18\x05 \x03(\rR\x0fremovedFogNodes\x12(\n" +
 	"\x06tokens\x18\x06 \x03(\v2\x10.fogsum.v1.TokenR\x06tokens\x12.\n" +
 	"\x13revoked_token_names\x18\a \x03(\tR\x11revokedTokenNames\x12'\n" +
-	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshesJ\x04\b\x04\x10\x05\"9\n" +
+	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshes\x128\n" +
+	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChangesJ\x04\b\x04\x10\x05\"\xa3\x01\n" +
+	"\n" +
+	"SiteChange\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
+	"\x0efirst_interval\x18\x02 \x01(\rR\rfirstInterval\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
+	"\x06feeder\x18\x04 \x01(\tR\x06feeder\x12\x1e\n" +
+	"\n" +
+	"substation\x18\x05 \x01(\tR\n" +
+	"substation\"9\n" +
 	"\rApplyResponse\x12(\n" +
 	"\x10new_roster_count\x18\x01 \x01(\rR\x0enewRosterCount\"\xd8\x01\n" +
 	"\aFogNode\x12\x12\n" +
@@ -2160,7 +2489,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\"\x15\n" +
 	"\x13ListFogNodesRequest\"F\n" +
 	"\x14ListFogNodesResponse\x12.\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x18.fogsum.v1.FogNodeStatusR\x05nodes\"\x98\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x18.fogsum.v1.FogNodeStatusR\x05nodes\"\xe1\x02\n" +
 	"\rFogNodeStatus\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12,\n" +
@@ -2168,7 +2497,9 @@ const file_admin_proto_rawDesc = "" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fmember_count\x18\a \x01(\rR\vmemberCount\x12!\n" +
 	"\fleader_count\x18\b \x01(\rR\vleaderCount\x12\x18\n" +
-	"\aversion\x18\t \x01(\tR\aversionJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x13\n" +
+	"\aversion\x18\t \x01(\tR\aversion\x12/\n" +
+	"\x14last_contact_unix_ms\x18\x1e \x01(\x03R\x11lastContactUnixMs\x12\x16\n" +
+	"\x06silent\x18\x1f \x01(\bR\x06silentJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x13\n" +
 	"\x11ListMeshesRequest\"C\n" +
 	"\x12ListMeshesResponse\x12-\n" +
 	"\x06meshes\x18\x01 \x03(\v2\x15.fogsum.v1.MeshStatusR\x06meshes\"\xb1\x01\n" +
@@ -2182,7 +2513,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\"\x1a\n" +
 	"\x18ListNeighborhoodsRequest\"`\n" +
 	"\x19ListNeighborhoodsResponse\x12C\n" +
-	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xc6\x02\n" +
+	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xab\x03\n" +
 	"\x12NeighborhoodStatus\x12;\n" +
 	"\fneighborhood\x18\x01 \x01(\v2\x17.fogsum.v1.NeighborhoodR\fneighborhood\x12+\n" +
 	"\x05state\x18\x02 \x01(\v2\x15.fogsum.v1.GroupStateR\x05state\x12\x14\n" +
@@ -2191,7 +2522,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x05route\x18\x05 \x01(\fR\x05route\x12%\n" +
 	"\x0eenrolled_count\x18\x06 \x01(\rR\renrolledCount\x12'\n" +
 	"\x0fearliest_change\x18\a \x01(\rR\x0eearliestChange\x12#\n" +
-	"\rreplica_since\x18\b \x03(\rR\freplicaSince\"?\n" +
+	"\rreplica_since\x18\b \x03(\rR\freplicaSince\x128\n" +
+	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12)\n" +
+	"\x10closing_interval\x18\x1f \x01(\rR\x0fclosingInterval\"?\n" +
 	"\x12ListRostersRequest\x12)\n" +
 	"\x10neighborhood_ids\x18\x01 \x03(\tR\x0fneighborhoodIds\"/\n" +
 	"\x13ListRostersResponse\x12\x18\n" +
@@ -2219,7 +2552,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x16ImportOutcomesResponse\x12*\n" +
 	"\x11new_outcome_count\x18\x01 \x01(\rR\x0fnewOutcomeCount\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xac\a\n" +
+	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xc6\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -2228,7 +2561,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x128\n" +
 	"\fcenter_nodes\x18\x06 \x03(\v2\x15.fogsum.v1.CenterNodeR\vcenterNodes\x12\x1e\n" +
 	"\vnow_unix_ms\x18\a \x01(\x03R\tnowUnixMs\x12 \n" +
-	"\tuptime_ms\x18\x1e \x01(\x03H\x01R\buptimeMs\x88\x01\x01\x12$\n" +
+	"\tuptime_ms\x18\x1e \x01(\x03H\x01R\buptimeMs\x88\x01\x01\x12\x18\n" +
+	"\aversion\x18\x1f \x01(\tR\aversion\x12$\n" +
 	"\x0efog_node_count\x18\b \x01(\rR\ffogNodeCount\x12-\n" +
 	"\x12neighborhood_count\x18\t \x01(\rR\x11neighborhoodCount\x12,\n" +
 	"\x12active_group_count\x18\n" +
@@ -2254,7 +2588,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
 	"rpcAddress\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x1c\n" +
-	"\tconnected\x18\x04 \x01(\bR\tconnected\"\xad\x01\n" +
+	"\tconnected\x18\x04 \x01(\bR\tconnected\"\xc5\x01\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12\x16\n" +
@@ -2262,7 +2596,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06remedy\x18\x04 \x01(\tR\x06remedy\x12\x1b\n" +
 	"\tmeter_ids\x18\x05 \x03(\tR\bmeterIds\x12\x18\n" +
 	"\asubject\x18\n" +
-	" \x01(\tR\asubject\"U\n" +
+	" \x01(\tR\asubject\x12\x16\n" +
+	"\x06reason\x18\x1e \x01(\tR\x06reason\"U\n" +
 	"\x0eExplainRequest\x12'\n" +
 	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\"\x8a\x03\n" +
@@ -2278,7 +2613,18 @@ const file_admin_proto_rawDesc = "" +
 	"\x11faulty_holder_ids\x18\t \x03(\tR\x0ffaultyHolderIds\x12+\n" +
 	"\x05state\x18\n" +
 	" \x01(\v2\x15.fogsum.v1.GroupStateR\x05state\x12)\n" +
-	"\x04mesh\x18\x14 \x01(\v2\x15.fogsum.v1.MeshStatusR\x04mesh2\xc7\b\n" +
+	"\x04mesh\x18\x14 \x01(\v2\x15.fogsum.v1.MeshStatusR\x04mesh\"-\n" +
+	"\x10FindMeterRequest\x12\x19\n" +
+	"\bmeter_id\x18\x01 \x01(\tR\ameterId\"\xab\x01\n" +
+	"\x11FindMeterResponse\x12=\n" +
+	"\venrollments\x18\x01 \x03(\v2\x1b.fogsum.v1.EnrollmentPeriodR\venrollments\x124\n" +
+	"\x16last_reported_interval\x18\x02 \x01(\rR\x14lastReportedInterval\x12!\n" +
+	"\fmissed_count\x18\x03 \x01(\rR\vmissedCount\"w\n" +
+	"\x10EnrollmentPeriod\x12'\n" +
+	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\rR\x05until\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key2\x8f\t\n" +
 	"\x05Admin\x12:\n" +
 	"\x05Apply\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
@@ -2295,7 +2641,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06Backup\x12\x18.fogsum.v1.BackupRequest\x1a\x19.fogsum.v1.BackupResponse0\x01\x12U\n" +
 	"\x0eImportOutcomes\x12 .fogsum.v1.ImportOutcomesRequest\x1a!.fogsum.v1.ImportOutcomesResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.fogsum.v1.GetStatusRequest\x1a\x1c.fogsum.v1.GetStatusResponse\x12@\n" +
-	"\aExplain\x12\x19.fogsum.v1.ExplainRequest\x1a\x1a.fogsum.v1.ExplainResponseB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\aExplain\x12\x19.fogsum.v1.ExplainRequest\x1a\x1a.fogsum.v1.ExplainResponse\x12F\n" +
+	"\tFindMeter\x12\x1b.fogsum.v1.FindMeterRequest\x1a\x1c.fogsum.v1.FindMeterResponseB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -2309,101 +2656,110 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_admin_proto_goTypes = []any{
 	(*ApplyRequest)(nil),              // 0: fogsum.v1.ApplyRequest
-	(*ApplyResponse)(nil),             // 1: fogsum.v1.ApplyResponse
-	(*FogNode)(nil),                   // 2: fogsum.v1.FogNode
-	(*Neighborhood)(nil),              // 3: fogsum.v1.Neighborhood
-	(*Token)(nil),                     // 4: fogsum.v1.Token
-	(*ListFogNodesRequest)(nil),       // 5: fogsum.v1.ListFogNodesRequest
-	(*ListFogNodesResponse)(nil),      // 6: fogsum.v1.ListFogNodesResponse
-	(*FogNodeStatus)(nil),             // 7: fogsum.v1.FogNodeStatus
-	(*ListMeshesRequest)(nil),         // 8: fogsum.v1.ListMeshesRequest
-	(*ListMeshesResponse)(nil),        // 9: fogsum.v1.ListMeshesResponse
-	(*MeshStatus)(nil),                // 10: fogsum.v1.MeshStatus
-	(*ListNeighborhoodsRequest)(nil),  // 11: fogsum.v1.ListNeighborhoodsRequest
-	(*ListNeighborhoodsResponse)(nil), // 12: fogsum.v1.ListNeighborhoodsResponse
-	(*NeighborhoodStatus)(nil),        // 13: fogsum.v1.NeighborhoodStatus
-	(*ListRostersRequest)(nil),        // 14: fogsum.v1.ListRostersRequest
-	(*ListRostersResponse)(nil),       // 15: fogsum.v1.ListRostersResponse
-	(*ListEpochKeysRequest)(nil),      // 16: fogsum.v1.ListEpochKeysRequest
-	(*ListEpochKeysResponse)(nil),     // 17: fogsum.v1.ListEpochKeysResponse
-	(*ListTokensRequest)(nil),         // 18: fogsum.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),        // 19: fogsum.v1.ListTokensResponse
-	(*AddCenterNodeRequest)(nil),      // 20: fogsum.v1.AddCenterNodeRequest
-	(*AddCenterNodeResponse)(nil),     // 21: fogsum.v1.AddCenterNodeResponse
-	(*RemoveCenterNodeRequest)(nil),   // 22: fogsum.v1.RemoveCenterNodeRequest
-	(*RemoveCenterNodeResponse)(nil),  // 23: fogsum.v1.RemoveCenterNodeResponse
-	(*BackupRequest)(nil),             // 24: fogsum.v1.BackupRequest
-	(*BackupResponse)(nil),            // 25: fogsum.v1.BackupResponse
-	(*ImportOutcomesRequest)(nil),     // 26: fogsum.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 27: fogsum.v1.ImportOutcomesResponse
-	(*GetStatusRequest)(nil),          // 28: fogsum.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 29: fogsum.v1.GetStatusResponse
-	(*CenterNode)(nil),                // 30: fogsum.v1.CenterNode
-	(*Finding)(nil),                   // 31: fogsum.v1.Finding
-	(*ExplainRequest)(nil),            // 32: fogsum.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 33: fogsum.v1.ExplainResponse
-	nil,                               // 34: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*Mesh)(nil),                      // 35: fogsum.v1.Mesh
-	(*Radio)(nil),                     // 36: fogsum.v1.Radio
-	(*GroupState)(nil),                // 37: fogsum.v1.GroupState
-	(*StoreEpochKey)(nil),             // 38: fogsum.v1.StoreEpochKey
+	(*SiteChange)(nil),                // 1: fogsum.v1.SiteChange
+	(*ApplyResponse)(nil),             // 2: fogsum.v1.ApplyResponse
+	(*FogNode)(nil),                   // 3: fogsum.v1.FogNode
+	(*Neighborhood)(nil),              // 4: fogsum.v1.Neighborhood
+	(*Token)(nil),                     // 5: fogsum.v1.Token
+	(*ListFogNodesRequest)(nil),       // 6: fogsum.v1.ListFogNodesRequest
+	(*ListFogNodesResponse)(nil),      // 7: fogsum.v1.ListFogNodesResponse
+	(*FogNodeStatus)(nil),             // 8: fogsum.v1.FogNodeStatus
+	(*ListMeshesRequest)(nil),         // 9: fogsum.v1.ListMeshesRequest
+	(*ListMeshesResponse)(nil),        // 10: fogsum.v1.ListMeshesResponse
+	(*MeshStatus)(nil),                // 11: fogsum.v1.MeshStatus
+	(*ListNeighborhoodsRequest)(nil),  // 12: fogsum.v1.ListNeighborhoodsRequest
+	(*ListNeighborhoodsResponse)(nil), // 13: fogsum.v1.ListNeighborhoodsResponse
+	(*NeighborhoodStatus)(nil),        // 14: fogsum.v1.NeighborhoodStatus
+	(*ListRostersRequest)(nil),        // 15: fogsum.v1.ListRostersRequest
+	(*ListRostersResponse)(nil),       // 16: fogsum.v1.ListRostersResponse
+	(*ListEpochKeysRequest)(nil),      // 17: fogsum.v1.ListEpochKeysRequest
+	(*ListEpochKeysResponse)(nil),     // 18: fogsum.v1.ListEpochKeysResponse
+	(*ListTokensRequest)(nil),         // 19: fogsum.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),        // 20: fogsum.v1.ListTokensResponse
+	(*AddCenterNodeRequest)(nil),      // 21: fogsum.v1.AddCenterNodeRequest
+	(*AddCenterNodeResponse)(nil),     // 22: fogsum.v1.AddCenterNodeResponse
+	(*RemoveCenterNodeRequest)(nil),   // 23: fogsum.v1.RemoveCenterNodeRequest
+	(*RemoveCenterNodeResponse)(nil),  // 24: fogsum.v1.RemoveCenterNodeResponse
+	(*BackupRequest)(nil),             // 25: fogsum.v1.BackupRequest
+	(*BackupResponse)(nil),            // 26: fogsum.v1.BackupResponse
+	(*ImportOutcomesRequest)(nil),     // 27: fogsum.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 28: fogsum.v1.ImportOutcomesResponse
+	(*GetStatusRequest)(nil),          // 29: fogsum.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 30: fogsum.v1.GetStatusResponse
+	(*CenterNode)(nil),                // 31: fogsum.v1.CenterNode
+	(*Finding)(nil),                   // 32: fogsum.v1.Finding
+	(*ExplainRequest)(nil),            // 33: fogsum.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 34: fogsum.v1.ExplainResponse
+	(*FindMeterRequest)(nil),          // 35: fogsum.v1.FindMeterRequest
+	(*FindMeterResponse)(nil),         // 36: fogsum.v1.FindMeterResponse
+	(*EnrollmentPeriod)(nil),          // 37: fogsum.v1.EnrollmentPeriod
+	nil,                               // 38: fogsum.v1.GetStatusResponse.FindingCountsEntry
+	(*Mesh)(nil),                      // 39: fogsum.v1.Mesh
+	(*Radio)(nil),                     // 40: fogsum.v1.Radio
+	(*GroupState)(nil),                // 41: fogsum.v1.GroupState
+	(*StoreEpochKey)(nil),             // 42: fogsum.v1.StoreEpochKey
 }
 var file_admin_proto_depIdxs = []int32{
-	2,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
-	3,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
-	4,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
-	35, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
-	36, // 4: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
-	7,  // 5: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
-	2,  // 6: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	10, // 7: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	35, // 8: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
-	13, // 9: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	3,  // 10: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	37, // 11: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
-	38, // 12: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
-	4,  // 13: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	30, // 14: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	34, // 15: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	31, // 16: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	37, // 17: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	10, // 18: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
-	0,  // 19: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
-	0,  // 20: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	5,  // 21: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	8,  // 22: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
-	11, // 23: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	14, // 24: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	16, // 25: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
-	18, // 26: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	20, // 27: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	22, // 28: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	24, // 29: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	26, // 30: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	28, // 31: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	32, // 32: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	1,  // 33: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
-	1,  // 34: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	6,  // 35: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	9,  // 36: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	12, // 37: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	15, // 38: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	17, // 39: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
-	19, // 40: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	21, // 41: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	23, // 42: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	25, // 43: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	27, // 44: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	29, // 45: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	33, // 46: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	33, // [33:47] is the sub-list for method output_type
-	19, // [19:33] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
+	4,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
+	5,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
+	39, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
+	1,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
+	40, // 5: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
+	8,  // 6: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
+	3,  // 7: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
+	11, // 8: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
+	39, // 9: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	14, // 10: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	4,  // 11: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	41, // 12: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
+	1,  // 13: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
+	42, // 14: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
+	5,  // 15: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	31, // 16: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	38, // 17: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	32, // 18: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	41, // 19: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	11, // 20: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
+	37, // 21: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	0,  // 22: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
+	0,  // 23: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
+	6,  // 24: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
+	9,  // 25: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
+	12, // 26: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
+	15, // 27: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	17, // 28: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
+	19, // 29: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	21, // 30: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	23, // 31: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	25, // 32: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	27, // 33: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	29, // 34: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	33, // 35: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	35, // 36: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
+	2,  // 37: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
+	2,  // 38: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	7,  // 39: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	10, // 40: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	13, // 41: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	16, // 42: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	18, // 43: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
+	20, // 44: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	22, // 45: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	24, // 46: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	26, // 47: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	28, // 48: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	30, // 49: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	34, // 50: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	36, // 51: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
+	37, // [37:52] is the sub-list for method output_type
+	22, // [22:37] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2412,14 +2768,14 @@ func file_admin_proto_init() {
 		return
 	}
 	file_center_proto_init()
-	file_admin_proto_msgTypes[29].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

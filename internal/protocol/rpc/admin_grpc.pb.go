@@ -38,6 +38,7 @@ const (
 	Admin_ImportOutcomes_FullMethodName    = "/fogsum.v1.Admin/ImportOutcomes"
 	Admin_GetStatus_FullMethodName         = "/fogsum.v1.Admin/GetStatus"
 	Admin_Explain_FullMethodName           = "/fogsum.v1.Admin/Explain"
+	Admin_FindMeter_FullMethodName         = "/fogsum.v1.Admin/FindMeter"
 )
 
 // AdminClient is the client API for Admin service.
@@ -67,6 +68,7 @@ type AdminClient interface {
 	// GetStatus answers from the node's own copy, also without a quorum.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*ExplainResponse, error)
+	FindMeter(ctx context.Context, in *FindMeterRequest, opts ...grpc.CallOption) (*FindMeterResponse, error)
 }
 
 type adminClient struct {
@@ -247,6 +249,16 @@ func (c *adminClient) Explain(ctx context.Context, in *ExplainRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) FindMeter(ctx context.Context, in *FindMeterRequest, opts ...grpc.CallOption) (*FindMeterResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindMeterResponse)
+	err := c.cc.Invoke(ctx, Admin_FindMeter_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -274,6 +286,7 @@ type AdminServer interface {
 	// GetStatus answers from the node's own copy, also without a quorum.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
+	FindMeter(context.Context, *FindMeterRequest) (*FindMeterResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -325,6 +338,9 @@ func (UnimplementedAdminServer) GetStatus(context.Context, *GetStatusRequest) (*
 }
 func (UnimplementedAdminServer) Explain(context.Context, *ExplainRequest) (*ExplainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Explain not implemented")
+}
+func (UnimplementedAdminServer) FindMeter(context.Context, *FindMeterRequest) (*FindMeterResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindMeter not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -567,6 +583,24 @@ func _Admin_Explain_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FindMeter_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindMeterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FindMeter(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FindMeter_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FindMeter(ctx, req.(*FindMeterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -613,6 +647,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Explain",
 			Handler:    _Admin_Explain_Handler,
+		},
+		{
+			MethodName: "FindMeter",
+			Handler:    _Admin_FindMeter_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -988,13 +988,14 @@ func (x *Mesh) GetContentionWindowMs() uint32 {
 }
 
 type Group struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Feeder        string                 `protobuf:"bytes,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
-	State         *rpc.GroupState        `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
-	ConfigVersion uint64                 `protobuf:"varint,5,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
-	RouteVersion  uint32                 `protobuf:"varint,6,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The first feeder.
+	Feeder        string          `protobuf:"bytes,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	State         *rpc.GroupState `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	ConfigVersion uint64          `protobuf:"varint,5,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	RouteVersion  uint32          `protobuf:"varint,6,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
 	// Of the first roster.
 	FirstInterval uint32 `protobuf:"varint,7,opt,name=first_interval,json=firstInterval,proto3" json:"first_interval,omitempty"`
 	// Ascending: the roster versions of the epochs in NeighborhoodConfig.
@@ -1013,8 +1014,12 @@ type Group struct {
 	// the last of them.
 	PassedBefore uint32 `protobuf:"varint,15,opt,name=passed_before,json=passedBefore,proto3" json:"passed_before,omitempty"`
 	// Those of the mesh, as route_version lists them.
-	Replicas      []uint32            `protobuf:"varint,16,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
-	Format1       *Format1_GroupState `protobuf:"bytes,17,opt,name=format1,proto3" json:"format1,omitempty"`
+	Replicas []uint32            `protobuf:"varint,16,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Format1  *Format1_GroupState `protobuf:"bytes,17,opt,name=format1,proto3" json:"format1,omitempty"`
+	// As in NeighborhoodStatus, or empty if the site has never changed.
+	SiteChanges []*rpc.SiteChange `protobuf:"bytes,30,rep,name=site_changes,json=siteChanges,proto3" json:"site_changes,omitempty"`
+	// The outcome that was withheld last, in commit order.
+	LastWithheld  *Withheld `protobuf:"bytes,31,opt,name=last_withheld,json=lastWithheld,proto3" json:"last_withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1173,80 @@ func (x *Group) GetFormat1() *Format1_GroupState {
 	return nil
 }
 
+func (x *Group) GetSiteChanges() []*rpc.SiteChange {
+	if x != nil {
+		return x.SiteChanges
+	}
+	return nil
+}
+
+func (x *Group) GetLastWithheld() *Withheld {
+	if x != nil {
+		return x.LastWithheld
+	}
+	return nil
+}
+
+type Withheld struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Interval      uint32                 `protobuf:"varint,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	Reason        uint32                 `protobuf:"varint,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	SettledUnixMs int64                  `protobuf:"varint,3,opt,name=settled_unix_ms,json=settledUnixMs,proto3" json:"settled_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withheld) Reset() {
+	*x = Withheld{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withheld) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withheld) ProtoMessage() {}
+
+func (x *Withheld) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
+func (*Withheld) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Withheld) GetInterval() uint32 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
+func (x *Withheld) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
+	}
+	return 0
+}
+
+func (x *Withheld) GetSettledUnixMs() int64 {
+	if x != nil {
+		return x.SettledUnixMs
+	}
+	return 0
+}
+
 type RosterVersion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Epoch   uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1180,7 +1259,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1271,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1284,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RosterVersion) GetEpoch() uint32 {
@@ -1250,7 +1329,7 @@ type OutcomeDetail struct {
 
 func (x *OutcomeDetail) Reset() {
 	*x = OutcomeDetail{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1341,7 @@ func (x *OutcomeDetail) String() string {
 func (*OutcomeDetail) ProtoMessage() {}
 
 func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1354,7 @@ func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDetail.ProtoReflect.Descriptor instead.
 func (*OutcomeDetail) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutcomeDetail) GetEpoch() uint32 {
@@ -1412,7 +1491,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"definition\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x120\n" +
-	"\x14contention_window_ms\x18\x04 \x01(\rR\x12contentionWindowMs\"\xff\x04\n" +
+	"\x14contention_window_ms\x18\x04 \x01(\rR\x12contentionWindowMs\"\xfa\x05\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1433,7 +1512,13 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04mesh\x18\x0e \x01(\rR\x04mesh\x12#\n" +
 	"\rpassed_before\x18\x0f \x01(\rR\fpassedBefore\x12\x1a\n" +
 	"\breplicas\x18\x10 \x03(\rR\breplicas\x12>\n" +
-	"\aformat1\x18\x11 \x01(\v2$.fogsum.ledger.v1.Format1.GroupStateR\aformat1\"f\n" +
+	"\aformat1\x18\x11 \x01(\v2$.fogsum.ledger.v1.Format1.GroupStateR\aformat1\x128\n" +
+	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12?\n" +
+	"\rlast_withheld\x18\x1f \x01(\v2\x1a.fogsum.ledger.v1.WithheldR\flastWithheld\"f\n" +
+	"\bWithheld\x12\x1a\n" +
+	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\rR\x06reason\x12&\n" +
+	"\x0fsettled_unix_ms\x18\x03 \x01(\x03R\rsettledUnixMs\"f\n" +
 	"\rRosterVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
@@ -1461,7 +1546,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Command)(nil),            // 0: fogsum.ledger.v1.Command
 	(*Exchange)(nil),           // 1: fogsum.ledger.v1.Exchange
@@ -1475,19 +1560,21 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*FogNode)(nil),            // 9: fogsum.ledger.v1.FogNode
 	(*Mesh)(nil),               // 10: fogsum.ledger.v1.Mesh
 	(*Group)(nil),              // 11: fogsum.ledger.v1.Group
-	(*RosterVersion)(nil),      // 12: fogsum.ledger.v1.RosterVersion
-	(*OutcomeDetail)(nil),      // 13: fogsum.ledger.v1.OutcomeDetail
-	(*rpc.Freeze)(nil),         // 14: fogsum.v1.Freeze
-	(*rpc.Withhold)(nil),       // 15: fogsum.v1.Withhold
-	(*rpc.Lead)(nil),           // 16: fogsum.v1.Lead
-	(*rpc.SetDiagnosis)(nil),   // 17: fogsum.v1.SetDiagnosis
-	(*rpc.StoreEpochKey)(nil),  // 18: fogsum.v1.StoreEpochKey
-	(*Format1_Clock)(nil),      // 19: fogsum.ledger.v1.Format1.Clock
-	(*rpc.FogNode)(nil),        // 20: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),           // 21: fogsum.v1.Mesh
-	(*rpc.Member)(nil),         // 22: fogsum.v1.Member
-	(*rpc.GroupState)(nil),     // 23: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil), // 24: fogsum.ledger.v1.Format1.GroupState
+	(*Withheld)(nil),           // 12: fogsum.ledger.v1.Withheld
+	(*RosterVersion)(nil),      // 13: fogsum.ledger.v1.RosterVersion
+	(*OutcomeDetail)(nil),      // 14: fogsum.ledger.v1.OutcomeDetail
+	(*rpc.Freeze)(nil),         // 15: fogsum.v1.Freeze
+	(*rpc.Withhold)(nil),       // 16: fogsum.v1.Withhold
+	(*rpc.Lead)(nil),           // 17: fogsum.v1.Lead
+	(*rpc.SetDiagnosis)(nil),   // 18: fogsum.v1.SetDiagnosis
+	(*rpc.StoreEpochKey)(nil),  // 19: fogsum.v1.StoreEpochKey
+	(*Format1_Clock)(nil),      // 20: fogsum.ledger.v1.Format1.Clock
+	(*rpc.FogNode)(nil),        // 21: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),           // 22: fogsum.v1.Mesh
+	(*rpc.Member)(nil),         // 23: fogsum.v1.Member
+	(*rpc.GroupState)(nil),     // 24: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil), // 25: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),     // 26: fogsum.v1.SiteChange
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	1,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -1496,25 +1583,27 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	6,  // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
 	5,  // 4: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
 	2,  // 5: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
-	14, // 6: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
-	15, // 7: fogsum.ledger.v1.Write.withhold:type_name -> fogsum.v1.Withhold
+	15, // 6: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
+	16, // 7: fogsum.ledger.v1.Write.withhold:type_name -> fogsum.v1.Withhold
 	3,  // 8: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
-	16, // 9: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
-	17, // 10: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	18, // 11: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	17, // 9: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
+	18, // 10: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	19, // 11: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
 	7,  // 12: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	19, // 13: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	20, // 14: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	21, // 15: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	22, // 16: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	23, // 17: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	12, // 18: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	24, // 19: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 13: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	21, // 14: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	22, // 15: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	23, // 16: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	24, // 17: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	13, // 18: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	25, // 19: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	26, // 20: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	12, // 21: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -1545,7 +1634,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

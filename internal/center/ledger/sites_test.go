@@ -1,0 +1,44 @@
+package ledger_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+func TestSiteChangesAccumulateInOrderOfTime(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20), centertest.NewSpec(1, 20))
+	formatHistory := func() string {
+		return fmt.Sprint(site.BuildHistory(c.Ledger().GetState().ListSiteChanges(c.GetGroup(0))))
+	}
+	first := c.Ledger().GetState().ListSiteChanges(c.GetGroup(0))[0]
+	for _, request := range []*rpc.ApplyRequest{
+		{Neighborhoods: []*rpc.Neighborhood{{Id: "n0", Feeder: "ignored", Replicas: []uint32{3, 0, 1}}}},
+		{SiteChanges: []*rpc.SiteChange{{FirstInterval: 200, Feeder: "late"}, {FirstInterval: 300, Feeder: "wrong"}}},
+		{SiteChanges: []*rpc.SiteChange{{Name: "Elm"}, {Feeder: "early", Substation: "fog3"}}},
+		{SiteChanges: []*rpc.SiteChange{{FirstInterval: 300, Feeder: "late"}}},
+	} {
+		schemetest.Must(c.CommitChange(request))
+	}
+	expected := fmt.Sprintf("[{0 n0 %s fog0} {100 Elm early fog3} {200 Elm late fog3}]", first.Feeder)
+	for expectedError, change := range map[string]*rpc.SiteChange{
+		`same id "Elm"`:  {Neighborhood: 1, Name: "Elm"},
+		`same id "n1"`:   {Name: "n1"},
+		"not printable":  {Feeder: "a\nb"},
+		"does not exist": {Neighborhood: 9, Name: "Oak"},
+	} {
+		_, err := c.CommitChange(&rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}})
+		if err == nil || !strings.Contains(err.Error(), expectedError) {
+			t.Errorf("change %v: error is %v, expected %q", change, err, expectedError)
+		}
+	}
+	if actual := formatHistory(); actual != expected {
+		t.Errorf("history is %s, expected %s", actual, expected)
+	}
+	checkReload(t, c)
+}

@@ -1,0 +1,43 @@
+package service_test
+
+import (
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/clock"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+func TestStatusNoticesFogNodesThatStopCallingAnotherCenterNode(t *testing.T) {
+	c := newServingCenter(20)
+	var elapsed time.Duration
+	readWall, readMonotonic := func() time.Time { return c.Now.Add(elapsed) }, func() time.Duration { return elapsed }
+	called, local := clock.New(readWall, readMonotonic), clock.New(readWall, readMonotonic)
+	s := service.New(service.Config{Deployment: c.Deployment, Secrets: c.Secrets, Clock: local})
+	schemetest.Must(s, s.Ledger().Reload(c.Store))
+	for _, step := range []struct {
+		elapsedSeconds                                            int
+		callers                                                   []uint32
+		expectedDownCount, expectedActiveCount, expectedFullCount uint32
+	}{
+		{30, []uint32{0, 1, 2, 3, 4, 5}, 0, 1, 1},
+		{105, nil, 0, 1, 1},
+		{106, nil, 6, 0, 0},
+		{107, []uint32{0}, 5, 1, 0},
+	} {
+		elapsed = time.Duration(step.elapsedSeconds) * time.Second
+		for _, node := range step.callers {
+			called.RecordFogRequest(node, 0)
+		}
+		local.RecordPeerResponse(1, called.ReadClocks(&rpc.ReadClocksRequest{IncludeFogNodes: true}), 0)
+		status := schemetest.Must(s.GetStatus(c.Store, 0, readWall()))
+		actual := [...]uint32{status.FindingCounts["fog_node_down"], status.ActiveGroupCount, status.CompleteGroupCount}
+		expected := [...]uint32{step.expectedDownCount, step.expectedActiveCount, step.expectedFullCount}
+		if actual != expected || s.ListFogNodes()[1].Silent != (step.expectedDownCount > 0) {
+			t.Errorf("after %s: counts are %v, expected %v; fog-1 is %v",
+				elapsed, actual, expected, s.ListFogNodes()[1])
+		}
+	}
+}

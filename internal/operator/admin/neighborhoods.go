@@ -1,0 +1,131 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// FindNeighborhood returns the neighborhood with an ID, or a past or present name.
+func (t Topology) FindNeighborhood(name string) (*rpc.NeighborhoodStatus, error) {
+	for _, status := range t.Neighborhoods {
+		if slices.ContainsFunc(site.BuildHistory(status.SiteChanges), func(s site.Site) bool {
+			return s.Name == name
+		}) {
+			return status, nil
+		}
+	}
+	return nil, fmt.Errorf("neighborhood %q does not exist", name)
+}
+
+// findFeeder returns the past, present or scheduled feeder that equals name, or else
+// one that differs only in letter case, or else "".
+func (t Topology) findFeeder(name string) (feeder string) {
+	for _, status := range t.Neighborhoods {
+		for _, change := range status.SiteChanges {
+			if feeder != name && strings.EqualFold(change.Feeder, name) {
+				feeder = change.Feeder
+			}
+		}
+	}
+	return feeder
+}
+
+func (c *Client) getOpenInterval() uint32 { return c.Deployment.Timing.IntervalAt(time.Now()) }
+
+// ListNeighborhoods returns a table of the neighborhoods.
+func (c *Client) ListNeighborhoods(ctx context.Context) (*Table, error) {
+	topology, err := c.FetchTopology(ctx)
+	table := &Table{columns: []string{
+		"neighborhood", "feeder", "meters", "epoch", "version", "replicas", "serving", "substation", "name", "closes",
+	}}
+	for _, status := range topology.Neighborhoods {
+		n, current := status.Neighborhood, site.BuildHistory(status.SiteChanges).FindSite(c.getOpenInterval())
+		table.addRow(n.Id, current.Feeder, status.EnrolledCount, status.Epoch, status.RosterVersion,
+			strings.Fields(formatFogNodes(n.Replicas)), len(topology.findMesh(n.Mesh).GetMembers()),
+			current.Substation, current.Name, c.makeIntervalCell(status.ClosingInterval))
+	}
+	return table, err
+}
+
+// DescribeNeighborhood returns the past, present and scheduled sites of a neighborhood.
+func (c *Client) DescribeNeighborhood(ctx context.Context, name string) (*Description, error) {
+	topology, err := c.FetchTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := topology.FindNeighborhood(name)
+	if err != nil {
+		return nil, err
+	}
+	table := &Table{columns: []string{"from", "name", "feeder", "substation"}}
+	for _, s := range site.BuildHistory(status.SiteChanges) {
+		table.addRow(c.makeIntervalCell(s.FirstInterval), s.Name, s.Feeder, s.Substation)
+	}
+	return &Description{tableName: "sites", table: table, fields: []field{
+		{"neighborhood", status.Neighborhood.Id},
+		{"meters", status.EnrolledCount},
+		{"closes", c.makeIntervalCell(status.ClosingInterval)},
+	}}, nil
+}
+
+// ChangeSite applies change to the neighborhood with name, and moves it to the mesh of
+// a new substation at once. It calls confirm before it creates a feeder, because a
+// mistyped name would split that feeder's totals.
+func (c *Client) ChangeSite(
+	ctx context.Context, name string, change *rpc.SiteChange, confirm func(question string) error,
+) (warnings []string, err error) {
+	topology, err := c.FetchTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := topology.FindNeighborhood(name)
+	if err != nil {
+		return nil, err
+	}
+	switch known := topology.findFeeder(change.Feeder); known {
+	case change.Feeder:
+	case "":
+		err = confirm(fmt.Sprintf("No neighborhood has been on feeder %q, so this creates it.", change.Feeder))
+	default:
+		err = fmt.Errorf("feeder %q differs from %q only in letter case", change.Feeder, known)
+	}
+	if err != nil {
+		return nil, err
+	}
+	n := proto.CloneOf(status.Neighborhood)
+	change.Neighborhood = n.Number
+	request := &rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}}
+	if change.Substation != "" && change.Substation != topology.findMesh(n.Mesh).GetMesh().GetName() {
+		if warnings, err = c.moveNeighborhood(topology, status, n, change.Substation); err != nil {
+			return nil, err
+		}
+		request.Neighborhoods = []*rpc.Neighborhood{n}
+	}
+	return warnings, c.Apply(ctx, request)
+}
+
+// moveNeighborhood puts n, a copy of status.Neighborhood, into the mesh of substation.
+func (c *Client) moveNeighborhood(
+	topology Topology, status *rpc.NeighborhoodStatus, n *rpc.Neighborhood, substation string,
+) (warnings []string, err error) {
+	primary, ok := topology.MapSubstations()[substation]
+	if !ok {
+		return nil, fmt.Errorf("substation %q has no fog node", substation)
+	}
+	// A new mesh takes its backups from the replicas that the meters know.
+	replicaCount := len(n.Replicas)
+	backups := slices.DeleteFunc(n.Replicas, func(node uint32) bool { return node == primary })
+	n.Replicas = append([]uint32{primary}, backups...)[:replicaCount]
+	if warnings, err = topology.PlaceReplicas([]Unplaced{{n, int(status.EnrolledCount), replicaCount}}); err != nil {
+		return nil, err
+	}
+	return warnings, c.checkRoutable(status, n.Replicas)
+}
