@@ -52,6 +52,9 @@ func TestFaults(t *testing.T) {
 				if schemeName != scheme.Default.String() && !*allSchemes {
 					t.Skip("with under 8 cores, only -all-schemes runs this, because it doubles the time")
 				}
+				if s, err := scenario.Load(path); err == nil && s.Scheme != "" && s.Scheme != schemeName {
+					t.Skipf("the scenario is for %s only", s.Scheme)
+				}
 				t.Parallel()
 				directory := createOutputDirectory(t)
 				startScenario(t, path, directory, "--scheme", schemeName, "--sample-period", "4s").expectExitCode(t, 0)

@@ -1,6 +1,7 @@
 package center
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -106,6 +107,15 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 				"kind": finding.Kind, "neighborhood": finding.NeighborhoodId, "subject": finding.Subject,
 				"reason": finding.Reason,
 			})
+		if finding.Kind == "quarantined_meters" {
+			// A swapped meter and its replacement may have the same ID.
+			ids := slices.Compact(slices.Sorted(slices.Values(finding.MeterIds)))
+			for _, id := range ids[:min(len(ids), maxFindingSeries)] {
+				emitMetric(prometheus.GaugeValue, "quarantined_meter",
+					"1 for each quarantined meter, up to 100 of a finding.", 1,
+					prometheus.Labels{"neighborhood": finding.NeighborhoodId, "meter": id})
+			}
+		}
 	}
 	for kind, count := range status.FindingCounts {
 		emitMetric(prometheus.GaugeValue, "findings", "Neighborhoods, meshes or nodes with a finding of fogsum status.",

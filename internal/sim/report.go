@@ -155,6 +155,9 @@ func CheckSummary(s *record.Summary, expected scenario.Expectation) error {
 		problems = append(problems, fmt.Errorf("expect.max_added is %s, but the run gave %d ms",
 			expected.MaxAdded, s.AddedMaxMs))
 	}
+	if limit := expected.MaxWithheld; limit != nil && s.Withheld > *limit {
+		problems = append(problems, fmt.Errorf("expect.max_withheld is %d, but the run gave %d", *limit, s.Withheld))
+	}
 	switch limit := expected.MaxLeaderChanges; {
 	case limit == nil:
 	case s.LeaderChanges == nil:

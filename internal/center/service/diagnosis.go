@@ -3,6 +3,7 @@ package service
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -39,10 +40,10 @@ type currentDiagnosis struct {
 }
 
 // findCurrentDiagnosis returns a value without findings if the group has no diagnosis.
-func findCurrentDiagnosis(group *ledger.Group, interval uint32) currentDiagnosis {
+func (s *Service) findCurrentDiagnosis(group *ledger.Group, now time.Time) currentDiagnosis {
 	for _, r := range slices.Backward(group.Rosters) {
 		if diagnosis := group.State.FindDiagnosis(r.Epoch); diagnosis != nil {
-			return currentDiagnosis{diagnosis, r, interval}
+			return currentDiagnosis{diagnosis, r, s.config.Deployment.Timing.IntervalAt(now)}
 		}
 	}
 	return currentDiagnosis{}

@@ -21,8 +21,8 @@ var remedies = map[outcome.Reason]string{
 	outcome.ReasonTooFewMeters: "The outcome is final. Repair the missing meters, or merge the " +
 		"neighborhood with another.",
 	outcome.ReasonDropout: "The outcome is final. " + repairRemedy,
-	outcome.ReasonUndecodable: "The outcome is final. If it recurs, check the logs of the leading fog node and any " +
-		"recent change of meter firmware.",
+	outcome.ReasonUndecodable: "The outcome is final. Faulty meters are quarantined automatically. If it recurs " +
+		"without any, check recent changes of meter firmware.",
 	outcome.ReasonDataLost: "The outcome is final. Later intervals are not affected.",
 	outcome.ReasonExpired:  "The outcome is final. If the roster has expired, apply a new one.",
 	outcome.ReasonCollecting: "If the deadline has passed, check the meter link of the fog nodes: without it they " +
@@ -116,6 +116,7 @@ func (s *Service) Explain(
 		Status: record.Status.String(), Reason: record.Reason.String(), Remedy: remedies[record.Reason],
 		TotalWh: record.TotalWh, EnrolledCount: record.EnrolledCount, ReportedCount: record.ReportedCount,
 		State: group.State, Mesh: describeMesh(state, group.Mesh),
+		Quarantine: s.findCurrentDiagnosis(group, now).describeQuarantine(group.Id),
 	}
 	if interval < group.FirstInterval {
 		response.Remedy = fmt.Sprintf("None: the neighborhood's first interval starts at %s.",

@@ -36,6 +36,7 @@ var findingRemedies = map[string]string{
 	"restore_hold":       remedies[outcome.ReasonRestoreHold],
 	"near_dropout_limit": repairRemedy,
 	"silent_meters":      "Repair or retire the meters: each counts towards the dropout limit.",
+	"quarantined_meters": quarantineRemedy,
 	"faulty_holders":     "Replace the meters, and draw a new committee (fogsum roster rotate).",
 	"no_roster":          remedies[outcome.ReasonNoRoster],
 	"roster_expiring":    remedies[outcome.ReasonNoRoster],
@@ -79,6 +80,9 @@ func (s *Service) GetStatus(
 		b.checkReplicas(group)
 		b.checkProgress(group)
 		b.checkWithheld(group)
+		if finding := s.findCurrentDiagnosis(group, now).describeQuarantine(group.Id); finding != nil {
+			b.appendFinding(finding)
+		}
 		b.checkRoster(group, b.checkMeters(group, recentRecords[number]))
 	}
 	b.checkMeshes()
@@ -212,7 +216,9 @@ func (b *statusBuilder) checkMeters(group *ledger.Group, records []*ledger.Recor
 	for _, record := range records {
 		faultyHolders = append(faultyHolders, record.FaultyHolders...)
 	}
-	if ids := listHolderIDs(r, faultyHolders); len(ids) > 0 {
+	diagnosis := b.findCurrentDiagnosis(group, b.now)
+	ids := append(listHolderIDs(r, faultyHolders), diagnosis.listIDs(diagnosis.GetWrongHolders())...)
+	if ids = slices.Compact(slices.Sorted(slices.Values(ids))); len(ids) > 0 {
 		b.addFinding("faulty_holders", group, ids, "Share holders that sent wrong responses: %d.", len(ids))
 	}
 	if len(records) == recentIntervalCount {

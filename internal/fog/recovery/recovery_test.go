@@ -26,7 +26,8 @@ type result struct {
 }
 
 // runRecovery plays the holders and the center for one deadline. A round takes one timeout.
-func runRecovery(t *testing.T, id scheme.ID, committeeSize int, silent, wrong []int) result {
+// The session knows of the excluded holders, and the late ones answer only after a minute.
+func runRecovery(t *testing.T, id scheme.ID, committeeSize int, silent, wrong, excluded, late []int) result {
 	neighborhood := schemetest.NewNeighborhood(t, id, committeeSize, committeeSize)
 	included := schemetest.NewSlotRange(0, committeeSize)
 	reports := neighborhood.EncryptReadings(interval, slices.Repeat([]int64{readingWh}, committeeSize))
@@ -43,6 +44,7 @@ func runRecovery(t *testing.T, id scheme.ID, committeeSize int, silent, wrong []
 		config.Holders = append(config.Holders, recovery.Holder{Index: index, HasReported: true})
 	}
 	session, outcome := recovery.NewSession(config), result{status: "pending"}
+	session.SetWrongHolders(func(holder int) bool { return slices.Contains(excluded, holder) })
 	for now := time.Duration(0); now < config.Timing.Deadline; now += timeout {
 		outcome.roundCount++
 		session.ExpireRequests(now)
@@ -52,7 +54,8 @@ func runRecovery(t *testing.T, id scheme.ID, committeeSize int, silent, wrong []
 			asked = append(asked, holder)
 		}
 		for _, holder := range asked {
-			if outcome.requestCount++; !slices.Contains(silent, holder) {
+			if outcome.requestCount++; !slices.Contains(silent, holder) &&
+				(now > time.Minute || !slices.Contains(late, holder)) {
 				session.AddResponse(now, holder, responses[holder].Value)
 			}
 		}
@@ -77,10 +80,11 @@ func listHolders(end int) []int { return slices.Collect(schemetest.NewSlotRange(
 
 func TestRecovery(t *testing.T) {
 	cases := []struct {
-		name          string
-		committeeSize int
-		silent, wrong []int
-		status        string
+		name           string
+		committeeSize  int
+		silent, wrong  []int
+		excluded, late []int
+		status         string
 		// Zero counts are not checked.
 		roundCount, requestCount int
 	}{
@@ -97,6 +101,19 @@ func TestRecovery(t *testing.T) {
 			name: "two wrong and some dark", committeeSize: 64, silent: listHolders(3), wrong: []int{3, 40},
 			status: "published",
 		},
+		{
+			name: "excluded holders are not asked", committeeSize: 64, wrong: listHolders(20),
+			excluded: listHolders(20),
+			status:   "published", roundCount: 1, requestCount: 44,
+		},
+		{
+			name: "an excluded holder fills in", committeeSize: 9, silent: []int{0}, excluded: []int{8},
+			status: "published",
+		},
+		{
+			name: "the last correct holder is late", committeeSize: 9, wrong: []int{0, 1}, excluded: []int{0, 1},
+			late: []int{5}, status: "published",
+		},
 		{name: "one wrong with two spare", committeeSize: 9, wrong: []int{1}, status: "published"},
 		{name: "one wrong with one spare", committeeSize: 5, wrong: []int{2}, status: "pending"},
 		{name: "two wrong with one spare", committeeSize: 5, wrong: []int{0, 2}, status: "pending"},
@@ -104,9 +121,9 @@ func TestRecovery(t *testing.T) {
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
 		for _, c := range cases {
 			t.Run(c.name, func(t *testing.T) {
-				actual := runRecovery(t, id, c.committeeSize, c.silent, c.wrong)
+				actual := runRecovery(t, id, c.committeeSize, c.silent, c.wrong, c.excluded, c.late)
 				if actual.status != c.status ||
-					c.status == "published" && !slices.Equal(actual.faultyHolders, c.wrong) ||
+					c.status == "published" && c.excluded == nil && !slices.Equal(actual.faultyHolders, c.wrong) ||
 					c.roundCount != 0 && actual.roundCount != c.roundCount ||
 					c.requestCount != 0 && actual.requestCount != c.requestCount {
 					t.Errorf("result is %+v, expected %+v", actual, c)

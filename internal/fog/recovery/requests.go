@@ -104,7 +104,7 @@ func (s *Session) AddResponse(now time.Duration, index int, value []byte) (delay
 	if h == nil || h.hasAnswered {
 		return -1, false
 	}
-	h.isAwaited, h.hasAnswered = false, true
+	h.isAwaited, h.hasAnswered, s.isSearched = false, true, false
 	s.responses = append(s.responses, scheme.Response{Holder: index, Value: slices.Clone(value)})
 	if h.attemptCount != 1 {
 		return -1, true

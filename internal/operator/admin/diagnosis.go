@@ -100,6 +100,10 @@ func (c *Client) WriteExplanation(output io.Writer, interval uint32, explanation
 	writeField(output, "Replicas:", formatFogNodes(explanation.Mesh.GetMesh().GetReplicas()))
 	writeField(output, "Serving:", formatFogNodes(explanation.Mesh.GetMembers()))
 	writeField(output, "Remedy:", explanation.Remedy)
+	if finding := explanation.Quarantine; finding != nil {
+		writeField(output, "Finding:", finding.Detail+" "+formatMeterIDs(finding.MeterIds))
+		writeField(output, "Remedy:", finding.Remedy)
+	}
 }
 
 func writeField(output io.Writer, label, value string) {

@@ -1997,7 +1997,7 @@ type Finding struct {
 	Detail         string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// What the operator can do.
 	Remedy string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
-	// For silent_meters and faulty_holders.
+	// For silent_meters, quarantined_meters and faulty_holders.
 	MeterIds []string `protobuf:"bytes,5,rep,name=meter_ids,json=meterIds,proto3" json:"meter_ids,omitempty"`
 	// Replaces neighborhood_id in a finding about a mesh or a node, as in "mesh north" or "fog-3".
 	Subject string `protobuf:"bytes,10,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -2155,8 +2155,10 @@ type ExplainResponse struct {
 	FaultyHolderIds []string    `protobuf:"bytes,9,rep,name=faulty_holder_ids,json=faultyHolderIds,proto3" json:"faulty_holder_ids,omitempty"`
 	State           *GroupState `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
 	Mesh            *MeshStatus `protobuf:"bytes,20,opt,name=mesh,proto3" json:"mesh,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The meters that are quarantined now, if any.
+	Quarantine    *Finding `protobuf:"bytes,40,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExplainResponse) Reset() {
@@ -2262,6 +2264,13 @@ func (x *ExplainResponse) GetState() *GroupState {
 func (x *ExplainResponse) GetMesh() *MeshStatus {
 	if x != nil {
 		return x.Mesh
+	}
+	return nil
+}
+
+func (x *ExplainResponse) GetQuarantine() *Finding {
+	if x != nil {
+		return x.Quarantine
 	}
 	return nil
 }
@@ -2600,7 +2609,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06reason\x18\x1e \x01(\tR\x06reason\"U\n" +
 	"\x0eExplainRequest\x12'\n" +
 	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x1a\n" +
-	"\binterval\x18\x02 \x01(\rR\binterval\"\x8a\x03\n" +
+	"\binterval\x18\x02 \x01(\rR\binterval\"\xbe\x03\n" +
 	"\x0fExplainResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\tR\x06status\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -2613,7 +2622,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x11faulty_holder_ids\x18\t \x03(\tR\x0ffaultyHolderIds\x12+\n" +
 	"\x05state\x18\n" +
 	" \x01(\v2\x15.fogsum.v1.GroupStateR\x05state\x12)\n" +
-	"\x04mesh\x18\x14 \x01(\v2\x15.fogsum.v1.MeshStatusR\x04mesh\"-\n" +
+	"\x04mesh\x18\x14 \x01(\v2\x15.fogsum.v1.MeshStatusR\x04mesh\x122\n" +
+	"\n" +
+	"quarantine\x18( \x01(\v2\x12.fogsum.v1.FindingR\n" +
+	"quarantine\"-\n" +
 	"\x10FindMeterRequest\x12\x19\n" +
 	"\bmeter_id\x18\x01 \x01(\tR\ameterId\"\xab\x01\n" +
 	"\x11FindMeterResponse\x12=\n" +
@@ -2724,42 +2736,43 @@ var file_admin_proto_depIdxs = []int32{
 	32, // 18: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
 	41, // 19: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
 	11, // 20: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
-	37, // 21: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	0,  // 22: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
-	0,  // 23: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	6,  // 24: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	9,  // 25: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
-	12, // 26: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	15, // 27: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	17, // 28: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
-	19, // 29: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	21, // 30: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	23, // 31: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	25, // 32: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	27, // 33: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	29, // 34: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	33, // 35: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	35, // 36: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
-	2,  // 37: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
-	2,  // 38: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	7,  // 39: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	10, // 40: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	13, // 41: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	16, // 42: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	18, // 43: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
-	20, // 44: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	22, // 45: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	24, // 46: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	26, // 47: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	28, // 48: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	30, // 49: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	34, // 50: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	36, // 51: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
-	37, // [37:52] is the sub-list for method output_type
-	22, // [22:37] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	32, // 21: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
+	37, // 22: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	0,  // 23: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
+	0,  // 24: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
+	6,  // 25: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
+	9,  // 26: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
+	12, // 27: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
+	15, // 28: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	17, // 29: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
+	19, // 30: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	21, // 31: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	23, // 32: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	25, // 33: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	27, // 34: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	29, // 35: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	33, // 36: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	35, // 37: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
+	2,  // 38: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
+	2,  // 39: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	7,  // 40: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	10, // 41: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	13, // 42: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	16, // 43: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	18, // 44: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
+	20, // 45: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	22, // 46: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	24, // 47: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	26, // 48: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	28, // 49: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	30, // 50: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	34, // 51: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	36, // 52: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
+	38, // [38:53] is the sub-list for method output_type
+	23, // [23:38] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

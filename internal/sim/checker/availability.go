@@ -132,9 +132,6 @@ func (h *faultHistory) canPublish(neighborhood *record.Neighborhood, window peri
 		h.hasMajority(h.centers, window) && !h.awaitsAbsentCenter(window) && h.hasThreshold(neighborhood, window)
 }
 
-// maxWrongHolders is the number of wrong responses that must not block a total.
-const maxWrongHolders = 2
-
 func (h *faultHistory) hasThreshold(neighborhood *record.Neighborhood, window period) bool {
 	countHolders := func(actions ...scenario.Action) int {
 		holders := map[int]bool{}
@@ -147,7 +144,8 @@ func (h *faultHistory) hasThreshold(neighborhood *record.Neighborhood, window pe
 	}
 	darkCount, wrongCount := countHolders(scenario.MetersDark, scenario.MetersReboot),
 		countHolders(scenario.WrongHolders)
-	return wrongCount <= maxWrongHolders && darkCount+2*wrongCount <= neighborhood.SpareHolders
+	// Among wrong holders, one more than the threshold must be correct.
+	return darkCount+wrongCount+min(wrongCount, 1) <= neighborhood.SpareHolders
 }
 
 func (h *faultHistory) listMeterFaults(

@@ -110,10 +110,11 @@ func (c diagnosisCase) buildTemplate() *simulation {
 	return s
 }
 
-// flipScalars flips one bit in each 32 bytes. It depends on slot, or the errors could cancel in a total.
-func flipScalars(value []byte, slot int) {
+// flipScalars flips one bit in each 32 bytes. The bits differ, or the errors could cancel in a sum.
+func flipScalars(value []byte, position int) {
 	for scalar := range slices.Chunk(value, 32) {
-		scalar[16+slot%15] ^= 1 << (slot % 8)
+		scalar[16+position%15] ^= 1 << (position % 8)
+		position++
 	}
 }
 
