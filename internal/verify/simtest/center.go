@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/clock"
@@ -47,7 +48,8 @@ func (l observedLedger) Apply(tx consensus.Transaction, index uint64, entry []by
 func (c *centerNode) startProgram() bool {
 	s := c.sim
 	config := core.Config{
-		Node: c.number, Seed: s.random.Uint64(), RetainedLogBytes: s.RetainedLogBytes, Logger: s.newLogger(c.name),
+		Node: c.number, Seed: s.random.Uint64(), RetainedLogBytes: s.RetainedLogBytes,
+		Logger: s.newLogger(c.name, slog.LevelInfo),
 	}
 	for _, peer := range s.centers {
 		config.Peers = append(config.Peers, peer.number)

@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"errors"
+	"log/slog"
 	"net/netip"
 	"time"
 
@@ -53,7 +54,7 @@ func (f *fogNode) startProgram() bool {
 	}
 	f.log, f.rosterVersions = log, map[uint32]uint16{}
 	f.machine = node.New(node.Config{
-		Node: f.number, Deployment: s.deployment, Key: f.key, Logger: s.newLogger(f.name),
+		Node: f.number, Deployment: s.deployment, Key: f.key, Logger: s.newLogger(f.name, slog.LevelDebug),
 	}, state)
 	f.stepMachine()
 	return true

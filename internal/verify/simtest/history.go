@@ -106,7 +106,7 @@ func (s *simulation) observeLogEntry(
 		for _, interval := range slices.Concat(group.State.Frozen, group.State.Settled) {
 			s.observeTotal(reader, result.State, group, interval)
 		}
-		for interval := uint32(firstInterval); interval < group.State.SettledBefore; interval++ {
+		for interval := s.getFirstRosterInterval(); interval < group.State.SettledBefore; interval++ {
 			s.observeTotal(reader, result.State, group, interval)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/meter"
+	"fogsum.example/fogsum/internal/sim/radio"
 )
 
 func newDefaultCutoffRun(seed uint64, interval time.Duration) (s *simulation, closeTime time.Duration) {
@@ -91,28 +91,27 @@ func requireWithheldByTheDeadline(t *testing.T, s *simulation, closeTime time.Du
 	requireNoViolation(t, s)
 }
 
-func TestLeaderOfManyNeighborhoodsPacesItsShareRequests(t *testing.T) {
-	const neighborhoodCount, meterCount = 150, 10
+func TestRecoveryOfManyNeighborhoodsDoesNotOverflowTheQueueOfTheirMesh(t *testing.T) {
+	t.Parallel()
+	const neighborhoodCount, meterCount = 30, 10
 	plan := NewFaultFreePlan(1)
-	plan.MeterCounts, plan.IntervalCount = slices.Repeat([]int{meterCount}, neighborhoodCount), 1
+	plan.MeterCounts, plan.MeshCount, plan.IntervalCount = slices.Repeat([]int{meterCount}, neighborhoodCount), 1, 1
+	plan.Timing, plan.Mesh = longTiming, MeshLink{BitsPerSecond: 250_000, FrameOverheadBytes: 160}
 	s := newTestSimulation(plan)
+	closeTime := s.getCloseTime(firstInterval)
 	// With one meter dark, every neighborhood freezes at the cutoff.
 	for neighborhood := range neighborhoodCount {
-		s.scheduleFault(MeterDark, s.getCloseTime(firstInterval), s.getHealTime(), neighborhood*meterCount)
+		s.scheduleFault(MeterDark, closeTime, s.getHealTime(), neighborhood*meterCount)
 	}
-	var responseTimes []time.Duration
-	s.network.interceptDatagram = func(_ *meterNode, datagram *meter.Datagram) {
-		if header, _, _ := wire.Split(datagram.Data); header.Type == wire.TypeShareResponse &&
-			s.now < s.getCloseTime(firstInterval+1) {
-			responseTimes = append(responseTimes, s.now)
-		}
-	}
+	var period trafficPeriod
+	s.scheduleAt(closeTime, func() { s.takeTraffic(0) })
+	s.scheduleAt(s.getHealTime(), func() { period = s.takeTraffic(closeTime) })
 	requireAllPublished(t, s)
-	if expected := neighborhoodCount * (meterCount - 1); len(responseTimes) != expected {
-		t.Fatalf("%d share responses, expected %d", len(responseTimes), expected)
-	}
-	if spread := slices.Max(responseTimes) - responseTimes[0]; spread < 40*time.Millisecond ||
-		spread > 100*time.Millisecond {
-		t.Errorf("share responses span %s, expected about 1ms for each of a node's 50 neighborhoods", spread)
+	for _, datagramType := range []wire.Type{wire.TypeShareRequest, wire.TypeShareResponse} {
+		counted := period.classes[trafficClass{datagramType: datagramType}]
+		if counted.carriedAirtime <= radio.MaxQueueDelay || counted.firstCount != counted.offeredCount {
+			t.Errorf("%s: the traffic is %+v, expected more than one queue, with no loss or repeat",
+				datagramType, *counted)
+		}
 	}
 }

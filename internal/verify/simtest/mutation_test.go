@@ -27,49 +27,64 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
-		"ack_at_majority", "fog/replica/ingest.go",
-		"l.isReplicated(l.acks[count].position, l.acks[count].write)",
-		`l.isDurable(l.acks[count].write) && l.hasMajority(func(node uint32) bool {
-			s := l.findSession(node)
-			return node == l.node.Node || s != nil && s.isMember && s.durablePosition >= l.acks[count].position
-		})`,
+		"ack_before_the_outcome", "fog/node/acks.go",
+		"reply.interval, wire.StatusReceipt)",
+		"reply.interval, wire.StatusIncluded)",
 		DurableAcks,
 	},
 	{
-		"confirm_in_older_view", "fog/replica/follower.go",
-		"func (g *group) handleAppend(p *peer, message *rpc.Append) {",
-		`func (g *group) handleAppend(p *peer, message *rpc.Append) {
-			if message.View < g.adoptedView && g.records.PutEncoded(message.Records) == nil {
-				confirm := &rpc.Confirm{View: message.View, Session: message.Session, Sequence: message.Sequence}
-				g.send(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Confirm{Confirm: confirm}})
-				return
-			}`,
+		"ack_an_excluded_report", "fog/node/acks.go",
+		"status.ForSlot(included, key.meter.slot)",
+		"status.ForSlot(slices.Repeat(slotset.Set{0xff}, len(included)), key.meter.slot)",
 		DurableAcks,
 	},
 	{
-		"freeze_in_older_view", "center/ledger/freeze.go",
-		"failure := checkActiveLeader(group, caller, request.GetView())",
-		`failure := checkActiveLeader(group, caller, request.GetView())
-		if request.GetView() < group.State.View.GetNumber() { failure = nil }`,
-		DurableAcks,
+		"receipt_without_a_majority", "fog/replication/group.go",
+		"return f.hasBatch(batch) })",
+		"return true })",
+		DurableReceipts,
 	},
 	{
-		"omit_frozen_intervals", "fog/replica/group.go",
-		"g.isSettled(interval) || slices.Contains(g.state.Frozen, interval)",
-		"g.isSettled(interval) || g.leader != nil && g.leader.includedSets[interval] != nil",
-		DurableAcks,
+		"receipt_before_fsync", "fog/replication/log.go",
+		"return s.durable",
+		"return s.stored",
+		DurableReceipts,
 	},
 	{
-		"trust_one_restarted_disk", "center/ledger/views.go",
-		"return areAllPresent && isAnyIntact",
-		"_ = areAllPresent; return isAnyIntact",
-		DurableAcks,
+		"freeze_without_a_merge", "fog/replication/group.go",
+		"store.ForEachRecord(reply.Records, g.Put)",
+		"store.ForEachRecord(nil, g.Put)",
+		DurableReceipts,
 	},
 	{
-		"trust_restarted_majority", "center/ledger/views.go",
-		"return areAllPresent && isAnyIntact",
-		"return (areAllPresent || 2*len(ListAbsentMembers(earlier, view)) < len(earlier.Members)) && isAnyIntact",
-		DurableAcks,
+		"freeze_under_an_old_fence", "center/ledger/freeze.go",
+		"request.GetFence()); failure != nil",
+		"request.GetFence()); failure != nil && request.GetFence() >= u.GetMesh(group.Mesh).Fence",
+		DurableReceipts,
+	},
+	{
+		"ignore_meter_clocks", "fog/link/clock.go",
+		"return c.median",
+		"return origin",
+		NoEarlyDecision,
+	},
+	{
+		"expire_by_server_clocks", "center/ledger/expiry.go",
+		"min(overdueBefore, max(group.PassedBefore, passed[len(passed)/2]))",
+		"overdueBefore",
+		NoEarlyDecision,
+	},
+	{
+		"trust_one_center_clock", "center/clock/clock.go",
+		"time.UnixMilli(findMedian(votes))",
+		"time.UnixMilli(votes[0])",
+		Freshness,
+	},
+	{
+		"ignore_the_backhaul_round_trip", "fog/node/exchange.go",
+		"n.tuning.stallTimeout + 3*n.center.roundTrip",
+		"n.tuning.stallTimeout / 2",
+		StableLeader,
 	},
 	{
 		"remove_restart_gate", "center/consensus/core/gate.go",
@@ -77,30 +92,22 @@ var mutations = []mutation{
 		"c.gate.phase = phaseOpen",
 		Finality,
 	},
-
-	// The remaining mutations show that the other checks can fail.
 	{
-		"ack_before_fsync", "fog/replica/disk.go",
-		"return write <= n.disk.syncedCount",
+		"withhold_without_evidence", "fog/collection/decision.go",
+		"return c.isDropout(conditions, m)",
 		"return true",
-		DurableAcks,
-	},
-	{
-		"withhold_during_outage", "fog/replica/service.go",
-		"func (g *group) isInService() bool {",
-		"func (g *group) isInService() bool { return true }; func (g *group) _() bool {",
 		JustifiedWithholding,
 	},
 	{
-		"never_replace_leader", "fog/replica/election.go",
-		"func (g *group) proposeTakeover() {",
-		"func (g *group) proposeTakeover() { if g.state.View != nil { return }",
+		"never_replace_a_leader", "fog/node/mesh.go",
+		"func (m *mesh) monitorLeader() {",
+		"func (m *mesh) monitorLeader() { if m.state.Fence > 0 { return }",
 		Liveness,
 	},
 	{
-		"wait_for_leader_restart", "fog/replica/election.go",
-		"func (g *group) proposeTakeover() {",
-		"func (g *group) proposeTakeover() { if g.state.View != nil && g.adoptedLeader != g.node.Node { return }",
+		"wait_for_the_leader_to_restart", "fog/leadership/leadership.go",
+		" || o.Leader == LeaderFailed",
+		"",
 		Freshness,
 	},
 	{

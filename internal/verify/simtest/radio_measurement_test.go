@@ -184,7 +184,10 @@ func (r *radioRun) measureInclusion(t *total, liveBy time.Duration, isLast bool)
 	r.liveCount += liveCount
 	r.liveIncludedCount += liveCount - len(omitted)
 	r.minLiveFraction = min(r.minLiveFraction, 1-float64(len(omitted))/float64(liveCount))
-	if 200*len(omitted) > liveCount {
+	// An overloaded mesh may seal without live meters at the last moment that meets the deadline.
+	delay := t.settledAt - r.getCloseTime(t.interval)
+	isLastMoment := r.isOverloaded && delay <= r.Timing.Deadline && delay > (r.Timing.Cutoff+r.Timing.Deadline)/2
+	if 200*len(omitted) > liveCount && !isLastMoment {
 		r.addFailure("%s omits %d of %d live meters, such as %s", t, len(omitted), liveCount, omitted[0])
 	}
 }

@@ -26,7 +26,7 @@ func (t *tracer) tracef(format string, arguments ...any) {
 }
 
 // newLogger returns a logger that adds a node's own log to the trace.
-func (t *tracer) newLogger(name string) *slog.Logger {
+func (t *tracer) newLogger(name string, level slog.Level) *slog.Logger {
 	if !t.isTracing() {
 		return slog.New(slog.DiscardHandler)
 	}
@@ -37,7 +37,7 @@ func (t *tracer) newLogger(name string) *slog.Logger {
 		return attribute
 	}
 	return slog.New(slog.NewTextHandler(t.output, &slog.HandlerOptions{
-		Level: slog.LevelDebug, ReplaceAttr: replaceTime,
+		Level: level, ReplaceAttr: replaceTime,
 	})).With("process", name)
 }
 
