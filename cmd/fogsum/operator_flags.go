@@ -67,9 +67,6 @@ func (c operatorCall) confirmf(err error, format string, arguments ...any) error
 	return cli.Confirmf(c.Command, err, format, arguments...)
 }
 
-// Former names of the functions of package cli.
-var newParentCommand = cli.NewParentCommand
-
 // addForceFlag gives command the flag for admin.Client.ForcesPlacement. It is off
 // by default because meters could lose every fog node that they know; it is for a
 // group whose old replicas are all gone anyway. See journal/placement.md.

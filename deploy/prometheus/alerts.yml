@@ -44,6 +44,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Neighborhood {{ $labels.neighborhood }} has a roster that expires soon. Run fogsum roster renew."
+      - alert: FogsumAuthorityCertificateExpiring
+        expr: count(fogsum_center_finding{kind="authority_expiring"} and on (instance) fogsum_center_is_leader == 1) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The enrollment authority's certificate expires within 180 days. Have its key rotated."
       - alert: FogsumCommitteeThin
         expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="thin_committee"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 1h

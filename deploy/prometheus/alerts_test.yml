@@ -13,6 +13,7 @@ tests:
       - {series: 'fogsum_center_finding{instance="leader",kind="degraded_group"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="near_dropout_limit"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="roster_expiring"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="authority_expiring"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="thin_committee"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="faulty_holders"}', values: _x121 1x100}
       - {series: 'fogsum_center_quarantined_meter{instance="leader",neighborhood="n1",meter="m7"}', values: _x121 1x100}
@@ -30,7 +31,7 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 20}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 21}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
     alert_rule_test:
       - eval_time: 195m

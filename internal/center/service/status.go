@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/airtime"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
@@ -17,9 +18,9 @@ const (
 	// recentIntervalCount is the number of outcomes that a meter must miss in a row
 	// to count as silent: one hour by default.
 	recentIntervalCount = 4
-	// expiryWarningIntervalCount is the notice of a roster's expiry: 30 days by
-	// default. A short-lived roster gets a quarter of its lifetime.
-	expiryWarningIntervalCount = 30 * 96
+	// expiryNotice is the notice of a roster's expiry, which by default begins a day
+	// after a missed rotation. A short-lived roster gets a third of its lifetime.
+	expiryNotice = 14 * 24 * time.Hour
 	// dropoutWarningPercent is the part of the permitted dropout that is reported.
 	dropoutWarningPercent = 70
 )
@@ -40,6 +41,7 @@ var findingRemedies = map[string]string{
 	"faulty_holders":     "Replace the meters, and draw a new committee (fogsum roster rotate).",
 	"no_roster":          remedies[outcome.ReasonNoRoster],
 	"roster_expiring":    remedies[outcome.ReasonNoRoster],
+	"authority_expiring": "Have the authority rotate its key (fogsum authority request-certificate).",
 	"thin_committee":     "Retire the silent holders, and draw a new committee (fogsum roster rotate).",
 }
 
@@ -61,6 +63,7 @@ func (s *Service) GetStatus(
 	b := statusBuilder{Service: s, state: state, now: now, findingLimit: findingLimit, response: &rpc.GetStatusResponse{
 		NowUnixMs:            now.UnixMilli(),
 		UnpreparedEpochCount: uint32(len(s.ListUnpreparedRosters())),
+		CenterKeySerial:      uint32(s.config.Deployment.GetCenterKeys().Serial),
 		PublishedCount:       state.Metadata.PublishedCount,
 		WithheldCount:        state.Metadata.WithheldCount,
 		FindingCounts:        make(map[string]uint32),
@@ -244,9 +247,14 @@ func (b *statusBuilder) checkRoster(group *ledger.Group, silent slotset.Set) {
 	case interval >= r.ExpiryInterval:
 		b.addFinding("no_roster", group, nil, "Roster version %d expired at %s.",
 			r.Version, b.formatStart(r.ExpiryInterval))
-	case r.ExpiryInterval-interval <= min(expiryWarningIntervalCount, (r.ExpiryInterval-r.FirstInterval)/4):
+	case r.ExpiryInterval-interval <= min(uint32(expiryNotice/b.config.Deployment.Timing.Interval),
+		(r.ExpiryInterval-r.FirstInterval)/3):
 		b.addFinding("roster_expiring", group, nil, "Roster version %d expires at %s.",
 			r.Version, b.formatStart(r.ExpiryInterval))
+	}
+	if r.Format != roster.LegacyFormat && r.Certificate.IsRenewalDue(b.now) {
+		b.addFinding("authority_expiring", group, nil, "The authority's certificate %d expires at %s.",
+			r.Certificate.Serial, formatTime(r.Certificate.NotAfter))
 	}
 	unavailableCount := 0
 	for _, slot := range r.Committee {

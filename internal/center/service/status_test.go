@@ -114,11 +114,11 @@ func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
 	}
 }
 
-func TestStatusWarnsThirtyDaysBeforeARosterExpires(t *testing.T) {
+func TestStatusWarnsFourteenDaysBeforeARosterExpires(t *testing.T) {
 	c := newServingCenter(10)
 	expiry := c.GetGroup(0).GetLatestRoster().ExpiryInterval
 	for remainingCount, expected := range map[uint32][2]uint32{
-		30*96 + 1: {0, 0}, 30 * 96: {1, 0}, 1: {1, 0}, 0: {0, 1},
+		14*96 + 1: {0, 0}, 14 * 96: {1, 0}, 1: {1, 0}, 0: {0, 1},
 	} {
 		counts := schemetest.Must(c.GetStatus(c.Store, 0,
 			c.Deployment.Timing.StartTime(expiry-remainingCount))).FindingCounts
@@ -140,6 +140,18 @@ func TestReplicaKeepsTheIntervalOfItsAddition(t *testing.T) {
 		schemetest.Must(c.CommitChange(c.BuildReplicaChange(0, step.replicas...)))
 		if actual := schemetest.Must(c.ListNeighborhoods(c.Now))[0].ReplicaSince; !slices.Equal(actual, step.expected) {
 			t.Errorf("replica_since of %v is %v, expected %v", step.replicas, actual, step.expected)
+		}
+	}
+}
+
+func TestStatusWarnsBeforeTheAuthorityCertificateExpires(t *testing.T) {
+	c := newServingCenter(10)
+	notAfter := c.GetGroup(0).GetLatestRoster().Certificate.NotAfter
+	for remainingDayCount, expected := range map[int]uint32{181: 0, 179: 1} {
+		counts := schemetest.Must(c.GetStatus(c.Store, 0, notAfter.AddDate(0, 0, -remainingDayCount))).FindingCounts
+		if actual := counts["authority_expiring"]; actual != expected {
+			t.Errorf("%d days before the expiry, authority_expiring is %d, expected %d",
+				remainingDayCount, actual, expected)
 		}
 	}
 }

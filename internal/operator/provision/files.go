@@ -62,11 +62,3 @@ func replaceYAMLValues(path string, valueByKey map[string]any) error {
 	}
 	return atomicfile.Write(path, yamlfile.Encode(&document), 0o644)
 }
-
-// Former names of the functions of package atomicfile.
-var (
-	WriteFile        = atomicfile.Write
-	StreamFile       = atomicfile.Stream
-	CreateAtomically = atomicfile.CreateDirectory
-	SyncDirectory    = atomicfile.SyncDirectory
-)

@@ -169,6 +169,3 @@ func (f *OperatorFile) resolve(directory string) (*Operator, error) {
 	}
 	return &Operator{Deployment: d, TLS: f.TLS, Centers: f.Centers, APIURLs: f.APIURLs}, nil
 }
-
-// LoadDeployment is the former name of deployment.Load.
-var LoadDeployment = deployment.Load

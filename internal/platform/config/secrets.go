@@ -20,9 +20,6 @@ const (
 	secretCenterPaillier  secretfile.Type = "FOGSUM V1 CENTER PAILLIER PRIVATE KEY"
 )
 
-// EncodeSecret is the former name of secretfile.Encode.
-var EncodeSecret = secretfile.Encode
-
 // CenterSecrets are the private keys that all center nodes share.
 type CenterSecrets struct {
 	Agreement *keys.Private

@@ -5,8 +5,6 @@ import (
 	"net"
 	"path/filepath"
 	"strconv"
-
-	"fogsum.example/fogsum/internal/platform/yamlfile"
 )
 
 func resolvePath(directory, key string, path *string) error {
@@ -40,9 +38,3 @@ func checkAddresses(key string, addresses ...string) error {
 	}
 	return nil
 }
-
-// Former names of the functions of package yamlfile.
-var (
-	ReadYAML   = yamlfile.Read
-	EncodeYAML = yamlfile.Encode
-)
