@@ -46,8 +46,9 @@ func TestLargeModels(t *testing.T) {
 	}
 	expectNoViolation(t,
 		Model{ReplicaCount: 3, TermCount: 2, RestartCount: 3, DiskLossCount: 2, AllowsRestore: true},
-		Model{ReplicaCount: 3, TermCount: 3},
-		Model{ReplicaCount: 5, TermCount: 2},
+		Model{ReplicaCount: 3, TermCount: 3, RestartCount: 1, DiskLossCount: 1},
+		Model{ReplicaCount: 4, TermCount: 2},
+		Model{ReplicaCount: 5, TermCount: 1, RestartCount: 2, DiskLossCount: 2},
 	)
 }
 
