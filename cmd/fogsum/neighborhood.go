@@ -29,7 +29,8 @@ func init() {
 				count, err := call.client.ExportRoutes(call.Context(), call.arguments[0])
 				return call.confirmf(err, "Route files written to %s: %d.", call.arguments[0], count)
 			}),
-		newNeighborhoodUpdateCommand(), newNeighborhoodRenameCommand()))
+		newNeighborhoodUpdateCommand(), newNeighborhoodRenameCommand(), newNeighborhoodMergeCommand(),
+		newNeighborhoodCloseCommand()))
 }
 
 func newNeighborhoodUpdateCommand() *cobra.Command {

@@ -9,7 +9,6 @@ import (
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/enrollment"
-	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -22,6 +21,7 @@ type proposalFlags struct {
 	command                                       *cobra.Command
 	from, schemeName, keysPath                    string
 	replicaCount, minIncluded, maxMissingPermille int
+	cancelsScheduled                              bool
 	getValidity                                   func() (time.Duration, error)
 }
 
@@ -44,6 +44,11 @@ func (f *proposalFlags) addMeterFlags() {
 	flags.IntVar(&f.replicaCount, "replicas", f.replicaCount, "fog nodes for each new neighborhood: 3 or 5")
 }
 
+func (f *proposalFlags) addCancelFlag() {
+	f.command.Flags().BoolVar(&f.cancelsScheduled, "cancel-scheduled", false,
+		"cancel the changes of these neighborhoods that are scheduled for --from or later")
+}
+
 // addEpochFlags adds the flags for what is fixed within an epoch.
 func (f *proposalFlags) addEpochFlags() {
 	flags := f.command.Flags()
@@ -60,18 +65,15 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 	if err != nil {
 		return options, err
 	}
-	from, err := table.ParseTime(f.from, time.UTC)
-	if delay, delayErr := time.ParseDuration(f.from); delayErr == nil {
-		from = time.Now().Add(delay)
-	} else if err != nil {
-		return options, fmt.Errorf("--from is %w, or a delay such as 48h", err)
+	from, err := parseFromFlag(f.from)
+	if err != nil {
+		return options, err
 	}
-	// No later change can precede this one, so a mistyped year would block them all.
 	if delay := time.Until(from); delay < -timing.Interval || delay > enrollmentpb.MaxLead {
 		return options, fmt.Errorf("--from is %s, expected a time within the next %d days",
 			from.Format(time.RFC3339), enrollmentpb.MaxLead/(24*time.Hour))
 	}
-	options.ReplicaCount = f.replicaCount
+	options.ReplicaCount, options.CancelsScheduled = f.replicaCount, f.cancelsScheduled
 	options.EffectiveInterval = timing.IntervalAt(from.Add(timing.Interval - 1))
 	options.ExpiryInterval = timing.IntervalAt(timing.StartTime(options.EffectiveInterval).Add(validity))
 	if f.command.Flags().Changed("min-included") {

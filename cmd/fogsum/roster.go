@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,8 @@ import (
 func init() {
 	rootCommand.AddCommand(cli.NewParentCommand("roster", "Propose and apply changes of meters, epochs and expiry",
 		newRosterChangeCommand(), newRosterRotateCommand(), newRosterRenewCommand(), newRosterApplyCommand(),
-		newRosterShowCommand()))
+		newRosterCancelCommand(), newShowCommand("NEIGHBORHOOD",
+			"List the meters of a neighborhood's current and scheduled rosters", (*admin.Client).DescribeRosters)))
 }
 
 type planFunc func(operatorCall, *enrollment.Fleet, enrollment.Options) (*enrollment.Plan, error)
@@ -72,15 +74,22 @@ meter, and also:
 		Args: cobra.ExactArgs(1),
 	}
 	var flags *proposalFlags
+	askConfirmation := cli.AddConfirmation(command)
 	flags = addPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
 			changes, err := inventory.ReadChanges(call.arguments[0], flags.keysPath)
 			if err != nil {
 				return nil, err
 			}
-			return enrollment.PlanChanges(fleet, changes, options)
+			plan, err := enrollment.PlanChanges(fleet, changes, options)
+			if err == nil && len(plan.NewFeeders) > 0 && len(fleet.Rosters) > 0 {
+				err = askConfirmation(fmt.Sprintf("No neighborhood has been on the feeders %q, so this creates them.",
+					plan.NewFeeders))
+			}
+			return plan, err
 		})
 	flags.addMeterFlags()
+	flags.addCancelFlag()
 	return command
 }
 
@@ -90,13 +99,16 @@ func newRosterRotateCommand() *cobra.Command {
 		Short: "Propose new epochs: new committees and masks, and optionally another scheme or limits",
 	}
 	selectsAll := command.Flags().Bool("all", false, "rotate every neighborhood")
-	addPlanner(command,
+	flags := addPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
 			if *selectsAll == (len(call.arguments) > 0) {
 				return nil, errors.New("pass either neighborhoods or --all")
 			}
 			return enrollment.PlanRotation(fleet, call.arguments, options)
-		}).addEpochFlags()
+		})
+	flags.addEpochFlags()
+	flags.addCancelFlag()
+	command.MarkFlagsMutuallyExclusive("all", "cancel-scheduled")
 	return command
 }
 
@@ -133,10 +145,15 @@ func newRosterApplyCommand() *cobra.Command {
 	})
 }
 
-func newRosterShowCommand() *cobra.Command {
-	return addOperatorFlags(&cobra.Command{
-		Use: "show NEIGHBORHOOD", Short: "List the meters of a neighborhood's latest roster", Args: cobra.ExactArgs(1),
-	}, func(call operatorCall) error {
-		return call.client.WriteRoster(call.Context(), call.OutOrStdout(), call.arguments[0])
-	})
+func newRosterCancelCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cancel NEIGHBORHOOD...",
+		Short: "Propose to cancel the joins, removals and closures that are scheduled for --from or later",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	addPlanner(command,
+		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
+			return enrollment.PlanCancellation(fleet, call.arguments, options)
+		})
+	return command
 }

@@ -14,13 +14,13 @@ import (
 type archive struct {
 	*enrollmentpb.AuthorityArchive
 	// signed replaces Rosters, and is indexed by neighborhood number.
-	signed map[uint32]*roster.Roster
+	signed map[uint32]roster.Schedule
 	// registry indexes Identities.
 	registry map[keys.Public]*enrollmentpb.MeterIdentity
 }
 
 func readArchive(path string) (*archive, error) {
-	a := &archive{AuthorityArchive: &enrollmentpb.AuthorityArchive{}, signed: map[uint32]*roster.Roster{}}
+	a := &archive{AuthorityArchive: &enrollmentpb.AuthorityArchive{}, signed: map[uint32]roster.Schedule{}}
 	if _, err := enrollmentpb.ReadFile(path, a.AuthorityArchive); err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func readArchive(path string) (*archive, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		a.signed[r.Neighborhood] = r
+		a.signed[r.Neighborhood] = append(a.signed[r.Neighborhood], r)
 	}
 	a.Rosters, a.registry = nil, make(map[keys.Public]*enrollmentpb.MeterIdentity, len(a.Identities))
 	for _, meter := range a.Identities {
@@ -47,11 +47,13 @@ func readArchive(path string) (*archive, error) {
 func (a *archive) writeFile(path string) error {
 	defer func() { a.Rosters = nil }()
 	for _, number := range slices.Sorted(maps.Keys(a.signed)) {
-		encoded, err := a.signed[number].MarshalBinary()
-		if err != nil {
-			return err
+		for _, r := range a.signed[number] {
+			encoded, err := r.MarshalBinary()
+			if err != nil {
+				return err
+			}
+			a.Rosters = append(a.Rosters, encoded)
 		}
-		a.Rosters = append(a.Rosters, encoded)
 	}
 	_, err := enrollmentpb.WriteFile(path, a.AuthorityArchive)
 	return err

@@ -163,7 +163,7 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 		},
 		`has the ID "small"`:  func(p *enrollmentpb.RosterProposal) { p.Rosters[0].NeighborhoodId = "other" },
 		"use the latest copy": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].BaseVersion = 2 },
-		"is not after": func(p *enrollmentpb.RosterProposal) {
+		"would cancel": func(p *enrollmentpb.RosterProposal) {
 			p.EffectiveInterval, p.ExpiryInterval = p.EffectiveInterval-99, p.ExpiryInterval-99
 		},
 		"deployment file differs": func(p *enrollmentpb.RosterProposal) {
@@ -197,13 +197,12 @@ func TestInvalidRowsAreNamed(t *testing.T) {
 		"add,a,new,,f,s9":               `row 2: substation "s9" has no fog node`,
 		"add,a,small,,g":                `is on feeder "f", not "g"`,
 		"add,a,n,,f,s0 add,b,n,,f,s1":   `row 3: neighborhood "n" has substation "s1" here`,
-
-		strings.Join(repeatRow(12, "retire,small-%d"), " "): `neighborhood "small": would have 0 meters`,
 	} {
 		_, err := f.planChanges(strings.Fields(rows)...)
 		f.requireText(err, expected)
 	}
+	f.requireText(schemetest.Must(f.planChanges(repeatRow(12, "retire,small-%d")...)).Warnings, `"small" closes`)
 	f.now = f.now.Add(-30 * day)
-	_, err := f.planChanges("retire,large-1")
-	f.requireText(err, "an earlier change takes effect at")
+	_, err := f.planChanges("add,early,large")
+	f.requireText(err, "would cancel the change scheduled for")
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -21,6 +22,11 @@ type change struct {
 	spec     roster.Spec
 	// next is unsigned. It is nil if the change violates RuleRegistry.
 	previous, next *roster.Roster
+	// schedule ends with previous, and rosters, which are to be signed, with next.
+	schedule, rosters roster.Schedule
+	// finalMembers differs from spec.Members if isPreceding: see precede.go.
+	finalMembers []roster.Member
+	isPreceding  bool
 	// history is a copy of the archive's, brought up to the present.
 	history *enrollmentpb.NeighborhoodHistory
 	// added and removed are the difference from previous. A meter whose key or ID
@@ -50,12 +56,15 @@ func (c *change) compareMembers() (err error) {
 			"of the authority's directory", c.proposed.BaseVersion, c.spec.Version-1)
 	}
 	c.history = c.review.advanceHistory(c.proposed.Neighborhood, c.proposed.BaseVersion)
-	c.added, c.removed = subtractMembers(c.spec.Members, remaining), subtractMembers(remaining, c.spec.Members)
+	c.added, c.removed = roster.SubtractMembers(c.spec.Members, remaining),
+		roster.SubtractMembers(remaining, c.spec.Members)
+	c.finalMembers = c.spec.Members
+	c.rebaseOnSchedule()
 	c.isLeaving = map[keys.Public]bool{}
 	for _, member := range c.removed {
 		c.isLeaving[member.Key] = true
 	}
-	for _, member := range c.spec.Members {
+	for _, member := range c.finalMembers {
 		delete(c.isLeaving, member.Key)
 		if current := c.getIdentity(member).GetCurrent(); !c.isLocal(current) || current.UntilInterval != 0 {
 			c.joining = append(c.joining, member)
@@ -73,31 +82,34 @@ func (c *change) isLocal(enrollment *enrollmentpb.MeterEnrollment) bool {
 	return enrollment != nil && enrollment.Neighborhood == c.spec.Neighborhood
 }
 
-// buildRoster returns the unsigned next roster: an amendment if that is possible,
+// buildRosters returns the unsigned next rosters: amendments if that is possible,
 // or else a new epoch.
-func (c *change) buildRoster() (*roster.Roster, error) {
+func (c *change) buildRosters() (roster.Schedule, error) {
 	if c.epochReason = c.findEpochReason(); c.epochReason == "" {
 		// A retired holder may keep its key, and so counts as colluding. A committee
 		// is thin long before their number reaches the collusion bound: at 7, not 22.
-		next, err := c.previous.Amend(c.buildAmendment())
-		if err != nil || !next.IsCommitteeThin(next.CountRemainingHolders()) {
-			return next, err
+		isThin := func(r *roster.Roster) bool { return r.IsCommitteeThin(r.CountRemainingHolders()) }
+		amended, err := c.schedule.Amend(c.buildAmendment())
+		if err != nil || !slices.ContainsFunc(amended, isThin) {
+			return amended, err
 		}
 		c.epochReason = "too few share holders would remain"
 	}
-	next, err := roster.New(c.spec, rand.Reader)
-	// An unapplied epoch may start later than this one, which supersedes it.
-	if err != nil || c.isPreviousUnapplied() {
-		return next, err
+	if c.isPreceding {
+		return nil, c.describeConflict()
 	}
-	return next, roster.CheckSuccessor(c.previous, next, c.spec.FirstInterval)
+	next, err := roster.New(c.spec, rand.Reader)
+	if err != nil || c.isPreviousUnapplied() {
+		return roster.Schedule{next}, err
+	}
+	return roster.Schedule{next}, roster.CheckSuccessor(c.previous, next, c.spec.FirstInterval)
 }
 
 func (c *change) buildAmendment() roster.Amendment {
 	amendment := roster.Amendment{
-		Interval: c.spec.FirstInterval, IssuedInterval: max(c.spec.IssuedInterval, c.previous.IssuedInterval),
+		Interval: c.spec.FirstInterval, IssuedInterval: c.spec.IssuedInterval,
 		// Unlike c.added, these have their epoch keys.
-		Add: subtractMembers(c.spec.Members, c.previous.ListRemainingMembers()),
+		Add: roster.SubtractMembers(c.spec.Members, c.schedule.ListMembers(c.spec.FirstInterval)),
 		ExpiryInterval: max(c.previous.ExpiryInterval,
 			min(c.spec.ExpiryInterval, c.review.addDuration(c.previous.FirstInterval, roster.MaxEpochLength))),
 	}
@@ -118,6 +130,8 @@ func (c *change) findEpochReason() string {
 	switch {
 	case previous == nil:
 		return "first roster"
+	case c.isClosing():
+		return "closure"
 	case c.isPreviousUnapplied():
 		return fmt.Sprintf("version %d was never applied", previous.Version)
 	case spec.Scheme != previous.Scheme:
@@ -126,6 +140,19 @@ func (c *change) findEpochReason() string {
 		return "the limits were " + formatLimits(previous.Limits)
 	case c.proposed.Rotate:
 		return "rotation"
+	}
+	for _, r := range c.schedule.SelectFrom(spec.FirstInterval) {
+		if obstacle := c.findAmendmentObstacle(r); obstacle != "" {
+			return obstacle
+		}
+	}
+	return ""
+}
+
+func (c *change) findAmendmentObstacle(previous *roster.Roster) string {
+	switch spec := c.spec; {
+	case previous.IsClosing() && previous.FirstInterval > spec.FirstInterval:
+		return ""
 	case previous.Format == roster.LegacyFormat:
 		return "the previous roster has no epoch keys"
 	case previous.ExpiryInterval <= spec.FirstInterval:
@@ -183,18 +210,4 @@ func (r *Review) parseSpec(proposed *enrollmentpb.ProposedRoster) (roster.Spec, 
 // addDuration returns the last interval that starts at most duration after interval does.
 func (r *Review) addDuration(interval uint32, duration time.Duration) uint32 {
 	return r.deployment.Timing.IntervalAt(r.deployment.Timing.StartTime(interval).Add(duration))
-}
-
-// subtractMembers returns the members whose pair of ID and key is not in excluded.
-func subtractMembers(members, excluded []roster.Member) (difference []roster.Member) {
-	keyByID := make(map[string]keys.Public, len(excluded))
-	for _, member := range excluded {
-		keyByID[member.ID] = member.Key
-	}
-	for _, member := range members {
-		if key, ok := keyByID[member.ID]; !ok || key != member.Key {
-			difference = append(difference, member)
-		}
-	}
-	return difference
 }

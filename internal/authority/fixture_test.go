@@ -42,6 +42,8 @@ type fixture struct {
 	darkIDs   []string
 	// omittedIDs is passed to each review.
 	omittedIDs []string
+	// extraLead delays the effective interval.
+	extraLead time.Duration
 }
 
 func newEmptyFixture(tb testing.TB) *fixture {
@@ -107,6 +109,9 @@ func makeRecord(key *keys.Private, root trust.RootID) identity.Record {
 func (f *fixture) signEpochKeys(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error) {
 	uploaded := map[keys.Public]identity.EpochKey{}
 	for _, r := range f.fleet.Rosters {
+		if r != f.findRoster(r.NeighborhoodID) {
+			continue
+		}
 		for _, member := range r.ListRemainingMembers() {
 			if slices.Contains(neighborhoods, r.Neighborhood) && !slices.Contains(f.darkIDs, member.ID) {
 				uploaded[member.Key] = f.signEpochKey(f.meterKeys[member.Key], r.Neighborhood, r.Epoch+1)
@@ -165,7 +170,7 @@ func (f *fixture) planChanges(rows ...string) (*enrollment.Plan, error) {
 // advanceOptions lets the last change take effect, and returns the options for the next.
 func (f *fixture) advanceOptions() enrollment.Options {
 	f.now = f.now.Add(3 * time.Hour)
-	from, timing := f.now.Add(2*time.Hour), f.fleet.Deployment.Timing
+	from, timing := f.now.Add(2*time.Hour+f.extraLead), f.fleet.Deployment.Timing
 	f.options.EffectiveInterval, f.options.ExpiryInterval = timing.IntervalAt(from),
 		timing.IntervalAt(from.Add(roster.MaxEpochLength))
 	return f.options
@@ -252,12 +257,12 @@ func (f *fixture) applyProposal(proposal *enrollmentpb.RosterProposal, exception
 	}
 	for _, entry := range signed.Rosters {
 		next := schemetest.Must(roster.Parse(entry.Roster))
-		previous := f.findRoster(next.NeighborhoodID)
+		schedule := f.findSchedule(next.NeighborhoodID)
 		f.requireSuccess(next.Verify(f.fleet.Deployment))
-		f.requireSuccess(roster.CheckSuccessor(previous, next, signed.EffectiveInterval))
+		f.requireSuccess(schedule.CheckNext(next, signed.EffectiveInterval))
 		f.fleet.Rosters = append(slices.DeleteFunc(f.fleet.Rosters, func(r *roster.Roster) bool {
-			return r == previous
-		}), next)
+			return r.Neighborhood == next.Neighborhood
+		}), schedule.Put(next)...)
 	}
 	return diff
 }
@@ -267,13 +272,14 @@ func (f *fixture) applyChanges(rows ...string) (diff string) {
 	return f.applyProposal(f.proposeChanges(rows...))
 }
 
+func (f *fixture) findSchedule(neighborhoodID string) roster.Schedule {
+	return slices.DeleteFunc(slices.Clone(f.fleet.Rosters), func(r *roster.Roster) bool {
+		return r.NeighborhoodID != neighborhoodID
+	})
+}
+
 func (f *fixture) findRoster(neighborhoodID string) *roster.Roster {
-	for _, r := range f.fleet.Rosters {
-		if r.NeighborhoodID == neighborhoodID {
-			return r
-		}
-	}
-	return nil
+	return f.findSchedule(neighborhoodID).GetLatest()
 }
 
 // listSwaps returns rows that swap count holders, or count other meters, of "large".

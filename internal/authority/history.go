@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
@@ -42,20 +43,29 @@ func (c *change) getEffectiveInterval() uint32 {
 func (c *change) updateHistory() {
 	a, history, version := c.review.authority, c.history, uint32(c.next.Version)
 	history.LiveUntilInterval = max(history.LiveUntilInterval, c.next.ExpiryInterval)
-	if c.epochReason != "" {
+	if c.epochReason != "" && !c.isClosing() {
 		history.Draws = append(history.Draws, &enrollmentpb.CommitteeDraw{
 			UnixTime: a.now.Unix(), Epoch: uint32(c.next.Epoch), Version: version,
 		})
 	}
 	if len(history.Memberships) == 0 || len(c.joining)+len(c.isLeaving) > 0 {
 		for _, membership := range history.Memberships {
-			membership.UntilInterval = cmp.Or(membership.UntilInterval, c.getEffectiveInterval())
+			membership.UntilInterval = cmp.Or(membership.UntilInterval,
+				max(c.getEffectiveInterval(), c.next.FindLastChange()))
 		}
 		history.Memberships = append(history.Memberships, &enrollmentpb.Membership{
-			Version: version, MeterCount: uint32(len(c.spec.Members)),
+			Version: version, MeterCount: uint32(len(c.finalMembers)),
 		})
 	}
-	a.signed[c.spec.Neighborhood], a.Histories[c.spec.Neighborhood] = c.next, history
+	// The archive keeps only the rosters that can still be amended.
+	var schedule roster.Schedule
+	if !c.isPreviousUnapplied() {
+		schedule = c.schedule.SelectFrom(c.spec.IssuedInterval)
+	}
+	for _, next := range c.rosters {
+		schedule = schedule.Put(next)
+	}
+	a.signed[c.spec.Neighborhood], a.Histories[c.spec.Neighborhood] = schedule, history
 }
 
 // updateRegistry gives the same result whichever side of a move is recorded first.
@@ -79,6 +89,10 @@ func (c *change) updateRegistry() {
 		meter.Current = &enrollmentpb.MeterEnrollment{
 			Neighborhood: c.spec.Neighborhood, JoinVersion: uint32(c.next.Version), FromInterval: c.spec.FirstInterval,
 		}
+		if c.next.IsClosing() {
+			meter.Current.UntilInterval, meter.Current.LiveUntilInterval = c.next.FirstInterval,
+				c.history.LiveUntilInterval
+		}
 	}
 	// A roster that supersedes a scheduled one can bring a join forward.
 	for _, member := range c.next.ListRemainingMembers() {
@@ -88,7 +102,7 @@ func (c *change) updateRegistry() {
 }
 
 func (c *change) endEnrollment(enrollment *enrollmentpb.MeterEnrollment) {
-	if enrollment.UntilInterval == 0 {
+	if enrollment.UntilInterval == 0 || enrollment.UntilInterval > c.getEffectiveInterval() {
 		enrollment.UntilInterval = c.getEffectiveInterval()
 		enrollment.LiveUntilInterval = c.review.authority.Histories[enrollment.Neighborhood].LiveUntilInterval
 	}

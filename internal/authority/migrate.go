@@ -28,7 +28,7 @@ func (a *Authority) migrateRoot() error {
 func (a *archive) migrateRosters() {
 	a.Histories = map[uint32]*enrollmentpb.NeighborhoodHistory{}
 	for _, number := range slices.Sorted(maps.Keys(a.signed)) {
-		r := a.signed[number]
+		r := a.signed[number].GetLatest()
 		a.Histories[number] = &enrollmentpb.NeighborhoodHistory{
 			Memberships: []*enrollmentpb.Membership{
 				{Version: uint32(r.Version), MeterCount: uint32(len(r.ListRemainingMembers()))},

@@ -112,7 +112,8 @@ func (r *Review) pairRosters() error {
 			return fmt.Errorf("the proposal lists neighborhood %.128q or its number %d twice",
 				proposed.NeighborhoodId, proposed.Neighborhood)
 		}
-		c := &change{review: r, proposed: proposed, previous: r.authority.signed[proposed.Neighborhood]}
+		schedule := r.authority.signed[proposed.Neighborhood]
+		c := &change{review: r, proposed: proposed, schedule: schedule, previous: schedule.GetLatest()}
 		r.changes, r.changeByNumber[proposed.Neighborhood] = append(r.changes, c), c
 		isProposed[proposed.NeighborhoodId] = true
 	}
@@ -156,9 +157,10 @@ func (r *Review) buildRosters() error {
 			return nil
 		}
 		c.selectEpochKeys()
-		if c.next, err = c.buildRoster(); err != nil {
+		if c.rosters, err = c.buildRosters(); err != nil {
 			return err
 		}
+		c.next = c.rosters.GetLatest()
 		c.checkRules()
 		return nil
 	})

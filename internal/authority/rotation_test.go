@@ -27,7 +27,9 @@ func TestRoutineRotationIsSpreadAndNeedsNoDecision(t *testing.T) {
 		repeatRow(neighborhoodCount, "size:n%d")...)
 	rotationCountByDay := map[uint32]int{}
 	for range 20 {
-		previous := slices.Clone(f.fleet.Rosters)
+		previous := slices.DeleteFunc(slices.Clone(f.fleet.Rosters), func(r *roster.Roster) bool {
+			return r != f.findRoster(r.NeighborhoodID)
+		})
 		f.applyProposal(f.planRenewal(7).Proposal)
 		for _, before := range previous {
 			after := f.findRoster(before.NeighborhoodID)

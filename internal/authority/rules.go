@@ -52,10 +52,15 @@ func (c *change) checkRules() {
 	c.checkJoining(RuleRetired, "that were retired", c.review.isRetired)
 	c.checkJoining(RuleOverlap, "also in a live roster of another neighborhood", c.isOverlapping)
 	c.checkJoining(RulePeers, "that leave their established peers in another neighborhood", c.isMoving)
-	c.checkPeers()
-	meterCount := len(c.spec.Members)
-	if meterCount < minMeterCount && (c.previous == nil || len(c.removed) > len(c.added)) {
-		c.report(RuleSize, "%d meters, expected at least %d", meterCount, minMeterCount)
+	if c.isClosing() {
+		return
+	}
+	if !c.next.IsClosing() {
+		c.checkPeers()
+		c.checkSize(c.finalMembers)
+	}
+	if c.isPreceding {
+		c.checkInterim()
 	}
 	if drawCount := len(c.history.Draws) + 1; c.epochReason != "" && drawCount > maxDrawCount {
 		c.report(RuleDraws, "%d committee draws in %d days, expected at most %d",
@@ -66,6 +71,13 @@ func (c *change) checkRules() {
 	}
 }
 
+func (c *change) checkSize(members []roster.Member) {
+	if len(members) < minMeterCount &&
+		(c.previous == nil || c.previous.IsClosing() && !c.isPreceding || len(c.removed) > len(c.added)) {
+		c.report(RuleSize, "%d meters, expected at least %d", len(members), minMeterCount)
+	}
+}
+
 // isCancelled reports whether enrollment was ended before it began.
 func isCancelled(enrollment *enrollmentpb.MeterEnrollment) bool {
 	return enrollment.UntilInterval != 0 && enrollment.UntilInterval <= enrollment.FromInterval
@@ -73,8 +85,12 @@ func isCancelled(enrollment *enrollmentpb.MeterEnrollment) bool {
 
 // isRetired reports whether the meter's removal has taken effect. Until then it can be undone.
 func (r *Review) isRetired(meter *enrollmentpb.MeterIdentity) bool {
-	until := meter.Current.GetUntilInterval()
-	return until != 0 && until <= r.currentInterval && !isCancelled(meter.Current)
+	last := meter.Current
+	if last != nil && isCancelled(last) {
+		last = meter.Former
+	}
+	until := last.GetUntilInterval()
+	return until != 0 && until <= r.currentInterval && !isCancelled(last)
 }
 
 // isLiveElsewhere reports whether superseded rosters of another neighborhood list
@@ -111,7 +127,7 @@ func (c *change) isOverlapping(meter *enrollmentpb.MeterIdentity) bool {
 // must be at least half of those that it had, and of those that it will have.
 func (c *change) checkPeers() {
 	var joinVersions []uint32
-	for _, member := range c.spec.Members {
+	for _, member := range c.finalMembers {
 		if meter := c.getIdentity(member); c.isContinuing(meter) {
 			joinVersions = append(joinVersions, meter.Current.JoinVersion)
 		}
@@ -119,14 +135,26 @@ func (c *change) checkPeers() {
 	slices.Sort(joinVersions)
 	for _, membership := range c.history.Memberships {
 		commonCount, _ := slices.BinarySearch(joinVersions, membership.Version+1)
-		if 2*(commonCount-1) < max(int(membership.MeterCount), len(c.spec.Members))-1 {
-			c.report(RulePeers, "only %d of its %d meters were among the %d of version %d",
-				commonCount, len(c.spec.Members), membership.MeterCount, membership.Version)
-			// An exception establishes the new membership, or every later roster would need one too.
-			c.history.Memberships = nil
+		if c.reportLostPeers(membership, commonCount, len(c.finalMembers)) {
 			return
 		}
 	}
+}
+
+func keepsPeers(membership *enrollmentpb.Membership, commonCount, meterCount int) bool {
+	return 2*(commonCount-1) >= max(int(membership.MeterCount), meterCount)-1
+}
+
+// reportLostPeers reports a violation and returns true, unless keepsPeers holds.
+func (c *change) reportLostPeers(membership *enrollmentpb.Membership, commonCount, meterCount int) bool {
+	if keepsPeers(membership, commonCount, meterCount) {
+		return false
+	}
+	c.report(RulePeers, "only %d of its %d meters were among the %d of version %d",
+		commonCount, meterCount, membership.MeterCount, membership.Version)
+	// An exception establishes the new membership, or every later roster would need one too.
+	c.history.Memberships = nil
+	return true
 }
 
 // isContinuing reports whether a proposed member has been here without interruption.

@@ -23,13 +23,18 @@ func (r *Review) Sign() (*enrollmentpb.SignedRosters, error) {
 		Placement: r.proposal.Placement, EffectiveInterval: r.proposal.FindFirstInterval(),
 	}
 	for _, proposed := range r.proposal.Rosters {
-		encoded, err := r.authority.signed[proposed.Neighborhood].MarshalBinary()
-		if err != nil {
-			return nil, err
+		for _, signed := range r.authority.signed[proposed.Neighborhood] {
+			if uint32(signed.Version) <= proposed.BaseVersion {
+				continue
+			}
+			encoded, err := signed.MarshalBinary()
+			if err != nil {
+				return nil, err
+			}
+			result.Rosters = append(result.Rosters, &enrollmentpb.SignedRoster{
+				Roster: encoded, BaseVersion: proposed.BaseVersion,
+			})
 		}
-		result.Rosters = append(result.Rosters, &enrollmentpb.SignedRoster{
-			Roster: encoded, BaseVersion: proposed.BaseVersion,
-		})
 	}
 	return result, nil
 }
@@ -41,8 +46,10 @@ func (r *Review) signAndArchive() error {
 		return err
 	}
 	if err := r.processChanges(func(c *change) error {
-		if err := c.next.Sign(r.deployment, signer); err != nil {
-			return err
+		for _, next := range c.rosters {
+			if err := next.Sign(r.deployment, signer); err != nil {
+				return err
+			}
 		}
 		return c.next.GetSignedHeader().Verify(r.deployment)
 	}); err != nil {
@@ -53,6 +60,11 @@ func (r *Review) signAndArchive() error {
 	}
 	for _, c := range r.changes {
 		c.updateHistory()
+	}
+	for number, schedule := range a.signed {
+		if r.changeByNumber[number] == nil {
+			a.signed[number] = schedule.SelectFrom(r.currentInterval)
+		}
 	}
 	a.Deployment, a.LastProposalDigest = r.proposal.Deployment, r.digest[:]
 	lines := []string{

@@ -23,13 +23,14 @@ var notes = []struct {
 	applies func(*change) bool
 }{
 	{"New neighborhoods, whose meters must be installed at homes", func(c *change) bool { return c.previous == nil }},
+	{"Neighborhoods that close", (*change).isClosing},
 	{"Neighborhoods whose last roster the operator did not apply", (*change).isPreviousUnapplied},
 	{"Neighborhoods with another scheme or other limits", func(c *change) bool {
 		return c.previous != nil && (c.spec.Scheme != c.previous.Scheme || c.spec.Limits != c.previous.Limits)
 	}},
 	{"Neighborhoods in which a meter keeps its ID and gets another key", (*change).hasRekeyedMeter},
 	{"Neighborhoods whose total one dropout withholds", func(c *change) bool {
-		return c.proposed.DescribeFragility() != ""
+		return !c.isClosing() && c.proposed.DescribeFragility() != ""
 	}},
 }
 
@@ -41,7 +42,7 @@ func (c *change) hasRekeyedMeter() bool {
 	return slices.ContainsFunc(c.added, func(member roster.Member) bool { return isRemoved[member.ID] })
 }
 
-// WriteSummary writes what changes and what needs a decision, in at most 24 lines
+// WriteSummary writes what changes and what needs a decision, in at most 25 lines
 // for a proposal of any size.
 func (r *Review) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "Proposal %x\n", r.fileDigest)

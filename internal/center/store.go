@@ -38,8 +38,9 @@ func (s *apiStore) ListNeighborhoods() []api.Neighborhood {
 	for number, group := range state.Groups() {
 		current.neighborhoods = append(current.neighborhoods, api.Neighborhood{
 			Number: number, ID: group.Id, FirstInterval: group.FirstInterval,
-			Sites:    site.BuildHistory(state.ListSiteChanges(group)),
-			Replicas: group.Replicas,
+			ClosingInterval: group.GetClosingInterval(),
+			Sites:           site.BuildHistory(state.ListSiteChanges(group)),
+			Replicas:        group.Replicas,
 		})
 	}
 	s.directory.Store(current)

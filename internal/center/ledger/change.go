@@ -30,9 +30,7 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := u.putNeighborhoods(change.Neighborhoods, change.SiteChanges); err != nil {
 		return err
 	}
-	if err := applyEach(change.Rosters, func(data []byte) error {
-		return u.putRoster(data, findEarliestChange)
-	}); err != nil {
+	if err := u.putRosters(change.Rosters, findEarliestChange); err != nil {
 		return err
 	}
 	if err := applyEach(change.RemovedFogNodes, u.removeFogNode); err != nil {

@@ -53,7 +53,7 @@ func (u *update) storeRoster(r *roster.Roster) {
 	u.setValue(makeKey(prefixRoster, r.Neighborhood, uint32(r.Epoch)), data)
 }
 
-// ScanNextKeys calls visit for each remaining member of latest that has uploaded a
+// ScanNextKeys calls visit for each member of latest that has uploaded a
 // key for the next epoch.
 func ScanNextKeys(reader keyvalue.Reader, latest *roster.Roster, visit func(slot int, key identity.EpochKey)) error {
 	lower, upper := makeKey(prefixNextKey, latest.Neighborhood, 0),
@@ -61,7 +61,7 @@ func ScanNextKeys(reader keyvalue.Reader, latest *roster.Roster, visit func(slot
 	return scanRange(reader, lower, upper, func(key, value []byte) error {
 		slot := int(binary.BigEndian.Uint32(key[len(key)-4:]))
 		signed, err := identity.ParseEpochKey(value)
-		if err == nil && signed.Epoch == latest.Epoch+1 && latest.Members[slot].Until == 0 {
+		if err == nil && signed.Epoch == latest.Epoch+1 {
 			visit(slot, signed)
 		}
 		return err

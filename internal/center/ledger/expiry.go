@@ -58,14 +58,14 @@ func (u *update) expireOverdue() error {
 // meters have evicted it, or it is past its deadline and no roster covers it.
 func (g *Group) findExpired(overdueBefore uint32) (interval uint32, found bool) {
 	first := g.State.SettledBefore
-	if len(g.Rosters) == 0 || first >= overdueBefore {
+	if len(g.Rosters) == 0 || first >= g.LimitToOpen(overdueBefore) {
 		return 0, false
 	}
 	if overdueBefore-first > deployment.RetainedIntervals {
 		return first, true
 	}
 	for _, r := range g.Rosters {
-		for interval = max(r.ExpiryInterval, first); interval < overdueBefore &&
+		for interval = max(r.ExpiryInterval, first); interval < g.LimitToOpen(overdueBefore) &&
 			g.FindRoster(interval) == r; interval++ {
 			if !g.State.IsSettled(interval) {
 				return interval, true

@@ -33,7 +33,7 @@ func (u *update) decideInterval(
 	switch current := group.FindRoster(interval); {
 	case group.State.IsDecided(interval):
 		return nil
-	case current == nil:
+	case current == nil || current.IsClosing():
 		return Failf(rpc.Code_CODE_INVALID, "no roster is in force for interval %d", interval)
 	case !u.hasElapsed(interval, 0):
 		return u.failTooEarly(interval, "close")

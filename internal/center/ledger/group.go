@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,7 +15,7 @@ import (
 type Group struct {
 	*ledgerpb.Group
 	// Rosters holds the latest roster of each epoch in RosterVersions, ascending.
-	Rosters []*roster.Roster
+	Rosters roster.Schedule
 
 	// Both caches may be nil. latestFrozen is the stored record of a frozen interval.
 	enrollment   *enrollment
@@ -54,24 +54,28 @@ func (g *Group) setReplicas(replicas []uint32, interval uint32) {
 }
 
 // GetLatestRoster returns the roster with the highest version, or nil.
-func (g *Group) GetLatestRoster() *roster.Roster { return g.FindRoster(math.MaxUint32) }
+func (g *Group) GetLatestRoster() *roster.Roster { return g.Rosters.GetLatest() }
 
 // FindRoster returns the element of Rosters whose epoch is in force for interval,
 // or nil. It may have expired.
-func (g *Group) FindRoster(interval uint32) *roster.Roster {
-	for _, candidate := range slices.Backward(g.Rosters) {
-		if candidate.FirstInterval <= interval {
-			return candidate
-		}
-	}
-	return nil
-}
+func (g *Group) FindRoster(interval uint32) *roster.Roster { return g.Rosters.FindRoster(interval) }
 
 // ListUnsettledRosters returns the elements of Rosters from the epoch of the oldest
 // unsettled interval on.
 func (g *Group) ListUnsettledRosters() []*roster.Roster {
-	return g.Rosters[max(slices.Index(g.Rosters, g.FindRoster(g.State.SettledBefore)), 0):]
+	return g.Rosters.SelectFrom(g.State.SettledBefore)
 }
+
+// GetClosingInterval returns the interval after the last of g, or 0 if no closure is stored.
+func (g *Group) GetClosingInterval() uint32 {
+	if latest := g.GetLatestRoster(); latest != nil && latest.IsClosing() {
+		return latest.FirstInterval
+	}
+	return 0
+}
+
+// LimitToOpen returns end, or the closing interval if that is lower.
+func (g *Group) LimitToOpen(end uint32) uint32 { return min(end, cmp.Or(g.GetClosingInterval(), end)) }
 
 // FindEpoch returns the element of Rosters for epoch, or nil.
 func (g *Group) FindEpoch(epoch uint32) *roster.Roster {
@@ -97,7 +101,7 @@ func (g *Group) findRosterVersion(interval uint32) uint32 {
 
 // CountUnsettled returns the number of unsettled intervals below end.
 func (g *Group) CountUnsettled(end uint32) uint32 {
-	if len(g.Rosters) == 0 || end <= g.State.SettledBefore {
+	if end = g.LimitToOpen(end); len(g.Rosters) == 0 || end <= g.State.SettledBefore {
 		return 0
 	}
 	return end - g.State.SettledBefore - countBelow(g.State.Settled, end)

@@ -75,7 +75,7 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	}
 	for _, group := range u.clone().Groups() {
 		group = group.clone()
-		u.holdIntervals(group, heldBefore)
+		u.holdIntervals(group, group.LimitToOpen(heldBefore))
 		raiseCounters(group, u.Metadata.History)
 		u.storeGroup(group)
 	}

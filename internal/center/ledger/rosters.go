@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -29,24 +31,11 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 		return err
 	}
 	earliestChange := findEarliestChange(group)
-	if err := roster.CheckSuccessor(previous, next, earliestChange); err != nil {
+	if err := u.checkRoster(group, next, earliestChange); err != nil {
 		return Rejectf("%v", err)
 	}
-
 	group = group.clone()
-	version := &ledgerpb.RosterVersion{
-		Epoch: uint32(next.Epoch), Version: uint32(next.Version), FirstInterval: next.FirstInterval,
-	}
-	switch {
-	case previous == nil:
-		group.FirstInterval, group.State.SettledBefore = next.FirstInterval, next.FirstInterval
-	case previous.Epoch == next.Epoch:
-		next.LateKeys = previous.LateKeys
-		version.FirstInterval = max(min(earliestChange, previous.ExpiryInterval), next.FirstInterval)
-		group.Rosters = group.Rosters[:len(group.Rosters)-1]
-	}
-	group.Rosters = append(group.Rosters, next)
-	group.RosterVersions = append(group.RosterVersions, version)
+	group.addRoster(next, earliestChange)
 	group.ConfigVersion++
 	u.storeGroup(group)
 	u.storeRoster(next)
@@ -54,6 +43,57 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 	u.Metadata.DirectoryRevision++
 	u.result.Count++
 	return checkCenterKeys(u.signer.Deployment, group)
+}
+
+func (u *update) checkRoster(group *Group, next *roster.Roster, earliestChange uint32) error {
+	latest, closing := group.GetLatestRoster(), group.GetClosingInterval()
+	switch isNewEpoch := latest != nil && next.Epoch > latest.Epoch; {
+	case latest != nil && u.Metadata.FormatVersion == 1 && next.Epoch != latest.Epoch &&
+		next.FirstInterval <= latest.FirstInterval:
+		return fmt.Errorf("neighborhood %q: a log entry of format 1 cannot precede an epoch", group.Id)
+	case isNewEpoch && group.FirstInterval < closing && closing < next.FirstInterval:
+		return fmt.Errorf("neighborhood %q is closed from interval %d, and its intervals can have no gap",
+			group.Id, closing)
+	case isNewEpoch && next.IsClosing() && earliestChange <= group.FirstInterval:
+		earliestChange = 0 // The neighborhood never opens, so the closure may precede its first interval.
+	}
+	return group.Rosters.CheckNext(next, earliestChange)
+}
+
+func (g *Group) addRoster(next *roster.Roster, earliestChange uint32) {
+	version := &ledgerpb.RosterVersion{
+		Epoch: uint32(next.Epoch), Version: uint32(next.Version), FirstInterval: next.FirstInterval,
+	}
+	if amended := g.FindEpoch(version.Epoch); amended != nil {
+		next.LateKeys = amended.LateKeys
+		version.FirstInterval = max(min(earliestChange, amended.ExpiryInterval), next.FirstInterval)
+	} else if len(g.Rosters) == 0 || !next.IsClosing() && g.LimitToOpen(math.MaxUint32) <= g.FirstInterval {
+		g.Rosters, g.FirstInterval, g.State.SettledBefore = nil, next.FirstInterval, next.FirstInterval
+	}
+	g.Rosters = g.Rosters.Put(next)
+	g.RosterVersions = slices.DeleteFunc(append(g.RosterVersions, version), func(v *ledgerpb.RosterVersion) bool {
+		return g.FindEpoch(v.Epoch) == nil
+	})
+	slices.SortStableFunc(g.RosterVersions, func(a, b *ledgerpb.RosterVersion) int {
+		return cmp.Compare(a.Epoch, b.Epoch)
+	})
+}
+
+// putRosters stores rosters. Meters fetch epochs in order and accept only rising versions,
+// so an amendment must come with a higher version of each later epoch.
+func (u *update) putRosters(rosters [][]byte, findEarliestChange func(*Group) uint32) error {
+	err := applyEach(rosters, func(data []byte) error { return u.putRoster(data, findEarliestChange) })
+	if err != nil || len(rosters) == 0 {
+		return err
+	}
+	for _, group := range u.Groups() {
+		if !slices.IsSortedFunc(group.Rosters, func(a, b *roster.Roster) int {
+			return cmp.Compare(a.Version, b.Version)
+		}) {
+			return Rejectf("neighborhood %q: an amendment lacks the next version of a later epoch", group.Id)
+		}
+	}
+	return nil
 }
 
 // ReadRoster returns the latest roster of any stored epoch of g. minVersion is that

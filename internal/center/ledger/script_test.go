@@ -236,7 +236,12 @@ func (s *script) buildChange(name string) *rpc.ApplyRequest {
 		return &rpc.ApplyRequest{RemovedFogNodes: s.takeList("nodes", "")}
 	case "amend":
 		amendment := roster.Amendment{Interval: s.takeNumber("from", 0), Remove: []string{s.takeText("remove", "")}}
-		return &rpc.ApplyRequest{Rosters: [][]byte{s.SignAmendment(latest, amendment)}}
+		amended, request := schemetest.Must(s.GetGroup(0).Rosters.Amend(amendment)), &rpc.ApplyRequest{}
+		for _, r := range amended[:s.takeNumber("epochs", uint32(len(amended)))] {
+			r.Version-- // The empty amendment raises it again.
+			request.Rosters = append(request.Rosters, s.SignAmendment(r, roster.Amendment{}))
+		}
+		return request
 	default:
 		spec := centertest.NewSpec(0, int(s.takeNumber("meters", scriptMeterCount)))
 		spec.Epoch, spec.Version, spec.Scheme = latest.Epoch+1, latest.Version+1,

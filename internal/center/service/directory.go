@@ -86,6 +86,7 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 			},
 			State: group.State, EarliestChange: group.FindEarliestChange(timing, now),
 			ReplicaSince: group.ListReplicaSince(), SiteChanges: siteChanges,
+			ClosingInterval: group.GetClosingInterval(),
 		}
 		if latest := group.GetLatestRoster(); latest != nil {
 			interval := max(timing.IntervalAt(now), group.Rosters[0].FirstInterval)
@@ -100,7 +101,7 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 	})
 }
 
-// ListRosters returns the latest roster of each neighborhood in ids that has one.
+// ListRosters returns the rosters of the unsettled intervals of each neighborhood in ids.
 // If ids is empty, it covers all neighborhoods.
 func (s *Service) ListRosters(ids []string) ([]*roster.Roster, error) {
 	state := s.ledger.GetState()
@@ -116,9 +117,7 @@ func (s *Service) ListRosters(ids []string) ([]*roster.Roster, error) {
 		if err != nil {
 			return nil, err
 		}
-		if latest := group.GetLatestRoster(); latest != nil {
-			rosters = append(rosters, latest)
-		}
+		rosters = append(rosters, group.ListUnsettledRosters()...)
 	}
 	return rosters, nil
 }

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"math"
+
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -19,13 +21,21 @@ func (s *Service) verifyEpochKey(request, write *rpc.StoreEpochKey) {
 
 // ListEpochKeys returns the keys that the meters of a neighborhood have uploaded for its next epoch.
 func (s *Service) ListEpochKeys(reader keyvalue.Reader, neighborhood uint32) (list []*rpc.StoreEpochKey, err error) {
-	group := s.ledger.GetState().GetGroup(neighborhood)
-	if group == nil || group.GetLatestRoster() == nil {
+	state := s.ledger.GetState()
+	group := state.GetGroup(neighborhood)
+	if group == nil {
 		return nil, nil
 	}
-	latest := group.GetLatestRoster()
-	err = ledger.ScanNextKeys(reader, latest, func(slot int, key identity.EpochKey) {
-		list = append(list, &rpc.StoreEpochKey{MeterKey: latest.Members[slot].Key[:], SignedKey: key.Append(nil)})
+	// The cancellation of a removal or closure needs the keys of the meters that would leave.
+	r := group.FindRoster(group.LimitToOpen(math.MaxUint32) - 1)
+	if r == nil {
+		return nil, nil
+	}
+	err = ledger.ScanNextKeys(reader, r, func(slot int, key identity.EpochKey) {
+		// A meter that moves spends this key in its next neighborhood.
+		if meterKey := r.Members[slot].Key[:]; s.moves.findDestination(state, neighborhood, meterKey) == nil {
+			list = append(list, &rpc.StoreEpochKey{MeterKey: meterKey, SignedKey: key.Append(nil)})
+		}
 	})
 	return list, err
 }

@@ -44,9 +44,9 @@ func TestNextKeysAreListedUntilTheirEpochBegins(t *testing.T) {
 		roster.Amendment{Interval: 110, Remove: []string{"n0-m4"}})
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{removal}}))
 	slots := slotset.Set(c.RunOperation(0, 0, &rpc.GetConfig{}).Config.Epochs[0].NextKeySlots)
-	if list := schemetest.Must(c.ListEpochKeys(c.Store, 0)); len(list) != 1 ||
-		!slices.Equal(list[0].SignedKey, kept.SignedKey) || !slices.Equal(slices.Collect(slots.All()), []int{3}) {
-		t.Errorf("the keys are %v and the slots are %x, expected only slot 3", list, slots)
+	if list := schemetest.Must(c.ListEpochKeys(c.Store, 0)); len(list) != 2 ||
+		!slices.Equal(list[0].SignedKey, kept.SignedKey) || !slices.Equal(slices.Collect(slots.All()), []int{3, 4}) {
+		t.Errorf("the keys are %v and the slots are %x, expected slot 3, and 4 for a cancellation", list, slots)
 	}
 	spec := centertest.NewSpec(0, 40)
 	spec.Epoch, spec.Version, spec.FirstInterval = 2, 3, 120

@@ -119,6 +119,9 @@ func (s *Service) computeSecrets(r *roster.Roster, previous *epochKeys) (secrets
 
 // computeKeys extends previous, which may be nil, to the slots of r.
 func (s *Service) computeKeys(r *roster.Roster, previous *epochKeys) (*epochKeys, error) {
+	if r.IsClosing() {
+		return &epochKeys{}, nil
+	}
 	secrets, err := s.computeSecrets(r, previous)
 	if err != nil {
 		return nil, err

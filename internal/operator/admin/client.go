@@ -168,7 +168,19 @@ func (c *Client) Apply(ctx context.Context, request *rpc.ApplyRequest) error {
 
 // FetchRosters returns the latest roster of each of neighborhoodIDs, or of every
 // neighborhood if the list is empty.
-func (c *Client) FetchRosters(ctx context.Context, neighborhoodIDs []string) (rosters []*roster.Roster, err error) {
+func (c *Client) FetchRosters(ctx context.Context, neighborhoodIDs []string) (latest []*roster.Roster, err error) {
+	rosters, err := c.FetchSchedules(ctx, neighborhoodIDs)
+	for index, r := range rosters {
+		if index+1 == len(rosters) || rosters[index+1].Neighborhood != r.Neighborhood {
+			latest = append(latest, r)
+		}
+	}
+	return latest, err
+}
+
+// FetchSchedules is FetchRosters for the roster.Schedule of each neighborhood, from its
+// oldest unsettled interval on.
+func (c *Client) FetchSchedules(ctx context.Context, neighborhoodIDs []string) (rosters []*roster.Roster, err error) {
 	err = c.callCenter(ctx, func(node rpc.AdminClient) error {
 		rosters = nil
 		stream, err := node.ListRosters(ctx, &rpc.ListRostersRequest{NeighborhoodIds: neighborhoodIDs})

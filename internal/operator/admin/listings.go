@@ -14,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // ListNodes returns a table of the center and fog nodes.
@@ -51,28 +52,33 @@ func makeTimeCell(unixMs int64) any {
 	return formatTime(time.UnixMilli(unixMs))
 }
 
-// WriteRoster writes the latest roster of a neighborhood.
-func (c *Client) WriteRoster(ctx context.Context, output io.Writer, neighborhoodID string) error {
-	rosters, err := c.FetchRosters(ctx, []string{neighborhoodID})
+// DescribeRosters returns the latest roster of a neighborhood, with the meters of its
+// current and scheduled epochs.
+func (c *Client) DescribeRosters(ctx context.Context, name string) (*Description, error) {
+	rosters, err := c.FetchSchedules(ctx, []string{name})
 	if err != nil {
-		return err
+		return nil, err
 	} else if len(rosters) == 0 {
-		return fmt.Errorf("neighborhood %q has no roster", neighborhoodID)
+		return nil, fmt.Errorf("neighborhood %q has no roster", name)
 	}
-	r := rosters[0]
-	fmt.Fprintf(output, "Version %d, epoch %d, scheme %s, from %s until %s. A total needs %d of %d share holders.\n\n",
-		r.Version, r.Epoch, r.Scheme, c.formatInterval(r.FirstInterval), c.formatInterval(r.ExpiryInterval),
-		r.Threshold, r.CommitteeSize)
-	table := newTable(output, "METER", "FROM", "UNTIL", "HOLDER", "PUBLIC KEY")
-	for slot, member := range r.Members {
-		until := "-"
-		if member.Until != 0 {
-			until = c.formatInterval(member.Until)
+	table := &Table{columns: []string{"meter", "from", "until", "holder", "public_key", "epoch"}}
+	for _, r := range roster.Schedule(rosters).SelectFrom(c.getOpenInterval()) {
+		for slot, member := range r.Members {
+			table.addRow(member.ID, c.makeIntervalCell(member.From), c.makeIntervalCell(member.Until),
+				slices.Contains(r.Committee, slot), member.Key.String(), r.Epoch)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%s\n",
-			member.ID, c.formatInterval(member.From), until, slices.Contains(r.Committee, slot), member.Key)
 	}
-	return table.Flush()
+	r := rosters[len(rosters)-1]
+	return &Description{tableName: "meters", table: table, fields: []field{
+		{"version", r.Version},
+		{"epoch", r.Epoch},
+		{"scheme", r.Scheme.String()},
+		{"from", c.makeIntervalCell(r.FirstInterval)},
+		{"expires", c.makeIntervalCell(r.ExpiryInterval)},
+		{"holders", r.CommitteeSize},
+		{"threshold", r.Threshold},
+		{"closing", r.IsClosing()},
+	}}, nil
 }
 
 // TabulateTokens returns a table of the API tokens.

@@ -69,12 +69,19 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 			p.meters[member.ID], p.meterByKey[member.Key] = meterEntry{neighborhood: n}, member.ID
 		}
 	}
+	for _, status := range fleet.Topology.Neighborhoods {
+		for _, change := range status.SiteChanges {
+			p.neighborhoodSpellings[strings.ToLower(change.Name)] = change.Name
+			p.feederSpellings[strings.ToLower(change.Feeder)] = change.Feeder
+		}
+	}
 	p.alteredNeighborhoods = inventory.NewAlteredIDs(maps.Values(p.neighborhoodSpellings))
 	p.alteredFeeders = inventory.NewAlteredIDs(maps.Values(p.feederSpellings))
 	p.getAlteredMeters = sync.OnceValue(func() inventory.AlteredIDs {
 		return inventory.NewAlteredIDs(maps.Keys(p.meters))
 	})
 	p.alteredSubstations = inventory.NewAlteredIDs(maps.Keys(p.fogByName))
+	knownFeeders := maps.Clone(p.feederSpellings)
 	var rowErrors inventory.ErrorList
 	for index := range file.Changes {
 		change := &file.Changes[index]
@@ -85,11 +92,18 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 	if err := rowErrors.Join(); err != nil {
 		return nil, err
 	}
-	return p.buildPlan()
+	plan, err := p.buildPlan()
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(p.feederSpellings, func(key, feeder string) bool { return knownFeeders[key] == feeder })
+	plan.NewFeeders = slices.Sorted(maps.Values(p.feederSpellings))
+	return plan, nil
 }
 
 func (p *changePlanner) applyChange(change *inventory.Change) (err error) {
 	site, member := change.Site.Value(), roster.Member{ID: change.Meter, Key: change.Key}
+	site.Neighborhood = p.resolveName(site.Neighborhood)
 	switch change.Action {
 	case inventory.ActionRetire:
 		_, _, err = p.removeMeter(change.Meter, site.Neighborhood, change.RowNumber)

@@ -7,10 +7,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/admin"
@@ -27,7 +27,7 @@ import (
 type Fleet struct {
 	Deployment *deployment.Deployment
 	Topology   admin.Topology
-	// Rosters holds the latest roster of each neighborhood that has one.
+	// Rosters holds the roster.Schedule of one neighborhood after another.
 	Rosters []*roster.Roster
 	// FetchEpochKeys returns the next epoch keys of the meters of some neighborhoods.
 	FetchEpochKeys func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error)
@@ -42,6 +42,8 @@ type Options struct {
 	// unless they are nil.
 	Scheme                          *scheme.ID
 	MinIncluded, MaxMissingPermille *int
+	// CancelsScheduled supersedes the changes from EffectiveInterval on, instead of keeping them.
+	CancelsScheduled bool
 }
 
 // Plan is a proposal, and what the operator should know before sending it.
@@ -50,6 +52,8 @@ type Plan struct {
 	// Placement holds what else the center lacks for the rosters.
 	Placement *rpc.ApplyRequest
 	Warnings  []string
+	// NewFeeders lists the feeders that no neighborhood has had, and that may be mistyped.
+	NewFeeders []string
 }
 
 // WriteFile writes the proposal, with Placement attached, to path.
@@ -63,9 +67,15 @@ func (p *Plan) WriteFile(path string) (digest enrollmentpb.Digest, err error) {
 // neighborhood is the working copy of one neighborhood's membership.
 type neighborhood struct {
 	*rpc.Neighborhood
-	// previous is nil without a roster.
+	schedule roster.Schedule
+	// previous is the latest roster, or nil.
 	previous *roster.Roster
-	members  []roster.Member
+	// members are those at the effective interval.
+	members []roster.Member
+	// nextChange is the interval of the next scheduled join or removal, or 0.
+	nextChange uint32
+	// earliestChange is as in rpc.NeighborhoodStatus.
+	earliestChange uint32
 	// isNew means that the center does not know the neighborhood.
 	isNew, isChanged, isRotated bool
 	// delayIntervalCount is added to the effective and the expiry interval.
@@ -76,24 +86,56 @@ type planner struct {
 	*Fleet
 	Options
 	neighborhoods map[string]*neighborhood
-	nextNumber    uint32
-	epochKeys     map[keys.Public]identity.EpochKey
+	// idByName maps past, present and scheduled names to IDs.
+	idByName   map[string]string
+	nextNumber uint32
+	epochKeys  map[keys.Public]identity.EpochKey
 	// postponesRotations makes a lack of epoch keys a warning instead of an error.
 	postponesRotations bool
 }
 
 func newPlanner(fleet *Fleet, options Options) *planner {
-	p := &planner{Fleet: fleet, Options: options, neighborhoods: map[string]*neighborhood{}}
-	for _, status := range fleet.Topology.Neighborhoods {
-		p.neighborhoods[status.Neighborhood.Id] = &neighborhood{Neighborhood: status.Neighborhood}
-		p.nextNumber = max(p.nextNumber, status.Neighborhood.Number+1)
+	p := &planner{
+		Fleet: fleet, Options: options, neighborhoods: map[string]*neighborhood{}, idByName: map[string]string{},
 	}
+	schedules := map[string]roster.Schedule{}
 	for _, r := range fleet.Rosters {
-		if n := p.neighborhoods[r.NeighborhoodID]; n != nil {
-			n.previous, n.members = r, r.ListRemainingMembers()
+		schedules[r.NeighborhoodID] = append(schedules[r.NeighborhoodID], r)
+	}
+	for _, status := range fleet.Topology.Neighborhoods {
+		id := status.Neighborhood.Id
+		n := &neighborhood{
+			Neighborhood: status.Neighborhood, schedule: schedules[id], previous: schedules[id].GetLatest(),
+			nextChange: schedules[id].FindNextChange(p.getBaseInterval()), earliestChange: status.EarliestChange,
+		}
+		n.members, p.neighborhoods[id], p.nextNumber = p.listBaseMembers(n), n, max(p.nextNumber, n.Number+1)
+		for _, s := range site.BuildHistory(status.SiteChanges) {
+			p.idByName[s.Name] = id
 		}
 	}
 	return p
+}
+
+// getBaseInterval returns the interval whose members the plan starts from.
+func (p *planner) getBaseInterval() uint32 {
+	if p.CancelsScheduled {
+		return p.EffectiveInterval - 1
+	}
+	return p.EffectiveInterval
+}
+
+func (p *planner) listBaseMembers(n *neighborhood) []roster.Member {
+	return n.schedule.ListMembers(p.getBaseInterval())
+}
+
+func (p *planner) resolveName(name string) (id string) { return cmp.Or(p.idByName[name], name) }
+
+func (p *planner) findEnrolled(name string) (*neighborhood, error) {
+	n := p.neighborhoods[p.resolveName(name)]
+	if n == nil || n.previous == nil {
+		return nil, fmt.Errorf("neighborhood %q has no roster", name)
+	}
+	return n, nil
 }
 
 func (p *planner) buildPlan() (*Plan, error) {
@@ -104,20 +146,27 @@ func (p *planner) buildPlan() (*Plan, error) {
 		Deployment: yamlfile.Encode(p.Deployment), EffectiveInterval: p.EffectiveInterval,
 		ExpiryInterval: p.ExpiryInterval,
 	}}
+	if p.CancelsScheduled {
+		plan.Warnings = p.cancelScheduled()
+	}
 	selected, err := p.selectProposed(plan)
 	if err != nil {
 		return nil, err
 	}
+	scheduledJoins := p.indexScheduledJoins()
 	var planErrors inventory.ErrorList
 	var unplaced []admin.Unplaced
 	for _, n := range selected {
 		proposed := p.proposeRoster(n)
-		if err := p.checkRoster(n, proposed); err != nil {
+		if err := cmp.Or(p.checkSchedule(n, scheduledJoins), checkRoster(proposed)); err != nil {
 			planErrors.Add(fmt.Errorf("neighborhood %q: %w", n.Id, err))
 		}
 		plan.Proposal.Rosters = append(plan.Proposal.Rosters, proposed)
-		if warning := proposed.DescribeFragility(); warning != "" {
+		if warning := proposed.DescribeFragility(); warning != "" && len(n.members) > 0 {
 			plan.Warnings = append(plan.Warnings, warning)
+		}
+		if len(n.members) == 0 {
+			plan.Warnings = append(plan.Warnings, fmt.Sprintf("neighborhood %q closes", n.Id))
 		}
 		if n.isNew {
 			plan.Placement.Neighborhoods = append(plan.Placement.Neighborhoods, n.Neighborhood)
@@ -159,13 +208,10 @@ func (p *planner) proposeRoster(n *neighborhood) *enrollmentpb.ProposedRoster {
 	return proposed
 }
 
-func (p *planner) checkRoster(n *neighborhood, proposed *enrollmentpb.ProposedRoster) error {
-	if count := len(n.members); count == 0 || count > roster.MaxInitialMemberCount {
+func checkRoster(proposed *enrollmentpb.ProposedRoster) error {
+	if count := len(proposed.MeterIds); count > roster.MaxInitialMemberCount ||
+		count == 0 && proposed.BaseVersion == 0 {
 		return fmt.Errorf("would have %d meters, expected 1 to %d", count, roster.MaxInitialMemberCount)
-	}
-	if n.previous != nil && p.EffectiveInterval <= n.previous.FindLastChange() {
-		return fmt.Errorf("an earlier change takes effect at %s; choose a later time",
-			p.Deployment.Timing.StartTime(n.previous.FindLastChange()).Format(time.RFC3339))
 	}
 	return proposed.GetLimits().Validate()
 }

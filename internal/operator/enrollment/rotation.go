@@ -24,13 +24,20 @@ const (
 func PlanRotation(fleet *Fleet, ids []string, options Options) (*Plan, error) {
 	p := newPlanner(fleet, options)
 	for _, id := range ids {
-		if n := p.neighborhoods[id]; n == nil || n.previous == nil {
-			return nil, fmt.Errorf("neighborhood %q has no roster", id)
+		n, err := p.findEnrolled(id)
+		if err != nil {
+			return nil, err
 		}
+		n.isRotated = len(n.members) > 0
 	}
 	p.postponesRotations = len(ids) == 0
-	for id, n := range p.neighborhoods {
-		n.isRotated = slices.Contains(ids, id) || len(ids) == 0 && len(n.members) > 0
+	for _, n := range p.neighborhoods {
+		if len(ids) == 0 && n.previous != nil {
+			if n.nextChange != 0 {
+				p.delayRotation(n, n.previous.FindLastChange())
+			}
+			n.isRotated = len(n.members) > 0
+		}
 	}
 	return p.buildPlan()
 }
@@ -42,7 +49,7 @@ func PlanRenewal(fleet *Fleet, urgentIDs []string, dueInterval uint32, options O
 	p := newPlanner(fleet, options)
 	p.postponesRotations = true
 	for id, n := range p.neighborhoods {
-		if len(n.members) == 0 {
+		if n.previous == nil || n.previous.IsClosing() {
 			continue
 		}
 		first := max(options.EffectiveInterval, n.previous.FindLastChange()+1)
@@ -51,7 +58,7 @@ func PlanRenewal(fleet *Fleet, urgentIDs []string, dueInterval uint32, options O
 			first = scheduleRotation(fleet.Deployment.Timing, &n.previous.Header, first)
 		}
 		n.isRotated = isUrgent || first <= max(dueInterval, options.EffectiveInterval)
-		n.delayIntervalCount = first - options.EffectiveInterval
+		p.delayRotation(n, first)
 	}
 	return p.buildPlan()
 }

@@ -86,7 +86,7 @@ type Amendment struct {
 	Interval uint32
 	// Add lists joining meters. From and Until are ignored.
 	Add []Member
-	// Remove lists the IDs of leaving meters.
+	// Remove lists the IDs of leaving meters. It may bring a later removal forward.
 	Remove []string
 	// ExpiryInterval, unless it is 0, extends the roster's validity.
 	ExpiryInterval uint32
@@ -129,7 +129,7 @@ func (r *Roster) removeMember(id string, until uint32) error {
 	switch {
 	case slot < 0:
 		return fmt.Errorf("remove meter %q: not a member", id)
-	case r.Members[slot].Until != 0:
+	case r.Members[slot].Until != 0 && r.Members[slot].Until <= until:
 		return fmt.Errorf("remove meter %q: already removed from interval %d", id, r.Members[slot].Until)
 	case until == 0:
 		return fmt.Errorf("remove meter %q: the amendment's interval is 0", id)

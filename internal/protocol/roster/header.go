@@ -104,7 +104,7 @@ func (h *Header) validateFields() error {
 	if err := cmp.Or(
 		checkRange("epoch", int(h.Epoch), 1, math.MaxUint16),
 		checkRange("version", int(h.Version), 1, math.MaxUint16),
-		checkRange("initial member count", h.InitialMemberCount, 1, MaxInitialMemberCount),
+		checkRange("initial member count", h.InitialMemberCount, 0, MaxInitialMemberCount),
 		checkRange("committee size", h.CommitteeSize, min(CountRequiredKeys(h.InitialMemberCount), MaxCommitteeSize),
 			min(h.InitialMemberCount, MaxCommitteeSize)),
 		h.Limits.Validate(),

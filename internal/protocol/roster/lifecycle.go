@@ -1,8 +1,13 @@
 package roster
 
+import "fogsum.example/fogsum/internal/crypto/keys"
+
 // MinLead is the number of intervals from the open one to the first that a new
 // roster may change. Meters encrypt that far ahead without checking their epoch.
 const MinLead = 3
+
+// IsClosing reports whether the epoch has no members, and so closes its neighborhood.
+func (h *Header) IsClosing() bool { return h.MemberCount == 0 }
 
 // ListRemainingMembers returns the members that no amendment has removed.
 func (r *Roster) ListRemainingMembers() []Member {
@@ -39,4 +44,18 @@ func (r *Roster) CountRemainingHolders() (count int) {
 func (h *Header) IsCommitteeThin(holderCount int) bool {
 	lostCount := h.CommitteeSize - holderCount
 	return lostCount > 0 && 3*lostCount >= h.CommitteeSize-h.Threshold
+}
+
+// SubtractMembers returns the members whose pair of ID and key is not in excluded.
+func SubtractMembers(members, excluded []Member) (difference []Member) {
+	keyByID := make(map[string]keys.Public, len(excluded))
+	for _, member := range excluded {
+		keyByID[member.ID] = member.Key
+	}
+	for _, member := range members {
+		if key, ok := keyByID[member.ID]; !ok || key != member.Key {
+			difference = append(difference, member)
+		}
+	}
+	return difference
 }

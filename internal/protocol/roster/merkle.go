@@ -47,7 +47,7 @@ type Tree struct {
 	levels [][]Hash
 }
 
-// BuildTree returns the tree of the members, which must not be empty.
+// BuildTree returns the tree of the members.
 func (r *Roster) BuildTree() *Tree {
 	level := make([]Hash, len(r.Members))
 	for slot := range r.Members {
@@ -68,7 +68,12 @@ func (r *Roster) BuildTree() *Tree {
 	return tree
 }
 
-func (t *Tree) getRoot() Hash { return t.levels[len(t.levels)-1][0] }
+func (t *Tree) getRoot() Hash {
+	if len(t.levels[0]) == 0 {
+		return sha256.Sum256(nil)
+	}
+	return t.levels[len(t.levels)-1][0]
+}
 
 // AppendProof appends the proof for VerifyMember: the sibling hashes on the path
 // from slot to the root.

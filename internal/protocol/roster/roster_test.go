@@ -116,7 +116,6 @@ func TestLimitsPermit(t *testing.T) {
 
 func TestNewRejectsInvalidSpecs(t *testing.T) {
 	for expectedText, modify := range map[string]func(*Spec){
-		"member count is 0":           func(s *Spec) { s.Members = nil },
 		"member count is 8001":        func(s *Spec) { s.Members = buildMembers("m", 8001) },
 		"epoch is 0":                  func(s *Spec) { s.Epoch = 0 },
 		"version is 0":                func(s *Spec) { s.Version = 0 },

@@ -8,7 +8,8 @@ import (
 // CheckHeaderSuccessor checks that next may replace previous, as far as headers
 // show: it is a later version for the same neighborhood, and either begins a
 // later epoch or keeps everything that is fixed within one. Versions and epochs
-// may be skipped, because a meter can be out of contact for several.
+// may be skipped, because a meter can be out of contact for several. A later epoch
+// may start first, and then supersedes previous.
 func CheckHeaderSuccessor(previous, next *Header) error {
 	switch {
 	case next.Neighborhood != previous.Neighborhood:
@@ -17,9 +18,6 @@ func CheckHeaderSuccessor(previous, next *Header) error {
 		return fmt.Errorf("version %d is not above the current version %d", next.Version, previous.Version)
 	case next.Epoch < previous.Epoch:
 		return fmt.Errorf("epoch %d is below the current epoch %d", next.Epoch, previous.Epoch)
-	case next.Epoch > previous.Epoch && next.FirstInterval <= previous.FirstInterval:
-		return fmt.Errorf("first interval %d is not after the first interval %d of epoch %d",
-			next.FirstInterval, previous.FirstInterval, previous.Epoch)
 	case next.Epoch > previous.Epoch:
 		return nil
 	case next.ExpiryInterval < previous.ExpiryInterval:
@@ -83,7 +81,7 @@ func findFirstChange(previous, next *Roster) (uint32, error) {
 	}
 	firstChange := uint32(math.MaxUint32)
 	for slot, expected := range previous.Members {
-		if until := next.Members[slot].Until; expected.Until == 0 && until != 0 {
+		if until := next.Members[slot].Until; until != 0 && (expected.Until == 0 || until < expected.Until) {
 			expected.Until = until
 			firstChange = min(firstChange, until)
 		}

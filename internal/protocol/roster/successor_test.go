@@ -75,7 +75,7 @@ func TestCheckSuccessor(t *testing.T) {
 		`has the ID "n7"`:              func(r *Roster) { r.NeighborhoodID = "renamed" },
 		"version 1 is not above":       func(r *Roster) { r.Version = 1 },
 		"epoch 0 is below":             func(r *Roster) { r.Epoch = 0 },
-		"first interval 100 is not":    func(r *Roster) { r.Epoch = 2 },
+		"takes effect at interval 100": func(r *Roster) { r.Epoch = 2 },
 		"takes effect at interval 197": func(r *Roster) { r.Epoch, r.FirstInterval = 2, 197 },
 		"takes effect at interval 198": func(r *Roster) { r.Members[3].Until = 198 },
 		"takes effect at interval 199": func(r *Roster) { r.Members[100].From = 199 },

@@ -28,7 +28,7 @@ type AuthorityArchive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The deployment file of the last signed proposal.
 	Deployment []byte `protobuf:"bytes,1,opt,name=deployment,proto3" json:"deployment,omitempty"`
-	// The last signed roster of each neighborhood.
+	// Of each neighborhood, the last signed roster of its current and scheduled epochs.
 	Rosters            [][]byte `protobuf:"bytes,2,rep,name=rosters,proto3" json:"rosters,omitempty"`
 	LastProposalDigest []byte   `protobuf:"bytes,3,opt,name=last_proposal_digest,json=lastProposalDigest,proto3" json:"last_proposal_digest,omitempty"`
 	// The registry. An entry is never deleted.

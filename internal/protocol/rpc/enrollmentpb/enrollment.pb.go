@@ -105,14 +105,15 @@ func (x *RosterProposal) GetPlacement() []byte {
 	return nil
 }
 
-// ProposedRoster is the whole membership from the effective interval on.
+// ProposedRoster is the whole membership at the effective interval. Without any
+// meter, it closes the neighborhood.
 type ProposedRoster struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Neighborhood   uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	NeighborhoodId string                 `protobuf:"bytes,2,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
 	// The roster version that the center held, or zero.
 	BaseVersion uint32 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	// Start a new epoch even if an amendment would do.
+	// Start a new epoch even if an amendment would do, and supersede any later change.
 	Rotate             bool     `protobuf:"varint,4,opt,name=rotate,proto3" json:"rotate,omitempty"`
 	Scheme             uint32   `protobuf:"varint,5,opt,name=scheme,proto3" json:"scheme,omitempty"`
 	MinIncluded        uint32   `protobuf:"varint,6,opt,name=min_included,json=minIncluded,proto3" json:"min_included,omitempty"`
