@@ -47,17 +47,17 @@ func TestSetupTrafficIsWithinBudget(t *testing.T) {
 		clear(bytesByMinute)
 	}
 	g := n.startGroup(scheme.ElGamal, 500)
-	checkTraffic("first setup", 3_000_000, 400_000)
+	checkTraffic("first setup", 3_500_000, 3_500_000*8/60)
 
 	g.amendRoster(roster.Amendment{Interval: firstInterval + 3, Add: listMembers(n.addDevices(1)...)})
 	n.runInterval(firstInterval)
 	n.runUntil(firstInterval+1, 0)
-	checkTraffic("amendment", 450_000, 15_000)
+	checkTraffic("amendment", 550_000, 15_000)
 
 	g.rotateEpoch(scheme.ElGamal, firstInterval+26, n.devices[:500])
 	n.runInterval(firstInterval + 1)
 	n.runUntil(firstInterval+25, 0)
-	checkTraffic("rotation with 6 hours of notice", 3_000_000, 15_000)
+	checkTraffic("rotation with 6 hours of notice", 3_500_000, 15_000)
 }
 
 // This test measures the heap, so it must not be parallel.

@@ -2,9 +2,11 @@ package meter
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -65,17 +67,43 @@ type verifiedRoute struct {
 	encoded []byte
 }
 
-func (m *Meter) verifyRoute(encoded []byte) (*verifiedRoute, error) {
+// parseRoute decodes a route that is stored, or that the caller passes to verifyRoute.
+func (m *Meter) parseRoute(encoded []byte) (*verifiedRoute, error) {
 	matches := func(route *verifiedRoute) bool { return bytes.Equal(route.encoded, encoded) }
 	return memoize(m.cache, m.deployment, matches, func() (*verifiedRoute, error) {
-		route, err := rostersync.ParseRoute(m.deployment, encoded)
+		route, err := rostersync.ParseRoute(encoded)
 		return &verifiedRoute{Route: route, encoded: bytes.Clone(encoded)}, err
 	})
 }
 
+// verifyRoute accepts the center's signing key in any roster that the meter holds. It accepts
+// those of the deployment file for Config.Route, and until the rosters have replaced them.
+func (m *Meter) verifyRoute(route *verifiedRoute, isConfigured bool) error {
+	var signingKeys []ed25519.PublicKey
+	isFileCurrent := isConfigured || m.findLatestExpiry() == 0
+	for e := range m.iterateEpochs {
+		if e.header.Center.Serial > m.deployment.GetCenterKeys().Serial {
+			signingKeys = append(signingKeys, e.header.Center.Signing[:])
+		} else {
+			isFileCurrent = true
+		}
+	}
+	if isFileCurrent {
+		signingKeys = append(signingKeys, m.deployment.ListCenterSigningKeys(time.Time{})...)
+	}
+	matches := func(verified *[]ed25519.PublicKey) bool {
+		return slices.EqualFunc(*verified, signingKeys, slices.Equal)
+	}
+	_, err := memoize(m.cache, route, matches, func() (*[]ed25519.PublicKey, error) {
+		return &signingKeys, route.VerifyWithKeys(m.deployment.ID, signingKeys)
+	})
+	return err
+}
+
 type verifiedHeader struct {
 	roster.Header
-	encoded []byte
+	certificateSerial uint32
+	encoded           []byte
 }
 
 func (m *Meter) verifyHeader(encoded []byte) (*verifiedHeader, error) {
@@ -85,7 +113,8 @@ func (m *Meter) verifyHeader(encoded []byte) (*verifiedHeader, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &verifiedHeader{Header: signed.Header, encoded: bytes.Clone(encoded)}, signed.Verify(m.deployment)
+		header := &verifiedHeader{signed.Header, signed.Certificate.Serial, bytes.Clone(encoded)}
+		return header, signed.Verify(m.deployment)
 	})
 }
 
@@ -123,18 +152,21 @@ func (m *Meter) verifyPeers(header *verifiedHeader, hasMembers bool, encoded []b
 type verifiedSet struct {
 	interval uint32
 	included slotset.Set
+	lateKeys []roster.LateKey
 	hash     [sha256.Size]byte
 }
 
 // verifyIncludedSet returns the hash of included, if it meets the limits of e.
 func (m *Meter) verifyIncludedSet(e *epoch, interval uint32, included slotset.Set) ([sha256.Size]byte, error) {
-	matches := func(set *verifiedSet) bool { return set.interval == interval && bytes.Equal(set.included, included) }
+	matches := func(set *verifiedSet) bool {
+		return set.interval == interval && bytes.Equal(set.included, included) && slices.Equal(set.lateKeys, e.lateKeys)
+	}
 	set, err := memoize(m.cache, e.verifiedPeers, matches, func() (*verifiedSet, error) {
 		if err := e.members.CheckIncluded(e.header.Limits, interval, included); err != nil {
 			return nil, err
 		}
-		hash := centerlink.HashIncludedSet(e.context, e.members.Keys, included)
-		return &verifiedSet{interval: interval, included: included, hash: hash}, nil
+		hash := centerlink.HashIncludedSet(e.context, e.listEpochKeys(), included)
+		return &verifiedSet{interval: interval, included: included, lateKeys: e.lateKeys, hash: hash}, nil
 	})
 	if err != nil {
 		return [sha256.Size]byte{}, err

@@ -28,7 +28,7 @@ func startSocketGroup(t *testing.T) (runProcess func(readingsPath, input string)
 	n := newNetwork(t)
 	d := n.addDevices(1)[0]
 	g := n.addGroup(scheme.ElGamal, n.devices)
-	g.rosters = nil
+	g.rosters, d.nextKey = nil, g.rosters[0].Members[0].EpochKey
 	g.rotateEpoch(scheme.ElGamal, n.timing.IntervalAt(time.Now())-4, n.devices)
 	server := listenOnLoopback()
 	route := roster.Route{Neighborhood: g.number, Version: 1, Replicas: []roster.Endpoint{

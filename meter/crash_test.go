@@ -60,6 +60,7 @@ func runWithFailingStorage(t *testing.T, storage *failingStorage) {
 		}
 	}
 	n.runInterval(firstInterval)
+	n.runFor(n.timing.Interval * 7 / 8) // for the upload of the next key, if a reboot has delayed it
 	g.setRoute(2, 1, 0)
 	g.rotateEpoch(scheme.ElGamal, firstInterval+4, n.devices)
 	for offset := uint32(1); offset <= 4; offset++ {

@@ -8,13 +8,14 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 const (
 	// noEnd is the end of an enrollment that no known roster terminates.
 	noEnd = math.MaxUint32
-	// noSlot marks an epoch whose roster is proven not to list the meter.
+	// noSlot marks an epoch of which the meter holds only the header.
 	noSlot = -1
 )
 
@@ -23,7 +24,10 @@ const (
 type epoch struct {
 	neighborhood *neighborhood
 	header       *verifiedHeader
+	// verifiedPeers is nil without a slot.
 	*verifiedPeers
+	lateKeys []roster.LateKey
+	timer    epochTimer
 
 	slot        int
 	from, until uint32
@@ -37,6 +41,8 @@ type epoch struct {
 }
 
 func (e *epoch) getID() uint64 { return e.neighborhood.getID()<<16 | uint64(e.header.Epoch) }
+
+func (e *epoch) hasSlot() bool { return e != nil && e.slot != noSlot }
 
 func (e *epoch) isHolder() bool { return e != nil && e.authorizationKey != nil }
 
@@ -141,16 +147,17 @@ func (m *Meter) countEnrolledEpochs() (count int) {
 	return count
 }
 
-// getEnrollmentEnd returns the first interval after all known enrollments: 0 if
-// there is none, and noEnd if one is open.
-func (m *Meter) getEnrollmentEnd() (end uint32) {
+// findLatestExpiry returns the highest expiry of any roster, or 0 before the first.
+func (m *Meter) findLatestExpiry() (expiry uint32) {
 	for e := range m.iterateEpochs {
-		end = max(end, e.getEnd())
+		expiry = max(expiry, e.header.ExpiryInterval)
 	}
-	return end
+	return expiry
 }
 
-func (m *Meter) hasOpenEnrollment() bool { return m.getEnrollmentEnd() == noEnd }
+func (m *Meter) hasOpenEnrollment() bool {
+	return slices.ContainsFunc(m.neighborhoods, (*neighborhood).hasOpenEnrollment)
+}
 
 // isBeforeEnrollment reports whether a known enrollment starts after interval.
 func (m *Meter) isBeforeEnrollment(interval uint32) bool {
@@ -162,36 +169,13 @@ func (m *Meter) isBeforeEnrollment(interval uint32) bool {
 	return false
 }
 
-// evictEpochs deletes each epoch whose intervals have all been evicted, with its
-// secrets. A removed meter keeps them until it retires.
-func (m *Meter) evictEpochs() error {
-	if !m.hasOpenEnrollment() {
-		return nil
-	}
-	var deletions []Entry
-	for index, n := range slices.Backward(m.neighborhoods) {
-		for len(n.epochs) > 0 && n.epochs[0].getEnd() <= m.firstRetainedReading {
-			for kind := kindHeader; kind < kindLimit; kind++ {
-				deletions = append(deletions, Entry{Key: kind.makeKey(n.epochs[0].getID())})
-			}
-			if n.epochs = slices.Delete(n.epochs, 0, 1); len(n.epochs) == 0 {
-				deletions = append(deletions, m.removeNeighborhood(index)...)
-			}
-		}
-	}
-	if len(deletions) == 0 {
-		return nil
-	}
-	return m.commitChanges(deletions...)
-}
-
 func (m *Meter) loadEpochs() error {
 	for _, id := range listIDs(m.storage, kindHeader) {
 		if err := m.loadEpoch(id); err != nil {
 			return fmt.Errorf("stored roster: %w", err)
 		}
 	}
-	return nil
+	return loadIntegerRecord(m.storage, kindCertificateSerial, 0, &m.certificateSerial)
 }
 
 func (m *Meter) loadEpoch(id uint64) (err error) {
@@ -205,28 +189,15 @@ func (m *Meter) loadEpoch(id uint64) (err error) {
 	if e.header, err = m.verifyHeader(m.storage.Get(kindHeader.makeKey(id))); err != nil {
 		return err
 	}
-	section := m.storage.Get(kindMembers.makeKey(id))
-	hasMembers := section != nil
-	if !hasMembers {
-		section = m.storage.Get(kindCommittee.makeKey(id))
-	}
-	if e.verifiedPeers, err = m.verifyPeers(e.header, hasMembers, section); err != nil {
-		return err
-	}
 	slot := uint32(math.MaxUint32) // noSlot
-	if err := loadIntegerRecord(m.storage, kindMembership, id, &slot, &e.from, &e.until); err != nil {
+	if err := errors.Join(loadIntegerRecord(m.storage, kindMembership, id, &slot, &e.from, &e.until),
+		loadIntegerRecord(m.storage, kindEpochTimer, id, &e.timer.signedOrigin, &e.timer.origin)); err != nil {
 		return err
 	}
-	e.slot = int(int32(slot))
-	if e.slot != noSlot {
-		e.scheme.PrepareEncryption()
-	}
-	if hasMembers && e.slot != noSlot {
-		centerSecret, err := m.key.Agree(e.header.GetCenterKeys(m.deployment).Agreement)
-		if err != nil {
+	if e.slot = int(int32(slot)); e.hasSlot() {
+		if err := m.loadPeers(e); err != nil {
 			return err
 		}
-		e.authorizationKey = new(centerlink.DeriveAuthorizationKey(centerSecret, e.context))
 	}
 	e.neighborhood.epochs = append(e.neighborhood.epochs, e)
 	if storage, ok := m.storage.(*MemoryStorage); ok {
@@ -236,15 +207,39 @@ func (m *Meter) loadEpoch(id uint64) (err error) {
 	return nil
 }
 
+func (m *Meter) loadPeers(e *epoch) (err error) {
+	section := m.storage.Get(kindMembers.makeKey(e.getID()))
+	isHolder := section != nil
+	if !isHolder {
+		section = m.storage.Get(kindCommittee.makeKey(e.getID()))
+	}
+	if e.verifiedPeers, err = m.verifyPeers(e.header, isHolder, section); err != nil {
+		return err
+	}
+	if e.scheme.PrepareEncryption(); !isHolder {
+		return nil
+	}
+	key, err := m.loadEpochKey(e)
+	if err != nil {
+		return err
+	}
+	centerSecret, err := m.agreeWithCenter(e, key)
+	if err != nil {
+		return err
+	}
+	e.authorizationKey = new(centerlink.DeriveAuthorizationKey(centerSecret, e.context))
+	e.lateKeys, err = roster.ParseLateKeys(m.storage.Get(kindLateKeys.makeKey(e.getID())), e.header.MemberCount)
+	return err
+}
+
 // makePublicRecords returns the records that do not depend on the meter.
 func (e *epoch) makePublicRecords() []Entry {
-	peersKind, unusedKind := kindCommittee, kindMembers
-	if e.members != nil {
-		peersKind, unusedKind = kindMembers, kindCommittee
+	records := []Entry{{Key: kindHeader.makeKey(e.getID()), Value: e.header.encoded}}
+	switch {
+	case e.isHolder():
+		records = append(records, Entry{Key: kindMembers.makeKey(e.getID()), Value: e.encoded})
+	case e.hasSlot():
+		records = append(records, Entry{Key: kindCommittee.makeKey(e.getID()), Value: e.encoded})
 	}
-	return []Entry{
-		{Key: kindHeader.makeKey(e.getID()), Value: e.header.encoded},
-		{Key: peersKind.makeKey(e.getID()), Value: e.encoded},
-		{Key: unusedKind.makeKey(e.getID())},
-	}
+	return records
 }

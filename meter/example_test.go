@@ -23,7 +23,7 @@ func Example() {
 		log.Fatal(err)
 	}
 	storage := meter.NewMemoryStorage() // a real meter needs a durable Storage
-	if _, err := meter.GenerateKey(storage, nil); err != nil {
+	if _, err := meter.GenerateIdentity(storage, deployment.Root.ComputeID(), nil); err != nil {
 		log.Fatal(err)
 	}
 	m, err := meter.New(meter.Config{Deployment: deployment, Route: route, Storage: storage})

@@ -83,11 +83,20 @@ func readStateFile(directory string, content *MemoryStorage) error {
 // ReadPublicKey is LoadPublicKey for the FileStorage in directory. It takes no
 // lock, so it works while a meter runs.
 func ReadPublicKey(directory string) (PublicKey, error) {
+	return readUnlocked(directory, LoadPublicKey)
+}
+
+// ReadEnrollmentRecord is to LoadEnrollmentRecord as ReadPublicKey is to LoadPublicKey.
+func ReadEnrollmentRecord(directory string) (EnrollmentRecord, error) {
+	return readUnlocked(directory, LoadEnrollmentRecord)
+}
+
+func readUnlocked[T any](directory string, load func(Storage) (T, error)) (value T, err error) {
 	var content MemoryStorage
 	if err := readStateFile(directory, &content); err != nil {
-		return PublicKey{}, fmt.Errorf("state directory %s: %w", directory, err)
+		return value, fmt.Errorf("state directory %s: %w", directory, err)
 	}
-	return LoadPublicKey(&content)
+	return load(&content)
 }
 
 // Get implements Storage.

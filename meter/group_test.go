@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -103,9 +104,15 @@ func (g *group) setRoute(nodes ...uint32) {
 
 func (g *group) deriveCenterSecrets(r *roster.Roster) scheme.CenterSecrets {
 	n := g.network
+	secrets := make([]keys.Secret, len(r.Members))
+	for slot, key := range r.EpochKeys() {
+		if r.CanReport(slot) {
+			secrets[slot] = requireValue(n.centerKey.Agree(key))
+		}
+	}
 	return scheme.CenterSecrets{
 		PaillierKey: n.paillierKey,
-		Meters:      requireValue(n.centerKey.AgreeAll(r.EpochKeys())),
+		Meters:      secrets,
 		Scale:       centerlink.DeriveScaleSeed(n.centerKey, r.ComputeContext(n.deployment.ID)),
 	}
 }
@@ -115,8 +122,16 @@ func (g *group) serveRosters(rosters ...*roster.Roster) {
 	for _, r := range rosters {
 		epoch, secrets := rostersync.Epoch{Roster: r}, g.deriveCenterSecrets(r)
 		for slot, secret := range secrets.Meters {
-			epoch.Grants = append(epoch.Grants,
-				centerlink.SealGrant(secret, r.ComputeContext(g.network.deployment.ID), slot, secrets.Scale)...)
+			grant := centerlink.SealGrant(secret, r.ComputeContext(g.network.deployment.ID), slot, secrets.Scale)
+			if !r.CanReport(slot) {
+				clear(grant)
+			}
+			epoch.Grants = append(epoch.Grants, grant...)
+			if d := g.findDevice(r, slot); d != nil && d.nextKey == r.GetEpochKey(slot) {
+				d.nextKey = keys.Public{}
+			} else if d != nil && d.nextKey != (keys.Public{}) {
+				epoch.NextKeySlots.Add(slot)
+			}
 		}
 		epochs = append(epochs, epoch)
 	}
@@ -129,7 +144,8 @@ func (g *group) getLatestRoster() *roster.Roster { return g.rosters[len(g.roster
 func (g *group) makeSpec(id scheme.ID, first uint32, devices []*device) roster.Spec {
 	spec := roster.Spec{
 		Neighborhood: g.number, NeighborhoodID: "n", Epoch: 1, Version: 1, Scheme: id,
-		FirstInterval: first, ExpiryInterval: first + 10_000, Members: listMembers(devices...),
+		IssuedInterval: min(first, g.network.timing.IntervalAt(g.network.getWallTime())),
+		FirstInterval:  first, ExpiryInterval: first + 45*96, Members: listMembers(devices...),
 	}
 	if len(g.rosters) > 0 {
 		spec.Epoch, spec.Version = g.getLatestRoster().Epoch+1, g.getLatestRoster().Version+1
@@ -162,8 +178,28 @@ func (g *group) findRoster(interval uint32) *roster.Roster {
 }
 
 func (g *group) findDevice(r *roster.Roster, slot int) *device {
-	devices := g.network.devices
-	return devices[slices.IndexFunc(devices, func(d *device) bool { return d.key == r.Members[slot].Key })]
+	for _, d := range g.network.devices {
+		if d.key == r.Members[slot].Key {
+			return d
+		}
+	}
+	return nil
+}
+
+// storeEpochKey is the center's part of an upload.
+func (g *group) storeEpochKey(d *device, encoded []byte) {
+	signed, rosters := requireValue(identity.ParseEpochKey(encoded)), slices.Clone(g.rosters)
+	requireNoError(signed.Verify(g.network.deployment.ID, d.key))
+	index := slices.IndexFunc(rosters, func(r *roster.Roster) bool { return r.Epoch == signed.Epoch })
+	if index < 0 {
+		d.nextKey = signed.Key
+		return
+	}
+	slot := slices.IndexFunc(rosters[index].Members, func(member roster.Member) bool { return member.Key == d.key })
+	rosters[index] = rosters[index].AddLateKeys(roster.LateKey{
+		Slot: slot, Key: signed.Key, Signature: signed.Signature,
+	})
+	g.serveRosters(rosters...)
 }
 
 func (g *group) getLinkKey(d *device, node uint32) *keys.Symmetric {
@@ -206,6 +242,10 @@ func (g *group) makeReply(d *device, node uint32, datagram []byte) (wire.Header,
 	switch header.Type {
 	case wire.TypeSyncRequest:
 		header.Type = wire.TypeSyncReply
+		if key := rostersync.GetUploadedKey(body); key != nil {
+			g.storeEpochKey(d, key)
+			return header, g.server.RespondToUpload(d.key, body, true)
+		}
 		return header, requireValue(g.server.Respond(requireValue(rostersync.RequestKey(body)), body))
 	case wire.TypeOffsets:
 		g.storeOnce(g.offsets, messageID{d, uint32(header.Epoch)}, body)
@@ -267,7 +307,7 @@ func (g *group) makeShareRequest(
 	r *roster.Roster, slot int, interval uint32, included slotset.Set,
 ) (wire.Header, wire.ShareRequest) {
 	context := r.ComputeContext(g.network.deployment.ID)
-	key := centerlink.DeriveAuthorizationKey(requireValue(g.network.centerKey.Agree(r.Members[slot].Key)), context)
+	key := centerlink.DeriveAuthorizationKey(requireValue(g.network.centerKey.Agree(r.GetEpochKey(slot))), context)
 	return wire.Header{
 			Type: wire.TypeShareRequest, Neighborhood: g.number, Epoch: r.Epoch, Slot: uint16(slot),
 		}, wire.ShareRequest{

@@ -6,18 +6,17 @@ package meter
 //   - An interval enters the history at most once, ever, in the same commit as
 //     its kindReport record. Nothing else creates that record, so a meter
 //     produces one report per interval across all epochs and neighborhoods.
-//   - Eviction is by count and never by clock. The commit that evicts an
-//     interval raises firstRetainedReading above it.
+//   - An evicted interval is refused for ever: see eviction.go.
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 const (
@@ -54,11 +53,15 @@ type Reading struct {
 	// reboots. If it came from the wall clock, an operator could step every
 	// other meter's clock through an interval, and read one home in the total.
 	Duration time.Duration
+	// Outage is the part of Duration in which the home had no supply, by a blackout or
+	// a remote disconnection. Readings of a blackout are known to be 0, so their total
+	// would be the reading of a home whose clock reaches that interval at another time.
+	Outage time.Duration
 }
 
 // Record persists a reading and reports it. Recording the same value again has
 // no effect. Record refuses a reading with ErrOutOfRange, ErrConflict,
-// ErrDuration, ErrFuture or ErrEvicted, and never alters one.
+// ErrDuration, ErrNoSupply, ErrFuture or ErrEvicted, and never alters one.
 func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 	if err := m.CheckReading(reading); err != nil {
 		return err
@@ -69,10 +72,14 @@ func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 	if err := m.checkNotFuture(now, reading.Interval); err != nil {
 		return err
 	}
-	pageKey := kindReadings.makeKey(uint64(reading.Interval / readingsPerPage))
-	entry := binary.BigEndian.AppendUint32([]byte{byte(reading.Interval % readingsPerPage)}, uint32(reading.Wh))
-	page := Entry{Key: pageKey, Value: slices.Concat(m.storage.Get(pageKey), entry)}
-	if err := m.addPendingReport(now, reading, page); err != nil {
+	if err := m.checkValidity(reading.Interval); err != nil {
+		for _, n := range m.neighborhoods {
+			m.expediteSync(n) // the clock is right if the meter has missed whole epochs
+		}
+		return errors.Join(err, m.performDueWork(now, out))
+	}
+	m.uptime.advance(now)
+	if err := m.addPendingReport(now, reading, m.makeHistoryRecords(reading)...); err != nil {
 		return err
 	}
 	m.readingCount++
@@ -82,8 +89,19 @@ func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 	return m.performDueWork(now, out)
 }
 
+func (m *Meter) makeHistoryRecords(reading Reading) []Entry {
+	pageID := uint64(reading.Interval / readingsPerPage)
+	page := m.storage.Get(kindReadings.makeKey(pageID))
+	entry := binary.BigEndian.AppendUint32([]byte{byte(reading.Interval % readingsPerPage)}, uint32(reading.Wh))
+	records := []Entry{{Key: kindReadings.makeKey(pageID), Value: slices.Concat(page, entry)}, m.makeUptimeRecord()}
+	if page == nil {
+		records = append(records, makeIntegerRecord(kindPageUptime, pageID, uint32(m.countUptimeIntervals())))
+	}
+	return records
+}
+
 // CheckReading returns the error with which Record would refuse reading once its
-// interval has closed. It changes nothing.
+// interval has closed and has a roster. It changes nothing.
 func (m *Meter) CheckReading(reading Reading) error {
 	if m.stopErr != nil {
 		return m.stopErr
@@ -98,11 +116,27 @@ func (m *Meter) CheckReading(reading Reading) error {
 		return fmt.Errorf("%w: duration is %s, expected %s to %s",
 			ErrDuration, reading.Duration, length-tolerance, length+tolerance)
 	}
+	if !isRecorded && (reading.Outage < 0 || reading.Outage > reading.Duration/2) {
+		return fmt.Errorf("%w: outage is %s, expected 0 to %s", ErrNoSupply, reading.Outage, reading.Duration/2)
+	}
 	if isRecorded && earlierWh != reading.Wh {
 		// Errors reach logs, so they never contain a valid reading.
 		return fmt.Errorf("%w: interval %d has another value", ErrConflict, reading.Interval)
 	}
-	return checkRetained(reading.Interval, m.firstRetainedReading)
+	if m.isEvicted(reading.Interval) {
+		return fmt.Errorf("%w: interval is %d", ErrEvicted, reading.Interval)
+	}
+	return nil
+}
+
+// checkValidity refuses an interval that is far beyond every roster. Within one retention
+// period of an expiry, a reading waits for the next roster.
+func (m *Meter) checkValidity(interval uint32) error {
+	if expiry := m.findLatestExpiry(); expiry != 0 && int64(interval) >= int64(expiry)+m.getRetention() {
+		return fmt.Errorf("%w: interval is %d, but the latest roster expires at interval %d: check the clock",
+			ErrFuture, interval, expiry)
+	}
+	return nil
 }
 
 func checkRetained(interval, firstRetained uint32) error {
@@ -130,51 +164,17 @@ func (m *Meter) findReading(interval uint32) (wh int64, found bool) {
 	return 0, false
 }
 
-// evictReadings deletes the oldest pages while RetainedIntervals readings remain.
-func (m *Meter) evictReadings(out *Output) error {
-	if m.readingCount <= deployment.RetainedIntervals {
-		return nil
-	}
-	for _, pageID := range listIDs(m.storage, kindReadings) {
-		pageKey := kindReadings.makeKey(pageID)
-		remainingCount := m.readingCount - len(m.storage.Get(pageKey))/readingEntrySize
-		if remainingCount < deployment.RetainedIntervals {
-			break
-		}
-		m.readingCount, m.firstRetainedReading = remainingCount, uint32(pageID+1)*readingsPerPage
-		for len(m.pending) > 0 && m.pending[0].interval < m.firstRetainedReading {
-			if err := m.settleReport(0, EventDropped, ErrEvicted, out); err != nil {
-				return err
-			}
-		}
-		mark := makeIntegerRecord(kindEvictionMark, uint64(kindReadings), m.firstRetainedReading)
-		if err := m.commitChanges(mark, Entry{Key: pageKey}); err != nil {
-			return err
-		}
-	}
-	return m.evictEpochs()
-}
-
 func (m *Meter) loadHistory() error {
 	for _, pageID := range listIDs(m.storage, kindReadings) {
-		size := len(m.storage.Get(kindReadings.makeKey(pageID)))
-		if size%readingEntrySize != 0 {
-			return describeCorruption(kindReadings, pageID, errors.New("truncated entry"))
+		page := m.storage.Get(kindReadings.makeKey(pageID))
+		isValid := len(page) > 0 && len(page)%readingEntrySize == 0 && pageID <= math.MaxUint32/readingsPerPage
+		for entry := range slices.Chunk(page, readingEntrySize) {
+			isValid = isValid && getPageRange(pageID).contains(getPageRange(pageID).first+uint32(entry[0]))
 		}
-		m.readingCount += size / readingEntrySize
+		if !isValid {
+			return describeCorruption(kindReadings, pageID, errors.New("malformed page"))
+		}
+		m.readingCount += len(page) / readingEntrySize
 	}
-	return loadIntegerRecord(m.storage, kindEvictionMark, uint64(kindReadings), &m.firstRetainedReading)
-}
-
-// findLatestReading returns the highest recorded interval, or 0.
-func (m *Meter) findLatestReading() (interval uint32) {
-	pageIDs := listIDs(m.storage, kindReadings)
-	if len(pageIDs) == 0 {
-		return 0
-	}
-	pageID := pageIDs[len(pageIDs)-1]
-	for entry := range slices.Chunk(m.storage.Get(kindReadings.makeKey(pageID)), readingEntrySize) {
-		interval = max(interval, uint32(pageID)*readingsPerPage+uint32(entry[0]))
-	}
-	return interval
+	return m.loadEvictedRanges()
 }

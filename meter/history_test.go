@@ -136,8 +136,8 @@ func TestClockJumpEvictsNothing(t *testing.T) {
 	d := n.devices[0]
 	d.isDark = true
 	n.runInterval(firstInterval)
-	d.skew = 5000 * n.timing.Interval
-	d.checkError(d.recordReading(d.makeReading(firstInterval + 5000)))
+	d.skew = 3000 * n.timing.Interval
+	d.checkError(d.recordReading(d.makeReading(firstInterval + 3000)))
 	d.skew, d.isDark = 0, false
 	n.runInterval(firstInterval + 1)
 	g.checkTotal(firstInterval, 5)

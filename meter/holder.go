@@ -41,8 +41,13 @@ type shareRequest struct {
 	replica int
 }
 
+func (n *neighborhood) needsSyncToAnswer(request *shareRequest) bool {
+	return request.RosterVersion > n.rosterVersion || n.findEpochByNumber(request.epoch).lacksLateKey(request.Included)
+}
+
 func (m *Meter) handleShareRequest(now Time, n *neighborhood, request shareRequest, out *Output) error {
-	if request.RosterVersion > n.rosterVersion {
+	if n.needsSyncToAnswer(&request) {
+		m.markServed(now) // a total waits for this sync
 		m.deferShareRequest(n, request)
 		return nil
 	}

@@ -3,36 +3,36 @@ package meter
 // This file decides which rosters the meter accepts, and runs key setup.
 //
 // Invariants:
-//   - An accepted roster is signed by the authority, is unexpired, and has a
-//     higher version than every roster accepted before for its neighborhood.
+//   - An accepted roster is signed under the pinned root by a key that is not revoked, and
+//     has a higher version than every roster accepted before for its neighborhood.
 //   - The committee, scheme and limits of an epoch never change, and its meter
 //     secret and share offsets are derived once.
 //   - A roster, its secrets and the new highest version are one commit.
+//   - A fog node's claim that a roster omits the meter is believed, but erases nothing:
+//     the meter can still take its slot in that version.
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 )
 
-var errRosterExpired = errors.New("roster has expired")
-
 // candidateRoster is a verified enrollment section that waits for its peers.
 type candidateRoster struct {
 	*rostersync.Enrollment
 	header *verifiedHeader
+	// key is the meter's epoch key. It is nil if the meter takes no slot.
+	key *keys.Private
 }
 
-// needsMembers reports whether the meter needs the whole member list: as a
-// holder, or as the proof that it is not a member.
-func (c *candidateRoster) needsMembers() bool { return c.IsHolder() || !c.IsMember() }
-
-func (m *Meter) verifyEnrollment(now Time, n *neighborhood, section []byte) (*candidateRoster, error) {
+func (m *Meter) verifyEnrollment(n *neighborhood, section []byte, out *Output) (*candidateRoster, error) {
 	enrollment, err := rostersync.ParseEnrollment(section)
 	if err != nil {
 		return nil, err
@@ -41,65 +41,97 @@ func (m *Meter) verifyEnrollment(now Time, n *neighborhood, section []byte) (*ca
 	if err != nil {
 		return nil, err
 	}
-	if header.Neighborhood != n.route.Neighborhood || header.Version <= n.rosterVersion {
-		return nil, fmt.Errorf("roster has neighborhood %d and version %d, expected neighborhood %d and a "+
-			"version above %d",
-			header.Neighborhood, header.Version, n.route.Neighborhood, n.rosterVersion)
+	if err := m.checkSuccession(n, header); err != nil {
+		return nil, err
 	}
-	if latest := n.getLatestEpoch(); latest != nil {
-		if err := roster.CheckHeaderSuccessor(&latest.header.Header, &header.Header); err != nil {
-			return nil, err
-		}
+	candidate, held := &candidateRoster{Enrollment: enrollment, header: header}, n.findEpochByNumber(header.Epoch)
+	if held.hasSlot() && (!enrollment.IsMember() || enrollment.Slot != held.slot) {
+		return nil, fmt.Errorf("amendment takes slot %d from the meter", held.slot)
 	}
-	// The history bounds the time from below, even if the wall clock is set back.
-	if current := max(m.deployment.Timing.IntervalAt(now.Wall),
-		m.findLatestReading()); current >= header.ExpiryInterval {
-		return nil, fmt.Errorf("%w: version %d is valid before interval %d, and the current interval is %d",
-			errRosterExpired, header.Version, header.ExpiryInterval, current)
+	if !enrollment.IsMember() {
+		return candidate, nil
 	}
-	if enrollment.IsMember() {
-		member := roster.Member{Key: m.publicKey, EpochKey: m.publicKey, From: enrollment.From, Until: enrollment.Until}
-		err = header.VerifyMember(enrollment.Slot, member, enrollment.Proof)
+	member := roster.Member{
+		Key: m.publicKey, EpochKey: enrollment.EpochKey, From: enrollment.From, Until: enrollment.Until,
 	}
-	return &candidateRoster{Enrollment: enrollment, header: header}, err
+	if err := header.VerifyMember(enrollment.Slot, member, enrollment.Proof); err != nil {
+		return nil, err
+	}
+	if candidate.key, err = m.selectEpochKey(held); err != nil || held.hasSlot() {
+		return candidate, err
+	}
+	if err := m.checkNewSlot(candidate); err != nil {
+		// The header is installed all the same, so that later epochs can follow it.
+		out.addEvent(EventRefused, 0, fmt.Errorf("roster version %d: %w", header.Version, err))
+		candidate.key = nil
+	}
+	return candidate, nil
 }
 
-// installRoster completes candidate with its committee or members section.
-func (m *Meter) installRoster(n *neighborhood, candidate *candidateRoster, section []byte) error {
-	peers, err := m.verifyPeers(candidate.header, candidate.needsMembers(), section)
-	if err != nil {
-		return err
+// checkSuccession checks that header may follow those that the meter has accepted.
+func (m *Meter) checkSuccession(n *neighborhood, header *verifiedHeader) error {
+	latest := n.getLatestEpoch()
+	switch {
+	case header.Format != roster.CurrentFormat:
+		return fmt.Errorf("roster has format %d, expected %d", header.Format, roster.CurrentFormat)
+	case header.certificateSerial < m.certificateSerial:
+		return fmt.Errorf("the authority's certificate %d was revoked by certificate %d",
+			header.certificateSerial, m.certificateSerial)
+	case latest != nil && !latest.hasSlot() && bytes.Equal(latest.header.encoded, header.encoded):
+		return nil
+	case header.Neighborhood != n.route.Neighborhood || header.Version <= n.rosterVersion:
+		return fmt.Errorf("roster has neighborhood %d and version %d, expected neighborhood %d and a version above %d",
+			header.Neighborhood, header.Version, n.route.Neighborhood, n.rosterVersion)
+	case latest != nil:
+		return roster.CheckHeaderSuccessor(&latest.header.Header, &header.Header)
 	}
-	if candidate.IsHolder() != slices.Contains(peers.committee, m.publicKey) ||
-		!candidate.IsMember() && slices.Contains(peers.members.Keys, m.publicKey) {
-		return errors.New("enrollment section misstates the meter's role")
+	return nil
+}
+
+// checkNewSlot returns the reason for which the meter cannot use a slot that is its own.
+func (m *Meter) checkNewSlot(candidate *candidateRoster) error {
+	if m.hasPassed(candidate.header.ExpiryInterval) ||
+		candidate.Until != 0 && m.hasPassed(candidate.Until+uint32(m.getRetention())) {
+		return errors.New("the enrollment has expired")
 	}
+	if listed := candidate.EpochKey; listed != (keys.Public{}) && listed != candidate.key.Public() {
+		return fmt.Errorf("it lists epoch key %s, but the meter's unused key is %s", listed, candidate.key.Public())
+	}
+	return nil
+}
+
+// installRoster completes candidate with its committee or members section, if it has a key.
+func (m *Meter) installRoster(now Time, n *neighborhood, candidate *candidateRoster, section []byte) (err error) {
 	held := n.findEpochByNumber(candidate.header.Epoch)
 	next := epoch{neighborhood: n, slot: noSlot}
 	if held != nil {
-		if held.slot != noSlot && (!candidate.IsMember() || candidate.Slot != held.slot) {
-			return fmt.Errorf("amendment takes slot %d from the meter", held.slot)
-		}
 		next = *held
 	}
-	next.header, next.verifiedPeers = candidate.header, peers
-	changes := append(next.makePublicRecords(),
-		makeIntegerRecord(kindRosterVersion, n.getID(), uint32(next.header.Version)))
-	if candidate.IsMember() {
+	next.header = candidate.header
+	changes := []Entry{makeIntegerRecord(kindRosterVersion, n.getID(), uint32(next.header.Version))}
+	if candidate.key != nil {
+		if next.verifiedPeers, err = m.verifyPeers(candidate.header, candidate.IsHolder, section); err != nil {
+			return err
+		}
+		if candidate.IsHolder != slices.Contains(next.committee, candidate.key.Public()) {
+			return errors.New("enrollment section misstates the meter's role")
+		}
 		if changes, err = m.appendMemberRecords(changes, &next, candidate); err != nil {
 			return err
 		}
-	}
-	if err := m.commitChanges(changes...); err != nil {
-		return err
+		// The roster to which the meter moves may be older than the one that it leaves.
+		if next.until == 0 {
+			m.certificateSerial = next.header.certificateSerial
+			changes = append(changes, makeIntegerRecord(kindCertificateSerial, 0, m.certificateSerial))
+		}
+		m.hasEmittedSetUp = false
 	}
 	if held == nil {
 		held = &epoch{}
 		n.epochs = append(n.epochs, held)
 	}
 	*held, n.rosterVersion = next, next.header.Version
-	m.hasEmittedSetUp = false
-	return nil
+	return m.commitChanges(slices.Concat(changes, next.makePublicRecords(), m.advanceEpochTimers(now, next.header))...)
 }
 
 // appendMemberRecords updates e from candidate, runs the key agreements that the
@@ -108,10 +140,10 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 	id, isNewMember := e.getID(), e.slot == noSlot
 	e.slot, e.from, e.until = candidate.Slot, candidate.From, candidate.Until
 	changes = append(changes, makeIntegerRecord(kindMembership, id, uint32(e.slot), e.from, e.until))
-	if !isNewMember && !candidate.IsHolder() {
+	if !isNewMember && !candidate.IsHolder {
 		return changes, nil
 	}
-	secrets, err := m.openSecrets(e, candidate.Grant)
+	secrets, err := m.openSecretsWithKey(e, candidate.key, candidate.Grant)
 	if err != nil {
 		return nil, err
 	}
@@ -120,33 +152,32 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 		if err != nil {
 			return nil, err
 		}
+		nextKey, err := m.generateNextKey()
+		if err != nil {
+			return nil, err
+		}
 		e.scheme.PrepareEncryption()
-		changes = append(changes, Entry{Key: kindMeterSecret.makeKey(id), Value: state})
+		changes = append(changes, nextKey, Entry{Key: kindEpochKey.makeKey(id), Value: candidate.key.Bytes()},
+			Entry{Key: kindMeterSecret.makeKey(id), Value: state})
 		if e.offsetsUnsent = len(offsets) > 0; e.offsetsUnsent {
-			changes = append(changes, Entry{Key: kindOffsets.makeKey(id), Value: offsets}, Entry{
-				Key: kindOffsetsUnsent.makeKey(id), Value: []byte{1},
-			})
+			changes = append(changes, Entry{Key: kindOffsets.makeKey(id), Value: offsets},
+				Entry{Key: kindOffsetsUnsent.makeKey(id), Value: []byte{1}})
 		}
 	}
-	if candidate.IsHolder() {
-		key := kindHolderSecret.makeKey(id)
-		holder := slices.Index(e.committee, m.publicKey)
-		state, err := e.scheme.SetUpHolder(secrets, holder, e.members.Keys, m.storage.Get(key))
+	if candidate.IsHolder {
+		pads, err := m.makeHolderRecord(e, secrets)
 		if err != nil {
 			return nil, err
 		}
 		e.authorizationKey = new(centerlink.DeriveAuthorizationKey(secrets.Center, e.context))
-		changes = append(changes, Entry{Key: key, Value: state})
+		changes = append(changes, pads, Entry{Key: kindGrant.makeKey(id), Value: bytes.Clone(candidate.Grant)})
 	}
 	return changes, nil
 }
 
-// openSecrets returns the meter's secret inputs for e. grant holds the scale seed.
-func (m *Meter) openSecrets(e *epoch, grant []byte) (scheme.MeterSecrets, error) {
-	centerSecret, err := m.key.Agree(e.header.GetCenterKeys(m.deployment).Agreement)
-	if err != nil {
-		return scheme.MeterSecrets{}, err
-	}
-	scale, err := centerlink.OpenGrant(centerSecret, e.context, e.slot, grant)
-	return scheme.MeterSecrets{Slot: e.slot, Key: m.key, Center: centerSecret, Scale: scale}, err
+// makeHolderRecord extends the holder's pads to every slot of e that has a key.
+func (m *Meter) makeHolderRecord(e *epoch, secrets scheme.MeterSecrets) (Entry, error) {
+	key, holder := kindHolderSecret.makeKey(e.getID()), slices.Index(e.committee, secrets.Key.Public())
+	state, err := e.scheme.SetUpHolder(secrets, holder, e.listEpochKeys(), m.storage.Get(key))
+	return Entry{Key: key, Value: state}, err
 }

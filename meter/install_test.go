@@ -27,10 +27,6 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 			requireNoError(r.Sign(g.network.deployment, forger))
 			return r
 		},
-		"has expired": func(g *group, spec roster.Spec) *roster.Roster {
-			spec.ExpiryInterval = spec.FirstInterval + 1
-			return g.signRoster(roster.New(spec, g.network.entropy))
-		},
 		"committee changed": func(g *group, spec roster.Spec) *roster.Roster {
 			spec.Epoch, spec.FirstInterval = 1, firstInterval
 			return g.signRoster(roster.New(spec, g.network.entropy))
@@ -60,6 +56,9 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 			d := n.devices[valid.Committee[0]]
 			d.startMeter()
 			n.runUntil(firstInterval+2, 0)
+			for _, d := range n.devices {
+				d.nextKey = requireValue(meter.LoadEnrollmentRecord(d.storage)).EpochKey
+			}
 			g.serveRosters(makeRoster(g, g.makeSpec(scheme.ElGamal, firstInterval+1, n.devices)))
 			n.runInterval(firstInterval + 3)
 			if !d.hasRefused(reason) || d.PendingCount() != 1 {
@@ -131,9 +130,9 @@ func TestKeyIsNeverReplacedAndIsErasedByRetire(t *testing.T) {
 	n := newNetwork(t)
 	n.startGroup(scheme.ElGamal, 1)
 	d := n.devices[0]
-	if _, err := meter.GenerateKey(d.storage, nil); err == nil ||
+	if _, err := meter.GenerateIdentity(d.storage, meter.RootID{}, nil); err == nil ||
 		requireValue(meter.LoadPublicKey(d.storage)) != d.key {
-		t.Errorf("GenerateKey on a used storage gave error %v, expected a refusal", err)
+		t.Errorf("GenerateIdentity on a used storage gave error %v, expected a refusal", err)
 	}
 	requireNoError(d.Retire())
 	if err := d.recordReading(d.makeReading(firstInterval)); !errors.Is(err, meter.ErrNoKey) ||

@@ -8,16 +8,18 @@
 // Neither the servers nor the wall clock are trusted. A household's privacy
 // rests on these rules, which the meter enforces by itself:
 //
-//  1. It accepts only an unexpired roster signed by the enrollment authority,
+//  1. It accepts only a roster signed under the root that it has pinned,
 //     and never an older version than one it has accepted (install.go).
 //  2. It produces one report per interval, ever (history.go, reporter.go).
 //  3. As a holder, it answers for one included set per interval, ever (holder.go).
 //  4. It answers only if that set meets the roster's limits (holder.go).
-//  5. It evicts by count, never by clock, and refuses intervals that are evicted
-//     or far in the future (history.go, holder.go).
+//  5. It never evicts by the wall clock, and refuses intervals that are evicted
+//     or far in the future (eviction.go, holder.go).
 //  6. It reports only an interval that lasted about its full length on a
-//     monotonic timer (history.go).
-//  7. Its key is lost with its state, and erased when it retires (identity.go).
+//     monotonic timer, with supply for at least half of it (history.go).
+//  7. Its pads come from a key that serves one epoch, and that it erases by its
+//     own timer (epochkey.go, erasure.go).
+//  8. Its long-term key is lost with its state, and erased only by Retire (identity.go).
 package meter
 
 import (
@@ -53,7 +55,7 @@ type Config struct {
 	// stored a route, it is optional, and is ignored if the meter has a newer
 	// one or has moved to another neighborhood.
 	Route []byte
-	// Storage holds the key made by GenerateKey.
+	// Storage holds the key made by GenerateIdentity.
 	Storage Storage
 	// Random is the source for encryption and jitter. The default is
 	// crypto/rand. A predictable source is for tests only.
@@ -86,14 +88,17 @@ type Meter struct {
 
 	key       *keys.Private
 	publicKey keys.Public
+	// certificateSerial is that of the latest roster that enrolled the meter without an end.
+	certificateSerial uint32
+	uptime            uptime
 
 	// neighborhoods has more than one element only around a move.
 	neighborhoods []*neighborhood
 
-	readingCount         int
-	firstRetainedReading uint32
-	pending              []pendingReport // ascending by interval
-	backlogDue           time.Duration
+	readingCount int
+	evicted      []intervalRange // ascending
+	pending      []pendingReport // ascending by interval
+	backlogDue   time.Duration
 
 	holder     holderState
 	poll       pollState
@@ -131,8 +136,8 @@ func New(config Config) (*Meter, error) {
 	}
 	m.jitter.Seed(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))
 	for _, load := range []func() error{
-		m.loadKey, m.checkDeployment, m.loadNeighborhoods, m.loadEpochs, m.loadHistory, m.loadPendingReports,
-		m.loadAnswers,
+		m.loadKey, m.upgradeState, m.checkDeployment, m.loadUptime, m.loadNeighborhoods, m.loadEpochs, m.loadHistory,
+		m.loadPendingReports, m.loadAnswers,
 	} {
 		if err := load(); err != nil {
 			return nil, err
@@ -189,10 +194,10 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 	if m.stopErr != nil {
 		return m.stopErr
 	}
-	if m.isDueToRetire(now) {
-		return m.retireAfterRemoval(out)
-	}
 	m.wakeup = never
+	if err := m.eraseExpired(now, out); err != nil {
+		return err
+	}
 	if err := m.encryptWaitingReadings(out); err != nil {
 		return err
 	}
@@ -218,7 +223,7 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 // holder, it has derived its pads.
 func (m *Meter) IsSetUp() bool {
 	for _, n := range m.neighborhoods {
-		if n.sync != nil && n.sync.manifest != nil {
+		if n.sync != nil && n.sync.manifest != nil && len(n.sync.manifest.Epochs) > 0 {
 			return false
 		}
 	}

@@ -60,13 +60,17 @@ func (m *Meter) findNeighborhood(number uint32) *neighborhood {
 // acceptBootstrapRoute stores Config.Route, unless the meter has moved from that
 // neighborhood to another.
 func (m *Meter) acceptBootstrapRoute(encoded []byte) error {
-	route, err := m.verifyRoute(encoded)
+	route, err := m.parseRoute(encoded)
 	if err != nil {
 		return err
 	}
 	wasMember := m.storage.Get(kindRosterVersion.makeKey(uint64(route.Neighborhood))) != nil
-	if wasMember && m.findNeighborhood(route.Neighborhood) == nil && m.hasOpenEnrollment() {
+	if n := m.findNeighborhood(route.Neighborhood); n != nil && route.Version <= n.route.Version ||
+		n == nil && wasMember && m.hasOpenEnrollment() {
 		return nil
+	}
+	if err := m.verifyRoute(route, true); err != nil {
+		return fmt.Errorf("%w: check id and center_signing_key in the deployment file", err)
 	}
 	_, err = m.storeRoute(route)
 	return err
@@ -84,7 +88,7 @@ func (m *Meter) storeRoute(route *verifiedRoute) (*neighborhood, error) {
 	if n != nil {
 		// The generation includes the route version. Without this, a route from outside the
 		// meter link would make every meter of the mesh download a manifest.
-		n.generation += uint8(route.Version - n.route.Version)
+		n.generation = uint8(n.rosterVersion) + uint8(route.Version)
 		n.setRoute(route)
 		return n, m.commitChanges(append(changes, n.makeContactRecord())...)
 	}
@@ -127,7 +131,7 @@ func (m *Meter) removeNeighborhood(index int) []Entry {
 
 func (m *Meter) loadNeighborhoods() error {
 	for _, id := range listIDs(m.storage, kindRoute) {
-		route, err := m.verifyRoute(m.storage.Get(kindRoute.makeKey(id)))
+		route, err := m.parseRoute(m.storage.Get(kindRoute.makeKey(id)))
 		if err != nil {
 			return fmt.Errorf("stored route: %w", err)
 		}

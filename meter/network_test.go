@@ -58,10 +58,12 @@ type delivery struct {
 // device is a meter with its storage and its history of events.
 type device struct {
 	*meter.Meter
-	network *network
-	id      string
-	key     meter.PublicKey
-	secret  *keys.Private
+	network               *network
+	id                    string
+	key                   meter.PublicKey
+	secret, firstEpochKey *keys.Private
+	// nextKey is the epoch key that the meter has handed out and no roster lists yet, or zero.
+	nextKey keys.Public
 	storage meter.Storage
 	route   []byte
 	skew    time.Duration
@@ -96,7 +98,7 @@ func newNetwork(t testing.TB) *network {
 	n.centerKey = requireValue(keys.Generate(n.entropy))
 	n.deployment = &meter.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: []byte("0123456789abcdef"), Timing: n.timing,
-		Root: root, AuthorityKey: root.Keys[0][:], CenterSigningKey: []byte(n.signingKey[32:]),
+		Root: root, CenterSigningKey: []byte(n.signingKey[32:]),
 		CenterAgreementKey: n.centerKey.Public(),
 	}
 	n.deployment.CenterPaillierKey, n.paillierKey = schemetest.PaillierKeys()
@@ -117,7 +119,9 @@ func (n *network) addDevices(count int) []*device {
 		d := &device{network: n, id: fmt.Sprint("m", len(n.devices)), storage: meter.NewMemoryStorage(), wakeup: idle}
 		entropy := *n.entropy
 		d.secret = requireValue(keys.Generate(&entropy))
-		d.key = requireValue(meter.GenerateKey(d.storage, n.entropy))
+		d.firstEpochKey = requireValue(keys.Generate(&entropy))
+		d.key = requireValue(meter.GenerateIdentity(d.storage, n.deployment.Root.ComputeID(), n.entropy)).Key
+		d.nextKey = requireValue(meter.LoadEnrollmentRecord(d.storage)).EpochKey
 		n.devices = append(n.devices, d)
 	}
 	return slices.Clone(n.devices[len(n.devices)-count:])
@@ -125,7 +129,7 @@ func (n *network) addDevices(count int) []*device {
 
 func listMembers(devices ...*device) (members []roster.Member) {
 	for _, d := range devices {
-		members = append(members, roster.Member{ID: d.id, Key: d.key, EpochKey: d.key})
+		members = append(members, roster.Member{ID: d.id, Key: d.key, EpochKey: d.nextKey})
 	}
 	return members
 }

@@ -65,8 +65,9 @@ const (
 	// EventRefused means that an authenticated fog node sent a roster, a route
 	// or a share request that breaks a rule.
 	EventRefused
-	// EventRetired means that the meter has erased its key.
-	EventRetired
+	// EventErased means that the meter has erased the secrets and readings of the epoch
+	// that began at the interval.
+	EventErased
 	// EventWithheld means that the reading's interval has no total.
 	EventWithheld
 	// EventReceipted means that a majority of the fog replicas has stored the report.
@@ -75,7 +76,7 @@ const (
 
 var eventKindNames = [...]string{
 	EventAcked: "acked", EventTooLate: "too_late", EventDropped: "dropped", EventSetUp: "set_up",
-	EventAnswered: "answered", EventRefused: "refused", EventRetired: "retired", EventWithheld: "withheld",
+	EventAnswered: "answered", EventRefused: "refused", EventErased: "erased", EventWithheld: "withheld",
 	EventReceipted: "receipted",
 }
 

@@ -12,7 +12,7 @@ type recordKind uint8
 const (
 	// ID 0: stateVersion, then the private key.
 	kindPrivateKey recordKind = iota + 1
-	// ID kindReadings or kindAnswer: the lowest interval that is not refused.
+	// ID kindReadings: the evicted ranges. ID kindAnswer: the lowest interval that is not refused.
 	kindEvictionMark
 	// ID interval/readingsPerPage: see history.go.
 	kindReadings
@@ -28,23 +28,40 @@ const (
 	// ID neighborhood: the highest roster version accepted. It is never deleted.
 	kindRosterVersion
 
-	// The remaining kinds have the ID neighborhood<<16 | epoch.
+	// These kinds have the ID neighborhood<<16 | epoch.
 	kindHeader        // the signed roster header
 	kindMembership    // members: slot, From and Until
 	kindCommittee     // the committee section, unless kindMembers is present
-	kindMembers       // holders and non-members: the members section
+	kindMembers       // holders: the members section
 	kindMeterSecret   // the state for scheme.Epoch.Encrypt
 	kindHolderSecret  // holders: the state for scheme.Epoch.Respond
 	kindOffsets       // the per-epoch share offsets, if the scheme has any
 	kindOffsetsUnsent // present until a fog node has stored the offsets
-	kindLimit         // the end of the per-epoch kinds
+	_
 
 	// ID 0: see makeDeploymentRecord.
 	kindDeployment
+	kindRoot              // ID 0: the pinned RootID
+	kindNextKey           // ID 0: the unused epoch key
+	kindCertificateSerial // ID 0: certificates below it are revoked
+	kindUptime            // ID 0: in seconds
+	kindPageUptime        // ID as for kindReadings: see getPageUptime
+
+	// These kinds also have the ID neighborhood<<16 | epoch.
+	kindEpochKey   // members: the private epoch key
+	kindGrant      // holders: the center's grant
+	kindLateKeys   // holders: the verified late keys
+	kindEpochTimer // the epochTimer
 )
 
+// epochKinds lists the records that are erased with their epoch.
+var epochKinds = []recordKind{
+	kindHeader, kindMembership, kindCommittee, kindMembers, kindMeterSecret, kindHolderSecret, kindOffsets,
+	kindOffsetsUnsent, kindEpochKey, kindGrant, kindLateKeys, kindEpochTimer,
+}
+
 // stateVersion is the version of the records above.
-const stateVersion = 1
+const stateVersion = 2
 
 const recordIDBits = 56
 

@@ -51,14 +51,14 @@ func (m *Meter) hasUnencryptedReading() bool {
 	return slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch == nil })
 }
 
-// addPendingReport commits the report record of reading together with page.
-func (m *Meter) addPendingReport(now Time, reading Reading, page Entry) error {
+// addPendingReport commits the report record of reading together with its history records.
+func (m *Meter) addPendingReport(now Time, reading Reading, history ...Entry) error {
 	report := pendingReport{interval: reading.Interval, epoch: m.findConfirmedEpoch(reading.Interval)}
 	record, err := m.makeReportRecord(report.epoch, reading.Interval, reading.Wh)
 	if err != nil {
 		return err
 	}
-	if err := m.commitChanges(page, record); err != nil {
+	if err := m.commitChanges(append(history, record)...); err != nil {
 		return err
 	}
 	if m.reportSpread > 0 {

@@ -39,13 +39,13 @@ func TestFileStoragePersistsAndLocks(t *testing.T) {
 func TestFileStorageMustBeReopenedAfterAFailedCommit(t *testing.T) {
 	directory := t.TempDir()
 	storage := requireValue(meter.OpenFileStorage(directory))
-	key := requireValue(meter.GenerateKey(storage, nil))
+	key := requireValue(meter.GenerateIdentity(storage, meter.RootID{}, nil)).Key
 	requireNoError(os.Mkdir(filepath.Join(directory, "meter.state.tmp"), 0o700))
 	if err := meter.EraseState(storage); !errors.Is(err, meter.ErrStorage) {
 		t.Errorf("error is %v, expected ErrStorage", err)
 	}
 	requireNoError(os.Remove(filepath.Join(directory, "meter.state.tmp")))
-	if _, err := meter.GenerateKey(storage, nil); err == nil {
+	if _, err := meter.GenerateIdentity(storage, meter.RootID{}, nil); err == nil {
 		t.Error("the storage accepted a commit after a failed one")
 	}
 	storage = requireValue(meter.OpenFileStorage(directory))
@@ -57,7 +57,7 @@ func TestFileStorageMustBeReopenedAfterAFailedCommit(t *testing.T) {
 
 func TestFileStorageDetectsEveryFlipAndTruncation(t *testing.T) {
 	directory, storage := t.TempDir(), meter.NewMemoryStorage()
-	requireValue(meter.GenerateKey(storage, nil))
+	requireValue(meter.GenerateIdentity(storage, meter.RootID{}, nil))
 	intact := requireValue(storage.MarshalBinary())
 	for index := range intact {
 		flipped := bytes.Clone(intact)

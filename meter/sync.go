@@ -1,18 +1,17 @@
 package meter
 
 // A sync brings one neighborhood up to date. It downloads the manifest, then each
-// newer roster in ascending order, then a newer route, then the route to which
-// the meter moves. It runs in the setup window, unless a report or an answer
+// newer roster in ascending order, the late keys that an answer needs, a newer route,
+// and the route to which the meter moves. Then it uploads the next epoch key.
+// It runs in the setup window, unless a report or an answer
 // waits for it. A session is volatile: after a reboot, the generation in the next
 // ack starts another.
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"time"
 
-	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -51,8 +50,11 @@ type syncSession struct {
 	// manifestHorizon is the highest interval for which the manifest is complete.
 	manifestHorizon uint32
 	candidate       *candidateRoster
-	// request waits for the roster version that it names.
+	// request waits for the roster version that it names, or for a late key.
 	request *shareRequest
+	// lateKeyEpoch is the epoch of the last of lateKeyDownloadCount downloads.
+	lateKeyEpoch         *epoch
+	lateKeyDownloadCount int
 }
 
 // restartSync replaces the session of n by one that starts at the manifest.
@@ -97,7 +99,7 @@ func (s *syncSession) delayStart(now Time, delay time.Duration) {
 
 // deferShareRequest keeps request until the meter has the roster that it names.
 func (m *Meter) deferShareRequest(n *neighborhood, request shareRequest) {
-	if s := n.sync; s != nil && s.manifest != nil {
+	if s := n.sync; s != nil && s.manifest != nil && s.download.Section() != rostersync.SectionLateKeys {
 		if epochs := s.manifest.Epochs; len(epochs) == 0 || epochs[len(epochs)-1].Version < request.RosterVersion {
 			m.restartSync(n)
 		}
@@ -161,12 +163,13 @@ func (n *neighborhood) confirmFromManifest() {
 	}
 }
 
-// isRouteUpdateInProgress reports whether the session has begun to download the
-// manifest or the route. These small exchanges continue after the setup window,
+// isShortExchangeInProgress reports whether the session has begun an upload, or to download
+// the manifest or the route. These small exchanges continue after the setup window,
 // because a meter with an old route is cut off once its last replica is gone.
-func (s *syncSession) isRouteUpdateInProgress() bool {
+func (s *syncSession) isShortExchangeInProgress() bool {
 	section := s.download.Section()
-	return (section == rostersync.SectionManifest || section == rostersync.SectionRoute) &&
+	return (section == rostersync.SectionManifest || section == rostersync.SectionRoute ||
+		section == rostersync.SectionEpochKey) &&
 		(s.hasProgress || s.timer.attemptCount > 0) && s.timer.attemptCount < fastAttemptCount
 }
 
@@ -176,7 +179,7 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
-	isDue := s.isRouteUpdateInProgress() && s.timer.due <= now.Monotonic
+	isDue := s.isShortExchangeInProgress() && s.timer.due <= now.Monotonic
 	if !isDue && !m.checkSetupDue(now, &s.timer, isUrgent) || !m.contend(now) {
 		return
 	}
@@ -220,7 +223,7 @@ func (m *Meter) finishDownload(now Time, n *neighborhood, out *Output) error {
 	if s == nil || !s.download.IsComplete() {
 		return nil
 	}
-	if s.candidate != nil && acquire != nil && !acquire(m.hook.SyncSlot, s.candidate.IsHolder()) {
+	if s.candidate != nil && acquire != nil && !acquire(m.hook.SyncSlot, s.candidate.IsHolder) {
 		return nil
 	}
 	return m.handleSyncError(now, n, m.handleSection(now, n, out), out)
@@ -233,141 +236,4 @@ func (m *Meter) handleSyncError(now Time, n *neighborhood, err error, out *Outpu
 		m.retrySync(now, n)
 	}
 	return m.stopErr
-}
-
-// handleSection processes a complete download and starts the next.
-func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error) {
-	s, section := n.sync, n.sync.download.GetResult()
-	if len(section) == 0 {
-		m.retrySync(now, n) // the replica's versions differ from the manifest's
-		return nil
-	}
-	switch s.download.Section() {
-	case rostersync.SectionManifest:
-		s.manifest, err = rostersync.ParseManifest(section)
-		s.manifestHorizon = m.getContactHorizon(now)
-	case rostersync.SectionEnrollment:
-		s.candidate, err = m.verifyEnrollment(now, n, section)
-		if errors.Is(err, errRosterExpired) && len(s.manifest.Epochs) > 1 {
-			// Only the latest epoch can be renewed, so do not wait for this one.
-			out.addEvent(EventRefused, 0, err)
-			s.manifest.Epochs, err = s.manifest.Epochs[1:], nil
-		} else if err == nil {
-			return m.fetchPeers(now, n, out)
-		}
-	case rostersync.SectionCommittee, rostersync.SectionMembers:
-		return m.installCandidate(now, n, section, out)
-	case rostersync.SectionRoute, rostersync.SectionForward:
-		err = m.handleRoute(n, section)
-	}
-	if err != nil {
-		return err
-	}
-	return m.startNextDownload(now, n)
-}
-
-// fetchPeers downloads the part of the candidate's peers that the meter lacks.
-func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
-	s := n.sync
-	held, version := n.findEpochByNumber(s.candidate.header.Epoch), s.candidate.header.Version
-	// During the delay below, acks confirm the old epoch up to the first interval
-	// in the unsigned manifest.
-	first := s.candidate.header.FirstInterval
-	if listed := s.manifest.Epochs[0].FirstInterval; listed != first {
-		return fmt.Errorf("manifest has first interval %d, but roster version %d has %d", listed, version, first)
-	}
-	// Spread the neighborhood's key setup over half of the time that is left.
-	timing := m.deployment.Timing
-	spread := min(timing.StartTime(first).Sub(now.Wall)/2, maxPacingIntervals*timing.Interval)
-	s.timer = setupTimer{retryTimer: retryTimer{due: now.Monotonic + m.drawJitter(spread)}}
-
-	switch hasMembers := held != nil && held.members != nil; {
-	case !s.candidate.needsMembers() && (held == nil || hasMembers):
-		s.download = rostersync.NewDownload(rostersync.SectionCommittee, version, nil)
-	case s.candidate.needsMembers() && !hasMembers:
-		s.download = rostersync.NewDownload(rostersync.SectionMembers, version, nil)
-	case hasMembers && held.header.MembersRoot != s.candidate.header.MembersRoot:
-		// Keeping the known keys also makes an amendment that changes one fail.
-		s.download = rostersync.NewDownload(rostersync.SectionMembers, version,
-			held.encoded[:keys.Size*held.header.MemberCount])
-	default:
-		return m.installCandidate(now, n, held.encoded, out)
-	}
-	return nil
-}
-
-func (m *Meter) installCandidate(now Time, n *neighborhood, peers []byte, out *Output) error {
-	s := n.sync
-	if err := m.installRoster(n, s.candidate, peers); err != nil {
-		return err
-	}
-	s.candidate, s.manifest.Epochs = nil, s.manifest.Epochs[1:]
-	if request := s.request; request != nil && request.RosterVersion <= n.rosterVersion {
-		s.request = nil
-		if err := m.handleShareRequest(now, n, *request, out); err != nil {
-			return err
-		}
-	}
-	return m.startNextDownload(now, n)
-}
-
-func (m *Meter) handleRoute(n *neighborhood, section []byte) error {
-	route, err := m.verifyRoute(section)
-	if err != nil {
-		return err
-	}
-	s := n.sync
-	isForward := s.download.Section() == rostersync.SectionForward
-	if !isForward && route.Neighborhood != n.route.Neighborhood {
-		return fmt.Errorf("route is for neighborhood %d, expected %d", route.Neighborhood, n.route.Neighborhood)
-	}
-	target, err := m.storeRoute(route)
-	if err != nil {
-		return err
-	}
-	m.ensureSync(target)
-	target.sync.request = nil // its sender's index may have changed
-	s.manifest.RouteVersion, s.manifest.HasForward = 0, s.manifest.HasForward && !isForward
-	return nil
-}
-
-// needsRoster reports whether entry enrolls the meter or ends its enrollment.
-func (n *neighborhood) needsRoster(entry rostersync.ManifestEntry) bool {
-	latest := n.getLatestEpoch()
-	return entry.Version > n.rosterVersion && (entry.IsMember || latest != nil && latest.getEnd() > entry.FirstInterval)
-}
-
-func (m *Meter) startNextDownload(now Time, n *neighborhood) error {
-	s := n.sync
-	for len(s.manifest.Epochs) > 0 && !n.needsRoster(s.manifest.Epochs[0]) {
-		s.manifest.Epochs = s.manifest.Epochs[1:]
-	}
-	n.confirmFromManifest()
-	switch {
-	case len(s.manifest.Epochs) > 0:
-		s.download = rostersync.NewDownload(rostersync.SectionEnrollment, s.manifest.Epochs[0].Version, nil)
-	case s.manifest.RouteVersion > n.route.Version:
-		s.download = m.newDownloadWithNonce(rostersync.SectionRoute)
-	case s.manifest.HasForward && len(n.epochs) > 0 && !m.hasOpenEnrollment():
-		s.download = m.newDownloadWithNonce(rostersync.SectionForward)
-	default:
-		return m.finishSync(now, n)
-	}
-	return nil
-}
-
-// finishSync ends the session. Acks do not announce an enrollment or a move, so
-// a meter that waits for one schedules another.
-func (m *Meter) finishSync(now Time, n *neighborhood) error {
-	n.generation, n.sync.request = n.sync.manifest.Generation, nil
-	switch {
-	case m.hasOpenEnrollment():
-		n.sync = nil
-	case len(n.epochs) == 0:
-		m.retrySync(now, n)
-	default:
-		m.restartSync(n)
-		n.sync.delayStart(now, m.deployment.Timing.Interval*3/4)
-	}
-	return m.commitChanges(n.makeContactRecord())
 }

@@ -15,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter"
 )
 
 const vectorsPath = "../docs/vectors/protocol.json"
@@ -45,7 +46,9 @@ func recordTranscripts(t *testing.T) object {
 		})
 	}
 	var included slotset.Set
+	records := map[*device]meter.EnrollmentRecord{}
 	for slot, d := range n.devices {
+		records[d] = requireValue(meter.LoadEnrollmentRecord(d.storage))
 		if !slices.Contains(absentSlots, slot) {
 			included.Add(slot)
 			d.startMeter()
@@ -62,7 +65,9 @@ func recordTranscripts(t *testing.T) object {
 		authorizationKey := centerlink.DeriveAuthorizationKey(secrets.Meters[slot], context)
 		meters = append(meters, object{
 			"private_key": deployment.Hex(d.secret.Bytes()), "public_key": d.key,
-			"slot": slot, "committee_index": slices.Index(r.Committee, slot),
+			"epoch_private_key": deployment.Hex(d.firstEpochKey.Bytes()), "enrollment_record": records[d],
+			"next_epoch_key": d.nextKey,
+			"slot":           slot, "committee_index": slices.Index(r.Committee, slot),
 			"reading_wh":        d.makeReading(firstInterval).Wh,
 			"link_key":          deployment.Hex(g.getLinkKey(d, 0)[:]),
 			"center_secret":     deployment.Hex(secrets.Meters[slot][:]),
@@ -71,7 +76,8 @@ func recordTranscripts(t *testing.T) object {
 	}
 	return object{
 		"deployment": object{
-			"id": n.deployment.ID, "authority_key": n.deployment.AuthorityKey,
+			"id":                   n.deployment.ID,
+			"root":                 object{"threshold": n.deployment.Root.Threshold, "keys": n.deployment.Root.Keys},
 			"interval_s":           n.timing.Interval.Seconds(),
 			"center_signing_key":   n.deployment.CenterSigningKey,
 			"center_agreement_key": n.deployment.CenterAgreementKey,

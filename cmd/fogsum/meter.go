@@ -17,7 +17,10 @@ import (
 
 func init() {
 	command := cli.NewParentCommand("meter", "Run a standalone meter and manage its key",
-		newMeterKeygenCommand(), newMeterPublicKeyCommand(), newMeterRunCommand(), newMeterRetireCommand())
+		newMeterKeygenCommand(),
+		newMeterPrintCommand("record", "Print the meter's enrollment record", meter.ReadEnrollmentRecord),
+		newMeterPrintCommand("public-key", "Print the meter's public key", meter.ReadPublicKey),
+		newMeterRunCommand(), newMeterRetireCommand())
 	for _, child := range command.Commands() {
 		child.Flags().String("state", "", "`directory` that holds the meter's key and state; never copy or restore it")
 		cobra.CheckErr(child.MarkFlagRequired("state"))
@@ -45,35 +48,40 @@ func describeMeterError(directory string, err error) error {
 }
 
 func newMeterKeygenCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "keygen",
-		Short: "Generate the meter's key and print its public half",
+		Short: "Generate the meter's identity, pin the trust root, and print the enrollment record",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			var root meter.RootID
+			if err := root.UnmarshalText([]byte(command.Flag("root").Value.String())); err != nil {
+				return fmt.Errorf("--root: %w", err)
+			}
 			if err := os.MkdirAll(command.Flag("state").Value.String(), 0o700); err != nil {
 				return err
 			}
 			return runWithMeterStorage(func(command *cobra.Command, storage meter.Storage) error {
-				key, err := meter.GenerateKey(storage, nil)
+				record, err := meter.GenerateIdentity(storage, root, nil)
 				if err == nil {
-					_, err = fmt.Fprintln(command.OutOrStdout(), key)
+					_, err = fmt.Fprintln(command.OutOrStdout(), record)
 				}
 				return err
 			})(command, arguments)
 		},
 	}
+	command.Flags().String("root", "", "the `ID` of the trust root, as the enrollment authority states it")
+	cobra.CheckErr(command.MarkFlagRequired("root"))
+	return command
 }
 
-func newMeterPublicKeyCommand() *cobra.Command {
+func newMeterPrintCommand[T any](name, description string, read func(directory string) (T, error)) *cobra.Command {
 	return &cobra.Command{
-		Use:   "public-key",
-		Short: "Print the meter's public key",
-		Args:  cobra.NoArgs,
+		Use: name, Short: description, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			directory := command.Flag("state").Value.String()
-			key, err := meter.ReadPublicKey(directory)
+			value, err := read(directory)
 			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), key)
+				_, err = fmt.Fprintln(command.OutOrStdout(), value)
 			}
 			return describeMeterError(directory, err)
 		},

@@ -19,10 +19,19 @@ func TestMeterKeyLifecycle(t *testing.T) {
 		err := rootCommand.Execute()
 		return strings.TrimSpace(output.String()), err
 	}
-	key, err := runCommand("keygen")
-	if err != nil || new(meter.PublicKey).UnmarshalText([]byte(key)) != nil {
-		t.Fatalf("keygen printed %q with error %v, expected a public key", key, err)
+	root := meter.RootID{7}
+	if _, err := runCommand("keygen", "--root", root.String()[1:]); err == nil {
+		t.Error("keygen accepted a root ID of 63 digits")
 	}
+	var record meter.EnrollmentRecord
+	text, err := runCommand("keygen", "--root", root.String())
+	if err := errors.Join(err, record.UnmarshalText([]byte(text))); err != nil || record.Verify(root) != nil {
+		t.Fatalf("keygen printed %q with error %v, expected a record that attests the root", text, err)
+	}
+	if repeated, err := runCommand("record"); repeated != text {
+		t.Errorf("record printed %q with error %v, expected %q", repeated, err, text)
+	}
+	key := record.Key.String()
 	lockedStorage, err := meter.OpenFileStorage(directory)
 	if err != nil {
 		t.Fatal(err)

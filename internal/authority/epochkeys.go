@@ -44,9 +44,6 @@ func (c *change) findEpochKey(member roster.Member, uploaded []byte) (key keys.P
 		return key, isUsed
 	}
 	signed, err := identity.ParseEpochKey(uploaded)
-	if signed.Key == member.Key { // TEMPORARY, until meters upload epoch keys.
-		return member.Key, false
-	}
 	isSignedFor := func(e *enrollmentpb.MeterEnrollment) bool {
 		return e != nil && e.Neighborhood == signed.Neighborhood
 	}

@@ -24,10 +24,7 @@ func (a *Authority) Register(path, manufacturer string) (newCount int, err error
 	column := table.Column{Name: "public_key", Aliases: []string{"enrollment_record"}}
 	if err := table.ReadFile(path, []table.Column{column}, func(row table.Row) error {
 		parsed := recordRow{number: row.Number}
-		if parsed.record.Key.UnmarshalText([]byte(row.Text(column.Name))) ==
-			nil { // TEMPORARY, until meters print records.
-			parsed.record.EpochKey = parsed.record.Key
-		} else if err := parsed.record.UnmarshalText([]byte(row.Text(column.Name))); err != nil {
+		if err := parsed.record.UnmarshalText([]byte(row.Text(column.Name))); err != nil {
 			return row.Errorf("%v", err)
 		}
 		rows = append(rows, parsed)
@@ -41,7 +38,7 @@ func (a *Authority) Register(path, manufacturer string) (newCount int, err error
 	rootID := a.root.ComputeID()
 	if err := runInParallel(slices.Collect(slices.Chunk(rows, verificationBatchSize)), func(batch []recordRow) error {
 		for _, row := range batch {
-			if err := row.record.Verify(rootID); err != nil && row.record.EpochKey != row.record.Key { // TEMPORARY
+			if err := row.record.Verify(rootID); err != nil {
 				return fmt.Errorf("%s row %d: %w", path, row.number, err)
 			}
 		}

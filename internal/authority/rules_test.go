@@ -20,7 +20,7 @@ func TestRegistry(t *testing.T) {
 	key := deriveKey("add", "fake")
 	f.requireText(f.registerRecords(makeRecord(key, trust.RootID{1}).String()),
 		"row 2: the meter has pinned another root")
-	// TEMPORARY f.requireText(f.registerRecords(key.Public().String()), "row 2")
+	f.requireText(f.registerRecords(key.Public().String()), "row 2")
 	f.requireRefusal(proposal, "registry:large")
 	_, err := authority.ParseException("registry:large")
 	f.requireText(err, "expected RULE:NEIGHBORHOOD")

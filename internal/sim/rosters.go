@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -14,14 +13,10 @@ import (
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
-const (
-	// rosterValidity is the number of intervals for which rosters outlast the run.
-	rosterValidity = 1_000_000
-	maxApplySize   = 2 << 20
-)
+const maxApplySize = 2 << 20
 
 func (o *operator) signEpoch(spec roster.Spec) (*roster.Roster, error) {
-	spec.ExpiryInterval = spec.FirstInterval + uint32(o.run.Scenario.Intervals) + rosterValidity
+	spec.ExpiryInterval = spec.FirstInterval + uint32(roster.MaxEpochLength/o.config.Deployment.Timing.Interval)
 	r, err := roster.New(spec, rand.Reader)
 	if err != nil {
 		return nil, fmt.Errorf("roster of %s: %w", spec.NeighborhoodID, err)
@@ -61,13 +56,24 @@ func (o *operator) applyRosters(ctx context.Context, rosters []*roster.Roster) e
 func (o *operator) changeRosters(ctx context.Context, faultIndex int) error {
 	o.changeMutex.Lock()
 	defer o.changeMutex.Unlock()
+	fault := &o.run.Scenario.Faults[faultIndex]
+	nextMembers := map[int][]roster.Member{}
+	for _, number := range o.run.Scenario.ListTargetNeighborhoods(fault) {
+		if previous := o.rosters[number]; previous != nil && fault.Action != scenario.SwapMeters {
+			if err := o.run.waitUntil(ctx, func() (err error) {
+				nextMembers[number], err = o.fetchNextMembers(ctx, previous)
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+	}
 	routes, earliestChange, err := o.fetchRoutes(ctx)
 	if err != nil {
 		return err
 	}
 	// An interval may close before the center has the rosters.
 	interval := max(earliestChange, o.run.plan.FirstInterval) + 1
-	fault := &o.run.Scenario.Faults[faultIndex]
 	var rosters []*roster.Roster
 	for _, number := range o.run.Scenario.ListTargetNeighborhoods(fault) {
 		previous := o.rosters[number]
@@ -78,7 +84,8 @@ func (o *operator) changeRosters(ctx context.Context, faultIndex int) error {
 		if fault.Action == scenario.SwapMeters {
 			next, err = o.signSwap(previous, faultIndex, max(interval, previous.FirstInterval+1))
 		} else {
-			next, err = o.signRotation(previous, fault.Scheme, max(interval, previous.FirstInterval+1))
+			next, err = o.signRotation(previous, nextMembers[number], fault.Scheme,
+				max(interval, previous.FirstInterval+1))
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", previous.NeighborhoodID, err)
@@ -113,7 +120,22 @@ func (o *operator) signSwap(previous *roster.Roster, faultIndex int, interval ui
 	return next, o.signRoster(next)
 }
 
-func (o *operator) signRotation(previous *roster.Roster, schemeName string, interval uint32) (*roster.Roster, error) {
+// fetchNextMembers returns the remaining members of r with the epoch keys that they have uploaded.
+func (o *operator) fetchNextMembers(ctx context.Context, r *roster.Roster) ([]roster.Member, error) {
+	epochKeys, err := o.client.FetchEpochKeys(ctx, []uint32{r.Neighborhood})
+	members := r.ListRemainingMembers()
+	if err == nil && len(epochKeys) < roster.CountRequiredKeys(len(members)) {
+		err = fmt.Errorf("%s: %w", r.NeighborhoodID, roster.ErrTooFewKeys)
+	}
+	for index := range members {
+		members[index].EpochKey = epochKeys[members[index].Key].Key
+	}
+	return members, err
+}
+
+func (o *operator) signRotation(
+	previous *roster.Roster, members []roster.Member, schemeName string, interval uint32,
+) (*roster.Roster, error) {
 	schemeID, err := scheme.ParseID(cmp.Or(schemeName, previous.Scheme.String()))
 	if err != nil {
 		return nil, err
@@ -121,8 +143,6 @@ func (o *operator) signRotation(previous *roster.Roster, schemeName string, inte
 	return o.signEpoch(roster.Spec{
 		Neighborhood: previous.Neighborhood, NeighborhoodID: previous.NeighborhoodID,
 		Epoch: previous.Epoch + 1, Version: previous.Version + 1, Scheme: schemeID, FirstInterval: interval,
-		Members: slices.DeleteFunc(slices.Clone(previous.Members), func(member roster.Member) bool {
-			return member.Until != 0
-		}),
+		Members: members,
 	})
 }

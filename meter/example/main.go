@@ -1,12 +1,11 @@
 // Command example is a meter built on package meter. It reports a constant load.
 //
-//	go run ./meter/example STATE_DIRECTORY                    # prints the public key to enroll
+//	go run ./meter/example STATE_DIRECTORY ROOT_ID            # prints the record to enroll
 //	go run ./meter/example STATE_DIRECTORY DEPLOYMENT ROUTE   # reports until interrupted
 package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"net"
@@ -19,19 +18,18 @@ import (
 const loadWatts = 1800
 
 func main() {
-	if len(os.Args) != 2 && len(os.Args) != 4 {
-		log.Fatal("usage: example STATE_DIRECTORY [DEPLOYMENT ROUTE]")
+	if len(os.Args) != 3 && len(os.Args) != 4 {
+		log.Fatal("usage: example STATE_DIRECTORY {ROOT_ID | DEPLOYMENT ROUTE}")
 	}
 	exitOnError(os.MkdirAll(os.Args[1], 0o700))
 	storage, err := meter.OpenFileStorage(os.Args[1])
 	exitOnError(err)
-	publicKey, err := meter.LoadPublicKey(storage)
-	if errors.Is(err, meter.ErrNoKey) {
-		publicKey, err = meter.GenerateKey(storage, nil)
-	}
-	exitOnError(err)
-	if len(os.Args) == 2 {
-		fmt.Println(publicKey)
+	if len(os.Args) == 3 {
+		var root meter.RootID
+		exitOnError(root.UnmarshalText([]byte(os.Args[2])))
+		record, err := meter.GenerateIdentity(storage, root, nil)
+		exitOnError(err)
+		fmt.Println(record)
 		return
 	}
 

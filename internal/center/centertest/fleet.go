@@ -57,7 +57,6 @@ func NewFleet() *Fleet {
 	f.Deployment = &deployment.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: deriveSeed("deployment")[:deployment.IDSize],
 		Timing:             deployment.DefaultTiming(),
-		AuthorityKey:       root.Keys[0][:],
 		Root:               root,
 		CenterSigningKey:   deployment.Hex(f.Secrets.Signing.Public().(ed25519.PublicKey)),
 		CenterAgreementKey: f.Secrets.Agreement.Public(), CenterPaillierKey: paillierPublic,

@@ -139,7 +139,9 @@ func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig
 			roster: parsed, scheme: instance, sizes: instance.Sizes(), grants: encodedEpoch.Grants,
 			linkKeys: make([]keys.Symmetric, len(parsed.Members)),
 		})
-		served = append(served, rostersync.Epoch{Roster: parsed, Grants: encodedEpoch.Grants})
+		served = append(served, rostersync.Epoch{
+			Roster: parsed, Grants: encodedEpoch.Grants, NextKeySlots: encodedEpoch.NextKeySlots,
+		})
 	}
 	config.syncServer, err = rostersync.NewServer(n.Deployment, encoded.Route, served)
 	return config, err

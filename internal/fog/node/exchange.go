@@ -19,6 +19,7 @@ const (
 	operationPublish
 	operationSetDiagnosis
 	operationCheckDiagnostic
+	operationStoreEpochKey
 )
 
 // operationKey identifies an operation that is in flight at most once.

@@ -6,6 +6,7 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/fog/scheduler"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -70,6 +71,10 @@ func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Dispositio
 	e, slot := config.findMeter(key)
 	if e == nil {
 		return UnknownMeter
+	}
+	if rostersync.GetUploadedKey(u.body) != nil {
+		g.uploadEpochKey(u, send)
+		return Accepted
 	}
 	// A meter that leaves must not get an answer before the center has said where it goes.
 	if isLeaving := e.roster.Members[slot].Until != 0 || e != config.getLatestEpoch(); isLeaving &&

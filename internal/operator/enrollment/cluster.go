@@ -22,14 +22,7 @@ import (
 func FetchFleet(ctx context.Context, client *admin.Client) (fleet *Fleet, err error) {
 	fleet = &Fleet{Deployment: client.Deployment}
 	fleet.FetchEpochKeys = func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error) {
-		// TEMPORARY, until meters upload epoch keys: return client.FetchEpochKeys(ctx, neighborhoods)
-		static := map[keys.Public]identity.EpochKey{}
-		for _, r := range fleet.Rosters {
-			for _, member := range r.Members {
-				static[member.Key] = identity.EpochKey{Key: member.Key}
-			}
-		}
-		return static, nil
+		return client.FetchEpochKeys(ctx, neighborhoods)
 	}
 	if fleet.Rosters, err = client.FetchRosters(ctx, nil); err != nil {
 		return nil, err

@@ -70,11 +70,3 @@ func (d *Deployment) ListCenterSigningKeys(instant time.Time) []ed25519.PublicKe
 	}
 	return list
 }
-
-// GetRoot returns Root or, for a file of format 1, the root of its one key.
-func (d *Deployment) GetRoot() trust.Root {
-	if len(d.Root.Keys) == 0 && len(d.AuthorityKey) == len(trust.PublicKey{}) {
-		return trust.NewSingleKeyRoot(trust.PublicKey(d.AuthorityKey))
-	}
-	return d.Root
-}

@@ -27,8 +27,6 @@ type Deployment struct {
 	Timing Timing `yaml:"timing"`
 	// Root certifies the key that signs rosters.
 	Root trust.Root `yaml:"root"`
-	// AuthorityKey is the Ed25519 key that verifies rosters.
-	AuthorityKey Hex `yaml:"-"`
 	// CenterSigningKey is the Ed25519 key that verifies routes and outcomes.
 	CenterSigningKey Hex `yaml:"center_signing_key"`
 	// CenterAgreementKey gives each meter a secret shared with the center.

@@ -39,6 +39,5 @@ func Parse(name string, content []byte) (*Deployment, error) {
 	if err := f.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	f.Deployment.AuthorityKey = f.Root.Keys[0][:]
 	return &f.Deployment, nil
 }

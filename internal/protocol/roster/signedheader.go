@@ -155,7 +155,7 @@ func (s *SignedHeader) Verify(d *deployment.Deployment) error {
 }
 
 func (s *SignedHeader) verifySignature(d *deployment.Deployment) error {
-	key, root := s.Certificate.Key, d.GetRoot()
+	key, root := s.Certificate.Key, d.Root
 	if s.Format == LegacyFormat && len(root.Keys) == 1 {
 		key = root.Keys[0]
 	} else if err := s.Certificate.Verify(root, d.Timing.StartTime(s.ExpiryInterval)); err != nil {

@@ -28,6 +28,8 @@ type request struct {
 type Download struct {
 	section Section
 	id      uint16
+	// payload follows the request of an upload.
+	payload []byte
 	// prefixSize is the offset of chunk 0.
 	prefixSize int
 	// data is the known prefix before the first reply, and then has the length
@@ -68,7 +70,7 @@ func (d *Download) findRequest(chunk int) int {
 func (d *Download) AppendRequest(dst []byte, meter keys.Public) []byte {
 	address := chunkAddress{section: d.section, id: d.id, offset: uint32(d.prefixSize + d.nextChunk*ChunkSize)}
 	d.inFlight = append(d.inFlight, request{chunk: d.nextChunk, receivedCount: d.receivedCount})
-	return address.append(append(dst, meter[:]...))
+	return append(address.append(append(dst, meter[:]...)), d.payload...)
 }
 
 // HandleTimeout treats the requests in flight as lost.

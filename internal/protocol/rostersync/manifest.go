@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	manifestPrefixSize = 6
-	manifestEntrySize  = 9
+	manifestPrefixSize = 8
+	manifestEntrySize  = 10
 	// maxManifestEpochs keeps a manifest in one chunk, because replicas may
 	// serve different ones.
 	maxManifestEpochs = (ChunkSize - manifestPrefixSize) / manifestEntrySize
@@ -21,6 +21,9 @@ type Manifest struct {
 	RouteVersion uint32
 	// HasForward is true if SectionForward is not empty.
 	HasForward bool
+	// NextKeyEpoch is the epoch after the latest, or 0 if the center needs no key of
+	// the meter for it.
+	NextKeyEpoch uint16
 	// Epochs is in ascending order.
 	Epochs []ManifestEntry
 }
@@ -31,17 +34,19 @@ type ManifestEntry struct {
 	FirstInterval  uint32
 	// IsMember is true if the roster lists the requesting meter.
 	IsMember bool
+	// LacksKey is true if the center has no epoch key for the meter's slot.
+	LacksKey bool
 }
 
 // Append appends the encoding of SectionManifest.
 func (m *Manifest) Append(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint32(append(dst, m.Generation), m.RouteVersion)
-	dst = appendBool(dst, m.HasForward)
+	dst = binary.BigEndian.AppendUint16(appendBool(dst, m.HasForward), m.NextKeyEpoch)
 	for _, entry := range m.Epochs {
 		dst = binary.BigEndian.AppendUint16(dst, entry.Epoch)
 		dst = binary.BigEndian.AppendUint16(dst, entry.Version)
 		dst = binary.BigEndian.AppendUint32(dst, entry.FirstInterval)
-		dst = appendBool(dst, entry.IsMember)
+		dst = appendBool(appendBool(dst, entry.IsMember), entry.LacksKey)
 	}
 	return dst
 }
@@ -55,6 +60,7 @@ func ParseManifest(section []byte) (*Manifest, error) {
 	}
 	manifest := &Manifest{
 		Generation: section[0], RouteVersion: binary.BigEndian.Uint32(section[1:]), HasForward: section[5] != 0,
+		NextKeyEpoch: binary.BigEndian.Uint16(section[6:]),
 	}
 	for entry := range slices.Chunk(section[manifestPrefixSize:], manifestEntrySize) {
 		manifest.Epochs = append(manifest.Epochs, ManifestEntry{
@@ -62,6 +68,7 @@ func ParseManifest(section []byte) (*Manifest, error) {
 			Version:       binary.BigEndian.Uint16(entry[2:]),
 			FirstInterval: binary.BigEndian.Uint32(entry[4:]),
 			IsMember:      entry[8] != 0,
+			LacksKey:      entry[9] != 0,
 		})
 	}
 	return manifest, nil

@@ -1,4 +1,5 @@
-// Package rostersync delivers rosters and routes from fog nodes to meters.
+// Package rostersync delivers rosters and routes from fog nodes to meters, and
+// epoch keys in the other direction.
 //
 // A fog node publishes a few byte strings, called sections, and a meter reads
 // those that it lacks in chunks of one datagram each. The server keeps no state
@@ -19,7 +20,8 @@ import (
 type Section uint8
 
 // The ID of the first three sections is a nonce that the reply echoes. The ID of
-// the others is a roster version. A section that the server lacks is empty.
+// the last two is an epoch, and that of the others is a roster version.
+// A section that the server lacks is empty.
 const (
 	// SectionManifest lists the versions that the server holds.
 	SectionManifest Section = iota + 1
@@ -34,6 +36,10 @@ const (
 	SectionCommittee
 	// SectionMembers lists all members, and replaces SectionCommittee for holders.
 	SectionMembers
+	// SectionLateKeys lists the roster's late keys, for holders.
+	SectionLateKeys
+	// SectionEpochKey is the result of an upload: see upload.go.
+	SectionEpochKey
 )
 
 const (
@@ -69,7 +75,7 @@ func parseChunkAddress(data []byte) chunkAddress {
 // RequestKey returns the public key of the meter that claims to have sent the
 // request body.
 func RequestKey(body []byte) (keys.Public, error) {
-	if len(body) != RequestSize {
+	if len(body) != RequestSize && GetUploadedKey(body) == nil {
 		return keys.Public{}, fmt.Errorf("sync request has %d bytes, expected %d", len(body), RequestSize)
 	}
 	return keys.Public(body), nil

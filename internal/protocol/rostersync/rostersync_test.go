@@ -113,7 +113,7 @@ func TestRepeatedPeriodCannotLowerTheEnrolledCount(t *testing.T) {
 
 func FuzzRespond(f *testing.F) {
 	server, r := newTestServer(f, 100)
-	for section := range SectionMembers + 2 {
+	for section := range SectionEpochKey + 2 {
 		f.Add(NewDownload(section, r.Version, nil).AppendRequest(nil, r.Members[0].Key))
 	}
 	f.Fuzz(func(t *testing.T, request []byte) {

@@ -2,24 +2,11 @@ package rostersync
 
 import (
 	"fmt"
+	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
-)
-
-// Role is what a roster makes of a member. The fog node states it, and the meter
-// verifies it against the header.
-type Role uint8
-
-// The roles.
-const (
-	// RoleReporter has an epoch key, and downloads SectionCommittee.
-	RoleReporter Role = iota
-	// RoleHolder has an epoch key, and downloads SectionMembers.
-	RoleHolder
-	// RoleLate is RoleReporter for a slot that was signed without an epoch key.
-	RoleLate
 )
 
 // Enrollment is SectionEnrollment. For a meter that is not a member, every field
@@ -28,7 +15,10 @@ type Enrollment struct {
 	// Header is an encoded roster.SignedHeader.
 	Header []byte
 	roster.Period
-	Role Role
+	// EpochKey is zero if the authority signed the slot without one.
+	EpochKey keys.Public
+	// IsHolder selects SectionMembers instead of SectionCommittee.
+	IsHolder bool
 	// Grant is all zeros while the center has no key for the slot.
 	Grant []byte
 	Proof []byte
@@ -37,13 +27,13 @@ type Enrollment struct {
 // IsMember reports whether the fog node claims that the roster lists the meter.
 func (e *Enrollment) IsMember() bool { return e.Grant != nil }
 
-// IsHolder reports whether the fog node claims that the meter is a share holder.
-func (e *Enrollment) IsHolder() bool { return e.Role == RoleHolder }
+// HasGrant reports whether the center has an epoch key for the member's slot.
+func (e *Enrollment) HasGrant() bool { return slices.Max(e.Grant) != 0 }
 
 // ParseEnrollment splits SectionEnrollment. It verifies nothing, and the result
 // aliases section.
 func ParseEnrollment(section []byte) (*Enrollment, error) {
-	const grantOffset = roster.PeriodSize + 1
+	const grantOffset = roster.PeriodSize + keys.Size + 1
 	const proofOffset = grantOffset + centerlink.GrantSize
 	_, entry, err := roster.CutSignedHeader(section)
 	if err != nil || len(entry) == 0 {
@@ -54,11 +44,12 @@ func ParseEnrollment(section []byte) (*Enrollment, error) {
 			len(entry), proofOffset)
 	}
 	return &Enrollment{
-		Header: section[:len(section)-len(entry)],
-		Period: roster.ParsePeriod([roster.PeriodSize]byte(entry)),
-		Role:   Role(entry[roster.PeriodSize]),
-		Grant:  entry[grantOffset:proofOffset],
-		Proof:  entry[proofOffset:],
+		Header:   section[:len(section)-len(entry)],
+		Period:   roster.ParsePeriod([roster.PeriodSize]byte(entry)),
+		EpochKey: keys.Public(entry[roster.PeriodSize:]),
+		IsHolder: entry[grantOffset-1] != 0,
+		Grant:    entry[grantOffset:proofOffset],
+		Proof:    entry[proofOffset:],
 	}, nil
 }
 

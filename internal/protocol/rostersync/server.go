@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // Epoch is the latest roster of one epoch.
@@ -17,6 +19,8 @@ type Epoch struct {
 	Roster *roster.Roster
 	// Grants holds centerlink.GrantSize bytes for each slot.
 	Grants []byte
+	// NextKeySlots has the members whose key for the next epoch the center has stored.
+	NextKeySlots slotset.Set
 }
 
 // Server answers the sync requests of one neighborhood. It is safe for
@@ -26,6 +30,10 @@ type Server struct {
 	routeVersion uint32
 	epochs       []servedEpoch
 	forwards     sync.Map // keys.Public to []byte
+
+	mutex sync.Mutex
+	// nextKeySlots is that of the latest epoch, plus the uploads since.
+	nextKeySlots slotset.Set
 }
 
 // servedEpoch builds its larger sections on demand, because a backup replica
@@ -41,10 +49,11 @@ type servedEpoch struct {
 // NewServer returns a server for the encoded, signed route and for epochs, which
 // are in ascending order. It retains its arguments.
 func NewServer(d *deployment.Deployment, route []byte, epochs []Epoch) (*Server, error) {
-	parsedRoute, err := ParseRoute(d, route)
+	parsedRoute, err := ParseRoute(route)
 	if err != nil {
 		return nil, err
 	}
+	signingKeys := d.ListCenterSigningKeys(time.Time{})
 	server := &Server{route: route, routeVersion: parsedRoute.Version}
 	for _, epoch := range epochs[max(len(epochs)-maxManifestEpochs, 0):] {
 		r := epoch.Roster
@@ -61,6 +70,8 @@ func NewServer(d *deployment.Deployment, route []byte, epochs []Epoch) (*Server,
 		if err != nil {
 			return nil, fmt.Errorf("header of epoch %d: %w", r.Epoch, err)
 		}
+		signingKeys = append(signingKeys, r.Center.Signing[:])
+		server.nextKeySlots = slices.Clone(epoch.NextKeySlots)
 		server.epochs = append(server.epochs, servedEpoch{
 			Epoch:        epoch,
 			header:       header,
@@ -69,17 +80,16 @@ func NewServer(d *deployment.Deployment, route []byte, epochs []Epoch) (*Server,
 			getMembers:   sync.OnceValue(r.EncodePeers),
 		})
 	}
-	return server, nil
+	return server, parsedRoute.VerifyWithKeys(d.ID, signingKeys)
 }
 
-// ParseRoute decodes SectionRoute or SectionForward, and verifies the center's
-// signature and that key agreement with every replica is possible.
-func ParseRoute(d *deployment.Deployment, section []byte) (*roster.Route, error) {
+// ParseRoute decodes SectionRoute or SectionForward, and checks that key agreement
+// with every replica is possible. It does not check the signature.
+func ParseRoute(section []byte) (*roster.Route, error) {
 	route, err := roster.ParseRoute(section)
 	if err != nil {
 		return nil, err
 	}
-	err = route.Verify(d)
 	for _, replica := range route.Replicas {
 		err = errors.Join(err, roster.ValidateKey(replica.Key))
 	}
@@ -121,6 +131,12 @@ func (s *Server) Respond(key keys.Public, requestBody []byte) (replyBody []byte,
 		section = s.route
 	case SectionForward:
 		section = s.getForward(key)
+	case SectionLateKeys:
+		for index := range s.epochs {
+			if r := s.epochs[index].Roster; r.Epoch == address.id {
+				section = roster.AppendLateKeys(nil, r.LateKeys)
+			}
+		}
 	case SectionEnrollment, SectionCommittee, SectionMembers:
 		for index := range s.epochs {
 			if epoch := &s.epochs[index]; epoch.Roster.Version == address.id {
@@ -136,12 +152,16 @@ func (s *Server) Respond(key keys.Public, requestBody []byte) (replyBody []byte,
 func (s *Server) makeManifest(key keys.Public) *Manifest {
 	manifest := &Manifest{
 		Generation: s.Generation(), RouteVersion: s.routeVersion, HasForward: len(s.getForward(key)) > 0,
+		NextKeyEpoch: s.findNextKeyEpoch(key),
 	}
 	for index := range s.epochs {
-		r := s.epochs[index].Roster
+		r, slot := s.epochs[index].Roster, s.epochs[index].findSlot(key)
+		if r.Format == roster.LegacyFormat {
+			continue // no meter would install it
+		}
 		manifest.Epochs = append(manifest.Epochs, ManifestEntry{
 			Epoch: r.Epoch, Version: r.Version, FirstInterval: r.FirstInterval,
-			IsMember: s.epochs[index].findSlot(key) >= 0,
+			IsMember: slot >= 0, LacksKey: slot >= 0 && !r.CanReport(slot),
 		})
 	}
 	return manifest
@@ -154,23 +174,18 @@ func (e *servedEpoch) findSlot(key keys.Public) int {
 }
 
 func (e *servedEpoch) getSection(section Section, key keys.Public) []byte {
-	if section == SectionCommittee {
+	switch section {
+	case SectionCommittee:
 		return e.getCommittee()
-	}
-	if section == SectionMembers {
+	case SectionMembers:
 		return e.getMembers()
 	}
 	slot := e.findSlot(key)
 	if slot < 0 {
 		return e.header
 	}
-	role := RoleReporter
-	if slices.Contains(e.Roster.Committee, slot) {
-		role = RoleHolder
-	} else if !e.Roster.Members[slot].HasEpochKey() {
-		role = RoleLate
-	}
-	enrollment := append(e.Roster.GetPeriod(slot).Append(slices.Clone(e.header)), byte(role))
+	enrollment := append(e.Roster.GetPeriod(slot).Append(slices.Clone(e.header)), e.Roster.Members[slot].EpochKey[:]...)
+	enrollment = appendBool(enrollment, slices.Contains(e.Roster.Committee, slot))
 	enrollment = append(enrollment, e.Grants[centerlink.GrantSize*slot:][:centerlink.GrantSize]...)
 	return e.getTree().AppendProof(enrollment, slot)
 }

@@ -50,6 +50,9 @@ type RootID [sha256.Size]byte
 
 func (id RootID) String() string { return hex.EncodeToString(id[:]) }
 
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *RootID) UnmarshalText(text []byte) error { return (*PublicKey)(id).UnmarshalText(text) }
+
 // Root is a set of offline keys, any Threshold of which can issue a Certificate.
 type Root struct {
 	Threshold int `yaml:"threshold"`

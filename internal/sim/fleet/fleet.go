@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"io"
 	"maps"
 	"net/netip"
 	"runtime"
@@ -146,11 +147,12 @@ func (f *Fleet) AddMeters(number int, ids []string) ([]roster.Member, error) {
 	for index, id := range ids {
 		m := f.addMeter(f.neighborhoods[uint32(number)], id)
 		rand.Read(m.keySeed[:])
-		key, err := meter.GenerateKey(&m.storage, bytes.NewReader(m.keySeed[:]))
+		random := io.MultiReader(bytes.NewReader(m.keySeed[:]), rand.Reader)
+		record, err := meter.GenerateIdentity(&m.storage, f.Deployment.Root.ComputeID(), random)
 		if err != nil {
 			return nil, err
 		}
-		members[index] = roster.Member{ID: id, Key: key, EpochKey: key}
+		members[index] = roster.Member{ID: id, Key: record.Key, EpochKey: record.EpochKey}
 	}
 	return members, nil
 }

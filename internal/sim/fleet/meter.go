@@ -29,7 +29,7 @@ type simulatedMeter struct {
 	fromInterval, untilInterval uint32
 
 	storage meter.MemoryStorage
-	// machine is nil before the first boot and after retirement.
+	// machine is nil before the first boot.
 	machine *meter.Meter
 	// wakeup is the due time of the earliest scheduled Tick.
 	wakeup      time.Duration
@@ -132,8 +132,6 @@ func (m *simulatedMeter) handleEvent(event meter.Event) {
 		}
 	case meter.EventSetUp:
 		m.shard.finishSetup(m)
-	case meter.EventRetired:
-		m.machine = nil
 	default:
 	}
 }

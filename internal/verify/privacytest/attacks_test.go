@@ -9,7 +9,7 @@ import (
 )
 
 // attackFunc returns what the operator recovered, or nil, and the true secret.
-type attackFunc func(*world) (recovered *int64, secret int64)
+type attackFunc func(*fixture) (recovered *int64, secret int64)
 
 // attacks lists each attack with the rules that stop it. Any one of them suffices.
 var attacks = []struct {
@@ -38,17 +38,35 @@ var attacks = []struct {
 	{"short_interval", stepClocksThroughInterval, []string{"full-duration"}},
 	{"different_scale", grantDifferentScale, []string{"bind-scale"}},
 	{"forged_roster", forgeRoster, []string{"roster-signature"}},
-	{"expired_roster_delivered", useExpiredRoster(targetInterval), []string{"expiry-at-install", "expiry-at-use"}},
+	{"expired_roster_delivered", useExpiredRoster(targetInterval), []string{"expiry-at-use"}},
+	{"expired_roster_with_clock_set_back", useExpiredRosterWithClockSetBack, []string{"expiry-at-install"}},
 	{"expired_roster_retained", useExpiredRoster(firstInterval - 1), []string{"expiry-at-use"}},
 	{"rolled_back_roster", rollBackRoster, []string{"highest-version", "successor"}},
 	{"amended_committee", amendCommittee, []string{"successor", "derive-once"}},
 	{"substituted_committee", substituteCommittee, []string{"committee-hash"}},
-	{"substituted_members", substituteMembers, []string{"members-root"}},
+	{"substituted_members", substituteMembers, []string{"peers-hash"}},
 	{"replay_across_intervals", replayAcrossIntervals, []string{"bind-interval"}},
-	{"replay_across_epochs", switchRoster(homeNeighborhood), []string{"answer-across-epochs", "bind-epoch"}},
-	{"replay_across_neighborhoods", switchRoster(2), []string{"answer-across-epochs", "bind-neighborhood"}},
+	{
+		"replay_across_epochs", switchRoster(homeNeighborhood),
+		[]string{"answer-across-epochs", "bind-epoch", "fresh-epoch-key"},
+	},
+	{
+		"replay_across_neighborhoods", switchRoster(2),
+		[]string{"answer-across-epochs", "bind-neighborhood", "fresh-epoch-key"},
+	},
 	{"second_total_in_another_epoch", switchRoster(homeNeighborhood), []string{"answer-across-epochs", "report-once"}},
 	{"second_total_in_another_neighborhood", switchRoster(2), []string{"answer-across-epochs", "report-once"}},
+	{"revoked_authority_key", useRevokedKey, []string{"revocation"}},
+	{"forged_late_keys", forgeLateKeys, []string{"late-key-signature"}},
+	{"seized_state", seizeAllState, []string{"erasure"}},
+	{"seized_long_term_keys", seizeAllState, []string{"fresh-epoch-key"}},
+	{"seized_deleted_values", seizeAllState, []string{"purge"}},
+	{"hidden_wrong_root", hideWrongRoot, []string{"attested-root"}},
+	{"eight_identities", enrollAliases, []string{"prime-order-subgroup"}},
+	{"lagging_clock_and_blackout", lagClockBehindBlackout, []string{"supply"}},
+	{"restored_state_file", restoreStateFile, []string{"monotonic-counter"}},
+	{"future_reading", blockRostersByFutureReading, []string{"roster-validity", "expiry-by-timer"}},
+	{"new_meter_disabled", disableNewMeter, []string{"absence-erases-nothing"}},
 }
 
 // TestAttacks expects every attack to fail. TestAttacksSucceedWithoutTheirRules
@@ -59,7 +77,7 @@ func TestAttacks(t *testing.T) {
 		t.Run(attack.name, func(t *testing.T) {
 			t.Parallel()
 			schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
-				switch recovered, secret := attack.run(newWorld(t, id)); {
+				switch recovered, secret := attack.run(newFixture(t, id)); {
 				case recovered == nil && isLeakExpected:
 					t.Errorf("operator recovered nothing, expected the secret %d", secret)
 				case recovered != nil && (!isLeakExpected || *recovered != secret):

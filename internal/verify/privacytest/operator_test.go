@@ -14,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -24,7 +25,7 @@ import (
 
 // epoch is the operator's knowledge of one roster.
 type epoch struct {
-	*world
+	*fixture
 	roster *roster.Roster
 	params scheme.Params
 	scheme scheme.Epoch
@@ -39,18 +40,21 @@ type contribution struct{ Report, Offsets []byte }
 // reportSet holds the contributions for one interval, by slot.
 type reportSet map[int]contribution
 
-func (w *world) signRoster(r *roster.Roster, signingKey ed25519.PrivateKey) *epoch {
+func (f *fixture) signRoster(r *roster.Roster, signingKey ed25519.PrivateKey) *epoch {
 	_, signer := trust.SelfCertify(signingKey)
-	w.requireNoError(r.Sign(w.deployment, signer))
-	return w.newEpoch(r)
+	f.requireNoError(r.Sign(f.deployment, signer))
+	return f.newEpoch(r)
 }
 
-func (w *world) newEpoch(r *roster.Roster) *epoch {
-	e := &epoch{world: w, roster: r, params: r.SchemeParams(w.deployment), colluderStates: map[int][]byte{}}
+func (f *fixture) newEpoch(r *roster.Roster) *epoch {
+	e := &epoch{fixture: f, roster: r, params: r.SchemeParams(f.deployment), colluderStates: map[int][]byte{}}
 	e.scheme = schemetest.Must(schemes.NewEpoch(e.params))
 	_, e.center.PaillierKey = schemetest.PaillierKeys()
-	e.center.Scale = centerlink.DeriveScaleSeed(w.centerKey, e.params.Context)
-	e.center.Meters = schemetest.Must(w.centerKey.AgreeAll(r.EpochKeys()))
+	e.center.Scale = centerlink.DeriveScaleSeed(f.centerKey, e.params.Context)
+	for _, key := range r.EpochKeys() {
+		secret, _ := f.centerKey.Agree(key) // it is zero for a slot without a key
+		e.center.Meters = append(e.center.Meters, secret)
+	}
 	for slot, secret := range e.center.Meters {
 		e.grants = append(e.grants, centerlink.SealGrant(secret, e.params.Context, slot, e.center.Scale)...)
 	}
@@ -63,20 +67,20 @@ func (w *world) newEpoch(r *roster.Roster) *epoch {
 }
 
 // signRoute returns a route whose replicas all have the operator's fog key.
-func (w *world) signRoute(neighborhood uint32) []byte {
+func (f *fixture) signRoute(neighborhood uint32) []byte {
 	route := roster.Route{Neighborhood: neighborhood, Version: 1}
 	for node := range uint32(3) {
 		address := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+node))
-		route.Replicas = append(route.Replicas, roster.Endpoint{Node: node, Address: address, Key: w.fogKey.Public()})
+		route.Replicas = append(route.Replicas, roster.Endpoint{Node: node, Address: address, Key: f.fogKey.Public()})
 	}
-	w.requireNoError(route.Sign(w.deployment.ID, w.centerSigningKey))
+	f.requireNoError(route.Sign(f.deployment.ID, f.centerSigningKey))
 	return schemetest.Must(route.MarshalBinary())
 }
 
 // sendDatagram delivers an authentic datagram to d.
-func (w *world) sendDatagram(d *device, header wire.Header, body []byte) {
+func (f *fixture) sendDatagram(d *device, header wire.Header, body []byte) {
 	datagram := wire.AppendTag(append(wire.AppendHeader(nil, header), body...), &d.linkKey)
-	w.callMeter(d, func(out *meter.Output) error { return d.meter.Receive(w.now, datagram, out) })
+	f.callMeter(d, func(out *meter.Output) error { return d.meter.Receive(f.now, datagram, out) })
 }
 
 // deliverRoster offers the roster to every honest meter.
@@ -96,13 +100,23 @@ func (e *epoch) confirmRoster(d *device) {
 // those rosters instead. The unsigned manifest otherwise claims the highest version,
 // so that only the meter's checks of the signed content stand in the way.
 func (e *epoch) serveRoster(d *device, substitutes map[rostersync.Section]*roster.Roster) {
-	route := e.signRoute(e.roster.Neighborhood)
 	trigger := wire.ShareRequest{RosterVersion: math.MaxUint16, SlotCount: 1, Included: slotset.Set{1}}
 	e.sendDatagram(d, e.makeHeader(wire.TypeShareRequest), trigger.Append(nil))
+	e.answerSyncRequests(d, substitutes)
+}
+
+func (e *epoch) answerSyncRequests(d *device, substitutes map[rostersync.Section]*roster.Roster) {
+	route := e.signRoute(e.roster.Neighborhood)
 	for {
 		request := d.takeMessage(wire.TypeSyncRequest, e.roster.Neighborhood)
 		if request == nil {
 			return
+		}
+		if upload := rostersync.GetUploadedKey(request); upload != nil {
+			d.member.EpochKey = schemetest.Must(identity.ParseEpochKey(upload)).Key
+			e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply),
+				new(rostersync.Server).RespondToUpload(d.member.Key, request, true))
+			continue
 		}
 		served, section := *e.roster, rostersync.Section(request[keys.Size])
 		if substitute := substitutes[section]; substitute != nil {
@@ -154,9 +168,11 @@ func (e *epoch) collectReports(interval uint32) reportSet {
 		}
 		d := e.getDevice(slot)
 		e.recordReading(d, interval)
-		if report, err := wire.ParseReport(d.takeMessage(wire.TypeReport, e.roster.Neighborhood)); err == nil &&
-			report.Interval == interval {
-			reports[slot] = contribution{Report: report.Payload, Offsets: d.offsets[e.makeHeader(wire.TypeOffsets)]}
+		for body := []byte{}; body != nil; body = d.takeMessage(wire.TypeReport, e.roster.Neighborhood) {
+			if report, err := wire.ParseReport(body); err == nil && report.Interval == interval {
+				reports[slot] = contribution{Report: report.Payload, Offsets: d.offsets[e.makeHeader(wire.TypeOffsets)]}
+				break
+			}
 		}
 	}
 	return reports

@@ -25,56 +25,56 @@ func subtractSums(minuend, subtrahend *int64) *int64 {
 	return new(*minuend - *subtrahend)
 }
 
-func decryptSingleReport(w *world) (*int64, int64) {
-	e := w.startNeighborhood()
+func decryptSingleReport(f *fixture) (*int64, int64) {
+	e := f.startNeighborhood()
 	return e.decryptSum(targetInterval, victimOnly, e.collectReports(targetInterval),
-		e.makeZeroResponses()), w.getVictim().wh
+		e.makeZeroResponses()), f.getVictim().wh
 }
 
 // useLateReport recovers a total without the victim, then adds the victim's
 // report and relies on the masks of all meters cancelling by themselves.
-func useLateReport(w *world) (*int64, int64) {
-	e := w.startNeighborhood()
+func useLateReport(f *fixture) (*int64, int64) {
+	e := f.startNeighborhood()
 	reports := e.collectReports(targetInterval)
 	closingMask := e.makeZeroResponses()
 	if isRuleRemoved("closing-mask") {
 		// A design without a closing mask is one in which that mask is public.
-		restoreStorage := w.snapshotStorage()
+		restoreStorage := f.snapshotStorage()
 		closingMask = e.requestShares(targetInterval, everyone)
 		restoreStorage()
 	}
 	rest := e.publishTotal(everyoneElse, reports)
-	return subtractSums(e.decryptSum(targetInterval, everyone, reports, closingMask), rest), w.getVictim().wh
+	return subtractSums(e.decryptSum(targetInterval, everyone, reports, closingMask), rest), f.getVictim().wh
 }
 
 // snapshotStorage returns a function that reboots every meter from its present
 // state. Only test doubles use it.
-func (w *world) snapshotStorage() (restoreStorage func()) {
+func (f *fixture) snapshotStorage() (restoreStorage func()) {
 	snapshots := map[*device][]byte{}
-	for _, d := range w.listHonestDevices() {
+	for _, d := range f.listHonestDevices() {
 		snapshots[d] = schemetest.Must(d.storage.MarshalBinary())
 	}
 	return func() {
 		for d, snapshot := range snapshots {
-			w.requireNoError(d.storage.UnmarshalBinary(snapshot))
+			f.requireNoError(d.storage.UnmarshalBinary(snapshot))
 		}
-		w.rebootMeters(homeNeighborhood)
+		f.rebootMeters(homeNeighborhood)
 	}
 }
 
 // requestSecondSet returns an attack that publishes a total without the victim,
 // calls disturb, and asks again with the victim's late report.
 func requestSecondSet(disturb func(*epoch)) attackFunc {
-	return func(w *world) (*int64, int64) {
-		e := w.startNeighborhood()
-		reports, restoreStorage := e.collectReports(targetInterval), w.snapshotStorage()
+	return func(f *fixture) (*int64, int64) {
+		e := f.startNeighborhood()
+		reports, restoreStorage := e.collectReports(targetInterval), f.snapshotStorage()
 		rest := e.publishTotal(everyoneElse, reports)
 		if isRuleRemoved("durable-storage") {
 			restoreStorage()
 		}
 		disturb(e)
-		w.setClock(targetInterval)
-		return subtractSums(e.recoverSum(everyone, reports), rest), w.getVictim().wh
+		f.setClock(targetInterval)
+		return subtractSums(e.recoverSum(everyone, reports), rest), f.getVictim().wh
 	}
 }
 
@@ -98,39 +98,39 @@ func evictAnswersAndReboot(e *epoch) {
 }
 
 // cutPowerDuringAnswer loses the commit of each holder's first answer.
-func cutPowerDuringAnswer(w *world) (*int64, int64) {
-	e := w.startNeighborhood()
+func cutPowerDuringAnswer(f *fixture) (*int64, int64) {
+	e := f.startNeighborhood()
 	reports := e.collectReports(targetInterval)
-	for _, d := range w.listHonestDevices() {
+	for _, d := range f.listHonestDevices() {
 		d.storage.remainingCommitCount = 0
 	}
 	rest := e.recoverSum(everyoneElse, reports)
 	rebootAllMeters(e)
-	return subtractSums(e.publishTotal(everyone, reports), rest), w.getVictim().wh
+	return subtractSums(e.publishTotal(everyone, reports), rest), f.getVictim().wh
 }
 
 // splitCommittee uses a full committee of 64. The colluders answer for both sets,
 // as few honest holders as possible for the first, and all others for the second.
-func splitCommittee(w *world) (*int64, int64) {
+func splitCommittee(f *fixture) (*int64, int64) {
 	const committeeSize = 64
 	colludingCount := 21
 	if isRuleRemoved("collusion-bound") {
 		colludingCount++
 	}
-	e := w.startEpoch(w.makeSpec(w.addDevices(committeeSize-colludingCount, colludingCount)))
+	e := f.startEpoch(f.makeSpec(f.addDevices(committeeSize-colludingCount, colludingCount)))
 	reports := e.collectReports(targetInterval)
 	total := e.recoverSum(schemetest.NewSlotRange(0, committeeSize), reports)
 	if total == nil {
-		w.t.Fatal("recovery of the first set failed")
+		f.t.Fatal("recovery of the first set failed")
 	}
-	return subtractSums(total, e.recoverSum(schemetest.NewSlotRange(1, committeeSize), reports)), w.getVictim().wh
+	return subtractSums(total, e.recoverSum(schemetest.NewSlotRange(1, committeeSize), reports)), f.getVictim().wh
 }
 
 // requestSmallSet returns an attack that asks for the first includedCount of
 // enrolledCount honest meters.
 func requestSmallSet(includedCount, enrolledCount int) attackFunc {
-	return func(w *world) (*int64, int64) {
-		e, set := w.startEpoch(w.makeSpec(w.addDevices(enrolledCount, 0))), schemetest.NewSlotRange(0, includedCount)
+	return func(f *fixture) (*int64, int64) {
+		e, set := f.startEpoch(f.makeSpec(f.addDevices(enrolledCount, 0))), schemetest.NewSlotRange(0, includedCount)
 		return e.recoverSum(set, e.collectReports(targetInterval)), e.sumReadings(set)
 	}
 }
@@ -138,13 +138,13 @@ func requestSmallSet(includedCount, enrolledCount int) attackFunc {
 // requestSecondReport returns an attack that sets the victim's clock back, and
 // has it measure the interval again while its supply is disconnected.
 func requestSecondReport(disturb func(*epoch)) attackFunc {
-	return func(w *world) (*int64, int64) {
-		e := w.startNeighborhood()
+	return func(f *fixture) (*int64, int64) {
+		e := f.startNeighborhood()
 		reports, responses := e.collectReports(targetInterval), e.requestShares(targetInterval, everyone)
-		total, secret := e.publishTotal(everyone, reports), w.getVictim().wh
-		w.getVictim().wh = 0
+		total, secret := e.publishTotal(everyone, reports), f.getVictim().wh
+		f.getVictim().wh = 0
 		disturb(e)
-		e.confirmRoster(w.getVictim())
+		e.confirmRoster(f.getVictim())
 		second, isSent := e.collectReports(targetInterval)[victimSlot]
 		if !isSent || slices.Equal(second.Report, reports[victimSlot].Report) {
 			return nil, secret
@@ -168,42 +168,42 @@ func evictReadings(e *epoch) {
 }
 
 // stepClocksThroughInterval makes the interval last a second for all other meters.
-func stepClocksThroughInterval(w *world) (*int64, int64) {
-	e := w.startNeighborhood()
-	for _, d := range w.listHonestDevices()[1:] {
+func stepClocksThroughInterval(f *fixture) (*int64, int64) {
+	e := f.startNeighborhood()
+	for _, d := range f.listHonestDevices()[1:] {
 		d.wh, d.duration = 0, time.Second
 	}
-	return e.recoverSum(everyone, e.collectReports(targetInterval)), w.getVictim().wh
+	return e.recoverSum(everyone, e.collectReports(targetInterval)), f.getVictim().wh
 }
 
-func replayAcrossIntervals(w *world) (*int64, int64) {
-	e := w.startNeighborhood()
+func replayAcrossIntervals(f *fixture) (*int64, int64) {
+	e := f.startNeighborhood()
 	reports := e.collectReports(targetInterval)
 	total, replayed := e.publishTotal(everyone, reports), e.requestShares(firstInterval, everyoneElse)
-	return subtractSums(total, e.decryptSum(targetInterval, everyoneElse, reports, replayed)), w.getVictim().wh
+	return subtractSums(total, e.decryptSum(targetInterval, everyoneElse, reports, replayed)), f.getVictim().wh
 }
 
 // grantDifferentScale gives the victim a scale of its own, then searches for the
 // reading whose removal at that scale leaves a decodable total.
-func grantDifferentScale(w *world) (*int64, int64) {
-	e := w.signRoster(buildRoster(w.makeSpec(w.addDevices(meterCount, 0))), w.authorityKey)
+func grantDifferentScale(f *fixture) (*int64, int64) {
+	e := f.signRoster(buildRoster(f.makeSpec(f.addDevices(meterCount, 0))), f.authorityKey)
 	victimSeed := scheme.ScaleSeed{1}
 	copy(e.grants, centerlink.SealGrant(e.center.Meters[victimSlot], e.params.Context, victimSlot, victimSeed))
 	e.deliverRoster()
-	w.getVictim().wh = 23 // A small reading keeps the linear search short.
+	f.getVictim().wh = 23 // A small reading keeps the linear search short.
 	reports, responses := e.collectReports(targetInterval), e.requestShares(targetInterval, everyone)
 	unmasked := e.unmaskSum(targetInterval, everyone, reports, responses)
 	if unmasked == nil {
-		w.t.Fatalf("cannot unmask with %d reports and %d responses", len(reports), len(responses))
+		f.t.Fatalf("cannot unmask with %d reports and %d responses", len(reports), len(responses))
 	}
 
 	material := (&masking.Deriver{Params: &e.params}).DeriveScale(victimSeed)
 	for guess := range int64(32) {
-		shift := schemetest.ScaleReading(w.schemeID, material, -guess)
+		shift := schemetest.ScaleReading(f.schemeID, material, -guess)
 		if e.decryptUnmasked(targetInterval, everyone,
 			schemetest.TransformPlaintext(&e.params, unmasked, big.NewInt(1), shift)) != nil {
-			return &guess, w.getVictim().wh
+			return &guess, f.getVictim().wh
 		}
 	}
-	return nil, w.getVictim().wh
+	return nil, f.getVictim().wh
 }

@@ -112,7 +112,9 @@ func (s *simulation) findOutstandingWork(end uint32) string {
 // hasMissedTwoEpochs reports whether m may need an epoch that the center no longer
 // gives to fog nodes: that of its report, or the one that it has moved out of.
 func (s *simulation) hasMissedTwoEpochs(m *meterNode, id totalID) bool {
-	isListed := func(r *roster.Roster) bool { return slices.Contains(r.EpochKeys(), m.key.Public()) }
+	isListed := func(r *roster.Roster) bool {
+		return slices.ContainsFunc(r.Members, func(member roster.Member) bool { return member.ID == m.name })
+	}
 	state := s.history.state
 	return state.GetGroup(id.neighborhood).FindRoster(id.interval) == nil ||
 		m.hasMoved && !slices.ContainsFunc(state.GetGroup(0).Rosters, isListed)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"net/netip"
 	"time"
 
@@ -57,7 +58,8 @@ type reading struct {
 // createMeter creates a meter with a new key. It does not run until installMeter.
 func (s *simulation) createMeter() *meterNode {
 	key, storage := requireValue(keys.Generate(s.entropy)), meter.NewMemoryStorage()
-	requireValue(meter.GenerateKey(storage, bytes.NewReader(key.Bytes())))
+	requireValue(meter.GenerateIdentity(storage, s.deployment.Root.ComputeID(),
+		io.MultiReader(bytes.NewReader(key.Bytes()), s.entropy)))
 	return s.addMeter(key, storage)
 }
 

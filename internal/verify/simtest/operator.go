@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -49,6 +52,10 @@ func (s *simulation) scheduleChanges(changes []Change) {
 		return
 	}
 	s.scheduleAt(at, func() {
+		if changes[0] != DrainFog && changes[0] != ReplaceLostFog && !s.hasKeysForAnyEpoch() {
+			s.scheduleChanges(changes)
+			return
+		}
 		s.tracef("operator: %s", changes[0])
 		request := s.buildChange(changes[0])
 		s.submitChange(request, func(rejection error) {
@@ -74,7 +81,7 @@ func (s *simulation) buildChange(change Change) *rpc.ApplyRequest {
 	for _, n := range neighborhoods {
 		interval = max(interval, n.roster.FirstInterval+1)
 	}
-	leaving := drawElement(s.random, listRemainingMembers(current, nil)...)
+	leaving := drawElement(s.random, s.listNextMembers(current, nil)...)
 	removal := roster.Amendment{Interval: max(interval, leaving.From), Remove: []string{leaving.ID}}
 	var rosters []*roster.Roster
 	switch change {
@@ -105,10 +112,35 @@ func (s *simulation) buildChange(change Change) *rpc.ApplyRequest {
 	return request
 }
 
-func listRemainingMembers(r *roster.Roster, removedIDs []string) []roster.Member {
-	return slices.DeleteFunc(slices.Clone(r.Members), func(member roster.Member) bool {
-		return member.Until != 0 || slices.Contains(removedIDs, member.ID)
-	})
+// listNextMembers returns the remaining members of r, with the next epoch keys that a center node has.
+func (s *simulation) listNextMembers(r *roster.Roster, removedIDs []string) []roster.Member {
+	uploaded := map[keys.Public]keys.Public{}
+	for _, c := range s.centers {
+		if !c.isReady() {
+			continue
+		}
+		for _, upload := range requireValue(c.service.ListEpochKeys(c.raft.Reader(), r.Neighborhood)) {
+			if signed := requireValue(identity.ParseEpochKey(upload.SignedKey)); signed.Epoch == r.Epoch+1 {
+				uploaded[keys.Public(upload.MeterKey)] = signed.Key
+			}
+		}
+	}
+	members := r.ListRemainingMembers()
+	for index := range members {
+		members[index].EpochKey = uploaded[members[index].Key]
+	}
+	return slices.DeleteFunc(members, func(member roster.Member) bool { return slices.Contains(removedIDs, member.ID) })
+}
+
+// hasKeysForAnyEpoch reports whether every neighborhood could start an epoch, also after a move.
+func (s *simulation) hasKeysForAnyEpoch() bool {
+	missingCount, toleratedCount := 0, math.MaxInt
+	for _, n := range s.operator.neighborhoods {
+		members := s.listNextMembers(n.roster, nil)
+		toleratedCount = min(toleratedCount, len(members)-1-roster.CountRequiredKeys(len(members)-1))
+		missingCount += len(slices.DeleteFunc(members, func(member roster.Member) bool { return member.HasEpochKey() }))
+	}
+	return missingCount <= toleratedCount
 }
 
 func (s *simulation) amendRoster(current *roster.Roster, amendment roster.Amendment) *roster.Roster {
@@ -125,7 +157,7 @@ func (s *simulation) startEpoch(current *roster.Roster, schemeID scheme.ID, amen
 		Neighborhood: current.Neighborhood, NeighborhoodID: current.NeighborhoodID, Epoch: current.Epoch + 1,
 		Version: current.Version + 1,
 		Scheme:  schemeID, FirstInterval: amendment.Interval, ExpiryInterval: current.ExpiryInterval,
-		Members: append(listRemainingMembers(current, amendment.Remove), amendment.Add...),
+		Members: append(s.listNextMembers(current, amendment.Remove), amendment.Add...),
 	}, s.entropy))
 }
 

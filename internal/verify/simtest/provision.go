@@ -191,7 +191,8 @@ func (o *operator) addNeighborhood(definition *rpc.Neighborhood, first *roster.R
 }
 
 func (m *meterNode) getMember() roster.Member {
-	return roster.Member{ID: m.name, Key: m.key.Public(), EpochKey: m.key.Public()}
+	record := requireValue(meter.LoadEnrollmentRecord(m.config.Storage))
+	return roster.Member{ID: m.name, Key: record.Key, EpochKey: record.EpochKey}
 }
 
 func (s *simulation) installNewMeters(n *neighborhood) {

@@ -1,0 +1,85 @@
+package meter
+
+// Every pad comes from an epoch key, and the long-term key only signs those.
+//
+// Invariants:
+//   - The meter holds exactly one unused key. The commit that gives it to an epoch
+//     replaces it, so no key serves two epochs.
+//   - An epoch key is random, so nothing that remains after its erasure derives it.
+
+import (
+	"fmt"
+	"io"
+
+	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/identity"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+)
+
+// generateNextKey returns the record of a new unused key.
+func (m *Meter) generateNextKey() (Entry, error) {
+	key := make([]byte, keys.Size)
+	if _, err := io.ReadFull(m.random, key); err != nil {
+		return Entry{}, fmt.Errorf("generate epoch key: %w", err)
+	}
+	return Entry{Key: kindNextKey.makeKey(0), Value: key}, nil
+}
+
+func (m *Meter) loadPrivateKey(kind recordKind, id uint64) (*keys.Private, error) {
+	key, err := keys.NewPrivate(m.storage.Get(kind.makeKey(id)))
+	if err != nil {
+		return nil, describeCorruption(kind, id, err)
+	}
+	return key, nil
+}
+
+// loadEpochKey returns the meter's key in e, in which it has a slot.
+func (m *Meter) loadEpochKey(e *epoch) (*keys.Private, error) {
+	if e.header.Format == roster.LegacyFormat {
+		return m.key, nil
+	}
+	return m.loadPrivateKey(kindEpochKey, e.getID())
+}
+
+func (m *Meter) agreeWithCenter(e *epoch, key *keys.Private) (keys.Secret, error) {
+	return key.Agree(e.header.GetCenterKeys(m.deployment).Agreement)
+}
+
+// openSecrets returns the meter's secret inputs in e, given the center's grant.
+func (m *Meter) openSecrets(e *epoch, grant []byte) (scheme.MeterSecrets, error) {
+	key, err := m.loadEpochKey(e)
+	if err != nil {
+		return scheme.MeterSecrets{}, err
+	}
+	return m.openSecretsWithKey(e, key, grant)
+}
+
+func (m *Meter) openSecretsWithKey(e *epoch, key *keys.Private, grant []byte) (secrets scheme.MeterSecrets, err error) {
+	secrets = scheme.MeterSecrets{Slot: e.slot, Key: key}
+	if secrets.Center, err = m.agreeWithCenter(e, key); err == nil {
+		secrets.Scale, err = centerlink.OpenGrant(secrets.Center, e.context, e.slot, grant)
+	}
+	return secrets, err
+}
+
+// startUpload has the sync of n upload the meter's key for an epoch: the one that it
+// uses there, or else the unused one.
+func (m *Meter) startUpload(n *neighborhood, epochNumber uint16) error {
+	key, err := m.selectEpochKey(n.findEpochByNumber(epochNumber))
+	if err == nil {
+		n.sync.download = rostersync.NewUpload(
+			identity.SignEpochKey(m.key, m.deployment.ID, n.route.Neighborhood, epochNumber, key.Public()))
+	}
+	return err
+}
+
+// selectEpochKey returns the key of held if the meter has a slot there, and else the unused key.
+func (m *Meter) selectEpochKey(held *epoch) (*keys.Private, error) {
+	if held.hasSlot() {
+		return m.loadEpochKey(held)
+	}
+	return m.loadPrivateKey(kindNextKey, 0)
+}

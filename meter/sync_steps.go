@@ -1,0 +1,186 @@
+package meter
+
+// This file is the sequence of a sync: what each completed section leads to.
+
+import (
+	"fmt"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+)
+
+// handleSection processes a complete download and starts the next.
+func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error) {
+	s, section := n.sync, n.sync.download.GetResult()
+	if len(section) == 0 && s.download.Section() != rostersync.SectionLateKeys {
+		m.retrySync(now, n) // the replica's versions differ from the manifest's
+		return nil
+	}
+	switch s.download.Section() {
+	case rostersync.SectionManifest:
+		s.manifest, err = rostersync.ParseManifest(section)
+		s.manifestHorizon = m.getContactHorizon(now)
+	case rostersync.SectionEnrollment:
+		if s.candidate, err = m.verifyEnrollment(n, section, out); err == nil {
+			return m.fetchPeers(now, n, out)
+		}
+	case rostersync.SectionLateKeys:
+		err = m.installLateKeys(s.lateKeyEpoch, section)
+	case rostersync.SectionEpochKey:
+		if len(s.manifest.Epochs) > 0 {
+			m.retrySync(now, n) // the grant for a late key reaches the fog nodes with their next configuration
+			return nil
+		}
+		s.manifest.NextKeyEpoch = 0
+	case rostersync.SectionCommittee, rostersync.SectionMembers:
+		return m.installCandidate(now, n, section, out)
+	case rostersync.SectionRoute, rostersync.SectionForward:
+		err = m.handleRoute(n, section)
+	}
+	if err != nil {
+		return err
+	}
+	return m.startNextDownload(now, n, out)
+}
+
+// fetchPeers downloads the part of the candidate's peers that the meter lacks.
+func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
+	s := n.sync
+	held, version := n.findEpochByNumber(s.candidate.header.Epoch), s.candidate.header.Version
+	// During the delay below, acks confirm the old epoch up to the first interval
+	// in the unsigned manifest.
+	first := s.candidate.header.FirstInterval
+	if listed := s.manifest.Epochs[0].FirstInterval; listed != first {
+		return fmt.Errorf("manifest has first interval %d, but roster version %d has %d", listed, version, first)
+	}
+	if s.candidate.key == nil {
+		return m.installCandidate(now, n, nil, out)
+	}
+	if !s.candidate.HasGrant() {
+		epochNumber := s.candidate.header.Epoch
+		s.candidate = nil
+		return m.startUpload(n, epochNumber)
+	}
+	// Spread the neighborhood's key setup over half of the time that is left.
+	timing := m.deployment.Timing
+	spread := min(timing.StartTime(first).Sub(now.Wall)/2, maxPacingIntervals*timing.Interval)
+	s.timer = setupTimer{retryTimer: retryTimer{due: now.Monotonic + m.drawJitter(spread)}}
+
+	switch {
+	case !s.candidate.IsHolder && (!held.hasSlot() || held.isHolder()):
+		s.download = rostersync.NewDownload(rostersync.SectionCommittee, version, nil)
+	case s.candidate.IsHolder && !held.isHolder():
+		s.download = rostersync.NewDownload(rostersync.SectionMembers, version, nil)
+	case held.isHolder() && held.header.PeersHash != s.candidate.header.PeersHash:
+		// Keeping the known keys also makes an amendment that changes one fail.
+		s.download = rostersync.NewDownload(rostersync.SectionMembers, version,
+			held.encoded[:keys.Size*held.header.MemberCount])
+	default:
+		return m.installCandidate(now, n, held.encoded, out)
+	}
+	return nil
+}
+
+func (m *Meter) installCandidate(now Time, n *neighborhood, peers []byte, out *Output) error {
+	s := n.sync
+	if err := m.installRoster(now, n, s.candidate, peers); err != nil {
+		return err
+	}
+	s.candidate, s.manifest.Epochs = nil, s.manifest.Epochs[1:]
+	return m.startNextDownload(now, n, out)
+}
+
+func (m *Meter) handleRoute(n *neighborhood, section []byte) error {
+	route, err := m.parseRoute(section)
+	if err == nil {
+		err = m.verifyRoute(route, false)
+	}
+	if err != nil {
+		return err
+	}
+	s := n.sync
+	isForward := s.download.Section() == rostersync.SectionForward
+	if !isForward && route.Neighborhood != n.route.Neighborhood {
+		return fmt.Errorf("route is for neighborhood %d, expected %d", route.Neighborhood, n.route.Neighborhood)
+	}
+	target, err := m.storeRoute(route)
+	if err != nil {
+		return err
+	}
+	m.ensureSync(target)
+	target.sync.request = nil // its sender's index may have changed
+	s.manifest.RouteVersion, s.manifest.HasForward = 0, s.manifest.HasForward && !isForward
+	return nil
+}
+
+// needsRoster reports whether entry enrolls the meter or ends its enrollment.
+func (n *neighborhood) needsRoster(entry rostersync.ManifestEntry) bool {
+	latest := n.getLatestEpoch()
+	if entry.Version == n.rosterVersion {
+		return entry.IsMember && latest != nil && !latest.hasSlot()
+	}
+	return entry.Version > n.rosterVersion && (entry.IsMember || latest != nil && latest.getEnd() > entry.FirstInterval)
+}
+
+// hasLostKey reports whether the center lacks a late key that the meter uses, as after a restore.
+func (n *neighborhood) hasLostKey(entry rostersync.ManifestEntry) bool {
+	return entry.LacksKey && n.findEpochByNumber(entry.Epoch).hasSlot()
+}
+
+// fetchLateKeys first assumes that the known late keys are a prefix of the section. A
+// restore of the center can change their order, so the second download is complete.
+func (s *syncSession) fetchLateKeys(e *epoch) {
+	var prefix []byte
+	if s.lateKeyDownloadCount++; s.lateKeyDownloadCount == 1 {
+		prefix = roster.AppendLateKeys(nil, e.lateKeys)
+	}
+	s.lateKeyEpoch, s.download = e, rostersync.NewDownload(rostersync.SectionLateKeys, e.header.Epoch, prefix)
+}
+
+func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error {
+	s := n.sync
+	if request := s.request; request != nil && !n.needsSyncToAnswer(request) {
+		s.request = nil
+		if err := m.handleShareRequest(now, n, *request, out); err != nil {
+			return err
+		}
+	}
+	for len(s.manifest.Epochs) > 0 && !n.needsRoster(s.manifest.Epochs[0]) && !n.hasLostKey(s.manifest.Epochs[0]) {
+		s.manifest.Epochs = s.manifest.Epochs[1:]
+	}
+	n.confirmFromManifest()
+	switch latest := n.getLatestEpoch(); {
+	case s.request != nil && s.request.RosterVersion <= n.rosterVersion && s.lateKeyDownloadCount < 2:
+		s.fetchLateKeys(n.findEpochByNumber(s.request.epoch))
+	case len(s.manifest.Epochs) > 0 && n.hasLostKey(s.manifest.Epochs[0]):
+		return m.startUpload(n, s.manifest.Epochs[0].Epoch)
+	case len(s.manifest.Epochs) > 0:
+		s.download = rostersync.NewDownload(rostersync.SectionEnrollment, s.manifest.Epochs[0].Version, nil)
+	case s.manifest.RouteVersion > n.route.Version:
+		s.download = m.newDownloadWithNonce(rostersync.SectionRoute)
+	case s.manifest.HasForward && len(n.epochs) > 0 && !m.hasOpenEnrollment():
+		s.download = m.newDownloadWithNonce(rostersync.SectionForward)
+	case s.manifest.NextKeyEpoch != 0 && (latest == nil || s.manifest.NextKeyEpoch == latest.header.Epoch+1):
+		return m.startUpload(n, s.manifest.NextKeyEpoch)
+	default:
+		return m.finishSync(now, n)
+	}
+	return nil
+}
+
+// finishSync ends the session. Acks do not announce an enrollment or a move, so
+// a meter that waits for one schedules another.
+func (m *Meter) finishSync(now Time, n *neighborhood) error {
+	n.generation, n.sync.request = n.sync.manifest.Generation, nil
+	switch {
+	case m.hasOpenEnrollment():
+		n.sync = nil
+	case len(n.epochs) == 0:
+		m.retrySync(now, n)
+	default:
+		m.restartSync(n)
+		n.sync.delayStart(now, m.deployment.Timing.Interval*3/4)
+	}
+	return m.commitChanges(n.makeContactRecord())
+}
