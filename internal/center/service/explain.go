@@ -57,7 +57,7 @@ func (s *Service) findPendingReason(
 	switch r := group.FindRoster(interval); {
 	case interval >= group.FirstInterval && interval < group.HeldBefore:
 		return outcome.ReasonRestoreHold
-	case r == nil || !r.Covers(interval):
+	case r == nil || r.IsClosing() || !r.Covers(interval):
 		return outcome.ReasonNoRoster
 	case group.State.IsDecided(interval):
 		return outcome.ReasonRecovering
@@ -121,6 +121,10 @@ func (s *Service) Explain(
 	if interval < group.FirstInterval {
 		response.Remedy = fmt.Sprintf("None: the neighborhood's first interval starts at %s.",
 			formatTime(s.config.Deployment.Timing.StartTime(group.FirstInterval)))
+	}
+	if closing := group.GetClosingInterval(); closing != 0 && interval >= closing {
+		response.Remedy = fmt.Sprintf("None: the neighborhood is closed from %s.",
+			formatTime(s.config.Deployment.Timing.StartTime(closing)))
 	}
 	var r *roster.Roster
 	if hasReportedSlots(record) {

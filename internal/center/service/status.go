@@ -79,6 +79,10 @@ func (s *Service) GetStatus(
 		return nil, err
 	}
 	for number, group := range state.Groups() {
+		// A closed neighborhood needs no attention once all its intervals have outcomes.
+		if closing := group.GetClosingInterval(); closing != 0 && group.CountUnsettled(closing)+group.HeldCount == 0 {
+			continue
+		}
 		b.response.NeighborhoodCount++
 		b.checkReplicas(group)
 		b.checkProgress(group)
@@ -243,6 +247,8 @@ func (b *statusBuilder) checkRoster(group *ledger.Group, silent slotset.Set) {
 	switch {
 	case r == nil:
 		b.addFinding("no_roster", group, nil, "The neighborhood has no roster.")
+		return
+	case r.IsClosing():
 		return
 	case interval >= r.ExpiryInterval:
 		b.addFinding("no_roster", group, nil, "Roster version %d expired at %s.",

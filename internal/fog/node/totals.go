@@ -113,7 +113,11 @@ func (l *leader) iterateUnsettled(g *group) func(yield func(uint32) bool) {
 		oldest := max(g.GetSettledBefore(), g.config.epochs[0].roster.FirstInterval,
 			l.openInterval-min(l.openInterval, deployment.RetainedIntervals))
 		backlogCounts := map[bool]int{}
-		for end := l.openInterval; end > oldest; end-- {
+		end := l.openInterval
+		if latest := g.config.getLatestEpoch().roster; latest.IsClosing() {
+			end = min(end, latest.FirstInterval)
+		}
+		for ; end > oldest; end-- {
 			interval := end - 1
 			isFrozen := g.state.IsFrozen(interval)
 			if g.state.IsSettled(interval) || backlogCounts[isFrozen] == maxBacklogTotals {

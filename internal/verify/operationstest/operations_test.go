@@ -42,7 +42,7 @@ func TestManual(test *testing.T) {
 		`neighborhood "elm": version 2 amends epoch 1 `,
 		`(?m)^- \w{64} "elm-7"\n\+ \w{64} "elm-41"$`,
 		`neighborhood "oak": version 2 starts epoch 2 `,
-		`Version 3, epoch 3, scheme paillier`,
+		`Version: +3\nEpoch: +3\nScheme: +paillier`,
 		`Wrote renewal.proposal`,
 		`Needs a decision: peers 1, size 2`,
 		`Missing: .*elm-9`,
@@ -179,6 +179,8 @@ func (t *trial) checkAlertMetrics(directory *provision.Directory) {
 		t.Fatal("the alert rules select no series")
 	}
 	for _, selector := range selectors {
+		// A healthy cluster has no series for a finding, but a count for each kind.
+		selector = strings.Replace(selector, "_finding{", "_findings{", 1)
 		if !strings.Contains(exported, "\n"+selector+" ") && !strings.Contains(exported, "\n"+selector+"{") {
 			t.Errorf("no node exports %s", selector)
 		}
