@@ -115,6 +115,9 @@ func convertMeshDelay(flag string, delay time.Duration) (milliseconds uint32, er
 
 // buildModifier returns a function that copies each flag for which isSet is true to a mesh.
 func (f *meshFlags) buildModifier(isSet func(flag string) bool) (func(*rpc.Mesh), error) {
+	if f.multicastCost == 0 {
+		return nil, errors.New("--multicast-cost is 0, expected at least 1")
+	}
 	bitsPerSecond, rateErr := provision.ConvertRate(f.rateKbps)
 	multicastGroup, groupErr := provision.ParseMulticastGroup(f.multicastGroup)
 	cutoffMs, cutoffErr := convertMeshDelay("cutoff", f.cutoff)

@@ -127,6 +127,7 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 		group.SiteChanges = u.ListSiteChanges(group) // The first substation outlives a change of mesh.
 	}
 	if group.Mesh != neighborhood.Mesh || !slices.Equal(group.Replicas, neighborhood.Replicas) {
+		u.fenceMove(group.Mesh, neighborhood.Mesh)
 		group.Mesh = neighborhood.Mesh
 		group.setReplicas(neighborhood.Replicas, u.timing.IntervalAt(u.now))
 		group.RouteVersion++

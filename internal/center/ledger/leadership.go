@@ -3,6 +3,7 @@ package ledger
 // Invariants:
 //   - The fence of a mesh never decreases, and at most one process leads under each
 //     value. That process is a replica.
+//   - The fence of a neighborhood's mesh also rises when it moves to another mesh.
 //   - Only the leader under the current fence freezes or withholds.
 //
 // The handlers in this file and in freeze.go return nil on success.
@@ -51,6 +52,16 @@ func (u *update) leadMesh(caller *rpc.Member, request *rpc.Lead) *rpc.Result {
 	mesh.Members = selectReplicas(request.Members, mesh.Definition.Replicas)
 	u.storeMesh(mesh)
 	return nil
+}
+
+// fenceMove raises the fence of destination above that of source, which is 0 for a new
+// neighborhood. A replica of both would otherwise keep following the leader of source.
+func (u *update) fenceMove(source, destination uint32) {
+	if source != 0 && source != destination {
+		mesh := proto.CloneOf(u.GetMesh(destination))
+		mesh.Fence = max(mesh.Fence, u.GetMesh(source).Fence+1)
+		u.storeMesh(mesh)
+	}
 }
 
 // selectReplicas returns the members that are in replicas, each node once. It returns

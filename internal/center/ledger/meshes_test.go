@@ -85,3 +85,22 @@ func TestEveryReplicaLearnsOfANewLeader(t *testing.T) {
 		t.Errorf("status is %v, expected 1 complete group", status)
 	}
 }
+
+func TestMovedNeighborhoodGetsAHigherFenceAndTheOtherLeader(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5), centertest.NewSpec(1, 5))
+	for _, leader := range []uint32{0, 2, 1} {
+		c.LeadMesh(0, leader)
+	}
+	c.LeadMesh(1, 2)
+	c.SetClock(100, 0)
+	freeze, _ := c.BuildInterval(1, 0, 100, schemetest.NewSlotRange(0, 5))
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{{Id: "n0", Mesh: 2}}}))
+	if fence := c.GetMesh(0).Fence; fence <= freeze.Fence {
+		t.Errorf("the fence is %d after the move, and was %d", fence, freeze.Fence)
+	}
+	if code := c.RunOperation(1, 0, freeze).Code; code != rpc.Code_CODE_FENCED {
+		t.Errorf("the previous mesh's leader got %s, expected CODE_FENCED", code)
+	}
+	c.PublishInterval(2, 0, 100, freeze.Included)
+	checkReload(t, c)
+}

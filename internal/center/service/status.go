@@ -151,7 +151,7 @@ func (b *statusBuilder) checkReplicas(group *ledger.Group) {
 	if len(absent) == 0 {
 		b.response.CompleteGroupCount++
 	} else {
-		b.addFinding("degraded_group", group, nil, "Fog node %s lacks the leader's records.",
+		b.addFinding("degraded_group", group, nil, "Fog nodes without the leader's records: %s.",
 			formatNodes(b.state, absent...))
 	}
 }

@@ -40,7 +40,7 @@ func TestStatusFollowsTheReplicaGroup(t *testing.T) {
 	c.LeadMesh(0, 2, 1)
 	c.SetClock(102, 119*time.Second)
 	checkFindings(t, c,
-		"degraded_group: Fog node 0 (fog0) lacks the leader's records. []",
+		"degraded_group: Fog nodes without the leader's records: 0 (fog0). []",
 		"overdue: Intervals pending past their deadline: 2. The oldest starts at 1970-01-02T01:00:00Z, with the "+
 			"reason collecting. []")
 
