@@ -75,11 +75,9 @@ func (e *epoch) coversInterval(interval uint32) bool {
 	return e.header.Covers(interval) && e.from <= interval && interval < e.getEnd()
 }
 
-// isConfirmed reports whether no unknown roster can replace e for interval. An
-// unknown epoch begins after the latest known one does.
-func (e *epoch) isConfirmed(interval uint32) bool {
-	return interval <= max(e.neighborhood.confirmedThrough, e.neighborhood.getLatestEpoch().header.FirstInterval)
-}
+// isConfirmed reports whether no unknown roster can replace e for interval. Even the
+// first interval of e needs contact, because a later epoch may have cancelled e.
+func (e *epoch) isConfirmed(interval uint32) bool { return interval <= e.neighborhood.confirmedThrough }
 
 func (n *neighborhood) getLatestEpoch() *epoch {
 	if len(n.epochs) == 0 {

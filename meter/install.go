@@ -13,6 +13,7 @@ package meter
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -83,7 +84,9 @@ func (m *Meter) checkSuccession(n *neighborhood, header *verifiedHeader) error {
 		return fmt.Errorf("roster has neighborhood %d and version %d, expected neighborhood %d and a version above %d",
 			header.Neighborhood, header.Version, n.route.Neighborhood, n.rosterVersion)
 	case latest != nil:
-		return roster.CheckHeaderSuccessor(&latest.header.Header, &header.Header)
+		// An amendment may precede a scheduled epoch.
+		previous := cmp.Or(n.findEpochByNumber(header.Epoch), latest)
+		return roster.CheckHeaderSuccessor(&previous.header.Header, &header.Header)
 	}
 	return nil
 }
@@ -123,6 +126,12 @@ func (m *Meter) installRoster(now Time, n *neighborhood, candidate *candidateRos
 		if next.until == 0 {
 			m.certificateSerial = next.header.certificateSerial
 			changes = append(changes, makeIntegerRecord(kindCertificateSerial, 0, m.certificateSerial))
+		}
+		// The roster may cancel a move, which only the other neighborhood can confirm.
+		for _, other := range m.neighborhoods {
+			if other != n && next.until == 0 && other.hasOpenEnrollment() {
+				m.ensureSync(other)
+			}
 		}
 		m.hasEmittedSetUp = false
 	}

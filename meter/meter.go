@@ -107,6 +107,7 @@ type Meter struct {
 	// clockOrigin is the wall time of monotonic time 0, as of the last Tick.
 	clockOrigin time.Time
 
+	connection      connection
 	droppedCount    uint64
 	hasEmittedSetUp bool
 	wakeup          time.Duration
@@ -210,6 +211,7 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 	}
 	m.sendReports(now, out)
 	m.sendPolls(now, out)
+	m.reportConnection(now, out)
 
 	if !m.hasEmittedSetUp && m.IsSetUp() {
 		m.hasEmittedSetUp = true

@@ -160,7 +160,7 @@ func (m *Meter) authenticateDatagram(n *neighborhood, datagram []byte) (replica 
 	for distance := range n.route.Replicas {
 		replica = (int(n.leader) + distance) % len(n.route.Replicas)
 		if wire.Verify(datagram, m.getLinkKey(n, replica)) {
-			n.pollCount = 0
+			n.pollCount, m.connection.unansweredCount = 0, 0
 			return replica, true
 		}
 	}
@@ -174,6 +174,7 @@ func startDatagram(header wire.Header, payloadSize int) []byte {
 }
 
 func (m *Meter) finishDatagram(n *neighborhood, replica int, untagged []byte) Datagram {
+	m.connection.countSent()
 	endpoint := &n.route.Replicas[replica]
 	return Datagram{
 		Node: endpoint.Node, Address: endpoint.Address, Data: wire.AppendTag(untagged, m.getLinkKey(n, replica)),

@@ -40,7 +40,7 @@ type Event struct {
 	Kind EventKind
 	// Interval is 0 if the event concerns no interval.
 	Interval uint32
-	// Err is the reason for EventDropped and EventRefused.
+	// Err is the reason for EventDropped, EventRefused, EventUnreachable and EventNotEnrolled.
 	Err error
 }
 
@@ -72,12 +72,16 @@ const (
 	EventWithheld
 	// EventReceipted means that a majority of the fog replicas has stored the report.
 	EventReceipted
+	// EventUnreachable means that no fog node has answered for some time.
+	EventUnreachable
+	// EventNotEnrolled means that fog nodes answer, but no valid roster lists the meter.
+	EventNotEnrolled
 )
 
 var eventKindNames = [...]string{
 	EventAcked: "acked", EventTooLate: "too_late", EventDropped: "dropped", EventSetUp: "set_up",
 	EventAnswered: "answered", EventRefused: "refused", EventErased: "erased", EventWithheld: "withheld",
-	EventReceipted: "receipted",
+	EventReceipted: "receipted", EventUnreachable: "unreachable", EventNotEnrolled: "not_enrolled",
 }
 
 func (k EventKind) String() string {

@@ -117,6 +117,9 @@ func (m *Meter) handleRoute(n *neighborhood, section []byte) error {
 // needsRoster reports whether entry enrolls the meter or ends its enrollment.
 func (n *neighborhood) needsRoster(entry rostersync.ManifestEntry) bool {
 	latest := n.getLatestEpoch()
+	if latest != nil && entry.Epoch < latest.header.Epoch {
+		return entry.Version > n.rosterVersion && n.findEpochByNumber(entry.Epoch).hasSlot()
+	}
 	if entry.Version == n.rosterVersion {
 		return entry.IsMember && latest != nil && !latest.hasSlot()
 	}
@@ -172,6 +175,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 // finishSync ends the session. Acks do not announce an enrollment or a move, so
 // a meter that waits for one schedules another.
 func (m *Meter) finishSync(now Time, n *neighborhood) error {
+	m.connection.hasSynced = true
 	n.generation, n.sync.request = n.sync.manifest.Generation, nil
 	switch {
 	case m.hasOpenEnrollment():

@@ -11,12 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
+	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/meterinput"
 	"fogsum.example/fogsum/meter"
 )
 
 func init() {
-	command := cli.NewParentCommand("meter", "Run a standalone meter and manage its key",
+	command := cli.NewParentCommand("meter", "Look up a meter, or run a standalone one and manage its key",
 		newMeterKeygenCommand(),
 		newMeterPrintCommand("record", "Print the meter's enrollment record", meter.ReadEnrollmentRecord),
 		newMeterPrintCommand("public-key", "Print the meter's public key", meter.ReadPublicKey),
@@ -25,6 +26,9 @@ func init() {
 		child.Flags().String("state", "", "`directory` that holds the meter's key and state; never copy or restore it")
 		cobra.CheckErr(child.MarkFlagRequired("state"))
 	}
+	command.AddCommand(newShowCommand("METER",
+		"Look up a meter at the center: its neighborhood, history and last report",
+		(*admin.Client).DescribeMeter))
 	rootCommand.AddCommand(command)
 }
 

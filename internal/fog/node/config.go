@@ -131,14 +131,15 @@ func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig
 		if err != nil {
 			return nil, err
 		}
-		instance, err := schemes.NewEpoch(parsed.SchemeParams(n.Deployment))
-		if err != nil {
-			return nil, fmt.Errorf("epoch %d: %w", parsed.Epoch, err)
+		e := &epoch{roster: parsed, grants: encodedEpoch.Grants, linkKeys: make([]keys.Symmetric, len(parsed.Members))}
+		// A closing epoch has no slots, so no datagram or total refers to its scheme.
+		if !parsed.IsClosing() {
+			if e.scheme, err = schemes.NewEpoch(parsed.SchemeParams(n.Deployment)); err != nil {
+				return nil, fmt.Errorf("epoch %d: %w", parsed.Epoch, err)
+			}
+			e.sizes = e.scheme.Sizes()
 		}
-		config.epochs = append(config.epochs, &epoch{
-			roster: parsed, scheme: instance, sizes: instance.Sizes(), grants: encodedEpoch.Grants,
-			linkKeys: make([]keys.Symmetric, len(parsed.Members)),
-		})
+		config.epochs = append(config.epochs, e)
 		served = append(served, rostersync.Epoch{
 			Roster: parsed, Grants: encodedEpoch.Grants, NextKeySlots: encodedEpoch.NextKeySlots,
 		})

@@ -66,6 +66,9 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 	g := n.groups[header.Neighborhood]
 	sender, found := g.findSender(header, body)
 	if !found {
+		if header.Type == wire.TypeSyncRequest && g != nil && g.config != nil && g.mesh.leader != nil {
+			g.mesh.leader.serveUnlisted(g, source, header, body, datagram)
+		}
 		return UnknownMeter
 	}
 	if linkKey := n.getLinkKey(sender.epoch, sender.slot); linkKey == nil || !wire.Verify(datagram, linkKey) {

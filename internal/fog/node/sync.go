@@ -24,6 +24,8 @@ type setup struct {
 	// total at the last one.
 	sessionAirtime, bookedAirtime time.Duration
 	admitAt                       time.Duration
+	// unlistedDueAt limits the rate of serveUnlisted.
+	unlistedDueAt time.Duration
 }
 
 func (s *setup) hasWork() bool { return !s.admitted.IsEmpty() || !s.waiting.IsEmpty() }

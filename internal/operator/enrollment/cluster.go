@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,13 +19,13 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-// FetchFleet reads the topology and the latest rosters from the center.
+// FetchFleet reads the topology and the current and scheduled rosters from the center.
 func FetchFleet(ctx context.Context, client *admin.Client) (fleet *Fleet, err error) {
 	fleet = &Fleet{Deployment: client.Deployment}
 	fleet.FetchEpochKeys = func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error) {
 		return client.FetchEpochKeys(ctx, neighborhoods)
 	}
-	if fleet.Rosters, err = client.FetchRosters(ctx, nil); err != nil {
+	if fleet.Rosters, err = client.FetchSchedules(ctx, nil); err != nil {
 		return nil, err
 	}
 	fleet.Topology, err = client.FetchTopology(ctx)
@@ -86,13 +87,15 @@ func buildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 			request.Neighborhoods = append(request.Neighborhoods, n)
 		}
 	}
-	for _, entry := range signed.Rosters {
+	lastVersions := map[uint32]uint32{}
+	for _, entry := range slices.Backward(signed.Rosters) {
 		r, err := roster.Parse(entry.Roster)
 		if err != nil {
 			return nil, err
 		}
+		lastVersions[r.Neighborhood] = max(lastVersions[r.Neighborhood], uint32(r.Version))
 		switch current := statusByNumber[r.Neighborhood].GetRosterVersion(); current {
-		case uint32(r.Version):
+		case lastVersions[r.Neighborhood]:
 		case entry.BaseVersion:
 			request.Rosters = append(request.Rosters, entry.Roster)
 		default:
@@ -101,6 +104,7 @@ func buildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 				r.Version, r.NeighborhoodID, entry.BaseVersion, current)
 		}
 	}
+	slices.Reverse(request.Rosters)
 	return request, nil
 }
 

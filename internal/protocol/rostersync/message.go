@@ -81,6 +81,16 @@ func RequestKey(body []byte) (keys.Public, error) {
 	return keys.Public(body), nil
 }
 
+// IsPublicRequest reports whether body asks for a section that tells a meter outside the
+// rosters nothing about their members.
+func IsPublicRequest(body []byte) bool {
+	if len(body) != RequestSize {
+		return false
+	}
+	section := parseChunkAddress(body[keys.Size:]).section
+	return section == SectionManifest || section == SectionEnrollment || section == SectionRoute
+}
+
 // makeReply returns the reply body that carries one chunk of section.
 func makeReply(address chunkAddress, section []byte) []byte {
 	chunk := section[min(address.offset, uint32(len(section))):]
