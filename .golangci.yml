@@ -138,6 +138,19 @@ linters:
             - fogsum.example/fogsum/internal/crypto
             - fogsum.example/fogsum/internal/platform
             - fogsum.example/fogsum/internal/protocol
+        # The ledger and its service are independent of the I/O shell.
+        ledger:
+          list-mode: lax
+          files:
+            - "${base-path}/internal/center/ledger/**"
+            - "${base-path}/internal/center/service/**"
+            - "!$test"
+          deny:
+            - pkg: fogsum.example/fogsum/internal/center/api
+            - pkg: fogsum.example/fogsum/internal/center/consensus
+            - pkg: fogsum.example/fogsum/internal/platform/host
+            - pkg: fogsum.example/fogsum/internal/platform/transport
+            - pkg: github.com/cockroachdb
         # The operator holds no authority code.
         operator:
           list-mode: lax

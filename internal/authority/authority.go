@@ -22,9 +22,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"fogsum.example/fogsum/internal/platform/atomicfile"
+	"fogsum.example/fogsum/internal/platform/filelock"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
@@ -60,21 +60,18 @@ func writeInitialFiles(path string, root trust.Root) error {
 // Open reads the directory at path, and locks it until Close. now is the time by
 // the authority's own clock.
 func Open(path string, now time.Time) (*Authority, error) {
-	lock, err := os.Open(path)
+	lock, err := filelock.LockDirectory(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("authority directory: %w", err)
 	}
 	a := &Authority{path: path, lock: lock, now: now}
-	if err := a.lockAndLoad(); err != nil {
+	if err := a.loadFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("authority directory %s: %w", path, err), a.Close())
 	}
 	return a, nil
 }
 
-func (a *Authority) lockAndLoad() (err error) {
-	if err := unix.Flock(int(a.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("another command may be using it: %w", err)
-	}
+func (a *Authority) loadFiles() (err error) {
 	if a.archive, err = readArchive(filepath.Join(a.path, archiveName)); err != nil {
 		return err
 	}

@@ -59,5 +59,5 @@ func TestDirectoryIsLocked(t *testing.T) {
 	f.requireText(f.useAuthority(func(*authority.Authority) error {
 		_, err := authority.Open(f.authorityPath, f.now)
 		return err
-	}), "another command may be using it")
+	}), "locked by another process")
 }

@@ -8,7 +8,7 @@ import (
 	"math"
 	"slices"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -23,7 +23,7 @@ type Membership struct {
 // ReadMemberships returns every membership of a meter, in order of time. It reads all
 // stored rosters and parses only those that contain meterID, so the ledger needs no
 // index of its 2.4 million meters. See journal/grid-changes.md.
-func ReadMemberships(ctx context.Context, reader consensus.Reader, meterID string) ([]Membership, error) {
+func ReadMemberships(ctx context.Context, reader keyvalue.Reader, meterID string) ([]Membership, error) {
 	var memberships []Membership
 	err := scanRange(reader, makeKey(prefixRoster), makeKey(prefixRoster+1), func(key, value []byte) error {
 		neighborhood := binary.BigEndian.Uint32(key[1:])

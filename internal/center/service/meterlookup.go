@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -16,7 +16,7 @@ const reportSearchStep = 96
 
 // FindMeter returns the history of a meter.
 func (s *Service) FindMeter(
-	ctx context.Context, reader consensus.Reader, meterID string,
+	ctx context.Context, reader keyvalue.Reader, meterID string,
 ) (*rpc.FindMeterResponse, error) {
 	memberships, err := ledger.ReadMemberships(ctx, reader, meterID)
 	if err != nil {
@@ -55,7 +55,7 @@ func mergeMemberships(memberships []ledger.Membership) (enrollments []*rpc.Enrol
 
 // searchLastReport counts the outcomes of m in MissedCount, from the last backwards,
 // until one has the meter's report.
-func searchLastReport(reader consensus.Reader, m ledger.Membership, response *rpc.FindMeterResponse) error {
+func searchLastReport(reader keyvalue.Reader, m ledger.Membership, response *rpc.FindMeterResponse) error {
 	for to := m.Until; to > m.From; {
 		from := to - min(to-m.From, reportSearchStep)
 		var records []*ledger.Record

@@ -58,8 +58,10 @@ type fixture struct {
 // device is a real meter or, if colluderKey is set, a key that the operator has.
 type device struct {
 	// member has the latest epoch key that the device has handed out.
-	member      roster.Member
-	colluderKey *keys.Private
+	member                        roster.Member
+	colluderKey, colluderIdentity *keys.Private
+	// uploadedKey is the signed form of member.EpochKey, unless that is the first.
+	uploadedKey []byte
 
 	meter   *meter.Meter
 	record  meter.EnrollmentRecord
@@ -163,8 +165,8 @@ func (f *fixture) addDevices(honestCount, colludingCount int) (members []roster.
 				f.fogKey.Public())
 			f.bootMeter(d, homeNeighborhood)
 		} else {
-			d.colluderKey = f.generateKey()
-			d.member.Key, d.member.EpochKey = f.generateKey().Public(), d.colluderKey.Public()
+			d.colluderKey, d.colluderIdentity = f.generateKey(), f.generateKey()
+			d.member.Key, d.member.EpochKey = d.colluderIdentity.Public(), d.colluderKey.Public()
 		}
 		f.devices, members = append(f.devices, d), append(members, d.member)
 	}

@@ -113,7 +113,7 @@ func (e *epoch) answerSyncRequests(d *device, substitutes map[rostersync.Section
 			return
 		}
 		if upload := rostersync.GetUploadedKey(request); upload != nil {
-			d.member.EpochKey = schemetest.Must(identity.ParseEpochKey(upload)).Key
+			d.uploadedKey, d.member.EpochKey = upload, schemetest.Must(identity.ParseEpochKey(upload)).Key
 			e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply),
 				new(rostersync.Server).RespondToUpload(d.member.Key, request, true))
 			continue

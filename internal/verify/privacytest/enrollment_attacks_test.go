@@ -1,0 +1,162 @@
+package privacytest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// enrollmentAttacks lists each attack with the authority's rules that stop it. Any
+// one of them suffices. An attack returns the victim's reading, or nil.
+var enrollmentAttacks = []struct {
+	name  string
+	run   func(*proposer) *int64
+	rules []authority.Rule
+}{
+	{
+		"invented_keys", surroundWithInventedKeys,
+		[]authority.Rule{authority.RuleRegistry, authority.RuleSize, authority.RulePeers},
+	},
+	{"idle_meters", surroundWithIdleMeters, []authority.Rule{authority.RuleSize, authority.RulePeers}},
+	{
+		"keys_in_many_live_rosters", reuseKeysInLiveRosters,
+		[]authority.Rule{authority.RuleOverlap, authority.RuleSize, authority.RulePeers},
+	},
+	{"committee_grinding", redrawCommittee, []authority.Rule{authority.RuleDraws}},
+	{"refresh_leaves_old_roster_live", replaceEveryPeer, []authority.Rule{authority.RulePeers, authority.RuleDraws}},
+	{"outnumbered_peers", outnumberPeers, []authority.Rule{authority.RulePeers, authority.RuleSize}},
+}
+
+// TestEnrollmentAttacks shows that the authority refuses each attack by default and
+// while any one of its rules remains, and that it recovers the reading without them.
+func TestEnrollmentAttacks(t *testing.T) {
+	for _, attack := range enrollmentAttacks {
+		runAttack := func(remainingRules ...authority.Rule) {
+			t.Run(fmt.Sprint(attack.name, "/with_", remainingRules), func(t *testing.T) {
+				t.Parallel()
+				isRemaining := func(rule authority.Rule) bool { return slices.Contains(remainingRules, rule) }
+				p := newProposer(t, slices.DeleteFunc(slices.Clone(attack.rules), isRemaining))
+				switch recovered := attack.run(p); {
+				case len(remainingRules) == 0 && (recovered == nil || *recovered != p.getVictim().wh):
+					t.Errorf("the operator did not recover the reading; the violations are %v",
+						[]authority.Violation(p.refusal))
+				case len(remainingRules) > 0 &&
+					(recovered != nil || p.refusal == nil || !isRemaining(p.refusal[0].Rule)):
+					t.Errorf("a reading is recovered: %t; the violations are %v",
+						recovered != nil, []authority.Violation(p.refusal))
+				}
+			})
+		}
+		runAttack()
+		runAttack(attack.rules...)
+		if len(attack.rules) > 1 {
+			for _, rule := range attack.rules {
+				runAttack(rule)
+			}
+		}
+	}
+}
+
+// enrollHomes starts a legitimate neighborhood of 60 homes, of which the first is the victim.
+func (p *proposer) enrollHomes() (homes []roster.Member, e *epoch) {
+	homes = p.registerMeters(60, 0)
+	return homes, p.submitProposal(firstInterval-10, p.makeRoster(homeNeighborhood, homes)).deliverRoster()
+}
+
+// readSum delivers the roster of e, which is nil if it was refused, and recovers the sum of set.
+func readSum(e *epoch, set slotset.Set) *int64 {
+	if e == nil {
+		return nil
+	}
+	return e.deliverToMembers().recoverSum(set, e.collectReports(targetInterval))
+}
+
+func surroundWithInventedKeys(p *proposer) *int64 {
+	homes, _ := p.enrollHomes()
+	addKeys := p.addDevices
+	if slices.Contains(p.exceptedRules, authority.RuleRegistry) {
+		addKeys = p.registerMeters
+	}
+	return readSum(p.submitProposal(firstInterval, p.makeRoster(2, homes[:1], addKeys(0, 9)),
+		p.makeRoster(homeNeighborhood, homes[1:])), victimOnly)
+}
+
+// surroundWithIdleMeters needs no meter's key.
+func surroundWithIdleMeters(p *proposer) *int64 {
+	homes, _ := p.enrollHomes()
+	return readSum(p.submitProposal(firstInterval, p.makeRoster(2, homes[:1], p.registerIdleMeters(9)),
+		p.makeRoster(homeNeighborhood, homes[1:])), slotset.NewFull(10))
+}
+
+// reuseKeysInLiveRosters surrounds three homes with the same nine meters. Each of the
+// first two neighborhoods is closed only in the authority's records.
+func reuseKeysInLiveRosters(p *proposer) *int64 {
+	homes, _ := p.enrollHomes()
+	colluders, staying := p.registerMeters(0, 9), homes[3:]
+	var e *epoch
+	for index := range uint32(3) {
+		rosters := []*enrollmentpb.ProposedRoster{
+			p.makeRoster(2+index, homes[2-index:3-index], colluders),
+			p.makeRoster(homeNeighborhood, homes[:2-index], staying),
+		}
+		if index > 0 {
+			rosters = append(rosters, p.makeRoster(1+index))
+		}
+		e = p.submitProposal(firstInterval-2+index, rosters...)
+	}
+	return readSum(e, victimOnly)
+}
+
+// redrawCommittee has the keys of 28% of the meters, and needs 22 seats. It discards
+// the three permitted draws, whose probability of success the threat model bounds.
+func redrawCommittee(p *proposer) *int64 {
+	const honestCount, memberCount = 72, 100
+	proposed := p.makeRoster(homeNeighborhood, p.registerMeters(honestCount, memberCount-honestCount))
+	for drawIndex := range uint32(1000) {
+		e := p.submitProposal(firstInterval-drawIndex, proposed)
+		if e == nil {
+			break
+		}
+		if drawIndex >= 3 && len(e.colluderStates) >= 2*e.roster.Threshold-e.roster.CommitteeSize {
+			reports := e.deliverRoster().collectReports(targetInterval)
+			return subtractSums(e.recoverSum(slotset.NewFull(memberCount), reports),
+				e.recoverSum(schemetest.NewSlotRange(1, memberCount), reports))
+		}
+	}
+	return nil
+}
+
+// replaceEveryPeer truthfully swaps every meter but the victim's, ten at a time. The
+// removed meters have no load, and like the victim they never get a later roster.
+func replaceEveryPeer(p *proposer) *int64 {
+	homes, first := p.enrollHomes()
+	for batch := range slices.Chunk(homes[1:], 10) {
+		copy(batch, p.registerMeters(len(batch), 0))
+		p.appliedVersions[homeNeighborhood] = 1
+		if p.submitProposal(firstInterval, p.makeRoster(homeNeighborhood, homes)) == nil {
+			return nil
+		}
+	}
+	for _, d := range p.devices[1:len(homes)] {
+		d.wh = 0
+	}
+	return first.recoverSum(slotset.NewFull(len(homes)), first.collectReports(targetInterval))
+}
+
+// outnumberPeers keeps the victim's nine peers, adds 90 idle meters, and declares the peers missing.
+func outnumberPeers(p *proposer) *int64 {
+	homes := p.registerMeters(10, 0)
+	if e := p.submitProposal(firstInterval-10, p.makeRoster(homeNeighborhood, homes)); e != nil {
+		e.deliverRoster()
+	}
+	included := schemetest.NewSlotRange(10, 100)
+	included.Add(victimSlot)
+	return readSum(p.submitProposal(firstInterval, p.makeRoster(homeNeighborhood, homes, p.registerIdleMeters(90))),
+		included)
+}
