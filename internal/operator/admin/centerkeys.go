@@ -35,16 +35,23 @@ func (c *Client) CheckPreviousKeysUnused(ctx context.Context) (time.Time, error)
 	return now, nil
 }
 
-// CheckCenterKeys fails if a center node that answers lacks the keys of one of rosters.
-// That node would stop when it applies the roster.
+// CheckCenterKeys fails if a center node that answers lacks the keys of one of rosters,
+// and so would stop, or if the center would sign outcomes with a revoked key.
 func (c *Client) CheckCenterKeys(ctx context.Context, rosters [][]byte) error {
 	var serial uint32
+	latestSerials := map[string]int{}
 	for _, encoded := range rosters {
 		r, err := roster.Parse(encoded)
 		if err != nil {
 			return err
 		}
-		serial = max(serial, uint32(r.Center.Serial))
+		serial, latestSerials[r.NeighborhoodID] = max(serial, uint32(r.Center.Serial)), int(r.Center.Serial)
+	}
+	for id, latest := range latestSerials {
+		if previous := c.Deployment.PreviousCenterKeys; latest < len(previous) && !previous[latest].RevokedAt.IsZero() {
+			return fmt.Errorf("the roster of neighborhood %q has the revoked center keys of serial %d; plan it again",
+				id, latest)
+		}
 	}
 	if serial == 0 {
 		return nil

@@ -43,6 +43,9 @@ func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.Signe
 	if err != nil || len(request.Rosters) == 0 {
 		return 0, err
 	}
+	if err := client.CheckCenterKeys(ctx, request.Rosters); err != nil {
+		return 0, err
+	}
 	if err := client.Apply(ctx, request); err != nil {
 		if leadErr := CheckLead(client.Deployment.Timing, signed.EffectiveInterval, time.Now()); leadErr != nil {
 			return 0, fmt.Errorf("%w\n%w; plan it again with a later --from", err, leadErr)
@@ -82,11 +85,6 @@ func buildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 	if len(statusByNumber) == 0 {
 		request.FogNodes = placement.FogNodes
 	}
-	for _, n := range placement.Neighborhoods {
-		if statusByNumber[n.Number] == nil {
-			request.Neighborhoods = append(request.Neighborhoods, n)
-		}
-	}
 	lastVersions := map[uint32]uint32{}
 	for _, entry := range slices.Backward(signed.Rosters) {
 		r, err := roster.Parse(entry.Roster)
@@ -105,6 +103,12 @@ func buildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 		}
 	}
 	slices.Reverse(request.Rosters)
+	// The authority may have omitted the roster of a new neighborhood.
+	for _, n := range placement.Neighborhoods {
+		if statusByNumber[n.Number] == nil && lastVersions[n.Number] != 0 {
+			request.Neighborhoods = append(request.Neighborhoods, n)
+		}
+	}
 	return request, nil
 }
 
