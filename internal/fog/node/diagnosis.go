@@ -24,6 +24,8 @@ type activeDiagnosis struct {
 	epoch *epoch
 	// quarantined is the set that the open totals reflect.
 	quarantined slotset.Set
+	// retainedCount is the number of reports of a settled interval that were last submitted.
+	retainedCount int
 }
 
 // getRecord returns nil if d is nil.
@@ -140,8 +142,22 @@ func (l *leader) submitStoredReports(d *activeDiagnosis) {
 	}
 }
 
+// submitRetainedReports continues tests that a previous leader began. Other replicas may
+// supply their reports at any time.
+func (l *leader) submitRetainedReports(d *activeDiagnosis) {
+	t := &total{group: d.group, epoch: d.epoch, interval: d.group.getFirstRetained()}
+	if count := d.group.Records.Table(t.getReportKey()).Count(); count != d.retainedCount &&
+		d.group.state.IsSettled(t.interval) {
+		d.retainedCount = count
+		for report := range l.iterateStoredReports(t) {
+			d.AddReport(report)
+		}
+	}
+}
+
 // advanceDiagnosis does whatever is due in d, without using airtime.
 func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
+	l.submitRetainedReports(d)
 	d.Advance(l.node.now)
 	for _, check := range d.ListChecks() {
 		d.group.request(operationKey{kind: operationCheckDiagnostic, subject: uint32(check.ID)}, func() *rpc.Operation {

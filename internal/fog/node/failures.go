@@ -31,15 +31,8 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 			n.wakeBy(r.confirmAt)
 		}
 	}
-	if attempt == nil || !attempt.Conclusive {
-		return attempt
-	}
-	// The outcome deletes the reports, which a new leader would need in order to continue.
-	if withholdAt := closeAt + l.timing.WithholdDelay(); n.now < withholdAt && d.IsTesting(r.included) {
-		n.wakeBy(withholdAt)
-		return nil
-	} else if !d.isRecorded() {
-		return nil
+	if attempt != nil && attempt.Conclusive && !d.isRecorded() {
+		return nil // Once the total is settled, only the record tells a new leader of the failure.
 	}
 	return attempt
 }

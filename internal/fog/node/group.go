@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/replication"
@@ -79,15 +80,25 @@ func (g *group) applyState(state *rpc.GroupState) {
 		return
 	}
 	g.state = state
-	g.SetSettledBefore(state.SettledBefore)
+	g.SetSettledBefore(g.getFirstRetained())
 	g.handleChange()
+}
+
+// getFirstRetained returns the oldest interval whose reports are kept. While there are suspects,
+// that is the last settled one, from which a new leader can continue their tests.
+func (g *group) getFirstRetained() uint32 {
+	first := g.state.GetSettledBefore()
+	if slices.ContainsFunc(g.state.GetDiagnoses(), func(d *rpc.Diagnosis) bool { return len(d.Suspects) > 0 }) {
+		return first - min(first, 1)
+	}
+	return first
 }
 
 // handleChange follows a change of the group's state or config.
 func (g *group) handleChange() {
 	g.Records.DeleteTables(func(key store.TableKey) bool {
 		if key.Kind == store.KindReport {
-			return g.state.IsSettled(key.Interval)
+			return g.state.IsSettled(key.Interval) && key.Interval != g.getFirstRetained()
 		}
 		return g.config != nil && key.Epoch < g.config.epochs[0].roster.Epoch
 	})

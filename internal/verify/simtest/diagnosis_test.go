@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -244,5 +245,30 @@ func (r *diagnosisRun) checkTotals() {
 	}
 	if r.t.Logf("%d lost: %s", lostCount, strings.Join(summary, ", ")); lostCount > r.maxLostCount {
 		r.t.Errorf("%d totals are lost, expected at most %d", lostCount, r.maxLostCount)
+	}
+}
+
+func TestQuarantineCarriesOverToTheNextEpoch(t *testing.T) {
+	t.Parallel()
+	const faultySlot, intervalCount = 3, rotationLeadIntervals + 2
+	plan := NewFaultFreePlan(1)
+	plan.Timing, plan.MeterCounts, plan.IntervalCount = shortTiming, []int{12}, intervalCount
+	s := newTestSimulation(plan)
+	rewriteBodies(s, func(header wire.Header, body []byte) {
+		if header.Type == wire.TypeReport && header.Slot == faultySlot {
+			corruptValue(plan.Scheme, requireValue(wire.ParseReport(body)).Payload, true)
+		}
+	})
+	s.scheduleAt(s.getCloseTime(firstInterval+2), func() { rotateAllEpochs(s, 0) })
+	requireNoViolation(t, s)
+	expectUndecodable(t, s.history.totals[totalID{0, firstInterval}].record)
+	var record *ledger.Record
+	for offset := uint32(1); offset < intervalCount; offset++ {
+		if record = s.history.totals[totalID{0, firstInterval + offset}].record; record.Status != outcome.Published {
+			t.Errorf("interval %d of epoch %d is %s, expected published", offset, record.Epoch, record.Status)
+		}
+	}
+	if record.Epoch != 2 {
+		t.Errorf("the last total has epoch %d, expected 2", record.Epoch)
 	}
 }
