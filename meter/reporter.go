@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -147,11 +148,12 @@ func (m *Meter) settleReport(index int, kind EventKind, reason error, out *Outpu
 func (m *Meter) sendReports(now Time, out *Output) {
 	timing := m.getTiming()
 	var overdue *pendingReport
+	var age time.Duration
 	for index := len(m.pending) - 1; index >= 0 && overdue == nil; index-- {
 		report := &m.pending[index]
-		switch {
+		switch age = now.Wall.Sub(timing.CloseTime(report.interval)); {
 		case report.epoch == nil || !m.checkDue(now, report.timer.due):
-		case now.Wall.Sub(timing.CloseTime(report.interval)) >= timing.Deadline:
+		case age >= timing.Deadline || age >= timing.SelfRetryDelay() && !m.getLink().HasNAT:
 			overdue = report
 		default:
 			link := report.epoch.neighborhood.route.Link
@@ -161,7 +163,7 @@ func (m *Meter) sendReports(now Time, out *Output) {
 			// Behind a NAT the fog takes a short silence for absence, so the delay must not grow.
 			report.timer.attemptCount = min(report.timer.attemptCount, 1)
 			if !link.HasNAT {
-				report.timer.due = m.drawFirstRetryTime(now, report.interval)
+				report.timer.due = m.drawRetryTime(now, report.interval, timing.SelfRetryDelay())
 				m.scheduleWakeup(report.timer.due)
 			}
 		}
@@ -169,7 +171,8 @@ func (m *Meter) sendReports(now Time, out *Output) {
 	if overdue == nil || !m.checkDue(now, m.backlogDue) {
 		return
 	}
-	if m.getLink().ContentionWindow == 0 || m.checkDueWhenIdle(now, &m.backlogDue) && m.contend(now) {
+	if m.getLink().ContentionWindow == 0 ||
+		(age < timing.Deadline || m.checkDueWhenIdle(now, &m.backlogDue)) && m.contend(now) {
 		m.emitReport(overdue, m.startAttempt(now, &overdue.timer, overdue.epoch.neighborhood), out)
 		m.backlogDue = overdue.timer.due
 	}
@@ -249,11 +252,23 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		out.addEvent(EventReceipted, ack.Interval, nil)
 		fallthrough
 	case wire.StatusPending:
-		// The pause doubles with the report's age, so a long outage causes few retries.
-		age := min(now.Wall.Sub(timing.CloseTime(ack.Interval)), maxPacingIntervals*timing.Interval)
-		report.timer = retryTimer{due: m.drawFirstRetryTime(now, ack.Interval) + max(age-timing.Deadline/2, 0)}
+		report.timer = retryTimer{due: m.drawPauseEnd(now, e, ack.Interval)}
 	}
 	return nil
+}
+
+// drawPauseEnd returns the time at which a receipt or a pending ack expires. The pause doubles
+// with the report's age, so a long outage causes few retries. The later readings bound that age,
+// because the wall clock may be far ahead.
+func (m *Meter) drawPauseEnd(now Time, e *epoch, interval uint32) time.Duration {
+	timing := m.getTiming()
+	latest := max(e.latestSettled, m.pending[len(m.pending)-1].interval)
+	maxAge := time.Duration(min(latest+1-interval, maxPacingIntervals)) * timing.Interval
+	age := now.Wall.Sub(timing.CloseTime(interval))
+	if age < timing.SelfRetryDelay() {
+		return m.drawRetryTime(now, interval, timing.SelfRetryDelay())
+	}
+	return m.drawRetryTime(now, interval, timing.Deadline) + max(min(age, maxAge)-timing.Deadline/2, 0)
 }
 
 func (m *Meter) handleOffsetsStored(e *epoch) error {

@@ -59,7 +59,7 @@ func TestUnansweredMeterRotatesThroughTheReplicas(t *testing.T) {
 		for index, current := range (*attempts)[1:] {
 			minimum, limit := n.timing.RadioTimeout(), n.timing.MaxBackoff()
 			if index == 0 && !hasNAT {
-				minimum, limit = n.timing.Deadline, n.timing.Deadline+n.timing.MaxBackoff()
+				minimum, limit = n.timing.SelfRetryDelay(), n.timing.SelfRetryDelay()+n.timing.MaxBackoff()
 			} else if hasNAT && current.elapsed < n.timing.Interval+n.timing.Deadline {
 				limit = n.timing.RadioTimeout() * 9 / 8
 			}
@@ -96,12 +96,15 @@ func TestReceiptPausesRetriesAndExpires(t *testing.T) {
 	g.status = wire.StatusReceipt
 	attempts := g.logReports()
 	n.runInterval(firstInterval)
-	if n.runUntil(firstInterval, n.timing.Deadline); len(*attempts) != 1 {
-		t.Errorf("%d attempts by the deadline, expected 1", len(*attempts))
+	if n.runUntil(firstInterval, n.timing.SelfRetryDelay()); len(*attempts) != 1 {
+		t.Errorf("%d attempts by the self-retry delay, expected 1", len(*attempts))
+	}
+	if n.runUntil(firstInterval, n.timing.Deadline); len(*attempts) != 2 {
+		t.Errorf("%d attempts by the deadline, expected 2", len(*attempts))
 	}
 	n.runUntil(firstInterval, time.Hour)
-	if count := len(*attempts); count < 5 || count > 8 || n.devices[0].PendingCount() != 1 {
-		t.Errorf("%d attempts and %d pending readings, expected 5 to 8 and 1", count, n.devices[0].PendingCount())
+	if count := len(*attempts); count < 6 || count > 9 || n.devices[0].PendingCount() != 1 {
+		t.Errorf("%d attempts and %d pending readings, expected 6 to 9 and 1", count, n.devices[0].PendingCount())
 	}
 }
 

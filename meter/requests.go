@@ -58,7 +58,8 @@ func (m *Meter) answerRequests(now Time, n *neighborhood, out *Output) {
 		if isPending && m.pending[index].epoch != nil && m.pending[index].epoch.neighborhood == n {
 			request.isOpen = false
 			m.emitReport(&m.pending[index], int(n.leader), out)
-			m.pending[index].timer.due = max(m.pending[index].timer.due, m.drawFirstRetryTime(now, request.interval))
+			m.pending[index].timer.due = max(m.pending[index].timer.due,
+				m.drawRetryTime(now, request.interval, m.getTiming().Deadline))
 		} else if request.refusal.Type != 0 {
 			noReport := wire.NoReport{Interval: request.interval, AwaitsRoster: isPending && n.sync != nil}
 			untagged := noReport.Append(startDatagram(request.refusal, 1))

@@ -52,12 +52,11 @@ func (m *Meter) getLink() (link roster.Link) {
 
 func (m *Meter) getTiming() Timing { return m.getLink().ApplyTiming(m.deployment.Timing) }
 
-// drawFirstRetryTime returns the time at which a meter that has heard nothing sends its
-// report for interval by itself. Until the deadline, the fog asks for what it lacks.
-func (m *Meter) drawFirstRetryTime(now Time, interval uint32) time.Duration {
+// drawRetryTime returns a time for a report's own retry, a little over delay after the close of interval.
+func (m *Meter) drawRetryTime(now Time, interval uint32, delay time.Duration) time.Duration {
 	timing := m.getTiming()
-	untilDeadline := min(max(timing.CloseTime(interval).Add(timing.Deadline).Sub(now.Wall), 0), 2*timing.Deadline)
-	return now.Monotonic + untilDeadline + 2*timing.RadioTimeout() + m.drawJitter(timing.MaxBackoff()/2)
+	remaining := min(max(timing.CloseTime(interval).Add(delay).Sub(now.Wall), 0), 2*timing.Deadline)
+	return now.Monotonic + remaining + 2*timing.RadioTimeout() + m.drawJitter(timing.MaxBackoff()/2)
 }
 
 // drawJitter returns a uniform duration in [0, limit].
@@ -111,16 +110,14 @@ func (m *Meter) scheduleSyncAfterStart(now Time) {
 	}
 }
 
-// checkDueWhenIdle is checkDue for traffic that is confined to the time between a deadline
-// and the next close, or to the last eighth of the interval if that is longer. If *due has
+// checkDueWhenIdle is checkDue for traffic that is confined to Timing.IdlePeriod. If *due has
 // passed outside that period, it moves to a random time in the next.
 func (m *Meter) checkDueWhenIdle(now Time, due *time.Duration) bool {
 	if !m.checkDue(now, *due) {
 		return false
 	}
 	timing := m.getTiming()
-	start := min(timing.Deadline, timing.Interval-timing.Interval/8)
-	end := timing.Interval - min(timing.RadioTimeout(), (timing.Interval-start)/4)
+	start, end := timing.IdlePeriod()
 	phase := now.Wall.Sub(timing.StartTime(timing.IntervalAt(now.Wall)))
 	if phase >= start && phase < end {
 		return true

@@ -52,6 +52,10 @@ type Conditions struct {
 	// LeaderSince is the start of this node's leadership, and UpSince the end of the meter
 	// link's last outage.
 	LeaderSince, UpSince time.Duration
+	// GatewaySince is the last time at which requests began to go through another replica.
+	GatewaySince time.Duration
+	// ClockBehindAt is the last time at which this node's time was so far behind that it refused reports.
+	ClockBehindAt time.Duration
 	// AnsweredAt is the last time at which a meter of the mesh answered a request.
 	AnsweredAt time.Duration
 	// ReturnedAt is the last time at which a meter of the mesh that seemed absent reported.
@@ -109,6 +113,8 @@ type Collection struct {
 	nextSlot int
 	// reportedAt is the time of the last report from a meter that had been silent.
 	reportedAt time.Duration
+	// receivedAt is the time of the last new report.
+	receivedAt time.Duration
 	// silentCount is the number of consecutive batches without an answer.
 	silentCount int
 	// silentMulticastCount is the same for multicast batches after the burst.
@@ -149,7 +155,7 @@ func (c *Collection) AddReport(conditions *Conditions, slot int) Answer {
 		return Answer{IsAwaited: c.answerControl(slot)}
 	}
 	c.AddStoredReport(slot)
-	c.lastReporters[c.reportedCount%ControlCount] = slot
+	c.lastReporters[c.reportedCount%ControlCount], c.receivedAt = slot, conditions.Now
 	m := c.findMissing(slot)
 	if m == nil {
 		return Answer{}

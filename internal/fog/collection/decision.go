@@ -71,8 +71,7 @@ func (c *Collection) isAbsentSince(conditions *Conditions, m *meter, since time.
 
 // isDropout reports whether m counts toward withholding.
 func (c *Collection) isDropout(conditions *Conditions, m *meter) bool {
-	// Without an address, the meter may have reported to a disk that has since been lost.
-	if c.getReach(int(m.slot)) == ReachNone && conditions.Now < conditions.getServiceStart()+conditions.RetryCycle {
+	if c.getReach(int(m.slot)) != ReachRequest && !conditions.hasServedRetries() {
 		return false
 	}
 	return m.refusal != RefusalNoRoster && c.isAbsentSince(conditions, m, conditions.Now-conditions.Timing.Cutoff/2)
@@ -83,7 +82,18 @@ func (c *Conditions) GetLastSealTime() time.Duration {
 	return c.CloseAt + min(c.Timing.WithholdDelay(), max(c.Timing.Deadline-c.SealMargin, c.Timing.Cutoff))
 }
 
-func (c *Conditions) getServiceStart() time.Duration { return max(c.LeaderSince, c.UpSince) }
+func (c *Conditions) getServiceStart() time.Duration {
+	return max(c.LeaderSince, c.UpSince, c.ClockBehindAt)
+}
+
+// hasServedRetries reports whether every live meter that was not asked has retried while this
+// node was in service. Its first report may have gone to a disk that has since been lost.
+func (c *Conditions) hasServedRetries() bool {
+	if !c.IsScheduled && c.getServiceStart() <= c.CloseAt+c.Timing.SelfRetryDelay() {
+		return true
+	}
+	return c.Now >= max(c.getServiceStart(), c.CloseAt+c.Timing.Deadline)+c.RetryCycle
+}
 
 // getSilenceEnd returns the time by which a live meter that cannot be asked has retried by itself.
 func (c *Conditions) getSilenceEnd(since time.Duration) time.Duration {
@@ -115,6 +125,11 @@ func (c *Conditions) isLinkAnswering() bool { return c.AnsweredAt >= c.Now-3*c.T
 // GetProbeTime returns the time from which Decide needs an answer from any meter of the
 // mesh, as evidence that the link works. It is in the far future if Decide needs none.
 func (c *Collection) GetProbeTime(conditions *Conditions) time.Duration {
+	// Reports that stop arriving during the burst may be going to a node that cannot receive them.
+	gapEnd := max(conditions.CloseAt, c.receivedAt, conditions.AnsweredAt) + maxArrivalGap
+	if !conditions.IsScheduled && gapEnd < conditions.getBurstEnd() {
+		return gapEnd
+	}
 	if !c.MeetsFloor() {
 		return max(c.getConfirmationTime(conditions), conditions.AnsweredAt+2*conditions.Timing.RadioTimeout())
 	}
@@ -140,7 +155,7 @@ func (c *Collection) GetWakeTime(conditions *Conditions) time.Duration {
 		}
 	}
 	closeAt, timing := conditions.CloseAt, conditions.Timing
-	consider(closeAt, conditions.getFirstRequestTime(), closeAt+timing.Cutoff, conditions.GetLastSealTime(),
+	consider(closeAt, c.getFirstRequestTime(conditions), closeAt+timing.Cutoff, conditions.GetLastSealTime(),
 		closeAt+timing.Deadline, conditions.getQuietTime(), conditions.getWithholdTime())
 	for _, batch := range c.batches {
 		consider(batch.getExpiry())

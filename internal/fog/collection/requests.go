@@ -15,6 +15,8 @@ const (
 	// requests after maxSilentMulticasts, because unicast ones can take controls from other neighborhoods.
 	unicastPeriod       = 6
 	maxSilentMulticasts = 3
+	// maxArrivalGap is half of the delay that one failed replica may add to a total.
+	maxArrivalGap = 1500 * time.Millisecond
 	// priorControlCount is the weight of the link's usual loss against that of one batch's controls.
 	priorControlCount = 2
 	// darkFraction is the prior probability that a meter is dark, for overbooking.
@@ -72,12 +74,13 @@ func (b *Batch) getExpiry() time.Duration {
 }
 
 // getFirstRequestTime returns the time from which meters are asked. Unless they wait for
-// that, or have been sending to another leader, they first get the burst to themselves.
-func (c *Conditions) getFirstRequestTime() time.Duration {
-	if c.IsScheduled || c.LeaderSince > c.CloseAt {
-		return c.CloseAt
+// that, or have been sending to another leader, they send by themselves until the burst ends
+// or reports stop arriving.
+func (c *Collection) getFirstRequestTime(conditions *Conditions) time.Duration {
+	if conditions.IsScheduled || conditions.LeaderSince > conditions.CloseAt {
+		return conditions.CloseAt
 	}
-	return c.getBurstEnd()
+	return min(conditions.getBurstEnd(), max(conditions.CloseAt, c.receivedAt)+maxArrivalGap)
 }
 
 // getConfirmationTime returns the time from which a meter must ignore one more request to be
@@ -100,8 +103,8 @@ func (c *Collection) getDueTime(conditions *Conditions, m *meter) time.Duration 
 	case m.isAwaited:
 		return never
 	case m.askedAt == -never && m.refusal == 0:
-		return conditions.getFirstRequestTime()
-	case !c.ExpectsReadings(conditions):
+		return c.getFirstRequestTime(conditions)
+	case !c.ExpectsReadings(conditions) && m.askedAt >= conditions.GatewaySince:
 		return conditions.getBurstEnd()
 	case !m.isAbsent():
 		return conditions.Now
@@ -123,7 +126,8 @@ func (c *Collection) IterateDue(conditions *Conditions) iter.Seq[Request] {
 				continue
 			}
 			request := Request{Slot: int(m.slot), Weight: 1, NeedsMulticast: m.wasUnicast && m.refusal == 0}
-			request.NeedsUnicast = (m.attemptCount+1)%unicastPeriod == 0 || c.silentMulticastCount >= maxSilentMulticasts
+			request.NeedsUnicast = (m.attemptCount+1)%unicastPeriod == 0 ||
+				c.silentMulticastCount >= maxSilentMulticasts
 			if m.refusal == 0 {
 				request.Weight = m.falseAbsence / (m.falseAbsence*(1-darkFraction) + darkFraction)
 			}
@@ -156,6 +160,14 @@ func (c *Collection) AddBatch(batch *Batch) {
 		sendAt += spacing
 	}
 	c.batches, c.nextSlot = append(c.batches, batch), batch.lastSlot+1
+}
+
+// SetTimeout replaces the Timeout of the batches in flight. A new leader sends its first
+// requests before it has measured the round trip.
+func (c *Collection) SetTimeout(timeout time.Duration) {
+	for _, batch := range c.batches {
+		batch.Timeout = timeout
+	}
 }
 
 // HasRequestsInFlight reports whether some Batch has not expired.
@@ -199,7 +211,7 @@ type Feedback struct {
 
 // Advance expires the batches that are due. loss is the link's usual loss of a round trip.
 func (c *Collection) Advance(conditions *Conditions, loss float64) (feedback Feedback) {
-	if conditions.Now < conditions.getFirstRequestTime() && c.missing == nil {
+	if conditions.Now < c.getFirstRequestTime(conditions) && c.missing == nil {
 		return feedback
 	}
 	c.listMissing()
@@ -238,7 +250,8 @@ func (c *Collection) expireBatch(now time.Duration, batch *Batch, loss float64) 
 			}
 		}
 		if lostCount < len(batch.Controls) {
-			batchLoss = min(batchLoss, (float64(lostCount)+priorControlCount*loss)/float64(len(batch.Controls)+priorControlCount))
+			batchLoss = min(batchLoss,
+				(float64(lostCount)+priorControlCount*loss)/float64(len(batch.Controls)+priorControlCount))
 		}
 	}
 	for slot := range batch.Slots.All() {

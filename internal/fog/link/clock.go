@@ -29,6 +29,11 @@ func (c *MeterClock) GetSampleTime() (at time.Duration, found bool) {
 	return c.sampledAt, len(c.origins) > 0
 }
 
+// IsAheadOf reports whether the meters are more than tolerance ahead of origin.
+func (c *MeterClock) IsAheadOf(origin time.Time, tolerance time.Duration) bool {
+	return len(c.origins) > 0 && c.median.Sub(origin) > tolerance
+}
+
 // LimitOrigin returns origin or, if that is more than tolerance ahead of the meters, theirs.
 func (c *MeterClock) LimitOrigin(origin time.Time, tolerance time.Duration) time.Time {
 	if len(c.origins) > 0 && origin.Sub(c.median) > tolerance {

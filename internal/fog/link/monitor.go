@@ -84,17 +84,21 @@ func (m *Monitor) AddCandidate(now time.Duration, meter Meter) {
 // StartProbe returns a probe for a meter that was heard recently or, if there is none, for
 // the result of selectAny. It returns nil if that finds none either.
 func (m *Monitor) StartProbe(now time.Duration, selectAny func() (Meter, bool)) *Probe {
-	probe := &Probe{Nonce: m.lastNonce + 1, sentAt: now}
 	m.candidates = slices.DeleteFunc(m.candidates, func(c candidate) bool { return now-c.heardAt > m.timing.Cutoff/2 })
 	if len(m.candidates) > 0 {
-		probe.Meter, probe.measuresLoss = m.candidates[0].meter, true
-		m.candidates = slices.Delete(m.candidates, 0, 1)
+		probe := m.StartProbeOf(now, m.candidates[0].meter)
+		probe.measuresLoss, m.candidates = true, slices.Delete(m.candidates, 0, 1)
+		return probe
 	} else if meter, found := selectAny(); found {
-		probe.Meter = meter
-	} else {
-		return nil
+		return m.StartProbeOf(now, meter)
 	}
+	return nil
+}
+
+// StartProbeOf returns a probe for meter.
+func (m *Monitor) StartProbeOf(now time.Duration, meter Meter) *Probe {
 	m.lastNonce++
+	probe := &Probe{Meter: meter, Nonce: m.lastNonce, sentAt: now}
 	m.probes = append(m.probes, probe)
 	m.AddRequest(now)
 	return probe

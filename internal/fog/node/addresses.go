@@ -69,8 +69,12 @@ func (l *leader) learnPath(u uplink, isFresh bool) {
 		}
 		return
 	}
-	// A holder behind a NAT polls every replica, and the direct path is the quickest.
 	previous, found := l.contacts[u.getID()]
+	if !l.hasNAT && (!found || now-previous.heardAt > l.timing.RadioTimeout()) && l.scheduler.HasAirtime(now) {
+		// The reply moves the stored address, which the next leader inherits.
+		l.sendProbe(u.meter, u.from, l.monitor.StartProbeOf(now, u.getID()))
+	}
+	// A holder behind a NAT polls every replica, and the direct path is the quickest.
 	if found && l.hasNAT && previous.gateway == l.gateway && u.from.gateway != l.gateway &&
 		now-previous.heardAt < l.timing.KeepalivePeriod() {
 		return

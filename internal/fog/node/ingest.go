@@ -85,7 +85,8 @@ func (l *leader) handleReport(u uplink, report wire.Report) (_ Disposition, isRe
 	n, g, interval := l.node, u.group, report.Interval
 	offsets := l.getOffsets(u.meter)
 	// A meter that sends by itself retries until it gets a reply.
-	needsReply := l.hasNAT || l.isOverdue(interval)
+	needsReply := l.hasNAT || l.isOverdue(interval) ||
+		!l.isScheduled && n.now >= l.getCloseTime(interval)+l.timing.SelfRetryDelay()
 	switch {
 	case interval > l.openInterval+1:
 		return OutOfRange, false

@@ -111,6 +111,7 @@ func (l *leader) advance() {
 		l.advanceDiagnosis(d)
 	}
 	for _, t := range l.totals {
+		t.SetTimeout(l.monitor.GetTimeout())
 		l.advanceTotal(t)
 	}
 	l.probeMeters()
@@ -132,7 +133,11 @@ func (l *leader) hasOldState(g *group) bool { return g.stateReadAt < l.since }
 func (l *leader) updateTime() {
 	n := l.node
 	l.origin = l.meterClock.LimitOrigin(n.clock.origin, l.timing.RadioTimeout())
-	if interval := l.timing.IntervalAt(l.origin.Add(n.now)); interval != l.openInterval {
+	interval := l.timing.IntervalAt(l.origin.Add(n.now))
+	if interval > l.openInterval+1 || l.isBehindMeters() {
+		l.conditions.ClockBehindAt = n.now
+	}
+	if interval != l.openInterval {
 		l.openInterval, l.areTotalsStale = interval, true
 		l.setGateway(n.Node)
 	}
@@ -143,6 +148,8 @@ func (l *leader) updateTime() {
 		n.wakeBy(closeAt)
 	}
 }
+
+func (l *leader) isBehindMeters() bool { return l.meterClock.IsAheadOf(l.origin, l.timing.Interval) }
 
 // getCloseTime returns the monotonic time at which interval closes.
 func (l *leader) getCloseTime(interval uint32) time.Duration {

@@ -29,7 +29,7 @@ func (l *leader) getProbeTime() time.Duration {
 		}
 	}
 	switch sampledAt, found := l.meterClock.GetSampleTime(); {
-	case !l.origin.Equal(l.node.clock.origin):
+	case l.isBehindMeters() || !l.origin.Equal(l.node.clock.origin):
 		at = min(at, sampledAt+l.timing.RadioTimeout())
 	case len(l.totals) > 0 && (!found || l.node.now > sampledAt+4*l.timing.Interval):
 		// By then meters behind a NAT can be reached too.
@@ -66,6 +66,10 @@ func (l *leader) rotateGateway() {
 }
 
 func (l *leader) setGateway(node uint32) {
+	if node != l.gateway {
+		l.conditions.GatewaySince = l.node.now
+		l.node.center.requestPoll() // the same fault may have cut this node off from the center
+	}
 	l.gateway = node
 	l.scheduler.ResetBaseDelay()
 }
@@ -82,13 +86,16 @@ func (l *leader) sendProbes(count int) (probes []*link.Probe) {
 			continue
 		}
 		if to, found := l.selectPath(m); found {
-			l.transmit(scheduler.ClassControl, m, to, m.makeHeader(wire.TypeProbe),
-				wire.Probe{Nonce: probe.Nonce}.Append(nil))
-			l.book(scheduler.ClassControl, l.scheduler.GetCost(wire.Overhead+wire.ProbeReplySize))
+			l.sendProbe(m, to, probe)
 			probes = append(probes, probe)
 		}
 	}
 	return probes
+}
+
+func (l *leader) sendProbe(m meter, to path, probe *link.Probe) {
+	l.transmit(scheduler.ClassControl, m, to, m.makeHeader(wire.TypeProbe), wire.Probe{Nonce: probe.Nonce}.Append(nil))
+	l.book(scheduler.ClassControl, l.scheduler.GetCost(wire.Overhead+wire.ProbeReplySize))
 }
 
 // selectAnyMeter returns a meter whose address is known. Consecutive calls select other

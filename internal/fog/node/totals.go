@@ -147,6 +147,10 @@ func (l *leader) updateConditions() {
 	}
 	replicaCount := time.Duration(len(l.mesh.state.Mesh.Replicas))
 	c.RetryCycle = max(l.timing.Deadline+l.timing.MaxBackoff(), replicaCount*(l.timing.MaxBackoff()+2*window))
+	if window > 0 { // the meters then retry only while the radio is idle
+		start, end := l.timing.IdlePeriod()
+		c.RetryCycle = start + time.Duration(float64(c.RetryCycle)*float64(l.timing.Interval)/float64(end-start))
+	}
 }
 
 // getConditions returns the conditions of t. They are valid until the next call.

@@ -60,6 +60,17 @@ func (t Timing) RadioTimeout() time.Duration { return t.Cutoff / 15 }
 // Burst is the time after the close by which a healthy meter has its reading: 30 s by default.
 func (t Timing) Burst() time.Duration { return t.Cutoff * 2 / 3 }
 
+// SelfRetryDelay is the time after the close from which a meter that has had no request
+// sends its report again, because the fog may be unable to reach it: 63.75 s by default.
+func (t Timing) SelfRetryDelay() time.Duration { return t.Cutoff + (t.Deadline-t.Cutoff)/4 }
+
+// IdlePeriod returns the part of each interval, as offsets from its start, in which no total is
+// collected: from the deadline to just before the close, or the last eighth if that is longer.
+func (t Timing) IdlePeriod() (start, end time.Duration) {
+	start = min(t.Deadline, t.Interval-t.Interval/8)
+	return start, t.Interval - min(t.RadioTimeout(), (t.Interval-start)/4)
+}
+
 // KeepalivePeriod is the longest time between two polls of a share holder behind a NAT:
 // 12 s by default.
 func (t Timing) KeepalivePeriod() time.Duration { return 4 * t.RadioTimeout() }

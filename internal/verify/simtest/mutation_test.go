@@ -57,9 +57,9 @@ var mutations = []mutation{
 		DurableReceipts,
 	},
 	{
-		"freeze_under_an_old_fence", "center/ledger/freeze.go",
-		"request.GetFence()); failure != nil",
-		"request.GetFence()); failure != nil && request.GetFence() >= u.GetMesh(group.Mesh).Fence",
+		"freeze_under_an_old_fence", "center/ledger/exchange.go",
+		"kind.Freeze.Fence); result == nil",
+		"kind.Freeze.Fence); result == nil || kind.Freeze.Fence < u.GetMesh(group.Mesh).Fence",
 		DurableReceipts,
 	},
 	{

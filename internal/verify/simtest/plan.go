@@ -184,19 +184,21 @@ func (p *Plan) drawEnvironment(random *rand.Rand) {
 	p.DropoutPercent, p.StragglerPercent = drawElement(random, 0, 0, 3, 10), drawElement(random, 0, 5, 10)
 	// If the meters agreed with the servers on a distant time, nothing could recognize it as wrong.
 	*drawElement(random, &p.MaxServerClockStep, &p.MaxMeterClockStep) = maxClockStep
-	p.drawLinks(random)
+	p.drawLinks(random, 25)
 }
 
 // drawLinks scales real links with the timing.
-func (p *Plan) drawLinks(random *rand.Rand) {
-	if drawChance(random, 40) {
-		p.Mesh.FrameOverheadBytes = 160
-		p.Mesh.BitsPerSecond = drawElement(random, 30_000, 60_000, 150_000) * int(longTiming.Cutoff/p.Timing.Cutoff)
-	}
-	if drawChance(random, 25) {
-		p.Mesh.NATTimeout = p.Timing.Cutoff * 2 / 3
+func (p *Plan) drawLinks(random *rand.Rand, natPercent int) {
+	rates := []int{30_000, 60_000, 150_000}
+	if p.Mesh = (MeshLink{}); drawChance(random, natPercent) {
+		// The keepalives of 30 holders to 5 replicas alone take 21 kbit/s.
+		p.Mesh.NATTimeout, rates = p.Timing.Cutoff*2/3, rates[2:]
 	} else {
 		p.Mesh.MulticastCost = drawElement(random, 0, 0, 1, 3)
+	}
+	if drawChance(random, 40) {
+		p.Mesh.FrameOverheadBytes = 160
+		p.Mesh.BitsPerSecond = drawElement(random, rates...) * int(longTiming.Cutoff/p.Timing.Cutoff)
 	}
 	if drawChance(random, 20) {
 		p.Backhaul.BaseDelay = drawDuration(random, p.Timing.Cutoff/60)
@@ -208,9 +210,7 @@ func (p *Plan) drawLinks(random *rand.Rand) {
 func (p *Plan) drawFailovers(random *rand.Rand) {
 	p.Timing, p.Scheme, p.CenterCount = shortTiming, scheme.ElGamal, 3
 	p.drawEnvironment(random)
-	if drawChance(random, 50) {
-		p.Mesh.NATTimeout, p.Mesh.MulticastCost = p.Timing.Cutoff*2/3, 0
-	}
+	p.drawLinks(random, 60)
 	p.MeterCounts, p.DarkAfterReceiptPercent = []int{drawElement(random, 20, 30)}, drawElement(random, 0, 5)
 	p.DropoutPercent, p.Radio.LossPercent = 3, random.IntN(12)
 	p.IntervalCount, p.EpisodeCount = 5, 2+random.IntN(5)
