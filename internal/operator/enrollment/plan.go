@@ -167,6 +167,9 @@ func (p *planner) buildPlan() (*Plan, error) {
 		}
 		if len(n.members) == 0 {
 			plan.Warnings = append(plan.Warnings, fmt.Sprintf("neighborhood %q closes", n.Id))
+		} else if n.nextChange != 0 && n.previous.IsClosing() {
+			plan.Warnings = append(plan.Warnings, fmt.Sprintf("neighborhood %q closes at %s; add any meter that joins "+
+				"it now to its next neighborhood from then on", n.Id, p.formatInterval(n.previous.FirstInterval)))
 		}
 		if n.isNew {
 			plan.Placement.Neighborhoods = append(plan.Placement.Neighborhoods, n.Neighborhood)

@@ -31,7 +31,7 @@ func TestBrowser(t *testing.T) {
 }
 
 // generateFleet returns a synthetic, unsigned day. In its last 12 intervals a storm
-// brings 3% of the neighborhoods near the dropout limit or over it. The last three
+// brings 3% of the neighborhoods near the dropout limit or over it. The last four
 // neighborhoods end it overdue, and n7 has a gap of six intervals.
 func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State {
 	firstInterval := apitest.Timing.IntervalAt(time.Date(2027, 1, 6, 19, 30, 0, 0, time.UTC))
@@ -57,8 +57,16 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 			Node: &rpc.FogNode{Node: uint32(node)}, Incarnation: 1, ReplicaCount: 12, MemberCount: 12,
 		})
 	}
-	state.FogNodes[fogNodeCount-1].MemberCount, state.FogNodes[fogNodeCount-2].MemberCount, state.FogNodes[fogNodeCount/
-		3].MemberCount = 0, 0, 9
+	for _, node := range state.FogNodes[fogNodeCount-3:] {
+		node.MemberCount, node.Silent, node.LastContactUnixMs = 0, true, state.Now.Add(-25*time.Minute).UnixMilli()
+	}
+	state.FogNodes[fogNodeCount/3].MemberCount = 9
+	for number := range state.Neighborhoods {
+		for offset := range 3 {
+			replica := uint32((number/4 + fogNodeCount - offset) % fogNodeCount)
+			state.Neighborhoods[number].Replicas = append(state.Neighborhoods[number].Replicas, replica)
+		}
+	}
 
 	random := rand.New(rand.NewPCG(1, 2))
 	stormSize := neighborhoodCount/32 + 4
@@ -72,7 +80,7 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 			missingCount := uint32(min(24, 5*random.ExpFloat64()))
 			stormIndex := number - neighborhoodCount*2/5
 			switch {
-			case step >= 94 && number >= neighborhoodCount-3:
+			case step >= 94 && number >= neighborhoodCount-4:
 				state.OverdueIntervals[uint32(number)] = []uint32{firstInterval + 94, firstInterval + 95}
 				continue
 			case step >= 84 && stormIndex >= 0 && stormIndex < stormSize &&

@@ -30,7 +30,11 @@ export function renderAttention(info, names, totals, overdue) {
       state: "overdue",
       items,
       renderItem: ({ neighborhood, interval_count: count, oldest_interval_start: start }) =>
-        createNeighborhoodButton(names, neighborhood, `${formatCount(count)} since ${formatTime(info, start)}`),
+        createNeighborhoodButton(
+          names,
+          neighborhood,
+          `${formatCount(count)} ${count === 1 ? "total" : "totals"} since ${formatTime(info, start)}`,
+        ),
     }),
   );
   const affectedIDs = new Set(overdueIDs);

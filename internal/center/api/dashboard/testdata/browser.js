@@ -1,64 +1,10 @@
 // Drives the dashboard in Chromium. browser_test.go starts the servers and sets the environment.
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
-import { after, describe, test } from "node:test";
-import { chromium } from "playwright-core";
+import { after, describe } from "node:test";
+import { browser, checkOnScreen, downloadCSV, saveScreenshot, searchName, testPage, waitForText } from "./page.js";
 
-/** @typedef {import("playwright-core").Page} Page */
-
-const { CHROMIUM, FLEET_URL = "", SMALL_FLEET_URL = "", EMPTY_FLEET_URL = "", SCREENSHOT_DIRECTORY } = process.env;
-const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--disable-gpu", "--disable-quic"] });
-
-/**
- * Defines a test that also fails on a script error, a policy violation or a request to another origin.
- * @param {string} name
- * @param {string} url
- * @param {(page: Page) => Promise<void>} runSteps
- */
-function testPage(name, url, runSteps) {
-  test(name, async () => {
-    const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, locale: "en-US", timezoneId: "UTC" });
-    /** @type {string[]} */
-    const problems = [];
-    page.on("pageerror", (error) => problems.push(error.message));
-    page.on(
-      "console",
-      (message) => message.text().includes("Content Security Policy") && problems.push(message.text()),
-    );
-    page.on(
-      "request",
-      (request) => new URL(request.url()).origin !== new URL(url).origin && problems.push(request.url()),
-    );
-    await page.goto(url);
-    await runSteps(page).finally(() => page.close());
-    assert.deepEqual(problems, []);
-  });
-}
-
-/** @type {(page: Page, selector: string, text: string | RegExp) => Promise<void>} */
-const waitForText = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
-
-/** @type {(page: Page, name: string) => Promise<unknown>} */
-const saveScreenshot = (page, name) => page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/${name}.png`, fullPage: true });
-
-/** @type {(page: Page, name: string) => Promise<void>} */
-async function searchName(page, name) {
-  await page.fill("#search", name);
-  await page.keyboard.press("Enter");
-}
-
-/** @type {(page: Page, selector: string) => Promise<void>} */
-async function checkOnScreen(page, selector) {
-  const box = await page.locator(selector).boundingBox();
-  assert.ok(box && box.y >= 0 && box.y + box.height <= (page.viewportSize()?.height ?? 0), JSON.stringify(box));
-}
-
-/** @type {(page: Page) => Promise<string>} */
-async function downloadCSV(page) {
-  const [download] = await Promise.all([page.waitForEvent("download"), page.click("#download")]);
-  return readFile(await download.path(), "utf8");
-}
+const { FLEET_URL = "", SMALL_FLEET_URL = "", EMPTY_FLEET_URL = "" } = process.env;
 
 describe("dashboard", () => {
   after(() => browser.close());
@@ -66,14 +12,14 @@ describe("dashboard", () => {
   testPage("shows 4,800 neighborhoods on one screen, with every reason", FLEET_URL, async (page) => {
     await waitForText(page, "#history-note", "Of 96 intervals, 0 without a total (shaded) and 18 with a partial sum");
     assert.equal(new URL(page.url()).hash, "");
-    assert.deepEqual((await page.locator("#summary strong").allTextContents()).slice(1, 4), ["4,775", "22", "6"]);
-    for (const [state, expectedCount] of Object.entries({ cell: 4800, withheld: 22, "near-limit": 132, overdue: 3 })) {
+    assert.deepEqual((await page.locator("#summary strong").allTextContents()).slice(1, 4), ["4,774", "22", "8"]);
+    for (const [state, expectedCount] of Object.entries({ cell: 4800, withheld: 22, "near-limit": 132, overdue: 4 })) {
       assert.equal(await page.locator(`#fleet-grid .${state}`).count(), expectedCount, state);
     }
     const lastCell = await page.locator("#fleet-grid .cell").last().boundingBox();
     assert.ok(lastCell && lastCell.width >= 6 && lastCell.y < 700, JSON.stringify(lastCell));
-    await waitForText(page, ".notice.overdue", "n4797 2 since Jan 7, 19:00");
-    await waitForText(page, "#fog-legend", "1,197 serving1 degraded2 down");
+    await waitForText(page, ".notice.overdue", "n4797 2 totals since Jan 7, 19:00");
+    await waitForText(page, "#fog-legend", "1,196 serving1 degraded3 down");
     await waitForText(page, ".notice.withheld", "Repair the missing meters");
     await waitForText(page, "#findings", /Repair or swap the meters.*n9 .* meter-9-4/);
     await waitForText(page, "#findings", "fog-2 Its clock is 41 s ahead.");
@@ -103,7 +49,7 @@ describe("dashboard", () => {
     await page.click("#load-chart .u-over", { position: { x: 8, y: 40 } });
     await waitForText(page, "#interval-label", /13:30\s–\s13:45/);
     assert.equal(await page.locator(".notice.withheld").count(), 0);
-    await waitForText(page, "#summary", "Overdue now6");
+    await waitForText(page, "#summary", "Overdue now8");
     await page.click("#next");
     await waitForText(page, "#interval-label", /13:45\s–\s14:00/);
     await page.click("#live");

@@ -1,0 +1,45 @@
+// Watches a running cluster, the trial of docs/grid.md, while all its fog nodes are paused.
+
+import { after, describe } from "node:test";
+import { browser, checkOnScreen, saveScreenshot, searchName, testPage, waitForText } from "./page.js";
+
+/** CENTER_URLS has a dashboard for each center node. */
+const { CENTER_URLS = "", FOG_PROCESS_IDS = "" } = process.env;
+const urls = CENTER_URLS.split("\n");
+
+/** @param {"SIGSTOP" | "SIGCONT"} signal */
+function signalFogNodes(signal) {
+  for (const id of FOG_PROCESS_IDS.match(/\d+/g) ?? []) process.kill(Number(id), signal);
+}
+
+describe("outage", () => {
+  after(() => browser.close());
+
+  testPage("shows a healthy cluster", urls[0], async (page) => {
+    await waitForText(page, "#fog-legend", "3 serving");
+    await waitForText(page, "#summary", "Published4");
+    await saveScreenshot(page, "cluster");
+    signalFogNodes("SIGSTOP");
+  });
+
+  for (const [index, url] of urls.entries()) {
+    testPage(`warns on center-${index}`, url, async (page) => {
+      await waitForText(page, "#warning", /Fog nodes down: 3 of 3.*no replica left.*: 4/);
+    });
+  }
+
+  testPage("keeps count of overdue totals, and follows the recovery", urls[0], async (page) => {
+    await waitForText(page, ".notice.overdue", /elm [3-9] totals since/);
+    await waitForText(page, "#fog-failures", /fog-0 \(north\) is down.*Last contact.*elm no replica left/);
+    await saveScreenshot(page, "outage");
+    await page.setViewportSize({ width: 390, height: 800 });
+    await searchName(page, "EL");
+    await waitForText(page, "#history-title", "neighborhood elm");
+    for (const selector of ["#warning", "#load-chart"]) await checkOnScreen(page, selector);
+    await page.hover("#fog-grid .cell");
+    await waitForText(page, "#tooltip", "down");
+    signalFogNodes("SIGCONT");
+    await waitForText(page, "#tooltip", "serving");
+    await waitForText(page, "#summary", "Overdue now0");
+  });
+});
