@@ -1,0 +1,31 @@
+package service_test
+
+import (
+	"strings"
+	"testing"
+
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+func TestNodeWithoutTheRotatedKeysRefusesTheRosterAndStops(t *testing.T) {
+	current := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10))
+	current.Deployment.PreviousCenterKeys = make([]deployment.PreviousCenterKeys, 1)
+	spec := centertest.NewSpec(0, 10)
+	spec.Epoch, spec.Version, spec.FirstInterval = 2, 2, spec.FirstInterval+10
+	change := &rpc.ApplyRequest{Rosters: [][]byte{current.SignRoster(spec)}}
+	outdated := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10))
+	schemetest.Must(current.CommitChange(change))
+
+	_, proposeErr := outdated.CommitChange(change)
+	_, applyErr := outdated.Ledger().Apply(outdated.Store, uint64(len(current.Log)), current.Log[len(current.Log)-1])
+	for step, err := range map[string]error{
+		"propose": proposeErr, "apply": applyErr, "reload": outdated.Ledger().Reload(current.Store),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "lacks the center's keys of serial 1") {
+			t.Errorf("%s: error is %v, expected it to name the missing keys", step, err)
+		}
+	}
+}
