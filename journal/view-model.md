@@ -1,5 +1,7 @@
 # Model-checking the fog views
 
+Views and this model have since been replaced: see [leadership-model.md](leadership-model.md).
+
 ## The problem
 
 The view rules had been checked once, in a symmetric form in which any replica acks and a majority seals, with 3

@@ -16,9 +16,8 @@ import (
 
 const (
 	// clockPollPeriod bounds the time in which a corrected clock takes effect.
-	clockPollPeriod = 250 * time.Millisecond
-	// fogClockPollPeriod is longer, because the response has an entry for each fog node.
-	fogClockPollPeriod = time.Second
+	clockPollPeriod       = time.Second
+	clockMembershipPeriod = 250 * time.Millisecond
 )
 
 // clockServer serves the other center nodes.
@@ -27,11 +26,11 @@ type clockServer struct {
 	clock *clock.Clock
 }
 
-func (s *clockServer) ReadClocks(ctx context.Context, request *rpc.ReadClocksRequest) (*rpc.ReadClocksResponse, error) {
+func (s *clockServer) ReadClocks(ctx context.Context, _ *rpc.ReadClocksRequest) (*rpc.ReadClocksResponse, error) {
 	if _, err := transport.RequireRole(ctx, pki.RoleCenter); err != nil {
 		return nil, err
 	}
-	return s.clock.ReadClocks(request), nil
+	return s.clock.ReadClocks(), nil
 }
 
 func newClock(h host.Host) *clock.Clock {
@@ -94,21 +93,17 @@ func (n *node) pollClock(ctx context.Context, h host.Host, peer clockPeer) {
 		return
 	}
 	defer connection.Close()
-	var fogPolledAt time.Time
 	readClocks := func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, clock.MaxSkew)
 		defer cancel()
 		start := time.Now()
-		request := &rpc.ReadClocksRequest{IncludeFogNodes: start.Sub(fogPolledAt) >= fogClockPollPeriod}
+		request := &rpc.ReadClocksRequest{}
 		response, err := rpc.NewClockClient(connection).ReadClocks(ctx, request, grpc.WaitForReady(true))
 		if err != nil {
 			return
 		}
 		n.clock.RecordPeerResponse(peer.node, response, time.Since(start))
-		if request.IncludeFogNodes {
-			fogPolledAt = start
-			n.updateClockPeers()
-		}
+		n.updateClockPeers()
 	}
 	readClocks(ctx)
 	_ = runPeriodically(ctx, clockPollPeriod, readClocks)

@@ -116,16 +116,14 @@ func (c *Clock) GetContactAge(node uint32) (age time.Duration, found bool) {
 }
 
 // ReadClocks returns the response to another center node.
-func (c *Clock) ReadClocks(request *rpc.ReadClocksRequest) *rpc.ReadClocksResponse {
+func (c *Clock) ReadClocks() *rpc.ReadClocksResponse {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	response, now := &rpc.ReadClocksResponse{UnixMs: c.readWall().UnixMilli()}, c.readMonotonic()
-	if request.IncludeFogNodes {
-		for node, latest := range c.directFogReadings {
-			response.FogNodes = append(response.FogNodes, &rpc.FogClockReading{
-				Node: node, UnixMs: latest.unixMs, AgeMs: (now - latest.takenAt).Milliseconds(),
-			})
-		}
+	for node, latest := range c.directFogReadings {
+		response.FogNodes = append(response.FogNodes, &rpc.FogClockReading{
+			Node: node, UnixMs: latest.unixMs, AgeMs: (now - latest.takenAt).Milliseconds(),
+		})
 	}
 	return response
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 const day = 24 * time.Hour
@@ -41,7 +39,7 @@ func (c *cluster) exchangeReadings(runningCount int) {
 				continue
 			}
 			if peers = append(peers, uint32(peer)); peer < runningCount {
-				clock.RecordPeerResponse(uint32(peer), other.ReadClocks(&rpc.ReadClocksRequest{IncludeFogNodes: true}),
+				clock.RecordPeerResponse(uint32(peer), other.ReadClocks(),
 					0)
 			}
 		}
@@ -97,7 +95,7 @@ func TestTimeFollowsAMajorityAndReturnsWithIt(t *testing.T) {
 
 func TestClockIsSynchronizedOnlyAfterAMajorityHasAnsweredPromptly(t *testing.T) {
 	c := newCluster(5)
-	c.clocks[0].RecordPeerResponse(4, c.clocks[4].ReadClocks(&rpc.ReadClocksRequest{}), time.Minute)
+	c.clocks[0].RecordPeerResponse(4, c.clocks[4].ReadClocks(), time.Minute)
 	if c.exchangeReadings(2); c.clocks[0].IsSynchronized() {
 		t.Error("2 of 5 clocks and a delayed response count as a majority")
 	}

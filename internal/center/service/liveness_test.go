@@ -7,7 +7,6 @@ import (
 	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func TestStatusNoticesFogNodesThatStopCallingAnotherCenterNode(t *testing.T) {
@@ -31,7 +30,7 @@ func TestStatusNoticesFogNodesThatStopCallingAnotherCenterNode(t *testing.T) {
 		for _, node := range step.callers {
 			called.RecordFogRequest(node, 0)
 		}
-		local.RecordPeerResponse(1, called.ReadClocks(&rpc.ReadClocksRequest{IncludeFogNodes: true}), 0)
+		local.RecordPeerResponse(1, called.ReadClocks(), 0)
 		status := schemetest.Must(s.GetStatus(c.Store, 0, readWall()))
 		actual := [...]uint32{status.FindingCounts["fog_node_down"], status.ActiveGroupCount, status.CompleteGroupCount}
 		expected := [...]uint32{step.expectedDownCount, step.expectedActiveCount, step.expectedFullCount}

@@ -19,8 +19,10 @@ const maxListedMeters = 20
 // every neighborhood serves.
 func (c *Client) WaitUntilHealthy(ctx context.Context) error {
 	return c.waitUntil(ctx, func() (string, error) {
-		if obstacle := c.findUnreadyCenter(ctx, func(*rpc.CenterNode) bool { return true }); obstacle != "" {
-			return obstacle, nil
+		if unmetCondition := c.findUnreadyCenter(ctx, func(*rpc.CenterNode) bool {
+			return true
+		}); unmetCondition != "" {
+			return unmetCondition, nil
 		}
 		status, err := c.FetchStatus(ctx, 0)
 		if err != nil || status.CompleteGroupCount == status.NeighborhoodCount {

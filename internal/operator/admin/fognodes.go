@@ -164,7 +164,7 @@ func (c *Client) DrainFogNode(
 	return directory.RetireIdentity(newFogIdentity(node))
 }
 
-func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer) (obstacle string, err error) {
+func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer) (unmetCondition string, err error) {
 	topology, old, err := c.fetchFogNode(ctx, node)
 	if err != nil || !slices.ContainsFunc(topology.Meshes, func(status *rpc.MeshStatus) bool {
 		return slices.Contains(status.Mesh.Replicas, node)
@@ -200,7 +200,9 @@ func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer
 }
 
 // describeHandover says what keeps node from being removed, or returns "".
-func (c *Client) describeHandover(ctx context.Context, node uint32, before Topology) (obstacle string, err error) {
+func (c *Client) describeHandover(
+	ctx context.Context, node uint32, before Topology,
+) (unmetCondition string, err error) {
 	after, err := c.FetchMeshes(ctx)
 	for _, status := range after.GetMeshes() {
 		previous := before.findMesh(status.Mesh.Number).GetMesh().GetReplicas()

@@ -1991,7 +1991,7 @@ func (x *CenterNode) GetConnected() bool {
 // Finding is a condition of a neighborhood, mesh or node that needs an operator's attention.
 type Finding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// docs/operations.md lists the kinds.
+	// Such as no_leader, overdue or clock_skew. GetStatusResponse.finding_counts has all.
 	Kind           string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	NeighborhoodId string `protobuf:"bytes,2,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
 	Detail         string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`

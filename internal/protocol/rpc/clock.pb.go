@@ -24,10 +24,9 @@ const (
 )
 
 type ReadClocksRequest struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	IncludeFogNodes bool                   `protobuf:"varint,1,opt,name=include_fog_nodes,json=includeFogNodes,proto3" json:"include_fog_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadClocksRequest) Reset() {
@@ -58,13 +57,6 @@ func (x *ReadClocksRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReadClocksRequest.ProtoReflect.Descriptor instead.
 func (*ReadClocksRequest) Descriptor() ([]byte, []int) {
 	return file_clock_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *ReadClocksRequest) GetIncludeFogNodes() bool {
-	if x != nil {
-		return x.IncludeFogNodes
-	}
-	return false
 }
 
 type ReadClocksResponse struct {
@@ -186,9 +178,8 @@ var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
 	"\n" +
-	"\vclock.proto\x12\tfogsum.v1\"?\n" +
-	"\x11ReadClocksRequest\x12*\n" +
-	"\x11include_fog_nodes\x18\x01 \x01(\bR\x0fincludeFogNodes\"f\n" +
+	"\vclock.proto\x12\tfogsum.v1\"\x13\n" +
+	"\x11ReadClocksRequest\"f\n" +
 	"\x12ReadClocksResponse\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\tfog_nodes\x18\x02 \x03(\v2\x1a.fogsum.v1.FogClockReadingR\bfogNodes\"U\n" +

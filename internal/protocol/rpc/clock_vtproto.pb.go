@@ -24,7 +24,6 @@ func (m *ReadClocksRequest) CloneVT() *ReadClocksRequest {
 		return (*ReadClocksRequest)(nil)
 	}
 	r := new(ReadClocksRequest)
-	r.IncludeFogNodes = m.IncludeFogNodes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -108,16 +107,6 @@ func (m *ReadClocksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IncludeFogNodes {
-		i--
-		if m.IncludeFogNodes {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -226,9 +215,6 @@ func (m *ReadClocksRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.IncludeFogNodes {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -300,26 +286,6 @@ func (m *ReadClocksRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ReadClocksRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IncludeFogNodes", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IncludeFogNodes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

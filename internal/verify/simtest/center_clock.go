@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
@@ -28,9 +27,8 @@ func (c *centerNode) pollClocks() {
 
 func (c *centerNode) pollClock(peer *centerNode) {
 	s, sentAt, receiver := c.sim, c.sim.now, c.clock
-	request := &rpc.ReadClocksRequest{IncludeFogNodes: c.getMonotonicTime()%time.Second < clockPollPeriod}
 	s.sendMessage(&c.process, &peer.process, func() {
-		response := peer.clock.ReadClocks(request)
+		response := peer.clock.ReadClocks()
 		s.sendMessage(&peer.process, &c.process, func() {
 			receiver.RecordPeerResponse(peer.number, response, s.now-sentAt)
 		})
