@@ -168,11 +168,7 @@ func (m *Meter) sendReports(now Time, out *Output) {
 			}
 		}
 	}
-	if overdue == nil || !m.checkDue(now, m.backlogDue) {
-		return
-	}
-	if m.getLink().ContentionWindow == 0 ||
-		(age < timing.Deadline || m.checkDueWhenIdle(now, &m.backlogDue)) && m.contend(now) {
+	if overdue != nil && m.checkDue(now, m.backlogDue) && m.contend(now) {
 		m.emitReport(overdue, m.startAttempt(now, &overdue.timer, overdue.epoch.neighborhood), out)
 		m.backlogDue = overdue.timer.due
 	}
@@ -227,7 +223,7 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		return nil // a duplicate or a replay
 	}
 	m.observeGeneration(now, n, ack.Generation)
-	m.backlogDue, m.contention.isUnanswered = now.Monotonic+m.drawJitter(timing.RadioTimeout()/2), false
+	m.backlogDue, m.contention.unansweredCount = now.Monotonic+m.drawJitter(timing.RadioTimeout()/2), 0
 	switch report := &m.pending[index]; ack.Status {
 	case wire.StatusIncluded:
 		if err := m.handleOffsetsStored(e); err != nil {

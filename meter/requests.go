@@ -24,13 +24,14 @@ type reportRequest struct {
 func (m *Meter) handleReportRequest(
 	now Time, n *neighborhood, replica int, header wire.Header, request wire.ReportRequest, delay time.Duration,
 ) {
-	m.observeRequestGeneration(now, n, request)
+	m.observeRoster(now, n, header, request)
 	open := reportRequest{interval: request.Interval, isOpen: true, due: now.Monotonic + delay}
 	if request.ExpectsReading {
 		open.refusal = header
 		open.refusal.Type = wire.TypeNoReport
 	}
-	n.leader, m.backlogDue = uint8(replica), max(m.backlogDue, open.due+m.getTiming().MaxBackoff())
+	n.leader, m.backlogDue = uint8(replica),
+		max(m.backlogDue, open.due+m.getTiming().MaxBackoff()+n.route.Link.ContentionWindow/2)
 	// The first element waits for the newest reading, while the second serves the backlog.
 	if first := &n.requests[0]; !first.isOpen || first.interval <= request.Interval {
 		*first = open
@@ -39,11 +40,17 @@ func (m *Meter) handleReportRequest(
 	}
 }
 
-// observeRequestGeneration ignores a request that may be an old one.
-func (m *Meter) observeRequestGeneration(now Time, n *neighborhood, request wire.ReportRequest) {
+// observeRoster uses what a request shows of the fog's roster. Its header names the epoch in
+// force, so the reading need not wait for a sync. An old request may be a replay, and is ignored.
+func (m *Meter) observeRoster(now Time, n *neighborhood, header wire.Header, request wire.ReportRequest) {
 	_, isPending := m.findPendingReport(request.Interval)
-	if isPending || request.Interval+1 >= m.deployment.Timing.IntervalAt(now.Wall) {
-		m.observeGeneration(now, n, request.Generation)
+	openInterval := m.deployment.Timing.IntervalAt(now.Wall)
+	if !isPending && request.Interval != openInterval && request.Interval+1 != openInterval {
+		return
+	}
+	m.observeGeneration(now, n, request.Generation)
+	if e := m.findEpoch(request.Interval); e != nil && e == n.findEpochByNumber(header.Epoch) {
+		n.confirmedThrough = max(n.confirmedThrough, request.Interval)
 	}
 }
 
@@ -92,13 +99,11 @@ func (m *Meter) receiveMulticast(now Time, n *neighborhood, header wire.Header, 
 	case wire.TypeReportRequest:
 		request, err := wire.ParseReportRequest(multicast.Body)
 		delay, isListed := request.FindDelay(e.slot)
-		if err != nil || !isListed && e.isConfirmed(request.Interval) {
+		if err != nil || !isListed {
 			return nil
 		}
-		if replica, ok := m.authenticateMulticast(n, multicast); ok && isListed {
+		if replica, ok := m.authenticateMulticast(n, multicast); ok {
 			m.handleReportRequest(now, n, replica, header, request, delay)
-		} else if ok {
-			m.observeRequestGeneration(now, n, request)
 		}
 	case wire.TypeAck:
 		ack, err := wire.ParseAck(multicast.Body)

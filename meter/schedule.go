@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -56,7 +57,9 @@ func (m *Meter) getTiming() Timing { return m.getLink().ApplyTiming(m.deployment
 func (m *Meter) drawRetryTime(now Time, interval uint32, delay time.Duration) time.Duration {
 	timing := m.getTiming()
 	remaining := min(max(timing.CloseTime(interval).Add(delay).Sub(now.Wall), 0), 2*timing.Deadline)
-	return now.Monotonic + remaining + 2*timing.RadioTimeout() + m.drawJitter(timing.MaxBackoff()/2)
+	// An overloaded mesh needs a part of the contention window more.
+	margin := 2*timing.RadioTimeout() + m.getLink().ContentionWindow/2
+	return now.Monotonic + remaining + margin + m.drawJitter(timing.MaxBackoff()/2)
 }
 
 // drawJitter returns a uniform duration in [0, limit].
@@ -138,8 +141,8 @@ type contention struct {
 	due time.Duration
 	// servedUntil is the time until which the meter may answer the fog without a delay.
 	servedUntil time.Duration
-	// isUnanswered means that the last datagram has had no reply, which doubles the window.
-	isUnanswered bool
+	// unansweredCount is the number of datagrams since the last reply. Each doubles the window.
+	unansweredCount uint8
 }
 
 // markServed records a reply in an exchange that the fog has admitted.
@@ -148,21 +151,22 @@ func (m *Meter) markServed(now Time) {
 }
 
 // contend reports whether a datagram that is otherwise due may be sent now. If not, it
-// schedules a wake-up.
+// schedules a wake-up. On a slow mesh, only a meter without a roster sends while reports are collected.
 func (m *Meter) contend(now Time) bool {
 	c, window := &m.contention, m.getLink().ContentionWindow
 	if window == 0 || now.Monotonic < c.servedUntil {
 		return true
 	}
-	if c.isUnanswered {
-		window *= 2
+	hasRoster, maxDoublings := m.countEnrolledEpochs() > 0, uint8(1)
+	if hasRoster {
+		maxDoublings = deployment.MaxContentionDoublings
 	}
 	if c.due == 0 || c.due < now.Monotonic-m.getTiming().RadioTimeout() {
-		c.due = now.Monotonic + 1 + m.drawJitter(window)
+		c.due = now.Monotonic + 1 + m.drawJitter(window<<c.unansweredCount)
 	}
-	if !m.checkDue(now, c.due) {
+	if !m.checkDue(now, c.due) || hasRoster && window > m.getTiming().Cutoff && !m.checkDueWhenIdle(now, &c.due) {
 		return false
 	}
-	c.due, c.isUnanswered = 0, true
+	c.due, c.unansweredCount = 0, min(c.unansweredCount+1, maxDoublings)
 	return true
 }

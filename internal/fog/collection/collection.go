@@ -42,8 +42,9 @@ type Conditions struct {
 	Now    time.Duration
 	// CloseAt is the close of the interval.
 	CloseAt time.Duration
-	// SealMargin is the time from a seal until its total is readable, if all is slow.
-	SealMargin time.Duration
+	// SealMargin is the time from a seal until its total is readable, if all is slow, and
+	// MinSealMargin is that time if nothing is lost.
+	SealMargin, MinSealMargin time.Duration
 	// IsScheduled means that meters send reports only on request.
 	IsScheduled bool
 	// RetryCycle is the time in which a meter that hears nothing tries every replica.

@@ -39,7 +39,7 @@ func (c *Collection) canSeal(conditions *Conditions) bool {
 		if conditions.Now < conditions.getQuietTime() {
 			return false
 		}
-	} else if conditions.Now >= conditions.GetLastSealTime() {
+	} else if conditions.isLastMoment() {
 		return true
 	}
 	for index := range c.missing {
@@ -80,6 +80,13 @@ func (c *Collection) isDropout(conditions *Conditions, m *meter) bool {
 // GetLastSealTime returns the last moment at which a seal meets the deadline.
 func (c *Conditions) GetLastSealTime() time.Duration {
 	return c.CloseAt + min(c.Timing.WithholdDelay(), max(c.Timing.Deadline-c.SealMargin, c.Timing.Cutoff))
+}
+
+// isLastMoment reports whether leaving out live meters is needed, and enough, to meet the deadline.
+// After an outage that outlasted the cutoff, a complete total is preferred.
+func (c *Conditions) isLastMoment() bool {
+	return c.UpSince <= c.CloseAt+c.Timing.Cutoff &&
+		c.Now >= c.GetLastSealTime() && c.Now < c.CloseAt+c.Timing.Deadline-c.MinSealMargin
 }
 
 func (c *Conditions) getServiceStart() time.Duration {

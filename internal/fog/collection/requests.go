@@ -62,15 +62,16 @@ func (b *Batch) hasAnswer() bool {
 	return b.answeredCount > 0 || slices.ContainsFunc(b.Controls, func(isAnswered *bool) bool { return *isAnswered })
 }
 
-// getExpiry ends a multicast batch early if it begins with silence. The request was then
-// probably lost, and all its airtime would be idle.
+// getExpiry ends a multicast batch early while under an eighth of its meters answer. The request
+// was then probably lost, and all its airtime would be idle.
 func (b *Batch) getExpiry() time.Duration {
 	if b.answeredCount == b.askedCount {
 		return b.Start
-	} else if b.IsMulticast && b.answeredCount == 0 && b.End > b.Start+b.Timeout/2 {
-		return b.Start + b.Timeout*3/2
+	} else if !b.IsMulticast {
+		return b.End + b.Timeout
 	}
-	return b.End + b.Timeout
+	spacing := (b.End - b.Start) / time.Duration(b.askedCount)
+	return min(b.End, b.Start+b.Timeout/2+8*time.Duration(b.answeredCount)*spacing) + b.Timeout
 }
 
 // getFirstRequestTime returns the time from which meters are asked. Unless they wait for
@@ -219,9 +220,9 @@ func (c *Collection) Advance(conditions *Conditions, loss float64) (feedback Fee
 		if conditions.Now < batch.getExpiry() {
 			return false
 		}
+		feedback.Unused += max(batch.End-conditions.Now, 0)
 		if batch.answeredCount == 0 {
 			c.silentCount++
-			feedback.Unused += max(batch.End-conditions.Now, 0)
 		} else if batch.weight >= minYieldWeight {
 			feedback.Yield = float64(batch.answeredCount) / batch.weight
 		}
@@ -290,5 +291,5 @@ func (c *Collection) IsUnlikely() bool {
 	if c.MeetsFloor() {
 		return false
 	}
-	return c.silentCount >= 2 || c.exceedsLimit(func(m *meter) bool { return m.isAbsent() })
+	return c.silentCount >= 3 || c.exceedsLimit(func(m *meter) bool { return m.isAbsent() })
 }

@@ -4,14 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// probing is the state of the probe rounds that no batch of requests accompanies.
+// probing decides when a leader probes its meters, and which.
 type probing struct {
 	lastRoundAt, nextRoundAt time.Duration
+	// controls are the probes that accompany unicast requests until controlsExpireAt.
+	controls         []*bool
+	controlsExpireAt time.Duration
 	// cursor rotates through the neighborhoods and their meters.
 	cursor int
 }
@@ -70,8 +74,21 @@ func (l *leader) setGateway(node uint32) {
 		l.conditions.GatewaySince = l.node.now
 		l.node.center.requestPoll() // the same fault may have cut this node off from the center
 	}
-	l.gateway = node
+	l.gateway, l.probing.controlsExpireAt = node, 0
 	l.scheduler.ResetBaseDelay()
+}
+
+// requestControls returns the controls of a unicast batch. On a slow mesh batches are small,
+// so those of one timeout share them.
+func (l *leader) requestControls() []*bool {
+	p := &l.probing
+	if !l.isScheduled || l.node.now >= p.controlsExpireAt {
+		p.controls, p.controlsExpireAt = nil, l.node.now+l.monitor.GetTimeout()
+		for _, probe := range l.sendProbes(collection.ControlCount) {
+			p.controls = append(p.controls, &probe.IsAnswered)
+		}
+	}
+	return p.controls
 }
 
 // sendProbes sends up to count probes.

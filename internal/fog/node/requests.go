@@ -122,9 +122,7 @@ func (l *leader) requestByUnicast(class scheduler.Class, t *total, request wire.
 		}
 	}
 	if batch != nil && request.ExpectsReading {
-		for _, probe := range l.sendProbes(collection.ControlCount) {
-			batch.Controls = append(batch.Controls, &probe.IsAnswered)
-		}
+		batch.Controls = l.requestControls()
 		batch.End = l.book(class, 0)
 	}
 	return batch

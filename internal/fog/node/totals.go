@@ -146,7 +146,8 @@ func (l *leader) updateConditions() {
 		}
 	}
 	replicaCount := time.Duration(len(l.mesh.state.Mesh.Replicas))
-	c.RetryCycle = max(l.timing.Deadline+l.timing.MaxBackoff(), replicaCount*(l.timing.MaxBackoff()+2*window))
+	c.RetryCycle = max(l.timing.Deadline+l.timing.MaxBackoff(),
+		replicaCount*(l.timing.MaxBackoff()+window<<deployment.MaxContentionDoublings))
 	if window > 0 { // the meters then retry only while the radio is idle
 		start, end := l.timing.IdlePeriod()
 		c.RetryCycle = start + time.Duration(float64(c.RetryCycle)*float64(l.timing.Interval)/float64(end-start))
@@ -184,6 +185,7 @@ func (l *leader) advanceTotal(t *total) {
 	if l.scheduler.Release(feedback.Unused); feedback.Yield > 0 {
 		l.scheduler.SetYield(feedback.Yield, l.monitor.GetLoss())
 	}
+	conditions.MinSealMargin = l.scheduler.GetAirtime(l.estimateRecoveryCost(t.epoch) * 2 / 3)
 	decision := t.Decide(conditions)
 	_, hasMeterTime := l.meterClock.GetSampleTime()
 	isDecided := decision == collection.SealComplete || hasMeterTime && (decision == collection.Seal ||

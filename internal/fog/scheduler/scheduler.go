@@ -36,7 +36,10 @@ const (
 )
 
 // minSendFraction is a little below that of a mesh at the dropout limit with 10% loss.
-const minSendFraction = 0.78
+const minSendFraction = 0.8
+
+// sendFractionMargin keeps the error of a yield from building up a queue over a long batch.
+const sendFractionMargin = 0.02
 
 // Config is what the operator knows of the radio.
 type Config struct {
@@ -157,7 +160,7 @@ func (s *Scheduler) BookUnrequested(now time.Duration, class Class, cost int) {
 // trip. The others did not all use their airtime, so the next batches are overbooked. A very
 // low yield may come from congestion, and ends the overbooking.
 func (s *Scheduler) SetYield(yield, loss float64) {
-	if s.sendFraction = min(yield/(1-loss/2), 1); s.sendFraction < minSendFraction {
+	if s.sendFraction = min(yield/(1-loss/2)+sendFractionMargin, 1); s.sendFraction < minSendFraction {
 		s.sendFraction = 1
 	}
 }

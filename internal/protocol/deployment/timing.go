@@ -10,6 +10,9 @@ import (
 // reports and responses: 7 days of 15 minutes. An older pending total expires.
 const RetainedIntervals = 672
 
+// MaxContentionDoublings bounds how often a meter without a reply doubles its contention window.
+const MaxContentionDoublings = 3
+
 // Timing fixes the interval grid, and every protocol timeout scales with it.
 // Interval n covers [n*Interval, (n+1)*Interval) since the Unix epoch.
 type Timing struct {

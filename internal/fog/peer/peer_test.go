@@ -1,0 +1,47 @@
+package peer_test
+
+import (
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+const tolerance, period = 600 * time.Millisecond, 400 * time.Millisecond
+
+// connect returns each node's Peer for the other, after a handshake with the given delay each way.
+func connect(delay time.Duration) (atFirst, atSecond *peer.Peer, now time.Duration) {
+	atFirst, atSecond = peer.New(2, 0, tolerance), peer.New(1, 0, tolerance)
+	for range 2 {
+		atSecond.Receive(now+delay, 20, atFirst.TakeEnvelope(now, 10, period))
+		atFirst.Receive(now+2*delay, 10, atSecond.TakeEnvelope(now+delay, 20, period))
+		now += 2 * delay
+	}
+	return atFirst, atSecond, now
+}
+
+func TestTimeoutFollowsTheRoundTrip(t *testing.T) {
+	for _, delay := range []time.Duration{0, 750 * time.Millisecond} {
+		p, _, now := connect(delay)
+		if expected := period + tolerance + 4*delay; !p.IsReachable() || p.GetExpiry()-now != expected {
+			t.Errorf("delay %s: reachable %t for %s, expected true for %s",
+				delay, p.IsReachable(), p.GetExpiry()-now, expected)
+		}
+	}
+}
+
+func TestMessagesForAnEarlierIncarnationAndRepeatedOnesAreDropped(t *testing.T) {
+	for _, c := range []struct{ incarnation, copyCount, expectedCount int }{{20, 1, 1}, {20, 2, 1}, {21, 1, 0}} {
+		sender, receiver, now := connect(0)
+		sender.Send(&rpc.GroupMessage{})
+		envelope, count := sender.TakeEnvelope(now, 10, period), 0
+		for range c.copyCount {
+			messages, _ := receiver.Receive(now, uint64(c.incarnation), envelope.CloneVT())
+			count += len(messages)
+		}
+		if count != c.expectedCount {
+			t.Errorf("%+v: %d messages were delivered", c, count)
+		}
+	}
+}
