@@ -35,6 +35,8 @@ type Batch struct {
 	// These locate the batch in the feed, whatever the caller does to Totals.
 	previousCursor string
 	rowCount       int
+
+	onRetry func(error)
 }
 
 // FollowFeed iterates over every published and withheld total in commit order,
@@ -63,7 +65,9 @@ func (c *Client) GetIncluded(ctx context.Context, batch Batch) ([]Total, error) 
 	}
 	rows := make(map[totalKey]Total, batch.rowCount)
 	for cursor := batch.previousCursor; len(rows) < batch.rowCount && len(batch.Totals) > 0; {
-		part, err := c.readBatch(ctx, cursor, Query{Included: true, PageSize: batch.rowCount - len(rows)}, nil)
+		part, err := c.readBatch(ctx, cursor, Query{
+			Included: true, PageSize: batch.rowCount - len(rows),
+		}, batch.onRetry)
 		if err != nil {
 			return nil, err
 		}
@@ -103,6 +107,7 @@ func (c *Client) readBatch(ctx context.Context, cursor string, query Query, onRe
 		if len(result.Rows) > 0 {
 			return Batch{
 				Totals: result.Rows, Cursor: result.NextCursor, previousCursor: cursor, rowCount: len(result.Rows),
+				onRetry: onRetry,
 			}, nil
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -88,7 +90,7 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 			if !errors.Is(ctx.Err(), context.Canceled) {
 				p.preferred.CompareAndSwap(int32(index), int32((index+1)%len(p.conns)))
 			}
-			failures <- fmt.Errorf("%s: %w", conn.Target(), cause)
+			failures <- fmt.Errorf("%s: %s", path.Base(conn.Target()), status.Convert(cause).Message())
 		}
 		var failure sync.Once
 		go func() {

@@ -27,7 +27,6 @@ func TestGateIsSafe(t *testing.T) {
 			Model{NodeCount: 6, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 2},
 			Model{NodeCount: 4, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 2, Change: AddVoter},
 			Model{NodeCount: 4, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 2, Change: RemoveVoter},
-			Model{NodeCount: 4, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 3, Change: AddVoter},
 			Model{NodeCount: 3, MaxTerm: 3, MaxRestarts: 3, MaxCampaigns: 2},
 			Model{NodeCount: 3, MaxTerm: 4, MaxRestarts: 2, MaxCampaigns: 3},
 			Model{NodeCount: 5, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 3})

@@ -23,7 +23,8 @@ func (f format) listLineFields() []string {
 // checkHeader fails for a header such as interval_start,kwh, below which every line would be misread.
 func (f format) checkHeader(line string) error {
 	expected := strings.Join(f.listLineFields(), ",")
-	if !strings.HasPrefix(expected+",", strings.ToLower(strings.Join(splitLine(line), ","))+",") {
+	actual := strings.ReplaceAll(strings.ToLower(strings.Join(splitLine(line), ",")), " ", "_")
+	if !strings.HasPrefix(expected+",", actual+",") {
 		return fmt.Errorf("header is %.60q, expected %s; pass a CSV file with --readings", line, expected)
 	}
 	return nil

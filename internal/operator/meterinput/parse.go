@@ -37,7 +37,8 @@ func (f format) listColumns() []table.Column {
 			{Name: "read_at", Synonyms: []string{"interval_end", "timestamp", "time"}},
 			{Name: "wh", Aliases: []string{"import_wh"}, Optional: true},
 			{Name: "kwh", Aliases: []string{"import_kwh"}, Optional: true},
-			{Name: "export_wh", Optional: true}, {Name: "export_kwh", Optional: true},
+			{Name: "export_wh", Aliases: []string{"wh_export", "exported_wh", "received_wh"}, Optional: true},
+			{Name: "export_kwh", Aliases: []string{"kwh_export", "exported_kwh", "received_kwh"}, Optional: true},
 		}
 	}
 	return append(columns, table.Column{Name: "meter", Optional: true}, table.Column{

@@ -6,7 +6,6 @@ package export
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +23,6 @@ import (
 const (
 	checkpointName    = "cursor.json"
 	checkpointVersion = 1
-	dayFileLayout     = time.DateOnly + ".jsonl"
 	// maxIndexedDayCount exceeds the days over which totals settle at one time.
 	maxIndexedDayCount = 16
 )
@@ -33,6 +31,12 @@ type checkpoint struct {
 	FormatVersion int    `json:"format_version"`
 	DeploymentID  string `json:"deployment_id"`
 	Cursor        string `json:"cursor"`
+	// LastSettledAt is the latest of the appended rows.
+	LastSettledAt time.Time `json:"last_settled_at,omitzero"`
+	// These are from the last expiry of a cursor. A row that had settled by then, and
+	// belongs in a file before the oldest, is in a file that the user has removed.
+	OldestFile string    `json:"oldest_file,omitempty"`
+	RewoundAt  time.Time `json:"rewound_at,omitzero"`
 }
 
 type archive struct {
@@ -66,11 +70,47 @@ func (a *archive) writeCursor(cursor string) error {
 	})
 }
 
+func formatFileName(instant time.Time) string { return instant.UTC().Format(time.DateOnly) + ".jsonl" }
+
+// rewindCursor makes the export read the feed from its start.
+func (a *archive) rewindCursor() error {
+	names, err := fs.Glob(os.DirFS(a.directory.Name()), "????-??-??.jsonl")
+	if a.Cursor = ""; len(names) > 0 {
+		a.OldestFile, a.RewoundAt = names[0], a.LastSettledAt
+	}
+	return err
+}
+
+// reserveNewTotals returns those of totals that the archive lacks. The caller must append them.
+func (a *archive) reserveNewTotals(totals []client.Total) (newTotals []client.Total, err error) {
+	for _, total := range totals {
+		name := formatFileName(total.Start)
+		if name < a.OldestFile && !total.SettledAt.After(a.RewoundAt) {
+			continue
+		}
+		if a.rowsByFile[name] == nil {
+			if len(a.rowsByFile) == maxIndexedDayCount {
+				clear(a.rowsByFile)
+			}
+			if a.rowsByFile[name], err = recoverDayFile(a.getPath(name)); err != nil {
+				return nil, err
+			}
+		}
+		if a.rowsByFile[name].add(total.Neighborhood, total.Interval) {
+			newTotals = append(newTotals, total)
+		}
+	}
+	return newTotals, nil
+}
+
 func (a *archive) appendBatch(batch client.Batch) error {
 	totalsByFile := map[string][]*client.Total{}
 	for index, total := range batch.Totals {
-		name := total.Start.UTC().Format(dayFileLayout)
+		name := formatFileName(total.Start)
 		totalsByFile[name] = append(totalsByFile[name], &batch.Totals[index])
+		if total.SettledAt.After(a.LastSettledAt) {
+			a.LastSettledAt = total.SettledAt
+		}
 	}
 	for name, totals := range totalsByFile {
 		if err := a.appendTotals(name, totals); err != nil {
@@ -84,39 +124,36 @@ func (a *archive) appendBatch(batch client.Batch) error {
 }
 
 func (a *archive) appendTotals(name string, totals []*client.Total) error {
-	file, err := os.OpenFile(a.getPath(name), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(a.getPath(name), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if a.rowsByFile[name] == nil {
-		if len(a.rowsByFile) == maxIndexedDayCount {
-			clear(a.rowsByFile)
-		}
-		if a.rowsByFile[name], err = recoverDayFile(file); err != nil {
+	output := bufio.NewWriter(file)
+	writer := NewJSONLinesWriter[client.Total](output)
+	for _, total := range totals {
+		if err := writer.Write(total); err != nil {
 			return err
 		}
 	}
-	var lines bytes.Buffer
-	writer := NewJSONLinesWriter[client.Total](&lines)
-	for _, total := range totals {
-		if a.rowsByFile[name].add(total.Neighborhood, total.Interval) {
-			if err := writer.Write(total); err != nil {
-				return err
-			}
-		}
-	}
-	_, err = lines.WriteTo(file)
-	return errors.Join(err, file.Sync())
+	return errors.Join(output.Flush(), file.Sync())
 }
 
-// recoverDayFile returns the rows of file, and removes a last line that a crash left incomplete.
-func recoverDayFile(file *os.File) (rowSet, error) {
+// recoverDayFile returns the rows of the file at path, and makes them durable. It
+// removes a last line that a crash left incomplete.
+func recoverDayFile(path string) (rowSet, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return rowSet{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
 	rows, reader := rowSet{}, bufio.NewReader(file)
 	for lineNumber, size := 1, int64(0); ; lineNumber++ {
 		line, err := reader.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
-			return rows, file.Truncate(size)
+			return rows, errors.Join(file.Truncate(size), file.Sync())
 		}
 		var key struct {
 			Neighborhood string `json:"neighborhood"`

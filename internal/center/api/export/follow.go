@@ -29,7 +29,8 @@ func FollowFeed(ctx context.Context, c *client.Client, directory string, logger 
 		err = a.copyFeed(ctx, c, logger)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "cursor_expired" {
 			logger.Warn("the cursor has expired, as after a restore; reading the feed from its start")
-			a.Cursor, err = "", nil
+			err = a.rewindCursor()
+			clear(a.rowsByFile) // It may have reserved rows that were not appended.
 		}
 	}
 	if ctx.Err() != nil {
@@ -50,10 +51,17 @@ func (a *archive) copyFeed(ctx context.Context, c *client.Client, logger *slog.L
 	a.DeploymentID = info.DeploymentID
 	logger.Info("following the feed", "directory", a.directory.Name())
 	failureLog := rate.Sometimes{Interval: time.Minute}
-	options := client.FeedOptions{Cursor: a.Cursor, Included: true, OnRetry: func(err error) {
+	options := client.FeedOptions{Cursor: a.Cursor, OnRetry: func(err error) {
 		failureLog.Do(func() { logger.Warn("cannot read the feed", "error", err) })
 	}}
 	for batch, err := range c.FollowFeed(ctx, options) {
+		// The meter lists are most of a row's cost, so only new rows fetch them.
+		if err == nil {
+			batch.Totals, err = a.reserveNewTotals(batch.Totals)
+		}
+		if err == nil {
+			batch.Totals, err = c.GetIncluded(ctx, batch)
+		}
 		if err == nil {
 			err = a.appendBatch(batch)
 		}

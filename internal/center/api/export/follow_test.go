@@ -97,6 +97,18 @@ func TestContinuousExportHasNoGapOrDuplicate(t *testing.T) {
 	})
 	followFeed(t, cluster, ".")
 	checkArchive(3, 3)
+
+	// The user has removed the first day, and a total of the day before it settles late.
+	apitest.RequireNoError(t, os.Remove("2027-01-03.jsonl"))
+	cluster.Stores[1].Update(func(s *apitest.State) {
+		s.History++
+		s.Publish(0, midnight-100, 7)
+		s.Outcomes[len(s.Outcomes)-1].SettledUnixMs = s.Now.Add(time.Hour).UnixMilli()
+	})
+	followFeed(t, cluster, ".")
+	if names, _ := filepath.Glob("*.jsonl"); !slices.Equal(names, []string{"2027-01-02.jsonl", "2027-01-04.jsonl"}) {
+		t.Errorf("files are %v, expected that of the late total and not the removed one", names)
+	}
 }
 
 func TestContinuousExportRefusesTheArchiveOfAnotherDeployment(t *testing.T) {

@@ -1,0 +1,10 @@
+//go:build linux
+
+package operationstest
+
+import "testing"
+
+func TestCenterGrowthColdStartAndRestoreFromTheContinuousExport(test *testing.T) {
+	t := newTrial(test)
+	t.Log(t.runScript(string(t.readFile("testdata/center.sh"))))
+}

@@ -1,0 +1,79 @@
+# shellcheck shell=bash
+
+# wait_for_new_total returns once the export has one more published total.
+wait_for_new_total() {
+  local count
+  count=$(grep -rsh '"published"' outcomes | grep -c '') || true
+  until (($(grep -rsh '"published"' outcomes | grep -c '') > count)); do sleep 0.1; done
+}
+
+start_export() {
+  fogsum export outcomes >>run/export.log 2>&1 &
+  export_pid=$!
+}
+
+fogsum authority init authority --trial
+fogsum-trial keygen m-{1..10} >keys.csv
+fogsum authority register authority keys.csv --manufacturer trial
+printf '%s\n' 'Meter Number,Neighborhood,Feeder No.,Substation' m-{1..10},0042,f,s0 >meters.csv
+printf '%s\n' substation,ip_address s0,127.0.74.20 s1,127.0.74.21 s2,127.0.74.22 >substations.csv
+start_time=$(date -u +%FT%TZ)
+fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv --root authority/root.yaml \
+  --centers=127.0.74.{10..14} --interval 6s --cutoff 2s --deadline 5s --from 20s
+export FOGSUM_CONFIG=deployment/operator-0/config.yaml FOGSUM_TOKEN
+for node in center-{0..4}; do fogsum center bootstrap --config "deployment/$node/config.yaml"; done
+fogsum-trial start center-{0..4} fog-{0..2}
+fogsum authority sign authority deployment/initial.proposal --output first.signed --yes --except size:0042 --reason trial
+fogsum roster apply first.signed
+fogsum neighborhood routes routes
+fogsum-trial meters routes/0042.route m-{1..10}
+FOGSUM_TOKEN=$(fogsum token create export --scopes totals,meters)
+start_export
+
+echo '# A spreadsheet has removed the leading zeros of a neighborhood.'
+printf '%s\n' action,meter,neighborhood,feeder,substation move,m-1,42,f,s0 >changes.csv
+fogsum roster change changes.csv --from 2m --output changes.proposal 2>&1 | grep 'spreadsheet makes of "0042"'
+
+echo '# A command that restarts nothing is noticed.'
+fogsum node restart center-1 --timeout 4s --command true 2>&1 | grep 'center-1 has not restarted'
+
+echo '# Five nodes grow to six.'
+fogsum node add --center 127.0.74.15
+fogsum-trial start center-5
+until fogsum node list | grep 'center-5 *ready'; do sleep 0.2; done
+fogsum backup create center.backup
+wait_for_new_total
+wait_for_new_total
+
+echo '# After a power cut, one node is absent and two have empty disks.'
+for node in center-{0..5}; do kill -KILL "$(<"run/$node.pid")"; done
+kill -KILL "$export_pid"
+wait "$export_pid" || true
+for node in center-{0..5}; do flock "run/$node.pid" true; done
+rm -r deployment/center-{1,2}/data
+fogsum-trial start center-{1..5}
+time fogsum token list
+start_export
+wait_for_new_total
+
+echo '# Every disk is lost.'
+fogsum-trial stop center-{1..5}
+stop_time=$(date -u +%FT%T.%NZ)
+rm -r deployment/center-*/data
+fogsum center restore center.backup --config deployment/center-0/config.yaml --stopped-at "$stop_time"
+fogsum-trial start center-{0..5}
+fogsum backup import outcomes/*.jsonl | grep 'Outcomes imported: [1-9]'
+if wait "$export_pid"; then exit 1; fi # The restore has revoked its token.
+FOGSUM_TOKEN=$(fogsum token create export-2 --scopes totals,meters)
+start_export
+wait_for_new_total
+
+echo '# The export has each outcome of the center, once.'
+list_signatures() { grep -ohE '"signature":"[0-9a-f]+"' "$@" | sort; }
+until fogsum totals --from "$start_time" --output all.jsonl &&
+  [[ $(list_signatures all.jsonl) == "$(list_signatures outcomes/*.jsonl)" ]]; do sleep 0.5; done
+kill "$export_pid"
+wait "$export_pid"
+fogsum verify --deployment deployment/deployment.yaml outcomes/*.jsonl
+cat run/export.log
+fogsum-trial stop
