@@ -82,7 +82,19 @@ func (l *leader) planMulticast(t *total) (batch *collection.Batch, answerCost in
 	if !isNeeded && !l.scheduler.PrefersMulticast(multicastRequestSize, unicastSize, batch.Slots.Count()) {
 		return nil, 0
 	}
+	// Each step of an earlier total would wait for a batch this long, so unicast fills its gaps.
+	if l.scheduler.GetAirtime(answerCost) > 4*l.timing.RadioTimeout() &&
+		slices.ContainsFunc(l.totals[:slices.Index(l.totals, t)], (*total).awaitsAnswers) {
+		return nil, 0
+	}
 	return batch, answerCost
+}
+
+func (t *total) awaitsAnswers() bool {
+	if t.recovery != nil {
+		return t.recovery.HasRequestsInFlight()
+	}
+	return t.MeetsFloor() && !t.isCollecting || t.HasRequestsInFlight() && !t.IsUnlikely()
 }
 
 func (l *leader) requestByMulticast(
