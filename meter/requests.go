@@ -139,6 +139,6 @@ func (m *Meter) authenticateMulticast(n *neighborhood, multicast wire.Multicast)
 		m.droppedCount++
 		return 0, false
 	}
-	n.lastMulticasts[replica] = multicast.Sender
+	n.lastMulticasts[replica], m.connection.unansweredCount = multicast.Sender, 0
 	return replica, true
 }

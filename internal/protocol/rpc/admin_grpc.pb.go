@@ -53,7 +53,7 @@ type AdminClient interface {
 	ListFogNodes(ctx context.Context, in *ListFogNodesRequest, opts ...grpc.CallOption) (*ListFogNodesResponse, error)
 	ListMeshes(ctx context.Context, in *ListMeshesRequest, opts ...grpc.CallOption) (*ListMeshesResponse, error)
 	ListNeighborhoods(ctx context.Context, in *ListNeighborhoodsRequest, opts ...grpc.CallOption) (*ListNeighborhoodsResponse, error)
-	// ListRosters sends the latest roster of each neighborhood that has one.
+	// ListRosters sends the rosters of each neighborhood's unsettled and future intervals, ascending.
 	ListRosters(ctx context.Context, in *ListRostersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListRostersResponse], error)
 	// ListEpochKeys sends the keys that meters have uploaded for their next epoch.
 	ListEpochKeys(ctx context.Context, in *ListEpochKeysRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListEpochKeysResponse], error)
@@ -271,7 +271,7 @@ type AdminServer interface {
 	ListFogNodes(context.Context, *ListFogNodesRequest) (*ListFogNodesResponse, error)
 	ListMeshes(context.Context, *ListMeshesRequest) (*ListMeshesResponse, error)
 	ListNeighborhoods(context.Context, *ListNeighborhoodsRequest) (*ListNeighborhoodsResponse, error)
-	// ListRosters sends the latest roster of each neighborhood that has one.
+	// ListRosters sends the rosters of each neighborhood's unsettled and future intervals, ascending.
 	ListRosters(*ListRostersRequest, grpc.ServerStreamingServer[ListRostersResponse]) error
 	// ListEpochKeys sends the keys that meters have uploaded for their next epoch.
 	ListEpochKeys(*ListEpochKeysRequest, grpc.ServerStreamingServer[ListEpochKeysResponse]) error

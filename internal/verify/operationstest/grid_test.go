@@ -3,6 +3,7 @@
 package operationstest
 
 import (
+	"cmp"
 	"maps"
 	"regexp"
 	"slices"
@@ -34,16 +35,14 @@ func (t *trial) checkGridTotals(changes ...membershipChange) {
 		"elm": listMeters("elm", 40), "oak": listMeters("oak", 10),
 		"ash": listMeters("ash", 10), "yew": listMeters("yew", 10),
 	}
+	slices.SortFunc(changes, func(a, b membershipChange) int {
+		return cmp.Compare(t.readEffectiveInterval(a.proposalName), t.readEffectiveInterval(b.proposalName))
+	})
 	var included []string
 	for interval := t.readEffectiveInterval("deployment/initial.proposal"); interval <= lastInterval; interval++ {
-		changes = slices.DeleteFunc(changes, func(change membershipChange) bool {
-			return t.readEffectiveInterval(change.proposalName) < interval
-		})
-		for _, change := range changes {
-			if t.readEffectiveInterval(change.proposalName) == interval {
-				included = nil
-				maps.Copy(meters, change.meters)
-			}
+		for len(changes) > 0 && t.readEffectiveInterval(changes[0].proposalName) == interval {
+			maps.Copy(meters, changes[0].meters)
+			changes, included = changes[1:], nil
 		}
 		for neighborhood, enrolled := range meters {
 			if key := (totalKey{neighborhood, interval}); enrolled != nil {

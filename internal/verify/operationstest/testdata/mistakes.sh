@@ -116,7 +116,7 @@ fogsum center restore center.backup --config deployment/center-1/config.yaml --r
   --stopped-at "$(date -u +%FT%T.%NZ)"
 fogsum-trial start center-{0..2}
 fogsum status --wait
-expect_result 0 'Version 4' roster show '../a b'
+expect_result 0 'Version: *4' roster show '../a b'
 expect_result 0 'fog-3 fog-1 fog-2  3' neighborhood list
 wait_until_output 'Status: *published' explain '../a b' "$(date -u -d '8 seconds' +%FT%TZ)"
 fogsum-trial stop

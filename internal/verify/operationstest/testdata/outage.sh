@@ -7,7 +7,7 @@ until grep not_enrolled run/stray.log; do sleep 1; done
 
 for index in 0 1 2; do
   FOGSUM_CONFIG='' fogsum dashboard --url "https://127.0.74.1$index:7412" --ca deployment/ca.pem \
-    --listen 127.0.0.1:0 >"dashboard-$index.log" &
+    --listen 127.0.0.1:0 >"dashboard-$index.log" 2>&1 &
   until grep -q http "dashboard-$index.log"; do sleep 0.2; done
 done
 CENTER_URLS=$(grep -oh 'http://[^ ]*' dashboard-?.log) FOG_PROCESS_IDS=$(cat run/fog-?.pid) node "$BROWSER_SCRIPT"

@@ -28,6 +28,7 @@ describe("dashboard", () => {
     await page.click('.cell[data-name="n7"]');
     await waitForText(page, "#history-note", "6 without a total");
     await page.mouse.move(0, 0);
+    await page.evaluate(() => scrollTo(0, 0));
     await saveScreenshot(page, "dashboard");
     await page.getByRole("button", { name: "15 more" }).click();
     assert.equal(await page.locator(".notice.withheld button").count(), 22);
