@@ -49,8 +49,9 @@ type reading struct {
 	neighborhood uint32
 	isWrongEpoch bool
 	// holders had fsynced the report at receiptedAt, which is 0 without a receipt.
-	holders     []*fogNode
-	receiptedAt time.Duration
+	holders      []*fogNode
+	receiptedAt  time.Duration
+	receiptFence uint64
 	// isFinished means that the meter has stopped sending it.
 	isFinished bool
 }

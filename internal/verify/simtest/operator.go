@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"fogsum.example/fogsum/internal/center/ledger"
@@ -60,8 +61,10 @@ func (s *simulation) scheduleChanges(changes []Change) {
 		request := s.buildChange(changes[0])
 		s.submitChange(request, func(rejection error) {
 			s.tracef("operator: %s finished with rejection %v", changes[0], rejection)
-			// An outage or a wrong clock can make a roster arrive too late.
-			if rejection != nil && len(request.Rosters) > 0 && s.EpisodeCount > 0 {
+			// An outage or a wrong clock can make a roster arrive too late. The center
+			// refuses every change at a time before 1970.
+			isBefore1970 := rejection != nil && strings.Contains(rejection.Error(), "now_unix_ms -")
+			if rejection != nil && len(request.Rosters) > 0 && s.EpisodeCount > 0 || isBefore1970 {
 				s.counts["change/rejected"]++
 				return
 			}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -115,6 +116,7 @@ var radioCases = []radioCase{
 		name: "rotation", plan: newMeshPlan(60, useRealIntervals(rotationLeadIntervals+2)),
 		faults: []radioFault{rotateAllEpochs},
 	},
+	{name: "drain", plan: newMeshPlan(60, useRealIntervals(4)), faults: []radioFault{replacePrimary}},
 	{name: "reboot", plan: newMeshPlan(60), faults: []radioFault{rebootAllMeters}},
 	{
 		name: "outage", plan: newMeshPlan(60, useRealIntervals(outageIntervalCount+3)),
@@ -176,6 +178,21 @@ func rotateAllEpochs(s *simulation, _ time.Duration) {
 	s.submitChange(request, func(rejection error) {
 		requireNoError(rejection)
 		s.recordChange(request)
+	})
+}
+
+// replacePrimary gives the mesh a primary that its meters do not know yet.
+func replacePrimary(s *simulation, _ time.Duration) {
+	at := s.getCloseTime(firstInterval) + drawDuration(s.random, s.Timing.Interval)
+	s.counts["fault_ms"] = int(at.Milliseconds())
+	s.scheduleAt(at, func() {
+		added, definition := s.addFog(requireValue(keys.Generate(s.entropy))), s.operator.meshes[0].definition
+		definition.Replicas[0] = added.number
+		request := &rpc.ApplyRequest{FogNodes: []*rpc.FogNode{added.getDefinition()}, Meshes: []*rpc.Mesh{definition}}
+		s.submitChange(request, func(rejection error) {
+			requireNoError(rejection)
+			added.startIfDue()
+		})
 	})
 }
 

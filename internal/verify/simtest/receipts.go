@@ -38,7 +38,8 @@ func (s *simulation) observeReceipt(m *meterNode, id totalID) {
 			lostCount++
 		}
 	}
-	if r.receiptedAt = s.now; 2*(len(r.holders)+lostCount) <= s.ReplicaCount {
+	r.receiptedAt, r.receiptFence = s.now, s.findMesh(id.neighborhood).Fence
+	if 2*(len(r.holders)+lostCount) <= s.ReplicaCount {
 		s.failf(DurableReceipts, "%s: %s gets a receipt for a report on %d of %d disks",
 			id, m.name, len(r.holders), s.ReplicaCount)
 	}
@@ -68,6 +69,10 @@ func (s *simulation) observeProposal(leader *fogNode, id totalID, fence uint64, 
 	for _, m := range s.history.listEnrolledMeters(id) {
 		r := m.readings[id.interval]
 		if r == nil || slices.Contains(p.meters, m) || s.hasFaultyParticipant() || id.interval <= m.staleRosterThrough {
+			continue
+		}
+		// A leader can receipt a late report while its own proposal waits to be sent.
+		if r.receiptFence == fence && r.receiptedAt > s.getCloseTime(id.interval)+s.Timing.Cutoff-s.getClockTolerance() {
 			continue
 		}
 		for _, holder := range r.holders {
