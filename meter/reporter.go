@@ -153,7 +153,7 @@ func (m *Meter) sendReports(now Time, out *Output) {
 		report := &m.pending[index]
 		switch age = now.Wall.Sub(timing.CloseTime(report.interval)); {
 		case report.epoch == nil || !m.checkDue(now, report.timer.due):
-		case age >= timing.Deadline || age >= timing.SelfRetryDelay() && !m.getLink().HasNAT:
+		case age >= timing.Deadline || age >= m.getSelfRetryDelay() && !m.getLink().HasNAT:
 			overdue = report
 		default:
 			link := report.epoch.neighborhood.route.Link
@@ -163,7 +163,7 @@ func (m *Meter) sendReports(now Time, out *Output) {
 			// Behind a NAT the fog takes a short silence for absence, so the delay must not grow.
 			report.timer.attemptCount = min(report.timer.attemptCount, 1)
 			if !link.HasNAT {
-				report.timer.due = m.drawRetryTime(now, report.interval, timing.SelfRetryDelay())
+				report.timer.due = m.drawRetryTime(now, report.interval, m.getSelfRetryDelay())
 				m.scheduleWakeup(report.timer.due)
 			}
 		}
@@ -253,6 +253,16 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 	return nil
 }
 
+// getSelfRetryDelay returns the age from which a report without a request is sent again. On a
+// busy mesh that is the deadline, because until then the meter's turn may still come.
+func (m *Meter) getSelfRetryDelay() time.Duration {
+	timing := m.getTiming()
+	if m.getLink().ContentionWindow >= timing.Cutoff {
+		return timing.Deadline
+	}
+	return timing.SelfRetryDelay()
+}
+
 // drawPauseEnd returns the time at which a receipt or a pending ack expires. The pause doubles
 // with the report's age, so a long outage causes few retries. The later readings bound that age,
 // because the wall clock may be far ahead.
@@ -261,8 +271,8 @@ func (m *Meter) drawPauseEnd(now Time, e *epoch, interval uint32) time.Duration 
 	latest := max(e.latestSettled, m.pending[len(m.pending)-1].interval)
 	maxAge := time.Duration(min(latest+1-interval, maxPacingIntervals)) * timing.Interval
 	age := now.Wall.Sub(timing.CloseTime(interval))
-	if age < timing.SelfRetryDelay() {
-		return m.drawRetryTime(now, interval, timing.SelfRetryDelay())
+	if age < m.getSelfRetryDelay() {
+		return m.drawRetryTime(now, interval, m.getSelfRetryDelay())
 	}
 	return m.drawRetryTime(now, interval, timing.Deadline) + max(min(age, maxAge)-timing.Deadline/2, 0)
 }

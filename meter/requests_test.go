@@ -45,7 +45,7 @@ func TestScheduledMetersSendOnlyWhenAndWhereRequested(t *testing.T) {
 	n.deliverToAll(datagram)
 	n.runFor(10 * time.Second)
 	n.deliverToAll(datagram)
-	n.runUntil(firstInterval, n.timing.SelfRetryDelay())
+	n.runUntil(firstInterval, n.timing.Deadline)
 	expected := []attempt{
 		{2, firstInterval, start}, {2, firstInterval, start + time.Second}, {2, firstInterval, start + 2*time.Second},
 	}
@@ -104,11 +104,7 @@ func TestUnrequestedReportsAreSpreadAndAvoidCollectionTime(t *testing.T) {
 		t.Errorf("%d attempts, expected %d to %d", count, meterCount, limit)
 	}
 	for _, attempt := range *attempts {
-		earliest := n.timing.Deadline
-		if isCurrent := attempt.interval+1 == firstInterval+uint32(attempt.elapsed/n.timing.Interval); isCurrent {
-			earliest = n.timing.SelfRetryDelay()
-		}
-		if phase := attempt.elapsed % n.timing.Interval; phase < earliest {
+		if phase := attempt.elapsed % n.timing.Interval; phase < n.timing.Deadline {
 			t.Fatalf("an unrequested report was sent %s after a close", phase)
 		}
 	}

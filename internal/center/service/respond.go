@@ -86,6 +86,7 @@ func buildAssignment(state *ledger.State, node uint32) *rpc.Assignment {
 	for _, group := range state.ListAssignedGroups(node) {
 		assignment.Neighborhoods = append(assignment.Neighborhoods, &rpc.AssignedNeighborhood{
 			Neighborhood: group.Number, ConfigVersion: group.ConfigVersion, Mesh: group.Mesh,
+			ReplicaSince: group.ReplicaSince,
 		})
 	}
 	for _, mesh := range state.ListAssignedMeshes(node) {

@@ -60,7 +60,15 @@ type Conditions struct {
 	// AnsweredAt is the last time at which a meter of the mesh answered a request.
 	AnsweredAt time.Duration
 	// ReturnedAt is the last time at which a meter of the mesh that seemed absent reported.
-	ReturnedAt time.Duration
+	// BacklogAt counts only overdue reports, so that each interval's stragglers do not postpone a backlog forever.
+	ReturnedAt, BacklogAt time.Duration
+}
+
+// AddReturn records a report for which Answer.IsReturn holds.
+func (c *Conditions) AddReturn(now time.Duration, isOverdue bool) {
+	if c.ReturnedAt = now; isOverdue {
+		c.BacklogAt = now
+	}
 }
 
 // IsOverdue reports whether the deadline has passed.

@@ -99,13 +99,14 @@ func (c *Conditions) hasServedRetries() bool {
 	if !c.IsScheduled && c.getServiceStart() <= c.CloseAt+c.Timing.SelfRetryDelay() {
 		return true
 	}
-	return c.Now >= max(c.getServiceStart(), c.CloseAt+c.Timing.Deadline)+c.RetryCycle
+	return c.Now >= max(c.getServiceStart(), c.BacklogAt, c.CloseAt+c.Timing.Deadline)+
+		max(c.RetryCycle, c.Timing.Deadline+c.Timing.MaxBackoff())
 }
 
 // getSilenceEnd returns the time by which a live meter that cannot be asked has retried by itself.
 func (c *Conditions) getSilenceEnd(since time.Duration) time.Duration {
 	if c.IsOverdue() {
-		return max(c.getServiceStart(), c.ReturnedAt) + c.RetryCycle
+		return max(c.getServiceStart(), c.BacklogAt) + c.RetryCycle
 	}
 	return max(c.getServiceStart(), c.getBurstEnd(), since) + 2*c.Timing.RadioTimeout()
 }
@@ -122,7 +123,7 @@ func (c *Conditions) getQuietTime() time.Duration {
 func (c *Conditions) getWithholdTime() time.Duration {
 	restartAt := max(c.CloseAt+c.Timing.Cutoff, c.UpSince)
 	if c.IsOverdue() {
-		restartAt = max(restartAt, c.LeaderSince, c.ReturnedAt)
+		restartAt = max(restartAt, c.LeaderSince, c.BacklogAt)
 	}
 	return max(restartAt+c.Timing.WithholdDelay()-c.Timing.Cutoff, c.getQuietTime())
 }

@@ -112,7 +112,7 @@ func (s *script) sendBatch() {
 
 func (s *script) report(slot int) {
 	if s.AddReport(&s.conditions, slot).IsReturn {
-		s.conditions.ReturnedAt = s.conditions.Now
+		s.conditions.AddReturn(s.conditions.Now, s.conditions.IsOverdue())
 	}
 }
 

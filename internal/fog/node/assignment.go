@@ -19,7 +19,7 @@ func (n *Node) applyAssignment(assignment *rpc.Assignment) {
 		if g == nil || g.mesh.getNumber() != assigned.Mesh {
 			g = newGroup(n, assigned.Neighborhood)
 		}
-		g.latestConfigVersion = assigned.ConfigVersion
+		g.latestConfigVersion, g.replicaSince = assigned.ConfigVersion, assigned.ReplicaSince
 		groupsByMesh[assigned.Mesh] = append(groupsByMesh[assigned.Mesh], g)
 	}
 	var meshes []*mesh

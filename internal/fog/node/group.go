@@ -18,6 +18,8 @@ type group struct {
 	neighborhood uint32
 	logger       *slog.Logger
 	operations   operations
+	// replicaSince is indexed like the mesh's replicas. It is empty if they have never changed.
+	replicaSince []uint32
 
 	// config and state are nil until the center has answered.
 	config              *neighborhoodConfig

@@ -109,7 +109,7 @@ func (l *leader) handleReport(u uplink, report wire.Report) (_ Disposition, isRe
 	}
 	disposition, answer := l.acceptReport(u, report, offsets)
 	if answer.IsReturn {
-		l.conditions.ReturnedAt = n.now
+		l.conditions.AddReturn(n.now, l.isOverdue(interval))
 	}
 	if answer.Delay > 0 && u.from.gateway == l.gateway {
 		l.scheduler.AddDelay(n.now, answer.Delay)

@@ -139,10 +139,10 @@ func (l *leader) updateTime() {
 	}
 	if interval != l.openInterval {
 		l.openInterval, l.areTotalsStale = interval, true
-		l.setGateway(n.Node)
+		l.setGateway(l.selectDefaultGateway())
 	}
 	if l.gateway != n.Node && !n.findPeer(l.gateway).IsReachable() {
-		l.setGateway(n.Node)
+		l.setGateway(l.selectDefaultGateway())
 	}
 	if closeAt := l.getCloseTime(l.openInterval); closeAt > n.now {
 		n.wakeBy(closeAt)

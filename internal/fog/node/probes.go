@@ -7,6 +7,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/fog/scheduler"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -56,6 +57,32 @@ func (l *leader) probeMeters() {
 	}
 	l.sendProbes(link.ClockSampleCount)
 	p.lastRoundAt, p.nextRoundAt = now, now+delay
+}
+
+// selectDefaultGateway returns this node, unless it has only just become a replica. Meters drop
+// the datagrams of a node that is not in their route, and would seem absent.
+func (l *leader) selectDefaultGateway() uint32 {
+	// On a slow mesh, about 1% of the meters need more than RouteDelayIntervals.
+	const sufficientAge = 4 * deployment.RouteDelayIntervals
+	gateway := l.node.Node
+	for _, p := range l.mesh.peers {
+		if p.IsReachable() && l.getRouteAge(gateway) < min(l.getRouteAge(p.Node), sufficientAge) {
+			gateway = p.Node
+		}
+	}
+	return gateway
+}
+
+// getRouteAge returns the number of intervals for which replica has been in every route of the mesh.
+func (l *leader) getRouteAge(replica uint32) uint32 {
+	index, since := slices.Index(l.mesh.state.Mesh.Replicas, replica), uint32(0)
+	for _, g := range l.mesh.groups {
+		// An interval in the future comes from a wrong clock.
+		if index < len(g.replicaSince) && g.replicaSince[index] <= l.openInterval+1 {
+			since = max(since, g.replicaSince[index])
+		}
+	}
+	return l.openInterval - min(since, l.openInterval)
 }
 
 func (l *leader) rotateGateway() {

@@ -146,8 +146,7 @@ func (l *leader) updateConditions() {
 		}
 	}
 	replicaCount := time.Duration(len(l.mesh.state.Mesh.Replicas))
-	c.RetryCycle = max(l.timing.Deadline+l.timing.MaxBackoff(),
-		replicaCount*(l.timing.MaxBackoff()+window<<deployment.MaxContentionDoublings))
+	c.RetryCycle = replicaCount * (l.timing.MaxBackoff() + window<<deployment.MaxContentionDoublings)
 	if window > 0 { // the meters then retry only while the radio is idle
 		start, end := l.timing.IdlePeriod()
 		c.RetryCycle = start + time.Duration(float64(c.RetryCycle)*float64(l.timing.Interval)/float64(end-start))
@@ -189,7 +188,8 @@ func (l *leader) advanceTotal(t *total) {
 	decision := t.Decide(conditions)
 	_, hasMeterTime := l.meterClock.GetSampleTime()
 	isDecided := decision == collection.SealComplete || hasMeterTime && (decision == collection.Seal ||
-		decision == collection.Withhold && g.HasMergedMajority())
+		decision == collection.Withhold && g.HasMergedMajority() &&
+			l.getRouteAge(l.gateway) >= deployment.RouteDelayIntervals)
 	if isDecided && l.knowsDiagnoses(g) && !l.awaitsTests(t) {
 		l.removeSuspects(t)
 		l.proposeDecision(t)

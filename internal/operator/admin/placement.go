@@ -10,6 +10,7 @@ import (
 
 	"fogsum.example/fogsum/internal/operator/placement"
 	"fogsum.example/fogsum/internal/protocol/airtime"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -121,10 +122,6 @@ func describeSharedDomains(nodes []placement.Node, changes []meshChange) (warnin
 	return warnings
 }
 
-// routeDelay is the number of intervals in which meters learn a route: one to be
-// told of it in an ack, one to fetch it, and one to spare.
-const routeDelay = 3
-
 // checkRoutable fails if the meters of a neighborhood would know none of replicas.
 func (c *Client) checkRoutable(status *rpc.NeighborhoodStatus, replicas []uint32) error {
 	if c.ForcesPlacement || isAnyReplicaKnown(status, replicas, c.Deployment.Timing.IntervalAt(time.Now())) {
@@ -132,12 +129,13 @@ func (c *Client) checkRoutable(status *rpc.NeighborhoodStatus, replicas []uint32
 	}
 	return fmt.Errorf("neighborhood %q would keep no replica that its meters know, which takes %s; keep one of "+
 		"its older replicas (fogsum mesh set --nodes), or pass --force and give its meters a new route file",
-		status.Neighborhood.Id, routeDelay*c.Deployment.Timing.Interval)
+		status.Neighborhood.Id, deployment.RouteDelayIntervals*c.Deployment.Timing.Interval)
 }
 
 func isAnyReplicaKnown(status *rpc.NeighborhoodStatus, replicas []uint32, interval uint32) bool {
 	for index, since := range status.ReplicaSince {
-		if since+routeDelay <= interval && slices.Contains(replicas, status.Neighborhood.Replicas[index]) {
+		if since+deployment.RouteDelayIntervals <= interval &&
+			slices.Contains(replicas, status.Neighborhood.Replicas[index]) {
 			return true
 		}
 	}

@@ -13,6 +13,10 @@ const RetainedIntervals = 672
 // MaxContentionDoublings bounds how often a meter without a reply doubles its contention window.
 const MaxContentionDoublings = 3
 
+// RouteDelayIntervals is the number of intervals in which meters learn a route: one to be
+// told of it, one to fetch it, and one to spare.
+const RouteDelayIntervals = 3
+
 // Timing fixes the interval grid, and every protocol timeout scales with it.
 // Interval n covers [n*Interval, (n+1)*Interval) since the Unix epoch.
 type Timing struct {

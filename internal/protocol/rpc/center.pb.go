@@ -580,6 +580,8 @@ type AssignedNeighborhood struct {
 	Neighborhood  uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	ConfigVersion uint64                 `protobuf:"varint,2,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	Mesh          uint32                 `protobuf:"varint,3,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	// For each replica of the mesh, the interval in which it joined the neighborhood's route.
+	ReplicaSince  []uint32 `protobuf:"varint,4,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +635,13 @@ func (x *AssignedNeighborhood) GetMesh() uint32 {
 		return x.Mesh
 	}
 	return 0
+}
+
+func (x *AssignedNeighborhood) GetReplicaSince() []uint32 {
+	if x != nil {
+		return x.ReplicaSince
+	}
+	return nil
 }
 
 type FogPeer struct {
@@ -1921,11 +1930,12 @@ const file_center_proto_rawDesc = "" +
 	"\tMeshState\x12#\n" +
 	"\x04mesh\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
-	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"u\n" +
+	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"\x9a\x01\n" +
 	"\x14AssignedNeighborhood\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12\x12\n" +
-	"\x04mesh\x18\x03 \x01(\rR\x04mesh\">\n" +
+	"\x04mesh\x18\x03 \x01(\rR\x04mesh\x12#\n" +
+	"\rreplica_since\x18\x04 \x03(\rR\freplicaSince\">\n" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +

@@ -61,6 +61,7 @@ func (c *centerNode) startProgram() bool {
 		c.raft.Tick()
 		c.flushOutput()
 	})
+	c.pollClocks()
 	c.runPeriodically(clockPollPeriod, c.pollClocks)
 	c.runPeriodically(expiryPeriod, c.expireIntervals)
 	c.flushOutput()

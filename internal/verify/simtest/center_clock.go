@@ -10,16 +10,24 @@ import (
 )
 
 const (
-	clockPollPeriod = 250 * time.Millisecond
+	clockPollPeriod = time.Second
 	expiryPeriod    = 2 * time.Second
 )
 
 func (c *centerNode) pollClocks() {
+	for _, peer := range c.sim.centers {
+		if peer != c {
+			c.pollClock(peer)
+		}
+	}
+	c.updateClockPeers()
+}
+
+func (c *centerNode) updateClockPeers() {
 	var peers []uint32
 	for _, peer := range c.sim.centers {
 		if peer != c {
 			peers = append(peers, peer.number)
-			c.pollClock(peer)
 		}
 	}
 	c.clock.SetPeers(peers)
@@ -31,6 +39,7 @@ func (c *centerNode) pollClock(peer *centerNode) {
 		response := peer.clock.ReadClocks()
 		s.sendMessage(&peer.process, &c.process, func() {
 			receiver.RecordPeerResponse(peer.number, response, s.now-sentAt)
+			c.updateClockPeers()
 		})
 	})
 }

@@ -116,7 +116,7 @@ var radioCases = []radioCase{
 		name: "rotation", plan: newMeshPlan(60, useRealIntervals(rotationLeadIntervals+2)),
 		faults: []radioFault{rotateAllEpochs},
 	},
-	{name: "drain", plan: newMeshPlan(60, useRealIntervals(4)), faults: []radioFault{replacePrimary}},
+	{name: "drain", plan: newMeshPlan(60, useRealIntervals(14)), faults: []radioFault{replacePrimary}},
 	{name: "reboot", plan: newMeshPlan(60), faults: []radioFault{rebootAllMeters}},
 	{
 		name: "outage", plan: newMeshPlan(60, useRealIntervals(outageIntervalCount+3)),

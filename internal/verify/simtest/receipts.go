@@ -72,12 +72,14 @@ func (s *simulation) observeProposal(leader *fogNode, id totalID, fence uint64, 
 			continue
 		}
 		// A leader can receipt a late report while its own proposal waits to be sent.
-		if r.receiptFence == fence && r.receiptedAt > s.getCloseTime(id.interval)+s.Timing.Cutoff-s.getClockTolerance() {
+		if r.receiptFence == fence &&
+			r.receiptedAt > s.getCloseTime(id.interval)+s.Timing.Cutoff-s.getClockTolerance() {
 			continue
 		}
 		for _, holder := range r.holders {
 			if !holder.hasLostDataSince(r.receiptedAt) && s.areConnected(leader, holder) {
-				p.omission = fmt.Sprintf("%s omits the receipted report of %s, which %s holds", leader.name, m.name, holder.name)
+				p.omission = fmt.Sprintf("%s omits the receipted report of %s, which %s holds",
+					leader.name, m.name, holder.name)
 			}
 		}
 	}
