@@ -46,6 +46,7 @@ func (n *neighborhood) needsSyncToAnswer(request *shareRequest) bool {
 }
 
 func (m *Meter) handleShareRequest(now Time, n *neighborhood, request shareRequest, out *Output) error {
+	m.markServed(now) // a sync that the request needs must not wait for the idle period
 	if n.needsSyncToAnswer(&request) {
 		m.markServed(now) // a total waits for this sync
 		m.deferShareRequest(n, request)

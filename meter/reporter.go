@@ -71,7 +71,8 @@ func (m *Meter) addPendingReport(now Time, reading Reading, history ...Entry) er
 	if report.epoch == nil && index == len(m.pending)-1 {
 		for _, n := range m.neighborhoods {
 			if n.hasOpenEnrollment() || !m.hasOpenEnrollment() {
-				m.expediteSync(n)
+				m.confirmRoster(n)
+				n.sync.expedite()
 			}
 		}
 	}
@@ -105,7 +106,7 @@ func (m *Meter) encryptWaitingReadings(out *Output) error {
 		case e != nil && e.isConfirmed(report.interval):
 			err = m.encryptReading(report, e)
 		case e != nil:
-			m.ensureSync(e.neighborhood)
+			m.confirmRoster(e.neighborhood)
 		case m.isBeforeEnrollment(report.interval):
 			err = m.settleReport(index, EventDropped, errNotEnrolled, out)
 		}

@@ -108,7 +108,7 @@ func (m *Meter) scheduleSyncAfterStart(now Time) {
 	timing := m.deployment.Timing
 	interval := timing.IntervalAt(now.Wall)
 	if e := m.findEpoch(interval); e != nil && !e.isConfirmed(interval) {
-		m.ensureSync(e.neighborhood)
+		m.confirmRoster(e.neighborhood)
 		e.neighborhood.sync.timer.due = now.Monotonic + m.drawJitter(timing.CloseTime(interval).Sub(now.Wall)*3/4)
 	}
 }
@@ -157,16 +157,13 @@ func (m *Meter) contend(now Time) bool {
 	if window == 0 || now.Monotonic < c.servedUntil {
 		return true
 	}
-	hasRoster, maxDoublings := m.countEnrolledEpochs() > 0, uint8(1)
-	if hasRoster {
-		maxDoublings = deployment.MaxContentionDoublings
-	}
+	hasRoster := m.countEnrolledEpochs() > 0
 	if c.due == 0 || c.due < now.Monotonic-m.getTiming().RadioTimeout() {
 		c.due = now.Monotonic + 1 + m.drawJitter(window<<c.unansweredCount)
 	}
 	if !m.checkDue(now, c.due) || hasRoster && window > m.getTiming().Cutoff && !m.checkDueWhenIdle(now, &c.due) {
 		return false
 	}
-	c.due, c.unansweredCount = 0, min(c.unansweredCount+1, maxDoublings)
+	c.due, c.unansweredCount = 0, min(c.unansweredCount+1, deployment.MaxContentionDoublings)
 	return true
 }

@@ -42,6 +42,8 @@ type syncSession struct {
 	timer    setupTimer
 	// hasProgress is true from a new chunk until the requests that follow it.
 	hasProgress bool
+	// onlyConfirms means that the session is needless once a fog node shows the stored generation.
+	onlyConfirms bool
 	// failureCount counts the preceding sessions that ended without a result.
 	failureCount uint16
 
@@ -74,12 +76,25 @@ func (m *Meter) ensureSync(n *neighborhood) {
 	if n.sync == nil {
 		m.restartSync(n)
 	}
+	n.sync.onlyConfirms = false
+}
+
+// confirmRoster is ensureSync for a meter that knows of no change.
+func (m *Meter) confirmRoster(n *neighborhood) {
+	if n.sync == nil {
+		m.restartSync(n)
+		n.sync.onlyConfirms = n.hasOpenEnrollment()
+	}
 }
 
 // expediteSync starts a sync, or ends the delay or long backoff of a running one.
 func (m *Meter) expediteSync(n *neighborhood) {
 	m.ensureSync(n)
-	if timer := &n.sync.timer; timer.attemptCount == 0 || timer.attemptCount > fastAttemptCount {
+	n.sync.expedite()
+}
+
+func (s *syncSession) expedite() {
+	if timer := &s.timer; timer.attemptCount == 0 || timer.attemptCount > fastAttemptCount {
 		timer.retryTimer = retryTimer{}
 	}
 }
@@ -114,7 +129,9 @@ func (m *Meter) observeGeneration(now Time, n *neighborhood, generation uint8) {
 	hasManifest := s != nil && s.manifest != nil
 	switch {
 	case !hasManifest && generation == n.generation:
-		n.confirmedThrough = m.getContactHorizon(now)
+		if n.confirmedThrough = m.getContactHorizon(now); s != nil && s.onlyConfirms {
+			n.sync = nil
+		}
 	case !hasManifest:
 		m.ensureSync(n)
 	case generation == s.manifest.Generation:

@@ -14,12 +14,18 @@ import (
 // initialSessionCost is the cost assumed of one meter's sync, until some are measured.
 const initialSessionCost = 6000
 
+// maxFirstReplyCount bounds the copies of a session's first reply.
+const maxFirstReplyCount = 4
+
 // setup admits the meters' syncs no faster than the mesh completes them. A meter that is
 // being served retries quickly, and one that waits for its first reply does not.
 type setup struct {
 	admitted, waiting scheduler.Queue[string]
 	// servedAt holds the time of the last reply to each meter.
 	servedAt map[link.Meter]time.Duration
+	// unconfirmed holds the first replies that no request has followed yet, oldest first. A meter
+	// that has waited for long retries rarely, so the leader repeats a lost one.
+	unconfirmed []firstReply
 	// sessionAirtime is the average setup airtime between two admissions. bookedAirtime is the
 	// total at the last one.
 	sessionAirtime, bookedAirtime time.Duration
@@ -28,33 +34,73 @@ type setup struct {
 	unlistedDueAt time.Duration
 }
 
+type firstReply struct {
+	request uplink
+	sentAt  time.Duration
+	count   int
+}
+
 func (s *setup) hasWork() bool { return !s.admitted.IsEmpty() || !s.waiting.IsEmpty() }
 
-// queueSyncReply answers a sync request when the radio is idle.
+// queueSyncReply answers a sync request when the radio is idle, or at once if a recovery waits for the meter.
 func (l *leader) queueSyncReply(u uplink) Disposition {
 	s := &l.setup
-	queue := &s.waiting
-	if servedAt, found := s.servedAt[u.getID()]; !l.isScheduled ||
-		found && l.node.now < servedAt+l.timing.SessionTimeout() {
-		queue = &s.admitted
-	}
 	u.body = slices.Clone(u.body)
-	queue.Add(string(u.body), func() {
-		u.group.serveRoster(u, func(header wire.Header, body []byte) {
-			if end := l.transmit(scheduler.ClassSetup, u.meter, u.from, header, body); l.isScheduled {
-				s.servedAt[u.getID()] = end
-			}
-		})
-	})
+	switch servedAt, found := s.servedAt[u.getID()]; {
+	case l.isScheduled && l.awaitsShare(u.meter):
+		l.sendSyncReply(u)
+	case !l.isScheduled || found && l.node.now < servedAt+l.timing.SessionTimeout():
+		s.admitted.Add(string(u.body), func() { l.sendSyncReply(u) })
+	default:
+		s.waiting.Add(string(u.body), func() { l.sendFirstReply(firstReply{request: u}) })
+	}
 	return Accepted
+}
+
+func (l *leader) awaitsShare(m meter) bool {
+	key := m.epoch.roster.Members[m.slot].Key
+	return slices.ContainsFunc(l.totals[:l.currentCount], func(t *total) bool {
+		return t.group == m.group && t.recovery != nil &&
+			slices.Contains(t.epoch.roster.Committee, t.epoch.findSlot(key))
+	})
+}
+
+func (l *leader) sendSyncReply(u uplink) {
+	u.group.serveRoster(u, func(header wire.Header, body []byte) {
+		if l.transmit(scheduler.ClassSetup, u.meter, u.from, header, body); l.isScheduled {
+			l.setup.servedAt[u.getID()] = l.node.now
+		}
+	})
+}
+
+// sendFirstReply expects another request from a meter whose share offsets are still missing.
+func (l *leader) sendFirstReply(reply firstReply) {
+	u := reply.request
+	l.sendSyncReply(u)
+	reply.sentAt = l.node.now
+	if reply.count++; reply.count < maxFirstReplyCount && len(l.getOffsets(u.meter)) != u.epoch.sizes.Offsets {
+		l.setup.unconfirmed = append(l.setup.unconfirmed, reply)
+	}
 }
 
 // sendNextSyncReply sends one reply, and reports whether one was due.
 func (l *leader) sendNextSyncReply() bool {
 	s, now := &l.setup, l.node.now
-	switch {
-	case s.admitted.SendNext():
+	if s.admitted.SendNext() {
 		return true
+	}
+	if len(s.unconfirmed) > 0 {
+		reply := s.unconfirmed[0]
+		if repeatAt := reply.sentAt + l.timing.SessionTimeout()/2; now < repeatAt {
+			l.node.wakeBy(repeatAt)
+		} else {
+			if s.unconfirmed = s.unconfirmed[1:]; s.servedAt[reply.request.getID()] == reply.sentAt {
+				l.sendFirstReply(reply)
+			}
+			return true
+		}
+	}
+	switch {
 	case s.waiting.IsEmpty():
 		return false
 	case now < s.admitAt:

@@ -59,8 +59,8 @@ type Scheduler struct {
 	sendFraction float64
 	// freeAt is the end of the booked airtime.
 	freeAt time.Duration
-	// guardEnd equals freeAt if the last booking is a guard time.
-	guardEnd time.Duration
+	// hasGuard means that a guard time has been booked since the last datagram that waited for airtime.
+	hasGuard bool
 	booked   [ClassCount]time.Duration
 	// unrequestedUntil is the time until which BookUnrequested has used its allowance.
 	unrequestedUntil time.Duration
@@ -110,9 +110,8 @@ func (s *Scheduler) getGuardTime(size int) time.Duration {
 // BookGuard books the silence before a multicast datagram, and reports whether the datagram
 // has to wait for it. It may then be sent as soon as there is airtime.
 func (s *Scheduler) BookGuard(now time.Duration, size int) (mustWait bool) {
-	if guard := s.getGuardTime(size); guard > 0 && s.guardEnd != s.freeAt {
-		s.freeAt += guard
-		s.guardEnd = s.freeAt
+	if guard := s.getGuardTime(size); guard > 0 && !s.hasGuard {
+		s.freeAt, s.hasGuard = s.freeAt+guard, true
 	}
 	return !s.HasAirtime(now)
 }
@@ -141,6 +140,11 @@ func (s *Scheduler) getLookahead() time.Duration {
 
 // Book appends cost to the timeline, and returns the time at which it ends.
 func (s *Scheduler) Book(now time.Duration, class Class, cost int) (end time.Duration) {
+	s.hasGuard = s.hasGuard && class == ClassControl
+	return s.appendAirtime(now, class, cost)
+}
+
+func (s *Scheduler) appendAirtime(now time.Duration, class Class, cost int) (end time.Duration) {
 	airtime := s.GetAirtime(cost)
 	s.booked[class] += airtime
 	s.freeAt = max(s.freeAt, now) + airtime
@@ -152,7 +156,7 @@ func (s *Scheduler) Book(now time.Duration, class Class, cost int) (end time.Dur
 func (s *Scheduler) BookUnrequested(now time.Duration, class Class, cost int) {
 	if s.unrequestedUntil <= now {
 		s.unrequestedUntil = max(s.unrequestedUntil, now-s.config.RadioTimeout) + 2*s.GetAirtime(cost)
-		s.Book(now, class, cost)
+		s.appendAirtime(now, class, cost)
 	}
 }
 
