@@ -77,10 +77,10 @@ func benchmarkFog(b *testing.B, r *round) {
 	for _, selection := range []struct {
 		name      string
 		responses []scheme.Response
-	}{{"43of49", slices.Clone(r.responses[:49])}, {"43of64", slices.Clone(r.responses)}} {
+	}{{"44of49", slices.Clone(r.responses[:49])}, {"44of64", slices.Clone(r.responses)}} {
 		shuffleResponses(random, selection.responses)
 		benchmarkResult(b, "Unmask/"+selection.name, r.unmasked, func() ([]byte, error) {
-			return r.Unmask(testInterval, r.aggregate, selection.responses)
+			return r.Unmask(testInterval, r.aggregate, selection.responses[:r.Params.Threshold+1])
 		})
 	}
 	corrupted := r.corruptResponses(r.responses, 61, 63)
