@@ -15,6 +15,9 @@ const maxFindingsPerKind = 100
 func (s *server) serveFogNodes(c *call) error {
 	neighborhoodsByNode := map[uint32][]string{}
 	for _, neighborhood := range s.Store.ListNeighborhoods() {
+		if closing := neighborhood.ClosingInterval; closing != 0 && closing < s.getOpenInterval() {
+			continue
+		}
 		for _, node := range neighborhood.Replicas {
 			neighborhoodsByNode[node] = append(neighborhoodsByNode[node], neighborhood.ID)
 		}

@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
@@ -103,6 +104,10 @@ func (f *fleet) measureQueries(ctx context.Context, n *nodeProcess) {
 			source, destination := io.Pipe()
 			go func() { destination.CloseWithError(n.api.ExportTotals(ctx, query, "csv", destination)) }()
 			return checkCSV(source)
+		}},
+		{"one meter's enrollments", 1, func(repeat int) int {
+			request := &rpc.FindMeterRequest{MeterId: fmt.Sprintf("n%d-m7", repeat*len(f.neighborhoods)/repeatCount)}
+			return len(schemetest.Must(n.admin.FindMeter(ctx, request)).Enrollments)
 		}},
 	} {
 		var durations []time.Duration

@@ -39,7 +39,7 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 			Node: record.Definition, Incarnation: record.Incarnation, Version: record.Version,
 			RegisteredUnixMs: record.RegisteredUnixMs,
 		}
-		status.LastContactUnixMs, status.Silent = s.getFogContact(node)
+		status.LastContactUnixMs, status.Silent = s.getLastContact(node), s.isSilent(node)
 		for _, group := range state.ListAssignedGroups(node) {
 			status.ReplicaCount++
 			if index := slices.Index(state.ListCurrentMembers(state.GetMesh(group.Mesh)), node); index >= 0 &&
@@ -59,15 +59,15 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 func (s *Service) ListMeshes() (list []*rpc.MeshStatus) {
 	state := s.ledger.GetState()
 	for number := range state.Meshes() {
-		list = append(list, describeMesh(state, number))
+		list = append(list, s.describeMesh(state, number))
 	}
 	return list
 }
 
-func describeMesh(state *ledger.State, number uint32) *rpc.MeshStatus {
+func (s *Service) describeMesh(state *ledger.State, number uint32) *rpc.MeshStatus {
 	mesh := state.GetMesh(number)
 	return &rpc.MeshStatus{
-		Mesh: mesh.Definition, Members: state.ListCurrentMembers(mesh), Fence: mesh.Fence,
+		Mesh: mesh.Definition, Members: s.listLiveMembers(state, number), Fence: mesh.Fence,
 		NeighborhoodCount: uint32(len(state.ListMeshGroups(number))),
 		MeterCount:        uint32(state.CountMeshMeters(number)),
 	}

@@ -63,7 +63,7 @@ func (s *Service) findPendingReason(
 		return outcome.ReasonRecovering
 	case interval >= s.config.Deployment.Timing.IntervalAt(now):
 		return outcome.ReasonOpen
-	case len(state.ListCurrentMembers(state.GetMesh(group.Mesh))) == 0:
+	case len(s.listLiveMembers(state, group.Mesh)) == 0:
 		return outcome.ReasonNoLeader
 	default:
 		return outcome.ReasonCollecting
@@ -115,7 +115,7 @@ func (s *Service) Explain(
 	response := &rpc.ExplainResponse{
 		Status: record.Status.String(), Reason: record.Reason.String(), Remedy: remedies[record.Reason],
 		TotalWh: record.TotalWh, EnrolledCount: record.EnrolledCount, ReportedCount: record.ReportedCount,
-		State: group.State, Mesh: describeMesh(state, group.Mesh),
+		State: group.State, Mesh: s.describeMesh(state, group.Mesh),
 		Quarantine: s.findCurrentDiagnosis(group, now).describeQuarantine(group.Id),
 	}
 	if interval < group.FirstInterval {
@@ -167,8 +167,12 @@ func describeMissingLeader(state *ledger.State, group *ledger.Group) string {
 	mesh := state.GetMesh(group.Mesh)
 	cause := fmt.Sprintf("No replica leads mesh %s.", mesh.Definition.Name)
 	if len(mesh.Members) > 0 {
-		cause = fmt.Sprintf("Fog node %s led mesh %s, and has restarted.",
-			formatNodes(state, mesh.Members[0].Node), mesh.Definition.Name)
+		event := "is down"
+		if len(state.ListCurrentMembers(mesh)) == 0 {
+			event = "has restarted"
+		}
+		cause = fmt.Sprintf("Fog node %s led mesh %s, and %s.",
+			formatNodes(state, mesh.Members[0].Node), mesh.Definition.Name, event)
 	}
 	return fmt.Sprintf("%s The replicas are fog nodes %s.", cause, formatNodes(state, group.Replicas...))
 }

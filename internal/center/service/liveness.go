@@ -4,8 +4,10 @@ package service
 // know that all replicas of a mesh have stopped. The time of the last request can.
 
 import (
+	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -18,33 +20,43 @@ const (
 	minContactTimeout = 5 * time.Second
 )
 
-// getFogContact returns the time of a fog node's last request to any center node, or 0
-// if it is unknown, and whether the node has exceeded the timeout.
-func (s *Service) getFogContact(node uint32) (unixMs int64, isSilent bool) {
+// isSilent reports whether no center node has had a request of a fog node within the timeout.
+func (s *Service) isSilent(node uint32) bool {
 	if s.config.Clock == nil {
-		return 0, false
+		return false
 	}
 	// Without a request, age is the time since this center node started.
-	age, found := s.config.Clock.GetContactAge(node)
-	if found {
-		unixMs = s.config.Clock.Now().Add(-age).UnixMilli()
-	}
-	return unixMs, age > max(s.config.Deployment.Timing.Interval/contactTimeoutDivisor, minContactTimeout)
+	age, _ := s.config.Clock.GetContactAge(node)
+	return age > max(s.config.Deployment.Timing.Interval/contactTimeoutDivisor, minContactTimeout)
 }
 
-func (s *Service) isInContact(node uint32) bool {
-	_, isSilent := s.getFogContact(node)
-	return !isSilent
+// getLastContact returns the time of a fog node's last request, or 0 if it is unknown.
+func (s *Service) getLastContact(node uint32) (unixMs int64) {
+	if s.config.Clock != nil {
+		if age, found := s.config.Clock.GetContactAge(node); found {
+			return s.config.Clock.Now().Add(-age).UnixMilli()
+		}
+	}
+	return 0
+}
+
+// listLiveMembers returns the current members of a mesh that are not silent, or none if
+// its leader is.
+func (s *Service) listLiveMembers(state *ledger.State, mesh uint32) []uint32 {
+	members := state.ListCurrentMembers(state.GetMesh(mesh))
+	if len(members) == 0 || s.isSilent(members[0]) {
+		return nil
+	}
+	return slices.DeleteFunc(members, s.isSilent)
 }
 
 func (b *statusBuilder) checkFogContact() {
 	for node := range b.state.FogNodes() {
-		unixMs, isSilent := b.getFogContact(node)
-		if !isSilent {
+		if !b.isSilent(node) {
 			continue
 		}
 		detail := "No center node knows of a request from it."
-		if unixMs != 0 {
+		if unixMs := b.getLastContact(node); unixMs != 0 {
 			detail = "Its last request reached the center at " + formatTime(time.UnixMilli(unixMs)) + "."
 		}
 		b.appendFinding(&rpc.Finding{

@@ -7,6 +7,7 @@ import (
 	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
 func TestStatusNoticesFogNodesThatStopCallingAnotherCenterNode(t *testing.T) {
@@ -31,6 +32,10 @@ func TestStatusNoticesFogNodesThatStopCallingAnotherCenterNode(t *testing.T) {
 			called.RecordFogRequest(node, 0)
 		}
 		local.RecordPeerResponse(1, called.ReadClocks(), 0)
+		if reason, _ := s.DescribePending(0, 100,
+			c.Now.Add(time.Hour)); (reason == outcome.ReasonNoLeader) != (step.expectedActiveCount == 0) {
+			t.Errorf("after %s: the pending reason is %s", elapsed, reason)
+		}
 		status := schemetest.Must(s.GetStatus(c.Store, 0, readWall()))
 		actual := [...]uint32{status.FindingCounts["fog_node_down"], status.ActiveGroupCount, status.CompleteGroupCount}
 		expected := [...]uint32{step.expectedDownCount, step.expectedActiveCount, step.expectedFullCount}

@@ -135,18 +135,14 @@ func (b *statusBuilder) formatStart(interval uint32) string {
 }
 
 func (b *statusBuilder) checkReplicas(group *ledger.Group) {
-	members := b.state.ListCurrentMembers(b.state.GetMesh(group.Mesh))
+	members := b.listLiveMembers(b.state, group.Mesh)
 	if len(members) == 0 {
 		b.addFinding("no_leader", group, nil, "%s", describeMissingLeader(b.state, group))
 		return
 	}
-	if !b.isInContact(members[0]) {
-		b.addFinding("no_leader", group, nil, "The leader, fog node %s, is down.", formatNodes(b.state, members[0]))
-		return
-	}
 	b.response.ActiveGroupCount++
 	absent := slices.DeleteFunc(slices.Clone(group.Replicas), func(node uint32) bool {
-		return slices.Contains(members, node) && b.isInContact(node)
+		return slices.Contains(members, node)
 	})
 	if len(absent) == 0 {
 		b.response.CompleteGroupCount++
