@@ -150,7 +150,9 @@ linters:
             - pkg: fogsum.example/fogsum/internal/center/consensus
             - pkg: fogsum.example/fogsum/internal/platform/host
             - pkg: fogsum.example/fogsum/internal/platform/transport
+            - pkg: fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc
             - pkg: github.com/cockroachdb
+            - pkg: google.golang.org/grpc
         # The operator holds no authority code.
         operator:
           list-mode: lax

@@ -17,6 +17,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/telemetry"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 
 // adminServer serves operators.
 type adminServer struct {
-	rpc.UnimplementedAdminServer
+	rpcgrpc.UnimplementedAdminServer
 	*node
 	startTime time.Time
 }

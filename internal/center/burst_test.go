@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -43,7 +44,7 @@ type burst struct {
 	neighborhoodCount uint32
 	meters            *schemetest.Neighborhood
 	fogNodes          [burstFogNodeCount]struct {
-		client                         rpc.CenterClient
+		client                         rpcgrpc.CenterClient
 		incarnation, assignmentVersion uint64
 	}
 }
@@ -96,7 +97,7 @@ func (r *burst) provisionFleet() {
 		r.applyChange(parts...)
 	}
 	for node := range uint32(burstFogNodeCount) {
-		r.fogNodes[node].client = rpc.NewCenterClient(r.dialNode(node%clusterSize,
+		r.fogNodes[node].client = rpcgrpc.NewCenterClient(r.dialNode(node%clusterSize,
 			pki.Identity{Role: pki.RoleFog, Node: node}))
 	}
 	runOnFogNodes(func(node uint32) { r.fogNodes[node].incarnation = r.sendRequest(node, nil).Incarnation })

@@ -25,6 +25,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/telemetry"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // gcPercent replaces Go's default of 100, because most of the heap is long-lived
@@ -117,9 +118,9 @@ func runService(
 	}
 	n.metrics = registerMetrics(registry, n)
 	n.raft.Register(rpcServer)
-	rpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
-	rpc.RegisterClockServer(rpcServer, &clockServer{clock: n.clock})
-	rpc.RegisterAdminServer(rpcServer, &adminServer{node: n, startTime: time.Now()})
+	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
+	rpcgrpc.RegisterClockServer(rpcServer, &clockServer{clock: n.clock})
+	rpcgrpc.RegisterAdminServer(rpcServer, &adminServer{node: n, startTime: time.Now()})
 	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address",
 		apiListener.Addr().String())
 

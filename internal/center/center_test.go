@@ -22,6 +22,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // newPublishingCluster returns a running center that has published interval 100 of
@@ -120,7 +121,7 @@ func TestNodeWithoutQuorumIsUnavailable(t *testing.T) {
 	c.stops[(leader+1)%clusterSize]()
 	survivor := (leader + 2) % clusterSize
 	c.waitForStatus(survivor, func(s *rpc.GetStatusResponse) bool { return !s.Ready && s.Leader == nil })
-	fog := rpc.NewCenterClient(c.dialNode(uint32(survivor), pki.Identity{Role: pki.RoleFog}))
+	fog := rpcgrpc.NewCenterClient(c.dialNode(uint32(survivor), pki.Identity{Role: pki.RoleFog}))
 	if _, err := fog.Exchange(t.Context(),
 		&rpc.ExchangeRequest{Incarnation: c.Incarnations[0]}); status.Code(err) != codes.Unavailable {
 		t.Errorf("poll returned %v, expected Unavailable", err)
@@ -132,8 +133,8 @@ func TestEveryMethodRequiresItsRole(t *testing.T) {
 	for _, role := range []pki.Role{pki.RoleFog, pki.RoleCenter, pki.RoleOperator} {
 		connection := c.dialNode(0, pki.Identity{Role: role, Node: 1})
 		for requiredRole, service := range map[pki.Role]grpc.ServiceDesc{
-			pki.RoleFog: rpc.Center_ServiceDesc, pki.RoleOperator: rpc.Admin_ServiceDesc,
-			pki.RoleCenter: rpc.Clock_ServiceDesc,
+			pki.RoleFog: rpcgrpc.Center_ServiceDesc, pki.RoleOperator: rpcgrpc.Admin_ServiceDesc,
+			pki.RoleCenter: rpcgrpc.Clock_ServiceDesc,
 		} {
 			if role == requiredRole {
 				continue
@@ -178,7 +179,7 @@ func TestOverloadIsBoundedAndStillPublishes(t *testing.T) {
 	for range cap(c.workers) {
 		c.workers <- struct{}{}
 	}
-	fog, errs := rpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog})),
+	fog, errs := rpcgrpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog})),
 		make(chan error, maxExchangesPerFogNode+1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	for range cap(errs) {
@@ -224,7 +225,7 @@ func TestBusyNodeAdmitsEveryRequestOfACorrectFogNode(t *testing.T) {
 		c.workers <- struct{}{}
 		defer func() { <-c.workers }()
 	}
-	fog, errs := rpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog})), make(chan error, requestCount)
+	fog, errs := rpcgrpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog})), make(chan error, requestCount)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.AfterFunc(time.Second, cancel).Stop()
 	for range requestCount {

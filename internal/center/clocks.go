@@ -12,6 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 // clockServer serves the other center nodes.
 type clockServer struct {
-	rpc.UnimplementedClockServer
+	rpcgrpc.UnimplementedClockServer
 	clock *clock.Clock
 }
 
@@ -98,7 +99,7 @@ func (n *node) pollClock(ctx context.Context, h host.Host, peer clockPeer) {
 		defer cancel()
 		start := time.Now()
 		request := &rpc.ReadClocksRequest{}
-		response, err := rpc.NewClockClient(connection).ReadClocks(ctx, request, grpc.WaitForReady(true))
+		response, err := rpcgrpc.NewClockClient(connection).ReadClocks(ctx, request, grpc.WaitForReady(true))
 		if err != nil {
 			return
 		}

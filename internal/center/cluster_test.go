@@ -25,6 +25,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki/pkitest"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 	"fogsum.example/fogsum/internal/sim/loopback"
 )
 
@@ -39,7 +40,7 @@ type cluster struct {
 	token    string
 	configs  []*config.Center
 	stops    [clusterSize]func()
-	admins   []rpc.AdminClient
+	admins   []rpcgrpc.AdminClient
 	unixNano atomic.Int64
 	// clockOffsets holds the error of each node's wall clock, in nanoseconds.
 	clockOffsets [clusterSize]atomic.Int64
@@ -68,7 +69,7 @@ func newCluster(tb testing.TB) *cluster {
 			TLS:       pkitest.IssueFiles(tb, c.ca, pki.Identity{Role: pki.RoleCenter, Node: node}),
 			RPCListen: peers[node], APIListen: addresses[3*node+1], MetricsListen: addresses[3*node+2],
 		})
-		c.admins = append(c.admins, rpc.NewAdminClient(c.dialNode(node, pki.Identity{Role: pki.RoleOperator})))
+		c.admins = append(c.admins, rpcgrpc.NewAdminClient(c.dialNode(node, pki.Identity{Role: pki.RoleOperator})))
 	}
 	tb.Cleanup(c.stopNodes)
 	return c
@@ -149,7 +150,7 @@ func (c *cluster) dialNode(node uint32, caller pki.Identity) *grpc.ClientConn {
 // newRotatingExchange sends each request to the next center node, so that no node
 // sees two consecutive steps of an interval.
 func (c *cluster) newRotatingExchange() func(uint32, *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
-	clients, centerNode := make(map[[2]uint32]rpc.CenterClient), uint32(0)
+	clients, centerNode := make(map[[2]uint32]rpcgrpc.CenterClient), uint32(0)
 	return func(fogNode uint32, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
 		if operations := request.Operations; len(operations) > 0 &&
 			(operations[0].GetGetState() != nil || operations[0].GetGetConfig() != nil) {
@@ -161,7 +162,7 @@ func (c *cluster) newRotatingExchange() func(uint32, *rpc.ExchangeRequest) (*rpc
 			centerNode = (centerNode + 1) % clusterSize
 			key := [2]uint32{fogNode, centerNode}
 			if clients[key] == nil {
-				clients[key] = rpc.NewCenterClient(c.dialNode(centerNode,
+				clients[key] = rpcgrpc.NewCenterClient(c.dialNode(centerNode,
 					pki.Identity{Role: pki.RoleFog, Node: fogNode}))
 			}
 			return clients[key].Exchange(c.tb.Context(), request)

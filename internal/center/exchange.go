@@ -12,6 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 
 // exchangeServer serves fog nodes.
 type exchangeServer struct {
-	rpc.UnimplementedCenterServer
+	rpcgrpc.UnimplementedCenterServer
 	*node
 	// requestCounts maps a fog node to its requests in progress, as an *atomic.Int32.
 	requestCounts sync.Map

@@ -22,6 +22,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -95,7 +96,7 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 		var failure sync.Once
 		go func() {
 			start := time.Now()
-			response, err := rpc.NewCenterClient(conn).Exchange(ctx, request)
+			response, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, request)
 			if err != nil {
 				failure.Do(func() { reportFailure(err) })
 				return
@@ -161,7 +162,7 @@ func (p *centerPool) sendPoll(conn *grpc.ClientConn) error {
 	start := time.Now()
 	// A poll must not register the node, and no incarnation or assignment is newer than these.
 	poll := &rpc.ExchangeRequest{Incarnation: math.MaxUint64, AssignmentVersion: math.MaxUint64}
-	if _, err := rpc.NewCenterClient(conn).Exchange(ctx, poll); err != nil {
+	if _, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, poll); err != nil {
 		return err
 	}
 	limit := min(2*time.Duration(p.roundTrip.Load())+roundTripStep, transport.MaxRoundTrip)

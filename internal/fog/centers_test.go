@@ -22,11 +22,12 @@ import (
 	"fogsum.example/fogsum/internal/platform/transport/transporttest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // scriptedCenter answers a registration with its own incarnation value.
 type scriptedCenter struct {
-	rpc.UnimplementedCenterServer
+	rpcgrpc.UnimplementedCenterServer
 	requestDelay, pollDelay time.Duration
 	err                     error
 
@@ -71,7 +72,7 @@ func startCenterPool(t *testing.T, centers ...*scriptedCenter) *poolFixture {
 		if err != nil {
 			t.Fatal(err)
 		}
-		rpc.RegisterCenterServer(server, center)
+		rpcgrpc.RegisterCenterServer(server, center)
 		nodeConfig.Centers = append(nodeConfig.Centers, fmt.Sprintf("center-%d:1", index))
 		fixture.network.Serve(nodeConfig.Centers[index], server)
 	}

@@ -23,7 +23,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/telemetry"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/platform/udp"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -69,7 +69,7 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 	if err != nil {
 		return err
 	}
-	rpc.RegisterFogServer(rpcServer, &peerReceiver{server: s})
+	rpcgrpc.RegisterFogServer(rpcServer, &peerReceiver{server: s})
 
 	log, state, err := store.Open(h.FS, c.DataDirectory,
 		fmt.Sprintf("node %d of deployment %x", c.Node, []byte(c.Deployment.ID)))

@@ -15,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // Past either limit, envelopes to a peer are dropped. Its sessions then restart.
@@ -78,12 +79,12 @@ func (s *server) stopObsoleteSenders(machine *node.Node) {
 func (p *peerSender) run(ctx context.Context, conn *grpc.ClientConn) {
 	defer func() { _ = conn.Close() }()
 	for ctx.Err() == nil {
-		p.runStream(ctx, rpc.NewFogClient(conn))
+		p.runStream(ctx, rpcgrpc.NewFogClient(conn))
 	}
 }
 
 // runStream waits for a connection, and sends envelopes until it breaks.
-func (p *peerSender) runStream(ctx context.Context, client rpc.FogClient) {
+func (p *peerSender) runStream(ctx context.Context, client rpcgrpc.FogClient) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := client.Deliver(ctx, grpc.WaitForReady(true))
@@ -102,9 +103,9 @@ func (p *peerSender) runStream(ctx context.Context, client rpc.FogClient) {
 	}
 }
 
-// peerReceiver implements rpc.FogServer.
+// peerReceiver implements rpcgrpc.FogServer.
 type peerReceiver struct {
-	rpc.UnimplementedFogServer
+	rpcgrpc.UnimplementedFogServer
 	server *server
 	// streams maps each node to its newest stream.
 	streams sync.Map

@@ -19,11 +19,12 @@ import (
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // fakeCenter answers every exchange with its current assignment.
 type fakeCenter struct {
-	rpc.UnimplementedCenterServer
+	rpcgrpc.UnimplementedCenterServer
 	assignment atomic.Pointer[rpc.Assignment]
 }
 
@@ -33,11 +34,11 @@ func (c *fakeCenter) Exchange(context.Context, *rpc.ExchangeRequest) (*rpc.Excha
 
 // fakePeer counts its open streams.
 type fakePeer struct {
-	rpc.UnimplementedFogServer
+	rpcgrpc.UnimplementedFogServer
 	streamCount atomic.Int32
 }
 
-func (p *fakePeer) Deliver(stream rpc.Fog_DeliverServer) error {
+func (p *fakePeer) Deliver(stream rpcgrpc.Fog_DeliverServer) error {
 	p.streamCount.Add(1)
 	defer p.streamCount.Add(-1)
 	<-stream.Context().Done()
@@ -73,7 +74,7 @@ func startService(t *testing.T, ca *pki.CA, role pki.Role, description *grpc.Ser
 
 func TestConnectionToAFormerPeerIsClosed(t *testing.T) {
 	ca, center, peer := pkitest.NewCA(t), &fakeCenter{}, &fakePeer{}
-	peers := []*rpc.FogPeer{{Node: 1, RpcAddress: startService(t, ca, pki.RoleFog, &rpc.Fog_ServiceDesc, peer)}}
+	peers := []*rpc.FogPeer{{Node: 1, RpcAddress: startService(t, ca, pki.RoleFog, &rpcgrpc.Fog_ServiceDesc, peer)}}
 	center.assignment.Store(&rpc.Assignment{Version: 1, Peers: peers})
 	nodeConfig := &config.Fog{
 		Deployment: &deployment.Deployment{
@@ -82,7 +83,7 @@ func TestConnectionToAFormerPeerIsClosed(t *testing.T) {
 		Key:           schemetest.Must(keys.NewPrivate(make([]byte, keys.Size))),
 		TLS:           pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleFog}),
 		DataDirectory: t.TempDir(), MeterListen: "127.0.0.1:0", RPCListen: "127.0.0.1:0",
-		Centers: []string{startService(t, ca, pki.RoleCenter, &rpc.Center_ServiceDesc, center)},
+		Centers: []string{startService(t, ca, pki.RoleCenter, &rpcgrpc.Center_ServiceDesc, center)},
 	}
 	result := make(chan error)
 	go func() { result <- Run(t.Context(), nodeConfig, host.System(), slog.New(slog.DiscardHandler)) }()

@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -32,7 +33,7 @@ type operator struct {
 	config *config.Operator
 	client *admin.Client
 	// centers reads the status of each node separately.
-	centers []rpc.AdminClient
+	centers []rpcgrpc.AdminClient
 
 	// changeMutex serializes the changes that follow setup.
 	changeMutex sync.Mutex
@@ -59,7 +60,7 @@ func newOperator(r *run) (*operator, error) {
 			return nil, err
 		}
 		r.addCleanup(func() { _ = connection.Close() })
-		o.centers = append(o.centers, rpc.NewAdminClient(connection))
+		o.centers = append(o.centers, rpcgrpc.NewAdminClient(connection))
 	}
 	return o, nil
 }

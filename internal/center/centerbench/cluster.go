@@ -23,6 +23,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -137,7 +138,7 @@ func (c *cluster) waitForClock(ctx context.Context) {
 func (c *cluster) startNode(ctx context.Context, n *nodeProcess) {
 	n.start(ctx, c.now)
 	// The backoff of an old connection would count as start-up time.
-	n.admin = rpc.NewAdminClient(dialNode(n, c.operator))
+	n.admin = rpcgrpc.NewAdminClient(dialNode(n, c.operator))
 }
 
 func (c *cluster) killNodes() {

@@ -15,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -34,7 +35,7 @@ type fleet struct {
 
 // fogNode is one client of the center. After a failure it moves to the next center node.
 type fogNode struct {
-	clients                        []rpc.CenterClient
+	clients                        []rpcgrpc.CenterClient
 	clientIndex                    int
 	incarnation, assignmentVersion uint64
 	// mesh, which has the neighborhoods in led, is 0 if there are none.
@@ -106,7 +107,7 @@ func (f *fleet) leadMeshes(ctx context.Context) {
 	runInParallel(fogNodeCount, batchLength, func(node uint32) {
 		fog, files := &f.fogNodes[node], f.cluster.issueFiles(pki.Identity{Role: pki.RoleFog, Node: node})
 		for _, n := range f.cluster.nodes {
-			fog.clients = append(fog.clients, rpc.NewCenterClient(dialNode(n, files)))
+			fog.clients = append(fog.clients, rpcgrpc.NewCenterClient(dialNode(n, files)))
 		}
 		fog.clientIndex = int(node)
 		response := fog.sendRequest(ctx, nil)

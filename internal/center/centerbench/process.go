@@ -21,14 +21,14 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // nodeProcess is the parent's handle of one center node.
 type nodeProcess struct {
 	// config lacks the deployment and its secrets, which centertest derives.
 	config config.Center
-	admin  rpc.AdminClient
+	admin  rpcgrpc.AdminClient
 	api    *client.Client
 	// command is nil while the node is down.
 	command           *exec.Cmd

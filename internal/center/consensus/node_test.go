@@ -20,6 +20,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki/pkitest"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 func runForSizes(t *testing.T, sizes []int, test func(*testing.T, *testCluster)) {
@@ -195,9 +196,9 @@ func TestOnlyCenterCertificatesAreServed(t *testing.T) {
 		files := pkitest.IssueFiles(t, c.ca, pki.Identity{Role: role})
 		connection, err := transport.Dial(host.System(), files, c.peers[0], pki.Identity{Role: pki.RoleCenter})
 		requireNoError(t, err)
-		messages, err := rpc.NewRaftClient(connection).Deliver(t.Context())
+		messages, err := rpcgrpc.NewRaftClient(connection).Deliver(t.Context())
 		requireNoError(t, err)
-		snapshots, err := rpc.NewRaftClient(connection).InstallSnapshot(t.Context())
+		snapshots, err := rpcgrpc.NewRaftClient(connection).InstallSnapshot(t.Context())
 		requireNoError(t, err)
 		for _, stream := range []grpc.ClientStream{messages, snapshots} {
 			if err := stream.RecvMsg(&rpc.RaftReceipt{}); status.Code(err) != codes.PermissionDenied {

@@ -19,6 +19,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -103,7 +104,7 @@ func (s *sender) runQueue(messages chan core.Message) {
 func (s *sender) runStream(messages chan core.Message) (opened bool, err error) {
 	ctx, cancel := context.WithCancelCause(s.running)
 	defer cancel(nil)
-	stream, err := rpc.NewRaftClient(s.connection).Deliver(ctx)
+	stream, err := rpcgrpc.NewRaftClient(s.connection).Deliver(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -171,7 +172,7 @@ func (s *sender) startSnapshot(m core.Message) {
 func (s *sender) sendSnapshot() error {
 	ctx, cancel := context.WithCancel(s.running)
 	defer cancel()
-	stream, err := rpc.NewRaftClient(s.connection).InstallSnapshot(ctx)
+	stream, err := rpcgrpc.NewRaftClient(s.connection).InstallSnapshot(ctx)
 	if err != nil {
 		return err
 	}
@@ -182,7 +183,7 @@ func (s *sender) sendSnapshot() error {
 	return err
 }
 
-func (s *sender) sendChunks(stream rpc.Raft_InstallSnapshotClient) error {
+func (s *sender) sendChunks(stream rpcgrpc.Raft_InstallSnapshotClient) error {
 	if err := s.node.database.writeStream(chunkWriter{stream}); err != nil {
 		return err
 	}
@@ -194,7 +195,7 @@ func (s *sender) sendChunks(stream rpc.Raft_InstallSnapshotClient) error {
 }
 
 type chunkWriter struct {
-	stream rpc.Raft_InstallSnapshotClient
+	stream rpcgrpc.Raft_InstallSnapshotClient
 }
 
 func (w chunkWriter) Write(data []byte) (int, error) {

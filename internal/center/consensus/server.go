@@ -13,16 +13,17 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 var errStreamEnded = status.Error(codes.Unavailable, "the center node has stopped, or has replaced this stream")
 
 // Register adds the Raft service to a server from transport.NewServer. Its
 // streams end when Run returns.
-func (n *Node) Register(server *grpc.Server) { rpc.RegisterRaftServer(server, raftServer{node: n}) }
+func (n *Node) Register(server *grpc.Server) { rpcgrpc.RegisterRaftServer(server, raftServer{node: n}) }
 
 type raftServer struct {
-	rpc.UnimplementedRaftServer
+	rpcgrpc.UnimplementedRaftServer
 	node *Node
 }
 
@@ -46,7 +47,7 @@ func serveStream(ctx context.Context, stream grpc.ServerStream, receive func(pee
 	}
 }
 
-func (s raftServer) Deliver(stream rpc.Raft_DeliverServer) error {
+func (s raftServer) Deliver(stream rpcgrpc.Raft_DeliverServer) error {
 	return serveStream(s.node.database.health, stream, func(peer uint32) error {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -94,7 +95,7 @@ func (s raftServer) decodeMessage(peer uint32, encoded *rpc.RaftMessage) (core.M
 }
 
 // InstallSnapshot ends any earlier transfer, whose sender is no longer the leader.
-func (s raftServer) InstallSnapshot(stream rpc.Raft_InstallSnapshotServer) error {
+func (s raftServer) InstallSnapshot(stream rpcgrpc.Raft_InstallSnapshotServer) error {
 	ctx, cancel := context.WithCancel(s.node.database.health)
 	defer cancel()
 	return serveStream(ctx, stream, func(peer uint32) error {
@@ -121,7 +122,7 @@ func (s raftServer) InstallSnapshot(stream rpc.Raft_InstallSnapshotServer) error
 }
 
 type chunkReader struct {
-	stream  rpc.Raft_InstallSnapshotServer
+	stream  rpcgrpc.Raft_InstallSnapshotServer
 	unread  []byte
 	message *rpc.RaftMessage
 }

@@ -11,6 +11,7 @@ import (
 
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // maxOutcomeLineSize exceeds the JSON form of the largest included list.
@@ -19,7 +20,7 @@ const maxOutcomeLineSize = 8 << 20
 // WriteBackup writes a consistent copy of the center's ledger to path. A failure
 // leaves an earlier file at path intact.
 func (c *Client) WriteBackup(ctx context.Context, path string) error {
-	return c.callCenter(ctx, func(node rpc.AdminClient) error {
+	return c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
 		stream, err := node.Backup(ctx, &rpc.BackupRequest{})
 		if err != nil {
 			return err
@@ -60,7 +61,7 @@ func (c *Client) ImportOutcomes(ctx context.Context, path string) (newCount int,
 		if len(request.Outcomes) == 0 {
 			return newCount, syntaxErr
 		}
-		response, err := callUnary(ctx, c, rpc.AdminClient.ImportOutcomes, request)
+		response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ImportOutcomes, request)
 		if err != nil {
 			return newCount, fmt.Errorf("%s: nothing from line %d on was imported: %w", path, firstLine, err)
 		}

@@ -12,6 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // probeTimeout bounds the wait for one center node's own status. A new connection
@@ -32,7 +33,7 @@ func (c *Client) probeCenters(ctx context.Context, addresses []string, findingLi
 	var group sync.WaitGroup
 	for index, address := range addresses {
 		probe := &probes[index]
-		var node rpc.AdminClient
+		var node rpcgrpc.AdminClient
 		if node, probe.err = c.dialNode(address); probe.err == nil {
 			group.Go(func() {
 				probe.status, probe.err = node.GetStatus(ctx, &rpc.GetStatusRequest{FindingLimit: findingLimit})
@@ -120,7 +121,7 @@ func (c *Client) AddCenterNode(
 	if err != nil {
 		return err
 	}
-	if _, err := callUnary(ctx, c, rpc.AdminClient.AddCenterNode, &rpc.AddCenterNodeRequest{
+	if _, err := callUnary(ctx, c, rpcgrpc.AdminClient.AddCenterNode, &rpc.AddCenterNodeRequest{
 		Node: node.Node, RpcAddress: node.RPCAddress,
 	}); err != nil {
 		return err
@@ -160,7 +161,7 @@ func (c *Client) DrainCenterNode(ctx context.Context, directory *provision.Direc
 	if err != nil {
 		return err
 	}
-	if _, err := callUnary(ctx, c, rpc.AdminClient.RemoveCenterNode,
+	if _, err := callUnary(ctx, c, rpcgrpc.AdminClient.RemoveCenterNode,
 		&rpc.RemoveCenterNodeRequest{Node: node}); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -55,7 +56,7 @@ func (c *Client) Close() (err error) {
 	return err
 }
 
-func (c *Client) dialNode(address string) (rpc.AdminClient, error) {
+func (c *Client) dialNode(address string) (rpcgrpc.AdminClient, error) {
 	if c.connections[address] == nil {
 		connection, err := transport.Dial(host.System(), c.TLS, address,
 			pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
@@ -64,7 +65,7 @@ func (c *Client) dialNode(address string) (rpc.AdminClient, error) {
 		}
 		c.connections[address] = connection
 	}
-	return rpc.NewAdminClient(c.connections[address]), nil
+	return rpcgrpc.NewAdminClient(c.connections[address]), nil
 }
 
 // waitUntil polls check until it returns an error or an empty unmetCondition. After
@@ -88,7 +89,7 @@ func (c *Client) waitUntil(ctx context.Context, check func() (unmetCondition str
 
 // callCenter repeats call on one center node after another while they are
 // unavailable.
-func (c *Client) callCenter(ctx context.Context, call func(rpc.AdminClient) error) error {
+func (c *Client) callCenter(ctx context.Context, call func(rpcgrpc.AdminClient) error) error {
 	return c.waitUntil(ctx, func() (string, error) {
 		unmetCondition := "no center node can serve the request"
 		for range c.Centers {
@@ -111,12 +112,13 @@ func (c *Client) callCenter(ctx context.Context, call func(rpc.AdminClient) erro
 	})
 }
 
-// callUnary is callCenter for a method expression such as rpc.AdminClient.Apply.
+// callUnary is callCenter for a method expression such as rpcgrpc.AdminClient.Apply.
 func callUnary[Request, Response any](
 	ctx context.Context, c *Client,
-	method func(rpc.AdminClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+	method func(rpcgrpc.AdminClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
+	request *Request,
 ) (response *Response, err error) {
-	err = c.callCenter(ctx, func(node rpc.AdminClient) (err error) {
+	err = c.callCenter(ctx, func(node rpcgrpc.AdminClient) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, c.timeout/2)
 		defer cancel()
 		response, err = method(node, ctx, request)
@@ -153,7 +155,7 @@ func (c *Client) Apply(ctx context.Context, request *rpc.ApplyRequest) error {
 		last := parts[len(parts)-1]
 		last.Rosters = append(last.Rosters, encoded)
 	}
-	return c.callCenter(ctx, func(node rpc.AdminClient) error {
+	return c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
 		stream, err := node.ApplyStream(ctx)
 		for index := 0; err == nil && index < len(parts); index++ {
 			err = stream.Send(parts[index])
@@ -181,7 +183,7 @@ func (c *Client) FetchRosters(ctx context.Context, neighborhoodIDs []string) (la
 // FetchSchedules is FetchRosters for the roster.Schedule of each neighborhood, from its
 // oldest unsettled interval on.
 func (c *Client) FetchSchedules(ctx context.Context, neighborhoodIDs []string) (rosters []*roster.Roster, err error) {
-	err = c.callCenter(ctx, func(node rpc.AdminClient) error {
+	err = c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
 		rosters = nil
 		stream, err := node.ListRosters(ctx, &rpc.ListRostersRequest{NeighborhoodIds: neighborhoodIDs})
 		if err != nil {

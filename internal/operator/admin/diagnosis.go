@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // maxListedMeters bounds the meter IDs on one line of text.
@@ -81,7 +82,7 @@ func writeFindings(output io.Writer, kind string, count uint32, findings []*rpc.
 
 // Explain returns the state of one interval of a neighborhood.
 func (c *Client) Explain(ctx context.Context, neighborhoodID string, interval uint32) (*rpc.ExplainResponse, error) {
-	return callUnary(ctx, c, rpc.AdminClient.Explain, &rpc.ExplainRequest{
+	return callUnary(ctx, c, rpcgrpc.AdminClient.Explain, &rpc.ExplainRequest{
 		NeighborhoodId: neighborhoodID, Interval: interval,
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // FetchEpochKeys returns the key that each remaining member of neighborhoods has
@@ -14,7 +15,7 @@ import (
 func (c *Client) FetchEpochKeys(
 	ctx context.Context, neighborhoods []uint32,
 ) (epochKeys map[keys.Public]identity.EpochKey, err error) {
-	err = c.callCenter(ctx, func(node rpc.AdminClient) error {
+	err = c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
 		epochKeys = map[keys.Public]identity.EpochKey{}
 		stream, err := node.ListEpochKeys(ctx, &rpc.ListEpochKeysRequest{Neighborhoods: neighborhoods})
 		if err != nil {

@@ -10,11 +10,12 @@ import (
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/protocol/airtime"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // FetchMeshes reads the meshes from the center.
 func (c *Client) FetchMeshes(ctx context.Context) (*rpc.ListMeshesResponse, error) {
-	return callUnary(ctx, c, rpc.AdminClient.ListMeshes, &rpc.ListMeshesRequest{})
+	return callUnary(ctx, c, rpcgrpc.AdminClient.ListMeshes, &rpc.ListMeshesRequest{})
 }
 
 // WriteMeshes writes a table of meshes.

@@ -6,11 +6,12 @@ import (
 
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // DescribeMeter returns a meter's state, neighborhood, last report and enrollments.
 func (c *Client) DescribeMeter(ctx context.Context, meterID string) (*Description, error) {
-	history, err := callUnary(ctx, c, rpc.AdminClient.FindMeter, &rpc.FindMeterRequest{MeterId: meterID})
+	history, err := callUnary(ctx, c, rpcgrpc.AdminClient.FindMeter, &rpc.FindMeterRequest{MeterId: meterID})
 	if err != nil {
 		return nil, err
 	}

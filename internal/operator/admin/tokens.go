@@ -8,11 +8,12 @@ import (
 
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // ListTokens returns the center's record of each API token.
 func (c *Client) ListTokens(ctx context.Context) ([]*rpc.Token, error) {
-	response, err := callUnary(ctx, c, rpc.AdminClient.ListTokens, &rpc.ListTokensRequest{})
+	response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListTokens, &rpc.ListTokensRequest{})
 	return response.GetTokens(), err
 }
 

@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // Topology is the center's list of fog nodes, meshes and neighborhoods.
@@ -25,7 +26,7 @@ type Topology struct {
 
 // FetchTopology reads the topology from the center.
 func (c *Client) FetchTopology(ctx context.Context) (Topology, error) {
-	neighborhoods, err := callUnary(ctx, c, rpc.AdminClient.ListNeighborhoods, &rpc.ListNeighborhoodsRequest{})
+	neighborhoods, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListNeighborhoods, &rpc.ListNeighborhoodsRequest{})
 	if err != nil {
 		return Topology{}, err
 	}
@@ -33,7 +34,7 @@ func (c *Client) FetchTopology(ctx context.Context) (Topology, error) {
 	if err != nil {
 		return Topology{}, err
 	}
-	nodes, err := callUnary(ctx, c, rpc.AdminClient.ListFogNodes, &rpc.ListFogNodesRequest{})
+	nodes, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListFogNodes, &rpc.ListFogNodesRequest{})
 	return Topology{
 		FogNodes: nodes.GetNodes(), Neighborhoods: neighborhoods.Neighborhoods, Meshes: meshes.Meshes,
 		Timing: c.Deployment.Timing,

@@ -17,6 +17,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/platform/transport/transporttest"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const serverName = "center.invalid:7000"
@@ -41,7 +42,7 @@ func (*lossyConnection) RemoteAddr() net.Addr { return serverAddress }
 // linkFixture is a client of serverName on an in-memory network.
 type linkFixture struct {
 	*transporttest.Network
-	client rpc.CenterClient
+	client rpcgrpc.CenterClient
 	latest atomic.Pointer[lossyConnection]
 }
 
@@ -52,7 +53,7 @@ func newLinkFixture(t *testing.T, beforeDial func(ctx context.Context, address s
 	if err != nil {
 		t.Fatal(err)
 	}
-	rpc.RegisterCenterServer(server, echoServer{})
+	rpcgrpc.RegisterCenterServer(server, echoServer{})
 	fixture.Serve(serverAddress.String(), server)
 	h := host.Host{Dial: func(ctx context.Context, address string) (net.Conn, error) {
 		if err := beforeDial(ctx, address); err != nil {

@@ -16,6 +16,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki/pkitest"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 var (
@@ -24,7 +25,9 @@ var (
 )
 
 // echoServer returns the caller's node number, and each operation's payload.
-type echoServer struct{ rpc.UnimplementedCenterServer }
+type echoServer struct {
+	rpcgrpc.UnimplementedCenterServer
+}
 
 func (echoServer) Exchange(ctx context.Context, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
 	node, err := transport.RequireRole(ctx, pki.RoleFog)
@@ -45,7 +48,7 @@ func newEchoRequest(payload []byte) *rpc.ExchangeRequest {
 
 func serveEcho(t testing.TB, server *grpc.Server) (address string) {
 	t.Helper()
-	rpc.RegisterCenterServer(server, echoServer{})
+	rpcgrpc.RegisterCenterServer(server, echoServer{})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -64,14 +67,16 @@ func startServer(t testing.TB, files pki.Files) (address string) {
 	return serveEcho(t, server)
 }
 
-func dialServer(t testing.TB, h host.Host, files pki.Files, address string, expected pki.Identity) rpc.CenterClient {
+func dialServer(
+	t testing.TB, h host.Host, files pki.Files, address string, expected pki.Identity,
+) rpcgrpc.CenterClient {
 	t.Helper()
 	connection, err := transport.Dial(h, files, address, expected)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = connection.Close() })
-	return rpc.NewCenterClient(connection)
+	return rpcgrpc.NewCenterClient(connection)
 }
 
 func copyFile(t *testing.T, source, destination string) {

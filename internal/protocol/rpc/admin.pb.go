@@ -2636,25 +2636,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\rR\x05until\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key2\x8f\t\n" +
-	"\x05Admin\x12:\n" +
-	"\x05Apply\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse\x12B\n" +
-	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
-	"\fListFogNodes\x12\x1e.fogsum.v1.ListFogNodesRequest\x1a\x1f.fogsum.v1.ListFogNodesResponse\x12I\n" +
-	"\n" +
-	"ListMeshes\x12\x1c.fogsum.v1.ListMeshesRequest\x1a\x1d.fogsum.v1.ListMeshesResponse\x12^\n" +
-	"\x11ListNeighborhoods\x12#.fogsum.v1.ListNeighborhoodsRequest\x1a$.fogsum.v1.ListNeighborhoodsResponse\x12N\n" +
-	"\vListRosters\x12\x1d.fogsum.v1.ListRostersRequest\x1a\x1e.fogsum.v1.ListRostersResponse0\x01\x12T\n" +
-	"\rListEpochKeys\x12\x1f.fogsum.v1.ListEpochKeysRequest\x1a .fogsum.v1.ListEpochKeysResponse0\x01\x12I\n" +
-	"\n" +
-	"ListTokens\x12\x1c.fogsum.v1.ListTokensRequest\x1a\x1d.fogsum.v1.ListTokensResponse\x12R\n" +
-	"\rAddCenterNode\x12\x1f.fogsum.v1.AddCenterNodeRequest\x1a .fogsum.v1.AddCenterNodeResponse\x12[\n" +
-	"\x10RemoveCenterNode\x12\".fogsum.v1.RemoveCenterNodeRequest\x1a#.fogsum.v1.RemoveCenterNodeResponse\x12?\n" +
-	"\x06Backup\x12\x18.fogsum.v1.BackupRequest\x1a\x19.fogsum.v1.BackupResponse0\x01\x12U\n" +
-	"\x0eImportOutcomes\x12 .fogsum.v1.ImportOutcomesRequest\x1a!.fogsum.v1.ImportOutcomesResponse\x12F\n" +
-	"\tGetStatus\x12\x1b.fogsum.v1.GetStatusRequest\x1a\x1c.fogsum.v1.GetStatusResponse\x12@\n" +
-	"\aExplain\x12\x19.fogsum.v1.ExplainRequest\x1a\x1a.fogsum.v1.ExplainResponse\x12F\n" +
-	"\tFindMeter\x12\x1b.fogsum.v1.FindMeterRequest\x1a\x1c.fogsum.v1.FindMeterResponseB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\x03key\x18\x04 \x01(\fR\x03keyB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -2738,38 +2720,8 @@ var file_admin_proto_depIdxs = []int32{
 	11, // 20: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
 	32, // 21: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
 	37, // 22: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	0,  // 23: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
-	0,  // 24: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	6,  // 25: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	9,  // 26: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
-	12, // 27: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	15, // 28: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	17, // 29: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
-	19, // 30: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	21, // 31: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	23, // 32: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	25, // 33: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	27, // 34: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	29, // 35: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	33, // 36: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	35, // 37: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
-	2,  // 38: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
-	2,  // 39: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	7,  // 40: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	10, // 41: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	13, // 42: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	16, // 43: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	18, // 44: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
-	20, // 45: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	22, // 46: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	24, // 47: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	26, // 48: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	28, // 49: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	30, // 50: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	34, // 51: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	36, // 52: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
-	38, // [38:53] is the sub-list for method output_type
-	23, // [23:38] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -2790,7 +2742,7 @@ func file_admin_proto_init() {
 			NumEnums:      0,
 			NumMessages:   39,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_admin_proto_goTypes,
 		DependencyIndexes: file_admin_proto_depIdxs,

@@ -2031,9 +2031,7 @@ const file_center_proto_rawDesc = "" +
 	"\x10CODE_UNDECODABLE\x10\x05\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x06\x12\x10\n" +
 	"\fCODE_INVALID\x10\a\x12\x0f\n" +
-	"\vCODE_FENCED\x10\b\"\x04\b\x02\x10\x02\"\x04\b\x03\x10\x032M\n" +
-	"\x06Center\x12C\n" +
-	"\bExchange\x12\x1a.fogsum.v1.ExchangeRequest\x1a\x1b.fogsum.v1.ExchangeResponseB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\vCODE_FENCED\x10\b\"\x04\b\x02\x10\x02\"\x04\b\x03\x10\x03B-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_center_proto_rawDescOnce sync.Once
@@ -2107,10 +2105,8 @@ var file_center_proto_depIdxs = []int32{
 	24, // 24: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
 	27, // 25: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
 	23, // 26: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	1,  // 27: fogsum.v1.Center.Exchange:input_type -> fogsum.v1.ExchangeRequest
-	2,  // 28: fogsum.v1.Center.Exchange:output_type -> fogsum.v1.ExchangeResponse
-	28, // [28:29] is the sub-list for method output_type
-	27, // [27:28] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -2143,7 +2139,7 @@ func file_center_proto_init() {
 			NumEnums:      1,
 			NumMessages:   24,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_center_proto_goTypes,
 		DependencyIndexes: file_center_proto_depIdxs,

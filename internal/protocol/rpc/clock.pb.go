@@ -186,10 +186,7 @@ const file_clock_proto_rawDesc = "" +
 	"\x0fFogClockReading\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs2R\n" +
-	"\x05Clock\x12I\n" +
-	"\n" +
-	"ReadClocks\x12\x1c.fogsum.v1.ReadClocksRequest\x1a\x1d.fogsum.v1.ReadClocksResponseB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMsB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once
@@ -211,10 +208,8 @@ var file_clock_proto_goTypes = []any{
 }
 var file_clock_proto_depIdxs = []int32{
 	2, // 0: fogsum.v1.ReadClocksResponse.fog_nodes:type_name -> fogsum.v1.FogClockReading
-	0, // 1: fogsum.v1.Clock.ReadClocks:input_type -> fogsum.v1.ReadClocksRequest
-	1, // 2: fogsum.v1.Clock.ReadClocks:output_type -> fogsum.v1.ReadClocksResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -233,7 +228,7 @@ func file_clock_proto_init() {
 			NumEnums:      0,
 			NumMessages:   3,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_clock_proto_goTypes,
 		DependencyIndexes: file_clock_proto_depIdxs,

@@ -701,10 +701,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x129\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x19.fogsum.v1.RaftMembershipR\n" +
-	"membership2\x8c\x01\n" +
-	"\x04Raft\x129\n" +
-	"\aDeliver\x12\x14.fogsum.v1.RaftBatch\x1a\x16.fogsum.v1.RaftReceipt(\x01\x12I\n" +
-	"\x0fInstallSnapshot\x12\x1c.fogsum.v1.RaftSnapshotChunk\x1a\x16.fogsum.v1.RaftReceipt(\x01B-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"membershipB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_consensus_proto_rawDescOnce sync.Once
@@ -732,23 +729,19 @@ var file_consensus_proto_goTypes = []any{
 	(*RaftCheckpoint)(nil),    // 9: fogsum.v1.RaftCheckpoint
 }
 var file_consensus_proto_depIdxs = []int32{
-	2,  // 0: fogsum.v1.RaftBatch.messages:type_name -> fogsum.v1.RaftMessage
-	3,  // 1: fogsum.v1.RaftMessage.poll:type_name -> fogsum.v1.GatePoll
-	4,  // 2: fogsum.v1.RaftMessage.reply:type_name -> fogsum.v1.GateReply
-	7,  // 3: fogsum.v1.GateReply.membership:type_name -> fogsum.v1.RaftMembership
-	2,  // 4: fogsum.v1.RaftSnapshotChunk.message:type_name -> fogsum.v1.RaftMessage
-	6,  // 5: fogsum.v1.RaftMembership.members:type_name -> fogsum.v1.RaftMember
-	6,  // 6: fogsum.v1.RaftMemberChange.member:type_name -> fogsum.v1.RaftMember
-	7,  // 7: fogsum.v1.RaftCheckpoint.membership:type_name -> fogsum.v1.RaftMembership
-	0,  // 8: fogsum.v1.Raft.Deliver:input_type -> fogsum.v1.RaftBatch
-	5,  // 9: fogsum.v1.Raft.InstallSnapshot:input_type -> fogsum.v1.RaftSnapshotChunk
-	1,  // 10: fogsum.v1.Raft.Deliver:output_type -> fogsum.v1.RaftReceipt
-	1,  // 11: fogsum.v1.Raft.InstallSnapshot:output_type -> fogsum.v1.RaftReceipt
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	2, // 0: fogsum.v1.RaftBatch.messages:type_name -> fogsum.v1.RaftMessage
+	3, // 1: fogsum.v1.RaftMessage.poll:type_name -> fogsum.v1.GatePoll
+	4, // 2: fogsum.v1.RaftMessage.reply:type_name -> fogsum.v1.GateReply
+	7, // 3: fogsum.v1.GateReply.membership:type_name -> fogsum.v1.RaftMembership
+	2, // 4: fogsum.v1.RaftSnapshotChunk.message:type_name -> fogsum.v1.RaftMessage
+	6, // 5: fogsum.v1.RaftMembership.members:type_name -> fogsum.v1.RaftMember
+	6, // 6: fogsum.v1.RaftMemberChange.member:type_name -> fogsum.v1.RaftMember
+	7, // 7: fogsum.v1.RaftCheckpoint.membership:type_name -> fogsum.v1.RaftMembership
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -764,7 +757,7 @@ func file_consensus_proto_init() {
 			NumEnums:      0,
 			NumMessages:   10,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_consensus_proto_goTypes,
 		DependencyIndexes: file_consensus_proto_depIdxs,

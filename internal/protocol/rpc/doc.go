@@ -1,4 +1,4 @@
-// Package rpc holds the protobuf services between nodes. The protobuf package
+// Package rpc holds the protobuf messages between nodes. The protobuf package
 // name, fogsum.v1, is their wire format version.
 package rpc
 

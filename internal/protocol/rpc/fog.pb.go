@@ -835,9 +835,7 @@ const file_fog_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x1a\n" +
 	"\bdatagram\x18\x02 \x01(\fR\bdatagram\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x12\n" +
-	"\x04slot\x18\x04 \x01(\rR\x04slot2K\n" +
-	"\x03Fog\x12D\n" +
-	"\aDeliver\x12\x17.fogsum.fog.v2.Envelope\x1a\x1e.fogsum.fog.v2.DeliverResponse(\x01B-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\x04slot\x18\x04 \x01(\rR\x04slotB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_fog_proto_rawDescOnce sync.Once
@@ -875,10 +873,8 @@ var file_fog_proto_depIdxs = []int32{
 	8,  // 7: fogsum.fog.v2.GroupMessage.downlink:type_name -> fogsum.fog.v2.Relay
 	6,  // 8: fogsum.fog.v2.Sync.inventory:type_name -> fogsum.fog.v2.Inventory
 	6,  // 9: fogsum.fog.v2.SyncReply.inventory:type_name -> fogsum.fog.v2.Inventory
-	1,  // 10: fogsum.fog.v2.Fog.Deliver:input_type -> fogsum.fog.v2.Envelope
-	0,  // 11: fogsum.fog.v2.Fog.Deliver:output_type -> fogsum.fog.v2.DeliverResponse
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -905,7 +901,7 @@ func file_fog_proto_init() {
 			NumEnums:      0,
 			NumMessages:   9,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_fog_proto_goTypes,
 		DependencyIndexes: file_fog_proto_depIdxs,
