@@ -53,11 +53,19 @@ func (l *leader) getReportCost(e *epoch) int {
 // requests, but nothing can interrupt it, so it ends when something more urgent may begin.
 func (l *leader) getBatchLimit(t *total) time.Duration {
 	conditions, end := l.getConditions(t), l.getCloseTime(l.openInterval)
-	if !conditions.IsOverdue() {
+	if !conditions.IsOverdue() && l.canMeetDeadline(t) {
 		end = conditions.GetLastSealTime()
 	}
 	requestTime := l.scheduler.GetMulticastTime(multicastRequestSize)
 	return min(max(end-conditions.Now, 4*requestTime), max(20*requestTime, 3*l.timing.RadioTimeout()/2))
+}
+
+// canMeetDeadline reports whether t, or a total that already meets its floor, may be sealed at the last moment.
+func (l *leader) canMeetDeadline(t *total) bool {
+	conditions := l.getConditions(t)
+	return conditions.Now+l.scheduler.GetAirtime(t.CountMissing()*l.getReportCost(t.epoch))*3/4 <
+		conditions.GetLastSealTime() ||
+		slices.ContainsFunc(l.totals[:l.currentCount], (*total).MeetsFloor)
 }
 
 // planMulticast returns the next multicast batch of t and the cost of its answers, or nil if
