@@ -62,3 +62,10 @@ fragment, and the page sends it.
 - The demo's 100 homes drew "8 MW": quarter-hour readings in 8 s intervals. Intervals under a minute now show energy.
 - `--output x.json` wrote a text table. An unknown extension is now an error.
 - With the wrong CA certificate, the feed client retried forever and said nothing. It now stops if every node is untrusted.
+
+## Connections without a token
+
+1,023 connections that never sent their body filled the listener's limit, and new clients waited behind them. A read
+timeout alone is no fix: such connections can reopen, or idle after a 401. A limit for each address fails behind a
+proxy. The server now accepts every connection, and at its limit closes the oldest one of the address that has the
+most. Connections that have presented a token are in a second list, so no flood can end a running export.

@@ -42,7 +42,7 @@ Two more came from reading, and are outside the model:
 
 - Every start causes one election. The deposed leader campaigns at once: commits resumed after 2 ticks (100 ms) in all
   200 simulated restarts. Proposals in flight fail with an unknown outcome, and are retried.
-- After a majority has restarted together, **every** voter must run. A machine that will not return is started elsewhere
+- After a majority has restarted together, **every** voter must run, or [all but one of an even number](cold-start.md). A machine that will not return is started elsewhere
   with an empty directory. Five nodes survive a restart while one is down, and three wait.
 - If a majority of disks is lost or rolled back, the cluster resumes from the best surviving log, which may lack the last
   entries. A restore marks that gap in the ledger, and is the right procedure then.

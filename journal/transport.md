@@ -16,8 +16,40 @@ three runs:
 | Stall timeout 3 s, dial timeout 20 s | 1.4 | 0.6 | 3.6 | 3.7 |
 | **Stall timeout 3 s, dial timeout 1.5 s** | 1.4 | 0.3 | 1.2 | 0.9 |
 
-SYN retransmission backs off too, hence the short dial timeout. The TLS handshake keeps its own 15 s, so
-that an overloaded server is not redialed. The cost: a link with a round trip above 1.5 s never connects.
+SYN retransmission backs off too, hence the short dial timeout. The TLS handshake keeps its own long one, so
+that an overloaded server is not redialed.
+
+## Slow links and DNS
+
+Those fixed timeouts, and a hedge after 1 s of silence, assumed a fast network. Now:
+
+- A dial starts another attempt every 1.5 s and cancels none, so nothing has to fit a timeout. Repeated attempts
+  use the last resolved address.
+- The stall timeout is 3 s plus 8 times the TLS handshake, which takes one round trip.
+- A fog node adds 4 round trips to the silence after which it asks another center node. Only a poll raises its
+  estimate, by at most a doubling plus 100 ms, and any faster response lowers it. A mean of the latencies would
+  have let a busy or paused node slow the next failover.
+
+Real TCP through a TUN device that delays packets and drops 2% each way: 20 clients of three servers, for 150 s.
+Ranges are over three runs, which ran at the same time.
+
+| Round trip | | First answer, slowest (s) | Failed exchanges | Requests served per exchange | Redials | Slowest exchange (s) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5 s | Before | 3.8–3.9 | 0 | 1.07–1.08 | 0 | 2.0–2.5 |
+| | After | 2.8–5.9 | 0 | 1.00 | 0 | 2.7–4.0 |
+| 1.0 s | Before | 5.4–5.5 | 1–4 | 1.57–1.59 | 1–6 | 2.3–3.0 |
+| | After | 5.3–5.4 | 0 | 1.00 | 0 | 5.0–6.6 |
+| 1.5 s | Before | 19–24 | 10–18 | 2.13–2.15 | 2–20 | 3.0 |
+| | After | 9.1–10.5 | 0 | 1.01 | 0 | 7.2–10.0 |
+
+The cost is the last column: the needless copies also hid retransmissions.
+
+With the first of two DNS servers silent, one client never connected in 45 s before, and connects in 5.1 s now,
+which is the resolver's timeout. My first reproduction, with 20 clients and one name, passed on the old code: Go
+shares a lookup between dials, and some dial always kept it alive.
+
+A longer stall timeout first broke the replacement of a half-open connection. The server's ping, at 20 s,
+counted as activity for a client whose own timeout now ended at 25 s. The server pings at 30 s.
 
 ## CPU per message
 
