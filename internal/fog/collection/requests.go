@@ -105,6 +105,8 @@ func (c *Collection) getDueTime(conditions *Conditions, m *meter) time.Duration 
 		return never
 	case m.askedAt == -never && m.refusal == 0:
 		return c.getFirstRequestTime(conditions)
+	case len(c.batches) > 0 && c.batches[len(c.batches)-1].IsMulticast:
+		return never // one multicast request then serves the retries of all batches
 	case !c.ExpectsReadings(conditions) && m.askedAt >= conditions.GatewaySince:
 		return conditions.getBurstEnd()
 	case !m.isAbsent():

@@ -31,6 +31,8 @@ type total struct {
 	aggregator scheme.Aggregator
 	// examinedCount is the number of stored reports and offsets that aggregator reflects.
 	examinedCount int
+	// sealMargin is the time that this total and the later ones need from their seals on.
+	sealMargin time.Duration
 	// isCollecting means that the last advance found nothing to do but to ask meters.
 	isCollecting bool
 	// isDelayAnnounced means that the meters have been told that the outcome is late.
@@ -137,13 +139,14 @@ func (l *leader) updateConditions() {
 	n, c := l.node, &l.conditions
 	c.Timing, c.IsScheduled, c.LeaderSince = l.timing, l.isScheduled, l.since
 	c.UpSince, c.AnsweredAt = n.now-l.monitor.GetUptime(n.now), l.monitor.GetAnswerTime()
-	c.SealMargin = 2*l.monitor.GetTimeout() + n.getCenterTimeout()
+	sealMargin := 3*l.monitor.GetTimeout()/2 + n.getCenterTimeout()
 	var window time.Duration
-	for index, t := range l.totals {
+	for index, t := range slices.Backward(l.totals) {
 		window = max(window, t.group.config.route.Link.ContentionWindow)
 		if index < l.currentCount && t.MeetsFloor() {
-			c.SealMargin += l.scheduler.GetAirtime(l.estimateRecoveryCost(t.epoch))
+			sealMargin += l.scheduler.GetAirtime(l.estimateRecoveryCost(t.epoch))
 		}
+		t.sealMargin = sealMargin
 	}
 	replicaCount := time.Duration(len(l.mesh.state.Mesh.Replicas))
 	c.RetryCycle = replicaCount * (l.timing.MaxBackoff() + window<<deployment.MaxContentionDoublings)
@@ -156,6 +159,7 @@ func (l *leader) updateConditions() {
 // getConditions returns the conditions of t. They are valid until the next call.
 func (l *leader) getConditions(t *total) *collection.Conditions {
 	l.conditions.Now, l.conditions.CloseAt = l.node.now, l.getCloseTime(t.interval)
+	l.conditions.SealMargin = t.sealMargin
 	return &l.conditions
 }
 

@@ -60,8 +60,9 @@ type Scheduler struct {
 	// freeAt is the end of the booked airtime.
 	freeAt time.Duration
 	// hasGuard means that a guard time has been booked since the last datagram that waited for airtime.
-	hasGuard bool
-	booked   [ClassCount]time.Duration
+	hasGuard        bool
+	nextMulticastAt time.Duration
+	booked          [ClassCount]time.Duration
 	// unrequestedUntil is the time until which BookUnrequested has used its allowance.
 	unrequestedUntil time.Duration
 }
@@ -113,7 +114,13 @@ func (s *Scheduler) BookGuard(now time.Duration, size int) (mustWait bool) {
 	if guard := s.getGuardTime(size); guard > 0 && !s.hasGuard {
 		s.freeAt, s.hasGuard = s.freeAt+guard, true
 	}
-	return !s.HasAirtime(now)
+	s.freeAt = max(s.freeAt, s.nextMulticastAt+s.getLookahead())
+	if !s.HasAirtime(now) {
+		return true
+	}
+	// The datagram overlaps the answers still in flight, and that queue must drain before the next.
+	s.nextMulticastAt = now + 4*s.GetAirtime(s.GetMulticastCost(size))/3
+	return false
 }
 
 // GetAirtime returns the time that cost takes at the estimated rate.
