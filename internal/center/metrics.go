@@ -101,6 +101,11 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 		emitMetric(prometheus.CounterValue, "outcomes_total", "Outcomes in the ledger.", count,
 			prometheus.Labels{"status": name})
 	}
+	emitQuarantined := func(neighborhoodID, meterID string, value uint64) {
+		emitMetric(prometheus.GaugeValue, "quarantined_meter", "1 for each quarantined meter, up to 100 of a finding.",
+			value, prometheus.Labels{"neighborhood": neighborhoodID, "meter": meterID})
+	}
+	emitQuarantined("", "", 0) // The metric exists in a healthy fleet too.
 	for _, finding := range status.Findings {
 		emitMetric(prometheus.GaugeValue, "finding", "1 for each finding of fogsum status, up to 100 of a kind.", 1,
 			prometheus.Labels{
@@ -111,9 +116,7 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 			// A swapped meter and its replacement may have the same ID.
 			ids := slices.Compact(slices.Sorted(slices.Values(finding.MeterIds)))
 			for _, id := range ids[:min(len(ids), maxFindingSeries)] {
-				emitMetric(prometheus.GaugeValue, "quarantined_meter",
-					"1 for each quarantined meter, up to 100 of a finding.", 1,
-					prometheus.Labels{"neighborhood": finding.NeighborhoodId, "meter": id})
+				emitQuarantined(finding.NeighborhoodId, id, 1)
 			}
 		}
 	}
