@@ -18,7 +18,7 @@ func BenchmarkHolderWrites(b *testing.B) {
 	n := newNetwork(b)
 	g := n.addGroup(scheme.ElGamal, n.addDevices(meterCount))
 	r := g.getLatestRoster()
-	holder, storage := g.findDevice(r, int(r.Committee[0])), requireValue(meter.OpenFileStorage(b.TempDir()))
+	holder, storage := g.findDevice(r, r.Committee[0]), requireValue(meter.OpenFileStorage(b.TempDir()))
 	for _, key := range holder.storage.List(0, math.MaxUint64) {
 		requireNoError(storage.Commit(meter.Entry{Key: key, Value: holder.storage.Get(key)}))
 	}
@@ -28,7 +28,7 @@ func BenchmarkHolderWrites(b *testing.B) {
 	runDays := func(count int) procfs.ProcIO {
 		for end := interval + uint32(count*intervalsPerDay); interval < end; interval++ {
 			n.runInterval(interval)
-			g.askHolder(r, int(r.Committee[0]), interval, makeSet(meterCount))
+			g.askHolder(r, r.Committee[0], interval, makeSet(meterCount))
 		}
 		return requireValue(requireValue(procfs.Self()).IO())
 	}
