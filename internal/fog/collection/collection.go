@@ -88,6 +88,8 @@ type meter struct {
 	refusal    Refusal
 	// falseAbsence is the probability that a live meter ignores the requests counted so far.
 	falseAbsence float64
+	// weight is the part of a report's airtime that the next request books.
+	weight float32
 	// askedAt is the send time that the last request assigned, and checkedAt that of the last
 	// request that counted. Each is -never before the first.
 	askedAt, checkedAt time.Duration
@@ -193,7 +195,7 @@ func (c *Collection) AddRefusal(now time.Duration, slot int, refusal Refusal) An
 	if m == nil {
 		return Answer{}
 	}
-	m.refusal, m.checkedAt = refusal, now
+	m.refusal, m.checkedAt, m.weight = refusal, now, 1
 	return c.answerRequest(now, m)
 }
 
@@ -224,7 +226,7 @@ func (c *Collection) listMissing() {
 		for slot := range c.enrolled.All() {
 			if !c.reported.Contains(slot) {
 				c.missing = append(c.missing, meter{
-					slot: int32(slot), falseAbsence: 1, askedAt: -never, checkedAt: -never,
+					slot: int32(slot), falseAbsence: 1, weight: 1, askedAt: -never, checkedAt: -never,
 				})
 			}
 		}

@@ -128,12 +128,11 @@ func (c *Collection) IterateDue(conditions *Conditions) iter.Seq[Request] {
 			if c.getDueTime(conditions, m) > conditions.Now || c.getReach(int(m.slot)) != ReachRequest {
 				continue
 			}
-			request := Request{Slot: int(m.slot), Weight: 1, NeedsMulticast: m.wasUnicast && m.refusal == 0}
+			request := Request{
+				Slot: int(m.slot), Weight: float64(m.weight), NeedsMulticast: m.wasUnicast && m.refusal == 0,
+			}
 			request.NeedsUnicast = (m.attemptCount+1)%unicastPeriod == 0 ||
 				c.silentMulticastCount >= maxSilentMulticasts
-			if m.refusal == 0 {
-				request.Weight = m.falseAbsence / (m.falseAbsence*(1-darkFraction) + darkFraction)
-			}
 			if !yield(request) {
 				return
 			}
@@ -241,7 +240,8 @@ func (c *Collection) Advance(conditions *Conditions, loss float64) (feedback Fee
 
 func (c *Collection) expireBatch(now time.Duration, batch *Batch, loss float64) {
 	// The meters that answered are controls too, though the dark ones inflate their loss.
-	batchLoss := 1 - float64(batch.answeredCount)/float64(batch.askedCount)
+	yield := float64(batch.answeredCount) / float64(batch.askedCount)
+	batchLoss := 1 - yield
 	if len(batch.Controls) > 0 {
 		lostCount := 0
 		for index, isAnswered := range batch.Controls {
@@ -267,6 +267,8 @@ func (c *Collection) expireBatch(now time.Duration, batch *Batch, loss float64) 
 		case batchLoss < 1:
 			m.falseAbsence *= max(batchLoss, loss)
 			m.checkedAt = m.askedAt
+			// The meters that remain answer no more often than this batch did.
+			m.weight = float32(min(m.falseAbsence/(m.falseAbsence*(1-darkFraction)+darkFraction), yield+darkFraction))
 			if m.refusal == RefusalNoRoster && m.falseAbsence < maxFalseAbsence {
 				m.refusal = 0
 			}

@@ -139,7 +139,7 @@ func (l *leader) updateConditions() {
 	n, c := l.node, &l.conditions
 	c.Timing, c.IsScheduled, c.LeaderSince = l.timing, l.isScheduled, l.since
 	c.UpSince, c.AnsweredAt = n.now-l.monitor.GetUptime(n.now), l.monitor.GetAnswerTime()
-	sealMargin := 3*l.monitor.GetTimeout()/2 + n.getCenterTimeout()
+	sealMargin := 2*l.monitor.GetTimeout() + n.getCenterTimeout()
 	var window time.Duration
 	for index, t := range slices.Backward(l.totals) {
 		window = max(window, t.group.config.route.Link.ContentionWindow)

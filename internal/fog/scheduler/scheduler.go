@@ -39,7 +39,7 @@ const (
 const minSendFraction = 0.8
 
 // sendFractionMargin keeps the error of a yield from building up a queue over a long batch.
-const sendFractionMargin = 0.02
+const sendFractionMargin = 0.03
 
 // Config is what the operator knows of the radio.
 type Config struct {
@@ -171,8 +171,10 @@ func (s *Scheduler) BookUnrequested(now time.Duration, class Class, cost int) {
 // trip. The others did not all use their airtime, so the next batches are overbooked. A very
 // low yield may come from congestion, and ends the overbooking.
 func (s *Scheduler) SetYield(yield, loss float64) {
-	if s.sendFraction = min(yield/(1-loss/2)+sendFractionMargin, 1); s.sendFraction < minSendFraction {
+	if sample := min(yield/(1-loss/2)+sendFractionMargin, 1); sample < minSendFraction {
 		s.sendFraction = 1
+	} else {
+		s.sendFraction += (sample - s.sendFraction) / 2
 	}
 }
 

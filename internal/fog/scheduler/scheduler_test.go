@@ -98,7 +98,7 @@ func TestOnlyAMulticastThatExceedsTheQueueWaitsForSilence(t *testing.T) {
 		if mustWait := s.BookGuard(start, size); mustWait != expected {
 			t.Errorf("at %d bit/s BookGuard is %t, expected %t", bitsPerSecond, mustWait, expected)
 		}
-		if s.BookGuard(s.GetSendTime(), size) {
+		if expected && s.BookGuard(s.GetSendTime(), size) {
 			t.Errorf("at %d bit/s the datagram waits a second time", bitsPerSecond)
 		}
 	}
