@@ -56,6 +56,7 @@ func (l *leader) probeMeters() {
 		delay = max(delay, min((now-since)/16, l.timing.MaxBackoff()/4))
 	}
 	l.sendProbes(link.ClockSampleCount)
+	l.monitor.AddRequest(now) // without any meter to probe, the link counts as down too
 	p.lastRoundAt, p.nextRoundAt = now, now+delay
 }
 

@@ -37,11 +37,7 @@ func TestReplayedReportPostponesWithholdingOnlyForABoundedTime(t *testing.T) {
 	closeTime, id := s.getCloseTime(firstInterval), totalID{0, firstInterval}
 	s.scheduleFault(MeterDark, closeTime-time.Second, s.getHealTime(), 0, 1)
 	// The outage makes the total overdue, so that its withholding waits for backlog.
-	s.scheduleAt(closeTime, func() {
-		for _, f := range s.fogs {
-			f.disconnectFrom(meterEndpoints, closeTime+s.Timing.Deadline)
-		}
-	})
+	s.scheduleMeterLinkOutage(closeTime, closeTime+s.Timing.Deadline)
 	// A follower sees no replay, so it takes over in order to withhold. A replay
 	// must reach it before its view is active.
 	s.Backhaul.MaxDelay = 60 * time.Millisecond

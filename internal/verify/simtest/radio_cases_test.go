@@ -116,7 +116,7 @@ var radioCases = []radioCase{
 		name: "rotation", plan: newMeshPlan(60, useRealIntervals(rotationLeadIntervals+2)),
 		faults: []radioFault{rotateAllEpochs},
 	},
-	{name: "drain", plan: newMeshPlan(60, useRealIntervals(14)), faults: []radioFault{replacePrimary}},
+	{name: "drain", plan: newMeshPlan(60, useRealIntervals(14)), faults: []radioFault{schedulePrimaryReplacement}},
 	{name: "reboot", plan: newMeshPlan(60), faults: []radioFault{rebootAllMeters}},
 	{
 		name: "outage", plan: newMeshPlan(60, useRealIntervals(outageIntervalCount+3)),
@@ -181,18 +181,20 @@ func rotateAllEpochs(s *simulation, _ time.Duration) {
 	})
 }
 
-// replacePrimary gives the mesh a primary that its meters do not know yet.
-func replacePrimary(s *simulation, _ time.Duration) {
+func schedulePrimaryReplacement(s *simulation, _ time.Duration) {
 	at := s.getCloseTime(firstInterval) + drawDuration(s.random, s.Timing.Interval)
 	s.counts["fault_ms"] = int(at.Milliseconds())
-	s.scheduleAt(at, func() {
-		added, definition := s.addFog(requireValue(keys.Generate(s.entropy))), s.operator.meshes[0].definition
-		definition.Replicas[0] = added.number
-		request := &rpc.ApplyRequest{FogNodes: []*rpc.FogNode{added.getDefinition()}, Meshes: []*rpc.Mesh{definition}}
-		s.submitChange(request, func(rejection error) {
-			requireNoError(rejection)
-			added.startIfDue()
-		})
+	s.scheduleAt(at, s.replacePrimary)
+}
+
+// replacePrimary gives the first mesh a primary that its meters do not know yet.
+func (s *simulation) replacePrimary() {
+	added, definition := s.addFog(requireValue(keys.Generate(s.entropy))), s.operator.meshes[0].definition
+	s.fogs[definition.Replicas[0]].wasReplaced, definition.Replicas[0] = true, added.number
+	request := &rpc.ApplyRequest{FogNodes: []*rpc.FogNode{added.getDefinition()}, Meshes: []*rpc.Mesh{definition}}
+	s.submitChange(request, func(rejection error) {
+		requireNoError(rejection)
+		added.startIfDue()
 	})
 }
 

@@ -15,16 +15,17 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// defaultCases leaves out the variants of storm, and the cases that README.md lists as slow or as misses.
+const defaultCases = "storm|burst|unicast|halved|cellular-storm|rotation|reboot|power-cut|return|key-setup"
+
 var (
-	casePattern    = flag.String("case", "", "regular expression for the whole names of the cases of TestRadio")
+	casePattern = flag.String("case", defaultCases,
+		"regular expression for the whole names of the cases of TestRadio")
 	radioSeedCount = flag.Int("radio-seeds", 2, "number of seeds of each case of TestRadio")
 	radioRate      = flag.Int("kbps", 0, "nominal rate of TestRadio in kbit/s, in place of each case's own")
 )
 
 func TestRadio(t *testing.T) {
-	if *casePattern == "" {
-		t.Skip("the cases need a fog that schedules the radio; select them with -case")
-	}
 	if *isTraceEnabled {
 		*radioSeedCount = 1
 	}

@@ -24,6 +24,9 @@ type proposal struct {
 
 func (s *simulation) observeReceipt(m *meterNode, id totalID) {
 	r := m.readings[id.interval]
+	if r.overdueReceiptAt == 0 && s.now > s.getCloseTime(id.interval)+s.Timing.Deadline {
+		r.overdueReceiptAt = s.now
+	}
 	if s.SkipsReceiptChecks || r.receiptedAt != 0 || s.history.totals[id] != nil {
 		return
 	}
@@ -56,6 +59,11 @@ func (f *fogNode) readDurableState() *store.State {
 
 func (f *fogNode) hasLostDataSince(since time.Duration) bool {
 	return f.disk.damagedAt >= since || f.wasReplaced
+}
+
+func (s *simulation) hasMajorityLostDataSince(since time.Duration) bool {
+	lost := slices.DeleteFunc(slices.Clone(s.fogs), func(f *fogNode) bool { return !f.hasLostDataSince(since) })
+	return 2*len(lost) > s.ReplicaCount
 }
 
 func (s *simulation) observeProposal(leader *fogNode, id totalID, fence uint64, slots slotset.Set) {

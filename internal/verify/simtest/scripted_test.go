@@ -29,6 +29,14 @@ func (s *simulation) scheduleFault(fault Fault, start, end time.Duration, indexe
 	})
 }
 
+func (s *simulation) scheduleMeterLinkOutage(start, end time.Duration) {
+	s.scheduleAt(start, func() {
+		for _, f := range s.fogs {
+			f.disconnectFrom(meterEndpoints, end)
+		}
+	})
+}
+
 // runForSeeds runs test in parallel on seedCount plans without faults.
 func runForSeeds(t *testing.T, name string, seedCount uint64, test func(*testing.T, Plan)) {
 	for seed := range seedCount {
@@ -82,7 +90,9 @@ func TestBacklogOfADayDrainsWithoutDelayingCurrentTotals(t *testing.T) {
 
 func TestOneFogFailureDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 	for _, fault := range []Fault{FogCrash, FogPause, FogPartition, FogSlowDisk} {
-		for _, afterClose := range []time.Duration{15 * time.Second, 44990 * time.Millisecond, 45020 * time.Millisecond} {
+		for _, afterClose := range []time.Duration{
+			15 * time.Second, 44990 * time.Millisecond, 45020 * time.Millisecond,
+		} {
 			runForSeeds(t, fmt.Sprintf("%s at %s", fault, afterClose), 4, func(t *testing.T, plan Plan) {
 				plan.Timing, plan.IntervalCount, plan.MaxAddedLatency = longTiming, 1, 3*time.Second
 				s := newTestSimulation(plan)
@@ -126,11 +136,7 @@ func TestFastFogClockAndAnOutageDoNotWithholdATotal(t *testing.T) {
 	closeTime := s.getCloseTime(firstInterval)
 	s.scheduleAt(3*time.Second, func() { s.fogs[0].stepClock(s.Timing.Interval) })
 	s.scheduleAt(s.getHealTime(), func() { s.fogs[0].stepClock(-s.Timing.Interval) })
-	s.scheduleAt(closeTime, func() {
-		for _, f := range s.fogs {
-			f.disconnectFrom(meterEndpoints, closeTime+s.Timing.Deadline)
-		}
-	})
+	s.scheduleMeterLinkOutage(closeTime, closeTime+s.Timing.Deadline)
 	requireAllPublished(t, s)
 }
 

@@ -43,6 +43,9 @@ func (s *simulation) canReport(m *meterNode, id totalID) bool {
 	switch r := m.readings[id.interval]; {
 	case r == nil || m.impairedUntil >= s.getCloseTime(id.interval)-s.Timing.MaxBackoff():
 		return false
+	case r.overdueReceiptAt != 0 && s.hasMajorityLostDataSince(r.overdueReceiptAt) && s.Mesh.NATTimeout > 0:
+		s.counts["readings_lost_with_a_majority_of_disks"]++
+		return false
 	case r.isWrongEpoch && id.interval <= m.staleRosterThrough:
 		s.counts["readings_lost_to_late_roster"]++
 		return false

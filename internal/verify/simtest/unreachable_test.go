@@ -1,0 +1,116 @@
+package simtest
+
+// In these tests live meters are silent toward the leader, which must not count them as dropouts.
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+var scheduledLink = MeshLink{BitsPerSecond: 450_000, FrameOverheadBytes: 160}
+
+// scheduleTrafficCheck passes the traffic of one datagram type during [start, end) to check.
+func (s *simulation) scheduleTrafficCheck(start, end time.Duration, datagramType wire.Type, check func(traffic)) {
+	class := trafficClass{datagramType: datagramType}
+	s.scheduleAt(start, func() { s.network.traffic[class] = &traffic{} })
+	s.scheduleAt(end, func() { check(*s.network.traffic[class]) })
+}
+
+func newOutageRun(plan Plan, link MeshLink) (s *simulation, closeTime time.Duration) {
+	plan.Mesh, plan.IntervalCount, plan.HasScriptedOutage = link, 4, true
+	s = newTestSimulation(plan)
+	return s, s.getCloseTime(firstInterval + 1)
+}
+
+func TestMetersWhoseAddressesAreLostAreNoDropouts(t *testing.T) {
+	for name, link := range map[string]MeshLink{"scheduled mesh": scheduledLink, "link is down": {}} {
+		runForSeeds(t, name, 4, func(t *testing.T, plan Plan) {
+			s, closeTime := newOutageRun(plan, link)
+			start := closeTime - s.Timing.Interval + s.Timing.Cutoff + time.Second
+			s.scheduleFault(FogEmptyDisk, start, start+100*time.Millisecond, 0, 1, 2)
+			if link != scheduledLink {
+				s.scheduleMeterLinkOutage(start, closeTime+s.Timing.Deadline)
+			}
+			s.scheduleTrafficCheck(closeTime, closeTime+s.Timing.Cutoff, wire.TypeReportRequest, func(counted traffic) {
+				if counted.offeredCount > 0 {
+					t.Errorf("%d requests were sent, expected a leader without addresses", counted.offeredCount)
+				}
+			})
+			requireAllPublished(t, s)
+		})
+	}
+}
+
+func TestNextLeaderReachesAMeterThatHasChangedItsAddress(t *testing.T) {
+	runForSeeds(t, "reboot", 4, func(t *testing.T, plan Plan) {
+		s, closeTime := newOutageRun(plan, scheduledLink)
+		s.scheduleAt(closeTime-s.Timing.Interval/2, func() {
+			for _, m := range s.meters[:3] {
+				s.applyFault(MeterReboot, &m.process, time.Second)
+				m.address = netip.AddrPortFrom(m.address.Addr(), 100)
+			}
+		})
+		s.scheduleFault(FogCrash, closeTime-time.Second, s.getHealTime(), 0)
+		s.scheduleAt(closeTime+s.Timing.Cutoff, func() {
+			if leader := s.findFogLeader(); leader.name == "fog0" ||
+				!s.history.isSettled(totalID{0, firstInterval + 1}) {
+				t.Errorf("%s leads at the cutoff, expected a new leader and a complete total", leader.name)
+			}
+		})
+		requireAllPublished(t, s)
+	})
+}
+
+func TestMetersWhoseReceiptedReportsAreLostAreNoDropouts(t *testing.T) {
+	runForSeeds(t, "NAT", 4, func(t *testing.T, plan Plan) {
+		s, closeTime := newOutageRun(plan, MeshLink{NATTimeout: plan.Timing.Cutoff})
+		faultTime := closeTime + s.Timing.Cutoff - time.Second
+		s.scheduleFault(MeterDark, closeTime, closeTime+s.Timing.Deadline, 0)
+		s.scheduleFault(FogEmptyDisk, faultTime, faultTime+100*time.Millisecond, 0, 1, 2)
+		requireAllPublished(t, s)
+		if at := s.meters[1].readings[firstInterval+1].receiptedAt; at == 0 || at > faultTime {
+			t.Errorf("the report was receipted at %s, expected before the disks were lost at %s", at, faultTime)
+		}
+	})
+}
+
+func TestMetersWhoseReportsASlowClockRefusedAreNoDropouts(t *testing.T) {
+	for _, step := range []time.Duration{-100 * time.Second, -720 * time.Hour} {
+		runForSeeds(t, step.String(), 4, func(t *testing.T, plan Plan) {
+			s, closeTime := newOutageRun(plan, MeshLink{NATTimeout: plan.Timing.Cutoff})
+			s.IntervalCount = 8
+			s.scheduleAt(closeTime-s.Timing.Interval/2, func() {
+				for _, server := range s.listServers() {
+					server.stepClockUntil(step, s.getHealTime())
+				}
+			})
+			s.scheduleTrafficCheck(closeTime, closeTime+s.Timing.Deadline, wire.TypeReport, func(counted traffic) {
+				if counted.firstCount != len(s.meters) || s.meters[0].readings[firstInterval+1].receiptedAt != 0 {
+					t.Errorf("%d reports arrived, expected %d, and no receipt", counted.firstCount, len(s.meters))
+				}
+			})
+			requireAllPublished(t, s)
+		})
+	}
+}
+
+func TestNewPrimaryReachesMetersThatDoNotKnowIt(t *testing.T) {
+	runForSeeds(t, "drain", 4, func(t *testing.T, plan Plan) {
+		s, closeTime := newOutageRun(plan, scheduledLink)
+		s.scheduleAt(s.Timing.Interval/2, s.replacePrimary)
+		// These meters miss the interval in which the others learn the route.
+		s.scheduleFault(MeterDark, s.Timing.Interval/2, closeTime, 0, 1, 2)
+		s.scheduleAt(closeTime+s.Timing.Cutoff, func() {
+			decided := s.history.totals[totalID{0, firstInterval + 1}]
+			if leader := s.findFogLeader(); leader.name != "fog3" || decided == nil ||
+				!slices.Equal(decided.meters, s.meters) {
+				t.Errorf("%s leads at the cutoff, expected fog3 and a complete total", leader.name)
+			}
+		})
+		requireNoViolation(t, s)
+	})
+}
