@@ -105,8 +105,9 @@ func (f *fleet) measureQueries(ctx context.Context, n *nodeProcess) {
 			go func() { destination.CloseWithError(n.api.ExportTotals(ctx, query, "csv", destination)) }()
 			return checkCSV(source)
 		}},
-		{"one meter's enrollments", 1, func(repeat int) int {
-			request := &rpc.FindMeterRequest{MeterId: fmt.Sprintf("n%d-m7", repeat*len(f.neighborhoods)/repeatCount)}
+		// All neighborhoods here have the same meter IDs, so the lookup parses every roster.
+		{"one meter's enrollments", len(f.neighborhoods), func(repeat int) int {
+			request := &rpc.FindMeterRequest{MeterId: fmt.Sprint("n0-m", repeat)}
 			return len(schemetest.Must(n.admin.FindMeter(ctx, request)).Enrollments)
 		}},
 	} {
