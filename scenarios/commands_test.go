@@ -67,9 +67,11 @@ func TestSavedFleetIsReused(t *testing.T) {
 	startScenario(t, writeScenario(t, ""), directory, "--state", state).expectExitCode(t, 0)
 	path := writeScenario(t, "seed: 2\nfaults: [{action: kill, fog: [0], at: 500ms}]")
 	startScenario(t, path, directory, "--state", state).expectExitCode(t, 0)
-	if summary := readSummary(t, directory); summary.Published != 8 || summary.SetupBytes != 0 {
-		t.Errorf("reused fleet published %d totals after %d bytes of key setup, expected 8 and 0",
-			summary.Published, summary.SetupBytes)
+	// A meter may still upload its next epoch key. Its share offsets alone would exceed this.
+	const maxSetupBytes = 160 * 400
+	if summary := readSummary(t, directory); summary.Published != 8 || summary.SetupBytes > maxSetupBytes {
+		t.Errorf("reused fleet published %d totals after %d bytes of key setup, expected 8 and at most %d",
+			summary.Published, summary.SetupBytes, maxSetupBytes)
 	}
 	mismatch := startFogsum(t, "sim", "run", writeScenario(t, "center_nodes: 5"), "--output", directory, "--state",
 		state)

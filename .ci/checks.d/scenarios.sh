@@ -3,3 +3,4 @@
 if (($(nproc) < 8)); then
   go test ./scenarios -run 'TestFaults/.*/paillier' -all-schemes
 fi
+shellcheck --external-sources scenarios/*/*.sh

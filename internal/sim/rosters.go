@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -15,8 +16,14 @@ import (
 
 const maxApplySize = 2 << 20
 
+// getCurrentInterval returns the authority's time, from which meters time the erasure of an epoch.
+func (o *operator) getCurrentInterval() uint32 {
+	return o.config.Deployment.Timing.IntervalAt(time.Now().Add(o.run.getClockOffset()))
+}
+
 func (o *operator) signEpoch(spec roster.Spec) (*roster.Roster, error) {
 	spec.ExpiryInterval = spec.FirstInterval + uint32(roster.MaxEpochLength/o.config.Deployment.Timing.Interval)
+	spec.IssuedInterval = o.getCurrentInterval()
 	r, err := roster.New(spec, rand.Reader)
 	if err != nil {
 		return nil, fmt.Errorf("roster of %s: %w", spec.NeighborhoodID, err)
@@ -113,7 +120,9 @@ func (o *operator) signSwap(previous *roster.Roster, faultIndex int, interval ui
 	if err != nil {
 		return nil, err
 	}
-	next, err := previous.Amend(roster.Amendment{Interval: interval, Add: joining, Remove: leavingIDs})
+	next, err := previous.Amend(roster.Amendment{
+		Interval: interval, IssuedInterval: o.getCurrentInterval(), Add: joining, Remove: leavingIDs,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -1,5 +1,5 @@
-# Majorities restart with old, empty and corrupt disks after they have acked. One
-# member of each acking view keeps its disk, so every total must be published.
+# Majorities restart with old, empty and corrupt disks after they have received reports.
+# Every total must be published.
 seed: 90106
 neighborhoods: [{count: 1, meters: 700}, {count: 5, meters: 90}]
 fog_nodes: 3
@@ -12,7 +12,7 @@ faults:
   # The lost suffix is under 10% of the reports, so a total without it would be published.
   - {interval: 0, at: 3300ms, for: 500ms, action: kill, fog: [0, 1], disk: old, disk_age: 400ms}
   - {interval: 0, at: 3300ms, for: 5s, action: kill, fog: [2]}
-  # A view of two acks. Then one is rolled back and the other is absent.
+  # Two replicas store reports. Then one is rolled back and the other is absent.
   - {interval: 1, at: 500ms, for: 3s, action: partition, fog: [2]}
   - {interval: 1, at: 3400ms, for: 300ms, action: kill, fog: [0], center: [0, 1], disk: old, disk_age: 500ms}
   - {interval: 1, at: 3400ms, for: 7s, action: pause, fog: [1]}

@@ -1,4 +1,4 @@
-# All replicas restart after they have acked: with all disks, with one, and with none.
+# All replicas restart after they have received reports: with all disks, with one, and with none.
 seed: 107
 neighborhoods: [{count: 3, meters: 80}]
 fog_nodes: 3
@@ -13,4 +13,4 @@ faults:
   - {interval: 1, at: 1s, for: 500ms, action: kill, fog: [1], disk: old, disk_age: 1s}
   - {interval: 1, at: 1s, for: 3s, action: kill, fog: [2]}
   - {interval: 2, at: 2s, for: 500ms, action: kill, fog: [0, 1, 2], disk: empty}
-expect: {published: 6, reasons: {data_lost: 3}}
+expect: {published: 9}

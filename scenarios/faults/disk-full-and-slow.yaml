@@ -1,5 +1,5 @@
 # Full and slow disks on both tiers. In intervals 1 and 4, the full or the slow disk
-# is the only one that survives, so it must hold every acked reading.
+# is the only one that survives.
 seed: 106
 neighborhoods: [{count: 3, meters: 80}]
 fog_nodes: 3

@@ -1,4 +1,4 @@
-# One fog node is paused in each phase, and resumes with a stale view.
+# One fog node is paused in each phase, and resumes as a leader that has been replaced.
 seed: 102
 neighborhoods: [{count: 3, meters: 80}]
 fog_nodes: 3

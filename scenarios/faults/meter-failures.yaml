@@ -1,4 +1,4 @@
-# Meters die after their ack, and all meters reboot in the burst and in the recovery.
+# Meters die after their report has arrived, and all meters reboot in the burst and in the recovery.
 seed: 116
 neighborhoods: [{count: 3, meters: 80}]
 fog_nodes: 3
