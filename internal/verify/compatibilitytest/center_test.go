@@ -77,6 +77,9 @@ func (f *centerFixture) checkContent(t *testing.T) {
 		schemetest.Must(0, json.Unmarshal(line, &total))
 		expected = append(expected, total)
 	}
+	// The release's export lacks these fields.
+	expected[0].Name, expected[0].Substation, expected[0].CoveragePercent = "elm", "north", 100
+	expected[1].Name, expected[1].Substation, expected[1].MissingMeters = "elm", "north", []string{"m-5"}
 	apiClient := schemetest.Must(client.New(client.Config{
 		URLs: []string{"https://" + f.config.APIListen}, Token: f.token, CAFile: f.config.TLS.CA,
 	}))

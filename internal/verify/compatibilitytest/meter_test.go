@@ -5,18 +5,21 @@ package compatibilitytest
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
@@ -92,6 +95,7 @@ func (f *fixture) runMeter(
 		}, &output),
 		m.Receive(now, f.makeShareRequest(fog, f.rosters[0], slot, f.firstInterval), &output),
 		m.Receive(now, f.makeShareRequest(fog, r, slot, interval), &output)))
+	f.serveManifest(fog, r.Members[slot].Key, m, now, &output)
 	// The answer for the first interval is stored, so it has no event.
 	checkEqual(t, "events", output.Events, []meter.Event{
 		{Kind: meter.EventSetUp}, {Kind: meter.EventAnswered, Interval: interval},
@@ -110,12 +114,30 @@ func (f *fixture) runMeter(
 func (f *fixture) makeShareRequest(fog *config.Fog, r *roster.Roster, slot int, interval uint32) []byte {
 	meterKey, context, included := r.Members[slot].Key, r.ComputeContext(f.Deployment.ID), r.Enrolled(interval)
 	authorizationKey := centerlink.DeriveAuthorizationKey(schemetest.Must(f.Secrets.Agreement.Agree(meterKey)), context)
-	linkKey := wire.DeriveLinkKey(schemetest.Must(fog.Key.Agree(meterKey)), f.Deployment.ID, meterKey, fog.Key.Public())
 	request := wire.ShareRequest{
 		Interval: interval, RosterVersion: r.Version, SlotCount: len(r.Members), Included: included,
 		Authorization: centerlink.AuthorizeSet(&authorizationKey, interval,
 			centerlink.HashIncludedSet(context, r.EpochKeys(), included)),
 	}
 	header := wire.Header{Type: wire.TypeShareRequest, Neighborhood: r.Neighborhood, Epoch: r.Epoch, Slot: uint16(slot)}
-	return wire.AppendTag(request.Append(wire.AppendHeader(nil, header)), &linkKey)
+	return wire.AppendTag(request.Append(wire.AppendHeader(nil, header)), f.deriveLinkKey(fog, meterKey))
+}
+
+// serveManifest answers the sync with which a meter confirms its roster before it encrypts.
+func (f *fixture) serveManifest(
+	fog *config.Fog, meterKey keys.Public, m *meter.Meter, now meter.Time, output *meter.Output,
+) {
+	server := schemetest.Must(rostersync.NewServer(f.Deployment, schemetest.Must(os.ReadFile("elm.route")), nil))
+	for _, datagram := range output.Datagrams {
+		if header, body, _ := wire.Split(datagram.Data); header.Type == wire.TypeSyncRequest {
+			header.Type = wire.TypeSyncReply
+			reply := append(wire.AppendHeader(nil, header), schemetest.Must(server.Respond(meterKey, body))...)
+			schemetest.Must(0, m.Receive(now, wire.AppendTag(reply, f.deriveLinkKey(fog, meterKey)), output))
+		}
+	}
+}
+
+func (f *fixture) deriveLinkKey(fog *config.Fog, meterKey keys.Public) *keys.Symmetric {
+	return new(wire.DeriveLinkKey(schemetest.Must(fog.Key.Agree(meterKey)), f.Deployment.ID, meterKey,
+		fog.Key.Public()))
 }

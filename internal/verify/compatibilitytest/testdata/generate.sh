@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # generate.sh COMMIT OUTPUT_DIRECTORY runs a trial of five meters with the program
-# of COMMIT, and keeps the files that it stores. v1 is the output for 48555e2. Never
-# generate it again: add a directory for a later release. Its keys protect nothing.
+# of COMMIT, and keeps the files that it stores. v1 is the output for 48555e2, without
+# fog-1 and fog-2 and on 127.0.74.0/24. ../../operationstest/testdata/cd17f01 is that for cd17f01. Never
+# generate them again: add a directory for a later release. Their keys protect nothing.
 #
 # Meter m-N reads 100*N + OFFSET Wh, and m-5 has the first reading only.
 #
@@ -30,9 +31,9 @@ apply_proposal() {
 fogsum authority init authority
 fogsum-trial keygen m-{1..5} >keys.csv
 printf '%s\n' meter,neighborhood,feeder,substation m-{1..5},elm,feeder-1,north >meters.csv
-printf '%s\n' substation,ip_address north,127.0.74.20 south,127.0.74.21 east,127.0.74.22 >substations.csv
+printf '%s\n' substation,ip_address north,127.0.75.20 south,127.0.75.21 east,127.0.75.22 >substations.csv
 fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv --authority-key authority/public-key.txt \
-  --centers 127.0.74.10 --interval 10s --cutoff 2s --deadline 5s --from "$(format_start 0)"
+  --centers 127.0.75.10 --interval 10s --cutoff 2s --deadline 5s --from "$(format_start 0)"
 fogsum center bootstrap --config deployment/center-0/config.yaml
 fogsum-trial start center-0 fog-{0..2}
 apply_proposal deployment/initial.proposal initial.signed
@@ -62,5 +63,5 @@ sleep_past_deadline 2
 fogsum-trial stop fog-{0..2}
 sleep_past_deadline 3
 fogsum-trial stop
-rm -r meters/*.csv deployment/fog-{1,2}
+rm -r meters/*.csv
 find . -iname lock -delete

@@ -1,0 +1,76 @@
+//go:build linux
+
+package operationstest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/verify/overlaytest"
+)
+
+const clockLagSource = `package time
+
+import "syscall"
+
+var clockLag = func() int64 {
+	text, _ := syscall.Getenv("CLOCK_LAG_SECONDS")
+	seconds, _ := atoi(text)
+	return int64(seconds)
+}()
+`
+
+// buildWithClockLag replaces fogsum by a build whose wall clock lags by CLOCK_LAG_SECONDS.
+// The stored certificates, rosters and pending totals are valid only at the time of their release.
+func (t *trial) buildWithClockLag() {
+	paths := strings.Split(string(schemetest.Must(exec.Command("go", "env", "GOROOT", "GOMODCACHE").Output())), "\n")
+	if strings.HasPrefix(paths[0], paths[1]) {
+		t.Skip("the go command allows no overlay of a toolchain in the module cache")
+	}
+	const anchor = "	sec, nsec, mono := runtimeNow()\n"
+	sourcePath, programDirectory := filepath.Join(paths[0], "src/time/time.go"), t.TempDir()
+	overlayPath := overlaytest.WriteOverlay(t, map[string]string{
+		sourcePath: strings.Replace(string(t.readFile(sourcePath)), anchor, anchor+"	sec -= clockLag\n", 1),
+		filepath.Join(paths[0], "src/time/lag.go"): clockLagSource,
+	})
+	if output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", programDirectory,
+		repositoryRoot+"/cmd/fogsum").CombinedOutput(); err != nil {
+		t.Fatalf("build: %v\n%s", err, output)
+	}
+	t.searchPath = programDirectory + ":" + t.searchPath
+}
+
+// The commands of CHANGELOG.md run on the files of a cluster that cd17f01 left with two
+// outcomes and two pending totals. compatibilitytest/testdata/generate.sh made them.
+func TestUpgradeToProtocolVersion2(test *testing.T) {
+	t := newTrial(test)
+	t.buildWithClockLag()
+	schemetest.Must(0, os.CopyFS(t.directory, os.DirFS("testdata/cd17f01")))
+	stored := t.readExport("outcomes.jsonl")
+	stopTime := stored[0].Start.Add(50 * time.Second)
+	t.Log(t.runScript(fmt.Sprintf("export CLOCK_LAG_SECONDS=%d\nfirst_start=%d\nfollow_changelog() {\n%s}\n%s",
+		time.Since(stopTime)/time.Second, stored[0].Start.Unix(),
+		strings.ReplaceAll(t.extractCommands("../CHANGELOG.md"), "--from 48h", "--from 35s"),
+		t.readFile("testdata/upgrade.sh"))))
+
+	totals := t.readExport("upgraded.jsonl")
+	for offset, total := range totals {
+		switch {
+		case offset < len(stored):
+			if total.Signature != stored[offset].Signature || total.Signature == "" {
+				t.Errorf("outcome %d is %+v, expected the stored %+v", offset, total, stored[offset])
+			}
+		case total.TotalWh == nil || *total.TotalWh != int64(1500+5*offset) || len(total.Included) != 5:
+			t.Errorf("outcome %d is %+v, expected %d Wh of 5 meters", offset, total, 1500+5*offset)
+		}
+	}
+	if len(totals) < 10 {
+		t.Errorf("%d outcomes, expected at least 10", len(totals))
+	}
+}
