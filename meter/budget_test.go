@@ -106,17 +106,23 @@ func BenchmarkInterval(b *testing.B) {
 		b.Run(id.String(), func(b *testing.B) {
 			n := newNetwork(b)
 			n.cache = nil
+			// With short intervals, one epoch has enough of them.
+			n.setTiming(meter.Timing{Interval: time.Second, Cutoff: 45 * time.Second, Deadline: 2 * time.Minute})
 			g := n.addGroup(id, n.addDevices(500))
-			g.amendRoster(roster.Amendment{Interval: firstInterval, ExpiryInterval: 4 * firstInterval})
+			g.amendRoster(roster.Amendment{Interval: firstInterval, ExpiryInterval: 2 * firstInterval})
 			r, included := g.getLatestRoster(), makeSet(500, 3, 99, 170, 171, 420)
 			d := n.devices[r.Committee[0]]
 			d.startMeter()
 			n.runFor(time.Minute)
+			n.delay, n.jitter = 0, 0
+			d.checkError(d.recordReading(d.makeReading(n.timing.IntervalAt(n.getWallTime()) - 1)))
+			n.runFor(0)
 			var out meter.Output
 			var reportTime, answerTime time.Duration
-			for interval := uint32(firstInterval); b.Loop(); interval++ {
+			for interval := n.timing.IntervalAt(n.getWallTime()); b.Loop(); interval++ {
 				now := meter.Time{
-					Wall: n.timing.CloseTime(interval), Monotonic: time.Duration(interval) * n.timing.Interval,
+					Wall:      n.timing.CloseTime(interval),
+					Monotonic: time.Duration(interval+1-firstInterval) * n.timing.Interval,
 				}
 				header, request := g.makeShareRequest(r, r.Committee[0], interval, included)
 				shareRequest := g.makeDatagram(d, 0, header, request.Append(nil))

@@ -44,7 +44,7 @@ func NewClient(config Config, socket *net.UDPConn, handleEvent func(Event)) (*Cl
 }
 
 // Run receives datagrams and runs timers. It returns nil once ctx is done, and
-// an error if the socket or the storage fails or the meter retires (ErrNoKey).
+// an error if the socket or the storage fails.
 // It must keep running between readings, because the meter may be a share holder.
 func (c *Client) Run(ctx context.Context) error {
 	// An error here means a closed socket, which the read reports too.

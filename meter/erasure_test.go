@@ -109,3 +109,22 @@ func TestMeterRecoversFromAnyClock(t *testing.T) {
 		}
 	}
 }
+
+func TestExtremeClockValuesChangeNothingDurable(t *testing.T) {
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 5)
+	d := n.devices[0]
+	for _, wall := range []time.Time{
+		{}, time.Unix(-1, 0), time.Unix(0, 0), time.Unix(1<<31, 0), time.Unix(1<<42, 0), time.Unix(1<<62, 0),
+	} {
+		now := meter.Time{Wall: wall, Monotonic: n.elapsed}
+		d.checkError(d.Tick(now, &meter.Output{}))
+		if err := d.Record(now, d.makeReading(n.timing.IntervalAt(wall)), &meter.Output{}); !errors.Is(err,
+			meter.ErrFuture) {
+			d.checkError(err)
+		}
+	}
+	d.startMeter()
+	n.runInterval(firstInterval)
+	g.checkTotal(firstInterval, 5)
+}

@@ -35,10 +35,16 @@ func TestRecordChecksBothSidesOfEachLimit(t *testing.T) {
 			meter.Reading{Interval: firstInterval, Wh: -meter.DefaultMaxReadingWh - 1, Duration: length},
 			meter.ErrOutOfRange,
 		},
-		"shortest":          {meter.Reading{Interval: firstInterval, Duration: length * 9 / 10}, nil},
-		"longest":           {meter.Reading{Interval: firstInterval, Duration: length * 11 / 10}, nil},
-		"too short":         {meter.Reading{Interval: firstInterval, Duration: length*9/10 - 1}, meter.ErrDuration},
-		"too long":          {meter.Reading{Interval: firstInterval, Duration: length*11/10 + 1}, meter.ErrDuration},
+		"shortest":  {meter.Reading{Interval: firstInterval, Duration: length * 9 / 10}, nil},
+		"longest":   {meter.Reading{Interval: firstInterval, Duration: length * 11 / 10}, nil},
+		"too short": {meter.Reading{Interval: firstInterval, Duration: length*9/10 - 1}, meter.ErrDuration},
+		"too long": {
+			meter.Reading{Interval: firstInterval, Duration: length*11/10 + 1}, meter.ErrDuration,
+		},
+		"half without supply": {meter.Reading{Interval: firstInterval, Duration: length, Outage: length / 2}, nil},
+		"mostly without supply": {
+			meter.Reading{Interval: firstInterval, Duration: length, Outage: length/2 + 1}, meter.ErrNoSupply,
+		},
 		"not begun":         {meter.Reading{Interval: firstInterval + 1, Duration: length}, meter.ErrFuture},
 		"maximum of uint32": {meter.Reading{Interval: math.MaxUint32, Duration: length}, meter.ErrFuture},
 	} {

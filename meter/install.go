@@ -75,6 +75,8 @@ func (m *Meter) checkSuccession(n *neighborhood, header *verifiedHeader) error {
 	switch {
 	case header.Format != roster.CurrentFormat:
 		return fmt.Errorf("roster has format %d, expected %d", header.Format, roster.CurrentFormat)
+	case int64(header.ExpiryInterval-header.FirstInterval) > int64(roster.MaxEpochLength/header.IntervalLength):
+		return fmt.Errorf("epoch %d lasts longer than %s", header.Epoch, roster.MaxEpochLength)
 	case header.certificateSerial < m.certificateSerial:
 		return fmt.Errorf("the authority's certificate %d was revoked by certificate %d",
 			header.certificateSerial, m.certificateSerial)

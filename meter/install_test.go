@@ -27,8 +27,12 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 			requireNoError(r.Sign(g.network.deployment, forger))
 			return r
 		},
+		"lasts longer than": func(g *group, spec roster.Spec) *roster.Roster {
+			spec.ExpiryInterval++
+			return g.signRoster(roster.New(spec, g.network.entropy))
+		},
 		"committee changed": func(g *group, spec roster.Spec) *roster.Roster {
-			spec.Epoch, spec.FirstInterval = 1, firstInterval
+			spec.Epoch, spec.FirstInterval, spec.ExpiryInterval = 1, firstInterval, spec.ExpiryInterval-1
 			return g.signRoster(roster.New(spec, g.network.entropy))
 		},
 		"membership proof": func(g *group, spec roster.Spec) *roster.Roster {
@@ -60,7 +64,10 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 				d.nextKey = requireValue(meter.LoadEnrollmentRecord(d.storage)).EpochKey
 			}
 			g.serveRosters(makeRoster(g, g.makeSpec(scheme.ElGamal, firstInterval+1, n.devices)))
-			n.runInterval(firstInterval + 3)
+			// No report request is sent, because it would confirm the epoch that the meter already has.
+			n.runUntil(firstInterval+3, 0)
+			requireNoError(d.recordReading(d.makeReading(firstInterval + 3)))
+			n.runFor(n.timing.Cutoff)
 			if !d.hasRefused(reason) || d.PendingCount() != 1 {
 				t.Fatalf("events are %v, expected a refusal and a pending reading", d.events)
 			}

@@ -124,12 +124,13 @@ func newMeterRunCommand() *cobra.Command {
 		Short: "Report readings and answer share requests",
 		Long: `Report readings and answer share requests, until interrupted.
 
-Standard input takes one line per closed interval: interval_start,wh[,duration_s],
+Standard input takes one line per closed interval: interval_start,wh[,duration_s[,outage_s]],
 for example 2027-01-08T10:15:00Z,412. With --readings, the rows of a CSV file
 (columns interval_start and wh or kwh) are recorded as their intervals close.
-With --register, a line is read_at,import_wh,export_wh[,duration_s], and a file has
+With --register, a line is read_at,import_wh,export_wh[,duration_s[,outage_s]], and a file has
 the columns read_at, wh or kwh, and optionally export_wh or export_kwh.
-Events are printed as JSON lines.`,
+outage_s, also a column, is the time without supply. An interval with an outage of
+over half its length is not reported. Events are printed as JSON lines.`,
 		Args: cobra.NoArgs,
 		RunE: runWithMeterStorage(func(command *cobra.Command, storage meter.Storage) (err error) {
 			config := &process.Config

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,7 +52,7 @@ func (p *Process) newFeeder(client recorder) *feeder {
 
 // feedFile records the readings of the file at path as their intervals close. It records
 // nothing if the meter would refuse one of them. It skips those older than the meter's
-// history, so that a long file can be resumed, and the gaps and resets of a register.
+// history, so that a long file can be resumed, outages, and the gaps and resets of a register.
 func (f *feeder) feedFile(ctx context.Context, path string, handleRefusal func(error)) error {
 	samples, err := f.readFile(path)
 	if err != nil {
@@ -68,7 +69,7 @@ func (f *feeder) feedFile(ctx context.Context, path string, handleRefusal func(e
 			readings = append(readings, s)
 		case errors.Is(err, meter.ErrEvicted):
 			evictedCount++
-		case errors.Is(err, errRegisterGap), errors.Is(err, errRegisterReset):
+		case errors.Is(err, errRegisterGap), errors.Is(err, errRegisterReset), errors.Is(err, meter.ErrNoSupply):
 			handleRefusal(fmt.Errorf("%s row %d: %w", path, s.rowNumber, err))
 		case !errors.Is(err, errBaseline):
 			return fmt.Errorf("%s row %d: %w", path, s.rowNumber, addRemedy(err))
@@ -78,7 +79,8 @@ func (f *feeder) feedFile(ctx context.Context, path string, handleRefusal func(e
 		handleRefusal(fmt.Errorf("%s: skipped %d rows: %w", path, evictedCount, meter.ErrEvicted))
 	}
 	for _, reading := range readings {
-		if err := f.recordAfterClose(ctx, reading.Reading); errors.Is(err, meter.ErrEvicted) {
+		if err := f.recordAfterClose(ctx, reading.Reading); errors.Is(err, meter.ErrEvicted) ||
+			errors.Is(err, meter.ErrFuture) {
 			handleRefusal(fmt.Errorf("%s row %d: %w", path, reading.rowNumber, err))
 		} else if err != nil {
 			return err
@@ -129,7 +131,7 @@ func (f *feeder) recordLine(line string) error {
 	if err == nil {
 		err = f.client.Record(s.Reading)
 	}
-	if errors.Is(err, meter.ErrDuration) && len(splitLine(line)) < len(f.listLineFields()) {
+	if errors.Is(err, meter.ErrDuration) && len(splitLine(line)) <= slices.Index(f.listLineFields(), "duration_s") {
 		return fmt.Errorf("%w; without duration_s, only the time that this process observed counts", err)
 	}
 	return err

@@ -1,6 +1,7 @@
 package meterinput
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,12 +13,15 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-// fakeRecorder has the meter's rules on range and conflicts.
+// fakeRecorder has the meter's rules on range, supply and conflicts.
 type fakeRecorder struct{ readings []meter.Reading }
 
 func (r *fakeRecorder) CheckReading(reading meter.Reading) error {
 	if max(reading.Wh, -reading.Wh) > meter.DefaultMaxReadingWh {
 		return fmt.Errorf("%w: %d Wh, expected less", meter.ErrOutOfRange, reading.Wh)
+	}
+	if reading.Outage > reading.Duration/2 {
+		return meter.ErrNoSupply
 	}
 	if slices.ContainsFunc(r.readings, func(earlier meter.Reading) bool {
 		return earlier.Interval == reading.Interval && earlier.Wh != reading.Wh
@@ -143,5 +147,30 @@ func TestFileWithFractionsResumesFromAnyRow(t *testing.T) {
 	}
 	if readings, expected := client.formatReadings(), "0:0 1:1 2:0 3:1"; readings != expected {
 		t.Errorf("readings are %q, expected %q", readings, expected)
+	}
+}
+
+func TestIntervalWithoutSupplyIsSkipped(t *testing.T) {
+	for _, isFile := range []bool{false, true} {
+		client := &fakeRecorder{}
+		text := formatRows("interval_start,wh,duration_s,outage_s", "7,900,0", "0,900,451", "3,900,450")
+		refusals, err := feedText(t, newTestFeeder(Process{}, client), isFile, text)
+		if actual := client.formatReadings(); err != nil || actual != "0:7 2:3" || len(refusals) != 1 {
+			t.Errorf("readings are %q with refusals %v and error %v, expected all but the second",
+				actual, refusals, err)
+		}
+	}
+}
+
+func TestMalformedReadingIsInNoError(t *testing.T) {
+	for _, isFile := range []bool{false, true} {
+		for _, value := range []string{"4127 Wh", "4127x", "4127e30", "4127,900,0,0"} {
+			refusals, err := feedText(t, newTestFeeder(Process{}, &fakeRecorder{}), isFile,
+				formatRows("interval_start,wh", value))
+			err = errors.Join(append(refusals, err)...)
+			if _, message, _ := strings.Cut(fmt.Sprint(err), " "); err == nil || strings.Contains(message, "127") {
+				t.Errorf("value %s gave error %v, expected one without the value", value, err)
+			}
+		}
 	}
 }

@@ -1,9 +1,9 @@
 package meterinput
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,12 +12,12 @@ import (
 // headerPattern matches a line that names a unit of energy and has no value.
 var headerPattern = regexp.MustCompile(`^\D*[,;\t]\D*(?i:wh)\b\D*$`)
 
-// listLineFields returns the fields of a line. The last is optional.
+// listLineFields returns the fields of a line. The last two are optional.
 func (f format) listLineFields() []string {
 	if f.isRegister {
-		return []string{"read_at", "import_wh", "export_wh", "duration_s"}
+		return []string{"read_at", "import_wh", "export_wh", "duration_s", "outage_s"}
 	}
-	return []string{"interval_start", "wh", "duration_s"}
+	return []string{"interval_start", "wh", "duration_s", "outage_s"}
 }
 
 // checkHeader fails for a header such as interval_start,kwh, below which every line would be misread.
@@ -42,9 +42,9 @@ func splitLine(line string) []string {
 // measureDuration supplies an absent duration. Errors reach logs, so they quote no field.
 func (f format) parseLine(line string, measureDuration func(start, end time.Time) time.Duration) (s sample, err error) {
 	names, fields := f.listLineFields(), splitLine(line)
-	durationIndex := len(names) - 1
+	durationIndex := slices.Index(names, "duration_s")
 	if len(fields) < durationIndex || len(fields) > len(names) {
-		return s, fmt.Errorf("%d comma-separated fields, expected %s[,duration_s]", len(fields),
+		return s, fmt.Errorf("%d comma-separated fields, expected %s[,duration_s[,outage_s]]", len(fields),
 			strings.Join(names[:durationIndex], ","))
 	}
 	instant, err := time.Parse(time.RFC3339, fields[0])
@@ -65,10 +65,15 @@ func (f format) parseLine(line string, measureDuration func(start, end time.Time
 		s.Duration = measureDuration(f.timing.StartTime(s.Interval), f.timing.CloseTime(s.Interval))
 		return s, nil
 	}
-	seconds, err := strconv.ParseFloat(fields[durationIndex], 64)
-	if err != nil {
-		return s, errors.New("duration_s is not a number")
+	for index, field := range fields[durationIndex:] {
+		name := names[durationIndex+index]
+		seconds, err := strconv.ParseFloat(field, 64)
+		if err != nil {
+			return s, fmt.Errorf("%s is not a number", name)
+		}
+		if err := s.setSeconds(name, seconds); err != nil {
+			return s, err
+		}
 	}
-	s.Duration, err = convertSeconds(seconds)
-	return s, err
+	return s, nil
 }

@@ -43,7 +43,7 @@ func (f format) listColumns() []table.Column {
 	}
 	return append(columns, table.Column{Name: "meter", Optional: true}, table.Column{
 		Name: "duration_s", Aliases: []string{"duration", "duration_sec", "duration_seconds"}, Optional: true,
-	})
+	}, table.Column{Name: "outage_s", Aliases: []string{"outage_sec", "outage_seconds"}, Optional: true})
 }
 
 // fileSample is a sample and the row that states it.
@@ -106,15 +106,17 @@ func (f format) parseRow(row table.Row, timeColumn string) (s sample, err error)
 		}
 	}
 	s.Duration = f.timing.Interval
-	if !row.Has("duration_s") {
-		return s, nil
-	}
-	seconds, err := row.ParseNumber("duration_s")
-	if err != nil {
-		return s, err
-	}
-	if s.Duration, err = convertSeconds(seconds); err != nil {
-		return s, row.Errorf("%w", err)
+	for _, column := range []string{"duration_s", "outage_s"} {
+		if !row.Has(column) {
+			continue
+		}
+		seconds, err := row.ParseNumber(column)
+		if err != nil {
+			return s, err
+		}
+		if err := s.setSeconds(column, seconds); err != nil {
+			return s, row.Errorf("%w", err)
+		}
 	}
 	return s, nil
 }
@@ -126,15 +128,18 @@ func parseEnergy(row table.Row, prefix string) (float64, error) {
 		column, whPerUnit = prefix+"kwh", 1000
 	}
 	value, err := row.ParseNumber(column)
+	if err != nil { // Errors reach logs, so they do not quote the value.
+		return 0, row.Errorf("%s is not a number, or its thousands separator could be a decimal mark", column)
+	}
 	wh := value * whPerUnit
 	if math.Abs(wh) >= 1<<(energyBits-1) {
-		return 0, row.Errorf("%s is %q: %w", column, row.Text(column), meter.ErrOutOfRange)
+		return 0, row.Errorf("%s: %w", column, meter.ErrOutOfRange)
 	}
 	const representationErrorWh = 1e-6
 	if math.Abs(wh-math.Round(wh)) < representationErrorWh {
 		wh = math.Round(wh)
 	}
-	return wh, err
+	return wh, nil
 }
 
 // convertTime returns the interval that starts at instant or, for a register, closes at it.
@@ -151,9 +156,15 @@ func (f format) convertTime(instant time.Time) (uint32, error) {
 	return interval, nil
 }
 
-func convertSeconds(seconds float64) (time.Duration, error) {
-	if seconds >= 0 && seconds <= maxDurationSeconds {
-		return time.Duration(seconds * float64(time.Second)), nil
+// setSeconds sets the field duration_s or outage_s.
+func (s *sample) setSeconds(name string, seconds float64) error {
+	if isInRange := seconds >= 0 && seconds <= maxDurationSeconds; !isInRange {
+		return fmt.Errorf("%s is %v, expected 0 to %v", name, seconds, maxDurationSeconds)
 	}
-	return 0, fmt.Errorf("duration_s is %v, expected 0 to %v", seconds, maxDurationSeconds)
+	field := &s.Duration
+	if name == "outage_s" {
+		field = &s.Outage
+	}
+	*field = time.Duration(seconds * float64(time.Second))
+	return nil
 }

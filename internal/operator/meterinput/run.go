@@ -35,7 +35,7 @@ type Process struct {
 	ExitWhenDone bool
 }
 
-// Run runs the meter until ctx is done, the meter retires, or an error occurs.
+// Run runs the meter until ctx is done or an error occurs.
 func (p *Process) Run(ctx context.Context) (err error) {
 	log := &eventLog{encoder: json.NewEncoder(p.Output), timing: p.Config.Deployment.Timing}
 	client, err := meter.NewClient(p.Config, p.Socket, log.writeEvent)
@@ -53,7 +53,7 @@ func (p *Process) Run(ctx context.Context) (err error) {
 		}
 		return err
 	})
-	if err := group.Wait(); !errors.Is(err, context.Canceled) && !errors.Is(err, meter.ErrNoKey) {
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil

@@ -65,6 +65,7 @@ var attacks = []struct {
 	{"seized_state", seizeAllState, []string{"erasure"}},
 	{"seized_long_term_keys", seizeAllState, []string{"fresh-epoch-key"}},
 	{"seized_deleted_values", seizeAllState, []string{"purge"}},
+	{"total_shifted_by_one_holder", shiftTotalAsHolder, []string{"spare-response"}},
 	{"hidden_wrong_root", hideWrongRoot, []string{"attested-root"}},
 	{"eight_identities", enrollAliases, []string{"prime-order-subgroup"}},
 	{"lagging_clock_and_blackout", lagClockBehindBlackout, []string{"supply"}},
