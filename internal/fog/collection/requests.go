@@ -11,8 +11,8 @@ import (
 const (
 	// ControlCount is the number of live meters that are asked along with each Batch.
 	ControlCount = 2
-	// Every unicastPeriod-th request to a meter is unicast, in case its multicast is broken. So are all
-	// requests after maxSilentMulticasts, because unicast ones can take controls from other neighborhoods.
+	// Every unicastPeriod-th request to a meter is unicast, in case its multicast is broken. So is every
+	// second one after maxSilentMulticasts, because unicast ones can take controls from other neighborhoods.
 	unicastPeriod       = 6
 	maxSilentMulticasts = 3
 	// maxArrivalGap is half of the delay that one failed replica may add to a total.
@@ -62,12 +62,12 @@ func (b *Batch) hasAnswer() bool {
 	return b.answeredCount > 0 || slices.ContainsFunc(b.Controls, func(isAnswered *bool) bool { return *isAnswered })
 }
 
-// getExpiry ends a multicast batch early while under an eighth of its meters answer. The request
+// getExpiry ends a long multicast batch early while under an eighth of its meters answer. The request
 // was then probably lost, and all its airtime would be idle.
 func (b *Batch) getExpiry() time.Duration {
 	if b.answeredCount == b.askedCount {
 		return b.Start
-	} else if !b.IsMulticast {
+	} else if !b.IsMulticast || b.End-b.Start < 3*b.Timeout/2 {
 		return b.End + b.Timeout
 	}
 	spacing := (b.End - b.Start) / time.Duration(b.askedCount)
@@ -114,7 +114,9 @@ func (c *Collection) getDueTime(conditions *Conditions, m *meter) time.Duration 
 	case m.checkedAt < confirmAt:
 		return confirmAt
 	case !c.MeetsFloor() || conditions.IsOverdue():
-		return max(m.askedAt, m.checkedAt) + 2*conditions.Timing.RadioTimeout()
+		// The times are rounded, so that one request serves many meters.
+		period := 2 * conditions.Timing.RadioTimeout()
+		return conditions.CloseAt + (max(m.askedAt, m.checkedAt) - conditions.CloseAt).Truncate(period) + period
 	}
 	return never
 }
@@ -132,7 +134,7 @@ func (c *Collection) IterateDue(conditions *Conditions) iter.Seq[Request] {
 				Slot: int(m.slot), Weight: float64(m.weight), NeedsMulticast: m.wasUnicast && m.refusal == 0,
 			}
 			request.NeedsUnicast = (m.attemptCount+1)%unicastPeriod == 0 ||
-				c.silentMulticastCount >= maxSilentMulticasts
+				c.silentMulticastCount >= maxSilentMulticasts && !m.wasUnicast
 			if !yield(request) {
 				return
 			}
@@ -265,16 +267,26 @@ func (c *Collection) expireBatch(now time.Duration, batch *Batch, loss float64) 
 		case now < batch.End+batch.Timeout:
 			m.askedAt = -never
 		case batchLoss < 1:
-			m.falseAbsence *= max(batchLoss, loss)
-			m.checkedAt = m.askedAt
-			// The meters that remain answer no more often than this batch did.
-			m.weight = float32(min(m.falseAbsence/(m.falseAbsence*(1-darkFraction)+darkFraction), yield+darkFraction))
+			m.countIgnoredRequest(max(batchLoss, loss), yield)
 			if m.refusal == RefusalNoRoster && m.falseAbsence < maxFalseAbsence {
 				m.refusal = 0
 			}
 		}
 		m.isAwaited = false
 	}
+}
+
+// countIgnoredRequest updates m after a batch of which the fraction yield has answered.
+func (m *meter) countIgnoredRequest(loss, yield float64) {
+	wasAbsent := m.isAbsent()
+	m.falseAbsence *= loss
+	m.checkedAt = m.askedAt
+	// The meters that remain answer no more often than this batch did, unless they are returning.
+	weight := min(m.falseAbsence/(m.falseAbsence*(1-darkFraction)+darkFraction), yield+darkFraction)
+	if wasAbsent {
+		weight = min(weight+4*yield, 1)
+	}
+	m.weight = float32(weight)
 }
 
 // replaceControl stops using slot as a control, because it may have gone dark.
