@@ -38,6 +38,18 @@ func (t Topology) findFeeder(name string) (feeder string) {
 	return feeder
 }
 
+// checkNameUnused refuses a name that a neighborhood other than owner has had, in any letter case.
+func (t Topology) checkNameUnused(owner *rpc.NeighborhoodStatus, name string) error {
+	for _, status := range t.Neighborhoods {
+		for _, change := range status.SiteChanges {
+			if status != owner && name != "" && strings.EqualFold(change.Name, name) {
+				return fmt.Errorf("neighborhood %q has or had the name %q", status.Neighborhood.Id, change.Name)
+			}
+		}
+	}
+	return nil
+}
+
 func (c *Client) getOpenInterval() uint32 { return c.Deployment.Timing.IntervalAt(time.Now()) }
 
 // ListNeighborhoods returns a table of the neighborhoods.
@@ -88,6 +100,9 @@ func (c *Client) ChangeSite(
 	}
 	status, err := topology.FindNeighborhood(name)
 	if err != nil {
+		return nil, err
+	}
+	if err := topology.checkNameUnused(status, change.Name); err != nil {
 		return nil, err
 	}
 	switch known := topology.findFeeder(change.Feeder); known {

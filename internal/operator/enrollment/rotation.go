@@ -28,7 +28,9 @@ func PlanRotation(fleet *Fleet, ids []string, options Options) (*Plan, error) {
 		if err != nil {
 			return nil, err
 		}
-		n.isRotated = len(n.members) > 0
+		if n.isRotated = true; len(n.members) == 0 {
+			return nil, fmt.Errorf("neighborhood %q has no meters at %s", id, p.formatInterval(p.EffectiveInterval))
+		}
 	}
 	p.postponesRotations = len(ids) == 0
 	for _, n := range p.neighborhoods {

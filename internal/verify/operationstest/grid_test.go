@@ -66,6 +66,7 @@ func TestGridManual(test *testing.T) {
 	t := newTrial(test)
 	output := t.runScript(t.extractCommands("grid.md") + exportEpilogue + `
 fogsum meter show ash-1
+fogsum neighborhood rename oak 'elm park' || true
 fogsum neighborhood update oak --feeder feeder-9 </dev/null || true
 fogsum neighborhood update oak --feeder feeder-3 --from -1h || true
 fogsum totals --from "$(date -u -d '-10 minutes' +%FT%TZ)" --neighborhood oak --neighborhood 'Elm Park'
@@ -78,6 +79,7 @@ fogsum totals --from "$(date -u -d '-10 minutes' +%FT%TZ)" --neighborhood oak --
 		`"state": "retired"`,
 		`feeder "feeder-9", so this creates it.*not confirmed`,
 		`settled totals never change`,
+		`"elm" has or had the name "Elm Park"`,
 		`(?s)\nelm +feeder-1 [^\n]*published.*\noak +feeder-2 .*\nElm Park +feeder-1 .*\noak +feeder-1 `,
 	} {
 		if !regexp.MustCompile(expected).MatchString(output) {
