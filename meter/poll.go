@@ -34,7 +34,9 @@ func (m *Meter) sendPolls(now Time, out *Output) {
 	closed := max(timing.IntervalAt(now.Wall), 2) - 1
 	e := m.findEpoch(closed)
 	isKeepalive := m.getLink().HasNAT && (p.ackedInterval < closed || len(m.pending) > 0)
-	if e != nil && (isKeepalive || !p.hasPolled && e.isHolder()) {
+	// With multicast, the next report shows a new address before any share request needs it.
+	needsAddress := !p.hasPolled && (len(m.pending) > 0 || !m.getLink().MulticastGroup.IsValid())
+	if e != nil && (isKeepalive || needsAddress && e.isHolder()) {
 		m.emitPolls(e, closed, out)
 	}
 	for _, n := range m.neighborhoods {

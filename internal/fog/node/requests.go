@@ -28,6 +28,8 @@ func (l *leader) requestReports(class scheduler.Class, t *total) bool {
 	switch {
 	case batch == nil:
 		batch = l.requestByUnicast(class, t, request)
+	case l.scheduler.GetAirtime(answerCost) > 4*l.timing.RadioTimeout() && l.hasBusyPredecessor(t):
+		return false // each step of that total would wait for a batch this long
 	case l.scheduler.BookGuard(l.node.now, multicastRequestSize):
 		return true
 	default:
@@ -90,12 +92,11 @@ func (l *leader) planMulticast(t *total) (batch *collection.Batch, answerCost in
 	if !isNeeded && !l.scheduler.PrefersMulticast(multicastRequestSize, unicastSize, batch.Slots.Count()) {
 		return nil, 0
 	}
-	// Each step of an earlier total would wait for a batch this long, so unicast fills its gaps.
-	if l.scheduler.GetAirtime(answerCost) > 4*l.timing.RadioTimeout() &&
-		slices.ContainsFunc(l.totals[:slices.Index(l.totals, t)], (*total).awaitsAnswers) {
-		return nil, 0
-	}
 	return batch, answerCost
+}
+
+func (l *leader) hasBusyPredecessor(t *total) bool {
+	return slices.ContainsFunc(l.totals[:slices.Index(l.totals, t)], (*total).awaitsAnswers)
 }
 
 func (t *total) awaitsAnswers() bool {

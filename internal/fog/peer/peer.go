@@ -60,7 +60,7 @@ func (p *Peer) Reaches(node uint32) bool {
 func (p *Peer) GetSession() uint64 { return p.session }
 
 // GetTimeout returns the time after which an expected envelope counts as missing.
-func (p *Peer) GetTimeout() time.Duration { return p.tolerance + 2*p.roundTrip }
+func (p *Peer) GetTimeout() time.Duration { return p.tolerance + 3*p.roundTrip/2 }
 
 // GetExpiry returns the time at which a reachable peer counts as failed.
 func (p *Peer) GetExpiry() time.Duration { return p.expiresAt }

@@ -24,7 +24,7 @@ func connect(delay time.Duration) (atFirst, atSecond *peer.Peer, now time.Durati
 func TestTimeoutFollowsTheRoundTrip(t *testing.T) {
 	for _, delay := range []time.Duration{0, 750 * time.Millisecond} {
 		p, _, now := connect(delay)
-		if expected := period + tolerance + 4*delay; !p.IsReachable() || p.GetExpiry()-now != expected {
+		if expected := period + tolerance + 3*delay; !p.IsReachable() || p.GetExpiry()-now != expected {
 			t.Errorf("delay %s: reachable %t for %s, expected true for %s",
 				delay, p.IsReachable(), p.GetExpiry()-now, expected)
 		}
