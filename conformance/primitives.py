@@ -2,6 +2,8 @@
 
 import hashlib
 import hmac
+import secrets
+from typing import NamedTuple
 
 P = 2**255 - 19
 L = 2**252 + 27742317777372353535851937790883648493
@@ -36,7 +38,7 @@ def split_bytes(data: bytes, size: int) -> list[bytes]:
 
 
 def prepend_label(label: str, data: bytes) -> bytes:
-    return f"fogsum/v1/{label}\0".encode() + data
+    return f"fogsum/{label}\0".encode() + data
 
 
 def compute_sha256(data: bytes) -> bytes:
@@ -65,8 +67,24 @@ def derive_key(secret: bytes, label: str, data: bytes, size: int) -> bytes:
     return output[:size]
 
 
+def clamp_scalar(private_key: bytes) -> int:
+    return int.from_bytes(private_key, "little") & (2**254 - 8) | 2**254
+
+
+def decode_scalar(material: bytes) -> int:
+    return int.from_bytes(material, "little") % L
+
+
+def encode_scalar(scalar: int) -> bytes:
+    return (scalar % L).to_bytes(32, "little")
+
+
+def hash_to_scalar(data: bytes) -> int:
+    return decode_scalar(hashlib.sha512(data).digest())
+
+
 def compute_x25519(private_key: bytes, public_key: bytes) -> bytes:
-    scalar = int.from_bytes(private_key, "little") & (2**254 - 8) | 2**254
+    scalar = clamp_scalar(private_key)
     u = int.from_bytes(public_key, "little") % 2**255
     ladder = [(1, 0), (u, 1)]
     for bit_index in reversed(range(255)):
@@ -79,8 +97,17 @@ def compute_x25519(private_key: bytes, public_key: bytes) -> bytes:
     return (x * pow(z, -1, P) % P).to_bytes(32, "little")
 
 
-def derive_public_key(private_key: bytes) -> bytes:
-    return compute_x25519(private_key, (9).to_bytes(32, "little"))
+class KeyPair(NamedTuple):
+    private: bytes
+    public: bytes
+
+
+def derive_key_pair(private_key: bytes) -> KeyPair:
+    return KeyPair(private_key, compute_x25519(private_key, (9).to_bytes(32, "little")))
+
+
+def generate_key_pair() -> KeyPair:
+    return derive_key_pair(secrets.token_bytes(32))
 
 
 def add_points(left: Point, right: Point) -> Point:
@@ -123,8 +150,30 @@ BASE_POINT = decode_point((4 * pow(5, -1, P) % P).to_bytes(32, "little"))
 
 
 def verify_signature(public_key: bytes, label: str, data: bytes, signature: bytes) -> None:
-    digest = hashlib.sha512(signature[:32] + public_key + prepend_label(label, data)).digest()
-    challenge, response = int.from_bytes(digest, "little"), int.from_bytes(signature[32:], "little")
+    challenge = hash_to_scalar(signature[:32] + public_key + prepend_label(label, data))
+    response = int.from_bytes(signature[32:], "little")
     key_term = multiply_point(-challenge % L, decode_point(public_key))
     commitment = encode_point(add_points(multiply_point(response, BASE_POINT), key_term))
     require(response < L and commitment == signature[:32], f"the {label} signature is invalid")
+
+
+def convert_to_ed25519(public_key: bytes) -> bytes:
+    """Returns the Ed25519 identity of a meter's X25519 public key."""
+    u = int.from_bytes(public_key, "little") % 2**255
+    return ((u - 1) * pow(u + 1, -1, P) % P).to_bytes(32, "little")
+
+
+def is_prime_order_key(public_key: bytes) -> bool:
+    return int.from_bytes(public_key, "little") < P - 1 and encode_point(IDENTITY) == encode_point(
+        multiply_point(L, decode_point(convert_to_ed25519(public_key)))
+    )
+
+
+def sign_message(identity: KeyPair, label: str, data: bytes) -> bytes:
+    scalar, message = clamp_scalar(identity.private), prepend_label(label, data)
+    if encode_point(multiply_point(scalar, BASE_POINT))[31] >= 128:
+        scalar = -scalar
+    nonce = hash_to_scalar(prepend_label("v2/signature-nonce", encode_scalar(scalar) + message))
+    commitment = encode_point(multiply_point(nonce, BASE_POINT))
+    challenge = hash_to_scalar(commitment + convert_to_ed25519(identity.public) + message)
+    return commitment + encode_scalar(nonce + challenge * scalar)

@@ -1,76 +1,37 @@
-"""Decodes and verifies the deployment file, routes and roster sections of docs/protocol.md."""
+"""Decodes and verifies the roster sections of docs/protocol.md."""
 
-import re
-import socket
 import struct
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from deployment import CenterKeys, Certificate, Deployment
 from primitives import (
     compute_hash,
     compute_prf,
     compute_sha256,
     compute_tag,
+    convert_to_ed25519,
     derive_key,
     encode_u16,
-    encode_u32,
+    is_prime_order_key,
     require,
     split_bytes,
     verify_signature,
 )
 
 PAILLIER, ELGAMAL = 1, 2
-HEADER_SIZE = 187
+NO_KEY = bytes(32)
+ENTRY = struct.Struct(">HII32s?28s")
 
 
-class Deployment(NamedTuple):
-    id: bytes
-    authority_key: bytes
-    center_signing_key: bytes
-    center_agreement_key: bytes
-    center_paillier_key: bytes
-    interval_s: float
-    cutoff_s: float
-
-
-def parse_duration(text: str) -> float:
-    unit_seconds = {"h": 3600, "m": 60, "s": 1, "ms": 0.001}
-    return sum(float(number) * unit_seconds[unit] for number, unit in re.findall(r"([\d.]+)([^\d.]+)", text))
-
-
-def parse_deployment(text: str) -> Deployment:
-    values = dict(re.findall(r'^ *(\w+): "?([\w.]+)"?$', text, re.MULTILINE))
-    keys = {name: bytes.fromhex(values[name]) for name in Deployment._fields[:5]}
-    return Deployment(**keys, interval_s=parse_duration(values["interval"]), cutoff_s=parse_duration(values["cutoff"]))
-
-
-class Replica(NamedTuple):
-    public_key: bytes
-    address: tuple[str, int]
-    signing_key: bytes
-
-
-class Route(NamedTuple):
-    neighborhood: int
-    version: int
-    replicas: list[Replica]
-
-
-def decode_route(deployment: Deployment, data: bytes) -> Route:
-    verify_signature(deployment.center_signing_key, "route", deployment.id + data[:-64], data[-64:])
-    format_version, neighborhood, version, replica_count = struct.unpack_from(">BIIB", data)
-    require(format_version == 2, f"route format is {format_version}, expected 2")
-    offset, replicas = 10, []
-    for _ in range(replica_count):
-        _node, public_key, port, length = struct.unpack_from(">I32sHB", data, offset)
-        offset += 39 + length
-        host = socket.inet_ntop(socket.AF_INET if length == 4 else socket.AF_INET6, data[offset - length : offset])
-        replicas.append(Replica(public_key, (host, port), data[offset : offset + 32]))
-        offset += 32
-    return Route(neighborhood, version, replicas)
+def encode_key_fields(neighborhood: int, epoch: int, epoch_key: bytes) -> bytes:
+    return struct.pack(">IH32s", neighborhood, epoch, epoch_key)
 
 
 class Header(NamedTuple):
+    context: bytes
+    certificate: Certificate
+    center_keys: CenterKeys
     format: int
     neighborhood: int
     epoch: int
@@ -86,49 +47,65 @@ class Header(NamedTuple):
     max_missing_permille: int
     committee_hash: bytes
     members_root: bytes
+    metadata_hash: bytes
+    peers_hash: bytes
+    issued_interval: int
+    interval_ns: int
 
 
-def decode_header(deployment: Deployment, data: bytes) -> Header:
-    verify_signature(deployment.authority_key, "roster", deployment.id + data[:123], data[123:HEADER_SIZE])
-    header = Header(*struct.unpack_from(">BIHHBIIBBHHHB32s32s", data))
-    initial_count = header.initial_member_count
+def decode_header(deployment: Deployment, data: bytes) -> tuple[Header, bytes]:
+    """Returns the verified header at the start of data, and the bytes after it."""
+    serial, signing_key, agreement_key, modulus_size = struct.unpack_from(">H32s32sH", data, 167)
+    keys_end = 235 + modulus_size
+    signed_end = keys_end + 46 + 65 * data[keys_end + 45]
+    certificate = deployment.root.verify_certificate(data[keys_end:signed_end])
+    signature = data[signed_end : signed_end + 64]
+    verify_signature(certificate.authority_key, "v1/roster", deployment.id + data[:signed_end], signature)
+    epoch_fields = data[1:7] + data[9:10] + data[18:19] + data[27:59] + data[159:keys_end]
+    header = Header(
+        compute_hash("v1/epoch-context", deployment.id + epoch_fields),
+        certificate,
+        CenterKeys(serial, signing_key, agreement_key, data[235:keys_end]),
+        *struct.unpack_from(">BIHHBIIBBHHHB32s32s32s32sIQ", data),
+    )
+    validate_header(deployment, header)
+    return header, data[signed_end + 64 :]
+
+
+def validate_header(deployment: Deployment, header: Header) -> None:
+    initial_count, file_keys = header.initial_member_count, deployment.center_keys
+    if header.scheme == ELGAMAL:
+        file_keys = file_keys._replace(paillier=b"")
     require(
-        header.format == 1
+        header.format == 2
         and min(header.epoch, header.roster_version) >= 1
         and header.scheme in (PAILLIER, ELGAMAL)
-        and header.expiry_interval > header.first_interval
+        and 0 < (header.expiry_interval - header.first_interval) * deployment.interval_s <= 45 * 86400
+        and header.expiry_interval * deployment.interval_s <= header.certificate.not_after_s
+        and header.issued_interval < header.expiry_interval
+        and header.interval_ns == round(deployment.interval_s * 1e9)
+        and (header.center_keys.serial != file_keys.serial or header.center_keys == file_keys)
         and header.threshold == 2 * header.committee_size // 3 + 1
-        and header.committee_size == min(initial_count, 64)
-        and 1 <= initial_count <= 8000
+        and min(initial_count - initial_count // 10, 64) <= header.committee_size <= min(initial_count, 64)
+        and initial_count <= 8000
         and initial_count <= header.member_count <= initial_count + initial_count // 20
         and 5 <= header.min_included <= 8400
         and header.max_missing_permille <= 100,
         f"{header} has an invalid field",
     )
-    return header
 
 
 class Member(NamedTuple):
-    public_key: bytes
+    listed_key: bytes
     from_interval: int
     until_interval: int
 
     def is_enrolled(self, interval: int) -> bool:
         return self.from_interval <= interval and (self.until_interval == 0 or interval < self.until_interval)
 
-    def hash_leaf(self) -> bytes:
-        return compute_sha256(struct.pack(">B32sII", 0, *self))
 
-
-def compute_merkle_root(nodes: list[bytes]) -> bytes:
-    while len(nodes) > 1:
-        pairs = [nodes[index : index + 2] for index in range(0, len(nodes), 2)]
-        nodes = [compute_sha256(b"\1" + b"".join(pair)) if len(pair) == 2 else pair[0] for pair in pairs]
-    return nodes[0]
-
-
-def verify_proof(header: Header, slot: int, member: Member, proof: list[bytes]) -> None:
-    node, index, count = member.hash_leaf(), slot, header.member_count
+def verify_proof(header: Header, slot: int, leaf: bytes, proof: list[bytes]) -> None:
+    node, index, count = compute_sha256(leaf), slot, header.member_count
     require(slot < count, f"slot {slot} is not below member_count {count}")
     while count > 1:
         if index % 2 == 1 or index + 1 < count:
@@ -141,23 +118,32 @@ def verify_proof(header: Header, slot: int, member: Member, proof: list[bytes]) 
 
 @dataclass
 class Roster:
-    """One meter's verified view of a roster. Only a holder has members."""
+    """One meter's verified view of a roster. Only a holder has members and epoch_keys."""
 
     header: Header
     slot: int
     entry: Member
     is_holder: bool
-    context: bytes
-    scale_seed: bytes
+    grant: bytes
     committee: list[bytes] = field(default_factory=list)
     members: list[Member] = field(default_factory=list)
+    epoch_keys: dict[int, bytes] = field(default_factory=dict)
+
+    def decrypt_grant(self, center_secret: bytes) -> bytes:
+        """Returns scale_seed."""
+        grant_key = derive_key(center_secret, "v1/grant", self.header.context + encode_u16(self.slot), 64)
+        key_stream = compute_prf(grant_key[32:], self.grant[16:])
+        scale_seed = bytes(self.grant[index] ^ key_stream[index] for index in range(16))
+        require(compute_tag(grant_key[:32], scale_seed) == self.grant[16:], "the grant's tag is invalid")
+        return scale_seed
 
     def load_committee(self, data: bytes) -> None:
-        require(compute_hash("committee", data) == self.header.committee_hash, "committee_hash does not match")
+        require(compute_hash("v1/committee", data) == self.header.committee_hash, "committee_hash does not match")
         self.committee = split_bytes(data, 32)
-        require((self.entry.public_key in self.committee) == self.is_holder, "is_holder contradicts the committee")
+        require((self.entry.listed_key in self.committee) == self.is_holder, "is_holder contradicts the committee")
 
     def load_members(self, data: bytes) -> None:
+        require(compute_hash("v2/peers", data) == self.header.peers_hash, "peers_hash does not match")
         keys_end = 32 * self.header.member_count
         slots_end = keys_end + 2 * self.header.committee_size
         require(len(data) >= slots_end, f"the members section has {len(data)} bytes, expected at least {slots_end}")
@@ -168,11 +154,19 @@ class Roster:
             slot, from_interval, until_interval = struct.unpack(">HII", period)
             require(previous_slot < slot < len(keys), f"the period of slot {slot} is out of order or range")
             self.members[slot], previous_slot = Member(keys[slot], from_interval, until_interval), slot
-        root = compute_merkle_root([member.hash_leaf() for member in self.members])
-        require(root == self.header.members_root, "the members do not match members_root")
+        self.epoch_keys = {slot: key for slot, key in enumerate(keys) if key[31] < 128}
         holder_slots = [slot for (slot,) in struct.iter_unpack(">H", data[keys_end:slots_end])]
         require(max(holder_slots) < len(keys), f"committee slot {max(holder_slots)} is out of range")
         self.load_committee(b"".join(keys[slot] for slot in holder_slots))
+
+    def load_late_keys(self, deployment_id: bytes, data: bytes) -> None:
+        for slot, epoch_key, signature in struct.iter_unpack(">H32s64s", data):
+            if slot < len(self.members) and slot not in self.epoch_keys:
+                fields = encode_key_fields(self.header.neighborhood, self.header.epoch, epoch_key)
+                identity = convert_to_ed25519(self.members[slot].listed_key)
+                verify_signature(identity, "v2/epoch-key", deployment_id + fields, signature)
+                require(is_prime_order_key(epoch_key), f"the late key of slot {slot} is outside the subgroup")
+                self.epoch_keys[slot] = epoch_key
 
     def hash_included_set(self, interval: int, slots: list[int]) -> bytes:
         """Returns set_hash, or raises ProtocolError if slots breaks the roster's limits for interval."""
@@ -181,38 +175,29 @@ class Roster:
         max_missing_count = len(enrolled) * self.header.max_missing_permille // 1000
         min_count = max(self.header.min_included, len(enrolled) - max_missing_count)
         require(len(slots) >= min_count, f"the included set has {len(slots)} slots, expected at least {min_count}")
-        entries = b"".join(encode_u16(slot) + self.members[slot].public_key for slot in slots)
-        return compute_hash("included-set", self.context + entries)
+        entries = b"".join(encode_u16(slot) + self.epoch_keys[slot] for slot in slots)
+        return compute_hash("v1/included-set", self.header.context + entries)
 
 
-def decode_enrollment(deployment: Deployment, public_key: bytes, center_secret: bytes, data: bytes) -> Roster:
-    header = decode_header(deployment, data)
-    proof_offset = HEADER_SIZE + 39
-    require(len(data) >= proof_offset, f"roster_version {header.roster_version} does not list the meter")
-    slot, from_interval, until_interval, is_holder, grant = struct.unpack(">HII?28s", data[HEADER_SIZE:proof_offset])
-    entry = Member(public_key, from_interval, until_interval)
-    verify_proof(header, slot, entry, split_bytes(data[proof_offset:], 32))
-    epoch_fields = encode_u32(header.neighborhood) + encode_u16(header.epoch) + bytes([header.scheme, header.threshold])
-    context = compute_hash("epoch-context", deployment.id + epoch_fields + header.committee_hash)
-    grant_key = derive_key(center_secret, "grant", context + encode_u16(slot), 64)
-    key_stream = compute_prf(grant_key[32:], grant[16:])
-    scale_seed = bytes(grant[index] ^ key_stream[index] for index in range(16))
-    require(compute_tag(grant_key[:32], scale_seed) == grant[16:], "the grant's tag is invalid")
-    return Roster(header, slot, entry, is_holder, context, scale_seed)
+def decode_enrollment(deployment: Deployment, public_key: bytes, data: bytes) -> Roster:
+    header, rest = decode_header(deployment, data)
+    require(len(rest) >= ENTRY.size, f"roster_version {header.roster_version} does not list the meter")
+    slot, from_interval, until_interval, listed_key, is_holder, grant = ENTRY.unpack_from(rest)
+    leaf = struct.pack(">B32sII32s", 0, public_key, from_interval, until_interval, listed_key)
+    verify_proof(header, slot, leaf, split_bytes(rest[ENTRY.size :], 32))
+    return Roster(header, slot, Member(listed_key, from_interval, until_interval), is_holder, grant)
 
 
-def verify_succession(previous: Roster, current: Roster) -> None:
-    """Raises ProtocolError unless current starts a later epoch than previous, or amends it."""
+def verify_amendment(previous: Roster, current: Roster) -> None:
     old, new = previous.header, current.header
-    if new.epoch > old.epoch and new.first_interval > old.first_interval:
-        return
-    fixed_fields = ("first_interval", "initial_member_count", "min_included", "max_missing_permille")
-    old_keys, new_keys = ([member.public_key for member in roster.members] for roster in (previous, current))
+    fixed_fields = ("context", "first_interval", "initial_member_count", "min_included", "max_missing_permille")
+    old_keys, new_keys = (
+        [member.listed_key for member in (roster.entry, *roster.members)] for roster in (previous, current)
+    )
     require(
         all(getattr(old, name) == getattr(new, name) for name in fixed_fields)
-        and (previous.context, previous.scale_seed, previous.slot)
-        == (current.context, current.scale_seed, current.slot)
+        and (previous.grant, previous.slot) == (current.grant, current.slot)
         and new.expiry_interval >= old.expiry_interval
         and new_keys[: len(old_keys)] == old_keys,
-        f"roster_version {new.roster_version} is not a valid successor of {old.roster_version}",
+        f"roster_version {new.roster_version} is not a valid amendment of {old.roster_version}",
     )

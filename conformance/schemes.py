@@ -1,4 +1,4 @@
-"""Key setup and the payloads of docs/cryptography.md."""
+"""Key setup, and the payloads of docs/cryptography.md and docs/diagnosis.md."""
 
 import itertools
 import secrets
@@ -7,6 +7,7 @@ from typing import NamedTuple
 from primitives import (
     BASE_POINT,
     IDENTITY,
+    KeyPair,
     L,
     Point,
     ProtocolError,
@@ -16,16 +17,24 @@ from primitives import (
     compute_sha256,
     compute_x25519,
     decode_point,
+    decode_scalar,
     derive_key,
-    derive_public_key,
     encode_point,
+    encode_scalar,
     encode_u16,
     encode_u32,
+    hash_to_scalar,
     multiply_point,
+    prepend_label,
     require,
 )
 
 MASK_MODULUS = (1 << 127) - 1
+
+# An interval, or the 8-byte nonce of a diagnostic.
+MaskInput = int | bytes
+# Pairs of a weight and pad material. Every weight of a real answer is 1.
+WeightedPads = list[tuple[int, bytes]]
 
 
 class EpochInputs(NamedTuple):
@@ -34,29 +43,29 @@ class EpochInputs(NamedTuple):
     slot: int
     threshold: int
     committee: list[bytes]
-    members: list[bytes]  # Empty unless the meter is a holder.
+    members: dict[int, bytes]  # The known keys by slot. Empty unless the meter is a holder.
 
 
 class KeyMaterial:
     """The 64-byte strings from which both schemes start."""
 
-    def __init__(self, private_key: bytes, center_secret: bytes, inputs: EpochInputs) -> None:
-        public_key = derive_public_key(private_key)
-        binding = compute_hash("pad-binding", inputs.context + inputs.scale_seed)
+    def __init__(self, epoch_key: KeyPair, center_secret: bytes, inputs: EpochInputs) -> None:
+        private_key, public_key = epoch_key
+        binding = compute_hash("v1/pad-binding", inputs.context + inputs.scale_seed)
 
         def derive_pad(peer_key: bytes, slot: int, member_key: bytes, index: int) -> bytes:
             data = binding + encode_u16(slot) + member_key + encode_u16(index) + inputs.committee[index]
-            return derive_key(compute_x25519(private_key, peer_key), "pad", data, 64)
+            return derive_key(compute_x25519(private_key, peer_key), "v1/pad", data, 64)
 
-        self.context, self.threshold = inputs.context, inputs.threshold
-        self.scale = derive_key(binding, "scale", b"", 64)
-        self.center_pad = derive_key(center_secret, "center-pad", inputs.context + encode_u16(inputs.slot), 64)
+        self.context, self.slot, self.threshold = inputs.context, inputs.slot, inputs.threshold
+        self.scale = derive_key(binding, "v1/scale", b"", 64)
+        self.center_pad = derive_key(center_secret, "v1/center-pad", inputs.context + encode_u16(inputs.slot), 64)
         self.meter_pads = [
             derive_pad(key, inputs.slot, public_key, index) for index, key in enumerate(inputs.committee)
         ]
-        self.holder_pads = [
-            derive_pad(key, slot, key, inputs.committee.index(public_key)) for slot, key in enumerate(inputs.members)
-        ]
+        self.holder_pads = {
+            slot: derive_pad(key, slot, key, inputs.committee.index(public_key)) for slot, key in inputs.members.items()
+        }
 
 
 def share_mask(pads: list[int], threshold: int, modulus: int) -> tuple[int, list[int]]:
@@ -74,10 +83,10 @@ def share_mask(pads: list[int], threshold: int, modulus: int) -> tuple[int, list
     return mask % modulus, offsets
 
 
-def derive_interval_point(context: bytes, interval: int) -> Point:
+def hash_to_point(label: str, data: bytes) -> Point:
     counter = 0
     while True:
-        candidate = compute_hash("interval-point", context + encode_u32(interval) + encode_u32(counter))
+        candidate = compute_hash(label, data + encode_u32(counter))
         counter += 1
         try:
             point = multiply_point(8, decode_point(candidate))
@@ -87,29 +96,44 @@ def derive_interval_point(context: bytes, interval: int) -> Point:
             return point
 
 
-def decode_scalar(material: bytes) -> int:
-    return int.from_bytes(material, "little") % L
-
-
 class ElGamal:
     def __init__(self, material: KeyMaterial) -> None:
         self.material = material
         mask, offsets = share_mask([decode_scalar(pad) for pad in material.meter_pads], material.threshold, L)
-        self.key = (decode_scalar(material.center_pad) + mask) % L
-        self.offsets_payload = b"".join(offset.to_bytes(32, "little") for offset in offsets)
+        self.key, self.scale = (decode_scalar(material.center_pad) + mask) % L, decode_scalar(material.scale)
+        self.offsets_payload = b"".join(map(encode_scalar, offsets))
 
-    def encrypt_reading(self, interval: int, reading_wh: int) -> bytes:
-        message = multiply_point(decode_scalar(self.material.scale) * reading_wh % L, BASE_POINT)
-        blinding = multiply_point(self.key, derive_interval_point(self.material.context, interval))
-        return encode_point(add_points(message, blinding))
+    def derive_point(self, mask_input: MaskInput) -> Point:
+        if isinstance(mask_input, int):
+            return hash_to_point("v1/interval-point", self.material.context + encode_u32(mask_input))
+        return hash_to_point("v2/diagnostic", self.material.context + mask_input)
 
-    def compute_response(self, interval: int, included_slots: list[int]) -> bytes:
-        pad_sum = sum(decode_scalar(self.material.holder_pads[slot]) for slot in included_slots)
-        return encode_point(multiply_point(-pad_sum % L, derive_interval_point(self.material.context, interval)))
+    def compute_commitment(self, mask_input: MaskInput, message: int, key: int) -> bytes:
+        """Returns message * G + key * (the point of mask_input)."""
+        blinding = multiply_point(key % L, self.derive_point(mask_input))
+        return encode_point(add_points(multiply_point(message % L, BASE_POINT), blinding))
+
+    def encrypt_reading(self, mask_input: MaskInput, reading_wh: int) -> bytes:
+        return self.compute_commitment(mask_input, self.scale * reading_wh, self.key)
+
+    def compute_response(self, mask_input: MaskInput, pads: WeightedPads) -> bytes:
+        return self.compute_commitment(mask_input, 0, -sum(weight * decode_scalar(pad) for weight, pad in pads))
+
+    def prove_report(self, nonce: bytes, interval: int, reading_wh: int) -> bytes:
+        k, y = self.key, self.scale * reading_wh
+        statement = self.material.context + encode_u16(self.material.slot)
+        statement += encode_point(self.derive_point(nonce)) + encode_point(self.derive_point(interval))
+        statement += self.encrypt_reading(nonce, 0) + self.encrypt_reading(interval, reading_wh)
+        seed = encode_scalar(k) + encode_scalar(y) + secrets.token_bytes(32) + statement
+        r_k, r_y = (hash_to_scalar(prepend_label("v2/proof-nonce", prefix + seed)) for prefix in (b"\0", b"\1"))
+        commitments = self.compute_commitment(nonce, 0, r_k) + self.compute_commitment(interval, r_y, r_k)
+        c = hash_to_scalar(prepend_label("v2/proof-challenge", statement + commitments))
+        return b"".join(map(encode_scalar, (c, r_k + c * k, r_y + c * y)))
 
 
-def derive_value(material: bytes, interval: int) -> int:
-    return int.from_bytes(compute_prf(material[:32], encode_u32(interval))[:16], "big") % MASK_MODULUS
+def derive_value(material: bytes, mask_input: MaskInput) -> int:
+    data = encode_u32(mask_input) if isinstance(mask_input, int) else prepend_label("v2/diagnostic", mask_input)
+    return int.from_bytes(compute_prf(material[:32], data)[:16], "big") % MASK_MODULUS
 
 
 class Paillier:
@@ -119,20 +143,20 @@ class Paillier:
         self.material = material
         self.modulus = n = int.from_bytes(center_paillier_key, "big")
         require(n % 2 == 1 and n.bit_length() == 2048, "center_paillier_key is not an odd number of 2,048 bits")
-        y = int.from_bytes(derive_key(compute_sha256(center_paillier_key), "paillier-base", b"", 288), "big")
+        y = int.from_bytes(derive_key(compute_sha256(center_paillier_key), "v1/paillier-base", b"", 288), "big")
         self.base = pow(-(y * y) % n, n, n * n)
 
-    def encrypt_reading(self, interval: int, reading_wh: int) -> bytes:
+    def encrypt_reading(self, mask_input: MaskInput, reading_wh: int) -> bytes:
         n, material = self.modulus, self.material
-        pads = [derive_value(pad, interval) for pad in material.meter_pads]
+        pads = [derive_value(pad, mask_input) for pad in material.meter_pads]
         mask, offsets = share_mask(pads, material.threshold, MASK_MODULUS)
         scale = int.from_bytes(material.scale[:16], "big")
-        plaintext = (scale * reading_wh + derive_value(material.center_pad, interval) + mask) % MASK_MODULUS
+        plaintext = (scale * reading_wh + derive_value(material.center_pad, mask_input) + mask) % MASK_MODULUS
         quotient, unit = divmod((1 + plaintext * n) * pow(self.base, secrets.randbits(1024), n * n) % (n * n), n)
         exponent = quotient * pow(unit, -1, n) % n
         encoded_offsets = b"".join(offset.to_bytes(16, "big") for offset in offsets)
         return unit.to_bytes(256, "big") + exponent.to_bytes(256, "big") + encoded_offsets
 
-    def compute_response(self, interval: int, included_slots: list[int]) -> bytes:
-        pad_sum = sum(derive_value(self.material.holder_pads[slot], interval) for slot in included_slots)
+    def compute_response(self, mask_input: MaskInput, pads: WeightedPads) -> bytes:
+        pad_sum = sum(weight * derive_value(pad, mask_input) for weight, pad in pads)
         return (-pad_sum % MASK_MODULUS).to_bytes(16, "big")

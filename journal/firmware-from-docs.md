@@ -29,5 +29,28 @@ would pass anyway. Killing Go holders after their acks races with the share requ
 No set can be frozen earlier, and exactly five holders remain. With 1 added to the scalar of its ElGamal response, the
 total stayed pending and the test failed.
 
-**Not shown.** The Python meter has no storage, moves or removal, and the cluster test has no amendment or route change,
+**Not shown in version 1.** The Python meter has no storage, moves or removal, and the cluster test has no amendment or route change,
 so those parts of protocol.md are checked only against the Go meter.
+
+## Version 2
+
+A model that had written none of the Go code repeated the method, with diagnosis.md as a third page. Both transcripts and
+both enrollment records matched on the first run, and on its first cluster the meter uploaded keys and followed a rotation.
+Again no formula or layout was wrong. The vectors had no probe, report request, multicast or diagnosis, so that code
+could not be checked at all. They were added after it was written, and after reading the Go meter.
+
+| Gap | Guess | Answer |
+| --- | --- | --- |
+| Query 1 for an interval without a report | The diagnostic without a proof | **Wrong:** the payload is empty. |
+| How long a report stays provable | For ever | At least until the next final ack. Firmware that forgets it at its own ack looks unresponsive. |
+| "Each run of `group_size` slots of the bitmap" | Set bits, and not positions | Right |
+| Whether a pad digest includes the weight | Yes | Right |
+| `y` in the proof was not defined | `s*x` | Right |
+| Whether an amendment may lower the expiry | Yes: rule 1 did not forbid it | **Wrong:** the Go meter refuses it. |
+
+The cluster test stopped working for two reasons that the documents do state. A Go meter that exits after its ack now waits
+for the freeze, which waits for the Python meter, so both totals were withheld. And a total needs six of the seven answers,
+not five. The test now pauses one Go meter after its report.
+
+**Not shown.** The Python meter's late keys, NAT mode and `paillier` diagnostics run in no test. It verifies multicast
+datagrams from the vectors, but joins no group.

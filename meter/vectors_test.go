@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -23,6 +24,43 @@ const vectorsPath = "../docs/vectors/protocol.json"
 var updateVectors = flag.Bool("update", false, "rewrite "+vectorsPath)
 
 type object = map[string]any
+
+// sendRequests delivers to slot each request that an interval without faults lacks. It
+// returns the random bytes of the meter's proof.
+func (g *group) sendRequests(slot int, included slotset.Set, grant []byte) deployment.Hex {
+	n := g.network
+	d, entropy, randomness := n.devices[slot], *n.entropy, make([]byte, 32)
+	requireValue(entropy.Read(randomness))
+	d.isDark = true // The stub replicas do not get the answers.
+	deliver := func(datagram []byte) {
+		n.transmitDatagram(d, datagram, nil)
+		d.receiveDatagram(datagram)
+	}
+	send := func(datagramType wire.Type, body []byte) {
+		header := wire.Header{Type: datagramType, Neighborhood: g.number, Epoch: 1, Slot: uint16(slot)}
+		deliver(g.makeDatagram(d, 0, header, body))
+	}
+	for _, request := range []wire.DiagnosisRequest{
+		{Query: wire.QueryDiagnostic, Interval: firstInterval + 1, Grant: grant},
+		{Query: wire.QueryDiagnosticAndOffsets, Interval: firstInterval, Grant: grant},
+		{Query: wire.QueryPadDigests, Grant: grant},
+		{Query: wire.QueryShares, GroupSize: 32, Slots: included},
+		{Query: wire.QueryConfirmation, Interval: firstInterval, Slots: included},
+	} {
+		request.ID, request.Nonce = uint64(request.Query), 0x0102030405060708
+		send(wire.TypeDiagnosisRequest, request.Append(nil))
+	}
+	send(wire.TypeProbe, []byte("12345678"))
+	request := wire.ReportRequest{Interval: firstInterval + 1, Generation: g.server.Generation(), ExpectsReading: true}
+	send(wire.TypeReportRequest, request.Append(nil))
+	request.Slots, request.Spacing = slotset.New(slot, 40, 68), time.Second
+	deliver(g.signMulticast(0, 1, wire.TypeReportRequest, request.Append(nil)))
+	ack := wire.Ack{
+		Interval: firstInterval, Status: wire.StatusIncluded, Generation: request.Generation, Included: included,
+	}
+	deliver(g.signMulticast(0, 2, wire.TypeAck, ack.Append(nil)))
+	return randomness
+}
 
 // recordTranscripts runs key setup and one interval of 70 meters, of which three
 // are dark and one has been removed. It returns the traffic of one holder and of
@@ -63,11 +101,13 @@ func recordTranscripts(t *testing.T) object {
 	for _, slot := range []int{otherSlot, holderSlot} {
 		d := n.devices[slot]
 		authorizationKey := centerlink.DeriveAuthorizationKey(secrets.Meters[slot], context)
+		grant := centerlink.SealGrant(secrets.Meters[slot], context, slot, secrets.Scale)
+		proofRandomness := g.sendRequests(slot, included, grant)
 		meters = append(meters, object{
 			"private_key": deployment.Hex(d.secret.Bytes()), "public_key": d.key,
 			"epoch_private_key": deployment.Hex(d.firstEpochKey.Bytes()), "enrollment_record": records[d],
-			"next_epoch_key": d.nextKey,
-			"slot":           slot, "committee_index": slices.Index(r.Committee, slot),
+			"next_epoch_key": d.nextKey, "proof_randomness": proofRandomness,
+			"slot": slot, "committee_index": slices.Index(r.Committee, slot),
 			"reading_wh":        d.makeReading(firstInterval).Wh,
 			"link_key":          deployment.Hex(g.getLinkKey(d, 0)[:]),
 			"center_secret":     deployment.Hex(secrets.Meters[slot][:]),
@@ -90,6 +130,7 @@ func recordTranscripts(t *testing.T) object {
 		},
 		"interval": object{
 			"number": firstInterval, "absent_slots": absentSlots, "set_hash": deployment.Hex(setHash[:]),
+			"probe_unix_ms": n.getWallTime().UnixMilli(),
 		},
 		"meters": meters,
 	}

@@ -1,8 +1,8 @@
 # shellcheck shell=bash
 # Runs the Python meter of $CONFORMANCE_DIRECTORY beside six Go meters, for one
-# interval of each scheme. All seven are holders, and the threshold is five.
-# go-5 and go-6 exit before the Python meter reports, and no set can be frozen
-# without its report, so each total needs its share.
+# interval of each scheme. All seven are holders, and a total needs six answers.
+# go-6 is paused before the Python meter reports, and no set can be frozen without
+# that report, so each total needs its share.
 first_interval=$((EPOCHSECONDS / 8 + 3))
 second_interval=$((first_interval + 4))
 
@@ -22,24 +22,28 @@ start_go_meter() {
     --route routes/elm.route --listen 127.0.0.1:0 --spread 100ms "${@:2}" >>"run/$1.log" 2>&1 &
 }
 
+has_passed() { ((EPOCHSECONDS >= $1)); }
+
 export_final_total() {
   fogsum totals --to "$(format_start $(($1 + 1)))" --included --output "$2" && ! grep -q pending "$2"
 }
 
 # run_interval INTERVAL PYTHON_READING_WH OUTPUT_FILE
 run_interval() {
-  printf 'interval_start,wh\n%s,1000\n' "$(format_start "$1")" >single.csv
-  start_go_meter go-5 --readings single.csv --exit-when-done
-  local first_pid=$!
-  start_go_meter go-6 --readings single.csv --exit-when-done
-  wait $first_pid $!
+  # No ack precedes the freeze, so go-6 gets half of the cutoff to report.
+  wait_until has_passed $((($1 + 1) * 8 + 2))
+  kill -STOP "$paused_pid"
   echo "$1 $2 8" >&3
   wait_until export_final_total "$1" "$3"
+  kill -CONT "$paused_pid"
+  wait_until grep -q "included $1" run/python.log
 }
 
 fogsum authority init authority --trial
 fogsum-trial keygen go-{1..6} >keys.csv
-exec 3> >(exec python3 -B "$CONFORMANCE_DIRECTORY/main.py" deployment/deployment.yaml routes/elm.route >run/python.log 2>&1)
+root_id=$(fogsum authority root id authority/root.yaml)
+exec 3> >(exec python3 -B "$CONFORMANCE_DIRECTORY/main.py" "$root_id" deployment/deployment.yaml routes/elm.route \
+  >run/python.log 2>&1)
 trap 'cat run/python.log' EXIT
 wait_until test -s run/python.log
 echo "python,$(<run/python.log)" >>keys.csv
@@ -59,12 +63,14 @@ FOGSUM_TOKEN=$(fogsum token create conformance --scopes totals,meters)
 export FOGSUM_TOKEN
 
 printf '%s\n' interval_start,wh "$(format_start $first_interval),1000" "$(format_start $second_interval),1000" >both.csv
-for name in go-{1..4}; do start_go_meter "$name" --readings both.csv; done
+for name in go-{1..6}; do start_go_meter "$name" --readings both.csv; done
+paused_pid=$!
 echo start >&3
-wait_until grep -q set_up run/python.log
+wait_until grep -q 'key_stored 2' run/python.log
 
 # The Python meter has synced, so it must discover this epoch by itself.
-fogsum roster rotate elm --scheme paillier --from "$(format_start $second_interval)" --output rotation.proposal
+wait_until fogsum roster rotate elm --scheme paillier --from "$(format_start $second_interval)" \
+  --output rotation.proposal
 fogsum authority sign authority rotation.proposal --output rotation.signed --yes
 fogsum roster apply rotation.signed
 

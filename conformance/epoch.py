@@ -1,0 +1,58 @@
+"""The secrets, reports and timers of one installed epoch."""
+
+import time
+from typing import NamedTuple
+
+from link import Message, Type
+from primitives import KeyPair, compute_x25519, encode_u32
+from roster import ELGAMAL, Roster
+from schemes import ElGamal, EpochInputs, KeyMaterial, Paillier
+
+
+class Report(NamedTuple):
+    reading_wh: int
+    payload: bytes
+
+
+class IntervalTimer:
+    """A time in intervals that advances with the monotonic timer."""
+
+    def __init__(self, interval_s: float) -> None:
+        self.interval_s, self.origin = interval_s, time.monotonic() / interval_s
+
+    def get_interval(self) -> float:
+        return time.monotonic() / self.interval_s - self.origin
+
+    def raise_to(self, interval: int) -> None:
+        self.origin -= max(0, interval - self.get_interval())
+
+
+class Epoch:
+    def __init__(self, roster: Roster, key: KeyPair, interval_s: float) -> None:
+        self.key = key
+        self.center_secret = compute_x25519(key.private, roster.header.center_keys.agreement)
+        self.reports: dict[int, Report] = {}
+        self.signed_time, self.erasure_time = IntervalTimer(interval_s), IntervalTimer(interval_s)
+        self.set_roster(roster)
+        self.needs_offsets = bool(self.scheme.offsets_payload)
+
+    def set_roster(self, roster: Roster) -> None:
+        """Derives every pad of roster, which is the epoch's first, an amendment, or has more late keys."""
+        header, scale_seed = roster.header, roster.decrypt_grant(self.center_secret)
+        inputs = EpochInputs(
+            header.context, scale_seed, roster.slot, header.threshold, roster.committee, roster.epoch_keys
+        )
+        material = KeyMaterial(self.key, self.center_secret, inputs)
+        self.scheme: ElGamal | Paillier = (
+            ElGamal(material) if header.scheme == ELGAMAL else Paillier(material, header.center_keys.paillier)
+        )
+        self.roster = roster
+
+    def build_message(self, message_type: Type, body: bytes) -> Message:
+        return Message(message_type, self.roster.header.epoch, self.roster.slot, body)
+
+    def build_report(self, interval: int) -> Message:
+        return self.build_message(Type.REPORT, encode_u32(interval) + self.reports[interval].payload)
+
+    def compute_answer(self, interval: int, slots: list[int]) -> bytes:
+        return self.scheme.compute_response(interval, [(1, self.scheme.material.holder_pads[slot]) for slot in slots])

@@ -1,0 +1,85 @@
+"""A meter's keys and records, and the rules of docs/protocol.md that it must enforce on them."""
+
+import time
+
+from deployment import Deployment
+from epoch import Epoch, Report
+from primitives import KeyPair, compute_tag, derive_key, encode_u32, generate_key_pair, require
+from roster import NO_KEY, Roster, verify_amendment
+
+
+class State:
+    def __init__(self, deployment: Deployment, identity: KeyPair, unused_key: KeyPair) -> None:
+        self.deployment, self.identity, self.unused_key = deployment, identity, unused_key
+        self.retention = min(672, int(7 * 86400 / deployment.interval_s))
+        self.roster_version = self.latest_epoch = self.certificate_serial = 0
+        self.center_keys = deployment.center_keys
+        self.epochs: dict[int, Epoch] = {}
+        # These two outlive the erasure of their epochs.
+        self.reported_intervals: set[int] = set()
+        self.answered_set_hashes: dict[int, bytes] = {}
+
+    def get_open_interval(self) -> int:
+        return int(time.time() // self.deployment.interval_s)
+
+    def install_roster(self, roster: Roster) -> Epoch:
+        header, serial = roster.header, roster.header.certificate.serial
+        require(header.roster_version > self.roster_version, f"roster_version {header.roster_version} is stale")
+        require(serial >= self.certificate_serial, f"certificate serial {serial} is superseded")
+        for stored in self.epochs.values():
+            signed_time = min(stored.signed_time.get_interval(), stored.roster.header.expiry_interval)
+            require(signed_time < header.expiry_interval, f"roster_version {header.roster_version} has expired")
+        if epoch := self.epochs.get(header.epoch):
+            verify_amendment(epoch.roster, roster)
+            roster.epoch_keys |= epoch.roster.epoch_keys
+            epoch.set_roster(roster)
+        else:
+            require(header.epoch > self.latest_epoch, f"epoch {header.epoch} is stale")
+            require(roster.entry.listed_key in (self.unused_key.public, NO_KEY), "the listed key is not the unused one")
+            self.epochs[header.epoch] = epoch = Epoch(roster, self.unused_key, self.deployment.interval_s)
+            self.latest_epoch, self.unused_key = header.epoch, generate_key_pair()
+        self.roster_version, self.certificate_serial = header.roster_version, serial
+        self.center_keys = max(self.center_keys, header.center_keys)
+        elapsed_count = min(max(0, self.get_open_interval() - header.issued_interval), self.retention // 2)
+        for stored in self.epochs.values():
+            stored.signed_time.raise_to(header.issued_interval)
+            stored.erasure_time.raise_to(header.issued_interval + elapsed_count)
+        return epoch
+
+    def get_end_interval(self, roster: Roster) -> int:
+        header = roster.header
+        later_starts = (epoch.roster.header.first_interval for key, epoch in self.epochs.items() if key > header.epoch)
+        return min(header.expiry_interval, roster.entry.until_interval or header.expiry_interval, *later_starts)
+
+    def erase_expired_epochs(self) -> None:
+        self.epochs = {
+            number: epoch
+            for number, epoch in self.epochs.items()
+            if epoch.erasure_time.get_interval() < self.get_end_interval(epoch.roster) + self.retention
+        }
+
+    def find_epoch(self, interval: int) -> Epoch:
+        """Returns the epoch in force, or raises ProtocolError if the meter may not act for interval."""
+        length_s = self.deployment.interval_s
+        require((interval + 1) * length_s <= time.time() + max(length_s, 10), f"interval {interval} is in the future")
+        started = [number for number, epoch in self.epochs.items() if epoch.roster.header.first_interval <= interval]
+        require(len(started) > 0, f"no epoch is in force for interval {interval}")
+        epoch = self.epochs[max(started)]
+        require(interval < epoch.roster.header.expiry_interval, f"the roster has expired for interval {interval}")
+        require(epoch.roster.entry.is_enrolled(interval), f"the meter is not enrolled for interval {interval}")
+        return epoch
+
+    def store_report(self, interval: int, reading_wh: int) -> Epoch:
+        require(interval not in self.reported_intervals, f"interval {interval} is already reported")
+        epoch = self.find_epoch(interval)
+        self.reported_intervals.add(interval)
+        epoch.reports[interval] = Report(reading_wh, epoch.scheme.encrypt_reading(interval, reading_wh))
+        return epoch
+
+    def store_answer(self, epoch: Epoch, interval: int, slots: list[int], authorization: bytes) -> bytes:
+        set_hash = epoch.roster.hash_included_set(interval, slots)
+        key = derive_key(epoch.center_secret, "v1/authorization", epoch.roster.header.context, 32)
+        require(authorization == compute_tag(key, encode_u32(interval) + set_hash), "the authorization is invalid")
+        first_set_hash = self.answered_set_hashes.setdefault(interval, set_hash)
+        require(first_set_hash == set_hash, f"interval {interval} was answered for another set")
+        return epoch.compute_answer(interval, slots)
