@@ -65,7 +65,7 @@ func (s *adminServer) ApplyStream(stream grpc.ClientStreamingServer[rpc.ApplyReq
 			if err != nil {
 				return err
 			}
-			if size += part.SizeVT(); size > maxChangeSize {
+			if size += proto.Size(part); size > maxChangeSize {
 				return ledger.Rejectf("change exceeds %d bytes: split it by neighborhood", maxChangeSize)
 			}
 			proto.Merge(change, part)

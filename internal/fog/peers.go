@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -55,12 +56,12 @@ func (s *server) sendEnvelope(ctx context.Context, envelope node.Envelope) {
 	for len(sender.queue) > 0 && !sender.connected.Load() {
 		select {
 		case stale := <-sender.queue:
-			sender.queuedBytes.Add(-int64(stale.SizeVT()))
+			sender.queuedBytes.Add(-int64(proto.Size(stale)))
 		default:
 		}
 	}
 	if len(sender.queue) < maxQueuedEnvelopes && sender.queuedBytes.Load() < maxQueuedBytes {
-		sender.queuedBytes.Add(int64(envelope.Message.SizeVT()))
+		sender.queuedBytes.Add(int64(proto.Size(envelope.Message)))
 		sender.queue <- envelope.Message
 	}
 }
@@ -95,7 +96,7 @@ func (p *peerSender) runStream(ctx context.Context, client rpcgrpc.FogClient) {
 		case <-ctx.Done():
 			return
 		case envelope := <-p.queue:
-			p.queuedBytes.Add(-int64(envelope.SizeVT()))
+			p.queuedBytes.Add(-int64(proto.Size(envelope)))
 			if err != nil || stream.Send(envelope) != nil {
 				return
 			}

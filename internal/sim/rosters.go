@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -48,7 +50,7 @@ func (o *operator) applyRosters(ctx context.Context, rosters []*roster.Roster) e
 			return err
 		}
 		request.Rosters = append(request.Rosters, encoded)
-		if request.SizeVT() >= maxApplySize || index == len(rosters)-1 {
+		if proto.Size(request) >= maxApplySize || index == len(rosters)-1 {
 			if err := o.client.Apply(ctx, request); err != nil {
 				return fmt.Errorf("apply rosters: %w", err)
 			}

@@ -136,7 +136,7 @@ func encodeQueued(m core.Message, messages chan core.Message) (*rpc.RaftBatch, e
 			return nil, err
 		}
 		batch.Messages = append(batch.Messages, encoded)
-		if size += encoded.SizeVT(); size >= core.MaxMessageBytes || len(messages) == 0 {
+		if size += proto.Size(encoded); size >= core.MaxMessageBytes || len(messages) == 0 {
 			return batch, nil
 		}
 	}

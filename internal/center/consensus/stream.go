@@ -19,6 +19,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -149,7 +150,7 @@ func (r *frameReader) readCheckpoint() (*rpc.RaftCheckpoint, error) {
 		return nil, err
 	}
 	checkpoint := &rpc.RaftCheckpoint{}
-	if checkpoint.UnmarshalVT(payload) != nil || checkpoint.Index == 0 || checkpoint.Membership == nil {
+	if proto.Unmarshal(payload, checkpoint) != nil || checkpoint.Index == 0 || checkpoint.Membership == nil {
 		return nil, fmt.Errorf("%w: malformed checkpoint", ErrInvalidBackup)
 	}
 	return checkpoint, nil

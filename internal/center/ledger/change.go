@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -73,7 +75,7 @@ func (u *update) assembleChange(upload *ledgerpb.Upload) (*rpc.ApplyRequest, err
 		u.Metadata.LastChangeHash = hash[:]
 		u.Metadata.ChangeCount++
 	}
-	if err := change.UnmarshalVT(encoded); err != nil {
+	if err := proto.Unmarshal(encoded, change); err != nil {
 		return nil, Rejectf("change is malformed: %v", err)
 	}
 	oldestID := uint64(max(u.now.Add(-uploadRetention).UnixNano(), 0))

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -51,7 +53,7 @@ func (u *update) putFogNode(definition *rpc.FogNode) error {
 	if err := validateFogNode(definition); err != nil {
 		return Rejectf("fog node %d: %v", definition.Node, err)
 	}
-	record := u.GetFogNode(definition.Node).CloneVT()
+	record := proto.CloneOf(u.GetFogNode(definition.Node))
 	if record == nil {
 		u.storeFogNode(&ledgerpb.FogNode{Definition: definition, AssignmentVersion: u.issueNodeCounter()})
 		return nil
@@ -81,7 +83,7 @@ func (u *update) registerFogNode(registration *ledgerpb.Exchange) {
 	if registration.RegistrationNonce != 0 && registration.RegistrationNonce == previous.RegistrationNonce {
 		return
 	}
-	record := previous.CloneVT()
+	record := proto.CloneOf(previous)
 	record.Incarnation, record.RegisteredUnixMs = u.issueNodeCounter(), u.now.UnixMilli()
 	record.RegistrationNonce = registration.RegistrationNonce
 	record.SigningKey, record.Version = registration.SigningKey, registration.Version

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -20,7 +22,7 @@ func (g *Group) decodeFormat1() error {
 		return nil
 	}
 	g.Format1 = &ledgerpb.Format1_GroupState{}
-	err := g.Format1.UnmarshalVT(g.State.ProtoReflect().GetUnknown())
+	err := proto.Unmarshal(g.State.ProtoReflect().GetUnknown(), g.Format1)
 	g.State.ProtoReflect().SetUnknown(nil)
 	g.Replicas, g.Format1.Replicas = g.Format1.Replicas, nil
 	return err
@@ -29,7 +31,7 @@ func (g *Group) decodeFormat1() error {
 // replayFormat1 applies command, which was decoded from encoded. No caller awaits a result.
 func (u *update) replayFormat1(command *ledgerpb.Command, encoded []byte) error {
 	var removed ledgerpb.Format1_Command
-	switch err := removed.UnmarshalVT(encoded); {
+	switch err := proto.Unmarshal(encoded, &removed); {
 	case err != nil:
 		return Rejectf("command is malformed: %v", err)
 	case removed.ReportClock != nil:
@@ -101,7 +103,7 @@ func (u *update) replayChange(upload *ledgerpb.Upload) error {
 		return err
 	}
 	var removed ledgerpb.Format1_ApplyRequest
-	if err := removed.UnmarshalVT(change.ProtoReflect().GetUnknown()); err != nil {
+	if err := proto.Unmarshal(change.ProtoReflect().GetUnknown(), &removed); err != nil {
 		return Rejectf("change is malformed: %v", err)
 	}
 	removedNodes := change.RemovedFogNodes
@@ -121,7 +123,7 @@ func (u *update) replayChange(upload *ledgerpb.Upload) error {
 }
 
 func (u *update) replayLostNode(node uint32) error {
-	record := u.GetFogNode(node).CloneVT()
+	record := proto.CloneOf(u.GetFogNode(node))
 	if record == nil {
 		return Rejectf("lost_fog_nodes: %d is not a fog node", node)
 	}

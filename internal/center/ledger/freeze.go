@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -137,7 +139,7 @@ func (u *update) settleFrozen(group *Group, request *ledgerpb.Settle) *rpc.Resul
 // ReadFrozen is the function ReadFrozen for g. It reads the latest set from memory.
 func (g *Group) ReadFrozen(reader keyvalue.Reader, interval uint32) (*rpc.Frozen, error) {
 	if g.latestFrozen != nil && g.latestFrozen.Interval == interval {
-		return g.latestFrozen.CloneVT(), nil
+		return proto.CloneOf(g.latestFrozen), nil
 	}
 	return ReadFrozen(reader, g.Number, interval)
 }

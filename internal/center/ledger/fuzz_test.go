@@ -181,13 +181,13 @@ func FuzzExchange(f *testing.F) {
 	base, random := newFuzzCenter(), rand.New(rand.NewPCG(1, 1))
 	for range 30 {
 		node, request := drawRequest(random, base)
-		f.Add(node, schemetest.Must(request.MarshalVT()))
+		f.Add(node, schemetest.Must(proto.Marshal(request)))
 	}
 	_, publish := base.BuildInterval(0, 0, 101, schemetest.NewSlotRange(0, 9))
-	f.Add(uint32(1), schemetest.Must(base.NewRequest(1, 0, publish).MarshalVT()))
+	f.Add(uint32(1), schemetest.Must(proto.Marshal(base.NewRequest(1, 0, publish))))
 	f.Fuzz(func(t *testing.T, node uint32, encoded []byte) {
 		c, request := centertest.NewCenter(base.Store.Clone()), &rpc.ExchangeRequest{}
-		if c.Now = base.Now; request.UnmarshalVT(encoded) != nil {
+		if c.Now = base.Now; proto.Unmarshal(encoded, request) != nil {
 			return
 		}
 		response, err := c.Exchange(node, request)

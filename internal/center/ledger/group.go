@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -24,7 +26,7 @@ type Group struct {
 
 func (g *Group) clone() *Group {
 	cloned := *g
-	cloned.Group, cloned.Rosters = g.CloneVT(), slices.Clone(g.Rosters)
+	cloned.Group, cloned.Rosters = proto.CloneOf(g.Group), slices.Clone(g.Rosters)
 	return &cloned
 }
 

@@ -3,7 +3,8 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // The first byte of each key. Numbers in keys are big-endian. The measurements
@@ -62,19 +63,11 @@ func makeUploadKey(id uint64, index uint32) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(makeKey(prefixUpload), id), index)
 }
 
-// message is implemented by the generated protobuf types.
-type message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-	UnmarshalVT([]byte) error
-}
-
-func appendMessage(dst []byte, m message) []byte {
-	offset, size := len(dst), m.SizeVT()
-	dst = slices.Grow(dst, size)[:offset+size]
-	if _, err := m.MarshalToSizedBufferVT(dst[offset:]); err != nil {
-		// The generated encoders have no failure mode for a buffer of SizeVT bytes.
-		panic(fmt.Sprintf("ledger: encode %T: %v", m, err))
+func appendMessage(dst []byte, message proto.Message) []byte {
+	dst, err := proto.MarshalOptions{}.MarshalAppend(dst, message)
+	if err != nil {
+		// Only invalid UTF-8 fails, and every input has been decoded, which rejects it.
+		panic(fmt.Sprintf("ledger: encode %T: %v", message, err))
 	}
 	return dst
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -30,7 +32,7 @@ func TestRouteVersionRisesExactlyWhenItsContentChanges(t *testing.T) {
 		previous = route
 		checkReload(t, c)
 	}
-	mesh := c.Ledger().GetState().GetMesh(1).Definition.CloneVT()
+	mesh := proto.CloneOf(c.Ledger().GetState().GetMesh(1).Definition)
 	commitMesh := func() { schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Meshes: []*rpc.Mesh{mesh}})) }
 
 	mesh.Radio = &rpc.Radio{BitsPerSecond: 60_000, FrameOverheadBytes: 160, MulticastGroup: "[ff03::1]:4059"}

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
@@ -21,7 +23,7 @@ func (u *update) migrateRecords() error {
 	u.Metadata.FormatVersion, u.Metadata.Format1Clocks = formatVersion, nil
 	u.Metadata.DirectoryRevision++
 	for _, record := range u.clone().FogNodes() {
-		record = record.CloneVT()
+		record = proto.CloneOf(record)
 		record.Format1LostBefore = 0
 		u.storeFogNode(record)
 	}

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -44,7 +46,7 @@ func (r *Record) Encode() []byte {
 	if bitmap := bytes.TrimRight(r.Slots, "\x00"); len(bitmap) < len(detail.Gaps) {
 		detail.Bitmap, detail.SlotCount, detail.Gaps = bitmap, 0, nil
 	}
-	return appendMessage(r.Append(make([]byte, 0, outcome.EncodedSize+detail.SizeVT())), detail)
+	return appendMessage(r.Append(make([]byte, 0, outcome.EncodedSize+proto.Size(detail))), detail)
 }
 
 func parseRecord(neighborhood, interval uint32, data []byte) (*Record, error) {
@@ -53,7 +55,7 @@ func parseRecord(neighborhood, interval uint32, data []byte) (*Record, error) {
 		return nil, err
 	}
 	var detail ledgerpb.OutcomeDetail
-	if err := detail.UnmarshalVT(data[outcome.EncodedSize:]); err != nil {
+	if err := proto.Unmarshal(data[outcome.EncodedSize:], &detail); err != nil {
 		return nil, fmt.Errorf("outcome detail: %w", err)
 	}
 	slots, err := decodeSlots(&detail)

@@ -11,6 +11,8 @@ package ledger
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -50,7 +52,7 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	u.Metadata.History = uint64(max(stopped.Unix(), int64(u.Metadata.History>>historyShift)+1)) << historyShift
 	u.Metadata.NodeCounter = max(u.Metadata.NodeCounter, u.Metadata.History)
 	for _, record := range u.clone().FogNodes() {
-		record = record.CloneVT()
+		record = proto.CloneOf(record)
 		// No process has this incarnation, so every node learns that its own is stale.
 		record.Incarnation, record.AssignmentVersion, record.RegistrationNonce = u.issueNodeCounter(),
 			u.issueNodeCounter(), 0

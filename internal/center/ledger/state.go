@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"github.com/RaduBerinde/btreemap"
+	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -48,7 +49,7 @@ func newState() *State {
 // s, so s must not be visible to another goroutine.
 func (s *State) clone() *State {
 	return &State{
-		Metadata:     s.Metadata.CloneVT(),
+		Metadata:     proto.CloneOf(s.Metadata),
 		Tokens:       s.Tokens,
 		fogNodes:     s.fogNodes.Clone(),
 		groups:       s.groups.Clone(),
@@ -124,7 +125,7 @@ func loadState(reader keyvalue.Reader) (*State, error) {
 
 func (s *State) loadFogNode(_, value []byte) error {
 	record := &ledgerpb.FogNode{}
-	if err := record.UnmarshalVT(value); err != nil {
+	if err := proto.Unmarshal(value, record); err != nil {
 		return err
 	}
 	if record.Definition == nil {
@@ -136,7 +137,7 @@ func (s *State) loadFogNode(_, value []byte) error {
 
 func (s *State) loadMesh(_, value []byte) error {
 	mesh := &ledgerpb.Mesh{}
-	if err := mesh.UnmarshalVT(value); err != nil {
+	if err := proto.Unmarshal(value, mesh); err != nil {
 		return err
 	}
 	if err := s.validateReplicas(mesh.Definition.GetReplicas()); err != nil {
@@ -148,7 +149,7 @@ func (s *State) loadMesh(_, value []byte) error {
 
 func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 	group := &Group{Group: &ledgerpb.Group{}}
-	if err := group.UnmarshalVT(value); err != nil {
+	if err := proto.Unmarshal(value, group); err != nil {
 		return err
 	}
 	if group.State == nil {
@@ -186,10 +187,10 @@ func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 	return nil
 }
 
-func readMessage(reader keyvalue.Reader, key []byte, destination message) (found bool, err error) {
+func readMessage(reader keyvalue.Reader, key []byte, destination proto.Message) (found bool, err error) {
 	value, found, err := reader.Get(key)
 	if found {
-		err = destination.UnmarshalVT(value)
+		err = proto.Unmarshal(value, destination)
 	}
 	if err != nil {
 		return false, fmt.Errorf("record %x: %w", key, err)

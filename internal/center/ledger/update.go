@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -48,7 +50,7 @@ func (u *update) applyEntry(entry []byte) error {
 	if len(entry) == 0 || uint32(entry[0]) != u.Metadata.FormatVersion {
 		return Rejectf("command has no valid format version")
 	}
-	if err := command.UnmarshalVT(entry[1:]); err != nil {
+	if err := proto.Unmarshal(entry[1:], &command); err != nil {
 		return Rejectf("command is malformed: %v", err)
 	}
 	u.now = time.UnixMilli(command.NowUnixMs)
@@ -87,7 +89,7 @@ func (u *update) setValue(key, value []byte) {
 	u.writes = append(u.writes, write{key: key, value: value})
 }
 
-func (u *update) setMessage(key []byte, m message) { u.setValue(key, appendMessage(nil, m)) }
+func (u *update) setMessage(key []byte, m proto.Message) { u.setValue(key, appendMessage(nil, m)) }
 
 func (u *update) deleteKey(key []byte) {
 	u.writes = append(u.writes, write{key: key, isDeletion: true})
@@ -126,7 +128,7 @@ func (u *update) storeFogNode(record *ledgerpb.FogNode) {
 
 func (u *update) raiseAssignmentVersions(nodes []uint32) {
 	for _, node := range nodes {
-		record := u.GetFogNode(node).CloneVT()
+		record := proto.CloneOf(u.GetFogNode(node))
 		record.AssignmentVersion = u.issueNodeCounter()
 		u.storeFogNode(record)
 	}

@@ -3,6 +3,8 @@ package service
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -22,7 +24,7 @@ func (s *Service) ApplyChange(
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return 0, err
 	}
-	encoded, err := change.MarshalVT()
+	encoded, err := proto.Marshal(change)
 	if err != nil {
 		return 0, err
 	}

@@ -213,16 +213,16 @@ func TestRequestsAndResponsesAreBounded(t *testing.T) {
 	request := c.NewRequest(0, 0, &rpc.GetConfig{})
 	request.Operations = slices.Repeat(request.Operations, service.MaxOperationCount)
 	response := schemetest.Must(c.Exchange(0, request))
-	if last := response.Results[service.MaxOperationCount-1]; response.SizeVT() > transport.MaxMessageSize ||
+	if last := response.Results[service.MaxOperationCount-1]; proto.Size(response) > transport.MaxMessageSize ||
 		response.Results[0].Config == nil || last.Code != rpc.Code_CODE_TOO_EARLY {
-		t.Errorf("response has %d bytes, and its last code is %s", response.SizeVT(), last.Code)
+		t.Errorf("response has %d bytes, and its last code is %s", proto.Size(response), last.Code)
 	}
 	request.Operations = append(request.Operations, request.Operations[0])
 	for _, oversized := range []*rpc.ExchangeRequest{
 		request, c.NewRequest(0, 0, &rpc.Freeze{Aggregate: make([]byte, service.MaxOperationSize)}),
 	} {
 		if _, err := c.Exchange(0, oversized); ledger.AsRejection(err) == nil {
-			t.Errorf("a request of %d bytes returned %v, expected a rejection", oversized.SizeVT(), err)
+			t.Errorf("a request of %d bytes returned %v, expected a rejection", proto.Size(oversized), err)
 		}
 	}
 }

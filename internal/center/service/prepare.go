@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -62,7 +64,7 @@ func (s *Service) Prepare(
 	state := s.ledger.GetState()
 	var computations []func() error
 	for index, operation := range request.Operations {
-		if size := operation.SizeVT(); size > MaxOperationSize {
+		if size := proto.Size(operation); size > MaxOperationSize {
 			return nil, ledger.Rejectf("operation %d has %d bytes, expected at most %d", index, size, MaxOperationSize)
 		}
 		if isRead(operation) {

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -81,7 +83,7 @@ type Session struct {
 
 // NewSession continues from record, and does not modify it.
 func NewSession(config Config, record *rpc.Diagnosis) *Session {
-	return &Session{config: config, record: record.CloneVT(), lastID: config.FirstID, subjects: map[int]*subject{}}
+	return &Session{config: config, record: proto.CloneOf(record), lastID: config.FirstID, subjects: map[int]*subject{}}
 }
 
 // GetRecord returns the findings so far. The caller must not modify or retain it.

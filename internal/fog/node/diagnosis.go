@@ -174,7 +174,7 @@ func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
 func (l *leader) recordDiagnosis(d *activeDiagnosis) {
 	if !d.isRecorded() {
 		d.group.request(operationKey{kind: operationSetDiagnosis, subject: d.GetRecord().Epoch}, func() *rpc.Operation {
-			request := &rpc.SetDiagnosis{Fence: l.fence, Diagnosis: d.GetRecord().CloneVT()}
+			request := &rpc.SetDiagnosis{Fence: l.fence, Diagnosis: proto.CloneOf(d.GetRecord())}
 			return &rpc.Operation{Kind: &rpc.Operation_SetDiagnosis{SetDiagnosis: request}}
 		}, func(*rpc.Result) {})
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -150,7 +152,7 @@ func (p *Peer) TakeEnvelope(now time.Duration, incarnation uint64, period time.D
 	}
 	count := 0
 	for size := 0; count < len(p.outbox) && size < maxEnvelopeSize; count++ {
-		size += p.outbox[count].SizeVT()
+		size += proto.Size(p.outbox[count])
 	}
 	envelope.Messages, p.outbox = p.outbox[:count:count], p.outbox[count:]
 	p.SendAt = now + period

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -37,7 +39,7 @@ func TestMessagesForAnEarlierIncarnationAndRepeatedOnesAreDropped(t *testing.T) 
 		sender.Send(&rpc.GroupMessage{})
 		envelope, count := sender.TakeEnvelope(now, 10, period), 0
 		for range c.copyCount {
-			messages, _ := receiver.Receive(now, uint64(c.incarnation), envelope.CloneVT())
+			messages, _ := receiver.Receive(now, uint64(c.incarnation), proto.CloneOf(envelope))
 			count += len(messages)
 		}
 		if count != c.expectedCount {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -146,7 +147,7 @@ func receiveAll[Response any](stream grpc.ServerStreamingClient[Response], visit
 func (c *Client) Apply(ctx context.Context, request *rpc.ApplyRequest) error {
 	rosters := request.Rosters
 	request.Rosters = nil
-	parts, size := []*rpc.ApplyRequest{request.CloneVT()}, 0
+	parts, size := []*rpc.ApplyRequest{proto.CloneOf(request)}, 0
 	request.Rosters = rosters
 	for _, encoded := range rosters {
 		if size += len(encoded); size > partSize {

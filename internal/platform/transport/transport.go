@@ -62,7 +62,6 @@ func NewServer(files pki.Files, options ...grpc.ServerOption) (*grpc.Server, err
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(credentials.NewTLS(source.NewServerConfig())),
-		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxSendMsgSize(MaxMessageSize),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
@@ -89,7 +88,7 @@ func Dial(h host.Host, files pki.Files, address string, expected pki.Identity) (
 		grpc.WithContextDialer((&dialer{dialTCP: h.Dial, address: address}).dial),
 		grpc.WithTransportCredentials(clientCredentials{credentials.NewTLS(nil), source, expected}),
 		grpc.WithDefaultCallOptions(
-			grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize),
+			grpc.MaxCallRecvMsgSize(MaxMessageSize),
 			grpc.MaxCallSendMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),

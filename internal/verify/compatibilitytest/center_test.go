@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center"
@@ -107,10 +108,10 @@ func TestCenterRaftLog(t *testing.T) {
 	database := schemetest.Must(pebble.Open(f.config.DataDirectory, nil))
 	value, closer, err := database.Get(appliedKey)
 	var applied rpc.RaftCheckpoint
-	schemetest.Must(0, errors.Join(applied.UnmarshalVT(schemetest.Must(value, err)), closer.Close()))
+	schemetest.Must(0, errors.Join(proto.Unmarshal(schemetest.Must(value, err), &applied), closer.Close()))
 	applied.Index, applied.Term = 1, 1
 	schemetest.Must(0, errors.Join(
-		database.Set(appliedKey, schemetest.Must(applied.MarshalVT()), nil),
+		database.Set(appliedKey, schemetest.Must(proto.Marshal(&applied)), nil),
 		database.DeleteRange(firstLedgerKey, []byte{0xff}, nil),
 		database.Close()))
 	f.startCenter(t)

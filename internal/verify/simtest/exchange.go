@@ -3,6 +3,8 @@ package simtest
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -23,7 +25,7 @@ type exchangeCall struct {
 func (f *fogNode) startExchange(exchange node.Exchange) {
 	s := f.sim
 	if intercept := s.network.interceptExchange; intercept != nil {
-		exchange.Request = exchange.Request.CloneVT()
+		exchange.Request = proto.CloneOf(exchange.Request)
 		intercept(exchange.Request)
 	}
 	call := &exchangeCall{
@@ -76,7 +78,7 @@ func (c *exchangeCall) askNextCenter() {
 	switch {
 	case s.now < f.requestsHeldUntil:
 		s.network.heldRequests = append(s.network.heldRequests, center.bindCallback(func() {
-			serve(c.Request.CloneVT())
+			serve(proto.CloneOf(c.Request))
 		}))
 	case center.isRunning:
 		sendProto(&f.process, &center.process, c.Request, serve)

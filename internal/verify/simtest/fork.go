@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/meter"
 )
 
@@ -74,7 +76,7 @@ func (o *operator) cloneRecords() operator {
 	clone := *o
 	clone.meshes, clone.neighborhoods = nil, nil
 	for _, original := range o.meshes {
-		clone.meshes = append(clone.meshes, &mesh{definition: original.definition.CloneVT()})
+		clone.meshes = append(clone.meshes, &mesh{definition: proto.CloneOf(original.definition)})
 	}
 	for _, original := range o.neighborhoods {
 		clone.addNeighborhood(original.definition, original.roster).signedVersion = original.signedVersion

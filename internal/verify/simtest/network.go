@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/meter"
 )
@@ -123,17 +125,16 @@ func (s *simulation) sendMessageAt(
 // protoMessage is a pointer to the generated message type T.
 type protoMessage[T any] interface {
 	*T
-	MarshalVT() ([]byte, error)
-	UnmarshalVT([]byte) error
+	proto.Message
 }
 
 // sendProto sends message in encoded form, so that processes share no memory.
 func sendProto[T any, P protoMessage[T]](sender, receiver *process, message P, deliver func(P)) {
-	encoded := requireValue(message.MarshalVT())
+	encoded := requireValue(proto.Marshal(message))
 	sender.sim.mixBytes(encoded)
 	sender.sim.sendMessage(sender, receiver, func() {
 		decoded := P(new(T))
-		requireNoError(decoded.UnmarshalVT(encoded))
+		requireNoError(proto.Unmarshal(encoded, decoded))
 		deliver(decoded)
 	})
 }

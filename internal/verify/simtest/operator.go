@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -173,7 +175,7 @@ func (s *simulation) buildFogReplacement(isLost bool) *rpc.ApplyRequest {
 		replaced.disk.eraseContent(s)
 	}
 	for _, m := range s.operator.meshes {
-		definition := m.definition.CloneVT()
+		definition := proto.CloneOf(m.definition)
 		spares := slices.DeleteFunc(slices.Clone(s.fogs), func(f *fogNode) bool {
 			return f.isDecommissioned || slices.Contains(definition.Replicas, f.number)
 		})

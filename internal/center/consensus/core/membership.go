@@ -56,7 +56,7 @@ func (c *Core) GetMembership() *rpc.RaftMembership {
 // ProposeChange submits a membership change, and returns its proposal ID. A new
 // member should be a learner: the leader promotes it once it has caught up.
 func (c *Core) ProposeChange(change *rpc.RaftMemberChange) (id uint64, err error) {
-	payload, err := change.MarshalVT()
+	payload, err := proto.Marshal(change)
 	if err != nil {
 		return 0, err
 	}
@@ -79,7 +79,7 @@ func (c *Core) applyChangeEntry(entry *raftpb.Entry) (Command, error) {
 		return Command{}, err
 	}
 	var change rpc.RaftMemberChange
-	if err := change.UnmarshalVT(payload); err != nil {
+	if err := proto.Unmarshal(payload, &change); err != nil {
 		return Command{}, err
 	}
 	return Command{Index: entry.GetIndex(), Proposal: id, Err: c.applyChange(entry.GetIndex(), &change)}, nil
@@ -130,12 +130,12 @@ func (c *Core) tickMembership() {
 	}
 	var voter *rpc.RaftMember
 	if !c.membership.Confirmed {
-		voter = FindMember(c.membership, c.node).CloneVT()
+		voter = proto.CloneOf(FindMember(c.membership, c.node))
 	}
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if progress.IsLearner && progress.RecentActive && progress.State == tracker.StateReplicate &&
 			progress.Match >= c.promotionIndex {
-			voter = FindMember(c.membership, toNode(id)).CloneVT()
+			voter = proto.CloneOf(FindMember(c.membership, toNode(id)))
 		}
 	})
 	// The next check compares with this index, which a learner can reach under load.

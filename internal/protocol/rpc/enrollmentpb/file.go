@@ -45,7 +45,7 @@ func formatFirstLine(content any, version int) []byte {
 }
 
 // Encode returns the canonical encoding of content, and its digest. Equal contents
-// have equal digests, which MarshalVT does not give: it emits a map in random order.
+// have equal digests, which proto.Marshal does not give: it emits a map in random order.
 func Encode[C Content](content C) ([]byte, Digest, error) {
 	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(content)
 	return encoded, sha256.Sum256(encoded), err
