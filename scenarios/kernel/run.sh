@@ -17,7 +17,7 @@ mkdir logs meters
 trap remove_hosts EXIT
 
 meters=(m{1..200})
-dark_meters=("${meters[@]:0:16}")
+dark_meters=(m{12..192..12})
 interval_seconds=60 deadline_seconds=24 rate_kbps=40 overhead_bytes=160
 export GOMAXPROCS=2 FOGSUM_CONFIG=deployment/operator-0/config.yaml
 
