@@ -25,11 +25,12 @@ func measureHeap() int {
 func TestSetupTrafficIsWithinBudget(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	totalBytes, bytesByMinute := 0, map[time.Duration]int{}
+	totalBytes, datagramCount, bytesByMinute := 0, 0, map[time.Duration]int{}
 	n.observe = func(_ *device, header wire.Header, datagram []byte) {
 		if _, body, _ := wire.Split(datagram); isSetupTraffic(header) ||
 			header.Type == wire.TypeAck && requireValue(wire.ParseAck(body)).Interval == 0 {
 			totalBytes += len(datagram)
+			datagramCount++
 			bytesByMinute[n.elapsed/time.Minute] += len(datagram)
 		}
 	}
@@ -38,12 +39,13 @@ func TestSetupTrafficIsWithinBudget(t *testing.T) {
 		for _, size := range bytesByMinute {
 			peakRate = max(peakRate, size*8/60)
 		}
-		t.Logf("%s: %d bytes, %d bit/s in the busiest minute", phase, totalBytes, peakRate)
+		t.Logf("%s: %d bytes in %d datagrams, %d bit/s in the busiest minute",
+			phase, totalBytes, datagramCount, peakRate)
 		if totalBytes < maxBytes/2 || totalBytes > maxBytes || peakRate > maxBitsPerSecond {
 			t.Errorf("%s: expected %d to %d bytes, at no more than %d bit/s",
 				phase, maxBytes/2, maxBytes, maxBitsPerSecond)
 		}
-		totalBytes = 0
+		totalBytes, datagramCount = 0, 0
 		clear(bytesByMinute)
 	}
 	g := n.startGroup(scheme.ElGamal, 500)

@@ -1,8 +1,8 @@
 package meter
 
-// A holder fetches the late keys of an epoch when a share request first includes a
-// slot for which it has no pad. It accepts one key for each slot that the authority
-// signed without one, and only with the signature of that slot's meter.
+// A holder fetches the late keys of an epoch after a notice from the fog, or when a share
+// request includes a slot for which it has no pad. It accepts one key for each slot that
+// the authority signed without one, and only with the signature of that slot's meter.
 
 import (
 	"slices"

@@ -54,6 +54,8 @@ type syncSession struct {
 	candidate       *candidateRoster
 	// request waits for the roster version that it names, or for a late key.
 	request *shareRequest
+	// announcedEpoch, if set, has late keys that the meter lacks.
+	announcedEpoch *epoch
 	// lateKeyEpoch is the epoch of the last of lateKeyDownloadCount downloads.
 	lateKeyEpoch         *epoch
 	lateKeyDownloadCount int
@@ -218,6 +220,13 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 }
 
 func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []byte, out *Output) error {
+	if epochNumber, count, isNotice := rostersync.ParseLateKeyNotice(body); isNotice {
+		if e := n.findEpochByNumber(epochNumber); e.isHolder() && count > len(e.lateKeys) {
+			m.ensureSync(n)
+			n.sync.announcedEpoch = e
+		}
+		return nil
+	}
 	s := n.sync
 	if s == nil {
 		return nil

@@ -131,11 +131,11 @@ func (n *neighborhood) hasLostKey(entry rostersync.ManifestEntry) bool {
 	return entry.LacksKey && n.findEpochByNumber(entry.Epoch).hasSlot()
 }
 
-// fetchLateKeys first assumes that the known late keys are a prefix of the section. A
-// restore of the center can change their order, so the second download is complete.
-func (s *syncSession) fetchLateKeys(e *epoch) {
+// fetchLateKeys downloads the late keys of e. Those that the meter has are a prefix of
+// them, unless a restore of the center has changed their order.
+func (s *syncSession) fetchLateKeys(e *epoch, skipsKnown bool) {
 	var prefix []byte
-	if s.lateKeyDownloadCount++; s.lateKeyDownloadCount == 1 {
+	if skipsKnown {
 		prefix = roster.AppendLateKeys(nil, e.lateKeys)
 	}
 	s.lateKeyEpoch, s.download = e, rostersync.NewDownload(rostersync.SectionLateKeys, e.header.Epoch, prefix)
@@ -155,7 +155,11 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 	n.confirmFromManifest()
 	switch latest := n.getLatestEpoch(); {
 	case s.request != nil && s.request.RosterVersion <= n.rosterVersion && s.lateKeyDownloadCount < 2:
-		s.fetchLateKeys(n.findEpochByNumber(s.request.epoch))
+		s.lateKeyDownloadCount++
+		s.fetchLateKeys(n.findEpochByNumber(s.request.epoch), s.lateKeyDownloadCount == 1)
+	case s.announcedEpoch != nil:
+		s.fetchLateKeys(s.announcedEpoch, true)
+		s.announcedEpoch = nil
 	case len(s.manifest.Epochs) > 0 && n.hasLostKey(s.manifest.Epochs[0]):
 		return m.startUpload(n, s.manifest.Epochs[0].Epoch)
 	case len(s.manifest.Epochs) > 0:

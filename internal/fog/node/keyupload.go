@@ -1,8 +1,10 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 
+	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -19,4 +21,26 @@ func (g *group) uploadEpochKey(u uplink, send func(wire.Header, []byte)) {
 		u.header.Type = wire.TypeSyncReply
 		send(u.header, g.config.syncServer.RespondToUpload(key, body, result.Code == rpc.Code_CODE_OK))
 	})
+}
+
+// announceLateKeys lets the holders of m's epoch fetch new late keys while the radio is idle. A
+// holder that misses the notice fetches them during the next recovery, which delays that total.
+func (l *leader) announceLateKeys(m meter) {
+	r, announced := m.epoch.roster, l.setup.announcedSlots
+	if r.Members[m.slot].HasEpochKey() || !r.CanReport(m.slot) || slices.Contains(announced, m.getID()) {
+		return
+	}
+	l.setup.announcedSlots = append(announced, m.getID())
+	for _, slot := range r.Committee {
+		holder := meter{m.group, m.epoch, slot}
+		l.setup.waiting.Add(fmt.Sprint(holder.getID()), func() {
+			current := m.group.config.findEpoch(r.Epoch)
+			if to, found := l.selectPath(holder); found && current != nil {
+				header := wire.Header{
+					Type: wire.TypeSyncReply, Neighborhood: r.Neighborhood, Epoch: r.Epoch, Slot: uint16(slot),
+				}
+				l.transmit(scheduler.ClassSetup, holder, to, header, rostersync.MakeLateKeyNotice(current.roster))
+			}
+		})
+	}
 }

@@ -30,6 +30,8 @@ type setup struct {
 	// total at the last one.
 	sessionAirtime, bookedAirtime time.Duration
 	admitAt                       time.Duration
+	// announcedSlots holds the meters whose late key has been announced to the holders.
+	announcedSlots []link.Meter
 	// unlistedDueAt limits the rate of serveUnlisted.
 	unlistedDueAt time.Duration
 }
@@ -46,6 +48,7 @@ func (s *setup) hasWork() bool { return !s.admitted.IsEmpty() || !s.waiting.IsEm
 func (l *leader) queueSyncReply(u uplink) Disposition {
 	s := &l.setup
 	u.body = slices.Clone(u.body)
+	l.announceLateKeys(u.meter)
 	switch servedAt, found := s.servedAt[u.getID()]; {
 	case l.isScheduled && l.awaitsShare(u.meter):
 		l.sendSyncReply(u)

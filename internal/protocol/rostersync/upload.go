@@ -4,9 +4,14 @@ package rostersync
 // the signed key. The fog node passes it to the center, and replies with the result.
 
 import (
+	"math"
+
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/identity"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
+
+const noticeOffset = math.MaxUint32
 
 // NewUpload returns the Download whose request carries key. Its result is empty if
 // the center has refused the key.
@@ -52,4 +57,18 @@ func (s *Server) findNextKeyEpoch(key keys.Public) uint16 {
 		return 0
 	}
 	return latest.Roster.Epoch + 1
+}
+
+// MakeLateKeyNotice returns the reply body, which answers no request, that tells a holder
+// the size of the SectionLateKeys of r.
+func MakeLateKeyNotice(r *roster.Roster) []byte {
+	section := roster.AppendLateKeys(nil, r.LateKeys)
+	return makeReply(chunkAddress{section: SectionLateKeys, id: r.Epoch, offset: noticeOffset}, section)
+}
+
+// ParseLateKeyNotice is the inverse of MakeLateKeyNotice.
+func ParseLateKeyNotice(replyBody []byte) (epoch uint16, lateKeyCount int, isNotice bool) {
+	address, sectionSize, _, err := parseReply(replyBody)
+	return address.id, sectionSize / roster.LateKeySize,
+		err == nil && address.section == SectionLateKeys && address.offset == noticeOffset
 }

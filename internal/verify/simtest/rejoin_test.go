@@ -1,0 +1,42 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+)
+
+// Meters that are dark from their installation until after a rotation have slots without
+// a key. They all return in the idle time of one interval, on a narrow mesh.
+func TestDarkMetersRejoinWithoutDelayingATotal(t *testing.T) {
+	const meterCount, darkCount, returnInterval = 500, 40, firstInterval + 5
+	plan := newMeshPlan(60, useRealIntervals(7))
+	plan.MeterCounts, plan.DropoutPercent, plan.StragglerPercent = []int{meterCount}, 0, 0
+	plan.HasScriptedOutage, plan.SkipsReceiptChecks = true, true
+	s := newTestSimulation(plan)
+	returnTime := s.getCloseTime(returnInterval) - s.Timing.Interval/2
+	s.scheduleAt(time.Millisecond, func() {
+		for _, m := range s.meters[:darkCount] {
+			m.darkUntil = returnTime
+		}
+	})
+	s.scheduleAt(s.getCloseTime(firstInterval)+s.Timing.Interval/2, func() {
+		request := s.buildChange(RotateEpoch)
+		s.submitChange(request, func(rejection error) {
+			requireNoError(rejection)
+			s.recordChange(request)
+		})
+	})
+	requireNoViolation(t, s)
+	if r := s.operator.neighborhoods[0].roster; r.FirstInterval >= returnInterval || r.CanReport(0) {
+		t.Fatalf("epoch %d is not in force with a slot without a key before the meters return", r.Epoch)
+	}
+	// A dark meter retries so rarely that a few are not ready at the first close.
+	for offset, minCount := range []int{meterCount - darkCount, meterCount - darkCount/4, meterCount} {
+		total := s.history.totals[totalID{0, returnInterval - 1 + uint32(offset)}]
+		delay, maxDelay := total.settledAt-s.getCloseTime(total.interval), s.Timing.Cutoff*3/2
+		t.Logf("%s: %d meters after %s", total, len(total.meters), delay)
+		if len(total.meters) < minCount || delay > maxDelay {
+			t.Errorf("expected at least %d meters within %s", minCount, maxDelay)
+		}
+	}
+}
