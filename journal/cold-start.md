@@ -57,6 +57,7 @@ The model, with 3 terms (`go test ./models/gate -long`), has no violation:
 | 3, growing to 4 | 1 | 2 | 14,567,698 |
 | 4, shrinking to 3 | 1 | 2 | 10,575,248 |
 
-One leader appends one entry, so both holes above need 3 campaigns. That search, for growth from 3 to 4, did not finish.
+One leader appends one entry, so both holes above need 3 campaigns. That search, for growth from 3 to 4, did not finish:
+I stopped it after 55 minutes and 11 GB, with no violation so far.
 Losing an entry after a confirmation needs 4 terms, which was not searched. Those cases, and two rollbacks among six, rest on the argument above, on scripted traces in the model, and
 on scripted and random runs of the real core. Each removed rule fails a scripted run of the real core.
