@@ -145,6 +145,9 @@ func (s *simulation) listServers() (servers []*process) {
 }
 
 func (s *simulation) drawFaultDuration() time.Duration {
+	if s.MaxAddedLatency > 0 && drawChance(s.random, 50) {
+		return s.getHealTime() - s.now
+	}
 	minimum := drawElement(s.random, 10*time.Millisecond, time.Second, time.Second)
 	return min(drawLogDuration(s.random, minimum, 3*s.Timing.Interval), s.getHealTime()-s.now)
 }
@@ -153,7 +156,8 @@ func (s *simulation) listCandidates(fault Fault) (candidates []*process) {
 	centers := s.listServers()[len(s.fogs):]
 	switch {
 	case fault == ServerClockStep && s.SparesMajority:
-		return slices.Concat(s.listCandidates(FogClockStep), centers[s.Seed%3:][:(s.CenterCount-1)/2])
+		// Fog node k prefers center node k.
+		return slices.Concat(s.listCandidates(FogClockStep), centers[s.Seed%2:][:(s.CenterCount-1)/2])
 	case fault == ServerClockStep:
 		return s.listServers()
 	case slices.Contains(fogFaults, fault):
