@@ -115,7 +115,7 @@ func (m *meterNode) scheduleReading(interval uint32) {
 		delay = s.Timing.Cutoff*19/20 + drawLogDuration(s.random, s.Timing.Cutoff/64, s.Timing.Cutoff*3/4)
 	}
 	s.scheduleAt(s.getCloseTime(interval)-m.clockSkew+delay, func() {
-		if !drawChance(s.random, s.DropoutPercent) && m.isRunning {
+		if s.random.IntN(1000) >= s.DropoutPermille && m.isRunning {
 			m.recordReading(interval)
 		}
 		m.scheduleReading(interval + 1)

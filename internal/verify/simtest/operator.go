@@ -63,10 +63,8 @@ func (s *simulation) scheduleChanges(changes []Change) {
 		request := s.buildChange(changes[0])
 		s.submitChange(request, func(rejection error) {
 			s.tracef("operator: %s finished with rejection %v", changes[0], rejection)
-			// An outage or a wrong clock can make a roster arrive too late. The center
-			// refuses every change at a time before 1970.
-			isBefore1970 := rejection != nil && strings.Contains(rejection.Error(), "now_unix_ms -")
-			if rejection != nil && len(request.Rosters) > 0 && s.EpisodeCount > 0 || isBefore1970 {
+			// An outage or a wrong clock can make a roster arrive too late.
+			if rejection != nil && len(request.Rosters) > 0 && s.EpisodeCount > 0 {
 				s.counts["change/rejected"]++
 				return
 			}
@@ -207,8 +205,9 @@ func (s *simulation) submitChange(request *rpc.ApplyRequest, done func(rejection
 		if err != nil || isDone {
 			return
 		}
+		// The center refuses every change while its time is before 1970.
 		if _, rejection := ledger.UnwrapResult(applied); rejection == nil ||
-			!ledger.AsRejection(rejection).IsTransient {
+			!ledger.AsRejection(rejection).IsTransient && !strings.Contains(rejection.Error(), "now_unix_ms -") {
 			isDone = true
 			s.scheduleAfter(0, func() { done(rejection) })
 		}

@@ -33,9 +33,9 @@ type Plan struct {
 	// Burst is the period after the close in which readings become available. The
 	// default is two thirds of the cutoff.
 	Burst time.Duration
-	// DropoutPercent of the readings are never taken, and StragglerPercent are
+	// DropoutPermille of the readings are never taken, and StragglerPercent are
 	// first sent around or after the cutoff.
-	DropoutPercent, StragglerPercent int
+	DropoutPermille, StragglerPercent int
 	// RetainedLogBytes, if small, makes center nodes catch up from snapshots.
 	RetainedLogBytes int
 
@@ -135,7 +135,7 @@ func (p *Plan) drawClockSteps(random *rand.Rand) {
 
 func (p *Plan) drawSingleFailure(random *rand.Rand) {
 	p.Timing, p.IntervalCount, p.MaxServerClockStep = longTiming, 1, maxClockStep
-	p.DropoutPercent, p.Mesh.MulticastCost = drawElement(random, 0, 5), drawElement(random, 0, 2)
+	p.DropoutPermille, p.Mesh.MulticastCost = drawElement(random, 0, 50), drawElement(random, 0, 2)
 	p.EpisodeCount, p.SparesMajority, p.MaxAddedLatency = 1, true, 3*time.Second
 	p.Faults = []Fault{
 		FogCrash, FogEmptyDisk, FogOldDisk, FogCorruptDisk, FogFullDisk, FogSlowDisk, FogPause, FogPartition,
@@ -181,7 +181,7 @@ func (p *Plan) drawEnvironment(random *rand.Rand) {
 			random.IntN(8)
 	}
 	p.MaxClockSkew = drawElement(random, 0, p.Timing.Cutoff/20)
-	p.DropoutPercent, p.StragglerPercent = drawElement(random, 0, 0, 3, 10), drawElement(random, 0, 5, 10)
+	p.DropoutPermille, p.StragglerPercent = drawElement(random, 0, 0, 30, 100), drawElement(random, 0, 5, 10)
 	// If the meters agreed with the servers on a distant time, nothing could recognize it as wrong.
 	*drawElement(random, &p.MaxServerClockStep, &p.MaxMeterClockStep) = maxClockStep
 	p.drawLinks(random, 25)
@@ -212,7 +212,7 @@ func (p *Plan) drawFailovers(random *rand.Rand) {
 	p.drawEnvironment(random)
 	p.drawLinks(random, 60)
 	p.MeterCounts, p.DarkAfterReceiptPercent = []int{drawElement(random, 20, 30)}, drawElement(random, 0, 5)
-	p.DropoutPercent, p.Radio.LossPercent = 3, random.IntN(12)
+	p.DropoutPermille, p.Radio.LossPercent = 30, random.IntN(12)
 	p.IntervalCount, p.EpisodeCount = 5, 2+random.IntN(5)
 	for len(p.Faults) == 0 {
 		p.Faults = drawSubset(random, 25, failoverFaults)

@@ -62,7 +62,7 @@ func useSixCenterNodes(p *Plan) { p.CenterCount = 6 }
 
 func useCellular(p *Plan) {
 	p.MeterCounts, p.MeshCount, p.FogCount = slices.Repeat([]int{500}, 16), 4, 4
-	p.Timing.Interval, p.Burst, p.MaxMeterClockSkew, p.DropoutPercent = 130*time.Second, 30*time.Second, 0, 1
+	p.Timing.Interval, p.Burst, p.MaxMeterClockSkew, p.DropoutPermille = 130*time.Second, 30*time.Second, 0, 5
 	p.Radio = newUniformLink(60*time.Millisecond, 200*time.Millisecond, 2)
 	p.Mesh, p.Backhaul.BaseDelay = MeshLink{NATTimeout: 30 * time.Second}, 600*time.Millisecond
 }

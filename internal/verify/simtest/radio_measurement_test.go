@@ -50,15 +50,19 @@ func (s *simulation) takeTraffic(start time.Duration) trafficPeriod {
 	return period
 }
 
-// getUsefulFraction returns the part of the period that carried first deliveries of reports and shares.
-func (p trafficPeriod) getUsefulFraction() float64 {
-	var airtime time.Duration
-	for _, datagramType := range []wire.Type{wire.TypeReport, wire.TypeShareRequest, wire.TypeShareResponse} {
-		if counted := p.classes[trafficClass{datagramType: datagramType}]; counted != nil {
-			airtime += counted.firstAirtime
+// getUsefulFractions returns the airtime of the first deliveries of reports and shares, as a
+// fraction of all airtime that was used, and of the period.
+func (p trafficPeriod) getUsefulFractions() (ofAirtime, ofPeriod float64) {
+	var useful, carried time.Duration
+	for class, counted := range p.classes {
+		carried += counted.carriedAirtime
+		if slices.Contains([]wire.Type{
+			wire.TypeReport, wire.TypeShareRequest, wire.TypeShareResponse,
+		}, class.datagramType) {
+			useful += counted.firstAirtime
 		}
 	}
-	return airtime.Seconds() / p.duration.Seconds()
+	return useful.Seconds() / carried.Seconds(), useful.Seconds() / p.duration.Seconds()
 }
 
 var templates sync.Map
@@ -184,9 +188,10 @@ func (r *radioRun) measureInclusion(t *total, liveBy time.Duration, isLast bool)
 	r.liveCount += liveCount
 	r.liveIncludedCount += liveCount - len(omitted)
 	r.minLiveFraction = min(r.minLiveFraction, 1-float64(len(omitted))/float64(liveCount))
-	// An overloaded mesh may seal without live meters at the last moment that meets the deadline.
+	// A total that is exempt from the deadline may still meet it, by a seal at the last moment.
 	delay := t.settledAt - r.getCloseTime(t.interval)
-	isLastMoment := r.isOverloaded && delay <= r.Timing.Deadline && delay > (r.Timing.Cutoff+r.Timing.Deadline)/2
+	isLastMoment := int(t.interval-firstInterval) < r.lateIntervalCount &&
+		delay <= r.Timing.Deadline && delay > (r.Timing.Cutoff+r.Timing.Deadline)/2
 	if 200*len(omitted) > liveCount && !isLastMoment {
 		r.addFailure("%s omits %d of %d live meters, such as %s", t, len(omitted), liveCount, omitted[0])
 	}
@@ -194,8 +199,9 @@ func (r *radioRun) measureInclusion(t *total, liveBy time.Duration, isLast bool)
 
 // checkNoCollapse requires that the airtime is useful, and that neighborhoods of equal size finish in turn.
 func (r *radioRun) checkNoCollapse(delays []time.Duration) {
-	if fraction := r.collection.getUsefulFraction(); fraction < 0.8 {
-		r.addFailure("first deliveries and share exchanges take %.1f%% of the time, expected 80%%", 100*fraction)
+	if ofAirtime, ofPeriod := r.collection.getUsefulFractions(); ofAirtime < 0.8 || ofPeriod < 0.65 {
+		r.addFailure("first deliveries and share exchanges take %.1f%% of the airtime and %.1f%% of the time, "+
+			"expected 80%% and 65%%", 100*ofAirtime, 100*ofPeriod)
 	}
 	turn := slices.Max(delays) / time.Duration(len(delays))
 	for index, delay := range slices.Sorted(slices.Values(delays)) {

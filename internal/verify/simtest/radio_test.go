@@ -96,6 +96,15 @@ func (c radioCase) formatSummary(measurements []measurement) string {
 		return text + fmt.Sprintf("; %.2f times the minimum airtime", sum.setupRatio) +
 			formatTraffic("key setup", collection)
 	}
+	if c.isOverloaded {
+		minOfAirtime, minOfPeriod := 1.0, 1.0
+		for _, period := range collection {
+			ofAirtime, ofPeriod := period.getUsefulFractions()
+			minOfAirtime, minOfPeriod = min(minOfAirtime, ofAirtime), min(minOfPeriod, ofPeriod)
+		}
+		text += fmt.Sprintf("; useful: at least %.1f%% of the airtime and %.1f%% of the time",
+			100*minOfAirtime, 100*minOfPeriod)
+	}
 	return text + fmt.Sprintf("; added %.1f s; live included %.3f%% (worst total %.1f%%); unacked per seed %d",
 		sum.maxAdded.Seconds(), 100*float64(sum.liveIncludedCount)/float64(sum.liveCount), 100*sum.minLiveFraction,
 		sum.unansweredCount/len(measurements)) +

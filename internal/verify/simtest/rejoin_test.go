@@ -10,7 +10,7 @@ import (
 func TestDarkMetersRejoinWithoutDelayingATotal(t *testing.T) {
 	const meterCount, darkCount, returnInterval = 500, 40, firstInterval + 5
 	plan := newMeshPlan(60, useRealIntervals(7))
-	plan.MeterCounts, plan.DropoutPercent, plan.StragglerPercent = []int{meterCount}, 0, 0
+	plan.MeterCounts = []int{meterCount}
 	plan.HasScriptedOutage, plan.SkipsReceiptChecks = true, true
 	s := newTestSimulation(plan)
 	returnTime := s.getCloseTime(returnInterval) - s.Timing.Interval/2

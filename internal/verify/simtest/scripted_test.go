@@ -109,7 +109,7 @@ func TestHealthyMeshOnASlowBackhaulKeepsItsLeader(t *testing.T) {
 	for _, roundTrip := range []time.Duration{500 * time.Millisecond, time.Second, 1500 * time.Millisecond} {
 		runForSeeds(t, fmt.Sprint(roundTrip), 6, func(t *testing.T, plan Plan) {
 			const jitter = 100 * time.Millisecond
-			plan.Timing, plan.DropoutPercent = longTiming, 3
+			plan.Timing, plan.DropoutPermille = longTiming, 30
 			plan.Backhaul = Link{BaseDelay: roundTrip/2 - jitter, MaxDelay: jitter}
 			s := newTestSimulation(plan)
 			if requireNoViolation(t, s); s.counts["leaderships"] != 1 || s.counts["deadlines_checked"] == 0 {
