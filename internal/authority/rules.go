@@ -99,9 +99,11 @@ func (c *change) isLiveElsewhere(enrollment *enrollmentpb.MeterEnrollment) bool 
 	return !c.isLocal(enrollment) && enrollment.GetLiveUntilInterval() > c.spec.FirstInterval
 }
 
+// isMoving reports whether the meter has been enrolled elsewhere. A cancelled move does not make it new.
 func (c *change) isMoving(meter *enrollmentpb.MeterIdentity) bool {
 	current := meter.Current
-	return current != nil && !c.isLocal(current) && (!isCancelled(current) || c.isLiveElsewhere(current))
+	return current != nil && !c.isLocal(current) &&
+		(!isCancelled(current) || meter.Former != nil || c.isLiveElsewhere(current))
 }
 
 // isOverlapping allows one move, which ends the meter's last entry. The operator can

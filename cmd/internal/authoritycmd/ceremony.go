@@ -58,7 +58,8 @@ func newRootSignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Root %s\nRequest: %s\n", request.Root.ComputeID(), request)
+		fmt.Fprintf(command.OutOrStdout(), "Root %s: any %d of %d keys\nRequest: %s\n",
+			request.Root.ComputeID(), request.Root.Threshold, len(request.Root.Keys), request)
 		if err := askConfirmation("Has the authority itself confirmed this signing key?"); err != nil {
 			return err
 		}

@@ -27,6 +27,8 @@ type proposer struct {
 	exceptedRules []authority.Rule
 	// appliedVersions is what the operator claims, by neighborhood.
 	appliedVersions map[uint32]uint32
+	// expiryInterval is that of the next proposal.
+	expiryInterval uint32
 	// refusal is the first one. After it, nothing more is proposed.
 	refusal authority.Refusal
 }
@@ -34,6 +36,7 @@ type proposer struct {
 func newProposer(t *testing.T, exceptedRules []authority.Rule) *proposer {
 	p := &proposer{
 		fixture: newFixture(t, scheme.ElGamal), exceptedRules: exceptedRules, appliedVersions: map[uint32]uint32{},
+		expiryInterval: firstInterval + 100,
 	}
 	path, now := t.TempDir(), p.deployment.Timing.StartTime(firstInterval-20)
 	p.requireNoError(authority.CreateTrial(path, now))
@@ -90,7 +93,7 @@ func (p *proposer) submitProposal(from uint32, rosters ...*enrollmentpb.Proposed
 	}
 	path, decisions := filepath.Join(p.t.TempDir(), "proposal"), authority.Decisions{Reason: "test"}
 	schemetest.Must(enrollmentpb.WriteFile(path, &enrollmentpb.RosterProposal{
-		Deployment: yamlfile.Encode(p.deployment), EffectiveInterval: from, ExpiryInterval: firstInterval + 100,
+		Deployment: yamlfile.Encode(p.deployment), EffectiveInterval: from, ExpiryInterval: p.expiryInterval,
 		Rosters: rosters,
 	}))
 	for _, proposed := range rosters {

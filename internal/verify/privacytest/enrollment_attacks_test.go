@@ -30,6 +30,7 @@ var enrollmentAttacks = []struct {
 	},
 	{"committee_grinding", redrawCommittee, []authority.Rule{authority.RuleDraws}},
 	{"refresh_leaves_old_roster_live", replaceEveryPeer, []authority.Rule{authority.RulePeers, authority.RuleDraws}},
+	{"cancelled_move", cancelMove, []authority.Rule{authority.RulePeers}},
 	{"outnumbered_peers", outnumberPeers, []authority.Rule{authority.RulePeers, authority.RuleSize}},
 }
 
@@ -159,4 +160,18 @@ func outnumberPeers(p *proposer) *int64 {
 	included.Add(victimSlot)
 	return readSum(p.submitProposal(firstInterval, p.makeRoster(homeNeighborhood, homes, p.registerIdleMeters(90))),
 		included)
+}
+
+// cancelMove gets an exception for a legitimate split, and cancels the victim's part of it. It then
+// enrolls the victim like a new meter, among idle ones, from the expiry of both neighborhoods' rosters.
+func cancelMove(p *proposer) *int64 {
+	exceptedRules, expiryInterval := p.exceptedRules, p.expiryInterval
+	p.exceptedRules, p.expiryInterval = []authority.Rule{authority.RulePeers, authority.RuleSize}, firstInterval
+	homes, _ := p.enrollHomes()
+	p.submitProposal(firstInterval-5, p.makeRoster(2, homes[:30]), p.makeRoster(homeNeighborhood, homes[30:])).
+		deliverToMembers()
+	p.submitProposal(firstInterval-5, p.makeRoster(2, homes[1:30]))
+	p.exceptedRules, p.expiryInterval = exceptedRules, expiryInterval
+	return readSum(p.submitProposal(firstInterval, p.makeRoster(3, homes[:1], p.registerIdleMeters(49))),
+		slotset.NewFull(50))
 }
