@@ -52,5 +52,6 @@ The cluster test stopped working for two reasons that the documents do state. A 
 for the freeze, which waits for the Python meter, so both totals were withheld. And a total needs six of the seven answers,
 not five. The test now pauses one Go meter after its report.
 
-**Not shown.** The Python meter's late keys, NAT mode and `paillier` diagnostics run in no test. It verifies multicast
+**Not shown.** The Python meter's late keys and NAT mode have never run. Its `paillier` diagnostic and group response matched
+the Go code's in one comparison, which is not a test. It verifies multicast
 datagrams from the vectors, but joins no group.

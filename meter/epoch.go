@@ -29,6 +29,8 @@ type epoch struct {
 	lateKeys []roster.LateKey
 	timer    epochTimer
 
+	// isListed means that the meter has verified its entry since the start, even if it took no slot.
+	isListed    bool
 	slot        int
 	from, until uint32
 	// authorizationKey is nil unless the meter is a share holder.

@@ -6,10 +6,12 @@ package meter
 //   - The meter holds exactly one unused key. The commit that gives it to an epoch
 //     replaces it, so no key serves two epochs.
 //   - An epoch key is random, so nothing that remains after its erasure derives it.
+//   - The unused key is signed for the next epoch only once the latest cannot spend it.
 
 import (
 	"fmt"
 	"io"
+	"math"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -26,6 +28,49 @@ func (m *Meter) generateNextKey() (Entry, error) {
 		return Entry{}, fmt.Errorf("generate epoch key: %w", err)
 	}
 	return Entry{Key: kindNextKey.makeKey(0), Value: key}, nil
+}
+
+// discardCandidates restarts each sync, except that of n, that may hold a copy of the unused key.
+func (m *Meter) discardCandidates(n *neighborhood) {
+	for _, other := range m.neighborhoods {
+		if other != n && other.sync != nil && other.sync.candidate != nil {
+			m.restartSync(other)
+		}
+	}
+}
+
+// makeNextKeyExpiryRecord returns the uptime, in intervals, at which the meter would
+// erase the longest epoch that can follow one that it erases now.
+func (m *Meter) makeNextKeyExpiryRecord() Entry {
+	expiry := m.countUptimeIntervals() + int64(roster.MaxEpochLength/m.deployment.Timing.Interval)
+	return makeIntegerRecord(kindNextKeyExpiry, 0, uint32(expiry))
+}
+
+// replaceExpiredNextKey erases an unused key for which no roster has arrived. A roster that
+// was withheld from this meter may make it a holder, so other meters' pads can depend on it.
+func (m *Meter) replaceExpiredNextKey() error {
+	if m.countEnrolledEpochs() > 0 {
+		return nil
+	}
+	expiry := uint32(math.MaxUint32) // The first key, which the enrollment record lists, has none.
+	err := loadIntegerRecord(m.storage, kindNextKeyExpiry, 0, &expiry)
+	if err != nil || m.countUptimeIntervals() < int64(expiry) {
+		return err
+	}
+	nextKey, err := m.generateNextKey()
+	if err != nil {
+		return err
+	}
+	nextKey.Purge = true
+	m.discardCandidates(nil)
+	return m.commitChanges(nextKey, m.makeNextKeyExpiryRecord())
+}
+
+// canSignNextKey reports whether the unused key may be signed for epochNumber. If the latest epoch
+// could still spend it, the authority would take a used key for a fresh one.
+func (n *neighborhood) canSignNextKey(epochNumber uint16) bool {
+	latest := n.getLatestEpoch()
+	return latest != nil && epochNumber == latest.header.Epoch+1 && (latest.hasSlot() || latest.isListed)
 }
 
 func (m *Meter) loadPrivateKey(kind recordKind, id uint64) (*keys.Private, error) {

@@ -109,6 +109,9 @@ func (m *Meter) eraseExpired(now Time, out *Output) error {
 			return err
 		}
 	}
+	if err := m.replaceExpiredNextKey(); err != nil {
+		return err
+	}
 	period := idleIntervals * m.deployment.Timing.Interval
 	if m.uptime.total-m.uptime.saved >= period {
 		if err := m.commitChanges(m.makeUptimeRecord()); err != nil {
@@ -148,14 +151,15 @@ func (m *Meter) eraseEpoch(e *epoch, out *Output) error {
 		return err
 	}
 	n, needsHeader := e.neighborhood, m.needsHeader(e)
-	var deletions []Entry
+	var changes []Entry
 	for _, kind := range epochKinds {
 		if !needsHeader || kind != kindHeader && kind != kindEpochTimer {
-			deletions = append(deletions, Entry{Key: kind.makeKey(e.getID()), Purge: true})
+			changes = append(changes, Entry{Key: kind.makeKey(e.getID()), Purge: true})
 		}
 	}
 	if e.hasSlot() {
 		out.addEvent(EventErased, e.header.FirstInterval, nil)
+		changes = append(changes, m.makeNextKeyExpiryRecord())
 	}
 	*e = epoch{neighborhood: n, header: e.header, slot: noSlot, timer: e.timer}
 	if needsHeader {
@@ -163,9 +167,9 @@ func (m *Meter) eraseEpoch(e *epoch, out *Output) error {
 	} else if n.epochs = slices.DeleteFunc(n.epochs, func(other *epoch) bool {
 		return other == e
 	}); len(n.epochs) == 0 {
-		deletions = append(deletions, m.removeNeighborhood(slices.Index(m.neighborhoods, n))...)
+		changes = append(changes, m.removeNeighborhood(slices.Index(m.neighborhoods, n))...)
 	} else if n.sync != nil {
 		m.restartSync(n) // its candidate may hold the key of e
 	}
-	return m.commitChanges(deletions...)
+	return m.commitChanges(changes...)
 }

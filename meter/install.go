@@ -112,7 +112,7 @@ func (m *Meter) installRoster(now Time, n *neighborhood, candidate *candidateRos
 	if held != nil {
 		next = *held
 	}
-	next.header = candidate.header
+	next.header, next.isListed = candidate.header, candidate.IsMember()
 	changes := []Entry{makeIntegerRecord(kindRosterVersion, n.getID(), uint32(next.header.Version))}
 	if candidate.key != nil {
 		if next.verifiedPeers, err = m.verifyPeers(candidate.header, candidate.IsHolder, section); err != nil {
@@ -135,6 +135,8 @@ func (m *Meter) installRoster(now Time, n *neighborhood, candidate *candidateRos
 				m.ensureSync(other)
 			}
 		}
+		// Other candidates were checked against the previous unused key and certificate serial.
+		m.discardCandidates(n)
 		m.hasEmittedSetUp = false
 	}
 	if held == nil {

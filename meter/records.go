@@ -52,6 +52,8 @@ const (
 	kindGrant      // holders: the center's grant
 	kindLateKeys   // holders: the verified late keys
 	kindEpochTimer // the epochTimer
+
+	kindNextKeyExpiry // ID 0: see makeNextKeyExpiryRecord
 )
 
 // epochKinds lists the records that are erased with their epoch.

@@ -153,7 +153,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 		s.manifest.Epochs = s.manifest.Epochs[1:]
 	}
 	n.confirmFromManifest()
-	switch latest := n.getLatestEpoch(); {
+	switch {
 	case s.request != nil && s.request.RosterVersion <= n.rosterVersion && s.lateKeyDownloadCount < 2:
 		s.lateKeyDownloadCount++
 		s.fetchLateKeys(n.findEpochByNumber(s.request.epoch), s.lateKeyDownloadCount == 1)
@@ -168,7 +168,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 		s.download = m.newDownloadWithNonce(rostersync.SectionRoute)
 	case s.manifest.HasForward && len(n.epochs) > 0 && !m.hasOpenEnrollment():
 		s.download = m.newDownloadWithNonce(rostersync.SectionForward)
-	case s.manifest.NextKeyEpoch != 0 && (latest == nil || s.manifest.NextKeyEpoch == latest.header.Epoch+1):
+	case s.manifest.NextKeyEpoch != 0 && n.canSignNextKey(s.manifest.NextKeyEpoch):
 		return m.startUpload(n, s.manifest.NextKeyEpoch)
 	default:
 		return m.finishSync(now, n)

@@ -33,6 +33,8 @@ type epoch struct {
 	grants []byte
 	// colluderStates holds the colluders' holder states, by committee index.
 	colluderStates map[int][]byte
+	// beforeReply, if set, is called while a meter waits for a chunk of a section.
+	beforeReply func(rostersync.Section)
 }
 
 type contribution struct{ Report, Offsets []byte }
@@ -119,6 +121,9 @@ func (e *epoch) answerSyncRequests(d *device, substitutes map[rostersync.Section
 			continue
 		}
 		served, section := *e.roster, rostersync.Section(request[keys.Size])
+		if e.beforeReply != nil {
+			e.beforeReply(section)
+		}
 		if substitute := substitutes[section]; substitute != nil {
 			served = *substitute
 		}

@@ -43,8 +43,8 @@ func listValues(storage meter.Storage) (values [][]byte) {
 	return values
 }
 
-// recordEpoch runs an interval of memberCount meters on files, and delivers the next epoch.
-func (f *fixture) recordEpoch(memberCount int) *seizure {
+// newSeizure gives each later device a state file.
+func (f *fixture) newSeizure() *seizure {
 	s := &seizure{directories: map[*device]string{}, formerValues: map[*device][][]byte{}}
 	f.equipDevice = func(d *device) {
 		s.directories[d] = f.t.TempDir()
@@ -52,6 +52,12 @@ func (f *fixture) recordEpoch(memberCount int) *seizure {
 		f.t.Cleanup(func() { f.requireNoError(file.Close()) })
 		d.storage.file = file
 	}
+	return s
+}
+
+// recordEpoch runs an interval of memberCount meters on files, and delivers the next epoch.
+func (f *fixture) recordEpoch(memberCount int) *seizure {
+	s := f.newSeizure()
 	s.epoch = f.startEpoch(f.makeSpec(f.addDevices(memberCount, 0)))
 	s.reports = s.collectReports(targetInterval)
 	s.responses = s.requestShares(targetInterval, slotset.NewFull(memberCount))
