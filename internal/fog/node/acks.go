@@ -98,12 +98,12 @@ func (l *leader) storeOutcome(id totalID, result outcome) {
 	a.lookups = nil
 }
 
-// findStatus returns the status of the meters in included. isKnown is false while the
+// findStatus returns the status of the meters of e in included. isKnown is false while the
 // outcome is being read from the center.
-func (l *leader) findStatus(g *group, interval uint32) (status wire.Status, included slotset.Set, isKnown bool) {
+func (l *leader) findStatus(g *group, e *epoch, interval uint32) (_ wire.Status, included slotset.Set, isKnown bool) {
 	result, found := l.acks.outcomes[totalID{g.neighborhood, interval}]
 	switch {
-	case !g.state.IsSettled(interval) || result.isHeld:
+	case !g.state.IsSettled(interval) || result.isHeld || !g.isKnownInForce(e, interval):
 		return wire.StatusPending, nil, true
 	case len(result.included) == 0:
 		return wire.StatusWithheld, nil, found
@@ -111,10 +111,17 @@ func (l *leader) findStatus(g *group, interval uint32) (status wire.Status, incl
 	return wire.StatusIncluded, result.included, true
 }
 
+// isKnownInForce reports whether the slots of the outcome of interval are those of e. A node that
+// returns from a partition may read an outcome before the roster of its epoch.
+func (g *group) isKnownInForce(e *epoch, interval uint32) bool {
+	inForce := g.config.findEpochInForce(interval)
+	return g.hasCurrentConfig() && inForce != nil && inForce.roster.Epoch == e.roster.Epoch
+}
+
 // queueAck answers a meter's own retry with the state of its total.
 func (l *leader) queueAck(key ackKey, to path) {
 	l.acks.replies.Add(key, func() {
-		if status, included, isKnown := l.findStatus(key.meter.group, key.interval); isKnown {
+		if status, included, isKnown := l.findStatus(key.meter.group, key.meter.epoch, key.interval); isKnown {
 			l.sendAck(scheduler.ClassAcks, key.meter, to, key.interval, status.ForSlot(included, key.meter.slot))
 		} else if len(l.acks.lookups) < maxWaitingReplies {
 			l.acks.lookups = append(l.acks.lookups, waitingReply{ackKey: key, to: to})
@@ -158,7 +165,7 @@ func (l *leader) sendNextAck() bool {
 		return false
 	}
 	e := next.group.config.findEpochInForce(next.interval)
-	status, included, isKnown := l.findStatus(next.group, next.interval)
+	status, included, isKnown := l.findStatus(next.group, e, next.interval)
 	if e != nil && !isKnown {
 		l.requestFrozen(next.group, next.interval)
 		return false
