@@ -92,7 +92,7 @@ func (l *leader) handleReport(u uplink, report wire.Report) (_ Disposition, isRe
 		return OutOfRange, false
 	case !u.isInForce(interval):
 		if g.hasCurrentConfig() {
-			l.sendAck(scheduler.ClassControl, u.meter, u.from, interval, wire.StatusWrongEpoch)
+			l.sendImmediateAck(scheduler.ClassControl, u, interval, wire.StatusWrongEpoch, false)
 		}
 		return OutOfRange, false
 	case g.state.IsDecided(interval):
@@ -101,10 +101,10 @@ func (l *leader) handleReport(u uplink, report wire.Report) (_ Disposition, isRe
 		}
 		return Late, false
 	case len(offsets) != u.epoch.sizes.Offsets || !u.epoch.roster.CanReport(u.slot):
-		if len(offsets) != u.epoch.sizes.Offsets && g.GetMergeTime() <= n.now {
-			l.sendAck(scheduler.ClassControl, u.meter, u.from, interval, wire.StatusNeedOffsets)
-		}
 		_, isRequested = l.handleNoReport(u, wire.NoReport{Interval: interval, AwaitsRoster: true})
+		if len(offsets) != u.epoch.sizes.Offsets && g.GetMergeTime() <= n.now {
+			l.sendImmediateAck(scheduler.ClassControl, u, interval, wire.StatusNeedOffsets, isRequested)
+		}
 		return Unavailable, isRequested
 	}
 	disposition, answer := l.acceptReport(u, report, offsets)
@@ -168,8 +168,20 @@ func (l *leader) handleNoReport(u uplink, noReport wire.NoReport) (_ Disposition
 func (l *leader) handleOffsets(u uplink, offsets wire.Offsets) Disposition {
 	key := store.TableKey{Kind: store.KindOffsets, Epoch: u.epoch.roster.Epoch}
 	isNew := u.group.storeRecord(store.Record{TableKey: key, Slot: u.slot, Value: offsets.Payload})
-	if l.sendAck(scheduler.ClassSetup, u.meter, u.from, 0, wire.StatusOffsetsStored); !isNew {
+	if l.sendImmediateAck(scheduler.ClassSetup, u, 0, wire.StatusOffsetsStored, isNew); !isNew {
 		return Replayed
 	}
 	return Accepted
+}
+
+// sendImmediateAck answers u without waiting for airtime. Unless isFresh, u may be a replay, and
+// is answered only within the scheduler's allowance.
+func (l *leader) sendImmediateAck(class scheduler.Class, u uplink, interval uint32, status wire.Status, isFresh bool) {
+	if !isFresh {
+		if !l.scheduler.CanReply(l.node.now) {
+			return
+		}
+		l.scheduler.CountReply(l.node.now, l.scheduler.GetCost(wire.Overhead+wire.AckSize))
+	}
+	l.sendAck(class, u.meter, u.from, interval, status)
 }

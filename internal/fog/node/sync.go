@@ -50,8 +50,8 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 	u.body = slices.Clone(u.body)
 	l.announceLateKeys(u.meter)
 	switch servedAt, found := s.servedAt[u.getID()]; {
-	case l.isScheduled && l.awaitsShare(u.meter):
-		l.sendSyncReply(u)
+	case l.isScheduled && l.awaitsShare(u.meter) && l.scheduler.CanReply(l.node.now):
+		l.scheduler.CountReply(l.node.now, l.sendSyncReply(u))
 	case !l.isScheduled || found && l.node.now < servedAt+l.timing.SessionTimeout():
 		s.admitted.Add(string(u.body), func() { l.sendSyncReply(u) })
 	default:
@@ -68,12 +68,15 @@ func (l *leader) awaitsShare(m meter) bool {
 	})
 }
 
-func (l *leader) sendSyncReply(u uplink) {
+// sendSyncReply returns the cost of the reply, or 0 if that waits for the center.
+func (l *leader) sendSyncReply(u uplink) (cost int) {
 	u.group.serveRoster(u, func(header wire.Header, body []byte) {
+		cost = l.scheduler.GetCost(wire.Overhead + len(body))
 		if l.transmit(scheduler.ClassSetup, u.meter, u.from, header, body); l.isScheduled {
 			l.setup.servedAt[u.getID()] = l.node.now
 		}
 	})
+	return cost
 }
 
 // sendFirstReply expects another request from a meter whose share offsets are still missing.

@@ -41,6 +41,13 @@ const minSendFraction = 0.8
 // sendFractionMargin keeps the error of a yield from building up a queue over a long batch.
 const sendFractionMargin = 0.03
 
+// Immediate replies get one part in replyShareDivisor of the time, and may save it up for replyBurstTimeoutCount
+// radio timeouts.
+const (
+	replyShareDivisor      = 8
+	replyBurstTimeoutCount = 32
+)
+
 // Config is what the operator knows of the radio.
 type Config struct {
 	// BitsPerSecond is the nominal rate, or 0 if the link is no bottleneck.
@@ -65,6 +72,8 @@ type Scheduler struct {
 	booked          [ClassCount]time.Duration
 	// unrequestedUntil is the time until which BookUnrequested has used its allowance.
 	unrequestedUntil time.Duration
+	// repliesUntil is the same for CountReply.
+	repliesUntil time.Duration
 }
 
 // New returns a scheduler that starts from the GetRatePermille of an earlier leader, or
@@ -165,6 +174,16 @@ func (s *Scheduler) BookUnrequested(now time.Duration, class Class, cost int) {
 		s.unrequestedUntil = max(s.unrequestedUntil, now-s.config.RadioTimeout) + 2*s.GetAirtime(cost)
 		s.appendAirtime(now, class, cost)
 	}
+}
+
+// CanReply reports whether an unrequested datagram may be answered without waiting for airtime.
+// Unlimited replies to replayed datagrams would book the timeline faster than time passes.
+func (s *Scheduler) CanReply(now time.Duration) bool { return s.repliesUntil <= now }
+
+// CountReply charges a reply of the given cost to the allowance of CanReply.
+func (s *Scheduler) CountReply(now time.Duration, cost int) {
+	s.repliesUntil = max(s.repliesUntil, now-replyBurstTimeoutCount*s.config.RadioTimeout) +
+		replyShareDivisor*s.GetAirtime(cost)
 }
 
 // SetYield records that the given fraction of a large batch answered, with loss on each round

@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// arrivalPeriod spreads reportCount reports evenly over (startSecond, endSecond].
+type arrivalPeriod struct{ reportCount, startSecond, endSecond int }
+
+// deliverArrivals is runUntilProposal with the reports of periods, replays before the deadline,
+// and a reply to each probe. No report request is answered.
+func (h *harness) deliverArrivals(periods ...arrivalPeriod) time.Duration {
+	h.respond = func(header wire.Header, body []byte) {
+		if header.Type == wire.TypeProbe {
+			h.answerDatagram(header, body)
+		}
+	}
+	slot := 0
+	return h.runUntilProposal(func() {
+		elapsed, dueCount := h.now-closeAt, 0
+		for _, p := range periods {
+			duration := p.endSecond - p.startSecond
+			dueCount += p.reportCount * min(max(int(elapsed/time.Second)-p.startSecond, 0), duration) / duration
+		}
+		for ; slot < dueCount; slot++ {
+			h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
+		}
+		if elapsed < h.timing.Deadline {
+			h.HandleDatagram(meterAddress, h.buildReport(0, interval))
+		}
+	})
+}
+
+func TestCongestedMeterLinkDelaysATotal(t *testing.T) {
+	// The shortest burst meets the privacy floor before the deadline, and is sealed then.
+	for endSecond, minIncluded := range map[int]int{130: 180, 280: 200, 800: 200} {
+		h := newHarness(t, 200, nil)
+		elapsed := h.deliverArrivals(arrivalPeriod{200, 0, endSecond})
+		if len(h.withholds) != 0 || slotset.Set(h.freezes[0].Included).Count() < minIncluded {
+			t.Errorf("burst of %d s: %d withholdings and freezes %v after %s, expected a freeze of at least %d meters",
+				endSecond, len(h.withholds), h.freezes, elapsed, minIncluded)
+		}
+	}
+}
+
+// An overloaded socket drops the answers of control meters too.
+func TestOverloadPostponesTheSeal(t *testing.T) {
+	for isOverloaded, expectedCount := range map[bool]int{false: 185, true: 199} {
+		h := newHarness(t, 200, nil)
+		h.respond = func(header wire.Header, body []byte) {
+			elapsed := h.now - closeAt
+			if header.Slot < 185 && (!isOverloaded || elapsed < 20*time.Second) ||
+				header.Slot < 199 && elapsed > time.Minute {
+				h.answerDatagram(header, body)
+			}
+		}
+		elapsed := h.runUntilProposal(func() {})
+		if count := slotset.Set(h.freezes[0].Included).Count(); count != expectedCount || elapsed > h.timing.Deadline {
+			t.Errorf("isOverloaded=%t: a freeze of %d meters after %s, expected %d before the deadline",
+				isOverloaded, count, elapsed, expectedCount)
+		}
+	}
+}
+
+func TestDropoutIsWithheldOnceLateReportsEnd(t *testing.T) {
+	for name, periods := range map[string][]arrivalPeriod{
+		"no late report":                  {{160, 0, 30}},
+		"5% stragglers":                   {{160, 0, 30}, {10, 45, 107}},
+		"returning meters":                {{140, 0, 30}, {30, 90, 112}},
+		"stragglers and returning meters": {{130, 0, 30}, {10, 45, 112}, {30, 90, 112}},
+		"two groups of returning meters":  {{130, 0, 30}, {20, 50, 60}, {20, 100, 110}},
+		"congestion that ends early":      {{160, 0, 95}},
+		"congestion until the deadline":   {{160, 0, 115}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 200, nil)
+			lastReportAt := time.Duration(periods[len(periods)-1].endSecond) * time.Second
+			expected := max(h.timing.WithholdDelay(), lastReportAt+4*h.timing.RadioTimeout())
+			if elapsed := h.deliverArrivals(periods...); len(h.withholds) != 1 || elapsed != expected {
+				t.Errorf("%d withholdings after %s, expected 1 after %s", len(h.withholds), elapsed, expected)
+			}
+		})
+	}
+}

@@ -1,0 +1,190 @@
+package node_test
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+var slowRadio = &rpc.Radio{BitsPerSecond: 60_000, FrameOverheadBytes: 160}
+
+func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	accepted, forged := h.buildReport(0, interval), h.buildReport(1, interval)
+	forged[wire.HeaderSize+5] ^= 1
+	h.HandleDatagram(meterAddress, accepted)
+	build := func(datagramType wire.Type, body interface{ Append([]byte) []byte }) []byte {
+		return h.buildDatagram(datagramType, 1, body.Append(nil))
+	}
+	for _, c := range []struct {
+		name     string
+		datagram []byte
+		expected node.Disposition
+	}{
+		{"empty", nil, node.Malformed},
+		{"short payload", build(wire.TypeReport, wire.Report{Interval: interval, Payload: []byte{1}}), node.Malformed},
+		{"short offsets", build(wire.TypeOffsets, wire.Offsets{Payload: []byte{1}}), node.Malformed},
+		{"reflected ack", build(wire.TypeAck, wire.Ack{Status: wire.StatusIncluded}), node.Malformed},
+		{"reflected request", build(wire.TypeReportRequest, wire.ReportRequest{Interval: interval}), node.Malformed},
+		{"oversized", h.buildDatagram(wire.TypeReport, 1, make([]byte, wire.MaxBodySize+1)), node.Oversized},
+		{"altered", forged, node.Forged},
+		{"unknown slot", h.buildReport(meterCount, interval), node.UnknownMeter},
+		{"replayed", accepted, node.Replayed},
+		{"unrequested no_report", build(wire.TypeNoReport, wire.NoReport{Interval: interval}), node.Replayed},
+		{"unrequested probe reply", build(wire.TypeProbeReply, wire.ProbeReply{Time: h.getWallTime()}), node.Replayed},
+		{"future", h.buildReport(1, interval+3), node.OutOfRange},
+	} {
+		expected := h.GetStats()
+		expected.Datagrams[c.expected]++
+		h.HandleDatagram(meterAddress, c.datagram)
+		actual := h.GetStats()
+		expected.Meshes[0].Airtime = actual.Meshes[0].Airtime // an authentic datagram has used some
+		if !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s: stats are %+v, expected %+v", c.name, actual, expected)
+		}
+	}
+	h.runSteps()
+	h.requireAcks()
+}
+
+func TestReplayedDatagramsDoNotMakeATotalLate(t *testing.T) {
+	for name, buildReplay := range map[string]func(h *harness, slot int) []byte{
+		"offsets":                (*harness).buildOffsets,
+		"report of an old epoch": func(h *harness, slot int) []byte { return h.buildReport(slot, interval-2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const meterCount = 200
+			h := newHarness(t, meterCount, slowRadio)
+			h.respond = h.answerDatagram
+			elapsed := h.runUntilProposal(func() {
+				for slot := range 10 { // a reply to each would take 2.5 times the airtime of the mesh
+					h.HandleDatagram(meterAddress, buildReplay(h, slot))
+				}
+			})
+			if len(h.acks) == 0 {
+				t.Error("no replay was answered")
+			}
+			if len(h.freezes) != 1 || slotset.Set(h.freezes[0].Included).Count() != meterCount ||
+				elapsed > h.timing.WithholdDelay() {
+				t.Errorf("freezes after %s are %v, expected one of all meters in time", elapsed, h.freezes)
+			}
+		})
+	}
+}
+
+func TestReplayedSyncRequestsOfAHolderDoNotStopARecovery(t *testing.T) {
+	h := newHarness(t, roster.MaxCommitteeSize, slowRadio)
+	h.state = &rpc.GroupState{Revision: 2, SettledBefore: interval, Frozen: []uint32{interval}}
+	h.frozen = &rpc.Frozen{
+		Interval: interval, Epoch: 1, RosterVersion: 1, Included: schemetest.NewSlotRange(0, roster.MaxCommitteeSize),
+		Aggregate: []byte{0}, Authorizations: make([]byte, roster.MaxCommitteeSize*keys.TagSize),
+	}
+	var asked slotset.Set
+	h.respond = func(header wire.Header, body []byte) {
+		if header.Type == wire.TypeShareRequest {
+			asked.Add(int(header.Slot))
+		}
+		h.answerDatagram(header, body)
+	}
+	request := rostersync.NewDownload(rostersync.SectionCommittee, 1, nil).AppendRequest(nil, h.members[0].Key)
+	for asked.Count() == 0 && h.now < h.timing.Interval { // the leader reads the state after the deadline
+		h.advanceTime(100 * time.Millisecond)
+	}
+	initialCount := asked.Count()
+	for end := h.now + h.timing.Deadline - h.timing.Cutoff; h.now < end; {
+		for range 10 {
+			h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeSyncRequest, 0, request))
+		}
+		h.advanceTime(100 * time.Millisecond)
+	}
+	if initialCount == 0 || initialCount > 10 || asked.Count() != roster.MaxCommitteeSize {
+		t.Errorf("%d holders were asked before the replays and %d after them, expected 1 to 10, and all",
+			initialCount, asked.Count())
+	}
+}
+
+// The slots of a frozen set say nothing about a report under another epoch.
+func TestLeaderWithAnOldRosterSendsNoFinalAck(t *testing.T) {
+	for epoch, expected := range map[uint32]wire.Status{1: wire.StatusIncluded, 2: wire.StatusPending} {
+		h := newHarness(t, meterCount, nil)
+		if h.isConfigDelayed = epoch == 2; h.isConfigDelayed {
+			h.addEpoch(interval)
+		}
+		h.state = &rpc.GroupState{Revision: 2, SettledBefore: interval + 1}
+		h.frozen = &rpc.Frozen{Interval: interval, Epoch: epoch, Included: schemetest.NewSlotRange(0, meterCount)}
+		h.advanceTime(h.timing.Deadline + time.Second)
+		h.HandleDatagram(meterAddress, h.buildReport(3, interval))
+		h.advanceTime(time.Second)
+		if statuses := slices.Compact(h.acks); !slices.Equal(statuses, []wire.Status{expected}) {
+			t.Errorf("frozen under epoch %d: acks under epoch 1 are %v, expected only %v", epoch, statuses, expected)
+		}
+	}
+}
+
+// FuzzInputs passes raw and authenticated datagrams and one peer message to a leader and to a
+// follower. The reports of the other meters must still be frozen in time.
+func FuzzInputs(f *testing.F) {
+	report := wire.Report{Interval: interval, Payload: make([]byte, 32)}.Append(nil)
+	header := wire.Header{Type: wire.TypeReport, Neighborhood: neighborhood, Epoch: 1}
+	relay := &rpc.Relay{Address: make([]byte, 6), Datagram: append(wire.AppendHeader(nil, header), report...)}
+	key := store.TableKey{Kind: store.KindReport, Epoch: 1, Interval: interval}
+	records := store.Record{TableKey: key, Value: make([]byte, 32)}.Append(nil)
+	messages := []*rpc.GroupMessage{
+		{Kind: &rpc.GroupMessage_Sync{Sync: &rpc.Sync{Fence: 1, Inventory: []*rpc.Inventory{{Kind: 3, Epoch: 1}}}}},
+		{Kind: &rpc.GroupMessage_SyncReply{SyncReply: &rpc.SyncReply{Fence: 1, Records: records}}},
+		{Kind: &rpc.GroupMessage_Append{Append: &rpc.Append{Records: records}}},
+		{Kind: &rpc.GroupMessage_Uplink{Uplink: relay}},
+		{Kind: &rpc.GroupMessage_Downlink{Downlink: relay}},
+	}
+	for datagramType := range 16 {
+		for _, body := range [][]byte{report, report[:4], report[:5], report[:wire.ProbeReplySize]} {
+			f.Add(uint8(datagramType), body, schemetest.Must(proto.Marshal(messages[datagramType%len(messages)])))
+		}
+	}
+	radios := []*rpc.Radio{nil, slowRadio, {Nat: true}}
+	f.Fuzz(func(t *testing.T, selector uint8, body, encodedMessage []byte) {
+		const meterCount = 10
+		h := newHarness(t, meterCount, radios[int(selector/16)%len(radios)])
+		sendDatagrams := func() {
+			for _, n := range h.nodes[:2] {
+				n.HandleDatagram(meterAddress, body)
+				n.HandleDatagram(meterAddress, h.buildDatagram(wire.Type(selector%16), 0, body))
+			}
+			h.advanceTime(5 * time.Second)
+		}
+		h.respond = h.answerDatagram
+		for slot := 1; slot < meterCount; slot++ {
+			h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
+		}
+		if elapsed := h.runUntilProposal(sendDatagrams); len(h.freezes) != 1 || elapsed > h.timing.Deadline {
+			t.Errorf("%d freezes after %s, expected 1 by the deadline", len(h.freezes), elapsed)
+		}
+		if sendDatagrams(); slices.Contains(h.acks, wire.StatusIncluded) {
+			t.Error("a report was acked without an outcome")
+		}
+		if message := new(rpc.GroupMessage); proto.Unmarshal(encodedMessage, message) == nil {
+			message.Neighborhood = neighborhood
+			for receiver, n := range h.nodes[:2] {
+				n.HandleEnvelope(uint32(1-receiver), &rpc.Envelope{
+					Incarnation: incarnation, ReceiverIncarnation: incarnation, Sequence: math.MaxInt64,
+					Messages: []*rpc.GroupMessage{proto.CloneOf(message)},
+				})
+			}
+			sendDatagrams()
+		}
+	})
+}
