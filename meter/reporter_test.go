@@ -72,6 +72,19 @@ func TestUnansweredMeterRotatesThroughTheReplicas(t *testing.T) {
 	}
 }
 
+func TestFirstAttemptGoesToTheReplicaThatAckedLast(t *testing.T) {
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 1)
+	g.isDown = [4]bool{true, true}
+	n.runInterval(firstInterval)
+	n.runFor(5 * time.Minute)
+	g.isDown = [4]bool{true, true, true, true}
+	attempts := g.logReports()
+	if n.runInterval(firstInterval + 1); len(*attempts) != 1 || (*attempts)[0].node != 2 {
+		t.Errorf("attempts by the cutoff are %v, expected one to node 2", *attempts)
+	}
+}
+
 func TestFinalRepliesEndRetries(t *testing.T) {
 	for status, expected := range map[wire.Status]meter.EventKind{
 		wire.StatusIncluded: meter.EventAcked, wire.StatusExcluded: meter.EventTooLate,
