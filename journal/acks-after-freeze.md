@@ -1,0 +1,38 @@
+# Acks after the freeze, instead of views
+
+## Problem
+
+The first protocol acked a report as soon as every member of a view had fsynced it. An ack promises inclusion, so a disk that might have been rolled back made the total
+`in_doubt`. A power cut that one of three replicas did not survive stopped a group until an operator acted. Acks also competed with reports for the radio.
+
+## Options
+
+| | Views ([replication.md](replication.md)) | Acks from the center's outcomes |
+| --- | --- | --- |
+| An ack depends on | A disk of the acking view | No fog disk |
+| After a power cut with one replica dead | Pending until `declare-lost` | On time in 16 of 16 seeds at 60 kbit/s |
+| One replica of three left | Pending | Published |
+| Acks of 2,000 meters at 60 kbit/s | 50 s, during collection | 3 s by multicast, or 50 s in idle time |
+| Time until a meter's ack | One round trip | The outcome: 45 s or more |
+| An fsync is awaited | By every ack | Only by receipts |
+| Fog state machines, lines without tests or diagnosis | 3,670, before lines were wrapped | About 5,700 |
+
+CPU is compared in [fog-cpu.md](fog-cpu.md).
+
+We expected the fog to shrink, and it grew. The parts that replace views did shrink: replication, failure detection and leadership are 720 lines, and the center
+lost views, doubts and horizons. But the fog gained a scheduler, requests, multicast, NAT handling, a mesh clock and admission of key setup, none of which it had. What did improve is that the rules are
+in seven packages of 110 to 750 lines that do not reach into each other, each with its own tests.
+
+## Receipts
+
+A meter behind a NAT cannot be asked, so it retries until it hears something. It gets a receipt once a majority has fsynced its report. Elsewhere a meter waits to be asked, and a receipt
+would add 27 B to 98 for nothing, so it answers only a meter's own retry.
+
+A receipt is safe only if the next leader's merge sees the report. So a follower that has answered one leader's sync refuses the records of any earlier one. The model
+([leadership-model.md](leadership-model.md)) found that a restart made it forget that, and it now takes the fence from the center before it handles a message.
+
+The plan had one ack cover several intervals. One ack per interval is simpler, and a meter that misses it asks.
+
+## Decision
+
+Acks after the freeze.

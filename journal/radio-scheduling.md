@@ -1,0 +1,59 @@
+# The fog schedules the radio
+
+## Problem
+
+With frame overhead counted, the first protocol needed 250 kbit/s for 2,000 meters. Sending each live report and 43 share exchanges once takes 63 s at
+60 kbit/s. The rest went to acks, to blind retries, and to the congestion that those caused. Absence was inferred from a model of the meters'
+timers, with 22 fields per interval.
+
+## Rules
+
+1. The channel is a timeline. A request books its own airtime and that of its answers.
+2. Each ignored request multiplies a meter's chance of being alive by the loss of the controls that were asked with it. Below 0.1% it is absent.
+   If no control answered, the factor is 1.
+
+The second rule replaced the service windows, the congestion test, the flapping-link test and the overload flag. An outage, a full socket and a full radio
+queue all lose the controls too.
+
+## Steps
+
+Deterministic simulation, 2,000 meters and 5% loss. The steps were cumulative, and the seed counts small, so each row shows only the case that it was made for.
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| First version | Storm and leader fault, 60 kbit/s | | 2 of 4 seeds; one total pending at 300 s |
+| Queue delay from a low quantile, over two windows; requests in rotation | The same | 2 of 4, median 113 s | 11 of 12, 108 s |
+| Ask again for as long as requests yield reports | All meters return by 90 s | 0 of 12, 96.8% included | 8 of 8, 99.997% |
+| The same | Storm | 99.94% included | 99.99% |
+| Meters stay quiet while the fog collects; a request confirms its epoch | Rotation at 60 kbit/s | 0 of 2, worst total 94% | 3 of 3, 99.8% |
+| The same | 17 kbit/s | 40–50% of the time useful | 71–75% |
+| Small unicast batches share their controls | No multicast, 100 kbit/s | 8.3 s of probes | 1.7 s |
+| The leader repeats a lost first sync reply, so waiting meters can back off | First key setup | 1.60 times the minimum | 1.30 |
+| Spaced requests, merged retries, overbooking by measured yield | Storm | 17 of 18 | 60 of 60, median 104 s |
+
+## Wrong guesses
+
+- **The minimum delay is the delay of an empty queue.** After a failover, answers to the old leader's request looked instantaneous. Every later window then seemed
+  congested, and the rate fell from 60 to 14 kbit/s.
+- **Missing answers show congestion.** We never tried that one: a storm looks the same, and a lower rate brings no dark meter back.
+- **Overbooking is nearly free.** An error of 3% over an 8 s batch builds a queue that drops the next request. It now has a margin and is smoothed, and we could not
+  measure a gain in the median from it alone.
+- **Idle gaps should be filled.** At 30 kbit/s a batch lasts 28 s, so the next neighborhood must wait until this one has finished. We filled the gaps with unicast requests for the
+  next. The last total then came at 198 s and the second at 97–126 s; leaving the gaps idle gave 193 s and 93–100 s.
+- **A meter that has heard nothing by the deadline should retry.** On an overloaded mesh that is half of the meters, and their retries took a third of the channel.
+
+## The 80% target
+
+At twice a mesh's capacity, first deliveries and share exchanges are 86% of what is transmitted, and 72% of the elapsed time. The rest of the time is three timeouts per
+neighborhood. Overlapping neighborhoods hides those, but then none finishes until nearly all do. On paper, running the next neighborhood at three quarters of the rate
+beside the last steps of this one gives 78%, so we did not build it.
+
+## Time
+
+The fog decides nothing by its own wall clock. It follows the center's time on its monotonic clock, and caps that by the median that meters state in probe replies. We first
+meant to sample whichever meters were talking. That selects exactly the meters with wrong clocks, so probes go to meters that have just answered, or to all in turn.
+
+## Gateways
+
+A leader whose own meter link fails could resign. It instead sends through the next replica. That needs no write at the center, so it can be tried after one unanswered round, and a dark mesh
+does not pass its leadership around for hours.
