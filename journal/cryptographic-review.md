@@ -39,6 +39,7 @@ The threat model said "at most 52 days". Against an operator that prepares, that
 | A roster signed 90 days ahead is usable at once with the clock set ahead, and is exposed for 142 days. | `TestClockSetAheadExposesAnEpochFor142Days` | Starting the timer at the first use would let one wrong clock value erase an epoch that is in force. |
 | Uptime that is not yet stored is lost at a reboot, so a reboot in every interval stops the timer. | `TestRebootInEveryIntervalExposesAnEpochAfterItsErasureTime` | The same operator can leave the power off. Storing more often only raises the rate of reboots, and wears the flash. |
 | A leader can quarantine any meter, and a meter can frame 21 holders. | Reading only | The leader can omit reports anyway. With wrong offsets too, such a meter removes the spare response and can shift the total as a holder, but only a total in which it could lie about its reading. |
+| A new meter among 49 idle ones, and doubling a neighborhood a year before removing its homes. | Already in the threat model | The first looks exactly like a new street. Keeping memberships for ever would stop the second, but every neighborhood would then need an exception whenever half of its meters have been replaced, and exceptions would become routine. |
 
 ## Attacks that failed on paper
 
@@ -55,7 +56,8 @@ The threat model said "at most 52 days". Against an operator that prepares, that
   labels differ, and the nonce hashes the secret with the whole message.
 - **Two late keys for one slot, or another meter's key as one's own.** Pads bind the slot and both keys, so the responses are unrelated.
 - **A replayed multicast after a reboot.** The signature covers the neighborhood, epoch and interval. It causes a repeated report or a true ack.
-- **Closures, and amendments before a scheduled epoch.** Earlier memberships outlive a closure, and an amendment changes at most 5%.
+- **Replies to unlisted meters.** They hold only signed public data. Invented keys can draw two of them a second, outside the airtime schedule.
+- **Closures, superseded epochs, and amendments before a scheduled epoch.** Earlier memberships outlive a closure, and an amendment changes at most 5%.
 
 ## Arithmetic on secrets
 

@@ -63,3 +63,5 @@ runs on, read as one whose epoch keys are the long-term keys. It is never delive
 
 The stored certificates, rosters and pending intervals are valid only at their own date, so the upgrade test builds the program with an overlay
 that offsets `time.Now`. It can then run the changelog's commands unchanged. Building the old release in the test would have needed the repository's history.
+
+[cryptographic-review.md](cryptographic-review.md) has three faults in the handling of the unused key, and their fixes.
