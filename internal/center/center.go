@@ -93,7 +93,7 @@ func runService(
 	if err != nil {
 		return err
 	}
-	rpcListener, err := net.Listen("tcp", c.RPCListen)
+	rpcListener, err := transport.Listen(ctx, c.RPCListen)
 	if err != nil {
 		return fmt.Errorf("rpc_listen: %w", err)
 	}

@@ -62,7 +62,7 @@ func newCenterPool(c *config.Fog, h host.Host, logger *slog.Logger) (*centerPool
 		logger:     logger, failureLog: rate.Sometimes{Interval: failureLogInterval},
 	}
 	for _, address := range c.Centers {
-		conn, err := transport.Dial(h, c.TLS, address, pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
+		conn, err := transport.DialBackhaul(h, c.TLS, address, pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
 		if err != nil {
 			pool.close()
 			return nil, fmt.Errorf("centers: %q: %w", address, err)

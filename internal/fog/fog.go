@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
 
@@ -93,7 +92,7 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 	if err := s.socket.CheckBufferSize(); err != nil {
 		logger.Warn("a burst of meter datagrams can overflow the socket", "error", err)
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.RPCListen)
+	listener, err := transport.Listen(ctx, c.RPCListen)
 	if err != nil {
 		return fmt.Errorf("rpc_listen: %w", err)
 	}

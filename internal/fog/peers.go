@@ -38,7 +38,7 @@ type peerSender struct {
 func (s *server) sendEnvelope(ctx context.Context, envelope node.Envelope) {
 	sender := s.senders[envelope.Node]
 	if sender == nil || sender.address != envelope.Address {
-		conn, err := transport.Dial(s.host, s.config.TLS, envelope.Address,
+		conn, err := transport.DialBackhaul(s.host, s.config.TLS, envelope.Address,
 			pki.Identity{Role: pki.RoleFog, Node: envelope.Node})
 		if err != nil {
 			s.logger.Error("cannot dial peer", "peer", envelope.Node, "address", envelope.Address, "error", err)

@@ -25,7 +25,7 @@ type Host struct {
 
 // System returns the Host of the operating system.
 func System() Host {
-	var dialer net.Dialer
+	dialer := net.Dialer{KeepAlive: -1} // gRPC sends its own pings
 	return Host{
 		Now: time.Now,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {

@@ -4,7 +4,9 @@
 package transport
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"time"
 
 	"google.golang.org/grpc"
@@ -37,6 +39,8 @@ const (
 	stallRoundTripCount = 8
 	// keepaliveInterval is the minimum that gRPC accepts from a client.
 	keepaliveInterval = 10 * time.Second
+	// backhaulKeepaliveInterval is below the idle timeout of common firewalls.
+	backhaulKeepaliveInterval = 2 * time.Minute
 	// handshakeTimeout includes name resolution. It is long, because abandoning a
 	// handshake with an overloaded server only adds to its load.
 	handshakeTimeout = 30 * time.Second
@@ -71,7 +75,7 @@ func NewServer(files pki.Files, options ...grpc.ServerOption) (*grpc.Server, err
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{
 			// An earlier ping would restart the timeout of a client that can only receive.
-			Time: 3 * keepaliveInterval, Timeout: getStallTimeout(MaxRoundTrip),
+			Time: backhaulKeepaliveInterval + 2*getStallTimeout(MaxRoundTrip), Timeout: getStallTimeout(MaxRoundTrip),
 		}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}, options...)...), nil
@@ -80,6 +84,23 @@ func NewServer(files pki.Files, options ...grpc.ServerOption) (*grpc.Server, err
 // Dial returns a connection to address that is established on first use, and
 // only with the identity expected, whose Node may be pki.AnyNode.
 func Dial(h host.Host, files pki.Files, address string, expected pki.Identity) (*grpc.ClientConn, error) {
+	return newClient(h, files, address, expected, keepaliveInterval)
+}
+
+// DialBackhaul is Dial with rare pings, for a caller that sends heartbeats or polls while it
+// waits. The stall timeout then detects a broken connection.
+func DialBackhaul(h host.Host, files pki.Files, address string, expected pki.Identity) (*grpc.ClientConn, error) {
+	return newClient(h, files, address, expected, backhaulKeepaliveInterval)
+}
+
+// Listen returns a listener for NewServer. gRPC's pings replace TCP's keepalives.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
+}
+
+func newClient(
+	h host.Host, files pki.Files, address string, expected pki.Identity, pingInterval time.Duration,
+) (*grpc.ClientConn, error) {
 	source, err := files.Load()
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files: %w", err)
@@ -95,7 +116,7 @@ func Dial(h host.Host, files pki.Files, address string, expected pki.Identity) (
 		grpc.WithReadBufferSize(readBufferSize),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: handshakeTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{
-			Time: keepaliveInterval, Timeout: getStallTimeout(MaxRoundTrip), PermitWithoutStream: true,
+			Time: pingInterval, Timeout: getStallTimeout(MaxRoundTrip), PermitWithoutStream: true,
 		}),
 		grpc.WithIdleTimeout(0),
 	)
