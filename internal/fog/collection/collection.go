@@ -77,6 +77,11 @@ func (c *Conditions) IsOverdue() bool { return c.Now >= c.CloseAt+c.Timing.Deadl
 // getBurstEnd returns the time by which a healthy meter has its reading.
 func (c *Conditions) getBurstEnd() time.Duration { return c.CloseAt + c.Timing.Burst() }
 
+// getLastRequestTime returns the time of the last request that expires by the cutoff.
+func (c *Conditions) getLastRequestTime() time.Duration {
+	return c.CloseAt + c.Timing.Cutoff - c.Timing.RadioTimeout()
+}
+
 // meter is what is known of an enrolled meter without a report.
 type meter struct {
 	slot         int32
@@ -132,6 +137,7 @@ type Collection struct {
 	silentMulticastCount int
 	// lastReporters holds the meters that can serve as controls of a multicast request.
 	lastReporters [ControlCount]int
+	inherited     Absence
 }
 
 // New returns a collection without reports. requiredCount is the privacy floor.

@@ -43,7 +43,8 @@ func (c *Collection) canSeal(conditions *Conditions) bool {
 		return true
 	}
 	for index := range c.missing {
-		if !c.isAbsentSince(conditions, &c.missing[index], c.getConfirmationTime(conditions)) {
+		m := &c.missing[index]
+		if !c.isAbsentSince(conditions, m, c.getConfirmationTime(conditions)) && !c.hasInheritedAbsence(conditions, m) {
 			return false
 		}
 	}

@@ -88,7 +88,7 @@ func (c *Collection) getFirstRequestTime(conditions *Conditions) time.Duration {
 // left out: that of the last request that expires by the cutoff, or of the last report.
 // For as long as requests yield reports, some of the silent meters are evidently alive.
 func (c *Collection) getConfirmationTime(conditions *Conditions) time.Duration {
-	return max(conditions.CloseAt+conditions.Timing.Cutoff-conditions.Timing.RadioTimeout(), c.reportedAt)
+	return max(conditions.getLastRequestTime(), c.reportedAt)
 }
 
 // ExpectsReadings reports whether a meter that lacks its reading should say so. Before that,

@@ -9,6 +9,7 @@ package collection_test
 //	ignore SLOTS COUNT                    they miss that many requests
 //	link down | up                        whether anything, controls included, is answered
 //	failover                              a new leader starts, with the reports so far
+//	handover                              the same, and with the absent meters too
 //	wait TIME                             there is no decision until TIME
 //	expect DECISION REPORTS FROM TO       the next decision, which falls between FROM and TO
 //	reset                                 the next case begins
@@ -146,12 +147,15 @@ func (s *script) execute(command string, arguments []string) error {
 		if s.isLinkDown = arguments[0] == "down"; !s.isLinkDown {
 			c.UpSince = c.Now
 		}
-	case "failover":
-		reported := s.GetReported()
+	case "failover", "handover":
+		reported, absence := s.GetReported(), s.GetAbsence(c)
 		c.LeaderSince = c.Now
 		s.startCollection()
 		for slot := range reported.All() {
 			s.AddStoredReport(slot)
+		}
+		if command == "handover" {
+			s.InheritAbsence(absence)
 		}
 	case "wait":
 		if decision := s.runUntil(parseTime(0)); decision != collection.Wait {

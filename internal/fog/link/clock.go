@@ -29,6 +29,11 @@ func (c *MeterClock) GetSampleTime() (at time.Duration, found bool) {
 	return c.sampledAt, len(c.origins) > 0
 }
 
+// GetTime returns the meters' time at the monotonic time now.
+func (c *MeterClock) GetTime(now time.Duration) (_ time.Time, found bool) {
+	return c.median.Add(now), len(c.origins) > 0
+}
+
 // IsAheadOf reports whether the meters are more than tolerance ahead of origin.
 func (c *MeterClock) IsAheadOf(origin time.Time, tolerance time.Duration) bool {
 	return len(c.origins) > 0 && c.median.Sub(origin) > tolerance

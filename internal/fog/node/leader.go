@@ -78,6 +78,7 @@ func newLeader(m *mesh) *leader {
 	l.setup = setup{
 		servedAt: map[link.Meter]time.Duration{}, sessionAirtime: l.scheduler.GetAirtime(initialSessionCost),
 	}
+	l.inheritMeterTime()
 	l.updateTime()
 	return l
 }
@@ -253,12 +254,14 @@ func (l *leader) reportSynced() {
 
 func (l *leader) getStatus() *rpc.LeaderStatus {
 	now := l.node.now
-	return &rpc.LeaderStatus{
+	status := &rpc.LeaderStatus{
 		Mesh: l.mesh.getNumber(), Fence: l.fence, Members: l.synced,
 		RatePermille: uint32(l.scheduler.GetRatePermille()),
 		UptimeMs:     uint32(min(l.monitor.GetUptime(now), 2*l.timing.Deadline).Milliseconds()),
 		Idle:         len(l.totals) == 0 && !l.acks.hasWork() && !l.setup.hasWork(),
 	}
+	l.addAbsences(status)
+	return status
 }
 
 // isCollecting reports whether a failure now would delay a current total.

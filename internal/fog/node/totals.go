@@ -62,6 +62,7 @@ func (l *leader) newTotal(g *group, e *epoch, interval uint32) *total {
 			}
 			return collection.ReachRequest
 		})
+	l.inheritAbsence(t)
 	return t
 }
 

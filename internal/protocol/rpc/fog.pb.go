@@ -233,9 +233,12 @@ type LeaderStatus struct {
 	// The time since the meter link was last down, up to two deadlines.
 	UptimeMs uint32 `protobuf:"varint,5,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// True if no total, ack or key setup is in progress.
-	Idle          bool `protobuf:"varint,6,opt,name=idle,proto3" json:"idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Idle     bool       `protobuf:"varint,6,opt,name=idle,proto3" json:"idle,omitempty"`
+	Absences []*Absence `protobuf:"bytes,7,rep,name=absences,proto3" json:"absences,omitempty"`
+	// The median of the meters' clocks, or zero. Sent only with absences.
+	MeterTimeUnixMs int64 `protobuf:"varint,8,opt,name=meter_time_unix_ms,json=meterTimeUnixMs,proto3" json:"meter_time_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaderStatus) Reset() {
@@ -310,6 +313,98 @@ func (x *LeaderStatus) GetIdle() bool {
 	return false
 }
 
+func (x *LeaderStatus) GetAbsences() []*Absence {
+	if x != nil {
+		return x.Absences
+	}
+	return nil
+}
+
+func (x *LeaderStatus) GetMeterTimeUnixMs() int64 {
+	if x != nil {
+		return x.MeterTimeUnixMs
+	}
+	return 0
+}
+
+// Absence lists the absent meters of a total that meets its floor and is not frozen.
+type Absence struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	Interval     uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	Epoch        uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Slots        []byte                 `protobuf:"bytes,4,opt,name=slots,proto3" json:"slots,omitempty"`
+	// True if all have also ignored or refused the last request before the seal.
+	Confirmed     bool `protobuf:"varint,5,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absence) Reset() {
+	*x = Absence{}
+	mi := &file_fog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absence) ProtoMessage() {}
+
+func (x *Absence) ProtoReflect() protoreflect.Message {
+	mi := &file_fog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absence.ProtoReflect.Descriptor instead.
+func (*Absence) Descriptor() ([]byte, []int) {
+	return file_fog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Absence) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *Absence) GetInterval() uint32 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
+func (x *Absence) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Absence) GetSlots() []byte {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *Absence) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 type GroupMessage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
@@ -327,7 +422,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_fog_proto_msgTypes[3]
+	mi := &file_fog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +434,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[3]
+	mi := &file_fog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +447,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{3}
+	return file_fog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupMessage) GetNeighborhood() uint32 {
@@ -460,7 +555,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_fog_proto_msgTypes[4]
+	mi := &file_fog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +567,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[4]
+	mi := &file_fog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +580,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{4}
+	return file_fog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sync) GetFence() uint64 {
@@ -516,7 +611,7 @@ type SyncReply struct {
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_fog_proto_msgTypes[5]
+	mi := &file_fog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +623,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[5]
+	mi := &file_fog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +636,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{5}
+	return file_fog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncReply) GetFence() uint64 {
@@ -587,7 +682,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_fog_proto_msgTypes[6]
+	mi := &file_fog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +694,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[6]
+	mi := &file_fog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +707,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{6}
+	return file_fog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Inventory) GetKind() uint32 {
@@ -661,7 +756,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_fog_proto_msgTypes[7]
+	mi := &file_fog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +768,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[7]
+	mi := &file_fog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +781,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{7}
+	return file_fog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Append) GetRecords() []byte {
@@ -718,7 +813,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_fog_proto_msgTypes[8]
+	mi := &file_fog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +825,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[8]
+	mi := &file_fog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +838,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{8}
+	return file_fog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relay) GetAddress() []byte {
@@ -797,14 +892,22 @@ const file_fog_proto_rawDesc = "" +
 	"awaitsDisk\x12#\n" +
 	"\rdurable_batch\x18\f \x01(\x04R\fdurableBatch\x123\n" +
 	"\x06meshes\x18\r \x03(\v2\x1b.fogsum.fog.v2.LeaderStatusR\x06meshes\x127\n" +
-	"\bmessages\x18\x0e \x03(\v2\x1b.fogsum.fog.v2.GroupMessageR\bmessages\"\xbb\x01\n" +
+	"\bmessages\x18\x0e \x03(\v2\x1b.fogsum.fog.v2.GroupMessageR\bmessages\"\x9c\x02\n" +
 	"\fLeaderStatus\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12#\n" +
 	"\rrate_permille\x18\x04 \x01(\rR\fratePermille\x12\x1b\n" +
 	"\tuptime_ms\x18\x05 \x01(\rR\buptimeMs\x12\x12\n" +
-	"\x04idle\x18\x06 \x01(\bR\x04idle\"\xb5\x02\n" +
+	"\x04idle\x18\x06 \x01(\bR\x04idle\x122\n" +
+	"\babsences\x18\a \x03(\v2\x16.fogsum.fog.v2.AbsenceR\babsences\x12+\n" +
+	"\x12meter_time_unix_ms\x18\b \x01(\x03R\x0fmeterTimeUnixMs\"\x93\x01\n" +
+	"\aAbsence\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x1a\n" +
+	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05slots\x18\x04 \x01(\fR\x05slots\x12\x1c\n" +
+	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"\xb5\x02\n" +
 	"\fGroupMessage\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12)\n" +
 	"\x04sync\x18\x02 \x01(\v2\x13.fogsum.fog.v2.SyncH\x00R\x04sync\x129\n" +
@@ -849,35 +952,37 @@ func file_fog_proto_rawDescGZIP() []byte {
 	return file_fog_proto_rawDescData
 }
 
-var file_fog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fog_proto_goTypes = []any{
 	(*DeliverResponse)(nil), // 0: fogsum.fog.v2.DeliverResponse
 	(*Envelope)(nil),        // 1: fogsum.fog.v2.Envelope
 	(*LeaderStatus)(nil),    // 2: fogsum.fog.v2.LeaderStatus
-	(*GroupMessage)(nil),    // 3: fogsum.fog.v2.GroupMessage
-	(*Sync)(nil),            // 4: fogsum.fog.v2.Sync
-	(*SyncReply)(nil),       // 5: fogsum.fog.v2.SyncReply
-	(*Inventory)(nil),       // 6: fogsum.fog.v2.Inventory
-	(*Append)(nil),          // 7: fogsum.fog.v2.Append
-	(*Relay)(nil),           // 8: fogsum.fog.v2.Relay
-	(*Member)(nil),          // 9: fogsum.v1.Member
+	(*Absence)(nil),         // 3: fogsum.fog.v2.Absence
+	(*GroupMessage)(nil),    // 4: fogsum.fog.v2.GroupMessage
+	(*Sync)(nil),            // 5: fogsum.fog.v2.Sync
+	(*SyncReply)(nil),       // 6: fogsum.fog.v2.SyncReply
+	(*Inventory)(nil),       // 7: fogsum.fog.v2.Inventory
+	(*Append)(nil),          // 8: fogsum.fog.v2.Append
+	(*Relay)(nil),           // 9: fogsum.fog.v2.Relay
+	(*Member)(nil),          // 10: fogsum.v1.Member
 }
 var file_fog_proto_depIdxs = []int32{
 	2,  // 0: fogsum.fog.v2.Envelope.meshes:type_name -> fogsum.fog.v2.LeaderStatus
-	3,  // 1: fogsum.fog.v2.Envelope.messages:type_name -> fogsum.fog.v2.GroupMessage
-	9,  // 2: fogsum.fog.v2.LeaderStatus.members:type_name -> fogsum.v1.Member
-	4,  // 3: fogsum.fog.v2.GroupMessage.sync:type_name -> fogsum.fog.v2.Sync
-	5,  // 4: fogsum.fog.v2.GroupMessage.sync_reply:type_name -> fogsum.fog.v2.SyncReply
-	7,  // 5: fogsum.fog.v2.GroupMessage.append:type_name -> fogsum.fog.v2.Append
-	8,  // 6: fogsum.fog.v2.GroupMessage.uplink:type_name -> fogsum.fog.v2.Relay
-	8,  // 7: fogsum.fog.v2.GroupMessage.downlink:type_name -> fogsum.fog.v2.Relay
-	6,  // 8: fogsum.fog.v2.Sync.inventory:type_name -> fogsum.fog.v2.Inventory
-	6,  // 9: fogsum.fog.v2.SyncReply.inventory:type_name -> fogsum.fog.v2.Inventory
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 1: fogsum.fog.v2.Envelope.messages:type_name -> fogsum.fog.v2.GroupMessage
+	10, // 2: fogsum.fog.v2.LeaderStatus.members:type_name -> fogsum.v1.Member
+	3,  // 3: fogsum.fog.v2.LeaderStatus.absences:type_name -> fogsum.fog.v2.Absence
+	5,  // 4: fogsum.fog.v2.GroupMessage.sync:type_name -> fogsum.fog.v2.Sync
+	6,  // 5: fogsum.fog.v2.GroupMessage.sync_reply:type_name -> fogsum.fog.v2.SyncReply
+	8,  // 6: fogsum.fog.v2.GroupMessage.append:type_name -> fogsum.fog.v2.Append
+	9,  // 7: fogsum.fog.v2.GroupMessage.uplink:type_name -> fogsum.fog.v2.Relay
+	9,  // 8: fogsum.fog.v2.GroupMessage.downlink:type_name -> fogsum.fog.v2.Relay
+	7,  // 9: fogsum.fog.v2.Sync.inventory:type_name -> fogsum.fog.v2.Inventory
+	7,  // 10: fogsum.fog.v2.SyncReply.inventory:type_name -> fogsum.fog.v2.Inventory
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fog_proto_init() }
@@ -886,7 +991,7 @@ func file_fog_proto_init() {
 		return
 	}
 	file_center_proto_init()
-	file_fog_proto_msgTypes[3].OneofWrappers = []any{
+	file_fog_proto_msgTypes[4].OneofWrappers = []any{
 		(*GroupMessage_Sync)(nil),
 		(*GroupMessage_SyncReply)(nil),
 		(*GroupMessage_Append)(nil),
@@ -899,7 +1004,7 @@ func file_fog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fog_proto_rawDesc), len(file_fog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
