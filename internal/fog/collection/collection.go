@@ -47,6 +47,8 @@ type Conditions struct {
 	SealMargin, MinSealMargin time.Duration
 	// IsScheduled means that meters send reports only on request.
 	IsScheduled bool
+	// IsLossless means that no recent request to a live meter has gone unanswered.
+	IsLossless bool
 	// RetryCycle is the time in which a meter that hears nothing tries every replica.
 	RetryCycle time.Duration
 

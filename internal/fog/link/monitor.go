@@ -20,6 +20,8 @@ const (
 	initialLoss     = 0.08
 	minLoss         = 0.03
 	lossSampleCount = 64
+	// negligibleLoss is reached after 180 answers from the start, or 70 from a single loss.
+	negligibleLoss = 0.005
 )
 
 // Meter names a meter of the mesh.
@@ -164,6 +166,9 @@ func (m *Monitor) AddLossSample(isLost bool) {
 
 // GetLoss returns the probability that a live meter does not answer a request.
 func (m *Monitor) GetLoss() float64 { return max(m.loss, minLoss) }
+
+// IsLossless reports whether no recent request to a live meter has gone unanswered.
+func (m *Monitor) IsLossless() bool { return m.loss < negligibleLoss }
 
 // GetTimeout returns the time after which a request counts as unanswered.
 func (m *Monitor) GetTimeout() time.Duration {

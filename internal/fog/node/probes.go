@@ -17,6 +17,8 @@ type probing struct {
 	// controls are the probes that accompany unicast requests until controlsExpireAt.
 	controls         []*bool
 	controlsExpireAt time.Duration
+	// controlledCount is the number of requests that have shared them.
+	controlledCount int
 	// cursor rotates through the neighborhoods and their meters.
 	cursor int
 }
@@ -106,12 +108,16 @@ func (l *leader) setGateway(node uint32) {
 	l.scheduler.ResetBaseDelay()
 }
 
-// requestControls returns the controls of a unicast batch. On a slow mesh batches are small,
-// so those of one timeout share them.
-func (l *leader) requestControls() []*bool {
+// requestControls returns the controls of a batch of requestCount unicast requests. Small batches
+// share them if they are sent at once or, on a slow mesh, within one timeout.
+func (l *leader) requestControls(requestCount int) []*bool {
 	p := &l.probing
-	if !l.isScheduled || l.node.now >= p.controlsExpireAt {
-		p.controls, p.controlsExpireAt = nil, l.node.now+l.monitor.GetTimeout()
+	p.controlledCount += requestCount
+	if l.node.now >= p.controlsExpireAt || !l.isScheduled && p.controlledCount > maxUnicastBatchSize {
+		p.controls, p.controlledCount, p.controlsExpireAt = nil, requestCount, l.node.now+1
+		if l.isScheduled {
+			p.controlsExpireAt = l.node.now + l.monitor.GetTimeout()
+		}
 		for _, probe := range l.sendProbes(collection.ControlCount) {
 			p.controls = append(p.controls, &probe.IsAnswered)
 		}

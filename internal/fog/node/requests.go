@@ -143,7 +143,7 @@ func (l *leader) requestByUnicast(class scheduler.Class, t *total, request wire.
 		}
 	}
 	if batch != nil && request.ExpectsReading {
-		batch.Controls = l.requestControls()
+		batch.Controls = l.requestControls(count)
 		batch.End = l.book(class, 0)
 	}
 	return batch

@@ -42,7 +42,7 @@ func (l *leader) newRecovery(t *total, frozen *rpc.Frozen) *activeRecovery {
 	}
 	config := recovery.Config{
 		Epoch: t.epoch.scheme, Timing: l.timing, Threshold: r.Threshold, Interval: t.interval,
-		Aggregate: frozen.Aggregate,
+		Aggregate: frozen.Aggregate, SpareFactor: l.getSpareFactor(),
 	}
 	for index, slot := range r.Committee {
 		if r.IsEnrolled(slot, t.interval) {
@@ -57,6 +57,16 @@ func (l *leader) newRecovery(t *total, frozen *rpc.Frozen) *activeRecovery {
 		Session: recovery.NewSession(config), authorizations: frozen.Authorizations, requestBody: request.Append(nil),
 		included: included, aggregate: frozen.Aggregate,
 	}
+}
+
+// getSpareFactor scales the spare share requests by the time that they save. On a slow mesh
+// they also delay other totals.
+func (l *leader) getSpareFactor() float64 {
+	const maxFactor = 2
+	if l.isScheduled {
+		return 1
+	}
+	return maxFactor * min(2*float64(l.monitor.GetTimeout())/float64(l.timing.RadioTimeout()), 1)
 }
 
 // estimateRecoveryCost returns the cost of asking every holder of e once.

@@ -140,6 +140,7 @@ func (l *leader) updateConditions() {
 	n, c := l.node, &l.conditions
 	c.Timing, c.IsScheduled, c.LeaderSince = l.timing, l.isScheduled, l.since
 	c.UpSince, c.AnsweredAt = n.now-l.monitor.GetUptime(n.now), l.monitor.GetAnswerTime()
+	c.IsLossless = !l.isScheduled && l.monitor.IsLossless()
 	sealMargin := 2*l.monitor.GetTimeout() + n.getCenterTimeout()
 	var window time.Duration
 	for index, t := range slices.Backward(l.totals) {

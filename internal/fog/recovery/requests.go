@@ -52,8 +52,9 @@ func (s *Session) FindDueHolder(now time.Duration, loss float64) (index int, fou
 		}
 	}
 	missingCount := max(s.requiredCount-len(s.responses), 0)
+	spareCount := int(s.spareFactor * float64(CountSpares(missingCount, loss)))
 	if best == nil || s.attempt != nil ||
-		!s.isRejected && !needsWrongHolders && awaitedCount >= missingCount+CountSpares(missingCount, loss) {
+		!s.isRejected && !needsWrongHolders && awaitedCount >= missingCount+spareCount {
 		return 0, false
 	}
 	return best.Index, true
@@ -81,6 +82,7 @@ func (s *Session) ExpireRequests(now time.Duration) (lostCount int) {
 		if !h.isAwaited || now < h.dueAt {
 			continue
 		}
+		s.spareFactor = max(s.spareFactor, 1)
 		if h.isAwaited = false; h.attemptCount == 1 && h.HasReported && len(s.responses) > 0 {
 			lostCount++
 		} else if delayedCount := h.attemptCount - undelayedAttemptCount; delayedCount >= 0 {
