@@ -125,9 +125,9 @@ func (m *mesh) advance() {
 	}
 	// A total waits for the detection of a failed leader, and hardly ever for a follower's.
 	switch {
-	case m.leader != nil && m.leader.isCollecting():
-		m.heartbeatPeriod = n.tuning.heartbeat
-		n.scheduleFlush(n.tuning.heartbeat)
+	case m.isCollecting():
+		m.heartbeatPeriod = m.leader.getBatchPeriod()
+		m.scheduleFlush()
 	case m.leader == nil && !m.leaderStatus.GetIdle():
 		m.heartbeatPeriod = 2 * n.tuning.stallTimeout
 	default:

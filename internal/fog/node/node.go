@@ -165,19 +165,24 @@ func (n *Node) scheduleFlush(delay time.Duration) { n.flushAt = min(n.flushAt, n
 
 func (n *Node) flush() {
 	n.log.Flush()
-	if n.flushAt = never; n.isCollecting() {
-		n.scheduleFlush(n.tuning.heartbeat)
+	n.flushAt = never
+	for _, m := range n.meshes {
+		if m.isCollecting() {
+			m.scheduleFlush()
+		}
 	}
 	n.scheduleWrite(n.hasLeader((*leader).awaitsDisks))
 }
 
 // scheduleWrite lets changes accumulate unless something waits for them. No total does.
 func (n *Node) scheduleWrite(isAwaited bool) {
+	writeAt := n.now + 2*n.tuning.heartbeat
 	if isAwaited {
-		n.log.ScheduleWrite(n.now)
-	} else {
-		n.log.ScheduleWrite(n.now + 2*n.tuning.heartbeat)
+		writeAt = n.now
+	} else if n.flushAt != never {
+		writeAt = max(writeAt, n.flushAt) // they share a wake-up
 	}
+	n.log.ScheduleWrite(writeAt)
 }
 
 // HandleSynced records that the last Write is durable.
