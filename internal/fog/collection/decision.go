@@ -26,7 +26,7 @@ func (c *Collection) Decide(conditions *Conditions) Decision {
 		if c.canSeal(conditions) {
 			return Seal
 		}
-	case now >= conditions.getWithholdTime() && conditions.isLinkAnswering():
+	case now >= c.getWithholdTime(conditions) && conditions.isLinkAnswering():
 		if c.exceedsLimit(func(m *meter) bool { return c.isDropout(conditions, m) }) {
 			return Withhold
 		}
@@ -118,15 +118,23 @@ func (c *Conditions) getQuietTime() time.Duration {
 	return max(c.ReturnedAt, c.UpSince) + 4*c.Timing.RadioTimeout()
 }
 
-// getWithholdTime returns the earliest time for withholding. After an outage, meters get
-// as long as from the cutoff to the last moment: the first to rejoin a mesh must not count
-// as controls against the rest.
-func (c *Conditions) getWithholdTime() time.Duration {
+// getWithholdTime returns the earliest time for withholding. The first meters to rejoin a mesh must
+// not count as controls against the rest, so it waits while they return. If most have reported,
+// a few late ones are no such outage, and do not make the outcome miss its deadline.
+func (c *Collection) getWithholdTime(conditions *Conditions) time.Duration {
+	if 2*c.reportedCount > c.enrolledCount && !conditions.IsOverdue() {
+		return conditions.getReturnDeadline()
+	}
+	return max(conditions.getReturnDeadline(), conditions.getQuietTime())
+}
+
+// getReturnDeadline gives meters as long after an outage as from the cutoff to the last moment.
+func (c *Conditions) getReturnDeadline() time.Duration {
 	restartAt := max(c.CloseAt+c.Timing.Cutoff, c.UpSince)
 	if c.IsOverdue() {
 		restartAt = max(restartAt, c.LeaderSince, c.BacklogAt)
 	}
-	return max(restartAt+c.Timing.WithholdDelay()-c.Timing.Cutoff, c.getQuietTime())
+	return restartAt + c.Timing.WithholdDelay() - c.Timing.Cutoff
 }
 
 func (c *Conditions) isLinkAnswering() bool { return c.AnsweredAt >= c.Now-3*c.Timing.RadioTimeout() }
@@ -165,7 +173,7 @@ func (c *Collection) GetWakeTime(conditions *Conditions) time.Duration {
 	}
 	closeAt, timing := conditions.CloseAt, conditions.Timing
 	consider(closeAt, c.getFirstRequestTime(conditions), closeAt+timing.Cutoff, conditions.GetLastSealTime(),
-		closeAt+timing.Deadline, conditions.getQuietTime(), conditions.getWithholdTime())
+		closeAt+timing.Deadline, conditions.getQuietTime(), c.getWithholdTime(conditions))
 	for _, batch := range c.batches {
 		consider(batch.getExpiry())
 	}

@@ -30,8 +30,9 @@ func (c *MeterClock) GetSampleTime() (at time.Duration, found bool) {
 }
 
 // GetTime returns the meters' time at the monotonic time now.
-func (c *MeterClock) GetTime(now time.Duration) (_ time.Time, found bool) {
-	return c.median.Add(now), len(c.origins) > 0
+func (c *MeterClock) GetTime(now time.Duration) (stated time.Time, found bool) {
+	stated = c.median.Add(now)
+	return stated, len(c.origins) > 0
 }
 
 // IsAheadOf reports whether the meters are more than tolerance ahead of origin.
