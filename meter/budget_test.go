@@ -93,7 +93,7 @@ func TestHolderStateIsWithinBudgetAfterAWeek(t *testing.T) {
 	const intervalCount = deployment.RetainedIntervals + 31
 	for offset := range uint32(intervalCount) {
 		n.runInterval(firstInterval + offset)
-		g.askHolder(r, r.Committee[0], firstInterval+offset, everyone)
+		g.requestShare(r, r.Committee[0], firstInterval+offset, everyone)
 	}
 	size, answerCount := sumStoredBytes(holder.storage), len(holder.listEvents(meter.EventAnswered))
 	t.Logf("%d bytes after %d answers", size, answerCount)

@@ -98,7 +98,7 @@ func TestEvictionCommitsMayFail(t *testing.T) {
 	d.startMeter()
 	runInterval := func(interval uint32) {
 		n.runInterval(interval)
-		g.askHolder(r, 0, interval, makeSet(10))
+		g.requestShare(r, 0, interval, makeSet(10))
 	}
 	// The next reading evicts the first page, and the next answer that of interval +31.
 	const next = firstInterval + 703
@@ -119,7 +119,7 @@ func TestEvictionCommitsMayFail(t *testing.T) {
 		runInterval(next)
 		reading := d.makeReading(firstInterval)
 		reading.Wh++
-		if !hasFailed || d.recordReading(reading) == nil || g.askHolder(r, 0, firstInterval+31, makeSet(9)) != nil {
+		if !hasFailed || d.recordReading(reading) == nil || g.requestShare(r, 0, firstInterval+31, makeSet(9)) != nil {
 			t.Errorf("commit %d (persisted: %t, failed: %t) let the meter use an old interval again",
 				storage.failureIndex, storage.isPersisted, hasFailed)
 		}

@@ -39,7 +39,7 @@ func FuzzFaultyFogNode(f *testing.F) {
 		}
 		n.runInterval(firstInterval)
 		g.amendRoster(roster.Amendment{Interval: firstInterval + 4})
-		g.askHolder(g.getLatestRoster(), 0, firstInterval, makeSet(5))
+		g.requestShare(g.getLatestRoster(), 0, firstInterval, makeSet(5))
 		g.setRoute(1, 2, 0)
 		g.rotateEpoch(scheme.ElGamal, firstInterval+4, n.devices)
 		for offset := uint32(1); offset <= 6; offset++ {

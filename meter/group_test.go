@@ -105,7 +105,7 @@ func (g *group) setRoute(nodes ...uint32) {
 func (g *group) deriveCenterSecrets(r *roster.Roster) scheme.CenterSecrets {
 	n := g.network
 	secrets := make([]keys.Secret, len(r.Members))
-	for slot, key := range r.EpochKeys() {
+	for slot, key := range r.ListEpochKeys() {
 		if r.CanReport(slot) {
 			secrets[slot] = requireValue(n.centerKey.Agree(key))
 		}
@@ -314,7 +314,7 @@ func (g *group) makeShareRequest(
 			Interval: interval, RosterVersion: r.Version,
 			SlotCount: max(len(r.Members), slices.Max(slices.Collect(included.All()))+1), Included: included,
 			Authorization: centerlink.AuthorizeSet(&key, interval,
-				centerlink.HashIncludedSet(context, r.EpochKeys(), included)),
+				centerlink.HashIncludedSet(context, r.ListEpochKeys(), included)),
 		}
 }
 

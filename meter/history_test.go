@@ -121,7 +121,7 @@ func TestEvictionBoundsStateAndNeverReopensAnInterval(t *testing.T) {
 	}
 	const oldestRetained = last - deployment.RetainedIntervals + 1
 	if err := d.recordReading(d.makeReading(oldestRetained)); err != nil ||
-		g.askHolder(g.getLatestRoster(), 0, oldestRetained, everyone) == nil {
+		g.requestShare(g.getLatestRoster(), 0, oldestRetained, everyone) == nil {
 		t.Errorf("the oldest retained interval is refused (Record error: %v)", err)
 	}
 
@@ -130,8 +130,8 @@ func TestEvictionBoundsStateAndNeverReopensAnInterval(t *testing.T) {
 	if err := d.recordReading(d.makeReading(firstInterval + 10)); !errors.Is(err, meter.ErrEvicted) {
 		t.Errorf("an evicted interval gave error %v, expected ErrEvicted", err)
 	}
-	if g.askHolder(g.getLatestRoster(), 0, firstInterval+10, everyone) != nil ||
-		g.askHolder(oldRoster, 0, firstInterval, everyone) != nil {
+	if g.requestShare(g.getLatestRoster(), 0, firstInterval+10, everyone) != nil ||
+		g.requestShare(oldRoster, 0, firstInterval, everyone) != nil {
 		t.Error("the holder answered for an evicted interval")
 	}
 }

@@ -42,7 +42,8 @@ type shareRequest struct {
 }
 
 func (n *neighborhood) needsSyncToAnswer(request *shareRequest) bool {
-	return request.RosterVersion > n.rosterVersion || n.findEpochByNumber(request.epoch).lacksLateKey(request.Included)
+	return request.RosterVersion > n.rosterVersion ||
+		n.findEpochByNumber(request.epoch).isLateKeyMissing(request.Included)
 }
 
 func (m *Meter) handleShareRequest(now Time, n *neighborhood, request shareRequest, out *Output) error {

@@ -21,8 +21,8 @@ func makeSet(slotCount int, absentSlots ...int) (set slotset.Set) {
 	return set
 }
 
-// askHolder sends one authorized request, and returns the response or nil.
-func (g *group) askHolder(r *roster.Roster, slot int, interval uint32, included slotset.Set) []byte {
+// requestShare sends one authorized request, and returns the response or nil.
+func (g *group) requestShare(r *roster.Roster, slot int, interval uint32, included slotset.Set) []byte {
 	header, request := g.makeShareRequest(r, slot, interval, included)
 	return g.exchangeShareRequest(g.findDevice(r, slot), header, request)
 }
@@ -40,15 +40,15 @@ func TestHolderAnswersForOneSetPerInterval(t *testing.T) {
 	g := n.startGroup(scheme.ElGamal, 20)
 	n.runUntil(firstInterval, 0) // no meter reports
 	r := g.getLatestRoster()
-	first := g.askHolder(r, 0, firstInterval, makeSet(20, 0))
+	first := g.requestShare(r, 0, firstInterval, makeSet(20, 0))
 	if first == nil {
 		t.Fatal("a holder that did not report did not answer")
 	}
 	for _, phase := range []string{"before a reboot", "after a reboot"} {
-		if g.askHolder(r, 0, firstInterval, makeSet(20)) != nil {
+		if g.requestShare(r, 0, firstInterval, makeSet(20)) != nil {
 			t.Errorf("%s, the holder answered for a second set", phase)
 		}
-		if repeated := g.askHolder(r, 0, firstInterval, makeSet(20, 0)); !bytes.Equal(repeated, first) {
+		if repeated := g.requestShare(r, 0, firstInterval, makeSet(20, 0)); !bytes.Equal(repeated, first) {
 			t.Errorf("%s, the repeated answer is %x, expected %x", phase, repeated, first)
 		}
 		n.devices[0].startMeter()
@@ -59,14 +59,14 @@ func TestHolderAnswersOnceAcrossEpochs(t *testing.T) {
 	n := newNetwork(t)
 	g := n.startGroup(scheme.ElGamal, 6)
 	n.runUntil(firstInterval+1, 0)
-	if g.askHolder(g.getLatestRoster(), 0, firstInterval+1, makeSet(6)) == nil {
+	if g.requestShare(g.getLatestRoster(), 0, firstInterval+1, makeSet(6)) == nil {
 		t.Fatal("the holder did not answer in the first epoch")
 	}
 	g.rotateEpoch(scheme.ElGamal, firstInterval+1, n.devices)
-	if g.askHolder(g.getLatestRoster(), 0, firstInterval+1, makeSet(6)) != nil {
+	if g.requestShare(g.getLatestRoster(), 0, firstInterval+1, makeSet(6)) != nil {
 		t.Error("the holder answered for the same interval in a second epoch")
 	}
-	if g.askHolder(g.getLatestRoster(), 1, firstInterval+1, makeSet(6)) == nil {
+	if g.requestShare(g.getLatestRoster(), 1, firstInterval+1, makeSet(6)) == nil {
 		t.Error("a holder asked with an unknown epoch did not sync and answer")
 	}
 }
@@ -90,18 +90,18 @@ func TestHolderEnforcesTheRosterLimits(t *testing.T) {
 		{"before the epoch", firstInterval - 1, makeSet(40), false},
 		{"far in the future", firstInterval + 2, makeSet(40), false},
 	} {
-		isAnswered := g.askHolder(g.getLatestRoster(), slot, test.interval, test.included) != nil
+		isAnswered := g.requestShare(g.getLatestRoster(), slot, test.interval, test.included) != nil
 		if isRefused := len(n.devices[slot].listEvents(meter.EventRefused)) > 0; isAnswered != test.isAnswered ||
 			isRefused == isAnswered {
 			t.Errorf("%s: answered is %t and refused is %t, expected answered to be %t",
 				test.name, isAnswered, isRefused, test.isAnswered)
 		}
 	}
-	if g.askHolder(g.getLatestRoster(), 40, firstInterval, makeSet(40)) != nil {
+	if g.requestShare(g.getLatestRoster(), 40, firstInterval, makeSet(40)) != nil {
 		t.Error("a removed holder answered")
 	}
 	small := n.startGroup(scheme.ElGamal, 4)
-	if small.askHolder(small.getLatestRoster(), 0, firstInterval, makeSet(4)) != nil {
+	if small.requestShare(small.getLatestRoster(), 0, firstInterval, makeSet(4)) != nil {
 		t.Error("a holder answered for 4 meters")
 	}
 }

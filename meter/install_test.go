@@ -88,7 +88,7 @@ func TestExpiredRosterIsRefusedAfterTheClockIsSetBack(t *testing.T) {
 	spec.ExpiryInterval = firstInterval + 5
 	g.serveRosters(g.signRoster(roster.New(spec, n.entropy)))
 	n.devices[0].skew = -8 * n.timing.Interval
-	if g.askHolder(g.getLatestRoster(), 0, firstInterval+1, makeSet(5)) != nil ||
+	if g.requestShare(g.getLatestRoster(), 0, firstInterval+1, makeSet(5)) != nil ||
 		!n.devices[0].hasRefused("has expired") {
 		t.Errorf("events are %v, expected the roster to be refused as expired", n.devices[0].events)
 	}
@@ -105,7 +105,7 @@ func TestOlderRosterIsNeverAcceptedAgain(t *testing.T) {
 	removed.startMeter()
 	n.runInterval(firstInterval + 3)
 	if g.reports[messageID{removed, firstInterval + 3}] != nil ||
-		g.askHolder(original, 1, firstInterval+3, makeSet(20)) != nil {
+		g.requestShare(original, 1, firstInterval+3, makeSet(20)) != nil {
 		t.Error("a meter acted on the roster version before the removal")
 	}
 }

@@ -16,8 +16,8 @@ func (e *epoch) hasLateKey(slot int) bool {
 	return slices.ContainsFunc(e.lateKeys, func(late roster.LateKey) bool { return late.Slot == slot })
 }
 
-// lacksLateKey reports whether the meter is a holder, and has no key for an included slot.
-func (e *epoch) lacksLateKey(included slotset.Set) bool {
+// isLateKeyMissing reports whether the meter is a holder, and has no key for an included slot.
+func (e *epoch) isLateKeyMissing(included slotset.Set) bool {
 	if !e.isHolder() {
 		return false
 	}

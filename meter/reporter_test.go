@@ -183,7 +183,7 @@ func TestSkewLosesNothingWithShortIntervals(t *testing.T) {
 		d.skew = time.Duration(index-4) * time.Second
 	}
 	n.runInterval(firstInterval + 5)
-	if g.askHolder(g.getLatestRoster(), 0, firstInterval+5, makeSet(9)) == nil {
+	if g.requestShare(g.getLatestRoster(), 0, firstInterval+5, makeSet(9)) == nil {
 		t.Error("a holder whose clock is 4 s slow did not answer")
 	}
 	n.runFor(4 * time.Second)

@@ -77,7 +77,7 @@ func FuzzStoredState(f *testing.F) {
 	g := n.startGroup(scheme.ElGamal, 5)
 	g.status = wire.StatusPending
 	n.runInterval(firstInterval)
-	g.askHolder(g.getLatestRoster(), 0, firstInterval, makeSet(5))
+	g.requestShare(g.getLatestRoster(), 0, firstInterval, makeSet(5))
 	valid := requireValue(n.devices[0].storage.(*meter.MemoryStorage).MarshalBinary())
 	f.Add(valid[:len(valid)-sha256.Size])
 	f.Fuzz(func(t *testing.T, content []byte) {

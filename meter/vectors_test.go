@@ -96,7 +96,7 @@ func recordTranscripts(t *testing.T) object {
 	g.checkTotal(firstInterval, 66)
 
 	context, secrets := r.ComputeContext(n.deployment.ID), g.deriveCenterSecrets(r)
-	setHash := centerlink.HashIncludedSet(context, r.EpochKeys(), included)
+	setHash := centerlink.HashIncludedSet(context, r.ListEpochKeys(), included)
 	var meters []object
 	for _, slot := range []int{otherSlot, holderSlot} {
 		d := n.devices[slot]

@@ -28,7 +28,7 @@ func BenchmarkHolderWrites(b *testing.B) {
 	runDays := func(count int) procfs.ProcIO {
 		for end := interval + uint32(count*intervalsPerDay); interval < end; interval++ {
 			n.runInterval(interval)
-			g.askHolder(r, r.Committee[0], interval, makeSet(meterCount))
+			g.requestShare(r, r.Committee[0], interval, makeSet(meterCount))
 		}
 		return requireValue(requireValue(procfs.Self()).IO())
 	}

@@ -30,7 +30,7 @@ func init() {
 				return err
 			}
 			s, output := options.Scenario, command.OutOrStdout()
-			options.OnOutcome = demo.NewNarrator(s, output)
+			options.OnOutcome = demo.NewOutcomePrinter(s, output)
 			if serve {
 				options.OnOutcome = nil
 				options.ServeAPI = func(ctx context.Context, clientConfig client.Config) error {

@@ -39,11 +39,11 @@ func TestCertificateExpiresAndIsReplaced(t *testing.T) {
 		t.Fatalf("error is %v, expected ErrExpired", err)
 	}
 
-	abandoned, request := f.requestCertificate(), f.requestCertificate()
+	staleRequest, request := f.requestCertificate(), f.requestCertificate()
 	f.requireText(request.Sign(filepath.Join(newEmptyFixture(t).authorityPath, "root-1")), "is not in root")
 	f.requireText(f.installCertificate(request, "root-3", "root-3"), "has 1 signatures, expected 2")
 	f.requireSuccess(f.installCertificate(request, "root-3", "root-1"))
-	f.requireText(f.installCertificate(abandoned, "root-1", "root-2"), "expected more than the installed 2")
+	f.requireText(f.installCertificate(staleRequest, "root-1", "root-2"), "expected more than the installed 2")
 
 	f.requireText(f.applyProposal(proposal), "amends")
 	if next := f.findRoster("large").Certificate; next.Serial != 2 || next.Key == previous.Key {

@@ -142,14 +142,14 @@ func (c *change) findEpochReason() string {
 		return "rotation"
 	}
 	for _, r := range c.schedule.SelectFrom(spec.FirstInterval) {
-		if obstacle := c.findAmendmentObstacle(r); obstacle != "" {
-			return obstacle
+		if conflict := c.findAmendmentConflict(r); conflict != "" {
+			return conflict
 		}
 	}
 	return ""
 }
 
-func (c *change) findAmendmentObstacle(previous *roster.Roster) string {
+func (c *change) findAmendmentConflict(previous *roster.Roster) string {
 	switch spec := c.spec; {
 	case previous.IsClosing() && previous.FirstInterval > spec.FirstInterval:
 		return ""

@@ -57,7 +57,7 @@ func (c *change) checkInterim() {
 			}
 			return count
 		}
-		if count := countCommon(current); keepsPeers(membership, count, len(current)) &&
+		if count := countCommon(current); hasEnoughCommonPeers(membership, count, len(current)) &&
 			c.reportLostPeers(membership, count-countCommon(c.removed), len(c.spec.Members)) {
 			return
 		}

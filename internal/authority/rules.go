@@ -143,13 +143,13 @@ func (c *change) checkPeers() {
 	}
 }
 
-func keepsPeers(membership *enrollmentpb.Membership, commonCount, meterCount int) bool {
+func hasEnoughCommonPeers(membership *enrollmentpb.Membership, commonCount, meterCount int) bool {
 	return 2*(commonCount-1) >= max(int(membership.MeterCount), meterCount)-1
 }
 
-// reportLostPeers reports a violation and returns true, unless keepsPeers holds.
+// reportLostPeers reports a violation and returns true, unless hasEnoughCommonPeers holds.
 func (c *change) reportLostPeers(membership *enrollmentpb.Membership, commonCount, meterCount int) bool {
-	if keepsPeers(membership, commonCount, meterCount) {
+	if hasEnoughCommonPeers(membership, commonCount, meterCount) {
 		return false
 	}
 	c.report(RulePeers, "only %d of its %d meters were among the %d of version %d",

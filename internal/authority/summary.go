@@ -30,7 +30,7 @@ var notes = []struct {
 	}},
 	{"Neighborhoods in which a meter keeps its ID and gets another key", (*change).hasRekeyedMeter},
 	{"Neighborhoods whose total one dropout withholds", func(c *change) bool {
-		return !c.isClosing() && c.proposed.DescribeFragility() != ""
+		return !c.isClosing() && c.proposed.FormatSizeWarning() != ""
 	}},
 }
 

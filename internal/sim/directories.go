@@ -105,5 +105,5 @@ func (r *run) removePreviousRun() (err error) {
 func FormatTotalsCommand(dataDirectory string) string {
 	cluster := provision.Directory{Path: filepath.Join(dataDirectory, clusterName)}
 	return fmt.Sprintf("fogsum totals --config %s --token-file %s",
-		cluster.OperatorConfigPath(), filepath.Join(cluster.Path, tokenName))
+		cluster.GetOperatorConfigPath(), filepath.Join(cluster.Path, tokenName))
 }

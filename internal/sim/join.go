@@ -147,14 +147,14 @@ func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.
 	var fogFile config.FogFile
 	var err error
 	if node.Tier == scenario.TierCenter {
-		c.Parameters.ConfigPath = r.cluster.CenterConfigPath(uint32(node.Index))
+		c.Parameters.ConfigPath = r.cluster.GetCenterConfigPath(uint32(node.Index))
 		err = yamlfile.Read(c.Parameters.ConfigPath, &centerFile)
 		// The runtime spends processors that it takes for idle on spinning and on garbage collection.
 		if coreCount := runtime.GOMAXPROCS(0); localNodeCount > coreCount {
 			c.MaxProcs = max(coreCount/4, 2)
 		}
 	} else {
-		c.Parameters.ConfigPath = r.cluster.FogConfigPath(uint32(node.Index))
+		c.Parameters.ConfigPath = r.cluster.GetFogConfigPath(uint32(node.Index))
 		err = yamlfile.Read(c.Parameters.ConfigPath, &fogFile)
 		c.MaxProcs = r.FogMaxProcs
 	}

@@ -26,8 +26,8 @@ type totalKey struct {
 	interval     uint32
 }
 
-// sighting is an outcome as it first appeared in a feed, without its included list.
-type sighting struct {
+// feedObservation is an outcome as it first appeared in a feed, without its included list.
+type feedObservation struct {
 	client.Total
 	observedMs int64
 	center     int
@@ -47,7 +47,7 @@ type observer struct {
 
 	mutex         sync.Mutex
 	seen          map[totalKey]bool
-	unrecorded    []sighting
+	unrecorded    []feedObservation
 	statusCounts  map[string]int
 	unreadCenters []int
 }
@@ -93,7 +93,7 @@ func (o *observer) observeOutcomes(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		byInterval := map[uint32][]sighting{}
+		byInterval := map[uint32][]feedObservation{}
 		o.mutex.Lock()
 		for _, s := range o.unrecorded {
 			byInterval[s.Interval] = append(byInterval[s.Interval], s)
@@ -101,8 +101,8 @@ func (o *observer) observeOutcomes(ctx context.Context) {
 		remainingCount, o.unrecorded = remainingCount-len(o.unrecorded), nil
 		o.mutex.Unlock()
 		for _, interval := range slices.Sorted(maps.Keys(byInterval)) {
-			for sightings := range slices.Chunk(byInterval[interval], maxQuerySize) {
-				o.recordSightings(ctx, sightings)
+			for observations := range slices.Chunk(byInterval[interval], maxQuerySize) {
+				o.recordObservations(ctx, observations)
 			}
 		}
 	}
@@ -127,7 +127,7 @@ func (o *observer) followFeed(ctx context.Context, center int) {
 			}
 			o.seen[key] = true
 			if key.interval-firstInterval < uint32(o.run.Scenario.Intervals) {
-				o.unrecorded = append(o.unrecorded, sighting{total, observedMs, center})
+				o.unrecorded = append(o.unrecorded, feedObservation{total, observedMs, center})
 			} else {
 				o.otherWriter.Write(o.convertTotal(total, observedMs))
 			}
@@ -140,13 +140,13 @@ func (o *observer) followFeed(ctx context.Context, center int) {
 	}
 }
 
-// recordSightings fetches the included lists of outcomes of one interval.
-func (o *observer) recordSightings(ctx context.Context, sightings []sighting) {
-	missing := map[string]sighting{}
-	for _, s := range sightings {
+// recordObservations fetches the included lists of outcomes of one interval.
+func (o *observer) recordObservations(ctx context.Context, observations []feedObservation) {
+	missing := map[string]feedObservation{}
+	for _, s := range observations {
 		missing[s.Neighborhood] = s
 	}
-	first := sightings[0]
+	first := observations[0]
 	for center := first.center; len(missing) > 0; center++ {
 		if center > first.center && !sleepUntil(ctx, time.Now().Add(pollPeriod)) {
 			return
@@ -165,7 +165,7 @@ func (o *observer) recordSightings(ctx context.Context, sightings []sighting) {
 	}
 }
 
-func (o *observer) recordFirstObservation(s sighting, fetched client.Total) {
+func (o *observer) recordFirstObservation(s feedObservation, fetched client.Total) {
 	// If the two reads differ, both are recorded, for the checker to reject.
 	isSame := fetched.Signature == s.Signature
 	if isSame {

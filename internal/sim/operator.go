@@ -44,7 +44,7 @@ type operator struct {
 }
 
 func newOperator(r *run) (*operator, error) {
-	operatorConfig, err := config.LoadOperator(r.cluster.OperatorConfigPath())
+	operatorConfig, err := config.LoadOperator(r.cluster.GetOperatorConfigPath())
 	if err != nil {
 		return nil, err
 	}

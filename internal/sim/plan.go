@@ -149,7 +149,7 @@ func (r *run) encodePlan(host string) ([]byte, error) {
 	}
 	share.Files = map[string][]byte{}
 	for _, identity := range identities {
-		directory := r.cluster.IdentityPath(identity)
+		directory := r.cluster.GetIdentityPath(identity)
 		entries, err := os.ReadDir(directory)
 		for _, entry := range entries {
 			if err == nil && !entry.IsDir() {

@@ -24,7 +24,7 @@ func (s *server) authenticate(request *http.Request) (*rpc.Token, error) {
 				"over %d requests a second have an unknown token", unknownTokensPerSecond)
 		}
 		// A node that is catching up must not call a valid token invalid.
-		if err := s.passBarrier(request.Context()); err != nil {
+		if err := s.waitForReadBarrier(request.Context()); err != nil {
 			return nil, err
 		}
 		if token = s.Store.FindToken(hash); token == nil {

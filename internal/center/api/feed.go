@@ -37,7 +37,7 @@ func (s *server) serveFeed(c *call) error {
 		waitContext, cancel := context.WithTimeout(c.ctx, wait)
 		defer cancel()
 		if s.Store.WaitForFeed(waitContext, cursor.Sequence) != nil {
-			if err := s.passBarrier(c.ctx); err != nil {
+			if err := s.waitForReadBarrier(c.ctx); err != nil {
 				return err
 			}
 		}
@@ -63,7 +63,7 @@ func (s *server) parseFeedCursor(c *call) (cursor feedCursor, err error) {
 		return cursor, err
 	}
 	// The cursor may come from a node that is ahead of this one.
-	if err := s.passBarrier(c.ctx); err != nil {
+	if err := s.waitForReadBarrier(c.ctx); err != nil {
 		return cursor, err
 	}
 	if !hasCursor {

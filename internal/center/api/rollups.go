@@ -40,13 +40,13 @@ func (s *server) serveRollups(c *call) error {
 	}
 	sums := newAccumulator(selected.spans, groupBy, periods)
 	sums.omitMissing = withMissing == "false"
-	source := func(emit func(*client.Rollup) error) (string, error) {
+	emitRollups := func(emit func(*client.Rollup) error) (string, error) {
 		return s.scanRollups(c, selected, sums, limit, emit)
 	}
 	if format == nil {
-		return sendPage(c, source)
+		return sendPage(c, emitRollups)
 	}
-	return sendFile(c, format, "rollups", format.NewRollupWriter, source)
+	return sendFile(c, format, "rollups", format.NewRollupWriter, emitRollups)
 }
 
 // scanRollups emits every period that overlaps the selection. A page ends with

@@ -177,7 +177,7 @@ func (s *server) runCall(c *call, e endpoint) (err error) {
 	}
 	defer c.lease.close()
 	if e.path != feedPath || c.withIncluded {
-		if err := s.passBarrier(c.ctx); err != nil {
+		if err := s.waitForReadBarrier(c.ctx); err != nil {
 			return err
 		}
 		// The barrier may have applied the token's revocation.
@@ -188,9 +188,9 @@ func (s *server) runCall(c *call, e endpoint) (err error) {
 	return e.handle(s, c)
 }
 
-// passBarrier returns nil once the Store is current. Without it, a node with an
+// waitForReadBarrier returns nil once the Store is current. Without it, a node with an
 // old disk or without a quorum would call a published total pending.
-func (s *server) passBarrier(ctx context.Context) error {
+func (s *server) waitForReadBarrier(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	if err := s.Store.Barrier(ctx); err != nil {

@@ -30,7 +30,7 @@ func (s *server) serveTotals(c *call) error {
 	if format != nil && format.ByNeighborhood {
 		scan = s.scanByNeighborhood
 	}
-	source := func(emit func(*client.Total) error) (nextCursor string, err error) {
+	emitTotals := func(emit func(*client.Total) error) (nextCursor string, err error) {
 		visit, rowCount := s.newTotalVisitor(c, emit), 0
 		err = scan(c, selected, func(rowSpan *span, row *outcome.Outcome) error {
 			if rowCount++; rowCount > limit {
@@ -45,7 +45,7 @@ func (s *server) serveTotals(c *call) error {
 		return nextCursor, err
 	}
 	if format == nil {
-		return sendPage(c, source)
+		return sendPage(c, emitTotals)
 	}
 	if format.Name == "espi" && s.timing.Interval%time.Second != 0 {
 		return newParameterError("format espi counts whole seconds, but the deployment's interval is %s",
@@ -53,5 +53,5 @@ func (s *server) serveTotals(c *call) error {
 	}
 	return sendFile(c, format, "totals", func(output io.Writer) export.Writer[client.Total] {
 		return format.NewTotalWriter(output, export.Options{DeploymentID: s.Signer.Deployment.ID, Location: location})
-	}, source)
+	}, emitTotals)
 }

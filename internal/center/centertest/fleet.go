@@ -145,7 +145,7 @@ func (f *Fleet) RunInterval(
 	}
 	var responses []scheme.Response
 	for holder, slot := range r.Committee[:r.Threshold] {
-		state := schemetest.Must(epoch.SetUpHolder(getSecrets(slot), holder, r.EpochKeys(), nil))
+		state := schemetest.Must(epoch.SetUpHolder(getSecrets(slot), holder, r.ListEpochKeys(), nil))
 		responses = append(responses, scheme.Response{
 			Holder: holder, Value: schemetest.Must(epoch.Respond(state, interval, included)),
 		})

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func (c *testCluster) takeBackup(n *testNode) []byte {
+func (c *testCluster) writeBackup(n *testNode) []byte {
 	c.t.Helper()
 	var backup bytes.Buffer
 	c.retryWhileUnavailable(func(ctx context.Context) error { return n.Backup(ctx, &backup) })
@@ -22,14 +22,14 @@ func makeSmallBackup(t testing.TB) []byte {
 	c := startCluster(t, 1)
 	defer c.stopNodes(c.nodes...)
 	c.writeKeys(c.nodes[0], 0, 3)
-	return c.takeBackup(c.nodes[0])
+	return c.writeBackup(c.nodes[0])
 }
 
 func TestRestoreStartsSeparateCluster(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.writeKeys(c.nodes[0], 0, 600) // More than one frame.
-	backup := c.takeBackup(c.nodes[1])
+	backup := c.writeBackup(c.nodes[1])
 	c.writeKeys(c.nodes[0], 600, 610)
 	lastIndex := c.nodes[0].Status().Applied
 	c.stopNodes(c.nodes...)

@@ -64,7 +64,7 @@ func openDatabase(config Config) (*database, error) {
 		MemTableStopWritesThreshold: 4,
 		EventListener: &pebble.EventListener{
 			// Pebble would retry a failed flush forever, and stall all writes.
-			BackgroundError: func(err error) { d.abandon(classifyError(err)) },
+			BackgroundError: func(err error) { d.markFailed(classifyError(err)) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				d.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details))
 			},
@@ -92,8 +92,8 @@ func classifyError(err error) error {
 	return err
 }
 
-// use runs operation unless the database has failed or is closed. Calls may nest.
-func (d *database) use(operation func() error) error {
+// runOperation runs operation unless the database has failed or is closed. Calls may nest.
+func (d *database) runOperation(operation func() error) error {
 	if d.health.Err() != nil || !d.users.TryRLock() {
 		return ErrStopped
 	}
@@ -103,7 +103,7 @@ func (d *database) use(operation func() error) error {
 
 // mutate is use for a write. Any error fails the database.
 func (d *database) mutate(operation func() error) error {
-	err := d.supervise(func() error { return d.use(operation) })
+	err := d.supervise(func() error { return d.runOperation(operation) })
 	if err != nil {
 		d.fail(err)
 	}
@@ -127,7 +127,7 @@ func (d *database) supervise(operation func() error) error {
 	go func() {
 		defer func() {
 			if value := recover(); value != nil {
-				d.abandon(toStorageError(value))
+				d.markFailed(toStorageError(value))
 			}
 		}()
 		result <- operation()
@@ -149,7 +149,7 @@ func toStorageError(value any) error {
 	return err
 }
 
-func (d *database) abandon(err error) {
+func (d *database) markFailed(err error) {
 	d.fail(err)
 	d.stuckOnce.Do(func() { close(d.stuck) })
 }
@@ -180,6 +180,6 @@ func (l pebbleLogger) Errorf(format string, values ...any) {
 }
 
 func (l pebbleLogger) Fatalf(format string, values ...any) {
-	l.database.abandon(fmt.Errorf(format, values...))
+	l.database.markFailed(fmt.Errorf(format, values...))
 	select {}
 }

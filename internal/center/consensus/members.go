@@ -117,7 +117,7 @@ func (n *Node) attemptChange(ctx context.Context, plan changePlanner) error {
 	}
 	change.BaseIndex = current.Index
 	r := newRequest(nil)
-	n.postEvent(func() {
+	n.enqueueEvent(func() {
 		id, err := n.loop.core.ProposeChange(change)
 		n.loop.trackProposal(r, id, err)
 	})

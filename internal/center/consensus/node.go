@@ -129,8 +129,8 @@ func (n *Node) Reader() Reader { return n.database.newReader() }
 // otherwise trigger. Durability does not depend on it. An error stops the node.
 func (n *Node) FlushMemTable() error { return n.database.flushMemTable() }
 
-// postEvent has the event loop run event, and returns false if the node has stopped.
-func (n *Node) postEvent(event func()) bool {
+// enqueueEvent has the event loop run event, and returns false if the node has stopped.
+func (n *Node) enqueueEvent(event func()) bool {
 	select {
 	case n.events <- event:
 		return true

@@ -49,7 +49,7 @@ func (p *peerSet) addInbound(node uint32, address string) (remove func()) {
 	p.inboundCounts[node]++
 	p.advertised[node] = address
 	p.mutex.Unlock()
-	p.node.postEvent(func() {
+	p.node.enqueueEvent(func() {
 		// The peer has started, so skip the reconnection backoff. ResetConnectBackoff
 		// would too, but in gRPC 1.85 it iterates over a map without its lock.
 		if s := p.senders[node]; s != nil && s.connection.GetState() == connectivity.TransientFailure {
@@ -62,7 +62,7 @@ func (p *peerSet) addInbound(node uint32, address string) (remove func()) {
 		p.inboundCounts[node]--
 		p.mutex.Unlock()
 		if !p.isConnected(node) {
-			p.node.postEvent(func() { p.node.loop.core.ReportDisconnect(node) })
+			p.node.enqueueEvent(func() { p.node.loop.core.ReportDisconnect(node) })
 		}
 	}
 }

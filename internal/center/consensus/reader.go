@@ -21,7 +21,7 @@ type reader struct {
 func (d *database) newReader() reader { return reader{d, d.pebble} }
 
 func (r reader) Get(key []byte) (value []byte, found bool, err error) {
-	err = r.database.use(func() error {
+	err = r.database.runOperation(func() error {
 		stored, closer, err := r.source.Get(key)
 		if errors.Is(err, pebble.ErrNotFound) {
 			return nil
@@ -46,7 +46,7 @@ func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) er
 
 // scanRange is Scan without the restriction to the state machine's keys.
 func (r reader) scanRange(lower, upper []byte, visit func(key, value []byte) bool) error {
-	return r.database.use(func() (err error) {
+	return r.database.runOperation(func() (err error) {
 		iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		if err != nil {
 			return err

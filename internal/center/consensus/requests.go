@@ -104,7 +104,7 @@ func (n *Node) ReadBarrier(ctx context.Context) error {
 	for r == nil {
 		r = newRequest(nil)
 		if n.nextBarrier.CompareAndSwap(nil, r) {
-			n.postEvent(n.loop.startBarrier)
+			n.enqueueEvent(n.loop.startBarrier)
 		} else {
 			r = n.nextBarrier.Load()
 		}

@@ -93,7 +93,7 @@ func (s *sender) runQueue(messages chan core.Message) {
 			<-messages
 		}
 		if opened || droppedCount > 0 {
-			s.node.postEvent(func() { s.node.loop.core.ReportUnreachable(s.peer) })
+			s.node.enqueueEvent(func() { s.node.loop.core.ReportUnreachable(s.peer) })
 		}
 		time.Sleep(reopenDelay)
 	}
@@ -162,7 +162,7 @@ func (s *sender) startSnapshot(m core.Message) {
 			s.node.logger.Warn("cannot send a snapshot", "peer", s.peer, "error", err)
 			time.Sleep(snapshotRetryDelay) // Each attempt reads the whole state machine.
 		}
-		s.node.postEvent(func() {
+		s.node.enqueueEvent(func() {
 			s.snapshotRequest.Store(nil)
 			s.node.loop.core.ReportSnapshot(s.peer, err == nil)
 		})

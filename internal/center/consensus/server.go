@@ -70,7 +70,7 @@ func (s raftServer) stepBatch(peer uint32, batch *rpc.RaftBatch) (err error) {
 			return err
 		}
 	}
-	if !s.node.postEvent(func() {
+	if !s.node.enqueueEvent(func() {
 		for _, m := range messages {
 			s.node.loop.core.Step(m)
 		}
@@ -114,7 +114,7 @@ func (s raftServer) InstallSnapshot(stream rpcgrpc.Raft_InstallSnapshotServer) e
 			return err
 		}
 		m.Snapshot = &core.Snapshot{Checkpoint: checkpoint, Data: tables}
-		if !s.node.postEvent(func() { s.node.loop.stepSnapshot(m, tables) }) {
+		if !s.node.enqueueEvent(func() { s.node.loop.stepSnapshot(m, tables) }) {
 			return errStreamEnded
 		}
 		return nil

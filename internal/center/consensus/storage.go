@@ -137,7 +137,7 @@ func (w *logWriter) addWrite(batch *pebble.Batch, write core.Write) error {
 func (d *database) updateState(
 	checkpoint *rpc.RaftCheckpoint, options *pebble.WriteOptions, update func(Transaction) error,
 ) error {
-	return d.use(func() error {
+	return d.runOperation(func() error {
 		batch := d.pebble.NewIndexedBatch()
 		if err := errors.Join(update(transaction{reader{d, batch}, batch}),
 			setRecord(batch, appliedKey, checkpoint)); err != nil {

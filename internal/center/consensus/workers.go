@@ -25,7 +25,7 @@ func (n *Node) runLogWriter(ctx context.Context) error {
 			if err := n.writer.commitWrites(writes[:count]); err != nil {
 				return fmt.Errorf("write the log: %w", err)
 			}
-			n.postEvent(func() {
+			n.enqueueEvent(func() {
 				for range count {
 					n.loop.core.CompleteWrite()
 				}
@@ -84,7 +84,7 @@ func (n *Node) applyBatch(batch core.Batch, requests []*request) error {
 		return err
 	}
 	n.machine.Committed(batch.Checkpoint.Index)
-	n.postEvent(n.loop.core.CompleteBatch)
+	n.enqueueEvent(n.loop.core.CompleteBatch)
 	for i, r := range requests {
 		if r != nil {
 			r.resolve(results[i], batch.Commands[i].Err)

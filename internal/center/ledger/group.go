@@ -32,7 +32,7 @@ func (g *Group) clone() *Group {
 
 // listAssignedNodes returns, in ascending order, the nodes that may operate on g.
 func (g *Group) listAssignedNodes() []uint32 {
-	return uniteSorted(g.Replicas, g.listViewMembers())
+	return mergeSorted(g.Replicas, g.listViewMembers())
 }
 
 // ListReplicaSince returns, for each replica, the interval in which it became one,
@@ -175,7 +175,7 @@ func countBelow(sorted []uint32, end uint32) uint32 {
 	return uint32(index)
 }
 
-func uniteSorted(a, b []uint32) []uint32 {
+func mergeSorted(a, b []uint32) []uint32 {
 	union := slices.Concat(a, b)
 	slices.Sort(union)
 	return slices.Compact(union)

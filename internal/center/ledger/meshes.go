@@ -221,7 +221,7 @@ func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	}
 	u.indexMesh(mesh)
 	u.setMessage(makeKey(prefixMesh, number), mesh)
-	u.raiseAssignmentVersions(uniteSorted(previousReplicas, replicas))
+	u.raiseAssignmentVersions(mergeSorted(previousReplicas, replicas))
 	if buildLink(previous) != buildLink(mesh) || !slices.Equal(previousReplicas, replicas) {
 		u.raiseRouteVersions(u.ListMeshGroups(number))
 	}

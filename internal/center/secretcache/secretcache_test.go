@@ -35,7 +35,7 @@ func newRoster(neighborhood uint32) *roster.Roster {
 func prepareAfterRestart(t *testing.T, cache *Cache, r *roster.Roster) []byte {
 	t.Helper()
 	schemetest.Must(r, newService(cache).PrepareKeys(r))
-	if expected := schemetest.Must(fleet.Secrets.Agreement.AgreeAll(r.EpochKeys())); !slices.Equal(
+	if expected := schemetest.Must(fleet.Secrets.Agreement.AgreeAll(r.ListEpochKeys())); !slices.Equal(
 		cache.LoadSecrets(r), expected) {
 		t.Fatal("the cached secrets differ from the key agreements")
 	}

@@ -81,7 +81,7 @@ func TestHoldersAreAuthorizedOnlyForTheSetThatWon(t *testing.T) {
 		secret := schemetest.Must(centertest.DeriveEpochKey(r.Members[slot].ID).Agree(c.Deployment.CenterAgreementKey))
 		key, tag := centerlink.DeriveAuthorizationKey(secret, context),
 			keys.Tag(frozen.Authorizations[holder*keys.TagSize:])
-		if !centerlink.VerifySet(&key, 100, centerlink.HashIncludedSet(context, r.EpochKeys(), first), tag) {
+		if !centerlink.VerifySet(&key, 100, centerlink.HashIncludedSet(context, r.ListEpochKeys(), first), tag) {
 			t.Errorf("the authorization of holder %d is not for the first set", holder)
 		}
 	}

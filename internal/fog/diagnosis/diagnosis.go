@@ -71,8 +71,8 @@ type Session struct {
 	now      time.Duration
 	lastID   uint64
 	subjects map[int]*subject
-	// vetted holds the holders whose pads have matched a meter's, or is nil if that is unknown.
-	vetted slotset.Set
+	// verifiedHolders holds the holders whose pads have matched a meter's, or is nil if that is unknown.
+	verifiedHolders slotset.Set
 	// witnessIndex is the committee index of the last witness.
 	witnessIndex int
 
@@ -98,7 +98,7 @@ func (s *Session) HandleFailure(included, enrolled slotset.Set) {
 	if !included.Intersects(slotset.Unite(s.record.Suspects, quarantined)) {
 		included = enrolled
 	}
-	s.record.Suspects, s.vetted = slotset.Unite(s.record.Suspects, included).Subtract(quarantined), nil
+	s.record.Suspects, s.verifiedHolders = slotset.Unite(s.record.Suspects, included).Subtract(quarantined), nil
 }
 
 // AddReport schedules a test if the meter needs one, and report is its newest.

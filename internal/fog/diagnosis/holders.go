@@ -9,9 +9,9 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// Holders are compared with witnessCount meters at a time, in up to maxVettingCount rounds,
+// Holders are compared with witnessCount meters at a time, in up to maxVerificationRounds rounds,
 // because the witnesses may be faulty or dark themselves.
-const witnessCount, maxVettingCount = 4, 4
+const witnessCount, maxVerificationRounds = 4, 4
 
 // shares holds, by holder slot, the concatenated responses for the groups of one request.
 type shares = replies
@@ -59,9 +59,9 @@ func (s *Session) listMatches(received shares, groupIndex int, digests []byte) (
 	return matches
 }
 
-// vetHolders finds the holders whose pad matches that of a witness. If they reach the threshold,
+// verifyHolders finds the holders whose pad matches that of a witness. If they reach the threshold,
 // the witnesses are credible, and each other holder that has answered is wrong.
-func (s *Session) vetHolders(remainingCount int, finish func(hasThreshold bool)) {
+func (s *Session) verifyHolders(remainingCount int, finish func(hasThreshold bool)) {
 	if remainingCount == 0 {
 		finish(false)
 		return
@@ -74,7 +74,7 @@ func (s *Session) vetHolders(remainingCount int, finish func(hasThreshold bool))
 	}
 	s.requestDigests(witnesses, nonce, witnessCount/2, func(digests replies) {
 		if len(digests) == 0 {
-			s.vetHolders(remainingCount-1, finish)
+			s.verifyHolders(remainingCount-1, finish)
 			return
 		}
 		request := wire.DiagnosisRequest{Nonce: nonce, Slots: digests.listSlots(), GroupSize: 1}
@@ -87,9 +87,9 @@ func (s *Session) vetHolders(remainingCount int, finish func(hasThreshold bool))
 			case len(received) < s.config.Threshold:
 				finish(false)
 			case matches.Count() < s.config.Threshold:
-				s.vetHolders(remainingCount-1, finish)
+				s.verifyHolders(remainingCount-1, finish)
 			default:
-				s.vetted = matches
+				s.verifiedHolders = matches
 				s.ExcludeHolders(received.listSlots().Subtract(matches))
 				finish(true)
 			}
@@ -98,8 +98,8 @@ func (s *Session) vetHolders(remainingCount int, finish func(hasThreshold bool))
 }
 
 // ConfirmResponses asks holders to compute their responses for a frozen set again, and excludes
-// each that gets another value. That finds the faults that spare diagnostics. It then vets the
-// holders, because an earlier vetting may have missed one. It requires !IsConfirming.
+// each that gets another value. That finds the faults that spare diagnostics. It then verifies the
+// holders, because an earlier round may have missed one. It requires !IsConfirming.
 func (s *Session) ConfirmResponses(interval uint32, included slotset.Set, responses []scheme.Response) {
 	values := replies{}
 	for _, response := range responses {
@@ -113,7 +113,7 @@ func (s *Session) ConfirmResponses(interval uint32, included slotset.Set, respon
 				s.ExcludeHolders(slotset.New(slot))
 			}
 		},
-		finish: func(replies) { s.vetHolders(maxVettingCount, func(bool) { s.isConfirming = false }) },
+		finish: func(replies) { s.verifyHolders(maxVerificationRounds, func(bool) { s.isConfirming = false }) },
 	}, func(int) (wire.DiagnosisRequest, int) {
 		request := wire.DiagnosisRequest{Query: wire.QueryConfirmation, Interval: interval, Slots: included}
 		return request, s.config.Scheme.Sizes().Response

@@ -12,7 +12,7 @@ import (
 // splitCount is the number of groups into which a failing group is split. See journal/diagnosis.md.
 const splitCount = 8
 
-// pass tests some meters at one nonce. It collects their diagnostics, vets the holders if
+// pass tests some meters at one nonce. It collects their diagnostics, verifies the holders if
 // necessary, and splits each group that does not decrypt to zero until single meters remain.
 type pass struct {
 	*Session
@@ -91,13 +91,13 @@ func (p *pass) startSearch(answers replies) {
 			if groupSize > splitCount*splitCount {
 				groupSize = divideGroup(groupSize)
 			}
-			p.holders = p.vetted
+			p.holders = p.verifiedHolders
 			p.addRounds(sampled, groupSize)
 		}
 		p.startRound()
 	}
-	if len(answers) == 0 || p.vetted == nil && len(p.untested) > 0 {
-		p.vetHolders(maxVettingCount, search)
+	if len(answers) == 0 || p.verifiedHolders == nil && len(p.untested) > 0 {
+		p.verifyHolders(maxVerificationRounds, search)
 	} else {
 		search(true)
 	}
@@ -122,7 +122,7 @@ func (p *pass) startRound() {
 	p.rounds = p.rounds[1:]
 	p.requestShares(p.holders, round, func(received shares) {
 		if len(received) < p.config.Threshold {
-			p.vetted = nil
+			p.verifiedHolders = nil
 			p.finishPass()
 			return
 		}

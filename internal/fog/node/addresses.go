@@ -55,8 +55,8 @@ func (m meter) iterateAliases(yield func(meter) bool) {
 	}
 }
 
-// learnPath records the source of u. isFresh means that u cannot be a replay.
-func (l *leader) learnPath(u uplink, isFresh bool) {
+// recordPath records the source of u. isFresh means that u cannot be a replay.
+func (l *leader) recordPath(u uplink, isFresh bool) {
 	now, stored := l.node.now, u.getStoredAddress()
 	l.monitor.AddCandidate(now, u.getID())
 	if !stored.IsValid() || isFresh && !l.hasNAT && stored.AddrPort != u.from.address {

@@ -69,7 +69,8 @@ func (l *leader) updateDiagnoses() {
 				d.epoch = e
 			} else if record != nil {
 				d = l.startDiagnosis(g, e, record)
-			} else if record = previous.carryOver(e); record != nil && e.roster.FirstInterval < l.openInterval {
+			} else if record = previous.buildNextEpochRecord(e); record != nil &&
+				e.roster.FirstInterval < l.openInterval {
 				d = l.startDiagnosis(g, e, record)
 			}
 			previous = d
@@ -77,8 +78,8 @@ func (l *leader) updateDiagnoses() {
 	}
 }
 
-// carryOver returns the first record of the next epoch, or nil if d has no finding. d may be nil.
-func (d *activeDiagnosis) carryOver(next *epoch) *rpc.Diagnosis {
+// buildNextEpochRecord returns the first record of the next epoch, or nil if d has no finding. d may be nil.
+func (d *activeDiagnosis) buildNextEpochRecord(next *epoch) *rpc.Diagnosis {
 	r := d.getRecord()
 	if len(slotset.Unite(r.ListQuarantined(), r.GetSuspects(), r.GetWrongHolders())) == 0 {
 		return nil

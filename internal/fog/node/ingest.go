@@ -26,7 +26,7 @@ func (l *leader) handleUplink(u uplink) Disposition {
 	}
 	isReplayable := u.header.Type == wire.TypeSyncRequest || u.header.Type == wire.TypePoll ||
 		u.header.Type == wire.TypeNoReport
-	l.learnPath(u, disposition == Accepted && !isReplayable)
+	l.recordPath(u, disposition == Accepted && !isReplayable)
 	return disposition
 }
 

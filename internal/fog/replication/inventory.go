@@ -14,7 +14,7 @@ const maxRecordsSize = 1 << 20
 
 func listInventory(records *store.Group) []*rpc.Inventory {
 	var inventory []*rpc.Inventory
-	for _, key := range records.TableKeys() {
+	for _, key := range records.ListTableKeys() {
 		table := records.Table(key)
 		entry := &rpc.Inventory{
 			Kind: uint32(key.Kind), Epoch: uint32(key.Epoch), Interval: key.Interval,
@@ -44,7 +44,7 @@ func encodeMissingRecords(records *store.Group, inventory []*rpc.Inventory) iter
 	return func(yield func(chunk []byte, isTruncated bool) bool) {
 		var chunk []byte
 		countedSize := 0
-		for _, key := range records.TableKeys() {
+		for _, key := range records.ListTableKeys() {
 			table, heldSlots := records.Table(key), held[key]
 			for slot := range table.Slots().All() {
 				if heldSlots.Contains(slot) {

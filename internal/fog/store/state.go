@@ -81,9 +81,9 @@ func (s *State) TakeSnapshot() *Write {
 	write := &Write{Replace: true}
 	for _, neighborhood := range slices.Sorted(maps.Keys(s.groups)) {
 		group := s.groups[neighborhood]
-		for _, key := range group.TableKeys() {
+		for _, key := range group.ListTableKeys() {
 			table := group.tables[key]
-			frame := make([]byte, 0, table.count*entrySize(table.valueSize))
+			frame := make([]byte, 0, table.count*computeEntrySize(table.valueSize))
 			for slot := range table.slots.All() {
 				frame = group.appendEntry(frame, Record{TableKey: key, Slot: slot, Value: table.Get(slot)})
 			}
@@ -113,7 +113,7 @@ func (s *State) replayFrame(frame []byte) error {
 	return nil
 }
 
-func entrySize(valueSize int) int { return neighborhoodSize + recordHeaderSize + valueSize }
+func computeEntrySize(valueSize int) int { return neighborhoodSize + recordHeaderSize + valueSize }
 
 func (g *Group) appendEntry(dst []byte, record Record) []byte {
 	return record.Append(binary.BigEndian.AppendUint32(dst, g.neighborhood))
@@ -125,8 +125,8 @@ func (g *Group) Reserve(slotCount int) { g.slotCount = slotCount }
 // Table returns the table with key, or nil.
 func (g *Group) Table(key TableKey) *Table { return g.tables[key] }
 
-// TableKeys returns the keys of all tables, in ascending order.
-func (g *Group) TableKeys() []TableKey {
+// ListTableKeys returns the keys of all tables, in ascending order.
+func (g *Group) ListTableKeys() []TableKey {
 	return slices.SortedFunc(maps.Keys(g.tables), compareTableKeys)
 }
 
@@ -138,7 +138,7 @@ func (g *Group) insert(record Record) (changed bool, err error) {
 	}
 	previousCount := table.count
 	changed, err = table.put(record)
-	g.state.sizes[record.Kind] += (table.count - previousCount) * entrySize(table.valueSize)
+	g.state.sizes[record.Kind] += (table.count - previousCount) * computeEntrySize(table.valueSize)
 	return changed, err
 }
 
@@ -157,7 +157,7 @@ func (g *Group) Put(record Record) (changed bool, err error) {
 func (g *Group) DeleteTables(isObsolete func(TableKey) bool) {
 	for key, table := range g.tables {
 		if isObsolete(key) {
-			g.state.sizes[key.Kind] -= table.count * entrySize(table.valueSize)
+			g.state.sizes[key.Kind] -= table.count * computeEntrySize(table.valueSize)
 			delete(g.tables, key)
 		}
 	}

@@ -128,7 +128,7 @@ func (c *Client) AddCenterNode(
 	}
 	identity := newCenterIdentity(node.Node)
 	fmt.Fprintf(output, "Registered %s. Its files are in %s. Start it without a bootstrap.\n",
-		identity, directory.IdentityPath(identity))
+		identity, directory.GetIdentityPath(identity))
 	return nil
 }
 

@@ -77,7 +77,7 @@ func (c *Client) addFogNodes(
 	for _, node := range nodes {
 		identity := newFogIdentity(node.Node)
 		fmt.Fprintf(output, "Registered %s for substation %q. Its files are in %s.\n",
-			identity, node.Name, directory.IdentityPath(identity))
+			identity, node.Name, directory.GetIdentityPath(identity))
 	}
 	return nil
 }

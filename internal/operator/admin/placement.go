@@ -87,7 +87,7 @@ func (t Topology) placeMeshes(changes []meshChange) (warnings []string, err erro
 			})
 		}
 	}
-	if err := placement.Complete(nodes, groups); err != nil {
+	if err := placement.AddMissingReplicas(nodes, groups); err != nil {
 		return nil, err
 	}
 	for index, change := range changes {

@@ -162,7 +162,7 @@ func (p *planner) buildPlan() (*Plan, error) {
 			planErrors.Add(fmt.Errorf("neighborhood %q: %w", n.Id, err))
 		}
 		plan.Proposal.Rosters = append(plan.Proposal.Rosters, proposed)
-		if warning := proposed.DescribeFragility(); warning != "" && len(n.members) > 0 {
+		if warning := proposed.FormatSizeWarning(); warning != "" && len(n.members) > 0 {
 			plan.Warnings = append(plan.Warnings, warning)
 		}
 		if len(n.members) == 0 {

@@ -27,9 +27,9 @@ type Group struct {
 	ReplicaCount int
 }
 
-// Complete appends replicas to each group that has too few, and moves none.
+// AddMissingReplicas appends replicas to each group that has too few, and moves none.
 // groups must list the complete groups too, because they count as load.
-func Complete(nodes []Node, groups []*Group) error {
+func AddMissingReplicas(nodes []Node, groups []*Group) error {
 	indexByNumber := make(map[uint32]int, len(nodes))
 	for index, node := range nodes {
 		indexByNumber[node.Number] = index

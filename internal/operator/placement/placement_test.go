@@ -39,7 +39,7 @@ func TestCompleteSpreadsAndBalances(t *testing.T) {
 	for _, test := range []struct{ domainCount, replicaCount int }{{3, 3}, {3, 5}, {12, 3}, {12, 5}} {
 		nodes, groups := newFleet(300, test.domainCount, test.replicaCount)
 		_, original := newFleet(300, test.domainCount, test.replicaCount)
-		if err := Complete(nodes, groups); err != nil {
+		if err := AddMissingReplicas(nodes, groups); err != nil {
 			t.Fatal(err)
 		}
 		for index, group := range groups {
@@ -63,11 +63,12 @@ func TestCompleteSpreadsAndBalances(t *testing.T) {
 func TestCompleteSkipsExcludedNodes(t *testing.T) {
 	nodes := []Node{{0, "a", false}, {1, "b", true}, {2, "a", false}, {3, "c", false}}
 	group := &Group{MeterCount: 1, Replicas: []uint32{0}, ReplicaCount: 3}
-	if err := Complete(nodes, []*Group{group}); err != nil || !slices.Equal(group.Replicas, []uint32{0, 3, 2}) {
+	if err := AddMissingReplicas(nodes, []*Group{group}); err != nil ||
+		!slices.Equal(group.Replicas, []uint32{0, 3, 2}) {
 		t.Errorf("replicas are %v with error %v, expected [0 3 2]", group.Replicas, err)
 	}
 	group.ReplicaCount = 5
-	if Complete(nodes, []*Group{group}) == nil {
+	if AddMissingReplicas(nodes, []*Group{group}) == nil {
 		t.Error("five replicas were placed on three available nodes")
 	}
 	if domain, found := FindMajorityDomain([]string{"a", "c", "a"}); !found || domain != "a" {

@@ -65,8 +65,8 @@ func (d *Directory) writeCenterKeys() error {
 	}
 	return d.visitIdentities(func(identity pki.Identity) error {
 		if identity.Role == pki.RoleCenter {
-			return writeFiles(d.IdentityPath(identity), newSecretFile(secretsName, secrets), public)
+			return writeFiles(d.GetIdentityPath(identity), newSecretFile(secretsName, secrets), public)
 		}
-		return writeFiles(d.IdentityPath(identity), public)
+		return writeFiles(d.GetIdentityPath(identity), public)
 	})
 }

@@ -28,7 +28,7 @@ func (d *Directory) RotateCertificates(validity time.Duration) error {
 		if err != nil {
 			return err
 		}
-		return writeFiles(d.IdentityPath(identity), newSecretFile(keyName, pair.Key),
+		return writeFiles(d.GetIdentityPath(identity), newSecretFile(keyName, pair.Key),
 			newPublicFile(certificateName, pair.Certificate))
 	})
 }
@@ -77,12 +77,12 @@ func (d *Directory) writeTrustedCAs(content []byte) error {
 		return err
 	}
 	return d.visitIdentities(func(identity pki.Identity) error {
-		return writeFiles(d.IdentityPath(identity), newPublicFile(caName, content))
+		return writeFiles(d.GetIdentityPath(identity), newPublicFile(caName, content))
 	})
 }
 
 func (d *Directory) loadCertificate(identity pki.Identity) (*x509.Certificate, error) {
-	path := filepath.Join(d.IdentityPath(identity), certificateName)
+	path := filepath.Join(d.GetIdentityPath(identity), certificateName)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

@@ -30,33 +30,33 @@ const (
 	substationName  = "substation.yaml"
 )
 
-// DeploymentPath returns the path of the public deployment file.
-func (d *Directory) DeploymentPath() string { return filepath.Join(d.Path, deploymentName) }
+// GetDeploymentPath returns the path of the public deployment file.
+func (d *Directory) GetDeploymentPath() string { return filepath.Join(d.Path, deploymentName) }
 
-// CAPath returns the path of the certificates that clients of the API trust.
-func (d *Directory) CAPath() string { return filepath.Join(d.Path, caName) }
+// GetCAPath returns the path of the certificates that clients of the API trust.
+func (d *Directory) GetCAPath() string { return filepath.Join(d.Path, caName) }
 
-// IdentityPath returns the subdirectory that holds all files of one identity.
-func (d *Directory) IdentityPath(identity pki.Identity) string {
+// GetIdentityPath returns the subdirectory that holds all files of one identity.
+func (d *Directory) GetIdentityPath(identity pki.Identity) string {
 	return filepath.Join(d.Path, identity.String())
 }
 
-// FogConfigPath returns the path of the file for config.LoadFog.
-func (d *Directory) FogConfigPath(node uint32) string {
+// GetFogConfigPath returns the path of the file for config.LoadFog.
+func (d *Directory) GetFogConfigPath(node uint32) string {
 	return d.configPath(pki.Identity{Role: pki.RoleFog, Node: node})
 }
 
-// CenterConfigPath returns the path of the file for config.LoadCenter.
-func (d *Directory) CenterConfigPath(node uint32) string {
+// GetCenterConfigPath returns the path of the file for config.LoadCenter.
+func (d *Directory) GetCenterConfigPath(node uint32) string {
 	return d.configPath(pki.Identity{Role: pki.RoleCenter, Node: node})
 }
 
-// OperatorConfigPath returns the path of the first operator's file for
+// GetOperatorConfigPath returns the path of the first operator's file for
 // config.LoadOperator.
-func (d *Directory) OperatorConfigPath() string {
+func (d *Directory) GetOperatorConfigPath() string {
 	return d.configPath(pki.Identity{Role: pki.RoleOperator})
 }
 
 func (d *Directory) configPath(identity pki.Identity) string {
-	return filepath.Join(d.IdentityPath(identity), configName)
+	return filepath.Join(d.GetIdentityPath(identity), configName)
 }

@@ -53,7 +53,7 @@ func (d *Directory) ListFogNodes() (nodes []FogNode, err error) {
 			continue
 		}
 		var file substationFile
-		if err := readVersionedFile(filepath.Join(d.IdentityPath(identity), substationName), &file,
+		if err := readVersionedFile(filepath.Join(d.GetIdentityPath(identity), substationName), &file,
 			&file.FormatVersion); err != nil {
 			return nil, err
 		}
@@ -80,13 +80,13 @@ func (d *Directory) RetireIdentity(identity pki.Identity) error {
 	if _, err := os.Stat(retiredPath); err == nil {
 		return nil
 	}
-	if _, err := os.Stat(d.IdentityPath(identity)); err != nil {
+	if _, err := os.Stat(d.GetIdentityPath(identity)); err != nil {
 		return fmt.Errorf("there is no node %s: %w", identity, err)
 	}
 	if err := os.MkdirAll(filepath.Dir(retiredPath), 0o700); err != nil {
 		return err
 	}
-	if err := os.Rename(d.IdentityPath(identity), retiredPath); err != nil {
+	if err := os.Rename(d.GetIdentityPath(identity), retiredPath); err != nil {
 		return err
 	}
 	return errors.Join(atomicfile.SyncDirectory(filepath.Dir(retiredPath)), atomicfile.SyncDirectory(d.Path))

@@ -29,7 +29,7 @@ func (d *Directory) AddFog(node FogNode) error {
 
 // LoadFogPublicKey returns the key under which the center registers a fog node.
 func (d *Directory) LoadFogPublicKey(node uint32) (keys.Public, error) {
-	key, err := config.LoadFogKey(filepath.Join(d.IdentityPath(pki.Identity{Role: pki.RoleFog, Node: node}),
+	key, err := config.LoadFogKey(filepath.Join(d.GetIdentityPath(pki.Identity{Role: pki.RoleFog, Node: node}),
 		secretsName))
 	if err != nil {
 		return keys.Public{}, err
@@ -60,7 +60,7 @@ func (d *Directory) createIdentity(identity pki.Identity, hosts []string, config
 	if err != nil {
 		return err
 	}
-	return atomicfile.CreateDirectory(d.IdentityPath(identity), func(temporaryPath string) error {
+	return atomicfile.CreateDirectory(d.GetIdentityPath(identity), func(temporaryPath string) error {
 		return writeFiles(temporaryPath, append(extraFiles,
 			newPublicFile(deploymentName, yamlfile.Encode(d.Deployment)),
 			newPublicFile(caName, d.trustedCAs),

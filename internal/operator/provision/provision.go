@@ -99,7 +99,7 @@ func Open(path string) (d *Directory, err error) {
 	if d.Path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
-	if d.Deployment, err = deployment.Load(d.DeploymentPath()); err != nil {
+	if d.Deployment, err = deployment.Load(d.GetDeploymentPath()); err != nil {
 		return nil, fmt.Errorf("%s is not a deployment directory: %w", path, err)
 	}
 	if d.Secrets, err = config.LoadCenterSecrets(filepath.Join(d.Path, centerSecretsName), d.Deployment); err != nil {
@@ -110,7 +110,7 @@ func Open(path string) (d *Directory, err error) {
 		return nil, err
 	}
 	d.Centers = file.Centers
-	if d.trustedCAs, err = os.ReadFile(d.CAPath()); err != nil {
+	if d.trustedCAs, err = os.ReadFile(d.GetCAPath()); err != nil {
 		return nil, err
 	}
 	issuer, err := os.ReadFile(filepath.Join(d.Path, issuerName))

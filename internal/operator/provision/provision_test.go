@@ -66,24 +66,24 @@ func TestCreateIsAtomic(t *testing.T) {
 
 func TestCenterChangesKeepEditsAndNumbers(t *testing.T) {
 	d := createDirectory(t, 1)
-	edited := strings.Replace(readText(t, d.FogConfigPath(0)), "data_directory: data",
+	edited := strings.Replace(readText(t, d.GetFogConfigPath(0)), "data_directory: data",
 		"data_directory: /srv/fog # second disk", 1)
-	requireSuccess(t, os.WriteFile(d.FogConfigPath(0), []byte(edited), 0o600))
+	requireSuccess(t, os.WriteFile(d.GetFogConfigPath(0), []byte(edited), 0o600))
 	requireSuccess(t, d.RemoveCenter(4))
 	for range 2 {
 		if node, err := d.AddCenter("center.example"); err != nil || node.Node != 5 {
 			t.Fatalf("added node %d with error %v, expected node 5", node.Node, err)
 		}
 	}
-	fog, err := config.LoadFog(d.FogConfigPath(0))
+	fog, err := config.LoadFog(d.GetFogConfigPath(0))
 	requireSuccess(t, err)
 	if !slices.Equal(fog.Centers[4:], []string{"center.example:7410"}) ||
-		!strings.Contains(readText(t, d.FogConfigPath(0)), "/srv/fog # second disk") {
-		t.Errorf("the fog node's file is:\n%s", readText(t, d.FogConfigPath(0)))
+		!strings.Contains(readText(t, d.GetFogConfigPath(0)), "/srv/fog # second disk") {
+		t.Errorf("the fog node's file is:\n%s", readText(t, d.GetFogConfigPath(0)))
 	}
-	center, err := config.LoadCenter(d.CenterConfigPath(0))
+	center, err := config.LoadCenter(d.GetCenterConfigPath(0))
 	if err != nil || len(center.Peers) != 5 || center.Peers[5] != "center.example:7410" {
-		t.Errorf("the center node's file gives error %v:\n%s", err, readText(t, d.CenterConfigPath(0)))
+		t.Errorf("the center node's file gives error %v:\n%s", err, readText(t, d.GetCenterConfigPath(0)))
 	}
 }
 
@@ -106,7 +106,7 @@ func TestConsecutiveRotationStepsTrustEachOther(t *testing.T) {
 		reopened, err := Open(d.Path)
 		requireSuccess(t, err)
 		requireSuccess(t, step(reopened))
-		center, err := config.LoadCenter(d.CenterConfigPath(1))
+		center, err := config.LoadCenter(d.GetCenterConfigPath(1))
 		requireSuccess(t, err)
 		credentials, err := center.TLS.Load()
 		requireSuccess(t, err)

@@ -30,9 +30,9 @@ func TestLoadNamesTheInvalidKey(t *testing.T) {
 		path string
 		load func(string) error
 	}{
-		"fog":    {d.FogConfigPath(0), func(path string) error { _, err := config.LoadFog(path); return err }},
-		"center": {d.CenterConfigPath(0), func(path string) error { _, err := config.LoadCenter(path); return err }},
-		"operator": {d.OperatorConfigPath(), func(path string) error {
+		"fog":    {d.GetFogConfigPath(0), func(path string) error { _, err := config.LoadFog(path); return err }},
+		"center": {d.GetCenterConfigPath(0), func(path string) error { _, err := config.LoadCenter(path); return err }},
+		"operator": {d.GetOperatorConfigPath(), func(path string) error {
 			_, err := config.LoadOperator(path)
 			return err
 		}},

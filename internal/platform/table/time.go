@@ -85,8 +85,8 @@ func parseTime(text string, location *time.Location, inferOrder func() dateOrder
 	}
 	instant := time.Date(date.Year(), date.Month(), date.Day(), clock.Hour(), clock.Minute(), clock.Second(),
 		clock.Nanosecond(), location)
-	showsClock := func(shift time.Duration) bool { return instant.Add(shift).Hour() == clock.Hour() }
-	if !showsClock(0) || showsClock(time.Hour) || showsClock(-time.Hour) {
+	matchesWallClock := func(shift time.Duration) bool { return instant.Add(shift).Hour() == clock.Hour() }
+	if !matchesWallClock(0) || matchesWallClock(time.Hour) || matchesWallClock(-time.Hour) {
 		return time.Time{}, fmt.Errorf("daylight saving in %s skips or repeats this time; add its UTC offset", location)
 	}
 	return instant, nil

@@ -48,8 +48,8 @@ func (r *Roster) CanReport(slot int) bool {
 	return slot < len(r.Members) && r.GetEpochKey(slot) != keys.Public{}
 }
 
-// EpochKeys returns GetEpochKey for each slot.
-func (r *Roster) EpochKeys() []keys.Public {
+// ListEpochKeys returns GetEpochKey for each slot.
+func (r *Roster) ListEpochKeys() []keys.Public {
 	epochKeys := make([]keys.Public, len(r.Members))
 	for slot := range epochKeys {
 		epochKeys[slot] = r.GetEpochKey(slot)

@@ -84,8 +84,8 @@ func FindEnrolled(members []Member, interval uint32) slotset.Set {
 	return enrolled
 }
 
-// CommitteeKeys returns the holders' epoch keys, by committee index.
-func (r *Roster) CommitteeKeys() []keys.Public {
+// ListCommitteeKeys returns the holders' epoch keys, by committee index.
+func (r *Roster) ListCommitteeKeys() []keys.Public {
 	committeeKeys := make([]keys.Public, len(r.Committee))
 	for index, slot := range r.Committee {
 		committeeKeys[index] = r.Members[slot].EpochKey
@@ -95,7 +95,7 @@ func (r *Roster) CommitteeKeys() []keys.Public {
 
 // SchemeParams returns the public parameters of the roster's epoch.
 func (r *Roster) SchemeParams(d *deployment.Deployment) scheme.Params {
-	return r.BuildSchemeParams(d, r.CommitteeKeys())
+	return r.BuildSchemeParams(d, r.ListCommitteeKeys())
 }
 
 // Sign validates the roster, recomputes the header's hashes and sets Signature. A new

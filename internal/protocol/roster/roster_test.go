@@ -197,7 +197,7 @@ func TestContextSeparatesEpochs(t *testing.T) {
 func TestHeaderAloneVerifiesEachPart(t *testing.T) {
 	for memberCount := 2; memberCount <= 35; memberCount++ {
 		r := buildRoster(t, buildSpec(memberCount), 0)
-		header, tree, committee := r.Header, r.BuildTree(), r.CommitteeKeys()
+		header, tree, committee := r.Header, r.BuildTree(), r.ListCommitteeKeys()
 		_, err := header.ParsePeers(r.EncodePeers())
 		requireNoError(t, errors.Join(header.VerifyCommittee(committee), err))
 		for slot, member := range r.Members {

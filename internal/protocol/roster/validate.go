@@ -57,7 +57,7 @@ func (r *Roster) finalize() error {
 	if err := r.validateContent(); err != nil {
 		return r.wrapError(err)
 	}
-	r.CommitteeHash = hashCommittee(r.CommitteeKeys())
+	r.CommitteeHash = hashCommittee(r.ListCommitteeKeys())
 	r.MembersRoot = r.BuildTree().getRoot()
 	r.MetadataHash = r.hashMetadata()
 	if r.Format != LegacyFormat {

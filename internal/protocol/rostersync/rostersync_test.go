@@ -156,11 +156,11 @@ func FuzzParseSections(f *testing.F) {
 			t.Error("the enrollment's membership does not match its length")
 		}
 		if committee, err := ParseCommittee(&r.Header, section); err == nil &&
-			!slices.Equal(committee, r.CommitteeKeys()) {
+			!slices.Equal(committee, r.ListCommitteeKeys()) {
 			t.Error("another committee was accepted")
 		}
 		if members, err := r.ParsePeers(section); err == nil {
-			if !slices.Equal(members.Keys, r.EpochKeys()) ||
+			if !slices.Equal(members.Keys, r.ListEpochKeys()) ||
 				members.CheckIncluded(r.Limits, 20, r.Enrolled(20)) != nil ||
 				members.CheckIncluded(r.Limits, 20, r.Enrolled(19)) == nil {
 				t.Error("other members were accepted")

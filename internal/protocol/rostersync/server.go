@@ -76,7 +76,7 @@ func NewServer(d *deployment.Deployment, route []byte, epochs []Epoch) (*Server,
 			Epoch:        epoch,
 			header:       header,
 			getTree:      sync.OnceValue(r.BuildTree),
-			getCommittee: sync.OnceValue(func() []byte { return encodeKeys(r.CommitteeKeys()) }),
+			getCommittee: sync.OnceValue(func() []byte { return encodeKeys(r.ListCommitteeKeys()) }),
 			getMembers:   sync.OnceValue(r.EncodePeers),
 		})
 	}

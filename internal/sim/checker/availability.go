@@ -160,9 +160,9 @@ func (h *faultHistory) listMeterFaults(
 	return faults
 }
 
-// keepsReceipts reports whether a receipted report must survive window. A receipt rests on
+// areReceiptsDurable reports whether a receipted report must survive window. A receipt rests on
 // some majority of the disks, and a leader merges another, so they may share only one.
-func (h *faultHistory) keepsReceipts(replicas []scenario.Node, window period) bool {
+func (h *faultHistory) areReceiptsDurable(replicas []scenario.Node, window period) bool {
 	damagedCount := h.countNodes(replicas, func(o outage) bool { return o.diskDamaged && o.overlaps(window) })
 	affectedCount := h.countNodes(replicas, func(o outage) bool { return o.overlaps(window) })
 	return h.hasMajority(replicas, window) && (damagedCount == 0 || 2*affectedCount < len(replicas))

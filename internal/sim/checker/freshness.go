@@ -25,10 +25,12 @@ type verdict struct {
 	violation      *record.Violation
 }
 
-// judgeFreshness checks one total against the freshness promise. A late
+// evaluateFreshness checks one total against the freshness promise. A late
 // eligible total always lowers on_time_fraction, and is also a violation if the
 // center and the share holders were available.
-func judgeFreshness(r *run, history *faultHistory, neighborhood *record.Neighborhood, result *record.Result) verdict {
+func evaluateFreshness(
+	r *run, history *faultHistory, neighborhood *record.Neighborhood, result *record.Result,
+) verdict {
 	topology := &r.topology
 	closeMs := topology.IntervalCloseMs[result.Interval]
 	window := period{closeMs, closeMs + topology.DeadlineMs}
@@ -51,7 +53,7 @@ func judgeFreshness(r *run, history *faultHistory, neighborhood *record.Neighbor
 			"withheld as %q although %d of %d readings were available",
 			result.Reason, result.AvailableCount, neighborhood.MeterCount))
 	case result.Status == record.StatusPublished && result.ReceiptedIncludedCount < result.ReceiptedCount &&
-		history.keepsReceipts(replicas, period{closeMs, observedMs}) &&
+		history.areReceiptsDurable(replicas, period{closeMs, observedMs}) &&
 		len(history.listMeterFaults(neighborhood, period{0, observedMs}, scenario.CorruptReports)) == 0:
 		v.violation = new(newViolation(result, ReceiptedReadingMissing,
 			"%d of the %d reports with a receipt by the cutoff are included",

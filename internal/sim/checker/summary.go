@@ -26,7 +26,7 @@ func summarize(r *run, history *faultHistory) record.Summary {
 	byInterval := make([][]verdict, intervalCount)
 	for index := range r.results {
 		neighborhood := &topology.Neighborhoods[index/intervalCount]
-		v := judgeFreshness(r, history, neighborhood, &r.results[index])
+		v := evaluateFreshness(r, history, neighborhood, &r.results[index])
 		violations = append(violations, v.Violations...)
 		if violation := cmp.Or(checkOutcomeTime(topology, history, neighborhood, v.Result),
 			v.violation); violation != nil {

@@ -56,9 +56,9 @@ func NewScenario(isEndless bool) (*scenario.Scenario, error) {
 	return s, s.Prepare()
 }
 
-// NewNarrator returns a function that prints each outcome, beside the sum of the
+// NewOutcomePrinter returns a function that prints each outcome, beside the sum of the
 // readings that only the simulated meters know.
-func NewNarrator(s *scenario.Scenario, output io.Writer) func(record.Total) {
+func NewOutcomePrinter(s *scenario.Scenario, output io.Writer) func(record.Total) {
 	meterIndexes, meterCounts := map[string]int{}, map[string]int{}
 	for _, n := range s.ListNeighborhoods() {
 		meterCounts[n.ID] = n.MeterCount

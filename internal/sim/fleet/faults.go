@@ -60,11 +60,11 @@ func (f *Fleet) StartFault(faultIndex int) (effects []record.MeterFault, heal fu
 			})
 		}
 	}
-	postToMeters(allTargets, func(m *simulatedMeter) {
+	enqueueForMeters(allTargets, func(m *simulatedMeter) {
 		m.faults = append(m.faults, &activeFault{fault, fault.AfterAck})
 	})
 	return effects, func() {
-		postToMeters(allTargets, func(m *simulatedMeter) {
+		enqueueForMeters(allTargets, func(m *simulatedMeter) {
 			m.faults = slices.DeleteFunc(m.faults, func(active *activeFault) bool { return active.Fault == fault })
 			m.markReadingsAvailable()
 			if fault.Action == scenario.MetersReboot && m.machine != nil {

@@ -192,7 +192,7 @@ func (f *Fleet) Enroll(r *roster.Roster, route []byte) {
 	slots[0], slots[r.Epoch] = n.meters, n.rosterSlots
 	n.slots.Store(&slots)
 	holders := n.listHolders()
-	postToMeters(n.rosterSlots, func(m *simulatedMeter) {
+	enqueueForMeters(n.rosterSlots, func(m *simulatedMeter) {
 		m.untilInterval = members[m].Until
 		if m.route == nil {
 			m.route, m.fromInterval = route, members[m].From
@@ -204,7 +204,7 @@ func (f *Fleet) Enroll(r *roster.Roster, route []byte) {
 // UpdateRoutes gives each meter its neighborhood's route, without the use of the radio.
 func (f *Fleet) UpdateRoutes(routes map[uint32][]byte) {
 	for number, n := range f.neighborhoods {
-		postToMeters((*n.slots.Load())[0], func(m *simulatedMeter) {
+		enqueueForMeters((*n.slots.Load())[0], func(m *simulatedMeter) {
 			m.route = routes[number]
 			m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
 				return cmp.Or(machine.UpdateRoute(m.route), machine.Tick(now, output))
@@ -221,14 +221,14 @@ func (n *neighborhood) listHolders() []*simulatedMeter {
 	return holders
 }
 
-// postToMeters runs action for each meter on its shard's goroutine.
-func postToMeters(meters []*simulatedMeter, action func(*simulatedMeter)) {
+// enqueueForMeters runs action for each meter on its shard's goroutine.
+func enqueueForMeters(meters []*simulatedMeter, action func(*simulatedMeter)) {
 	byShard := map[*shard][]*simulatedMeter{}
 	for _, m := range meters {
 		byShard[m.shard] = append(byShard[m.shard], m)
 	}
 	for s, shardMeters := range byShard {
-		s.postCommand(func() {
+		s.enqueueCommand(func() {
 			for _, m := range shardMeters {
 				action(m)
 			}
@@ -265,7 +265,7 @@ func (f *Fleet) getCloseTime(interval int) time.Duration {
 func (f *Fleet) StartReadings(clockOffset time.Duration) {
 	f.clockStep.Store(int64(clockOffset - f.ClockOffset))
 	for _, s := range f.shards {
-		s.postCommand(func() { s.scheduleInterval(0) })
+		s.enqueueCommand(func() { s.scheduleInterval(0) })
 	}
 }
 

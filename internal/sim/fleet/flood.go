@@ -34,11 +34,11 @@ func (f *Fleet) FloodNode(ctx context.Context, node int, address netip.AddrPort,
 	limiter := rate.NewLimiter(rate.Limit(datagramsPerSecond), max(batchSize, datagramsPerSecond/50))
 	for limiter.WaitN(ctx, batchSize) == nil {
 		for range batchSize {
-			var junk []byte
+			var header []byte
 			length := random.IntN(wire.MaxDatagramSize + 200)
 			if len(served) > 0 && random.IntN(4) > 0 {
 				n := neighborhoods[served[random.IntN(len(served))]]
-				junk = wire.AppendHeader(nil, wire.Header{
+				header = wire.AppendHeader(nil, wire.Header{
 					Type: wire.Type(1 + random.IntN(int(wire.TypeSyncReply))), Neighborhood: uint32(n.Number),
 					Epoch: 1, Slot: uint16(random.IntN(n.MeterCount)),
 				})
@@ -46,7 +46,7 @@ func (f *Fleet) FloodNode(ctx context.Context, node int, address netip.AddrPort,
 			}
 			body := make([]byte, length)
 			_, _ = source.Read(body) // never fails
-			socket.Send(address, append(junk, body...))
+			socket.Send(address, append(header, body...))
 		}
 		socket.Flush()
 	}

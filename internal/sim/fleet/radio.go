@@ -56,7 +56,7 @@ func (s *shard) transmitMulticast(n *neighborhood, source netip.AddrPort, datagr
 	if sent.airtime > 0 {
 		n.mesh.addCarriedAirtime(class, sent.airtime, 0)
 	}
-	postToMeters((*n.slots.Load())[0], func(m *simulatedMeter) {
+	enqueueForMeters((*n.slots.Load())[0], func(m *simulatedMeter) {
 		m.shard.propagateDatagram(&m.shard.events, sent.endTime, func() { m.receiveDatagram(source, datagram) })
 	})
 }

@@ -85,7 +85,7 @@ func (m *simulatedMeter) finishReading(index int, isAcked bool) {
 func (f *Fleet) CountUnansweredReadings(isSettled func(neighborhoodID string, interval uint32) bool) (total int) {
 	counts := make(chan int, len(f.shards))
 	for _, s := range f.shards {
-		s.postCommand(func() {
+		s.enqueueCommand(func() {
 			count := 0
 			for _, m := range s.meters {
 				for _, reading := range m.readings {

@@ -56,7 +56,7 @@ func (s *shard) notifyLoop() {
 	}
 }
 
-func (s *shard) postCommand(command func()) {
+func (s *shard) enqueueCommand(command func()) {
 	s.mutex.Lock()
 	s.commands = append(s.commands, command)
 	s.mutex.Unlock()

@@ -12,7 +12,7 @@ const retainedIntervals = 672
 // includes the intervals outside the topology, in which no meter takes a reading.
 func (c *checker) checkOutcomeTimes() {
 	isChecked := map[totalKey]bool{}
-	for _, o := range c.listSightings() {
+	for _, o := range c.listOutcomeReads() {
 		if !isChecked[o.totalKey] && o.Status != statusPending {
 			isChecked[o.totalKey] = true
 			c.checkOutcomeTime(o)
@@ -20,31 +20,31 @@ func (c *checker) checkOutcomeTimes() {
 	}
 }
 
-// sighting is one read of an outcome, which may lack its included list.
-type sighting struct {
+// outcomeRead is one read of an outcome, which may lack its included list.
+type outcomeRead struct {
 	outcome
 	includedCount int
 }
 
-// listSightings returns all reads, the earliest first.
-func (c *checker) listSightings() (sightings []sighting) {
+// listOutcomeReads returns all reads, the earliest first.
+func (c *checker) listOutcomeReads() (reads []outcomeRead) {
 	for _, o := range slices.Concat(c.outcomes, c.otherOutcomes) {
-		sightings = append(sightings, sighting{o, len(o.Included)})
+		reads = append(reads, outcomeRead{o, len(o.Included)})
 	}
 	if c.history != nil {
 		for _, r := range c.history.Responses {
 			for _, rowIndex := range r.RowIndexes {
 				o := c.history.Rows[rowIndex].outcome
 				o.totalKey, o.ObservedMs = c.getRowKey(rowIndex), r.EndMs
-				sightings = append(sightings, sighting{o, c.history.Rows[rowIndex].IncludedCount})
+				reads = append(reads, outcomeRead{o, c.history.Rows[rowIndex].IncludedCount})
 			}
 		}
 	}
-	slices.SortStableFunc(sightings, func(a, b sighting) int { return cmp.Compare(a.ObservedMs, b.ObservedMs) })
-	return sightings
+	slices.SortStableFunc(reads, func(a, b outcomeRead) int { return cmp.Compare(a.ObservedMs, b.ObservedMs) })
+	return reads
 }
 
-func (c *checker) checkOutcomeTime(o sighting) {
+func (c *checker) checkOutcomeTime(o outcomeRead) {
 	topology, t := &c.topology, c.totalsByKey[o.totalKey]
 	closeMs := topology.IntervalCloseMs[0] + o.Interval*topology.IntervalMs
 	if t != nil {

@@ -37,7 +37,7 @@ type centerFixture struct {
 
 func openCenterFixture(t *testing.T) *centerFixture {
 	f := &centerFixture{fixture: openFixture(t), host: host.System()}
-	f.config = schemetest.Must(config.LoadCenter(f.CenterConfigPath(0)))
+	f.config = schemetest.Must(config.LoadCenter(f.GetCenterConfigPath(0)))
 	f.host.Now = func() time.Time { return f.Deployment.Timing.CloseTime(f.firstInterval + 1).Add(7 * time.Second) }
 	f.token = strings.TrimSpace(string(schemetest.Must(os.ReadFile("token.txt"))))
 	return f

@@ -59,7 +59,7 @@ func TestDeploymentAndConfigurationFiles(t *testing.T) {
 		Interval: 10 * time.Second, Cutoff: 2 * time.Second, Deadline: 5 * time.Second,
 	})
 
-	center := schemetest.Must(config.LoadCenter(f.CenterConfigPath(0)))
+	center := schemetest.Must(config.LoadCenter(f.GetCenterConfigPath(0)))
 	expected := []string{"127.0.74.10:7410", "127.0.74.10:7411", "127.0.74.10:7412"}
 	checkEqual(t, "centers.yaml", f.Centers, []provision.CenterNode{
 		{RPCAddress: expected[0], MetricsAddress: expected[1], APIAddress: expected[2]},
@@ -67,8 +67,8 @@ func TestDeploymentAndConfigurationFiles(t *testing.T) {
 	checkEqual(t, "center addresses", []string{center.RPCListen, center.MetricsListen, center.APIListen}, expected)
 	checkEqual(t, "peers", center.Peers, map[uint32]string{0: expected[0]})
 
-	fog, operator := schemetest.Must(config.LoadFog(f.FogConfigPath(0))),
-		schemetest.Must(config.LoadOperator(f.OperatorConfigPath()))
+	fog, operator := schemetest.Must(config.LoadFog(f.GetFogConfigPath(0))),
+		schemetest.Must(config.LoadOperator(f.GetOperatorConfigPath()))
 	checkEqual(t, "center lists", slices.Concat(fog.Centers, operator.Centers, operator.APIURLs), []string{
 		expected[0], expected[0], "https://" + expected[2],
 	})

@@ -30,7 +30,7 @@ func TestMeterStateAndFogLog(t *testing.T) {
 	for index, name := range []string{"elgamal", "paillier"} {
 		t.Run(name, func(t *testing.T) {
 			f := openFixture(t)
-			fog := schemetest.Must(config.LoadFog(f.FogConfigPath(0)))
+			fog := schemetest.Must(config.LoadFog(f.GetFogConfigPath(0)))
 			r, offset, included := f.rosters[index], 2+index, schemetest.NewSlotRange(0, len(meterIDs))
 			interval, group := f.firstInterval+uint32(offset), loadFogLog(t, fog).Group(r.Neighborhood)
 			epoch := schemetest.Must(schemes.NewEpoch(r.SchemeParams(f.Deployment)))
@@ -49,7 +49,7 @@ func TestMeterStateAndFogLog(t *testing.T) {
 			}
 			decrypter := schemetest.Must(epoch.NewDecrypter(scheme.CenterSecrets{
 				PaillierKey: f.Secrets.Paillier,
-				Meters:      schemetest.Must(f.Secrets.Agreement.AgreeAll(r.EpochKeys())),
+				Meters:      schemetest.Must(f.Secrets.Agreement.AgreeAll(r.ListEpochKeys())),
 				Scale:       centerlink.DeriveScaleSeed(f.Secrets.Agreement, r.ComputeContext(f.Deployment.ID)),
 			}))
 			unmasked := schemetest.Must(epoch.Unmask(interval, aggregator.Bytes(), responses))
@@ -117,7 +117,7 @@ func (f *fixture) makeShareRequest(fog *config.Fog, r *roster.Roster, slot int, 
 	request := wire.ShareRequest{
 		Interval: interval, RosterVersion: r.Version, SlotCount: len(r.Members), Included: included,
 		Authorization: centerlink.AuthorizeSet(&authorizationKey, interval,
-			centerlink.HashIncludedSet(context, r.EpochKeys(), included)),
+			centerlink.HashIncludedSet(context, r.ListEpochKeys(), included)),
 	}
 	header := wire.Header{Type: wire.TypeShareRequest, Neighborhood: r.Neighborhood, Epoch: r.Epoch, Slot: uint16(slot)}
 	return wire.AppendTag(request.Append(wire.AppendHeader(nil, header)), f.deriveLinkKey(fog, meterKey))

@@ -37,7 +37,7 @@ var attacks = []struct {
 	{"second_report_after_eviction", requestSecondReport(evictReadings), []string{"durable-eviction-mark"}},
 	{"short_interval", stepClocksThroughInterval, []string{"full-duration"}},
 	{"different_scale", grantDifferentScale, []string{"bind-scale"}},
-	{"diagnosis_at_an_interval", passOffInterval, []string{"diagnostic-input"}},
+	{"diagnosis_at_an_interval", substituteInterval, []string{"diagnostic-input"}},
 	{"confirmation_of_second_set", confirmSecondSet, []string{"confirm-same-set", "confirm-same-value"}},
 	{"proof_at_another_scale", proveAtAnotherScale, []string{"prove-own-scale"}},
 	{"proof_in_another_neighborhood", proveInAnotherNeighborhood, []string{"prove-own-report"}},

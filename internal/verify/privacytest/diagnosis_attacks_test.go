@@ -63,9 +63,9 @@ func (e *epoch) diagnoseSet(nonce uint64, set slotset.Set, reports reportSet) []
 	return responses
 }
 
-// passOffInterval diagnoses sets of 1 to 4 honest meters, at each nonce that could be taken for
+// substituteInterval diagnoses sets of 1 to 4 honest meters, at each nonce that could be taken for
 // the interval, and applies the holders' responses to the real reports.
-func passOffInterval(f *fixture) (*int64, int64) {
+func substituteInterval(f *fixture) (*int64, int64) {
 	e := f.startNeighborhood()
 	reports := e.collectReports(targetInterval)
 	for _, nonce := range []uint64{targetInterval << 32, targetInterval<<32 | 1, targetInterval} {

@@ -45,7 +45,7 @@ func (s *seizure) decryptWithPeerKeys() *int64 {
 	states := map[int][]byte{}
 	for holder, slot := range s.roster.Committee {
 		if secrets := s.listSecrets(slot, s.extractValues(slot)); slot != victimSlot && len(secrets) > 0 {
-			states[holder] = schemetest.Must(s.scheme.SetUpHolder(secrets[0], holder, s.roster.EpochKeys(), nil))
+			states[holder] = schemetest.Must(s.scheme.SetUpHolder(secrets[0], holder, s.roster.ListEpochKeys(), nil))
 		}
 	}
 	return s.decryptWithHolderStates(victimSlot, states)

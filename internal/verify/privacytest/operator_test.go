@@ -53,7 +53,7 @@ func (f *fixture) newEpoch(r *roster.Roster) *epoch {
 	e.scheme = schemetest.Must(schemes.NewEpoch(e.params))
 	_, e.center.PaillierKey = schemetest.PaillierKeys()
 	e.center.Scale = centerlink.DeriveScaleSeed(f.centerKey, e.params.Context)
-	for _, key := range r.EpochKeys() {
+	for _, key := range r.ListEpochKeys() {
 		secret, _ := f.centerKey.Agree(key) // it is zero for a slot without a key
 		e.center.Meters = append(e.center.Meters, secret)
 	}
@@ -62,7 +62,7 @@ func (f *fixture) newEpoch(r *roster.Roster) *epoch {
 	}
 	for holder, slot := range r.Committee {
 		if secrets := e.getColluderSecrets(slot); secrets.Key != nil {
-			e.colluderStates[holder] = schemetest.Must(e.scheme.SetUpHolder(secrets, holder, r.EpochKeys(), nil))
+			e.colluderStates[holder] = schemetest.Must(e.scheme.SetUpHolder(secrets, holder, r.ListEpochKeys(), nil))
 		}
 	}
 	return e
@@ -191,7 +191,7 @@ func (e *epoch) requestShares(interval uint32, set slotset.Set) []scheme.Respons
 // requestShareCount takes the colluders' responses, then asks honest holders in
 // committee order until it has responseCount.
 func (e *epoch) requestShareCount(interval uint32, set slotset.Set, responseCount int) (responses []scheme.Response) {
-	members := e.roster.EpochKeys()
+	members := e.roster.ListEpochKeys()
 	for holder := range e.roster.Committee {
 		if state := e.colluderStates[holder]; state != nil {
 			responses = append(responses, scheme.Response{

@@ -85,10 +85,10 @@ func (s *seizure) extractValues(slot int) [][]byte {
 	for _, path := range schemetest.Must(filepath.Glob(filepath.Join(s.directories[d], "*"))) {
 		content = append(content, schemetest.Must(os.ReadFile(path))...)
 	}
-	remnants := slices.DeleteFunc(slices.Clone(s.formerValues[d]), func(value []byte) bool {
+	deletedValues := slices.DeleteFunc(slices.Clone(s.formerValues[d]), func(value []byte) bool {
 		return !bytes.Contains(content, value)
 	})
-	return append(listValues(d.storage), remnants...)
+	return append(listValues(d.storage), deletedValues...)
 }
 
 // listSecrets returns the secrets of slot for each of values that ends with its epoch key.
@@ -135,7 +135,7 @@ func (s *seizure) extractHolderStates(holderCount int) map[int][]byte {
 		values := s.extractValues(slot)
 		for _, secrets := range s.listSecrets(slot, values) {
 			values = append(values,
-				schemetest.Must(s.scheme.SetUpHolder(secrets, recorded.Holder, s.roster.EpochKeys(), nil)))
+				schemetest.Must(s.scheme.SetUpHolder(secrets, recorded.Holder, s.roster.ListEpochKeys(), nil)))
 		}
 		for _, value := range values {
 			if response, _ := s.scheme.Respond(value, targetInterval, all); bytes.Equal(response, recorded.Value) {

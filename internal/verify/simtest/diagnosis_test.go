@@ -165,8 +165,8 @@ func (r *diagnosisRun) interceptBody(header wire.Header, body []byte) {
 	}
 }
 
-// darkenMeters spares the holders if only 44 of them are correct.
-func (r *diagnosisRun) darkenMeters() {
+// disconnectMeters spares the holders if only 44 of them are correct.
+func (r *diagnosisRun) disconnectMeters() {
 	for _, n := range r.operator.neighborhoods {
 		slots := slices.DeleteFunc(r.random.Perm(len(n.meters)), func(slot int) bool {
 			return r.padCount > 0 && slices.Contains(n.roster.Committee, slot)
@@ -197,7 +197,7 @@ func (r *diagnosisRun) runIntervals(template *simulation) {
 		}
 		switch {
 		case index < faultyIntervalCount-1:
-			r.darkenMeters()
+			r.disconnectMeters()
 		case index == faultyIntervalCount:
 			r.checkNamed(faulty, wrong)
 			r.isRepaired = true

@@ -44,11 +44,11 @@ func (f *fogNode) startExchange(exchange node.Exchange) {
 		s.fireOperationTrigger(operation, f)
 	}
 	// Sending is a separate event, so that a triggered fault can precede it.
-	s.scheduleAfter(time.Microsecond, f.bindCallback(call.askNextCenter))
+	s.scheduleAfter(time.Microsecond, f.bindCallback(call.sendToNextCenter))
 	s.scheduleAfter(call.hedgeDelay*time.Duration(len(s.centers)+1), f.bindCallback(func() { call.finishCall(nil) }))
 }
 
-func (c *exchangeCall) askNextCenter() {
+func (c *exchangeCall) sendToNextCenter() {
 	f, s := c.caller, c.caller.sim
 	if !c.isPending() || c.askedCount == len(s.centers) {
 		return
@@ -85,14 +85,14 @@ func (c *exchangeCall) askNextCenter() {
 	default:
 		respond(nil, errUnavailable)
 	}
-	s.scheduleAfter(c.hedgeDelay, f.bindCallback(c.askNextCenter))
+	s.scheduleAfter(c.hedgeDelay, f.bindCallback(c.sendToNextCenter))
 }
 
 func (c *exchangeCall) handleRefusal() {
 	if c.failedCount++; c.failedCount >= len(c.caller.sim.centers) {
 		c.finishCall(nil)
 	}
-	c.askNextCenter()
+	c.sendToNextCenter()
 }
 
 func (c *exchangeCall) finishCall(response *rpc.ExchangeResponse) {

@@ -155,7 +155,7 @@ func (s *simulation) drawFaultDuration() time.Duration {
 func (s *simulation) listCandidates(fault Fault) (candidates []*process) {
 	centers := s.listServers()[len(s.fogs):]
 	switch {
-	case fault == ServerClockStep && s.SparesMajority:
+	case fault == ServerClockStep && s.HasHealthyMajority:
 		// Fog node k prefers center node k.
 		return slices.Concat(s.listCandidates(FogClockStep), centers[s.Seed%2:][:(s.CenterCount-1)/2])
 	case fault == ServerClockStep:
@@ -166,10 +166,10 @@ func (s *simulation) listCandidates(fault Fault) (candidates []*process) {
 				candidates = append(candidates, &f.process)
 			}
 		}
-		if s.SparesMajority {
+		if s.HasHealthyMajority {
 			return candidates[s.Seed%2:][:s.ReplicaCount/2]
 		}
-	case s.SparesMajority:
+	case s.HasHealthyMajority:
 	case slices.Contains(centerFaults, fault):
 		return centers
 	default:

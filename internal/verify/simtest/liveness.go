@@ -43,7 +43,7 @@ func (s *simulation) findReadyTime(id totalID) time.Duration {
 // minority of the fog nodes had faults.
 func (s *simulation) checkFreshness(t *total) {
 	closeTime := s.getCloseTime(t.interval)
-	isPromised := closeTime >= s.getHealTime()+s.Timing.Deadline || s.SparesMajority ||
+	isPromised := closeTime >= s.getHealTime()+s.Timing.Deadline || s.HasHealthyMajority ||
 		s.EpisodeCount == 0 && !s.HasScriptedOutage
 	if !isPromised || t.record.Status != outcome.Published {
 		return

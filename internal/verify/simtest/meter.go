@@ -111,7 +111,7 @@ func (m *meterNode) markImpaired(until time.Duration) { m.impairedUntil = max(m.
 func (m *meterNode) scheduleReading(interval uint32) {
 	s := m.sim
 	delay := drawDuration(s.random, cmp.Or(s.Burst, s.Timing.Cutoff*2/3))
-	if drawChance(s.random, s.StragglerPercent) {
+	if drawChance(s.random, s.LateReadingPercent) {
 		delay = s.Timing.Cutoff*19/20 + drawLogDuration(s.random, s.Timing.Cutoff/64, s.Timing.Cutoff*3/4)
 	}
 	s.scheduleAt(s.getCloseTime(interval)-m.clockSkew+delay, func() {

@@ -33,18 +33,18 @@ type Plan struct {
 	// Burst is the period after the close in which readings become available. The
 	// default is two thirds of the cutoff.
 	Burst time.Duration
-	// DropoutPermille of the readings are never taken, and StragglerPercent are
+	// DropoutPermille of the readings are never taken, and LateReadingPercent are
 	// first sent around or after the cutoff.
-	DropoutPermille, StragglerPercent int
+	DropoutPermille, LateReadingPercent int
 	// RetainedLogBytes, if small, makes center nodes catch up from snapshots.
 	RetainedLogBytes int
 
 	// EpisodeCount is the number of bursts of faults, whose kinds are in Faults.
 	EpisodeCount int
 	Faults       []Fault
-	// SparesMajority confines faults to a fixed minority of the fog nodes, so that
+	// HasHealthyMajority confines faults to a fixed minority of the fog nodes, so that
 	// the freshness promise applies throughout.
-	SparesMajority bool
+	HasHealthyMajority bool
 	// HasScriptedOutage exempts a plan without episodes from the deadline, until the
 	// faults that its test schedules have healed.
 	HasScriptedOutage bool
@@ -120,7 +120,7 @@ func (p *Plan) drawMixedFaults(random *rand.Rand) {
 		p.Faults = drawSubset(random, drawElement(random, 20, 50), allFaults)
 	}
 	if p.Timing != shortTiming && len(p.Changes) == 0 && drawChance(random, 20) {
-		p.SparesMajority = true
+		p.HasHealthyMajority = true
 		p.Radio, p.Backhaul = p.Radio.removeImpairments(), p.Backhaul.removeImpairments()
 	}
 }
@@ -136,7 +136,7 @@ func (p *Plan) drawClockSteps(random *rand.Rand) {
 func (p *Plan) drawSingleFailure(random *rand.Rand) {
 	p.Timing, p.IntervalCount, p.MaxServerClockStep = longTiming, 1, maxClockStep
 	p.DropoutPermille, p.Mesh.MulticastCost = drawElement(random, 0, 50), drawElement(random, 0, 2)
-	p.EpisodeCount, p.SparesMajority, p.MaxAddedLatency = 1, true, 3*time.Second
+	p.EpisodeCount, p.HasHealthyMajority, p.MaxAddedLatency = 1, true, 3*time.Second
 	p.Faults = []Fault{
 		FogCrash, FogEmptyDisk, FogOldDisk, FogCorruptDisk, FogFullDisk, FogSlowDisk, FogPause, FogPartition,
 		FogPartition, FogPartition, ServerClockStep, ServerClockStep, ServerClockStep,
@@ -181,7 +181,7 @@ func (p *Plan) drawEnvironment(random *rand.Rand) {
 			random.IntN(8)
 	}
 	p.MaxClockSkew = drawElement(random, 0, p.Timing.Cutoff/20)
-	p.DropoutPermille, p.StragglerPercent = drawElement(random, 0, 0, 30, 100), drawElement(random, 0, 5, 10)
+	p.DropoutPermille, p.LateReadingPercent = drawElement(random, 0, 0, 30, 100), drawElement(random, 0, 5, 10)
 	// If the meters agreed with the servers on a distant time, nothing could recognize it as wrong.
 	*drawElement(random, &p.MaxServerClockStep, &p.MaxMeterClockStep) = maxClockStep
 	p.drawLinks(random, 25)

@@ -138,7 +138,7 @@ func disconnectProcess(others endpointSet) func(*process) {
 
 // newStorm darkens 8% of the meters, and applies one of choices to the leader in the first 85 s.
 func newStorm(choices ...func(*process)) []radioFault {
-	return []radioFault{darkenStormMeters, func(s *simulation, closeTime time.Duration) {
+	return []radioFault{disconnectStormMeters, func(s *simulation, closeTime time.Duration) {
 		afterClose, index := drawDuration(s.random, 85*time.Second), s.random.IntN(len(choices))
 		s.counts["leader_fault"], s.counts["fault_ms"] = index, int(afterClose.Milliseconds())
 		s.scheduleAt(closeTime+afterClose, func() {
@@ -148,11 +148,11 @@ func newStorm(choices ...func(*process)) []radioFault {
 	}}
 }
 
-var cellularFaults = []radioFault{darkenStormMeters, func(s *simulation, closeTime time.Duration) {
+var cellularFaults = []radioFault{disconnectStormMeters, func(s *simulation, closeTime time.Duration) {
 	s.scheduleAt(closeTime+40*time.Second, func() { killProcess(s.findFogLeader()) })
 }}
 
-func darkenStormMeters(s *simulation, closeTime time.Duration) {
+func disconnectStormMeters(s *simulation, closeTime time.Duration) {
 	s.scheduleAt(closeTime-3*time.Second, func() {
 		for _, n := range s.operator.neighborhoods {
 			for _, index := range s.random.Perm(len(n.meters))[:len(n.meters)*8/100] {

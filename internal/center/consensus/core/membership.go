@@ -111,7 +111,7 @@ func (c *Core) applyChange(index uint64, change *rpc.RaftMemberChange) error {
 		Confirmed: FindMember(c.membership, node).GetVoter() == (changeType == raftpb.ConfChangeAddNode),
 	}
 	// Without a durable commit index, the change would be pending after a power cut.
-	c.outputWrite(Write{HardState: c.hardState})
+	c.enqueueWrite(Write{HardState: c.hardState})
 	c.raft.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: new(toRaftID(node))})
 	c.logger.Info("the center's membership changed", "change", changeType, "member", node, "index", index)
 	return nil

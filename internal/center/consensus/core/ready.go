@@ -80,12 +80,12 @@ func (c *Core) requestWrite(request *raftpb.Message, mustSync bool) {
 		if write.Snapshot == nil && !c.isInstallingSnapshot() {
 			write.Compact = c.log.compact(c.findFollowerIndex)
 		}
-		c.outputWrite(write)
+		c.enqueueWrite(write)
 	}
 	c.runWhenDurable(func() { c.deliverResponses(request) })
 }
 
-func (c *Core) outputWrite(write Write) {
+func (c *Core) enqueueWrite(write Write) {
 	c.output.Writes = append(c.output.Writes, write)
 	c.pendingWrites = append(c.pendingWrites, pendingWrite{write: write})
 }

@@ -38,7 +38,7 @@ func (*diagnostic) VerifyReport(_ int, _ uint32, _, _, proof []byte) bool { retu
 
 func (d *diagnostic) DigestPads(secrets scheme.MeterSecrets) ([]byte, error) {
 	return d.epoch.DigestPads(secrets, func(pad *masking.Pad) ([]byte, error) {
-		return appendElements(nil, element{}.subtract(weighPad(pad, d.nonce, secrets.Slot))), nil
+		return appendElements(nil, element{}.subtract(computeWeightedPad(pad, d.nonce, secrets.Slot))), nil
 	})
 }
 
@@ -51,7 +51,7 @@ func (d *diagnostic) Respond(state []byte, slots slotset.Set) ([]byte, error) {
 	return appendElements(nil, element{}.subtract(sum)), nil
 }
 
-func weighPad(pad *masking.Pad, nonce uint64, slot int) element {
+func computeWeightedPad(pad *masking.Pad, nonce uint64, slot int) element {
 	return evaluatePad(pad, encodeNonce(nonce)).multiply(convertInt64(masking.ComputeWeight(nonce, slot)))
 }
 
@@ -60,7 +60,7 @@ func sumWeightedPads(pads masking.SlotPads, nonce uint64, slots slotset.Set) (su
 		return sum, err
 	}
 	for slot := range slots.All() {
-		sum = sum.add(weighPad(pads.Get(slot), nonce, slot))
+		sum = sum.add(computeWeightedPad(pads.Get(slot), nonce, slot))
 	}
 	return sum, nil
 }

@@ -31,9 +31,9 @@ func (proposed *ProposedRoster) GetLimits() roster.Limits {
 	return roster.Limits{MinIncluded: int(proposed.MinIncluded), MaxMissingPermille: int(proposed.MaxMissingPermille)}
 }
 
-// DescribeFragility returns a warning if a proposed roster is too small to
+// FormatSizeWarning returns a warning if a proposed roster is too small to
 // publish a total with one meter missing, or else "".
-func (proposed *ProposedRoster) DescribeFragility() string {
+func (proposed *ProposedRoster) FormatSizeWarning() string {
 	count := len(proposed.MeterIds)
 	switch required := proposed.GetLimits().CountRequired(count); {
 	case required > count:

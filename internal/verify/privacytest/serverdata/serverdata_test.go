@@ -107,9 +107,9 @@ func (s *scanner) scanContinuously(ctx context.Context, _ client.Config) error {
 	cluster, addresses := provision.Directory{Path: filepath.Join(s.directory, "cluster")}, map[string]string{}
 	for node := range uint32(3) {
 		addresses[fmt.Sprint("metrics/fog-",
-			node)] = schemetest.Must(config.LoadFog(cluster.FogConfigPath(node))).MetricsListen
+			node)] = schemetest.Must(config.LoadFog(cluster.GetFogConfigPath(node))).MetricsListen
 		addresses[fmt.Sprint("metrics/center-",
-			node)] = schemetest.Must(config.LoadCenter(cluster.CenterConfigPath(node))).MetricsListen
+			node)] = schemetest.Must(config.LoadCenter(cluster.GetCenterConfigPath(node))).MetricsListen
 	}
 	for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
 		s.scanFiles()
