@@ -49,6 +49,8 @@ type Conditions struct {
 	IsScheduled bool
 	// IsLossless means that no recent request to a live meter has gone unanswered.
 	IsLossless bool
+	// DistrustsUnicast means that the mesh has multicast, and that addresses have changed recently.
+	DistrustsUnicast bool
 	// RetryCycle is the time in which a meter that hears nothing tries every replica.
 	RetryCycle time.Duration
 
@@ -57,8 +59,9 @@ type Conditions struct {
 	LeaderSince, UpSince time.Duration
 	// GatewaySince is the last time at which requests began to go through another replica.
 	GatewaySince time.Duration
-	// ClockBehindAt is the last time at which this node's time was so far behind that it refused reports.
-	ClockBehindAt time.Duration
+	// InterruptedAt is the last time at which this node took no reports: it was paused, or its
+	// time was far behind.
+	InterruptedAt time.Duration
 	// AnsweredAt is the last time at which a meter of the mesh answered a request.
 	AnsweredAt time.Duration
 	// ReturnedAt is the last time at which a meter of the mesh that seemed absent reported.

@@ -72,7 +72,7 @@ func (c *Collection) isAbsentSince(conditions *Conditions, m *meter, since time.
 
 // isDropout reports whether m counts toward withholding.
 func (c *Collection) isDropout(conditions *Conditions, m *meter) bool {
-	if c.getReach(int(m.slot)) != ReachRequest && !conditions.hasServedRetries() {
+	if reach := c.getReach(int(m.slot)); reach != ReachRequest && !conditions.hasServedRetries(reach) {
 		return false
 	}
 	return m.refusal != RefusalNoRoster && c.isAbsentSince(conditions, m, conditions.Now-conditions.Timing.Cutoff/2)
@@ -91,13 +91,15 @@ func (c *Conditions) isLastMoment() bool {
 }
 
 func (c *Conditions) getServiceStart() time.Duration {
-	return max(c.LeaderSince, c.UpSince, c.ClockBehindAt)
+	return max(c.LeaderSince, c.UpSince, c.InterruptedAt)
 }
 
 // hasServedRetries reports whether every live meter that was not asked has retried while this
 // node was in service. Its first report may have gone to a disk that has since been lost.
-func (c *Conditions) hasServedRetries() bool {
-	if !c.IsScheduled && c.getServiceStart() <= c.CloseAt+c.Timing.SelfRetryDelay() {
+func (c *Conditions) hasServedRetries(reach Reach) bool {
+	// A meter that has answered an earlier leader's request does not retry before the deadline.
+	retriesEarly := reach == ReachRetry || !c.IsScheduled && c.LeaderSince <= c.CloseAt
+	if retriesEarly && c.getServiceStart() <= c.CloseAt+c.Timing.SelfRetryDelay() {
 		return true
 	}
 	return c.Now >= max(c.getServiceStart(), c.BacklogAt, c.CloseAt+c.Timing.Deadline)+
@@ -137,7 +139,10 @@ func (c *Conditions) getReturnDeadline() time.Duration {
 	return restartAt + c.Timing.WithholdDelay() - c.Timing.Cutoff
 }
 
-func (c *Conditions) isLinkAnswering() bool { return c.AnsweredAt >= c.Now-3*c.Timing.RadioTimeout() }
+// isLinkAnswering ignores the answers that waited in the socket while the process was paused.
+func (c *Conditions) isLinkAnswering() bool {
+	return c.AnsweredAt >= max(c.Now-3*c.Timing.RadioTimeout(), c.InterruptedAt+c.Timing.RadioTimeout())
+}
 
 // GetProbeTime returns the time from which Decide needs an answer from any meter of the
 // mesh, as evidence that the link works. It is in the far future if Decide needs none.

@@ -236,13 +236,13 @@ func (c *Collection) Advance(conditions *Conditions, loss float64) (feedback Fee
 				c.silentMulticastCount = 0
 			}
 		}
-		c.expireBatch(conditions.Now, batch, loss)
+		c.expireBatch(conditions, batch, loss)
 		return true
 	})
 	return feedback
 }
 
-func (c *Collection) expireBatch(now time.Duration, batch *Batch, loss float64) {
+func (c *Collection) expireBatch(conditions *Conditions, batch *Batch, loss float64) {
 	// The meters that answered are controls too, though the dark ones inflate their loss.
 	yield := float64(batch.answeredCount) / float64(batch.askedCount)
 	batchLoss := 1 - yield
@@ -266,8 +266,10 @@ func (c *Collection) expireBatch(now time.Duration, batch *Batch, loss float64) 
 		switch {
 		case m == nil: // another replica has supplied the report
 			continue
-		case now < batch.End+batch.Timeout:
+		case conditions.Now < batch.End+batch.Timeout:
 			m.askedAt = -never
+		case !batch.IsMulticast && conditions.DistrustsUnicast && c.silentMulticastCount < maxSilentMulticasts:
+			// The address may be stale, so only the multicast request that follows counts.
 		case batchLoss < 1:
 			m.countIgnoredRequest(max(batchLoss, loss), yield)
 			if m.refusal == RefusalNoRoster && m.falseAbsence < maxFalseAbsence {

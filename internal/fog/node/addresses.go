@@ -59,6 +59,9 @@ func (m meter) iterateAliases(yield func(meter) bool) {
 func (l *leader) recordPath(u uplink, isFresh bool) {
 	now, stored := l.node.now, u.getStoredAddress()
 	l.monitor.AddCandidate(now, u.getID())
+	if stored.IsValid() && stored.AddrPort != u.from.address {
+		l.addressesSettleAt = now + l.timing.Interval
+	}
 	if !stored.IsValid() || isFresh && !l.hasNAT && stored.AddrPort != u.from.address {
 		u.storeAddress(u.from.address)
 		stored.AddrPort = u.from.address

@@ -33,6 +33,9 @@ type leader struct {
 	contacts map[link.Meter]contact
 	probing  probing
 
+	// addressesSettleAt is one interval after the last datagram from a changed address.
+	addressesSettleAt time.Duration
+
 	meterClock link.MeterClock
 	// origin is the mesh's time at monotonic time 0, and openInterval contains that time now.
 	origin       time.Time
@@ -136,7 +139,7 @@ func (l *leader) updateTime() {
 	l.origin = l.meterClock.LimitOrigin(n.clock.origin, l.timing.RadioTimeout())
 	interval := l.timing.IntervalAt(l.origin.Add(n.now))
 	if interval > l.openInterval+1 || l.isBehindMeters() {
-		l.conditions.ClockBehindAt = n.now
+		l.conditions.InterruptedAt = n.now
 	}
 	if interval != l.openInterval {
 		l.openInterval, l.areTotalsStale = interval, true

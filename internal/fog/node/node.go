@@ -123,6 +123,11 @@ func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
 		for _, p := range n.peers {
 			p.ExtendExpiry(monotonic - n.now)
 		}
+		for _, m := range n.meshes {
+			if m.leader != nil {
+				m.leader.conditions.InterruptedAt = monotonic
+			}
+		}
 		n.center.restartWait(monotonic)
 	}
 	n.now, n.output.WakeAt = monotonic, monotonic

@@ -139,6 +139,7 @@ func (l *leader) iterateUnsettled(g *group) func(yield func(uint32) bool) {
 func (l *leader) updateConditions() {
 	n, c := l.node, &l.conditions
 	c.Timing, c.IsScheduled, c.LeaderSince = l.timing, l.isScheduled, l.since
+	c.DistrustsUnicast = l.scheduler.HasMulticast() && n.now < l.addressesSettleAt
 	c.UpSince, c.AnsweredAt = n.now-l.monitor.GetUptime(n.now), l.monitor.GetAnswerTime()
 	c.IsLossless = !l.isScheduled && l.monitor.IsLossless()
 	sealMargin := 2*l.monitor.GetTimeout() + n.getCenterTimeout()
