@@ -52,7 +52,10 @@ func (l *leader) probeMeters() {
 	if now < l.getProbeTime() {
 		return
 	}
-	delay := l.monitor.GetTimeout()
+	// Probes do not wait for airtime, and an idle link can answer faster than its nominal rate
+	// carries a round. Rounds at that timeout would book the mesh for longer than they last.
+	roundCost := 2 * link.ClockSampleCount * l.scheduler.GetCost(wire.Overhead+wire.ProbeReplySize)
+	delay := max(l.monitor.GetTimeout(), 2*l.scheduler.GetAirtime(roundCost))
 	if since, found := l.monitor.GetUnansweredSince(); found && since <= p.lastRoundAt {
 		l.rotateGateway()
 		delay = max(delay, min((now-since)/16, l.timing.MaxBackoff()/4))
