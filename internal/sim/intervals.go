@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"fogsum.example/fogsum/internal/sim/coordination"
@@ -104,7 +105,7 @@ func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage reco
 	if fenceSum, err := r.operator.sumFences(ctx); err == nil {
 		usage.LeaderChanges = new(fenceSum - r.initialFenceSum)
 	}
-	usage.Merge(r.fleet.Close())
+	r.fleet.Close()
 	usage.SetupS, usage.UnreadCenters = r.setupDuration.Seconds(), o.unreadCenters
 	return usage, errors.Join(o.writer.Close(), o.otherWriter.Close(), r.readings.Close(),
 		r.waitForOtherHosts(ctx, coordination.Finished, latestEnd.Add(r.Scenario.Timing.Interval)))
@@ -121,14 +122,21 @@ func (r *run) waitForAcks(ctx context.Context, o *observer) error {
 	return context.Cause(ctx)
 }
 
-// measureAckUsage adds to usage what the fog nodes use until wait returns.
+// measureAckUsage completes usage when wait returns, or at the next close if that is sooner:
+// from then on, the fog nodes collect an interval that is not part of the scenario.
 func (r *run) measureAckUsage(usage *record.Usage, wait func() error) error {
 	before := r.launcher.MeasureUsage()
-	err := wait()
-	after := r.launcher.MeasureUsage()
-	usage.FogAckCPUS = after.FogCPUS - before.FogCPUS
-	usage.BackhaulBytes += after.BackhaulBytes - before.BackhaulBytes
-	return err
+	measure := sync.OnceFunc(func() {
+		after := r.launcher.MeasureUsage()
+		usage.FogAckCPUS = after.FogCPUS - before.FogCPUS
+		usage.BackhaulBytes += after.BackhaulBytes - before.BackhaulBytes
+		if r.fleet != nil {
+			usage.Merge(r.fleet.MeasureUsage())
+		}
+	})
+	defer measure()
+	defer time.AfterFunc(time.Until(r.getCloseTime(r.Scenario.Intervals)), measure).Stop()
+	return wait()
 }
 
 // waitForOtherHosts is waitAtBarrier, except that the loss of a meter host does

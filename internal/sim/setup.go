@@ -149,13 +149,17 @@ func (r *run) createFleet() error {
 		return err
 	}
 	r.addCleanup(func() { _ = r.readings.Close() })
+	var ports []uint16
+	if r.saved != nil {
+		ports = r.saved.MeterPorts
+	}
 	r.fleet, err = fleet.New(fleet.Config{
 		Scenario: r.Scenario, Deployment: r.operator.config.Deployment, Neighborhoods: r.neighborhoods,
 		FirstInterval: r.plan.FirstInterval, ClockOffset: r.plan.SetupClockOffset,
-		ListenAddress: listenAddress, Readings: r.readings, Fail: r.fail,
+		ListenAddress: listenAddress, Ports: ports, Readings: r.readings, Fail: r.fail,
 	})
 	if err == nil {
-		r.addCleanup(func() { r.fleet.Close() })
+		r.addCleanup(r.fleet.Close)
 	}
 	return err
 }

@@ -25,7 +25,7 @@ import (
 
 const (
 	stateName          = "state.json"
-	stateFormatVersion = 1
+	stateFormatVersion = 2
 )
 
 type savedState struct {
@@ -35,6 +35,8 @@ type savedState struct {
 	Plan          plan
 	SimulatedTime time.Time
 	Incarnations  []uint64
+	// MeterPorts must not change, because fog nodes have stored the meters' addresses.
+	MeterPorts []uint16
 }
 
 type savedNeighborhood struct {
@@ -54,7 +56,7 @@ func (r *run) createState(ctx context.Context) error {
 		if err := r.setUp(ctx); err != nil {
 			return err
 		}
-		state := savedState{FormatVersion: stateFormatVersion, Plan: r.plan}
+		state := savedState{FormatVersion: stateFormatVersion, Plan: r.plan, MeterPorts: r.fleet.ListPorts()}
 		if state.Incarnations, err = r.operator.listIncarnations(ctx); err != nil {
 			return err
 		}
@@ -62,7 +64,8 @@ func (r *run) createState(ctx context.Context) error {
 			return err
 		}
 		r.printProgress("key setup took %.1f s and %d bytes on the radio; saving the fleet in %s",
-			r.setupDuration.Seconds(), r.fleet.Close().SetupBytes, r.StateDirectory)
+			r.setupDuration.Seconds(), r.fleet.MeasureUsage().SetupBytes, r.StateDirectory)
+		r.fleet.Close()
 		r.launcher.Close(shutdownGracePeriod)
 		state.SimulatedTime = time.Now().Add(r.plan.SetupClockOffset)
 		return errors.Join(
@@ -95,7 +98,7 @@ func (r *run) loadState() (*savedState, error) {
 		return nil, err
 	}
 	if state.FormatVersion != stateFormatVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d",
+		return nil, fmt.Errorf("%s has format version %d, expected %d: use another --state directory",
 			r.StateDirectory, state.FormatVersion, stateFormatVersion)
 	}
 	fingerprint, err := r.computeFleetFingerprint()

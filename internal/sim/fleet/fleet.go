@@ -50,7 +50,9 @@ type Config struct {
 	// ClockOffset is the initial difference between simulated and real time.
 	ClockOffset   time.Duration
 	ListenAddress netip.Addr
-	Readings      *record.Writer[record.Reading]
+	// Ports, unless nil, is the ListPorts of the fleet whose meters will be restored.
+	Ports    []uint16
+	Readings *record.Writer[record.Reading]
 	// Fail receives an error of a meter or a socket, which invalidates the run.
 	Fail func(error)
 }
@@ -117,6 +119,7 @@ func New(config Config) (*Fleet, error) {
 	const minMetersPerShard = 100
 	coreCount := runtime.GOMAXPROCS(0)
 	shardCount := max(min(coreCount, f.meterCount/minMetersPerShard), f.meterCount/maxMetersPerShard+1)
+	shardCount = cmp.Or(len(config.Ports), shardCount)
 	computingLimit, gcPercent := coreCount, largeFleetGCPercent
 	if shardCount > coreCount {
 		// Without an idle processor, an API client in this process would queue behind
@@ -269,16 +272,25 @@ func (f *Fleet) StartReadings(clockOffset time.Duration) {
 	}
 }
 
-// Close stops the meters, records their unacked readings, and returns the
-// simulator's lag and the traffic on the meter link. It may be called more than once.
-func (f *Fleet) Close() (usage record.Usage) {
-	f.stop()
-	f.running.Wait()
+// MeasureUsage returns the simulator's lag and the traffic on the meter link so far. Call it before Close.
+func (f *Fleet) MeasureUsage() (usage record.Usage) {
+	results := make(chan record.Usage, len(f.shards))
 	for _, s := range f.shards {
-		usage.Merge(s.usage)
+		s.enqueueCommand(func() { results <- s.usage })
+	}
+	for range f.shards {
+		usage.Merge(<-results)
 	}
 	for _, m := range f.meshes {
+		m.mutex.Lock()
 		usage.Airtime.Merge(m.airtime)
+		m.mutex.Unlock()
 	}
 	return usage
+}
+
+// Close stops the meters, and records their unacked readings. It may be called more than once.
+func (f *Fleet) Close() {
+	f.stop()
+	f.running.Wait()
 }

@@ -9,7 +9,7 @@ import (
 
 // GetMulticastPort returns the UDP port of this host that stands for the multicast group of a mesh.
 func (f *Fleet) GetMulticastPort(meshNumber uint32) uint16 {
-	return netip.MustParseAddrPort(f.shards[int(meshNumber)%len(f.shards)].socket.LocalAddr().String()).Port()
+	return f.shards[int(meshNumber)%len(f.shards)].getPort()
 }
 
 // routeInbound sends a fog node's datagram to the meters that its header names.

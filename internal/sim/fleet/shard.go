@@ -44,9 +44,28 @@ type shard struct {
 }
 
 func newShard(f *Fleet) (*shard, error) {
-	socket, err := loopback.ListenUnreservedUDP(f.ListenAddress)
+	socket, err := f.openShardSocket(len(f.shards))
 	random := rand.New(rand.NewPCG(uint64(f.Scenario.Seed), uint64(f.Neighborhoods[0].FirstMeter+len(f.shards))))
 	return &shard{fleet: f, socket: socket, notified: make(chan struct{}, 1), random: random}, err
+}
+
+func (f *Fleet) openShardSocket(index int) (*udp.Socket, error) {
+	if f.Ports == nil {
+		return loopback.ListenUnreservedUDP(f.ListenAddress)
+	}
+	return udp.Listen("udp4", netip.AddrPortFrom(f.ListenAddress, f.Ports[index]).String())
+}
+
+func (s *shard) getPort() uint16 {
+	return netip.MustParseAddrPort(s.socket.LocalAddr().String()).Port()
+}
+
+// ListPorts returns the value of Config.Ports that gives every meter its present address.
+func (f *Fleet) ListPorts() (ports []uint16) {
+	for _, s := range f.shards {
+		ports = append(ports, s.getPort())
+	}
+	return ports
 }
 
 func (s *shard) notifyLoop() {
