@@ -21,8 +21,8 @@ const (
 	apiPortOffset     = 2
 )
 
-// DefaultCenterCount lets the center ride out a restart while one node is down.
-const DefaultCenterCount = 5
+// DefaultCenterCount tolerates two failed nodes, and one that stays absent after all have stopped.
+const DefaultCenterCount = 6
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?$`)
 

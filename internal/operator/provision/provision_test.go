@@ -69,20 +69,20 @@ func TestCenterChangesKeepEditsAndNumbers(t *testing.T) {
 	edited := strings.Replace(readText(t, d.GetFogConfigPath(0)), "data_directory: data",
 		"data_directory: /srv/fog # second disk", 1)
 	requireSuccess(t, os.WriteFile(d.GetFogConfigPath(0), []byte(edited), 0o600))
-	requireSuccess(t, d.RemoveCenter(4))
+	requireSuccess(t, d.RemoveCenter(5))
 	for range 2 {
-		if node, err := d.AddCenter("center.example"); err != nil || node.Node != 5 {
-			t.Fatalf("added node %d with error %v, expected node 5", node.Node, err)
+		if node, err := d.AddCenter("center.example"); err != nil || node.Node != 6 {
+			t.Fatalf("added node %d with error %v, expected node 6", node.Node, err)
 		}
 	}
 	fog, err := config.LoadFog(d.GetFogConfigPath(0))
 	requireSuccess(t, err)
-	if !slices.Equal(fog.Centers[4:], []string{"center.example:7410"}) ||
+	if !slices.Equal(fog.Centers[5:], []string{"center.example:7410"}) ||
 		!strings.Contains(readText(t, d.GetFogConfigPath(0)), "/srv/fog # second disk") {
 		t.Errorf("the fog node's file is:\n%s", readText(t, d.GetFogConfigPath(0)))
 	}
 	center, err := config.LoadCenter(d.GetCenterConfigPath(0))
-	if err != nil || len(center.Peers) != 5 || center.Peers[5] != "center.example:7410" {
+	if err != nil || len(center.Peers) != 6 || center.Peers[6] != "center.example:7410" {
 		t.Errorf("the center node's file gives error %v:\n%s", err, readText(t, d.GetCenterConfigPath(0)))
 	}
 }
