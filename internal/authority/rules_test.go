@@ -45,6 +45,35 @@ func TestRetiredMeterStaysRetired(t *testing.T) {
 		`exception retired:large (meters that were retired: 1, such as "large-1"): "site inspection"`)
 }
 
+func TestMeterThatIsMovedAndThenRemovedIsRetired(t *testing.T) {
+	for _, destination := range []string{"large", "small"} {
+		t.Run(destination, func(t *testing.T) {
+			f := newFixture(t)
+			f.applyExceptionally(f.proposeChanges("move,large-1,small"), "peers:small")
+			f.now = f.now.Add(2 * day)
+			f.applyExceptionally(f.proposeChanges("retire,large-1"), "size:small")
+			f.now = f.now.Add(400 * day)
+			f.applyProposal(f.proposeRotation())
+			expected := []string{"retired:" + destination}
+			if destination == "large" {
+				expected = append(expected, "peers:large")
+			}
+			f.requireRefusal(f.proposeChanges("add,large-1,"+destination), expected...)
+		})
+	}
+}
+
+// The enrollment at the destination never begins, so the end of the former one retires the meter.
+func TestMeterThatIsRemovedAsItsMoveTakesEffectIsRetired(t *testing.T) {
+	f := newFixture(t)
+	f.applyExceptionally(f.scheduleLater(f.proposeChanges, "move,large-1,small"), "peers:small")
+	f.now = f.now.Add(-3 * time.Hour) // Both proposals then take effect in the same interval.
+	f.applyExceptionally(f.scheduleLater(f.proposeChanges, "retire,large-1"), "size:small")
+	f.now = f.now.Add(400 * day)
+	f.applyProposal(f.proposeRotation())
+	f.requireRefusal(f.proposeChanges("add,large-1,large"), "retired:large", "peers:large")
+}
+
 func TestRetirementCanBeUndoneUntilItTakesEffect(t *testing.T) {
 	f := newFixture(t)
 	_, _, err := f.signProposal(f.proposeChanges("swap,new,,large-1"))

@@ -31,8 +31,13 @@ sleep 42
 export_totals after.jsonl
 fogsum verify --deployment deployment/deployment.yaml before.jsonl after.jsonl
 if fogsum verify --deployment before.yaml after.jsonl; then exit 1; fi
+`))
+	totals, lastInterval := t.indexExport("after.jsonl")
+	t.checkClientVerification("before.yaml", totals[totalKey{"oak", t.readEffectiveInterval("oak.proposal")}],
+		totals[totalKey{"oak", lastInterval}])
 
-# Keys that no center node has can be neither used nor made the only valid ones.
+	// Keys that no center node has can be neither used nor made the only valid ones.
+	t.Log(t.runOperatorScript(`
 fogsum center rotate-keys
 fogsum center revoke-keys 2>&1 | grep 'still use previous keys'
 fogsum roster rotate --all --from 1h --output early.proposal
@@ -41,14 +46,13 @@ fogsum-trial restart center-0
 fogsum roster apply early.signed 2>&1 | grep 'center-[12] lacks the keys of serial 2'
 fogsum-trial stop
 `))
-	totals, lastInterval := t.indexExport("after.jsonl")
 	before := schemetest.Must(deployment.Load(filepath.Join(t.directory, "before.yaml"))).GetCenterKeys()
 	firstIntervals := map[string]uint32{
 		"elm": t.readEffectiveInterval("deployment/initial.proposal"), "oak": t.readEffectiveInterval("oak.proposal"),
 	}
 	var schemes []scheme.ID
-	for _, encoded := range schemetest.Must(enrollment.ReadSignedFiles([]string{filepath.Join(t.directory,
-		"keys.signed")})).Rosters {
+	signed := schemetest.Must(enrollment.ReadSignedFiles([]string{filepath.Join(t.directory, "keys.signed")}))
+	for _, encoded := range signed.Rosters {
 		r := schemetest.Must(roster.Parse(encoded))
 		schemes = append(schemes, r.Scheme)
 		if r.Certificate.Serial != 2 || r.Center.Signing == before.Signing || r.Center.Agreement == before.Agreement ||

@@ -18,8 +18,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-// epilogue runs after the manual's commands, with their variables.
-const epilogue = `
+// finalCommands runs after the manual's commands, with their variables.
+const finalCommands = `
 sleep 18
 end_time=$(date -u -d "@$((EPOCHSECONDS / 6 * 6))" +%FT%TZ)
 for attempt in {1..60}; do
@@ -36,7 +36,7 @@ if FOGSUM_TOKEN=$revoked_token fogsum totals; then exit 1; fi
 
 func TestManual(test *testing.T) {
 	t := newTrial(test)
-	output := t.runScript(t.extractCommands("operations.md") + epilogue)
+	output := t.runScript(t.extractCommands("operations.md") + finalCommands)
 	t.Log(output)
 	for _, expected := range []string{
 		`neighborhood "elm": version 2 amends epoch 1 `,
@@ -48,18 +48,15 @@ func TestManual(test *testing.T) {
 		`Missing: .*elm-9`,
 		`Outcomes imported: [1-9]`,
 		`Rosters applied: 0, already present: 2`,
-		`center-0 +ready.*\ncenter-2 +ready.*\n.*\n.*\ncenter-5 +ready.*\nfog-1 +up.*\nfog-3 +up.*north.*\nfog-4 +up.*west`,
+		`center-0 +ready.*\ncenter-2 +ready.*\n.*\n.*\ncenter-5 +ready.*\n` +
+			`fog-1 +up.*\nfog-3 +up.*north.*\nfog-4 +up.*west`,
 	} {
 		if !regexp.MustCompile(expected).MatchString(output) {
 			t.Errorf("the output has no match for %q", expected)
 		}
 	}
-	directory, err := provision.Open(filepath.Join(t.directory, "deployment"))
-	if err != nil {
-		t.Fatal(err)
-	}
 	t.checkTotals()
-	t.checkAlertMetrics(directory)
+	t.checkAlertMetrics(t.openDeployment())
 	t.runScript("fogsum-trial stop")
 }
 

@@ -108,8 +108,8 @@ func (t *trial) readFile(path string) []byte {
 
 // extractCommands returns the shell blocks of a page of the manual as one script.
 func (t *trial) extractCommands(page string) (script string) {
-	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(t.readFile(repositoryRoot+
-		"/docs/"+page), -1) {
+	content := t.readFile(repositoryRoot + "/docs/" + page)
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(content, -1) {
 		script += string(match[1])
 	}
 	return script
