@@ -153,6 +153,14 @@ linters:
             - pkg: fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc
             - pkg: github.com/cockroachdb
             - pkg: google.golang.org/grpc
+        # The ledger cannot open a socket.
+        ledger-state-machine:
+          list-mode: lax
+          files:
+            - "${base-path}/internal/center/ledger/**"
+            - "!$test"
+          deny: [{pkg: net}]
+          allow: [net/netip]
         # The operator holds no authority code.
         operator:
           list-mode: lax

@@ -15,11 +15,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
-const (
-	// clockPollPeriod bounds the time in which a corrected clock takes effect.
-	clockPollPeriod       = time.Second
-	clockMembershipPeriod = 250 * time.Millisecond
-)
+// clockPollPeriod bounds the time in which a corrected clock takes effect.
+const clockPollPeriod = time.Second
 
 // clockServer serves the other center nodes.
 type clockServer struct {

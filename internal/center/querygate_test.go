@@ -12,7 +12,7 @@ func TestQueryGatePausesOnlyDuringABurst(t *testing.T) {
 		operationsPerPeriod              int
 		loadDuration, minPause, maxPause time.Duration
 	}{
-		"calm":           {3, time.Minute, 0, 0},
+		"light load":     {3, time.Minute, 0, 0},
 		"burst":          {60, time.Second, time.Second - 5*period, time.Second + 2*pauseStep},
 		"sustained load": {60, time.Minute, 2 * time.Second, 3 * time.Second},
 	} {

@@ -3,8 +3,8 @@ package ledger
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"net/netip"
+	"regexp"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,6 +35,9 @@ func parseUDPAddress(name, text string) (netip.AddrPort, error) {
 	return address, nil
 }
 
+// hostPortPattern is the syntax of net.SplitHostPort. The ledger imports no package that opens sockets.
+var hostPortPattern = regexp.MustCompile(`^(\[[^\[\]]*\]|[^:\[\]]*):[^:\[\]]*$`)
+
 func validateFogNode(definition *rpc.FogNode) error {
 	if err := validateOptionalName(definition.Name); err != nil {
 		return fmt.Errorf("name: %w", err)
@@ -42,8 +45,8 @@ func validateFogNode(definition *rpc.FogNode) error {
 	if err := validateOptionalName(definition.FailureDomain); err != nil {
 		return fmt.Errorf("failure_domain: %w", err)
 	}
-	if _, _, err := net.SplitHostPort(definition.RpcAddress); err != nil {
-		return fmt.Errorf("rpc_address: %w", err)
+	if !hostPortPattern.MatchString(definition.RpcAddress) {
+		return fmt.Errorf("rpc_address is %.100q, expected HOST:PORT", definition.RpcAddress)
 	}
 	_, err := ParseEndpoint(definition)
 	return err

@@ -56,10 +56,16 @@ func (d *Download) HasReceivedChunk() bool { return d.receivedCount > 0 }
 
 // HasRequest reports whether AppendRequest may be called.
 func (d *Download) HasRequest() bool {
-	for d.received.Contains(d.nextChunk) || d.findRequest(d.nextChunk) >= 0 {
-		d.nextChunk++
+	return len(d.inFlight) < d.window && d.findMissingChunk() < d.chunkCount
+}
+
+// findMissingChunk returns the first chunk from nextChunk that is neither received nor requested.
+func (d *Download) findMissingChunk() int {
+	chunk := d.nextChunk
+	for d.received.Contains(chunk) || d.findRequest(chunk) >= 0 {
+		chunk++
 	}
-	return d.nextChunk < d.chunkCount && len(d.inFlight) < d.window
+	return chunk
 }
 
 func (d *Download) findRequest(chunk int) int {
@@ -68,6 +74,7 @@ func (d *Download) findRequest(chunk int) int {
 
 // AppendRequest appends the body of the request for the next missing chunk.
 func (d *Download) AppendRequest(dst []byte, meter keys.Public) []byte {
+	d.nextChunk = d.findMissingChunk()
 	address := chunkAddress{section: d.section, id: d.id, offset: uint32(d.prefixSize + d.nextChunk*ChunkSize)}
 	d.inFlight = append(d.inFlight, request{chunk: d.nextChunk, receivedCount: d.receivedCount})
 	return append(address.append(append(dst, meter[:]...)), d.payload...)

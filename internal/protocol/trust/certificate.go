@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// MaxCertificateSize is the length in bytes of the longest encoded Certificate.
-	MaxCertificateSize = certificatePrefixSize + MaxRootKeyCount*rootSignatureSize
-
 	certificateFormatVersion = 1
 	// The prefix is the format version, Serial, NotAfter, Key and the signature count.
 	certificatePrefixSize = 1 + 4 + 8 + ed25519.PublicKeySize + 1

@@ -134,7 +134,11 @@ func (c *Core) Tick() {
 
 // Step processes a message from an authenticated peer.
 func (c *Core) Step(m Message) {
-	if m.From == c.node || !c.checkCluster(m) {
+	if m.From == c.node {
+		return
+	}
+	if c.isForeignCluster(m.Cluster) {
+		c.logForeignCluster(m.From, m.Cluster)
 		return
 	}
 	switch {
@@ -191,15 +195,11 @@ func (c *Core) stepLibrary(m *raftpb.Message) {
 	}
 }
 
-// checkCluster rejects a message from another history, such as that of a node
+// isForeignCluster reports whether cluster is another history, such as that of a node
 // whose disk predates a restore.
-func (c *Core) checkCluster(m Message) bool {
-	cluster := c.getJoinedMembership().GetCluster()
-	if m.Cluster == cluster || m.Cluster == 0 || cluster == 0 {
-		return true
-	}
-	c.logForeignCluster(m.From, m.Cluster)
-	return false
+func (c *Core) isForeignCluster(cluster uint64) bool {
+	joined := c.getJoinedMembership().GetCluster()
+	return cluster != joined && cluster != 0 && joined != 0
 }
 
 func (c *Core) logForeignCluster(peer uint32, cluster uint64) {
