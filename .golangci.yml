@@ -8,6 +8,7 @@ linters:
     - durationcheck
     - errorlint
     - intrange
+    - lll
     - misspell
     - nolintlint
     - revive
@@ -179,6 +180,9 @@ linters:
             - fogsum.example/fogsum/internal/protocol
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
+    lll:
+      line-length: 120
+      tab-width: 4
     nolintlint:
       require-explanation: true
       require-specific: true

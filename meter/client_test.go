@@ -80,7 +80,8 @@ func TestProcessReportsValidLinesAndRefusesTheOthers(t *testing.T) {
 	runProcess, starts := startSocketGroup(t), listRecentStarts()
 	events, err := runProcess("",
 		fmt.Sprintf(
-			"interval_start,wh\n%[1]s,54321,900\n%[1]s,54322\n%[2]s,8388609\n%[2]s,1,2.5\n\n%[3]s,-7,900\r\nx\n%[2]s,1\n", starts[:]...))
+			"interval_start,wh\n%[1]s,54321,900\n%[1]s,54322\n%[2]s,8388609\n%[2]s,1,2.5\n\n"+
+				"%[3]s,-7,900\r\nx\n%[2]s,1\n", starts[:]...))
 	if err == nil || strings.Count(events, `"acked"`) != 2 || strings.Contains(events, "5432") {
 		t.Errorf("error is %v, expected a refusal, two acks and no reading in:\n%s", err, events)
 	}

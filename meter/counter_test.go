@@ -35,8 +35,8 @@ func TestCounterRefusesEveryObsoleteCopy(t *testing.T) {
 	random, refusalCount, openCount := rand.New(rand.NewPCG(1, 2)), 0, 0
 	counter := &interruptedCounter{value: 77, storage: meter.NewMemoryStorage()}
 	observed := []byte{0}
-	requireNoError(requireValue(meter.BindCounter(counter.storage,
-		counter)).Commit(meter.Entry{Key: 1, Value: observed}))
+	rebound := requireValue(meter.BindCounter(counter.storage, counter))
+	requireNoError(rebound.Commit(meter.Entry{Key: 1, Value: observed}))
 	counter.random, counter.copies = random, counter.copies[len(counter.copies)-1:]
 	for range 50_000 {
 		age := random.IntN(min(len(counter.copies), 5))

@@ -90,8 +90,8 @@ func TestMeterRecoversFromAnyClock(t *testing.T) {
 				n.runUntil(firstInterval, 0)
 				d.skew = test.skew
 				for range test.readingCount {
-					if err := d.recordReading(d.makeReading(n.timing.IntervalAt(d.getTime().Wall) - 1)); !errors.Is(err,
-						meter.ErrFuture) {
+					err := d.recordReading(d.makeReading(n.timing.IntervalAt(d.getTime().Wall) - 1))
+					if !errors.Is(err, meter.ErrFuture) {
 						d.checkError(err)
 					}
 					n.runFor(n.timing.Interval)
@@ -119,8 +119,8 @@ func TestExtremeClockValuesChangeNothingDurable(t *testing.T) {
 	} {
 		now := meter.Time{Wall: wall, Monotonic: n.elapsed}
 		d.checkError(d.Tick(now, &meter.Output{}))
-		if err := d.Record(now, d.makeReading(n.timing.IntervalAt(wall)), &meter.Output{}); !errors.Is(err,
-			meter.ErrFuture) {
+		err := d.Record(now, d.makeReading(n.timing.IntervalAt(wall)), &meter.Output{})
+		if !errors.Is(err, meter.ErrFuture) {
 			d.checkError(err)
 		}
 	}

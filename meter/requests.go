@@ -70,8 +70,8 @@ func (m *Meter) answerRequests(now Time, n *neighborhood, out *Output) {
 		} else if request.refusal.Type != 0 {
 			noReport := wire.NoReport{Interval: request.interval, AwaitsRoster: isPending && n.sync != nil}
 			untagged := noReport.Append(startDatagram(request.refusal, 1))
-			out.Datagrams, request.refusal = append(out.Datagrams, m.finishDatagram(n, int(n.leader), untagged)),
-				wire.Header{}
+			out.Datagrams = append(out.Datagrams, m.finishDatagram(n, int(n.leader), untagged))
+			request.refusal = wire.Header{}
 		}
 	}
 }

@@ -42,8 +42,8 @@ func main() {
 	for slot := range readings {
 		readings[slot] = random.Int64N(8000) - 2000
 	}
-	committee, allPeers := newSketch(source, readings, masks, committeeSize),
-		newSketch(source, readings, masks, meterCount)
+	committee := newSketch(source, readings, masks, committeeSize)
+	allPeers := newSketch(source, readings, masks, meterCount)
 
 	fmt.Println("Recovery bytes for 500 meters: no loss, and exactly the threshold of holders is asked.")
 	fmt.Println("| Missing | All peers hold | 64 hold | 64 hold, batched | fogsum |\n| --- | --- | --- | --- | --- |")

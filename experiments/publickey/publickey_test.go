@@ -45,8 +45,8 @@ func (f *fixture) checkTotal(tb testing.TB) {
 	}
 	included, expected := schemetest.NewSlotRange(0, len(f.Meters)), int64(len(f.Meters))*testReadingWh
 	unmasked := schemetest.Must(f.Unmask(testInterval, aggregate, f.CollectResponses(testInterval, included)))
-	if total, err := f.Decrypt(testInterval, included, schemetest.Must(Decrypt(f.privateKey, nonceSum, unmasked)),
-		0); err != nil || total != expected {
+	total, err := f.Decrypt(testInterval, included, schemetest.Must(Decrypt(f.privateKey, nonceSum, unmasked)), 0)
+	if err != nil || total != expected {
 		tb.Errorf("total = %d, %v, expected %d", total, err, expected)
 	}
 }

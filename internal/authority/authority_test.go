@@ -68,8 +68,8 @@ func TestReviewNotes(t *testing.T) {
 
 func TestSummaryFitsOnAScreen(t *testing.T) {
 	f := newFixture(t)
-	_, output, err := f.signProposal(f.proposeChanges(slices.Concat(repeatRow(100, "add,m%d,n%[1]d,,f,s2"),
-		repeatRow(100, "add,fake-%d,x%[1]d,,f,s2"))...))
+	rows := slices.Concat(repeatRow(100, "add,m%d,n%[1]d,,f,s2"), repeatRow(100, "add,fake-%d,x%[1]d,,f,s2"))
+	_, output, err := f.signProposal(f.proposeChanges(rows...))
 	f.requireText(err, "violations: 200")
 	_, summary, _ := strings.Cut(output, "\nProposal ")
 	f.requireText(summary, "Needs a decision: registry 100, size 100")

@@ -48,8 +48,8 @@ func ReadCertificateRequest(path string) (*CertificateRequest, error) {
 		return nil, err
 	}
 	certificate, _, err := trust.CutCertificate(file.Certificate)
-	if err = cmp.Or(yamlfile.CheckVersion(file.FormatVersion, certificateFormatVersion), file.Root.Validate(),
-		err); err != nil {
+	err = cmp.Or(yamlfile.CheckVersion(file.FormatVersion, certificateFormatVersion), file.Root.Validate(), err)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return &CertificateRequest{Root: file.Root, Certificate: certificate}, nil

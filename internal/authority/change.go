@@ -56,8 +56,8 @@ func (c *change) compareMembers() (err error) {
 			"of the authority's directory", c.proposed.BaseVersion, c.spec.Version-1)
 	}
 	c.history = c.review.advanceHistory(c.proposed.Neighborhood, c.proposed.BaseVersion)
-	c.added, c.removed = roster.SubtractMembers(c.spec.Members, remaining),
-		roster.SubtractMembers(remaining, c.spec.Members)
+	c.added = roster.SubtractMembers(c.spec.Members, remaining)
+	c.removed = roster.SubtractMembers(remaining, c.spec.Members)
 	c.finalMembers = c.spec.Members
 	c.rebaseOnSchedule()
 	c.isLeaving = map[keys.Public]bool{}

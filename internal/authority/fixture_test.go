@@ -69,8 +69,8 @@ func newEmptyFixture(tb testing.TB) *fixture {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := newEmptyFixture(t)
-	f.applyProposal(f.proposeChanges(slices.Concat(repeatRow(200, "add,large-%d,large,,f,s0"),
-		repeatRow(12, "add,small-%d,small,,f,s1"))...), "size:small")
+	rows := slices.Concat(repeatRow(200, "add,large-%d,large,,f,s0"), repeatRow(12, "add,small-%d,small,,f,s1"))
+	f.applyProposal(f.proposeChanges(rows...), "size:small")
 	return f
 }
 
@@ -171,8 +171,8 @@ func (f *fixture) planChanges(rows ...string) (*enrollment.Plan, error) {
 func (f *fixture) advanceOptions() enrollment.Options {
 	f.now = f.now.Add(3 * time.Hour)
 	from, timing := f.now.Add(2*time.Hour+f.extraLead), f.fleet.Deployment.Timing
-	f.options.EffectiveInterval, f.options.ExpiryInterval = timing.IntervalAt(from),
-		timing.IntervalAt(from.Add(roster.MaxEpochLength))
+	f.options.EffectiveInterval = timing.IntervalAt(from)
+	f.options.ExpiryInterval = timing.IntervalAt(from.Add(roster.MaxEpochLength))
 	return f.options
 }
 

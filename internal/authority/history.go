@@ -90,8 +90,8 @@ func (c *change) updateRegistry() {
 			Neighborhood: c.spec.Neighborhood, JoinVersion: uint32(c.next.Version), FromInterval: c.spec.FirstInterval,
 		}
 		if c.next.IsClosing() {
-			meter.Current.UntilInterval, meter.Current.LiveUntilInterval = c.next.FirstInterval,
-				c.history.LiveUntilInterval
+			meter.Current.UntilInterval = c.next.FirstInterval
+			meter.Current.LiveUntilInterval = c.history.LiveUntilInterval
 		}
 	}
 	// A roster that supersedes a scheduled one can bring a join forward.

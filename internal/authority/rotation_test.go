@@ -66,8 +66,8 @@ func TestMissedRotationIsProposedAtOnce(t *testing.T) {
 func TestRotationWaitsForNinetyPercentOfTheKeys(t *testing.T) {
 	f := newFixture(t)
 	f.darkIDs = repeatRow(21, "large-%d")
-	if _, err := enrollment.PlanRotation(f.fleet, []string{"large"}, f.advanceOptions()); !errors.Is(err,
-		roster.ErrTooFewKeys) {
+	_, err := enrollment.PlanRotation(f.fleet, []string{"large"}, f.advanceOptions())
+	if !errors.Is(err, roster.ErrTooFewKeys) {
 		t.Errorf("error is %v, expected ErrTooFewKeys", err)
 	}
 	plan := f.planRenewal(31)

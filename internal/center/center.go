@@ -104,8 +104,8 @@ func runService(
 	}
 	defer apiListener.Close()
 
-	if serviceConfig.SecretCache, err = secretcache.New(h.FS, c.DataDirectory, c.Secrets.Agreement,
-		logger); err != nil {
+	serviceConfig.SecretCache, err = secretcache.New(h.FS, c.DataDirectory, c.Secrets.Agreement, logger)
+	if err != nil {
 		return err
 	}
 	serviceConfig.Clock, serviceConfig.Node = newClock(h), c.Node

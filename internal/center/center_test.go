@@ -179,8 +179,8 @@ func TestOverloadIsBoundedAndStillPublishes(t *testing.T) {
 	for range cap(c.workers) {
 		c.workers <- struct{}{}
 	}
-	fog, errs := rpcgrpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog})),
-		make(chan error, maxExchangesPerFogNode+1)
+	fog := rpcgrpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog}))
+	errs := make(chan error, maxExchangesPerFogNode+1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	for range cap(errs) {
 		go func() {

@@ -182,8 +182,8 @@ func (c *cluster) storeHistory() {
 	for _, nodeConfig := range c.configs {
 		machine := ledger.New(outcome.Signer{Deployment: c.Deployment, Key: c.Secrets.Signing})
 		raftNode := schemetest.Must(consensus.Open(newConsensusConfig(nodeConfig, c.newHost(), nil), machine))
-		server, listener := schemetest.Must(transport.NewServer(nodeConfig.TLS)),
-			schemetest.Must(net.Listen("tcp", nodeConfig.RPCListen))
+		server := schemetest.Must(transport.NewServer(nodeConfig.TLS))
+		listener := schemetest.Must(net.Listen("tcp", nodeConfig.RPCListen))
 		raftNode.Register(server)
 		nodes.Go(func() error { return server.Serve(listener) })
 		nodes.Go(func() error {
@@ -215,8 +215,8 @@ func (c *cluster) storeHistory() {
 // signatures are random bytes, which are as incompressible as real ones.
 func (c *cluster) encodeHistoryInterval(interval uint32) []byte {
 	source := rand.NewChaCha8([32]byte{byte(interval), byte(interval >> 8)})
-	settledAt, allSlots := c.Deployment.Timing.CloseTime(interval).Add(c.Deployment.Timing.Cutoff),
-		schemetest.NewSlotRange(0, burstMeterCount)
+	settledAt := c.Deployment.Timing.CloseTime(interval).Add(c.Deployment.Timing.Cutoff)
+	allSlots := schemetest.NewSlotRange(0, burstMeterCount)
 	request := &ledgerpb.ImportOutcomes{}
 	for number := range uint32(historyNeighborhoodCount) {
 		slots := slices.Clone(allSlots)

@@ -44,8 +44,8 @@ func newInjector(r *run) (i *injector, err error) {
 	if i.nodeFaults, err = record.NewWriter[record.Fault](r.recordDirectory, record.FaultsFile, false); err != nil {
 		return nil, err
 	}
-	if i.meterFaults, err = record.NewWriter[record.MeterFault](r.recordDirectory, record.MeterFaultsFile,
-		false); err != nil {
+	i.meterFaults, err = record.NewWriter[record.MeterFault](r.recordDirectory, record.MeterFaultsFile, false)
+	if err != nil {
 		return nil, errors.Join(err, i.nodeFaults.Close())
 	}
 	// Faults that are active stay so, and are recorded with their scheduled end.
@@ -233,8 +233,8 @@ func (i *injector) floodNodes(ctx context.Context, fault *nodeFault) {
 	var floods sync.WaitGroup
 	for _, node := range fault.targets {
 		floods.Go(func() {
-			if err := i.run.fleet.FloodNode(ctx, node.Index, i.run.plan.Fogs[node.Index].MeterAddress,
-				fault.Rate); err != nil {
+			err := i.run.fleet.FloodNode(ctx, node.Index, i.run.plan.Fogs[node.Index].MeterAddress, fault.Rate)
+			if err != nil {
 				i.run.fail(err)
 			}
 		})

@@ -164,8 +164,8 @@ func (r *run) measureUsage(ctx context.Context, wait func() error) (usage record
 	usage.CenterCPUS -= nodesBefore.CenterCPUS
 	usage.BackhaulBytes -= nodesBefore.BackhaulBytes
 	if own := launcher.ReadProcessUsage(os.Getpid()); len(r.neighborhoods) > 0 {
-		usage.SimulatorCPUS, usage.SimulatorPeakRSSBytes, usage.EndMs = own.CPUS-ownBefore.CPUS, own.PeakRSSBytes,
-			time.Now().UnixMilli()
+		usage.SimulatorCPUS, usage.SimulatorPeakRSSBytes = own.CPUS-ownBefore.CPUS, own.PeakRSSBytes
+		usage.EndMs = time.Now().UnixMilli()
 	}
 	return usage, err
 }

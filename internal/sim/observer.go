@@ -72,8 +72,8 @@ func newObserver(r *run) (o *observer, err error) {
 		return nil, err
 	}
 	r.addCleanup(func() { _ = o.writer.Close() })
-	if o.otherWriter, err = record.NewWriter[record.Total](r.recordDirectory, record.OtherTotalsFile,
-		false); err != nil {
+	o.otherWriter, err = record.NewWriter[record.Total](r.recordDirectory, record.OtherTotalsFile, false)
+	if err != nil {
 		return nil, err
 	}
 	r.addCleanup(func() { _ = o.otherWriter.Close() })

@@ -141,8 +141,8 @@ func executeRun(ctx context.Context, options Options, body func(context.Context,
 	if r.schemeID, err = scheme.ParseID(cmp.Or(r.Scheme, r.Scenario.Scheme, scheme.Default.String())); err != nil {
 		return err
 	}
-	if r.fingerprint, err = computeFingerprint(r.Scenario, r.schemeID.String(), r.Hosts.Center, r.Hosts.Fog,
-		r.Hosts.Meter); err != nil {
+	r.fingerprint, err = computeFingerprint(r.Scenario, r.schemeID.String(), r.Hosts.Center, r.Hosts.Fog, r.Hosts.Meter)
+	if err != nil {
 		return err
 	}
 	ctx, r.fail = context.WithCancelCause(ctx)

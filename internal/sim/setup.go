@@ -144,8 +144,8 @@ func (r *run) createFleet() error {
 	if err != nil {
 		return err
 	}
-	if r.readings, err = record.NewWriter[record.Reading](r.recordDirectory, record.MetersFile,
-		r.Compress); err != nil {
+	r.readings, err = record.NewWriter[record.Reading](r.recordDirectory, record.MetersFile, r.Compress)
+	if err != nil {
 		return err
 	}
 	r.addCleanup(func() { _ = r.readings.Close() })

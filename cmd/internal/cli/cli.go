@@ -60,8 +60,8 @@ func AddConfirmation(command *cobra.Command) func(question string) error {
 
 // AddValidityFlag gives command a --valid-days flag, and returns its reader.
 func AddValidityFlag(command *cobra.Command, defaultValidity, maxValidity time.Duration) func() (time.Duration, error) {
-	dayCount, maxDayCount := command.Flags().Int("valid-days", int(defaultValidity/day), "`days` until expiry"),
-		int(maxValidity/day)
+	dayCount := command.Flags().Int("valid-days", int(defaultValidity/day), "`days` until expiry")
+	maxDayCount := int(maxValidity / day)
 	return func() (time.Duration, error) {
 		if *dayCount < 1 || *dayCount > maxDayCount {
 			return 0, fmt.Errorf("--valid-days is %d, expected 1 to %d", *dayCount, maxDayCount)

@@ -121,12 +121,13 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 		"/v1/totals?to=0001-01-01T00:00:00Z":                                         `"rows":[]`,
 		"/v1/rollups?period=day&group_by=fleet":                                      `"status":"unenrolled"`,
 		"/v1/rollups?period=day&group_by=fleet&missing=false":                        `"missing":null`,
-		"/v1/rollups?format=csv&period=hour":                                         "n1 2027-01-04T00:00:00Z/2027-01-04T00:15:00Z withheld (dropout)",
 		"/v1/totals?format=table":                                                    "NEIGHBORHOOD",
 		"/v1/totals?format=CSV":                                                      "neighborhood,feeder",
 		"/v1/totals?format=jsonl":                                                    `"total_wh":null`,
 		"/v1/totals?format=parquet":                                                  "PAR1",
 		"/v1/totals?format=espi":                                                     "</feed>",
+
+		"/v1/rollups?format=csv&period=hour": "n1 2027-01-04T00:00:00Z/2027-01-04T00:15:00Z withheld (dropout)",
 	} {
 		checkResponse(t, cluster, apitest.Token, target, http.StatusOK, expectedText)
 	}

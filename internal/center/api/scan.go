@@ -49,8 +49,8 @@ func (s *server) scanByInterval(c *call, selected selection, visit visitor) erro
 			return err
 		}
 		for interval := from; interval < to; interval++ {
-			if err := s.visitInterval(&selected, interval, tile[int(interval-from)*width:], columns,
-				visit); err != nil {
+			err := s.visitInterval(&selected, interval, tile[int(interval-from)*width:], columns, visit)
+			if err != nil {
 				return err
 			}
 		}

@@ -128,8 +128,8 @@ func (f *fleet) measureQueries(ctx context.Context, n *nodeProcess) {
 func checkCSV(source io.Reader) (rowCount int) {
 	reader := csv.NewReader(source)
 	header := schemetest.Must(reader.Read())
-	neighborhood, interval, total := slices.Index(header, "neighborhood"), slices.Index(header, "interval"),
-		slices.Index(header, "total_wh")
+	neighborhood, interval := slices.Index(header, "neighborhood"), slices.Index(header, "interval")
+	total := slices.Index(header, "total_wh")
 	reader.ReuseRecord = true
 	for row, err := reader.Read(); !errors.Is(err, io.EOF); row, err = reader.Read() {
 		requireNoError(err)

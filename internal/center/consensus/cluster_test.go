@@ -89,8 +89,8 @@ func newDiskCluster(t testing.TB, nodeCount int) *testCluster {
 	directory := t.TempDir() // Removed after the nodes have stopped.
 	c := newCluster(t, nodeCount)
 	for _, n := range c.nodes {
-		n.config.Host.FS, n.config.Directory, n.config.RetainedLogBytes = vfs.Default,
-			fmt.Sprint(directory, "/", n.config.Node), 0
+		n.config.Host.FS = vfs.Default
+		n.config.Directory, n.config.RetainedLogBytes = fmt.Sprint(directory, "/", n.config.Node), 0
 	}
 	return c
 }

@@ -76,8 +76,8 @@ func (s *stagedTables) openTable() error {
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: stagedSyncBytes})
 	options := d.options.MakeWriterOptions(bottomLevel, d.pebble.TableFormat())
-	s.paths, s.writer, s.writtenBytes = append(s.paths, path),
-		sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), 0
+	s.paths = append(s.paths, path)
+	s.writer, s.writtenBytes = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), 0
 	return nil
 }
 

@@ -56,8 +56,8 @@ func (u *update) storeRoster(r *roster.Roster) {
 // ScanNextKeys calls visit for each member of latest that has uploaded a
 // key for the next epoch.
 func ScanNextKeys(reader keyvalue.Reader, latest *roster.Roster, visit func(slot int, key identity.EpochKey)) error {
-	lower, upper := makeKey(prefixNextKey, latest.Neighborhood, 0),
-		makeKey(prefixNextKey, latest.Neighborhood, uint32(len(latest.Members)))
+	lower := makeKey(prefixNextKey, latest.Neighborhood, 0)
+	upper := makeKey(prefixNextKey, latest.Neighborhood, uint32(len(latest.Members)))
 	return scanRange(reader, lower, upper, func(key, value []byte) error {
 		slot := int(binary.BigEndian.Uint32(key[len(key)-4:]))
 		signed, err := identity.ParseEpochKey(value)

@@ -24,8 +24,8 @@ import (
 func checkTransition(t *testing.T, before, after *centertest.Center) {
 	t.Helper()
 	checkReload(t, after)
-	previousFeed, feed := schemetest.Must(ledger.ReadFeed(before.Store, 0, math.MaxInt)),
-		schemetest.Must(ledger.ReadFeed(after.Store, 0, math.MaxInt))
+	previousFeed := schemetest.Must(ledger.ReadFeed(before.Store, 0, math.MaxInt))
+	feed := schemetest.Must(ledger.ReadFeed(after.Store, 0, math.MaxInt))
 	distinct := make(map[[2]uint32]bool)
 	for _, settled := range feed {
 		distinct[[2]uint32{settled.Neighborhood, settled.Interval}] = true
@@ -50,8 +50,8 @@ func checkTransition(t *testing.T, before, after *centertest.Center) {
 			t.Fatalf("the state changed from %v to %v", a, b)
 		}
 		for _, interval := range a.Frozen {
-			expected, actual := schemetest.Must(ledger.ReadFrozen(before.Store, number, interval)),
-				schemetest.Must(ledger.ReadFrozen(after.Store, number, interval))
+			expected := schemetest.Must(ledger.ReadFrozen(before.Store, number, interval))
+			actual := schemetest.Must(ledger.ReadFrozen(after.Store, number, interval))
 			if !distinct[[2]uint32{number, interval}] && !proto.Equal(expected, actual) {
 				t.Fatalf("the frozen set changed from %v to %v", expected, actual)
 			}

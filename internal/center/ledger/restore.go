@@ -54,8 +54,8 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	for _, record := range u.clone().FogNodes() {
 		record = proto.CloneOf(record)
 		// No process has this incarnation, so every node learns that its own is stale.
-		record.Incarnation, record.AssignmentVersion, record.RegistrationNonce = u.issueNodeCounter(),
-			u.issueNodeCounter(), 0
+		record.Incarnation = u.issueNodeCounter()
+		record.AssignmentVersion, record.RegistrationNonce = u.issueNodeCounter(), 0
 		u.storeFogNode(record)
 	}
 

@@ -244,8 +244,8 @@ func (s *script) buildChange(name string) *rpc.ApplyRequest {
 		return request
 	default:
 		spec := centertest.NewSpec(0, int(s.takeNumber("meters", scriptMeterCount)))
-		spec.Epoch, spec.Version, spec.Scheme = latest.Epoch+1, latest.Version+1,
-			schemetest.Must(scheme.ParseID(s.takeText("scheme", "elgamal")))
+		spec.Epoch, spec.Version = latest.Epoch+1, latest.Version+1
+		spec.Scheme = schemetest.Must(scheme.ParseID(s.takeText("scheme", "elgamal")))
 		spec.FirstInterval, spec.ExpiryInterval = s.takeNumber("from", 0), s.takeNumber("expiry", spec.ExpiryInterval)
 		return &rpc.ApplyRequest{Rosters: [][]byte{s.SignRoster(spec)}}
 	}

@@ -61,8 +61,8 @@ func (d currentDiagnosis) listIDs(slots slotset.Set) (ids []string) {
 
 // describeQuarantine returns nil if no meter is quarantined.
 func (d currentDiagnosis) describeQuarantine(neighborhoodID string) *rpc.Finding {
-	failed, malformed, unresponsive := d.listIDs(d.GetFailed()), d.listIDs(d.GetMalformed()),
-		d.listIDs(d.GetUnresponsive())
+	failed, malformed := d.listIDs(d.GetFailed()), d.listIDs(d.GetMalformed())
+	unresponsive := d.listIDs(d.GetUnresponsive())
 	ids := slices.Concat(failed, malformed, unresponsive)
 	if len(ids) == 0 {
 		return nil

@@ -28,10 +28,10 @@ func TestStatusAndExplainNameQuarantinedMeters(t *testing.T) {
 	centertest.RequireOK(c.RunOperation(0, 0, request))
 	ids := []string{members[4].ID, members[9].ID}
 	checkFindings(t, c,
-		fmt.Sprint("quarantined_meters: Quarantined meters: 1 failed a test, 0 sent a malformed report, 1 "+
-			"ignored diagnosis. ", ids))
-	if finding := schemetest.Must(c.Explain(c.Store, "n0", 100, c.Now)).Quarantine; !slices.Equal(finding.GetMeterIds(),
-		ids) || finding.Remedy == "" {
+		fmt.Sprint("quarantined_meters: Quarantined meters: "+
+			"1 failed a test, 0 sent a malformed report, 1 ignored diagnosis. ", ids))
+	finding := schemetest.Must(c.Explain(c.Store, "n0", 100, c.Now)).Quarantine
+	if !slices.Equal(finding.GetMeterIds(), ids) || finding.Remedy == "" {
 		t.Errorf("explanation has the finding %v, expected %v with a remedy", finding, ids)
 	}
 

@@ -79,8 +79,8 @@ func TestHoldersAreAuthorizedOnlyForTheSetThatWon(t *testing.T) {
 	context := r.ComputeContext(c.Deployment.ID)
 	for holder, slot := range r.Committee {
 		secret := schemetest.Must(centertest.DeriveEpochKey(r.Members[slot].ID).Agree(c.Deployment.CenterAgreementKey))
-		key, tag := centerlink.DeriveAuthorizationKey(secret, context),
-			keys.Tag(frozen.Authorizations[holder*keys.TagSize:])
+		key := centerlink.DeriveAuthorizationKey(secret, context)
+		tag := keys.Tag(frozen.Authorizations[holder*keys.TagSize:])
 		if !centerlink.VerifySet(&key, 100, centerlink.HashIncludedSet(context, r.ListEpochKeys(), first), tag) {
 			t.Errorf("the authorization of holder %d is not for the first set", holder)
 		}

@@ -169,8 +169,8 @@ func (s *Service) decryptFrozen(
 		Epoch: frozen.Epoch, RosterVersion: frozen.RosterVersion, Slots: frozen.Included, IsFrozen: true,
 		Outcome: outcome.Outcome{Neighborhood: group.Number, Interval: settle.Interval, SettledUnixMs: now.UnixMilli()},
 	}
-	record.ReportedCount, record.EnrolledCount = uint32(record.Slots.Count()),
-		uint32(group.FindEnrolled(r, settle.Interval).Count())
+	record.ReportedCount = uint32(record.Slots.Count())
+	record.EnrolledCount = uint32(group.FindEnrolled(r, settle.Interval).Count())
 	switch totalWh, err := k.decrypter.Decrypt(settle.Interval, record.Slots, request.Unmasked, group.LastTotalWh); {
 	case err == nil:
 		record.Status, record.TotalWh = outcome.Published, totalWh

@@ -209,8 +209,8 @@ func (b *statusBuilder) checkMeters(group *ledger.Group, records []*ledger.Recor
 	records = slices.DeleteFunc(records, func(record *ledger.Record) bool { return record.Epoch != latest.Epoch })
 
 	enrolledCount := int(latest.EnrolledCount)
-	missingCount, permittedCount := enrolledCount-int(latest.ReportedCount),
-		enrolledCount-r.Limits.CountRequired(enrolledCount)
+	missingCount := enrolledCount - int(latest.ReportedCount)
+	permittedCount := enrolledCount - r.Limits.CountRequired(enrolledCount)
 	if missingCount > 0 && 100*missingCount >= dropoutWarningPercent*permittedCount {
 		b.addFinding("near_dropout_limit", group, nil, "At %s, %s",
 			b.formatStart(latest.Interval), describeCounts(latest, r))

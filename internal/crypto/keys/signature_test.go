@@ -15,8 +15,8 @@ func TestSignaturesInteroperateWithEd25519(t *testing.T) {
 	for index := range byte(32) {
 		seed := [ed25519.SeedSize]byte{index}
 		standardKey, digest := ed25519.NewKeyFromSeed(seed[:]), sha512.Sum512(seed[:])
-		key, edwardsKey := schemetest.Must(keys.NewPrivate(digest[:keys.Size])),
-			standardKey.Public().(ed25519.PublicKey)
+		key := schemetest.Must(keys.NewPrivate(digest[:keys.Size]))
+		edwardsKey := standardKey.Public().(ed25519.PublicKey)
 		standardSignature := keys.Signature(ed25519.Sign(standardKey, message))
 		if expected := edwardsKey[31]&0x80 == 0; key.Public().Verify(message, standardSignature) != expected {
 			t.Errorf("seed %d: Verify of a signature by crypto/ed25519 is not %t", index, expected)

@@ -48,8 +48,8 @@ func TestChooseBatch(t *testing.T) {
 		{[]uint32{1}, []uint32{1, 4, 7}, 9},
 		{[]uint32{1, 2}, []uint32{5}, 9},
 	} {
-		if batch := chooseBatch(newRing(9, test.down...), pending, test.batchSize); !slices.Equal(batch,
-			test.expected) {
+		batch := chooseBatch(newRing(9, test.down...), pending, test.batchSize)
+		if !slices.Equal(batch, test.expected) {
 			t.Errorf("with %v down the batch is %v, expected %v", test.down, batch, test.expected)
 		}
 	}

@@ -30,7 +30,8 @@ func TestReadFileAcceptsEquivalentSpellings(t *testing.T) {
 		{Interval: first + 2, Wh: -35, Duration: timing.Interval},
 	}
 	for _, text := range []string{
-		"interval_start,wh\n2021-01-18T10:30:00Z,-35\n2021-01-18T10:15:00Z,\n2021-01-18T10:00:00Z,1001\n2021-01-18T10:00:00Z,1001\n",
+		"interval_start,wh\n2021-01-18T10:30:00Z,-35\n2021-01-18T10:15:00Z,\n" +
+			"2021-01-18T10:00:00Z,1001\n2021-01-18T10:00:00Z,1001\n",
 		"Export\r\n\r\nkWh;Interval Start;Meter;Duration (s)\r\n1,001;18.01.2021 11:00;a;900\r\n-0,035;18.01.2021 " +
 			"11:30;a;900\r\n",
 	} {
@@ -47,11 +48,12 @@ func TestReadFileNamesTheInvalidRow(t *testing.T) {
 		"row 2: interval_start is":            "interval_start,wh\n2021-01-18T10:01:00Z,1\n",
 		"row 2: duration_s is -2":             "interval_start,wh,Duration\n2021-01-18T10:00:00Z,1,-2\n",
 		"row 2: duration_s is -1":             "interval_start,wh,duration_s\n2021-01-18T10:00:00Z,1,-1\n",
-		"row 3: reading conflicts":            "interval_start,wh\n2021-01-18T10:00:00Z,1\n2021-01-18T11:00:00+01:00,2\n",
-		`row 3: meter is "b"`:                 "meter,interval_start,wh\na,2021-01-18T10:00:00Z,1\nb,2021-01-18T10:15:00Z,2\n",
 		"has no readings":                     "interval_start,wh\n",
 		`row 2: duration_s is ""`:             "interval_start,wh,duration_s\n2021-01-18T10:00:00Z,1,\n",
 		"exactly one of the columns":          "interval_start,energy\n2021-01-18T10:00:00Z,1\n",
+
+		"row 3: reading conflicts": "interval_start,wh\n2021-01-18T10:00:00Z,1\n2021-01-18T11:00:00+01:00,2\n",
+		`row 3: meter is "b"`:      "meter,interval_start,wh\na,2021-01-18T10:00:00Z,1\nb,2021-01-18T10:15:00Z,2\n",
 	} {
 		if _, err := readText(t, text); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)

@@ -53,8 +53,8 @@ func (d *Directory) ListFogNodes() (nodes []FogNode, err error) {
 			continue
 		}
 		var file substationFile
-		if err := readVersionedFile(filepath.Join(d.GetIdentityPath(identity), substationName), &file,
-			&file.FormatVersion); err != nil {
+		err := readVersionedFile(filepath.Join(d.GetIdentityPath(identity), substationName), &file, &file.FormatVersion)
+		if err != nil {
 			return nil, err
 		}
 		nodes = append(nodes, file.FogNode)

@@ -59,7 +59,6 @@ func TestLayouts(t *testing.T) {
 		checkFiles(t, parse, map[string]string{text: expected})
 	}
 	checkFiles(t, parse, map[string]string{
-		"":                              "input.csv: none of the first 50 rows is a header with the columns meter, value",
 		"Title\nmeter,amount\n":         "input.csv: the header in row 2 has no column value",
 		"meter,Meter-ID,value\n":        `input.csv: the headers "meter" and "Meter-ID" both mean meter`,
 		"meter,value\na,1\n\nb,1,5\n":   "input.csv row 4: 3 fields, but the header has 2",
@@ -67,6 +66,8 @@ func TestLayouts(t *testing.T) {
 		"meter,value\na,1\nM\xfcller,2": "input.csv row 3: the text is not UTF-8",
 
 		"meter,value\n" + strings.Repeat("a", 4*MaxRowSize): "input.csv row 2: the row exceeds",
+
+		"": "input.csv: none of the first 50 rows is a header with the columns meter, value",
 	})
 }
 
@@ -75,11 +76,12 @@ func TestParseNumber(t *testing.T) {
 		"meter,value\na,1.234\nb,-2\nc,1.5E+3\nd,\u22124": "1.234|-2|1500|-4",
 		"meter;value\na;1,234\nb;0,5\nc;1.234":            "1.234|0.5|1234",
 		"meter;value\na;1,234\nb;1,234.5\nc;1'000":        "1234|1234.5|1000",
-		"meter;value\na;1.234\nb;7":                       `input.csv row 2: value is "1.234", which can mean 1.234 or 1234`,
 		"meter,value\na,\"1,234\"":                        `input.csv row 2: value is "1,234", which can mean`,
 		"meter,value\na,NaN":                              `input.csv row 2: value is "NaN", expected a number`,
 		"meter,value\na,1e999":                            `input.csv row 2: value is "1e999", expected a number`,
 		"meter,value\na,":                                 `input.csv row 2: value is "", expected a number`,
+
+		"meter;value\na;1.234\nb;7": `input.csv row 2: value is "1.234", which can mean 1.234 or 1234`,
 	})
 	checkFiles(t, func(row Row) (any, error) { return row.ParseInteger("value", -5, 5) }, map[string]string{
 		"meter,value\na,5.00\nb,-5": "5|-5",
@@ -97,15 +99,17 @@ func TestParseTime(t *testing.T) {
 		instant, err := row.ParseTime("value", location)
 		return instant.UTC().Format("Jan 2 15:04"), err
 	}, map[string]string{
-		"meter;value\na;2024-02-01T13:15:00Z\nb;2024-02-01 13:15 UTC\nc;2024-02-01 13:15:00+0200": "Feb 1 13:15|Feb 1 13:15|Feb 1 11:15",
-		"meter;value\na;1.2.2024 13:15\nb;Feb 1, 2024 1:15 pm\nc;01-Feb-24":                       "Feb 1 12:15|Feb 1 12:15|Jan 31 23:00",
+		"meter;value\na;2024-02-01T13:15:00Z\nb;2024-02-01 13:15 UTC\n" +
+			"c;2024-02-01 13:15:00+0200": "Feb 1 13:15|Feb 1 13:15|Feb 1 11:15",
+		"meter;value\na;1.2.2024 13:15\nb;Feb 1, 2024 1:15 pm\nc;01-Feb-24": "Feb 1 12:15|Feb 1 12:15|Jan 31 23:00",
 
 		"meter;value\na;01/02/2024 1:00\nb;13/02/2024 1:00": "Feb 1 00:00|Feb 13 00:00",
 		"meter;value\na;01/02/2024 1:00\nb;01/13/2024 1:00": "Jan 2 00:00|Jan 13 00:00",
-		"meter;value\na;01/02/2024":                         `input.csv row 2: value is "01/02/2024": the date can mean 2024-02-01 or 2024-01-02`,
-		"meter;value\na;2024-10-27 02:30":                   `input.csv row 2: value is "2024-10-27 02:30": daylight saving`,
-		"meter;value\na;2024-03-31 02:30":                   `input.csv row 2: value is "2024-03-31 02:30": daylight saving`,
-		"meter;value\na;2024-02-30":                         `input.csv row 2: value is "2024-02-30": expected a date`,
+		"meter;value\na;01/02/2024": `input.csv row 2: value is "01/02/2024": ` +
+			`the date can mean 2024-02-01 or 2024-01-02`,
+		"meter;value\na;2024-10-27 02:30": `input.csv row 2: value is "2024-10-27 02:30": daylight saving`,
+		"meter;value\na;2024-03-31 02:30": `input.csv row 2: value is "2024-03-31 02:30": daylight saving`,
+		"meter;value\na;2024-02-30":       `input.csv row 2: value is "2024-02-30": expected a date`,
 	})
 }
 

@@ -142,8 +142,8 @@ func (h *faultHistory) hasThreshold(neighborhood *record.Neighborhood, window pe
 		}
 		return len(holders)
 	}
-	darkCount, wrongCount := countHolders(scenario.MetersDark, scenario.MetersReboot),
-		countHolders(scenario.WrongHolders)
+	darkCount := countHolders(scenario.MetersDark, scenario.MetersReboot)
+	wrongCount := countHolders(scenario.WrongHolders)
 	// Among wrong holders, one more than the threshold must be correct.
 	return darkCount+wrongCount+min(wrongCount, 1) <= neighborhood.SpareHolders
 }

@@ -28,8 +28,8 @@ func summarize(r *run, history *faultHistory) record.Summary {
 		neighborhood := &topology.Neighborhoods[index/intervalCount]
 		v := evaluateFreshness(r, history, neighborhood, &r.results[index])
 		violations = append(violations, v.Violations...)
-		if violation := cmp.Or(checkOutcomeTime(topology, history, neighborhood, v.Result),
-			v.violation); violation != nil {
+		violation := cmp.Or(checkOutcomeTime(topology, history, neighborhood, v.Result), v.violation)
+		if violation != nil {
 			violations = append(violations, *violation)
 		}
 		if v.Status == record.StatusWithheld {
@@ -44,8 +44,8 @@ func summarize(r *run, history *faultHistory) record.Summary {
 	for _, exit := range r.usage.UnexpectedExits {
 		violations = append(violations, record.Violation{Kind: NodeExited, Detail: exit})
 	}
-	summary.Violations, summary.FirstViolations = len(violations),
-		violations[:min(len(violations), maxListedViolations)]
+	summary.Violations = len(violations)
+	summary.FirstViolations = violations[:min(len(violations), maxListedViolations)]
 	summary.Figures, summary.FaultedReplica = computeFigures(all, r.usage.EndMs), computeFigures(faulted, r.usage.EndMs)
 	for _, verdicts := range byInterval {
 		summary.Intervals = append(summary.Intervals, computeFigures(verdicts, r.usage.EndMs))
@@ -123,10 +123,10 @@ func computeFigures(verdicts []verdict, endMs int64) record.Figures {
 	if figures.Eligible > 0 {
 		figures.OnTimeFraction = float64(onTimeCount) / float64(figures.Eligible)
 	}
-	figures.PublishP50Ms, figures.PublishP99Ms, figures.PublishMaxMs = publishLatency.findQuantile(0.5),
-		publishLatency.findQuantile(0.99), publishLatency.findQuantile(1)
-	figures.AddedP50Ms, figures.AddedP99Ms, figures.AddedMaxMs = addedLatency.findQuantile(0.5),
-		addedLatency.findQuantile(0.99), addedLatency.findQuantile(1)
+	figures.PublishP50Ms = publishLatency.findQuantile(0.5)
+	figures.PublishP99Ms, figures.PublishMaxMs = publishLatency.findQuantile(0.99), publishLatency.findQuantile(1)
+	figures.AddedP50Ms = addedLatency.findQuantile(0.5)
+	figures.AddedP99Ms, figures.AddedMaxMs = addedLatency.findQuantile(0.99), addedLatency.findQuantile(1)
 	figures.AckP50Ms, figures.AckP99Ms = ackLatency.findQuantile(0.5), ackLatency.findQuantile(0.99)
 	return figures
 }

@@ -28,8 +28,8 @@ func checkOutcomeTime(
 	isBefore := func(offsetMs int64) bool { return elapsedMs+topology.MeterClockSkewMs < offsetMs }
 	// A fog node need not wait for a meter in quarantine.
 	missingCount := neighborhood.MeterCount - result.IncludedCount
-	for _, fault := range history.listMeterFaults(neighborhood, period{0, *result.ObservedMs},
-		scenario.CorruptReports) {
+	untilObserved := period{0, *result.ObservedMs}
+	for _, fault := range history.listMeterFaults(neighborhood, untilObserved, scenario.CorruptReports) {
 		missingCount -= fault.MeterCount
 	}
 	var kind string

@@ -29,8 +29,8 @@ func NewScenario(isEndless bool) (*scenario.Scenario, error) {
 	s.Seed, s.FogNodes, s.Neighborhoods = 1, 4, []scenario.NeighborhoodGroup{{Count: 4, Meters: 250}}
 	cycleCount := 1
 	if isEndless {
-		cycleCount, s.FogNodes, s.Neighborhoods = endlessCycleCount, 8,
-			[]scenario.NeighborhoodGroup{{Count: 24, Meters: 100}}
+		cycleCount, s.FogNodes = endlessCycleCount, 8
+		s.Neighborhoods = []scenario.NeighborhoodGroup{{Count: 24, Meters: 100}}
 	}
 	s.Intervals = cycleCount * len(phases)
 	s.Timing = deployment.Timing{

@@ -120,8 +120,8 @@ func (m *simulatedMeter) damagePayload(datagram []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if linkKey := wire.DeriveLinkKey(secret, m.shard.fleet.Deployment.ID, key.Public(),
-			replica.Key); wire.Verify(datagram, &linkKey) {
+		linkKey := wire.DeriveLinkKey(secret, m.shard.fleet.Deployment.ID, key.Public(), replica.Key)
+		if wire.Verify(datagram, &linkKey) {
 			const intervalSize, damagedIndex = 4, 8
 			untagged := slices.Clone(wire.StripTag(datagram))
 			untagged[wire.HeaderSize+intervalSize+damagedIndex] ^= 1

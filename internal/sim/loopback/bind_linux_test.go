@@ -38,8 +38,8 @@ func runInNetworkNamespace(t *testing.T) {
 }
 
 func configureNamespace(ephemeralRange string) error {
-	descriptor, request := schemetest.Must(unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)),
-		schemetest.Must(unix.NewIfreq("lo"))
+	descriptor := schemetest.Must(unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0))
+	request := schemetest.Must(unix.NewIfreq("lo"))
 	request.SetUint16(unix.IFF_UP)
 	return errors.Join(unix.IoctlIfreq(descriptor, unix.SIOCSIFFLAGS, request), unix.Close(descriptor),
 		os.WriteFile("/proc/sys/net/ipv4/ip_local_port_range", []byte(ephemeralRange), 0))
@@ -66,8 +66,8 @@ func TestReservedPortsStayFreeInsideTheEphemeralRange(t *testing.T) {
 		if err := probePort(port); err != nil {
 			t.Error(err)
 		}
-		if _, err := net.Dial("tcp", netip.AddrPortFrom(Address, port).String()); !errors.Is(err,
-			syscall.ECONNREFUSED) {
+		_, err := net.Dial("tcp", netip.AddrPortFrom(Address, port).String())
+		if !errors.Is(err, syscall.ECONNREFUSED) {
 			t.Errorf("connection to unused port %d: %v, expected a refusal", port, err)
 		}
 	}

@@ -41,8 +41,6 @@ func loadValidText(t *testing.T, scenarioText, readingsText string) *Scenario {
 
 var invalidAdditions = map[string]string{
 	"radio: {los: 0.1}":                                                  "line 4: unknown key los",
-	"radio: {loss: 8%}":                                                  "line 4: found str `8%`, expected an unquoted number",
-	"timing: {interval: 900}":                                            "line 4: found int `900`, expected a duration",
 	"faults: [{action: kill, fog: 1}]":                                   "line 4: found int `1`, expected a list",
 	"faults: [{action: kill, fog: [0], interval: 0.5}]":                  "line 4: expected a whole number",
 	"---\nexpect: {published: 1}":                                        "expected one YAML document",
@@ -70,6 +68,9 @@ var invalidAdditions = map[string]string{
 	"faults: [{action: meters_dark, count: 1, fog: [1]}]":                "fog does not apply",
 	"faults: [{action: meters_dark, count: 1, neighborhoods: [0, 4]}]":   "neighborhoods[1] is 4",
 	"random_faults: {mean_gap: 1m, max_duration: 1s, actions: [freeze]}": `random_faults.actions is "freeze"`,
+
+	"radio: {loss: 8%}":       "line 4: found str `8%`, expected an unquoted number",
+	"timing: {interval: 900}": "line 4: found int `900`, expected a duration",
 }
 
 func TestErrorsNameTheKey(t *testing.T) {

@@ -113,8 +113,8 @@ func newRecorder(directory string) (*recorder, error) {
 // that began after the other nodes had committed further outcomes.
 func (r *recorder) pollTotals(ctx context.Context, center int) error {
 	for ctx.Err() == nil {
-		if _, err := r.recordRequest(ctx, response{Center: center}, "/v1/totals?"+r.runRange.Encode(),
-			shortTimeout); err != nil {
+		_, err := r.recordRequest(ctx, response{Center: center}, "/v1/totals?"+r.runRange.Encode(), shortTimeout)
+		if err != nil {
 			return err
 		}
 		time.Sleep(queryPeriod)

@@ -67,8 +67,8 @@ func TestDeploymentAndConfigurationFiles(t *testing.T) {
 	checkEqual(t, "center addresses", []string{center.RPCListen, center.MetricsListen, center.APIListen}, expected)
 	checkEqual(t, "peers", center.Peers, map[uint32]string{0: expected[0]})
 
-	fog, operator := schemetest.Must(config.LoadFog(f.GetFogConfigPath(0))),
-		schemetest.Must(config.LoadOperator(f.GetOperatorConfigPath()))
+	fog := schemetest.Must(config.LoadFog(f.GetFogConfigPath(0)))
+	operator := schemetest.Must(config.LoadOperator(f.GetOperatorConfigPath()))
 	checkEqual(t, "center lists", slices.Concat(fog.Centers, operator.Centers, operator.APIURLs), []string{
 		expected[0], expected[0], "https://" + expected[2],
 	})

@@ -104,8 +104,8 @@ func (t *trial) indexExport(name string) (totals map[totalKey]client.Total, last
 func (t *trial) checkTotals() {
 	totals, lastInterval := t.indexExport("final.jsonl")
 	beforeRestore, _ := t.indexExport("outcomes.jsonl")
-	firstInterval, changeInterval := t.readEffectiveInterval("deployment/initial.proposal"),
-		t.readEffectiveInterval("changes.proposal")
+	firstInterval := t.readEffectiveInterval("deployment/initial.proposal")
+	changeInterval := t.readEffectiveInterval("changes.proposal")
 	if rotationInterval := t.readEffectiveInterval("rotation.proposal"); lastInterval < rotationInterval {
 		t.Fatalf("the export ends at interval %d, before the rotation at %d", lastInterval, rotationInterval)
 	}

@@ -24,8 +24,8 @@ func (e *epoch) queryMeter(slot int, request wire.DiagnosisRequest) []byte {
 	header, d := e.makeHeader(wire.TypeDiagnosisRequest), e.getDevice(slot)
 	header.Slot = uint16(slot)
 	e.sendDatagram(d, header, request.Append(nil))
-	return schemetest.Must(wire.ParseDiagnosisResponse(d.takeMessage(wire.TypeDiagnosisResponse,
-		e.roster.Neighborhood))).Payload
+	body := d.takeMessage(wire.TypeDiagnosisResponse, e.roster.Neighborhood)
+	return schemetest.Must(wire.ParseDiagnosisResponse(body)).Payload
 }
 
 // queryHolders returns the answers of the honest holders that do not refuse.

@@ -108,8 +108,8 @@ func (d *device) openStorage() meter.Storage {
 func newFixture(t *testing.T, id scheme.ID) *fixture {
 	f := &fixture{t: t, schemeID: id, random: rand.NewChaCha8([32]byte{byte(id)})}
 	f.centerKey, f.fogKey = f.generateKey(), f.generateKey()
-	f.authorityKey, f.centerSigningKey = ed25519.NewKeyFromSeed(f.generateKey().Bytes()),
-		ed25519.NewKeyFromSeed(f.generateKey().Bytes())
+	f.authorityKey = ed25519.NewKeyFromSeed(f.generateKey().Bytes())
+	f.centerSigningKey = ed25519.NewKeyFromSeed(f.generateKey().Bytes())
 	modulus, _ := schemetest.PaillierKeys()
 	f.deployment = &deployment.Deployment{
 		FormatVersion:      deployment.FormatVersion,

@@ -211,8 +211,8 @@ func (e *epoch) requestShareCount(interval uint32, set slotset.Set, responseCoun
 			Authorization: centerlink.AuthorizeSet(&key, interval, setHash),
 		}
 		e.sendDatagram(d, e.makeHeader(wire.TypeShareRequest), request.Append(nil))
-		if response, err := wire.ParseShareResponse(d.takeMessage(wire.TypeShareResponse,
-			e.roster.Neighborhood)); err == nil {
+		response, err := wire.ParseShareResponse(d.takeMessage(wire.TypeShareResponse, e.roster.Neighborhood))
+		if err == nil {
 			responses = append(responses, scheme.Response{Holder: holder, Value: response.Value})
 		}
 	}

@@ -29,7 +29,8 @@ func TestStepOfEveryServerClockOnlyDelaysTotals(t *testing.T) {
 			// A restarted leader has never seen the meters' time.
 			s.scheduleFault(FogCrash, start+s.Timing.Interval, start+s.Timing.Interval+time.Second, 0, 1, 2)
 			s.scheduleAt(end-time.Second, func() {
-				if offset := s.centers[0].clock.Now().Sub(s.meters[0].getWallTime()); (offset - step).Abs() > time.Second {
+				offset := s.centers[0].clock.Now().Sub(s.meters[0].getWallTime())
+				if (offset - step).Abs() > time.Second {
 					t.Errorf("the center's time is off by %s, expected %s", offset, step)
 				}
 			})
@@ -62,7 +63,8 @@ func TestOnlyIntervalsThatMetersHaveEvictedExpire(t *testing.T) {
 	t.Parallel()
 	const excessCount = 8
 	plan := NewFaultFreePlan(1)
-	plan.Timing, plan.IntervalCount, plan.HasScriptedOutage = shortTiming, deployment.RetainedIntervals+excessCount, true
+	plan.Timing, plan.HasScriptedOutage = shortTiming, true
+	plan.IntervalCount = deployment.RetainedIntervals + excessCount
 	plan.MeterCounts, plan.ReplicaCount = []int{5, 5}, 1
 	s := newTestSimulation(plan)
 	s.scheduleFault(FogCrash, s.Timing.Interval/2, s.getHealTime(), 1)

@@ -128,8 +128,8 @@ func (r *diagnosisRun) drawFaults() {
 	}
 	meters := slices.Collect(schemetest.NewSlotRange(r.offsetsCount, r.MeterCounts[0]).All())
 	holders := slices.Clone(r.operator.neighborhoods[0].roster.Committee)
-	r.offsets, r.keys, r.ciphertexts = slotset.NewFull(r.offsetsCount), drawSlots(&meters, r.keyCount),
-		drawSlots(&meters, r.ciphertextCount)
+	r.offsets, r.keys = slotset.NewFull(r.offsetsCount), drawSlots(&meters, r.keyCount)
+	r.ciphertexts = drawSlots(&meters, r.ciphertextCount)
 	r.pads, r.responses = drawSlots(&holders, r.padCount), drawSlots(&holders, r.responseCount)
 	// A diagnosis has a response from each live meter, and then at least two from each correct holder.
 	r.responseCountAtCrash = 1 + r.random.IntN(r.MeterCounts[0]*9/10+2*44+20*r.keyCount)

@@ -172,13 +172,13 @@ func (p *Plan) drawTopology(random *rand.Rand) {
 func (p *Plan) drawEnvironment(random *rand.Rand) {
 	p.Radio.MaxDelay = drawLogDuration(random, time.Millisecond, p.Timing.RadioTimeout()/3)
 	if drawChance(random, 40) {
-		p.Radio.LossPercent, p.Radio.DuplicatePercent, p.Radio.LatePercent = random.IntN(16), random.IntN(10),
-			random.IntN(5)
+		p.Radio.LossPercent, p.Radio.DuplicatePercent = random.IntN(16), random.IntN(10)
+		p.Radio.LatePercent = random.IntN(5)
 	}
 	p.Backhaul.MaxDelay = drawLogDuration(random, 200*time.Microsecond, 20*time.Millisecond)
 	if drawChance(random, 20) {
-		p.Backhaul.LossPercent, p.Backhaul.DuplicatePercent, p.Backhaul.LatePercent = random.IntN(8), random.IntN(5),
-			random.IntN(8)
+		p.Backhaul.LossPercent, p.Backhaul.DuplicatePercent = random.IntN(8), random.IntN(5)
+		p.Backhaul.LatePercent = random.IntN(8)
 	}
 	p.MaxClockSkew = drawElement(random, 0, p.Timing.Cutoff/20)
 	p.DropoutPermille, p.LateReadingPercent = drawElement(random, 0, 0, 30, 100), drawElement(random, 0, 5, 10)

@@ -98,8 +98,8 @@ func (s *simulation) readOutcomes(c *centerNode, done func()) {
 			return
 		}
 		for _, record := range expected {
-			if actual := requireValue(ledger.ReadRecord(c.raft.Reader(), record.Neighborhood,
-				record.Interval)); !reflect.DeepEqual(actual, record) {
+			actual := requireValue(ledger.ReadRecord(c.raft.Reader(), record.Neighborhood, record.Interval))
+			if !reflect.DeepEqual(actual, record) {
 				s.failf(Finality, "%s serves the outcome %+v, expected %+v", c.name, actual, record)
 			}
 		}

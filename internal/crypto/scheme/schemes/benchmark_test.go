@@ -110,8 +110,8 @@ func benchmarkCenter(b *testing.B, r *round) {
 	}
 	b.Run("Decrypt/undecodable", func(b *testing.B) {
 		for b.Loop() {
-			if _, err := r.Decrypt(testInterval+1, r.included, r.unmasked, r.total); !errors.Is(err,
-				scheme.ErrUndecodable) {
+			_, err := r.Decrypt(testInterval+1, r.included, r.unmasked, r.total)
+			if !errors.Is(err, scheme.ErrUndecodable) {
 				b.Fatalf("Decrypt returned %v, expected ErrUndecodable", err)
 			}
 		}

@@ -89,8 +89,8 @@ func TestHolderStateExtendsOnlyUnderTheSameSecrets(t *testing.T) {
 		n := schemetest.NewNeighborhood(t, id, 12, 7)
 		holder := n.Meters[3]
 		prefix := schemetest.Must(n.SetUpHolder(holder.Secrets, 3, n.Members[:9], nil))
-		if extended := schemetest.Must(n.SetUpHolder(holder.Secrets, 3, n.Members, prefix)); !bytes.Equal(extended,
-			holder.HolderState) {
+		extended := schemetest.Must(n.SetUpHolder(holder.Secrets, 3, n.Members, prefix))
+		if !bytes.Equal(extended, holder.HolderState) {
 			t.Error("extended state differs from the state derived at once")
 		}
 		otherSeed := holder.Secrets

@@ -83,8 +83,8 @@ func TestTransformedCiphertextIsUndecodable(t *testing.T) {
 func TestMisstatedAggregateIsUndecodable(t *testing.T) {
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
 		r := newRound(t, id, 12, 11)
-		smaller, larger, swapped := schemetest.NewSlotRange(0, 10), schemetest.NewSlotRange(0, 12),
-			schemetest.NewSlotRange(1, 12)
+		smaller, larger := schemetest.NewSlotRange(0, 10), schemetest.NewSlotRange(0, 12)
+		swapped := schemetest.NewSlotRange(1, 12)
 		duplicating := r.NewAggregator()
 		for _, slot := range append(slices.Collect(r.included.All()), 3) {
 			if err := duplicating.Add(r.reports[slot], r.Meters[slot].Offsets); err != nil {
@@ -143,8 +143,8 @@ func TestCorruptReportIsRejectedOrUndecodable(t *testing.T) {
 				continue
 			}
 			undecodableCount++
-			if total, err := r.RecoverTotal(testInterval, r.included, aggregator.Bytes(), r.responses); !errors.Is(err,
-				scheme.ErrUndecodable) {
+			total, err := r.RecoverTotal(testInterval, r.included, aggregator.Bytes(), r.responses)
+			if !errors.Is(err, scheme.ErrUndecodable) {
 				t.Fatalf("total = %d, %v, expected ErrUndecodable", total, err)
 			}
 		}
@@ -185,8 +185,8 @@ func TestWrongHoldersAreLocatedAndDoNotBlockTheTotal(t *testing.T) {
 			"two errors, three spares": r.corruptResponses(r.responses[:r.Params.Threshold+3], 0, 9),
 			"five errors":              r.corruptResponses(r.responses, 0, 1, 2, 3, 4),
 		} {
-			if faulty, err := r.FindFaultyHolders(testInterval, r.aggregate,
-				responses); !errors.Is(err, scheme.ErrInconsistent) || len(faulty) > 0 {
+			faulty, err := r.FindFaultyHolders(testInterval, r.aggregate, responses)
+			if !errors.Is(err, scheme.ErrInconsistent) || len(faulty) > 0 {
 				t.Errorf("%s: faulty holders = %v, %v, expected none and ErrInconsistent", name, faulty, err)
 			}
 		}

@@ -177,8 +177,8 @@ func (s *specification) computeElGamalPayloads() (offsetsPayload, report, respon
 	}
 	base = base.multiplyPoint(big.NewInt(8))
 	s.recordValue("interval_point", base.encodePoint())
-	generator, _ := decodeAffinePoint(reverseBytes(encodeBigEndian(divideModulo(big.NewInt(4), big.NewInt(5),
-		curvePrime), 32)))
+	generatorY := divideModulo(big.NewInt(4), big.NewInt(5), curvePrime)
+	generator, _ := decodeAffinePoint(reverseBytes(encodeBigEndian(generatorY, 32)))
 	return offsetsPayload, generator.multiplyPoint(scaled).addPoint(base.multiplyPoint(key)).encodePoint(),
 		base.multiplyPoint(share).encodePoint()
 }
@@ -193,8 +193,8 @@ func (s *specification) computePaillierPayloads() (offsetsPayload, report, respo
 	}, truncate)
 	n, r := decodeBigEndian(s.recordValue("center_paillier_key", s.Params.PaillierKey)),
 		s.recordValue("r", bytes.Repeat([]byte{0xff}, 128))
-	square, y := multiplyIntegers(n, n),
-		decodeBigEndian(deriveMaterial(new(sha256.Sum256(s.Params.PaillierKey))[:], "paillier-base", 288))
+	square := multiplyIntegers(n, n)
+	y := decodeBigEndian(deriveMaterial(new(sha256.Sum256(s.Params.PaillierKey))[:], "paillier-base", 288))
 	base := new(big.Int).Exp(reduceInteger(y.Neg(y.Mul(y, y)), n), n, square)
 	plaintext := reduceInteger(addIntegers(scaled, key), maskOrder)
 	s.values["m_decimal"] = plaintext.String()
