@@ -32,8 +32,8 @@ func TestMain(m *testing.M) {
 }
 
 func runTests(m *testing.M) error {
-	if err := flag.Set("test.parallel",
-		strconv.Itoa(min(runsPerCore*runtime.GOMAXPROCS(0), maxParallelRuns))); err != nil {
+	err := flag.Set("test.parallel", strconv.Itoa(min(runsPerCore*runtime.GOMAXPROCS(0), maxParallelRuns)))
+	if err != nil {
 		return err
 	}
 	directory, err := os.MkdirTemp("", "fogsum-scenarios-")
@@ -42,8 +42,8 @@ func runTests(m *testing.M) error {
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
 	binaryPath = filepath.Join(directory, "fogsum")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath,
-		"../cmd/fogsum").CombinedOutput(); err != nil {
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "../cmd/fogsum").CombinedOutput()
+	if err != nil {
 		return fmt.Errorf("build fogsum: %w\n%s", err, output)
 	}
 	if code := m.Run(); code != 0 {

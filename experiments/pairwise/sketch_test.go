@@ -18,8 +18,8 @@ func TestLateReportRevealsItsReading(t *testing.T) {
 	if total != 510 {
 		t.Fatalf("total = %d, expected 510", total)
 	}
-	if leaked := convertToSigned(field{}.Subtract(s.reports[lateSlot],
-		learnedMasks[lateSlot])); leaked != readings[lateSlot] {
+	leaked := convertToSigned(field{}.Subtract(s.reports[lateSlot], learnedMasks[lateSlot]))
+	if leaked != readings[lateSlot] {
 		t.Errorf("late report minus its reconstructed mask = %d, expected the reading %d", leaked, readings[lateSlot])
 	}
 }

@@ -122,8 +122,8 @@ func TestNodeWithoutQuorumIsUnavailable(t *testing.T) {
 	survivor := (leader + 2) % clusterSize
 	c.waitForStatus(survivor, func(s *rpc.GetStatusResponse) bool { return !s.Ready && s.Leader == nil })
 	fog := rpcgrpc.NewCenterClient(c.dialNode(uint32(survivor), pki.Identity{Role: pki.RoleFog}))
-	if _, err := fog.Exchange(t.Context(),
-		&rpc.ExchangeRequest{Incarnation: c.Incarnations[0]}); status.Code(err) != codes.Unavailable {
+	_, err := fog.Exchange(t.Context(), &rpc.ExchangeRequest{Incarnation: c.Incarnations[0]})
+	if status.Code(err) != codes.Unavailable {
 		t.Errorf("poll returned %v, expected Unavailable", err)
 	}
 }
@@ -320,8 +320,8 @@ func TestRestoreYieldsNoDifferentTotal(t *testing.T) {
 		return c.admins[0].ImportOutcomes(t.Context(),
 			&rpc.ImportOutcomesRequest{Outcomes: slices.Collect(bytes.Lines(text))})
 	}
-	if _, err := importLines(bytes.ReplaceAll(exported.Bytes(), []byte(`"total_wh":54`),
-		[]byte(`"total_wh":55`))); status.Code(err) != codes.InvalidArgument {
+	_, err := importLines(bytes.ReplaceAll(exported.Bytes(), []byte(`"total_wh":54`), []byte(`"total_wh":55`)))
+	if status.Code(err) != codes.InvalidArgument {
 		t.Errorf("importing an altered total returned %v, expected InvalidArgument", err)
 	}
 	if count := schemetest.Must(importLines(exported.Bytes())).NewOutcomeCount; count != 1 {

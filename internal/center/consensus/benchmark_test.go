@@ -91,8 +91,8 @@ func BenchmarkSnapshot(b *testing.B) {
 		requireNoError(b, err)
 		requireNoError(b, tables.install(checkpoint, &raftpb.HardState{}))
 	}
-	if last, _, err := databases[1].newReader().Get(binary.BigEndian.AppendUint64([]byte{MinKeyPrefix},
-		recordCount-1)); !bytes.Equal(last, value) {
+	last, _, err := databases[1].newReader().Get(binary.BigEndian.AppendUint64([]byte{MinKeyPrefix}, recordCount-1))
+	if !bytes.Equal(last, value) {
 		b.Errorf("the last record differs, error %v", err)
 	}
 	b.ReportMetric(float64(databases[1].pebble.Metrics().Total().TablesSize)/recordCount, "disk-B/record")

@@ -139,8 +139,8 @@ func (d *database) updateState(
 ) error {
 	return d.runOperation(func() error {
 		batch := d.pebble.NewIndexedBatch()
-		if err := errors.Join(update(transaction{reader{d, batch}, batch}),
-			setRecord(batch, appliedKey, checkpoint)); err != nil {
+		err := errors.Join(update(transaction{reader{d, batch}, batch}), setRecord(batch, appliedKey, checkpoint))
+		if err != nil {
 			return err
 		}
 		return d.mutate(func() error { return errors.Join(batch.Commit(options), batch.Close()) })

@@ -14,8 +14,8 @@ func TestCachedEnrollmentEqualsTheRoster(t *testing.T) {
 		group := &Group{enrollment: newEnrollment(cached, from)}
 		for interval := range uint32(11) {
 			for _, r := range []*roster.Roster{cached, amended} {
-				if actual, expected := group.FindEnrolled(r, interval),
-					r.Enrolled(interval); !slices.Equal(actual, expected) {
+				actual, expected := group.FindEnrolled(r, interval), r.Enrolled(interval)
+				if !slices.Equal(actual, expected) {
 					t.Errorf("cached for interval %d: slots of interval %d are %08b, expected %08b",
 						from, interval, actual, expected)
 				}

@@ -25,8 +25,8 @@ func (s *Service) checkDiagnostic(group *ledger.Group, request *rpc.CheckDiagnos
 	if err != nil {
 		return err
 	}
-	if result.IsZero, err = k.decrypter.IsZero(request.GetNonce(), request.GetSlots(),
-		request.GetUnmasked()); err != nil {
+	result.IsZero, err = k.decrypter.IsZero(request.GetNonce(), request.GetSlots(), request.GetUnmasked())
+	if err != nil {
 		result.Code, result.Detail = rpc.Code_CODE_INVALID, err.Error()
 	}
 	return nil

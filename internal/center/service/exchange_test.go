@@ -180,8 +180,8 @@ func TestLocateMeterFindsOnlyMetersThatLeftTheCallersNeighborhood(t *testing.T) 
 	checkDestination := func(source uint32, meterID string, expected int) {
 		t.Helper()
 		key, actual := centertest.NewMember(meterID).Key, -1
-		if result := c.RunOperation(2, source,
-			&rpc.LocateMeter{MeterKey: key[:]}); result.Code != rpc.Code_CODE_NOT_FOUND {
+		result := c.RunOperation(2, source, &rpc.LocateMeter{MeterKey: key[:]})
+		if result.Code != rpc.Code_CODE_NOT_FOUND {
 			actual = int(schemetest.Must(roster.ParseRoute(result.Route)).Neighborhood)
 		}
 		if actual != expected {

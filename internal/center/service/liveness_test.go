@@ -32,8 +32,8 @@ func TestStatusNoticesFogNodesThatStopCallingAnotherCenterNode(t *testing.T) {
 			called.RecordFogRequest(node, 0)
 		}
 		local.RecordPeerResponse(1, called.ReadClocks(), 0)
-		if reason, _ := s.DescribePending(0, 100,
-			c.Now.Add(time.Hour)); (reason == outcome.ReasonNoLeader) != (step.expectedActiveCount == 0) {
+		reason, _ := s.DescribePending(0, 100, c.Now.Add(time.Hour))
+		if (reason == outcome.ReasonNoLeader) != (step.expectedActiveCount == 0) {
 			t.Errorf("after %s: the pending reason is %s", elapsed, reason)
 		}
 		status := schemetest.Must(s.GetStatus(c.Store, 0, readWall()))

@@ -156,8 +156,8 @@ func (s *Service) addPayload(
 	case *rpc.Operation_CheckDiagnostic:
 		err = s.checkDiagnostic(group, kind.CheckDiagnostic, result)
 	case *rpc.Operation_LocateMeter:
-		if destination := s.moves.findDestination(state, group.Number,
-			kind.LocateMeter.GetMeterKey()); destination != nil {
+		destination := s.moves.findDestination(state, group.Number, kind.LocateMeter.GetMeterKey())
+		if destination != nil {
 			result.Route, err = s.signRouteFor(state, destination, group)
 		} else {
 			result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "meter_key has not moved to another neighborhood"

@@ -161,8 +161,8 @@ func (c *Client) DrainCenterNode(ctx context.Context, directory *provision.Direc
 	if err != nil {
 		return err
 	}
-	if _, err := callUnary(ctx, c, rpcgrpc.AdminClient.RemoveCenterNode,
-		&rpc.RemoveCenterNodeRequest{Node: node}); err != nil {
+	_, err = callUnary(ctx, c, rpcgrpc.AdminClient.RemoveCenterNode, &rpc.RemoveCenterNodeRequest{Node: node})
+	if err != nil {
 		return err
 	}
 	return directory.RemoveCenter(node)

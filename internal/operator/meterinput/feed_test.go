@@ -140,8 +140,8 @@ func TestSources(t *testing.T) {
 func TestFileWithFractionsResumesFromAnyRow(t *testing.T) {
 	client := &fakeRecorder{}
 	for _, values := range [][]string{{"0.4", "0.4", "0.4"}, {"", "0.4", "0.4", "0.9"}} {
-		if _, err := feedText(t, newTestFeeder(Process{}, client), true,
-			formatRows("interval_start,wh", values...)); err != nil {
+		_, err := feedText(t, newTestFeeder(Process{}, client), true, formatRows("interval_start,wh", values...))
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

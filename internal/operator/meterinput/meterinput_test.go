@@ -116,8 +116,8 @@ func FuzzParseLine(f *testing.F) {
 			return
 		}
 		field, _, _ := strings.Cut(line, ",")
-		if start, _ := time.Parse(time.RFC3339,
-			strings.TrimSpace(field)); !start.Equal(timing.StartTime(reading.Interval)) || reading.Duration < 0 {
+		start, _ := time.Parse(time.RFC3339, strings.TrimSpace(field))
+		if !start.Equal(timing.StartTime(reading.Interval)) || reading.Duration < 0 {
 			t.Errorf("%q parsed as %+v", line, reading)
 		}
 	})

@@ -287,8 +287,8 @@ func runViolationTests(t *testing.T, tests []violationTest) {
 func TestUnexpectedExitIsAViolation(t *testing.T) {
 	const exit = "fog-1: exit status 2"
 	directories := []string{newFixture("n0", 5).writeRecord(t, false), newFixture("n1", 5).writeRecord(t, false)}
-	if err := record.WriteJSON(directories[1], record.UsageFile,
-		record.Usage{UnexpectedExits: []string{exit}}); err != nil {
+	err := record.WriteJSON(directories[1], record.UsageFile, record.Usage{UnexpectedExits: []string{exit}})
+	if err != nil {
 		t.Fatal(err)
 	}
 	expected := []record.Violation{{Kind: NodeExited, Detail: exit}}

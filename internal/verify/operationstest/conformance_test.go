@@ -29,8 +29,8 @@ func requirePython(t *testing.T) {
 
 func TestConformanceVectors(t *testing.T) {
 	requirePython(t)
-	if output, err := exec.Command("python3", "-B", "-m", "unittest", "discover",
-		conformanceDirectory).CombinedOutput(); err != nil {
+	output, err := exec.Command("python3", "-B", "-m", "unittest", "discover", conformanceDirectory).CombinedOutput()
+	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 }

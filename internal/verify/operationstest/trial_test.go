@@ -42,8 +42,8 @@ func newTrial(t *testing.T) *trial {
 	}
 	t.Parallel()
 	programDirectory := t.TempDir()
-	if output, err := exec.Command("go", "build", "-o", programDirectory,
-		repositoryRoot+"/cmd/fogsum").CombinedOutput(); err != nil {
+	output, err := exec.Command("go", "build", "-o", programDirectory, repositoryRoot+"/cmd/fogsum").CombinedOutput()
+	if err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
 	scriptDirectory, err := filepath.Abs(repositoryRoot + "/deploy")

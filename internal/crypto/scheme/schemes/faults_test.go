@@ -175,8 +175,8 @@ func TestWrongHoldersAreLocatedAndDoNotBlockTheTotal(t *testing.T) {
 					!errors.Is(err, scheme.ErrUndecodable) {
 					t.Errorf("with %d wrong responses: error = %v, expected ErrUndecodable", wrongCount, err)
 				}
-				if total, err := r.RecoverTotal(testInterval, r.included, r.aggregate,
-					responses[1+wrongCount:]); err != nil || total != r.total {
+				total, err := r.RecoverTotal(testInterval, r.included, r.aggregate, responses[1+wrongCount:])
+				if err != nil || total != r.total {
 					t.Errorf("without the faulty holders: total = %d, %v, expected %d", total, err, r.total)
 				}
 			}

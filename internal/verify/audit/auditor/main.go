@@ -90,8 +90,8 @@ func applyFlagDefaults(ctx context.Context) (err error) {
 		if *executable, err = filepath.Abs(filepath.Join(*outputDirectory, "fogsum")); err != nil {
 			return err
 		}
-		if output, err := exec.CommandContext(ctx, "go", "build", "-o", *executable,
-			"./cmd/fogsum").CombinedOutput(); err != nil {
+		output, err := exec.CommandContext(ctx, "go", "build", "-o", *executable, "./cmd/fogsum").CombinedOutput()
+		if err != nil {
 			return fmt.Errorf("go build: %w: %s", err, output)
 		}
 	}
