@@ -95,7 +95,7 @@ func (m *Meter) verifyRoute(route *verifiedRoute, isConfigured bool) error {
 		return slices.EqualFunc(*verified, signingKeys, slices.Equal)
 	}
 	_, err := memoize(m.cache, route, matches, func() (*[]ed25519.PublicKey, error) {
-		return &signingKeys, route.VerifyWithKeys(m.deployment.ID, signingKeys)
+		return &signingKeys, route.Verify(m.deployment.ID, signingKeys)
 	})
 	return err
 }

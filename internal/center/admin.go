@@ -50,13 +50,12 @@ func (s *adminServer) serveOperator(ctx context.Context, handle func() error) er
 }
 
 func (s *adminServer) Apply(ctx context.Context, change *rpc.ApplyRequest) (*rpc.ApplyResponse, error) {
-	response := &rpc.ApplyResponse{}
-	return response, s.serveOperator(ctx, func() error { return s.applyChange(ctx, change, response) })
+	return &rpc.ApplyResponse{}, s.serveOperator(ctx, func() error { return s.applyChange(ctx, change) })
 }
 
 func (s *adminServer) ApplyStream(stream grpc.ClientStreamingServer[rpc.ApplyRequest, rpc.ApplyResponse]) error {
 	return s.serveOperator(stream.Context(), func() error {
-		change, response := &rpc.ApplyRequest{}, &rpc.ApplyResponse{}
+		change := &rpc.ApplyRequest{}
 		for size := 0; ; {
 			part, err := stream.Recv()
 			if errors.Is(err, io.EOF) {
@@ -70,14 +69,14 @@ func (s *adminServer) ApplyStream(stream grpc.ClientStreamingServer[rpc.ApplyReq
 			}
 			proto.Merge(change, part)
 		}
-		if err := s.applyChange(stream.Context(), change, response); err != nil {
+		if err := s.applyChange(stream.Context(), change); err != nil {
 			return err
 		}
-		return stream.SendAndClose(response)
+		return stream.SendAndClose(&rpc.ApplyResponse{})
 	})
 }
 
-func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest, response *rpc.ApplyResponse) error {
+func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest) error {
 	for _, token := range change.Tokens {
 		if err := api.ValidateScopes(token.Scopes); err != nil {
 			return ledger.Rejectf("token %q: %v", token.Name, err)
@@ -91,7 +90,6 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest,
 	if err != nil {
 		return err
 	}
-	response.NewRosterCount = uint32(rosterCount)
 	logger.Info("applied an operator's change", "new_roster_count", rosterCount)
 	return nil
 }

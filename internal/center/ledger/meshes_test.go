@@ -16,7 +16,7 @@ import (
 
 func fetchRoute(c *centertest.Center) *roster.Route {
 	route := schemetest.Must(roster.ParseRoute(c.RunOperation(1, 0, &rpc.GetConfig{}).Config.Route))
-	return schemetest.Must(route, route.Verify(c.Deployment))
+	return schemetest.Must(route, route.Verify(c.Deployment.ID, c.Deployment.ListCenterSigningKeys(c.Now)))
 }
 
 func TestRouteVersionRisesExactlyWhenItsContentChanges(t *testing.T) {

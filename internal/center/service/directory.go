@@ -37,7 +37,6 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 	for node, record := range state.FogNodes() {
 		status := &rpc.FogNodeStatus{
 			Node: record.Definition, Incarnation: record.Incarnation, Version: record.Version,
-			RegisteredUnixMs: record.RegisteredUnixMs,
 		}
 		status.LastContactUnixMs, status.Silent = s.getLastContact(node), s.isSilent(node)
 		for _, group := range state.ListAssignedGroups(node) {
@@ -84,8 +83,8 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 			Neighborhood: &rpc.Neighborhood{
 				Number: number, Id: group.Id, Feeder: feeder, Replicas: group.Replicas, Mesh: group.Mesh,
 			},
-			State: group.State, EarliestChange: group.FindEarliestChange(timing, now),
-			ReplicaSince: group.ListReplicaSince(), SiteChanges: siteChanges,
+			EarliestChange: group.FindEarliestChange(timing, now),
+			ReplicaSince:   group.ListReplicaSince(), SiteChanges: siteChanges,
 			ClosingInterval: group.GetClosingInterval(),
 		}
 		if latest := group.GetLatestRoster(); latest != nil {

@@ -14,7 +14,16 @@ import (
 
 type signedDocument interface {
 	MarshalBinary() ([]byte, error)
-	Verify(*deployment.Deployment) error
+}
+
+func verifyDocument(document signedDocument) error {
+	if route, isRoute := document.(*Route); isRoute {
+		return route.Verify(testDeployment.ID, testDeployment.ListCenterSigningKeys(time.Time{}))
+	}
+	type verifier interface {
+		Verify(*deployment.Deployment) error
+	}
+	return document.(verifier).Verify(testDeployment)
 }
 
 func encodeDocument(t testing.TB, document signedDocument) []byte {
@@ -45,7 +54,7 @@ func checkEncoding[T signedDocument](t *testing.T, expected T, parse func([]byte
 	actual, err := parse(input)
 	requireNoError(t, err)
 	clear(input)
-	requireNoError(t, actual.Verify(testDeployment))
+	requireNoError(t, verifyDocument(actual))
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("parsed %+v, expected %+v", actual, expected)
 	}
@@ -58,7 +67,7 @@ func checkEncoding[T signedDocument](t *testing.T, expected T, parse func([]byte
 		}
 		altered := slices.Clone(data)
 		altered[offset] ^= 1 << (offset % 8)
-		if parsed, err := parse(altered); err == nil && parsed.Verify(testDeployment) == nil {
+		if parsed, err := parse(altered); err == nil && verifyDocument(parsed) == nil {
 			t.Errorf("a change to byte %d was accepted", offset)
 		}
 	}
@@ -98,7 +107,7 @@ func fuzzEncoding[T signedDocument](f *testing.F, seed T, parse func([]byte) (T,
 		if encoded := encodeDocument(t, parsed); !bytes.Equal(encoded, data) {
 			t.Fatalf("the input is encoded back as %x", encoded)
 		}
-		if parsed.Verify(testDeployment) == nil && !bytes.Equal(data, signedData) {
+		if verifyDocument(parsed) == nil && !bytes.Equal(data, signedData) {
 			t.Fatal("an altered document passed Verify")
 		}
 	})

@@ -85,13 +85,8 @@ func (r *Route) Sign(deploymentID []byte, key ed25519.PrivateKey) error {
 	return err
 }
 
-// Verify checks the center's signature.
-func (r *Route) Verify(d *deployment.Deployment) error {
-	return r.VerifyWithKeys(d.ID, d.ListCenterSigningKeys(time.Time{}))
-}
-
-// VerifyWithKeys checks that one of signingKeys has signed the route.
-func (r *Route) VerifyWithKeys(deploymentID []byte, signingKeys []ed25519.PublicKey) error {
+// Verify checks that one of signingKeys has signed the route.
+func (r *Route) Verify(deploymentID []byte, signingKeys []ed25519.PublicKey) error {
 	fields, err := r.encodeFields()
 	if err == nil && !slices.ContainsFunc(signingKeys, func(key ed25519.PublicKey) bool {
 		return isSignatureValid(key, routeSignatureLabel, deploymentID, fields, r.Signature)

@@ -80,7 +80,7 @@ func NewServer(d *deployment.Deployment, route []byte, epochs []Epoch) (*Server,
 			getMembers:   sync.OnceValue(r.EncodePeers),
 		})
 	}
-	return server, parsedRoute.VerifyWithKeys(d.ID, signingKeys)
+	return server, parsedRoute.Verify(d.ID, signingKeys)
 }
 
 // ParseRoute decodes SectionRoute or SectionForward, and checks that key agreement

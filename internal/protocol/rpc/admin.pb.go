@@ -213,11 +213,9 @@ func (x *SiteChange) GetSubstation() string {
 }
 
 type ApplyResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of rosters that were not already stored.
-	NewRosterCount uint32 `protobuf:"varint,1,opt,name=new_roster_count,json=newRosterCount,proto3" json:"new_roster_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplyResponse) Reset() {
@@ -248,13 +246,6 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ApplyResponse) GetNewRosterCount() uint32 {
-	if x != nil {
-		return x.NewRosterCount
-	}
-	return 0
 }
 
 type FogNode struct {
@@ -589,8 +580,7 @@ type FogNodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *FogNode               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Zero before the first registration.
-	Incarnation      uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	RegisteredUnixMs int64  `protobuf:"varint,3,opt,name=registered_unix_ms,json=registeredUnixMs,proto3" json:"registered_unix_ms,omitempty"`
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The number of neighborhoods of which the node is a replica, has the leader's
 	// records, and is the leader.
 	ReplicaCount uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
@@ -646,13 +636,6 @@ func (x *FogNodeStatus) GetNode() *FogNode {
 func (x *FogNodeStatus) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *FogNodeStatus) GetRegisteredUnixMs() int64 {
-	if x != nil {
-		return x.RegisteredUnixMs
 	}
 	return 0
 }
@@ -940,7 +923,6 @@ func (x *ListNeighborhoodsResponse) GetNeighborhoods() []*NeighborhoodStatus {
 type NeighborhoodStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Neighborhood *Neighborhood          `protobuf:"bytes,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
-	State        *GroupState            `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// Of the latest roster. Zero without one.
 	Epoch         uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RosterVersion uint32 `protobuf:"varint,4,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -994,13 +976,6 @@ func (*NeighborhoodStatus) Descriptor() ([]byte, []int) {
 func (x *NeighborhoodStatus) GetNeighborhood() *Neighborhood {
 	if x != nil {
 		return x.Neighborhood
-	}
-	return nil
-}
-
-func (x *NeighborhoodStatus) GetState() *GroupState {
-	if x != nil {
-		return x.State
 	}
 	return nil
 }
@@ -2473,9 +2448,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06feeder\x18\x04 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x05 \x01(\tR\n" +
-	"substation\"9\n" +
-	"\rApplyResponse\x12(\n" +
-	"\x10new_roster_count\x18\x01 \x01(\rR\x0enewRosterCount\"\xd8\x01\n" +
+	"substation\"\x15\n" +
+	"\rApplyResponseJ\x04\b\x01\x10\x02\"\xd8\x01\n" +
 	"\aFogNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
@@ -2498,17 +2472,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\"\x15\n" +
 	"\x13ListFogNodesRequest\"F\n" +
 	"\x14ListFogNodesResponse\x12.\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x18.fogsum.v1.FogNodeStatusR\x05nodes\"\xe1\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x18.fogsum.v1.FogNodeStatusR\x05nodes\"\xb9\x02\n" +
 	"\rFogNodeStatus\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12,\n" +
-	"\x12registered_unix_ms\x18\x03 \x01(\x03R\x10registeredUnixMs\x12#\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fmember_count\x18\a \x01(\rR\vmemberCount\x12!\n" +
 	"\fleader_count\x18\b \x01(\rR\vleaderCount\x12\x18\n" +
 	"\aversion\x18\t \x01(\tR\aversion\x12/\n" +
 	"\x14last_contact_unix_ms\x18\x1e \x01(\x03R\x11lastContactUnixMs\x12\x16\n" +
-	"\x06silent\x18\x1f \x01(\bR\x06silentJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x13\n" +
+	"\x06silent\x18\x1f \x01(\bR\x06silentJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x13\n" +
 	"\x11ListMeshesRequest\"C\n" +
 	"\x12ListMeshesResponse\x12-\n" +
 	"\x06meshes\x18\x01 \x03(\v2\x15.fogsum.v1.MeshStatusR\x06meshes\"\xb1\x01\n" +
@@ -2522,10 +2495,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\"\x1a\n" +
 	"\x18ListNeighborhoodsRequest\"`\n" +
 	"\x19ListNeighborhoodsResponse\x12C\n" +
-	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xab\x03\n" +
+	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\x84\x03\n" +
 	"\x12NeighborhoodStatus\x12;\n" +
-	"\fneighborhood\x18\x01 \x01(\v2\x17.fogsum.v1.NeighborhoodR\fneighborhood\x12+\n" +
-	"\x05state\x18\x02 \x01(\v2\x15.fogsum.v1.GroupStateR\x05state\x12\x14\n" +
+	"\fneighborhood\x18\x01 \x01(\v2\x17.fogsum.v1.NeighborhoodR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12%\n" +
 	"\x0eroster_version\x18\x04 \x01(\rR\rrosterVersion\x12\x14\n" +
 	"\x05route\x18\x05 \x01(\fR\x05route\x12%\n" +
@@ -2533,7 +2505,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fearliest_change\x18\a \x01(\rR\x0eearliestChange\x12#\n" +
 	"\rreplica_since\x18\b \x03(\rR\freplicaSince\x128\n" +
 	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12)\n" +
-	"\x10closing_interval\x18\x1f \x01(\rR\x0fclosingInterval\"?\n" +
+	"\x10closing_interval\x18\x1f \x01(\rR\x0fclosingIntervalJ\x04\b\x02\x10\x03\"?\n" +
 	"\x12ListRostersRequest\x12)\n" +
 	"\x10neighborhood_ids\x18\x01 \x03(\tR\x0fneighborhoodIds\"/\n" +
 	"\x13ListRostersResponse\x12\x18\n" +
@@ -2693,8 +2665,8 @@ var file_admin_proto_goTypes = []any{
 	nil,                               // 38: fogsum.v1.GetStatusResponse.FindingCountsEntry
 	(*Mesh)(nil),                      // 39: fogsum.v1.Mesh
 	(*Radio)(nil),                     // 40: fogsum.v1.Radio
-	(*GroupState)(nil),                // 41: fogsum.v1.GroupState
-	(*StoreEpochKey)(nil),             // 42: fogsum.v1.StoreEpochKey
+	(*StoreEpochKey)(nil),             // 41: fogsum.v1.StoreEpochKey
+	(*GroupState)(nil),                // 42: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	3,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
@@ -2709,22 +2681,21 @@ var file_admin_proto_depIdxs = []int32{
 	39, // 9: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
 	14, // 10: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
 	4,  // 11: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	41, // 12: fogsum.v1.NeighborhoodStatus.state:type_name -> fogsum.v1.GroupState
-	1,  // 13: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
-	42, // 14: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
-	5,  // 15: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	31, // 16: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	38, // 17: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	32, // 18: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	41, // 19: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	11, // 20: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
-	32, // 21: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
-	37, // 22: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	1,  // 12: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
+	41, // 13: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
+	5,  // 14: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	31, // 15: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	38, // 16: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	32, // 17: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	42, // 18: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	11, // 19: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
+	32, // 20: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
+	37, // 21: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
