@@ -1,5 +1,7 @@
 # Fog replication: views with a leader
 
+Views have since been replaced: see [acks-after-freeze.md](acks-after-freeze.md).
+
 ## The problem
 
 A fog node that crashes in the burst must neither lose an acked report nor let one count twice, and it may come back
