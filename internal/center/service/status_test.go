@@ -66,7 +66,7 @@ func TestStatusFollowsTheRateAndDeadlineOfAMesh(t *testing.T) {
 	checkFindings(t, c,
 		"overdue: Intervals pending past their deadline: 1. The oldest starts at 1970-01-02T01:00:00Z, with the "+
 			"reason collecting. []",
-		"slow_mesh: 30 meters need about 2m17.7s at 2 kbit/s, but the deadline is 2m0s, which needs 3 kbit/s. []")
+		"slow_mesh: 30 meters need about 2m43.2s at 2 kbit/s, but the deadline is 2m0s, which needs 3 kbit/s. []")
 	change.Meshes[0].DeadlineMs = 200_000
 	schemetest.Must(c.CommitChange(change))
 	checkFindings(t, c)

@@ -73,7 +73,7 @@ func TestNeighborhoodJoinsItsSubstationsMeshWithAWarningIfThatBecomesTooSlow(t *
 	topology.Meshes[2].MeterCount, topology.Meshes[2].Mesh.Radio = 1000, &rpc.Radio{
 		BitsPerSecond: 60_000, FrameOverheadBytes: 160,
 	}
-	for meterCount, expectedWarningCount := range map[int]int{400: 0, 700: 1} {
+	for meterCount, expectedWarningCount := range map[int]int{200: 0, 400: 1} {
 		n := &rpc.Neighborhood{Number: 9, Id: "new", Replicas: []uint32{2}}
 		warnings, err := topology.PlaceReplicas([]Unplaced{{n, meterCount, 5}})
 		if err != nil || n.Mesh != 3 || !slices.Equal(n.Replicas, []uint32{2, 3, 4}) ||

@@ -19,8 +19,9 @@ const (
 	shareExchangeSize = 126
 	// exchangesPerNeighborhood is the threshold of a full committee, and some spares.
 	exchangesPerNeighborhood = 55
-	// retryFactor allows for lost datagrams, dark meters and one failover.
-	retryFactor = 1.35
+	// retryFactor allows for lost datagrams, dark meters and one failover. It matches
+	// the lowest passing rates in docs/performance.md.
+	retryFactor = 1.6
 	// contentionFactor keeps unrequested datagrams to a third of the channel.
 	contentionFactor = 3
 	// maxContentionWindowLog2 keeps the window, in milliseconds, within a route's 32 bits.

@@ -16,12 +16,12 @@ func TestDescribeOverload(t *testing.T) {
 		multicastGroup, expected  string
 	}{
 		{0, 0, "", ""},
-		{48_000, 0, "[ff03::1]:4059", ""},
-		{47_000, 0, "[ff03::1]:4059", "the deadline is 2m0s, which needs 48 kbit/s"},
-		{82_000, 0, "", ""},
-		{60_000, 0, "", "the deadline is 2m0s, which needs 82 kbit/s"},
-		{60_000, 180_000, "", ""},
-		{10_000, 1_000_000, "", "the interval is 15m0s, which needs 11 kbit/s"},
+		{57_000, 0, "[ff03::1]:4059", ""},
+		{56_000, 0, "[ff03::1]:4059", "the deadline is 2m0s, which needs 57 kbit/s"},
+		{97_000, 0, "", ""},
+		{60_000, 0, "", "the deadline is 2m0s, which needs 97 kbit/s"},
+		{60_000, 200_000, "", ""},
+		{10_000, 1_000_000, "", "the interval is 15m0s, which needs 13 kbit/s"},
 	} {
 		radio := &rpc.Radio{
 			BitsPerSecond: test.bitsPerSecond, FrameOverheadBytes: 160, MulticastGroup: test.multicastGroup,
