@@ -34,6 +34,9 @@ const (
 	ReachRetry
 	// ReachNone means that the meter's address is unknown. It retries only after the deadline.
 	ReachNone
+	// ReachMulticast is ReachNone on a mesh with multicast. The meter is asked, but may lack its
+	// roster or the group, so it counts toward withholding no sooner.
+	ReachMulticast
 )
 
 // Conditions is the state of the mesh on which a Collection depends.
@@ -57,10 +60,12 @@ type Conditions struct {
 	// LeaderSince is the start of this node's leadership, and UpSince the end of the meter
 	// link's last outage.
 	LeaderSince, UpSince time.Duration
+	// FollowedFor is the time before LeaderSince for which this node has the previous leader's reports.
+	FollowedFor time.Duration
 	// GatewaySince is the last time at which requests began to go through another replica.
 	GatewaySince time.Duration
-	// InterruptedAt is the last time at which this node took no reports: it was paused, or its
-	// time was far behind.
+	// InterruptedAt is the last time at which this node took no reports: it was paused, its
+	// time was far behind, or it could not answer a meter's sync without the center.
 	InterruptedAt time.Duration
 	// AnsweredAt is the last time at which a meter of the mesh answered a request.
 	AnsweredAt time.Duration
@@ -123,7 +128,7 @@ func (m *meter) isAbsent() bool { return m.refusal != 0 || m.falseAbsence < maxF
 type Collection struct {
 	enrolled, reported           slotset.Set
 	enrolledCount, reportedCount int
-	requiredCount                int
+	requiredCount, returnedCount int
 	getReach                     func(slot int) Reach
 
 	// missing is ascending by slot. It is nil until it is first needed, which on a fast link
@@ -183,8 +188,11 @@ func (c *Collection) AddReport(conditions *Conditions, slot int) Answer {
 		return Answer{}
 	}
 	answer := c.answerRequest(conditions.Now, m)
-	answer.IsReturn = m.refusal == 0 && m.isAbsent() ||
+	answer.IsReturn = m.refusal != RefusalNoReading && m.isAbsent() ||
 		conditions.Now > conditions.CloseAt+conditions.Timing.Cutoff && m.attemptCount == 0
+	if answer.IsReturn {
+		c.returnedCount++
+	}
 	if m.refusal == 0 {
 		c.reportedAt = conditions.Now
 	}

@@ -99,7 +99,8 @@ func (c *Conditions) getServiceStart() time.Duration {
 func (c *Conditions) hasServedRetries(reach Reach) bool {
 	// A meter that has answered an earlier leader's request does not retry before the deadline.
 	retriesEarly := reach == ReachRetry || !c.IsScheduled && c.LeaderSince <= c.CloseAt
-	if retriesEarly && c.getServiceStart() <= c.CloseAt+c.Timing.SelfRetryDelay() {
+	storedSince := max(c.LeaderSince-c.FollowedFor, c.UpSince, c.InterruptedAt)
+	if retriesEarly && storedSince <= c.CloseAt+c.Timing.SelfRetryDelay() {
 		return true
 	}
 	return c.Now >= max(c.getServiceStart(), c.BacklogAt, c.CloseAt+c.Timing.Deadline)+
@@ -121,10 +122,10 @@ func (c *Conditions) getQuietTime() time.Duration {
 }
 
 // getWithholdTime returns the earliest time for withholding. The first meters to rejoin a mesh must
-// not count as controls against the rest, so it waits while they return. If most have reported,
-// a few late ones are no such outage, and do not make the outcome miss its deadline.
+// not count as controls against the rest, so it waits while they return. If most have never
+// seemed absent, the late ones are no such outage, and do not make the outcome miss its deadline.
 func (c *Collection) getWithholdTime(conditions *Conditions) time.Duration {
-	if 2*c.reportedCount > c.enrolledCount && !conditions.IsOverdue() {
+	if 2*(c.reportedCount-c.returnedCount) > c.enrolledCount && !conditions.IsOverdue() {
 		return conditions.getReturnDeadline()
 	}
 	return max(conditions.getReturnDeadline(), conditions.getQuietTime())

@@ -129,14 +129,22 @@ func (c *Collection) IterateDue(conditions *Conditions) iter.Seq[Request] {
 		first, _ := c.searchMissing(c.nextSlot)
 		for offset := range c.missing {
 			m := &c.missing[(first+offset)%len(c.missing)]
-			if c.getDueTime(conditions, m) > conditions.Now || c.getReach(int(m.slot)) != ReachRequest {
+			if c.getDueTime(conditions, m) > conditions.Now {
 				continue
 			}
 			request := Request{
 				Slot: int(m.slot), Weight: float64(m.weight), NeedsMulticast: m.wasUnicast && m.refusal == 0,
 			}
-			request.NeedsUnicast = (m.attemptCount+1)%unicastPeriod == 0 ||
-				c.silentMulticastCount >= maxSilentMulticasts && !m.wasUnicast
+			switch c.getReach(request.Slot) {
+			case ReachRequest:
+				request.NeedsUnicast = (m.attemptCount+1)%unicastPeriod == 0 ||
+					c.silentMulticastCount >= maxSilentMulticasts && !m.wasUnicast
+			case ReachMulticast:
+				// Until the deadline, a few meters that were never heard are not worth a multicast request.
+				request.NeedsMulticast = conditions.IsOverdue()
+			default:
+				continue
+			}
 			if !yield(request) {
 				return
 			}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -66,23 +68,53 @@ func TestOverloadPostponesTheSeal(t *testing.T) {
 	}
 }
 
-func TestDropoutIsWithheldOnceLateReportsEnd(t *testing.T) {
-	for name, periods := range map[string][]arrivalPeriod{
-		"no late report":                  {{160, 0, 30}},
-		"5% stragglers":                   {{160, 0, 30}, {10, 45, 107}},
-		"returning meters":                {{140, 0, 30}, {30, 90, 112}},
-		"stragglers and returning meters": {{130, 0, 30}, {10, 45, 112}, {30, 90, 112}},
-		"two groups of returning meters":  {{130, 0, 30}, {20, 50, 60}, {20, 100, 110}},
-		"congestion that ends early":      {{160, 0, 95}},
-		"congestion until the deadline":   {{160, 0, 115}},
+func TestDropoutIsWithheldDespiteLateReports(t *testing.T) {
+	for name, c := range map[string]struct {
+		periods   []arrivalPeriod
+		isOverdue bool
+	}{
+		"no late report":                  {periods: []arrivalPeriod{{160, 0, 30}}},
+		"5% stragglers":                   {periods: []arrivalPeriod{{160, 0, 30}, {10, 45, 112}}},
+		"returning meters":                {periods: []arrivalPeriod{{140, 0, 30}, {30, 90, 112}}},
+		"stragglers and returning meters": {periods: []arrivalPeriod{{130, 0, 30}, {10, 45, 112}, {30, 90, 112}}},
+		"two groups of returning meters":  {periods: []arrivalPeriod{{130, 0, 30}, {20, 50, 60}, {20, 100, 110}}},
+		"congestion that ends early":      {periods: []arrivalPeriod{{160, 0, 95}}},
+		"congestion until the deadline":   {periods: []arrivalPeriod{{160, 0, 115}}, isOverdue: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 200, nil)
-			lastReportAt := time.Duration(periods[len(periods)-1].endSecond) * time.Second
-			expected := max(h.timing.WithholdDelay(), lastReportAt+4*h.timing.RadioTimeout())
-			if elapsed := h.deliverArrivals(periods...); len(h.withholds) != 1 || elapsed != expected {
-				t.Errorf("%d withholdings after %s, expected 1 after %s", len(h.withholds), elapsed, expected)
+			elapsed := h.deliverArrivals(c.periods...)
+			earliest, latest := h.timing.WithholdDelay(), h.timing.Deadline
+			if c.isOverdue {
+				earliest, latest = latest, 2*latest
+			}
+			if len(h.withholds) != 1 || elapsed < earliest || elapsed > latest {
+				t.Errorf("%d withholdings after %s, expected 1 between %s and %s",
+					len(h.withholds), elapsed, earliest, latest)
 			}
 		})
+	}
+}
+
+// The sync of a meter that leaves needs the center, and its report may need the sync. Behind a
+// NAT, it gets no request to which it could say so.
+func TestMeterWhoseSyncAwaitsTheCenterIsNoDropout(t *testing.T) {
+	for isSyncing, expectedCount := range map[bool]int{false: 1, true: 0} {
+		h := newHarness(t, 6, &rpc.Radio{Nat: true})
+		request := rostersync.NewDownload(rostersync.SectionManifest, 0, nil).AppendRequest(nil, h.members[5].Key)
+		h.members, h.respond = h.members[:5], h.answerDatagram
+		h.addEpoch(interval + 3)
+		for slot := range h.members {
+			h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
+		}
+		h.advanceTime(h.timing.Cutoff)
+		for h.isCenterDown = true; h.now < h.timing.Interval; h.advanceTime(h.timing.MaxBackoff()) {
+			if isSyncing {
+				h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeSyncRequest, 5, request))
+			}
+		}
+		if len(h.withholds) != expectedCount {
+			t.Errorf("isSyncing=%t: %d withholdings, expected %d", isSyncing, len(h.withholds), expectedCount)
+		}
 	}
 }

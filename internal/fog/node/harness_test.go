@@ -62,6 +62,7 @@ type harness struct {
 	frozen *rpc.Frozen
 	// isConfigDelayed leaves requests for the config unanswered.
 	isConfigDelayed bool
+	isCenterDown    bool
 
 	// respond gets each datagram to a meter. It may be nil.
 	respond func(header wire.Header, body []byte)
@@ -207,6 +208,9 @@ func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 			return
 		}
 		response.Results = append(response.Results, result)
+	}
+	if h.isCenterDown {
+		return
 	}
 	response.Assignment = &rpc.Assignment{
 		Version: exchange.ID, Meshes: []*rpc.MeshState{h.mesh},

@@ -75,6 +75,7 @@ func newLeader(m *mesh) *leader {
 		contacts: map[link.Meter]contact{}, totalsByID: map[totalID]*total{}, areTotalsStale: true,
 		acks: acks{outcomes: map[totalID]outcome{}, isHandoverPending: !m.leaderStatus.GetIdle()},
 	}
+	l.conditions.FollowedFor = m.getFollowedTime()
 	for _, g := range m.groups {
 		g.Lead(l.fence, m.peers)
 	}
@@ -138,7 +139,7 @@ func (l *leader) updateTime() {
 	n := l.node
 	l.origin = l.meterClock.LimitOrigin(n.clock.origin, l.timing.RadioTimeout())
 	interval := l.timing.IntervalAt(l.origin.Add(n.now))
-	if interval > l.openInterval+1 || l.isBehindMeters() {
+	if n.now > l.since && interval > l.openInterval+1 || l.isBehindMeters() {
 		l.conditions.InterruptedAt = n.now
 	}
 	if interval != l.openInterval {

@@ -35,6 +35,8 @@ type mesh struct {
 	// leaderStatus is the last that a leader sent, at leaderStatusAt. The next leader starts from it.
 	leaderStatus   *rpc.LeaderStatus
 	leaderStatusAt time.Duration
+	// followedSince is the time of the first status under the fence of leaderStatus.
+	followedSince time.Duration
 }
 
 func newMesh(n *Node, number uint32) *mesh {
@@ -105,8 +107,21 @@ func (m *mesh) handleStatus(status *rpc.LeaderStatus) {
 		m.node.center.requestPoll()
 	}
 	if status.Fence >= m.state.Fence {
+		if status.Fence != m.leaderStatus.GetFence() {
+			m.followedSince = m.node.now
+		}
 		m.leaderStatus, m.leaderStatusAt = status, m.node.now
 	}
+}
+
+// getFollowedTime returns for how long this node has followed the last leader, or 0 unless it
+// had all of that leader's records a moment ago.
+func (m *mesh) getFollowedTime() time.Duration {
+	if m.node.now-m.leaderStatusAt > 4*m.timing.RadioTimeout() ||
+		!slices.ContainsFunc(m.leaderStatus.GetMembers(), m.node.isSelf) {
+		return 0
+	}
+	return m.node.now - m.followedSince
 }
 
 // advance does whatever the mesh's state calls for.

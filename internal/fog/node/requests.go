@@ -130,7 +130,10 @@ func (l *leader) requestByUnicast(class scheduler.Class, t *total, request wire.
 	body, reportCost, count := request.Append(buffer[:0]), l.getReportCost(t.epoch), 0
 	for due := range t.IterateDue(l.getConditions(t)) {
 		m := t.getMeter(due.Slot)
-		to, _ := l.selectPath(m) // IterateDue yields only meters with an address
+		to, found := l.selectPath(m)
+		if !found {
+			continue
+		}
 		sentAt := l.transmit(class, m, to, m.makeHeader(wire.TypeReportRequest), body)
 		if batch == nil {
 			batch = &collection.Batch{Start: sentAt}

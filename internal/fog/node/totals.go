@@ -54,8 +54,10 @@ func (l *leader) newTotal(g *group, e *epoch, interval uint32) *total {
 	enrolled := e.roster.Enrolled(interval)
 	t.Collection = collection.New(enrolled, e.roster.Limits.CountRequired(enrolled.Count()),
 		func(slot int) collection.Reach {
-			switch {
-			case !t.getMeter(slot).getStoredAddress().IsValid():
+			switch hasAddress := t.getMeter(slot).getStoredAddress().IsValid(); {
+			case !hasAddress && l.scheduler.HasMulticast():
+				return collection.ReachMulticast
+			case !hasAddress:
 				return collection.ReachNone
 			case l.hasNAT:
 				return collection.ReachRetry
@@ -151,8 +153,8 @@ func (l *leader) updateConditions() {
 		}
 		t.sealMargin = sealMargin
 	}
-	replicaCount := time.Duration(len(l.mesh.state.Mesh.Replicas))
-	c.RetryCycle = replicaCount * (l.timing.MaxBackoff() + window<<deployment.MaxContentionDoublings)
+	replicaCount := len(l.mesh.state.Mesh.Replicas)
+	c.RetryCycle = time.Duration(replicaCount) * (l.timing.MaxBackoff() + window<<deployment.MaxContentionDoublings)
 	if window > 0 { // the meters then retry only while the radio is idle
 		start, end := l.timing.IdlePeriod()
 		c.RetryCycle = start + time.Duration(float64(c.RetryCycle)*float64(l.timing.Interval)/float64(end-start))

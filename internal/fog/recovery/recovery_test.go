@@ -116,6 +116,14 @@ func TestRecovery(t *testing.T) {
 		},
 		{name: "one wrong with two spare", committeeSize: 9, wrong: []int{1}, status: "published"},
 		{name: "one wrong with one spare", committeeSize: 5, wrong: []int{2}, status: "pending"},
+		{
+			name: "one excluded with one spare", committeeSize: 5, wrong: []int{2}, excluded: []int{2},
+			status: "published",
+		},
+		{
+			name: "one wrong while the spares are dark", committeeSize: 9, silent: []int{7, 8}, wrong: []int{2},
+			status: "pending",
+		},
 		{name: "two wrong with one spare", committeeSize: 5, wrong: []int{0, 2}, status: "pending"},
 	}
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -24,4 +25,37 @@ func TestReportsPassADeadLeaderAndLoss(t *testing.T) {
 	if fraction := float64(includedCount) / (meterCount * intervalCount); fraction < 0.995 {
 		t.Errorf("%.4f of the reports were included, expected at least 0.995", fraction)
 	}
+}
+
+func TestFailoverBehindANATDoesNotDelayWithholding(t *testing.T) {
+	for _, fault := range []Fault{FogCrash, FogPause} {
+		for _, afterClose := range []time.Duration{70 * time.Second, 100 * time.Second} {
+			runForSeeds(t, fmt.Sprintf("%s at %s", fault, afterClose), 3, func(t *testing.T, plan Plan) {
+				plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, 30*time.Second
+				s := newTestSimulation(plan)
+				closeTime := s.getCloseTime(firstInterval)
+				s.scheduleFault(fault, closeTime+afterClose, s.getHealTime(), 0)
+				requireWithheldByTheDeadline(t, s, closeTime)
+			})
+		}
+	}
+}
+
+func TestMulticastReachesMetersWhoseAddressesAreLost(t *testing.T) {
+	runForSeeds(t, "empty disks", 4, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.MeterCounts, plan.HasScriptedOutage = longTiming, []int{100}, true
+		plan.Timing.Interval, plan.IntervalCount = 15*time.Minute, 3
+		plan.Mesh = MeshLink{BitsPerSecond: 30_000, FrameOverheadBytes: 160, MulticastCost: 10}
+		s := newTestSimulation(plan)
+		closeTime := s.getCloseTime(firstInterval)
+		outageEnd := closeTime + s.Timing.Deadline + time.Minute
+		s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1)
+		s.scheduleFault(FogEmptyDisk, closeTime, outageEnd, 0, 1, 2)
+		requireAllPublished(t, s)
+		settledAt := time.UnixMilli(s.history.totals[totalID{0, firstInterval}].record.SettledUnixMs)
+		if delay := settledAt.Sub(s.Timing.CloseTime(firstInterval)) - (outageEnd - closeTime); delay >
+			s.Timing.Deadline {
+			t.Errorf("published %s after the outage, expected at most %s", delay, s.Timing.Deadline)
+		}
+	})
 }
