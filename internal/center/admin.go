@@ -49,10 +49,6 @@ func (s *adminServer) serveOperator(ctx context.Context, handle func() error) er
 	return s.convertError(handle())
 }
 
-func (s *adminServer) Apply(ctx context.Context, change *rpc.ApplyRequest) (*rpc.ApplyResponse, error) {
-	return &rpc.ApplyResponse{}, s.serveOperator(ctx, func() error { return s.applyChange(ctx, change) })
-}
-
 func (s *adminServer) ApplyStream(stream grpc.ClientStreamingServer[rpc.ApplyRequest, rpc.ApplyResponse]) error {
 	return s.serveOperator(stream.Context(), func() error {
 		change := &rpc.ApplyRequest{}

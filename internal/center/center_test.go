@@ -159,7 +159,7 @@ func TestEveryMethodRequiresItsRole(t *testing.T) {
 	if result := c.RunOperation(3, 0, &rpc.GetConfig{}); result.Code != rpc.Code_CODE_NOT_ASSIGNED {
 		t.Errorf("the certificate of fog node 3 got %s in another node's group", result.Code)
 	}
-	_, err := c.admins[0].Apply(t.Context(), &rpc.ApplyRequest{
+	_, err := rpcgrpc.ApplyParts(t.Context(), c.admins[0], &rpc.ApplyRequest{
 		Tokens: []*rpc.Token{{Name: "t", Hash: make([]byte, 32), Scopes: []string{"root"}}},
 	})
 	if status.Code(err) != codes.InvalidArgument {

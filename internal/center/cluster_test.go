@@ -173,14 +173,7 @@ func (c *cluster) newRotatingExchange() func(uint32, *rpc.ExchangeRequest) (*rpc
 // applyChange sends parts as one atomic change.
 func (c *cluster) applyChange(parts ...*rpc.ApplyRequest) {
 	schemetest.Must(retryUnavailable(c.tb, func() (*rpc.ApplyResponse, error) {
-		stream, err := c.admins[0].ApplyStream(c.tb.Context())
-		if err != nil {
-			return nil, err
-		}
-		for _, part := range parts {
-			_ = stream.Send(part) // CloseAndRecv returns the cause of a failure.
-		}
-		return stream.CloseAndRecv()
+		return rpcgrpc.ApplyParts(c.tb.Context(), c.admins[0], parts...)
 	}))
 }
 

@@ -148,7 +148,7 @@ func (c *cluster) killNodes() {
 }
 
 func (c *cluster) applyChange(ctx context.Context, change *rpc.ApplyRequest) {
-	callUntilAvailable(func() (*rpc.ApplyResponse, error) { return c.nodes[0].admin.Apply(ctx, change) })
+	callUntilAvailable(func() (*rpc.ApplyResponse, error) { return rpcgrpc.ApplyParts(ctx, c.nodes[0].admin, change) })
 }
 
 // bootstrapFirstNode starts a center of one node, so that the history is written once.

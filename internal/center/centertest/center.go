@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -19,7 +19,7 @@ import (
 type Center struct {
 	*service.Service
 	FogClient
-	Store *consensus.MemoryStore
+	Store *keyvaluetest.MemoryStore
 	Now   time.Time
 	// Log holds every entry applied so far.
 	Log [][]byte
@@ -27,7 +27,7 @@ type Center struct {
 
 // NewCenter returns a center that has loaded store, with its clock at the start of
 // FirstInterval.
-func NewCenter(store *consensus.MemoryStore) *Center {
+func NewCenter(store *keyvaluetest.MemoryStore) *Center {
 	fleet := NewFleet()
 	c := &Center{
 		Service: service.New(service.Config{Deployment: fleet.Deployment, Secrets: fleet.Secrets}),
@@ -40,7 +40,7 @@ func NewCenter(store *consensus.MemoryStore) *Center {
 // NewProvisionedCenter returns a center with the registered fog nodes 0 to 5, and a
 // neighborhood for each of specs. Neighborhood k has the replicas k, k+1 and k+2.
 func NewProvisionedCenter(specs ...roster.Spec) *Center {
-	c := NewCenter(consensus.NewMemoryStore())
+	c := NewCenter(keyvaluetest.NewMemoryStore())
 	change := &rpc.ApplyRequest{FogNodes: NewFogNodes(6)}
 	for _, spec := range specs {
 		number := spec.Neighborhood

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"fogsum.example/fogsum/internal/center/keyvalue"
 )
 
 func (c *testCluster) writeBackup(n *testNode) []byte {
@@ -136,7 +138,7 @@ func FuzzReadStream(f *testing.F) {
 		}
 		previous := ""
 		_, err := readStream(stream, func(key, _ []byte) error {
-			if string(key) <= previous || key[0] < MinKeyPrefix {
+			if string(key) <= previous || key[0] < keyvalue.MinKeyPrefix {
 				t.Errorf("accepted key %x after %x", key, previous)
 			}
 			previous = string(key)

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
+	"fogsum.example/fogsum/internal/center/keyvalue"
 )
 
 func reportDurations(b *testing.B, durations []time.Duration) {
@@ -79,7 +80,7 @@ func BenchmarkSnapshot(b *testing.B) {
 	tables, value := &stagedTables{database: databases[0]}, make([]byte, valueBytes)
 	for i := range uint64(recordCount) {
 		_, _ = rand.Read(value[:randomBytes])
-		requireNoError(b, tables.addRecord(binary.BigEndian.AppendUint64([]byte{MinKeyPrefix}, i), value))
+		requireNoError(b, tables.addRecord(binary.BigEndian.AppendUint64([]byte{keyvalue.MinKeyPrefix}, i), value))
 	}
 	requireNoError(b, tables.closeTable())
 	requireNoError(b, tables.install(core.NewInitialCheckpoint(1, 1, nil), &raftpb.HardState{}))
@@ -91,7 +92,8 @@ func BenchmarkSnapshot(b *testing.B) {
 		requireNoError(b, err)
 		requireNoError(b, tables.install(checkpoint, &raftpb.HardState{}))
 	}
-	last, _, err := databases[1].newReader().Get(binary.BigEndian.AppendUint64([]byte{MinKeyPrefix}, recordCount-1))
+	lastKey := binary.BigEndian.AppendUint64([]byte{keyvalue.MinKeyPrefix}, recordCount-1)
+	last, _, err := databases[1].newReader().Get(lastKey)
 	if !bytes.Equal(last, value) {
 		b.Errorf("the last record differs, error %v", err)
 	}

@@ -5,11 +5,13 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"fogsum.example/fogsum/internal/center/keyvalue"
 )
 
 var (
-	stateLowerBound = []byte{MinKeyPrefix}
-	stateUpperBound = []byte{MaxKeyPrefix + 1}
+	stateLowerBound = []byte{keyvalue.MinKeyPrefix}
+	stateUpperBound = []byte{keyvalue.MaxKeyPrefix + 1}
 )
 
 // reader implements Reader on the database or on one of its batches.
@@ -72,14 +74,14 @@ type transaction struct {
 }
 
 func (t transaction) Set(key, value []byte) error {
-	if err := validateKey(key); err != nil {
+	if err := keyvalue.ValidateKey(key); err != nil {
 		return err
 	}
 	return t.batch.Set(key, value, nil)
 }
 
 func (t transaction) Delete(key []byte) error {
-	if err := validateKey(key); err != nil {
+	if err := keyvalue.ValidateKey(key); err != nil {
 		return err
 	}
 	return t.batch.Delete(key, nil)

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/go-cmp/cmp"
 
+	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -16,7 +18,9 @@ import (
 func runRandomOperations(tx Transaction) (results []string) {
 	random := rand.New(rand.NewPCG(1, 2))
 	drawKey := func() []byte {
-		prefixes := []byte{MinKeyPrefix - 1, MinKeyPrefix, 0x80, MaxKeyPrefix, MaxKeyPrefix + 1}
+		prefixes := []byte{
+			keyvalue.MinKeyPrefix - 1, keyvalue.MinKeyPrefix, 0x80, keyvalue.MaxKeyPrefix, keyvalue.MaxKeyPrefix + 1,
+		}
 		if random.IntN(10) == 0 {
 			return nil
 		}
@@ -39,7 +43,8 @@ func TestMemoryStoreMatchesPebble(t *testing.T) {
 	d, err := openDatabase(newCluster(t, 1).nodes[0].config)
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(d.updateState(&rpc.RaftCheckpoint{}, pebble.NoSync, func(tx Transaction) error {
-		if difference := cmp.Diff(runRandomOperations(tx), runRandomOperations(NewMemoryStore())); difference != "" {
+		difference := cmp.Diff(runRandomOperations(tx), runRandomOperations(keyvaluetest.NewMemoryStore()))
+		if difference != "" {
 			t.Error(difference)
 		}
 		return nil

@@ -1,16 +1,7 @@
 package consensus
 
 import (
-	"fmt"
-
 	"fogsum.example/fogsum/internal/center/keyvalue"
-)
-
-// The first byte of a state machine's key is at least MinKeyPrefix and at most
-// MaxKeyPrefix. Snapshots and backups contain exactly that range.
-const (
-	MinKeyPrefix = 0x10
-	MaxKeyPrefix = 0xfe
 )
 
 // Reader reads the state machine's keys.
@@ -28,11 +19,4 @@ type StateMachine interface {
 	Committed(index uint64)
 	// Reload rebuilds any cached state, at start and after a snapshot.
 	Reload(r Reader) error
-}
-
-func validateKey(key []byte) error {
-	if len(key) == 0 || key[0] < MinKeyPrefix || key[0] > MaxKeyPrefix {
-		return fmt.Errorf("key %x: the first byte must be in [%#x, %#x]", key, MinKeyPrefix, MaxKeyPrefix)
-	}
-	return nil
 }

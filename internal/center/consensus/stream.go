@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -76,7 +77,7 @@ func (d *database) writeStream(destination io.Writer) error {
 	}
 	w := frameWriter{destination: destination, frame: make([]byte, frameHeaderBytes)}
 	scanErr := d.newReader().scanRange(appliedKey, stateUpperBound, func(key, value []byte) bool {
-		if key[0] < MinKeyPrefix {
+		if key[0] < keyvalue.MinKeyPrefix {
 			w.frame = append(w.frame, value...)
 			err = w.flushFrame()
 		} else if w.frame = protowire.AppendBytes(protowire.AppendBytes(w.frame, key),
@@ -176,7 +177,8 @@ func readStream(source io.Reader, add func(key, value []byte) error) (*rpc.RaftC
 		for len(payload) > 0 {
 			key, keySize := protowire.ConsumeBytes(payload)
 			value, valueSize := protowire.ConsumeBytes(payload[max(keySize, 0):])
-			if keySize < 0 || valueSize < 0 || validateKey(key) != nil || bytes.Compare(key, previousKey) <= 0 {
+			if keySize < 0 || valueSize < 0 || keyvalue.ValidateKey(key) != nil ||
+				bytes.Compare(key, previousKey) <= 0 {
 				return nil, fmt.Errorf("%w: malformed record at offset %d",
 					ErrInvalidBackup, r.offset-int64(len(payload)))
 			}

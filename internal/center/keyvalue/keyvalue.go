@@ -2,6 +2,23 @@
 // the ledger does not import the database.
 package keyvalue
 
+import "fmt"
+
+// The first byte of a state machine's key is at least MinKeyPrefix and at most
+// MaxKeyPrefix. Snapshots and backups contain exactly that range.
+const (
+	MinKeyPrefix = 0x10
+	MaxKeyPrefix = 0xfe
+)
+
+// ValidateKey returns an error if key is outside the range of a state machine.
+func ValidateKey(key []byte) error {
+	if len(key) == 0 || key[0] < MinKeyPrefix || key[0] > MaxKeyPrefix {
+		return fmt.Errorf("key %x: the first byte must be in [%#x, %#x]", key, MinKeyPrefix, MaxKeyPrefix)
+	}
+	return nil
+}
+
 // Reader reads an ordered set of keys.
 type Reader interface {
 	// Get returns the value of key. The caller may retain it but not modify it.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/centertest"
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -109,7 +109,7 @@ func TestRandomHistoriesAreConsistentAndReplay(t *testing.T) {
 			runRandomStep(random, c)
 			checkTransition(t, before, c)
 		}
-		follower := centertest.NewCenter(consensus.NewMemoryStore())
+		follower := centertest.NewCenter(keyvaluetest.NewMemoryStore())
 		for _, entry := range c.Log {
 			if follower.CommitEntry(entry); random.IntN(10) == 0 {
 				follower = centertest.NewCenter(follower.Store)

@@ -12,7 +12,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"fogsum.example/fogsum/internal/center/centertest"
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -34,7 +34,7 @@ func readReleaseHistories(commit string) (histories []releaseHistory) {
 
 // openCenter returns a node that was upgraded after it had applied appliedCount entries.
 func (h releaseHistory) openCenter(appliedCount int) *centertest.Center {
-	store := consensus.NewMemoryStore()
+	store := keyvaluetest.NewMemoryStore()
 	for key, value := range h.Stores[appliedCount] {
 		schemetest.Must(0, store.Set([]byte(key), []byte(value)))
 	}

@@ -24,7 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/centertest"
-	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -118,7 +118,7 @@ type script struct {
 	*centertest.Center
 	// arguments holds those of the current line that have not been read.
 	arguments map[string]string
-	backup    *consensus.MemoryStore
+	backup    *keyvaluetest.MemoryStore
 	exported  []service.ExportedOutcome
 }
 

@@ -113,7 +113,7 @@ func (c *Client) callCenter(ctx context.Context, call func(rpcgrpc.AdminClient) 
 	})
 }
 
-// callUnary is callCenter for a method expression such as rpcgrpc.AdminClient.Apply.
+// callUnary is callCenter for a method expression such as rpcgrpc.AdminClient.ListTokens.
 func callUnary[Request, Response any](
 	ctx context.Context, c *Client,
 	method func(rpcgrpc.AdminClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
@@ -157,14 +157,7 @@ func (c *Client) Apply(ctx context.Context, request *rpc.ApplyRequest) error {
 		last.Rosters = append(last.Rosters, encoded)
 	}
 	return c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
-		stream, err := node.ApplyStream(ctx)
-		for index := 0; err == nil && index < len(parts); index++ {
-			err = stream.Send(parts[index])
-		}
-		// After io.EOF, only the response has the server's reason.
-		if err == nil || errors.Is(err, io.EOF) {
-			_, err = stream.CloseAndRecv()
-		}
+		_, err := rpcgrpc.ApplyParts(ctx, node, parts...)
 		return err
 	})
 }

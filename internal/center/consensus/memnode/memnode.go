@@ -9,6 +9,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
+	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -16,11 +17,11 @@ import (
 type Disk struct {
 	state core.State
 	// store is replaced, never modified.
-	store *consensus.MemoryStore
+	store *keyvaluetest.MemoryStore
 }
 
 // NewDisk returns an empty disk.
-func NewDisk() *Disk { return &Disk{store: consensus.NewMemoryStore()} }
+func NewDisk() *Disk { return &Disk{store: keyvaluetest.NewMemoryStore()} }
 
 // Bootstrap returns the disk of a founding member of a cluster of nodes.
 func Bootstrap(nodes []uint32) *Disk {
@@ -61,7 +62,7 @@ type Node struct {
 	disk    *Disk
 	machine consensus.StateMachine
 	// store and applied are ahead of the disk's until the next write completes.
-	store     *consensus.MemoryStore
+	store     *keyvaluetest.MemoryStore
 	applied   *rpc.RaftCheckpoint
 	writes    []core.Write
 	proposals map[uint64]func(any, error)
@@ -128,7 +129,7 @@ func (n *Node) Sync() error {
 	for _, write := range n.writes {
 		if snapshot := write.Snapshot; snapshot != nil {
 			n.disk.resetLog(snapshot.Checkpoint)
-			*n.store, n.applied = *snapshot.Data.(*consensus.MemoryStore).Clone(), snapshot.Checkpoint
+			*n.store, n.applied = *snapshot.Data.(*keyvaluetest.MemoryStore).Clone(), snapshot.Checkpoint
 			if err := n.machine.Reload(n.store); err != nil {
 				return err
 			}

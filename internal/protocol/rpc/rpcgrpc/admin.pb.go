@@ -25,9 +25,8 @@ var File_rpcgrpc_admin_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto2\x8f\t\n" +
-	"\x05Admin\x12:\n" +
-	"\x05Apply\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse\x12B\n" +
+	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto2\xd3\b\n" +
+	"\x05Admin\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
 	"\fListFogNodes\x12\x1e.fogsum.v1.ListFogNodesRequest\x1a\x1f.fogsum.v1.ListFogNodesResponse\x12I\n" +
 	"\n" +
@@ -76,38 +75,36 @@ var file_rpcgrpc_admin_proto_goTypes = []any{
 	(*rpc.FindMeterResponse)(nil),         // 27: fogsum.v1.FindMeterResponse
 }
 var file_rpcgrpc_admin_proto_depIdxs = []int32{
-	0,  // 0: fogsum.v1.Admin.Apply:input_type -> fogsum.v1.ApplyRequest
-	0,  // 1: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	1,  // 2: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	2,  // 3: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
-	3,  // 4: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	4,  // 5: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	5,  // 6: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
-	6,  // 7: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	7,  // 8: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	8,  // 9: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	9,  // 10: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	10, // 11: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	11, // 12: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	12, // 13: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	13, // 14: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
-	14, // 15: fogsum.v1.Admin.Apply:output_type -> fogsum.v1.ApplyResponse
-	14, // 16: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	15, // 17: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	16, // 18: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	17, // 19: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	18, // 20: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	19, // 21: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
-	20, // 22: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	21, // 23: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	22, // 24: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	23, // 25: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	24, // 26: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	25, // 27: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	26, // 28: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	27, // 29: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
-	15, // [15:30] is the sub-list for method output_type
-	0,  // [0:15] is the sub-list for method input_type
+	0,  // 0: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
+	1,  // 1: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
+	2,  // 2: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
+	3,  // 3: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
+	4,  // 4: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	5,  // 5: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
+	6,  // 6: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	7,  // 7: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	8,  // 8: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	9,  // 9: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	10, // 10: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	11, // 11: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	12, // 12: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	13, // 13: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
+	14, // 14: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	15, // 15: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	16, // 16: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	17, // 17: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	18, // 18: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	19, // 19: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
+	20, // 20: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	21, // 21: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	22, // 22: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	23, // 23: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	24, // 24: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	25, // 25: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	26, // 26: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	27, // 27: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
+	14, // [14:28] is the sub-list for method output_type
+	0,  // [0:14] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -20,7 +20,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Apply_FullMethodName             = "/fogsum.v1.Admin/Apply"
 	Admin_ApplyStream_FullMethodName       = "/fogsum.v1.Admin/ApplyStream"
 	Admin_ListFogNodes_FullMethodName      = "/fogsum.v1.Admin/ListFogNodes"
 	Admin_ListMeshes_FullMethodName        = "/fogsum.v1.Admin/ListMeshes"
@@ -41,10 +40,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type AdminClient interface {
-	// Apply commits one change atomically.
-	Apply(ctx context.Context, in *rpc.ApplyRequest, opts ...grpc.CallOption) (*rpc.ApplyResponse, error)
-	// ApplyStream commits the union of its messages atomically, for a change that
-	// exceeds one message. Keep each message under 4 MiB.
+	// ApplyStream commits the union of its messages atomically. Keep each under 4 MiB.
 	ApplyStream(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[rpc.ApplyRequest, rpc.ApplyResponse], error)
 	ListFogNodes(ctx context.Context, in *rpc.ListFogNodesRequest, opts ...grpc.CallOption) (*rpc.ListFogNodesResponse, error)
 	ListMeshes(ctx context.Context, in *rpc.ListMeshesRequest, opts ...grpc.CallOption) (*rpc.ListMeshesResponse, error)
@@ -73,16 +69,6 @@ type adminClient struct {
 
 func NewAdminClient(cc grpc.ClientConnInterface) AdminClient {
 	return &adminClient{cc}
-}
-
-func (c *adminClient) Apply(ctx context.Context, in *rpc.ApplyRequest, opts ...grpc.CallOption) (*rpc.ApplyResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(rpc.ApplyResponse)
-	err := c.cc.Invoke(ctx, Admin_Apply_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *adminClient) ApplyStream(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[rpc.ApplyRequest, rpc.ApplyResponse], error) {
@@ -259,10 +245,7 @@ func (c *adminClient) FindMeter(ctx context.Context, in *rpc.FindMeterRequest, o
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
 type AdminServer interface {
-	// Apply commits one change atomically.
-	Apply(context.Context, *rpc.ApplyRequest) (*rpc.ApplyResponse, error)
-	// ApplyStream commits the union of its messages atomically, for a change that
-	// exceeds one message. Keep each message under 4 MiB.
+	// ApplyStream commits the union of its messages atomically. Keep each under 4 MiB.
 	ApplyStream(grpc.ClientStreamingServer[rpc.ApplyRequest, rpc.ApplyResponse]) error
 	ListFogNodes(context.Context, *rpc.ListFogNodesRequest) (*rpc.ListFogNodesResponse, error)
 	ListMeshes(context.Context, *rpc.ListMeshesRequest) (*rpc.ListMeshesResponse, error)
@@ -293,9 +276,6 @@ type AdminServer interface {
 // pointer dereference when methods are called.
 type UnimplementedAdminServer struct{}
 
-func (UnimplementedAdminServer) Apply(context.Context, *rpc.ApplyRequest) (*rpc.ApplyResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Apply not implemented")
-}
 func (UnimplementedAdminServer) ApplyStream(grpc.ClientStreamingServer[rpc.ApplyRequest, rpc.ApplyResponse]) error {
 	return status.Error(codes.Unimplemented, "method ApplyStream not implemented")
 }
@@ -357,24 +337,6 @@ func RegisterAdminServer(s grpc.ServiceRegistrar, srv AdminServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Admin_ServiceDesc, srv)
-}
-
-func _Admin_Apply_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(rpc.ApplyRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).Apply(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_Apply_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).Apply(ctx, req.(*rpc.ApplyRequest))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_ApplyStream_Handler(srv interface{}, stream grpc.ServerStream) error {
@@ -604,10 +566,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fogsum.v1.Admin",
 	HandlerType: (*AdminServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Apply",
-			Handler:    _Admin_Apply_Handler,
-		},
 		{
 			MethodName: "ListFogNodes",
 			Handler:    _Admin_ListFogNodes_Handler,

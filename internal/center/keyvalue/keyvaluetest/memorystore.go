@@ -1,9 +1,12 @@
-package consensus
+// Package keyvaluetest implements package keyvalue in memory.
+package keyvaluetest
 
 import (
 	"bytes"
 
 	"github.com/RaduBerinde/btreemap"
+
+	"fogsum.example/fogsum/internal/center/keyvalue"
 )
 
 // MemoryStore is an in-memory Transaction for tests and simulations. It is not
@@ -21,13 +24,13 @@ func NewMemoryStore() *MemoryStore {
 // Clone returns an independent copy, in constant time.
 func (s *MemoryStore) Clone() *MemoryStore { return &MemoryStore{s.tree.Clone()} }
 
-// Get implements Reader.
+// Get implements keyvalue.Reader.
 func (s *MemoryStore) Get(key []byte) (value []byte, found bool, err error) {
 	_, value, found = s.tree.Get(key)
 	return value, found, nil
 }
 
-// Scan implements Reader.
+// Scan implements keyvalue.Reader.
 func (s *MemoryStore) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	// The clone lets visit write to s.
 	for key, value := range s.tree.Clone().Ascend(btreemap.GE(lower), btreemap.Max[[]byte]()) {
@@ -38,18 +41,18 @@ func (s *MemoryStore) Scan(lower, upper []byte, visit func(key, value []byte) bo
 	return nil
 }
 
-// Set implements Transaction.
+// Set implements keyvalue.Transaction.
 func (s *MemoryStore) Set(key, value []byte) error {
-	if err := validateKey(key); err != nil {
+	if err := keyvalue.ValidateKey(key); err != nil {
 		return err
 	}
 	s.tree.ReplaceOrInsert(bytes.Clone(key), bytes.Clone(value))
 	return nil
 }
 
-// Delete implements Transaction.
+// Delete implements keyvalue.Transaction.
 func (s *MemoryStore) Delete(key []byte) error {
-	if err := validateKey(key); err != nil {
+	if err := keyvalue.ValidateKey(key); err != nil {
 		return err
 	}
 	s.tree.Delete(key)
