@@ -48,11 +48,11 @@ type exchange struct {
 	due      []int
 	inFlight []sentRequest
 	// unanswered holds the meters that have been asked.
-	unanswered map[int]question
+	unanswered map[int]pendingQuery
 	replies    replies
 }
 
-type question struct{ attemptCount, payloadSize int }
+type pendingQuery struct{ attemptCount, payloadSize int }
 
 type sentRequest struct {
 	slot      int
@@ -60,7 +60,7 @@ type sentRequest struct {
 }
 
 func (s *Session) startExchange(slots slotset.Set, e *exchange) {
-	e.due, e.unanswered, e.replies = slices.Collect(slots.All()), map[int]question{}, replies{}
+	e.due, e.unanswered, e.replies = slices.Collect(slots.All()), map[int]pendingQuery{}, replies{}
 	if e.isFinished() {
 		e.finish(nil)
 		return
@@ -95,7 +95,7 @@ func (s *Session) SendNext(send func(Request) (expiresAt time.Duration)) bool {
 			body, payloadSize := e.buildRequest(slot)
 			expiresAt := send(Request{slot, e.requestType, body, wire.DiagnosisResponseOverhead + payloadSize})
 			e.due, e.inFlight = e.due[1:], append(e.inFlight, sentRequest{slot, expiresAt})
-			e.unanswered[slot] = question{e.unanswered[slot].attemptCount + 1, payloadSize}
+			e.unanswered[slot] = pendingQuery{e.unanswered[slot].attemptCount + 1, payloadSize}
 			return true
 		}
 	}

@@ -50,8 +50,8 @@ func (l *leader) findDiagnosis(g *group, e *epoch) *activeDiagnosis {
 	return nil
 }
 
-// knowsDiagnoses reports whether the state of g has what the previous leader recorded.
-func (l *leader) knowsDiagnoses(g *group) bool { return g.config != nil && !l.hasOldState(g) }
+// hasCurrentDiagnoses reports whether the state of g has what the previous leader recorded.
+func (l *leader) hasCurrentDiagnoses(g *group) bool { return g.config != nil && !l.hasOldState(g) }
 
 // updateDiagnoses follows the state and the rosters of the groups.
 func (l *leader) updateDiagnoses() {
@@ -59,7 +59,7 @@ func (l *leader) updateDiagnoses() {
 		return !slices.Contains(l.mesh.groups, d.group) || d.group.config.findEpoch(d.epoch.roster.Epoch) == nil
 	})
 	for _, g := range l.mesh.groups {
-		if !l.knowsDiagnoses(g) {
+		if !l.hasCurrentDiagnoses(g) {
 			continue
 		}
 		var previous *activeDiagnosis
@@ -100,7 +100,7 @@ func (d *activeDiagnosis) buildNextEpochRecord(next *epoch) *rpc.Diagnosis {
 	}
 }
 
-// ensureDiagnosis requires knowsDiagnoses.
+// ensureDiagnosis requires hasCurrentDiagnoses.
 func (l *leader) ensureDiagnosis(t *total) *activeDiagnosis {
 	l.updateDiagnoses()
 	if d := l.findDiagnosis(t.group, t.epoch); d != nil {

@@ -157,7 +157,9 @@ func (m *mesh) monitorLeader() {
 		m.elector.HandleNewLeader()
 		return
 	}
-	observation := leadership.Observation{Leader: m.judgeLeader(), HasMajority: m.reachesMajority(), Rank: m.getRank()}
+	observation := leadership.Observation{
+		Leader: m.classifyLeader(), HasMajority: m.reachesMajority(), Rank: m.getRank(),
+	}
 	observation.IsReadyPrimary = m.state.Mesh.Replicas[0] == n.Node && m.isJoined()
 	if !observation.HasMajority {
 		observation.HasOverdueTotal = m.pollOverdueTotals()
@@ -172,7 +174,7 @@ func (m *mesh) monitorLeader() {
 	}
 }
 
-func (m *mesh) judgeLeader() leadership.Leader {
+func (m *mesh) classifyLeader() leadership.Leader {
 	n, recorded := m.node, m.getRecordedLeader()
 	if recorded == nil {
 		return leadership.LeaderNone

@@ -36,7 +36,7 @@ func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (i
 	if err != nil {
 		t.group.logger.Warn("malformed report", "interval", t.interval, "meter", t.epoch.roster.Members[slot].ID,
 			"error", err)
-		if l.knowsDiagnoses(t.group) {
+		if l.hasCurrentDiagnoses(t.group) {
 			l.ensureDiagnosis(t).AddMalformedReport(slot)
 		}
 		return false, err

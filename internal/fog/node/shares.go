@@ -93,7 +93,7 @@ func (l *leader) advanceRecovery(t *total) {
 		wrongHolders := slotset.Set(d.GetRecord().WrongHolders)
 		r.SetWrongHolders(func(holder int) bool { return wrongHolders.Contains(t.epoch.roster.Committee[holder]) })
 	}
-	attempt := r.NextAttempt()
+	attempt := r.SelectAttempt()
 	if r.HasFailed() {
 		attempt = l.diagnoseFailure(t, attempt)
 	}

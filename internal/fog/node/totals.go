@@ -199,7 +199,7 @@ func (l *leader) advanceTotal(t *total) {
 	isDecided := decision == collection.SealComplete || hasMeterTime && (decision == collection.Seal ||
 		decision == collection.Withhold && g.HasMergedMajority() &&
 			l.getRouteAge(l.gateway) >= deployment.RouteDelayIntervals)
-	if isDecided && l.knowsDiagnoses(g) && !l.awaitsTests(t) {
+	if isDecided && l.hasCurrentDiagnoses(g) && !l.awaitsTests(t) {
 		l.removeSuspects(t)
 		l.proposeDecision(t)
 	} else {

@@ -67,9 +67,9 @@ func NewSession(config Config) *Session {
 	return s
 }
 
-// NextAttempt returns what to submit to the center, or nil if more responses are
+// SelectAttempt returns what to submit to the center, or nil if more responses are
 // needed. It returns the same Attempt until Reject.
-func (s *Session) NextAttempt() *Attempt {
+func (s *Session) SelectAttempt() *Attempt {
 	if s.attempt != nil || len(s.responses) < s.config.Threshold {
 		return s.attempt
 	}

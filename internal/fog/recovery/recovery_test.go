@@ -59,7 +59,7 @@ func runRecovery(t *testing.T, id scheme.ID, committeeSize int, silent, wrong, e
 				session.AddResponse(now, holder, responses[holder].Value)
 			}
 		}
-		for attempt := session.NextAttempt(); attempt != nil; attempt = session.NextAttempt() {
+		for attempt := session.SelectAttempt(); attempt != nil; attempt = session.SelectAttempt() {
 			total, err := neighborhood.Decrypt(interval, included, attempt.Unmasked, 0)
 			if err == nil && total != int64(readingWh*committeeSize) {
 				t.Fatalf("total is %d, expected %d", total, readingWh*committeeSize)

@@ -21,12 +21,12 @@ type meterEntry struct {
 	rowNumber int
 }
 
-// spellings maps the lower-case form of each known ID to the ID.
-type spellings map[string]string
+// caseFoldedIDs maps the lower-case form of each known ID to the ID.
+type caseFoldedIDs map[string]string
 
 // addID rejects an ID that differs from a known one only in letter case or by a
 // spreadsheet's conversion, because that would split a neighborhood or feeder in two.
-func (s spellings) addID(column, id string, altered inventory.AlteredIDs) error {
+func (s caseFoldedIDs) addID(column, id string, altered inventory.AlteredIDs) error {
 	if known, ok := s[strings.ToLower(id)]; ok && known != id {
 		return fmt.Errorf("%s %q differs from %q only in letter case", column, id, known)
 	} else if err := altered.CheckID(column, id); !ok && err != nil {
@@ -45,7 +45,7 @@ type changePlanner struct {
 	meters                                 map[string]meterEntry
 	meterByKey                             map[keys.Public]string
 	fogByName                              map[string]uint32
-	neighborhoodSpellings, feederSpellings spellings
+	neighborhoodSpellings, feederSpellings caseFoldedIDs
 	// These index the IDs that existed before the file. Meters are indexed only after an error.
 	alteredNeighborhoods, alteredFeeders, alteredSubstations inventory.AlteredIDs
 	getAlteredMeters                                         func() inventory.AlteredIDs
@@ -60,7 +60,7 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 	}
 	p := &changePlanner{
 		planner: newPlanner(fleet, options), fogByName: fleet.Topology.MapSubstations(),
-		neighborhoodSpellings: spellings{}, feederSpellings: spellings{},
+		neighborhoodSpellings: caseFoldedIDs{}, feederSpellings: caseFoldedIDs{},
 		meters: make(map[string]meterEntry, capacity), meterByKey: make(map[keys.Public]string, capacity),
 	}
 	for _, n := range p.neighborhoods {
