@@ -43,7 +43,7 @@ type simulatedMeter struct {
 
 func (m *simulatedMeter) bootMeter() {
 	hook := m.neighborhood.hook
-	hook.SyncSlot = m.syncID
+	hook.SyncSlot, hook.FirstInterval = m.syncID, m.shard.fleet.FirstInterval
 	machine, err := meter.New(meter.Config{
 		Deployment: m.shard.fleet.Deployment, Route: m.route, Storage: &m.storage,
 		Cache: m.neighborhood.cache, Hook: hook, MaxReadingWh: m.shard.fleet.Scenario.GetMaxReadingWh(),
