@@ -29,8 +29,6 @@ const (
 	eventQueueLength = 64
 	// maxSleep bounds the time for which a step of the wall clock is unnoticed.
 	maxSleep = time.Second
-	// urgentPollDelay batches the datagrams that a total waits for, such as share responses.
-	urgentPollDelay = 2 * time.Millisecond
 )
 
 // server is the I/O shell of one fog node.
@@ -163,7 +161,7 @@ func (s *server) runEventLoop(ctx context.Context, machine *node.Node) {
 		case output.DatagramsCanWait:
 			delay, readable = min(delay, maxDelay), nil
 		case receivedCount > 0:
-			delay, readable = min(delay, maxDelay, urgentPollDelay), nil
+			delay, readable = min(delay, maxDelay, output.ReadDelay), nil
 		default:
 			readable = s.socket.Watch()
 		}

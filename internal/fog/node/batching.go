@@ -2,8 +2,27 @@ package node
 
 import "time"
 
-// batchesPerRemainingTime keeps a batch well short of the time by which its total can be complete.
-const batchesPerRemainingTime = 3
+const (
+	// batchesPerRemainingTime keeps a batch well short of the time by which its total can be complete.
+	batchesPerRemainingTime = 3
+	// readsPerTimeout makes the batching of awaited datagrams add about 1% to a round trip.
+	readsPerTimeout = 64
+	minReadDelay    = 2 * time.Millisecond
+)
+
+// getReadDelay follows the fastest radio on which this node is collecting.
+func (n *Node) getReadDelay() time.Duration {
+	timeout := never
+	for _, m := range n.meshes {
+		if m.isCollecting() {
+			timeout = min(timeout, m.leader.monitor.GetTimeout())
+		}
+	}
+	if timeout == never {
+		return minReadDelay
+	}
+	return max(timeout/readsPerTimeout, minReadDelay)
+}
 
 // getBatchPeriod returns the period of a collecting leader's heartbeats, replication and writes.
 // It is long while reports arrive by themselves, at a rate at which no total will be complete

@@ -64,6 +64,8 @@ type Output struct {
 	// DatagramsCanWait means that datagrams may be left in the socket until WakeAt,
 	// to be handled as one batch.
 	DatagramsCanWait bool
+	// ReadDelay is the time for which they may wait otherwise, while they keep arriving.
+	ReadDelay time.Duration
 }
 
 // Node is the state of one fog node. It is not safe for concurrent use.
@@ -157,7 +159,7 @@ func (n *Node) Step() Output {
 		n.wakeBy(n.now)
 	}
 	output := n.output
-	output.DatagramsCanWait = n.canDatagramsWait()
+	output.DatagramsCanWait, output.ReadDelay = n.canDatagramsWait(), n.getReadDelay()
 	n.output = Output{WakeAt: output.WakeAt}
 	return output
 }

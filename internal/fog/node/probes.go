@@ -183,6 +183,11 @@ func (l *leader) handleProbeReply(u uplink, reply wire.ProbeReply) (_ Dispositio
 		return Replayed, false
 	}
 	l.monitor.AddRoundTrip(delay)
+	// The round may have begun before the round trip was measured.
+	l.probing.nextRoundAt = min(l.probing.nextRoundAt, l.probing.lastRoundAt+l.monitor.GetTimeout())
+	if u.from.gateway != l.gateway && u.from.gateway == l.selectDefaultGateway() {
+		l.setGateway(u.from.gateway) // its link was only slow, and relaying costs several times as much
+	}
 	l.meterClock.AddSample(now-delay/2, reply.Time)
 	return Accepted, true
 }
