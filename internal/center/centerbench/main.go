@@ -24,6 +24,7 @@ var (
 	burstCount         = flag.Int("bursts", 5, "intervals to publish without a fault")
 	collectionDuration = flag.Duration("collection", 2*time.Second,
 		"real time between the close of an interval and its cutoff")
+	exportDuration  = flag.Duration("exports", 0, "time for which one node serves concurrent exports")
 	nodeCount       = flag.Int("nodes", 3, "number of center nodes, at least 3")
 	processorCount  = flag.Int("processors", 8, "GOMAXPROCS of each center node")
 	injectsFaults   = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
@@ -65,6 +66,9 @@ func runBenchmark(ctx context.Context, directory string) {
 	printDuration("register fog nodes and lead meshes", func() { f.leadMeshes(ctx) })
 	for range *burstCount {
 		fmt.Println("burst:", f.runBurst(ctx, c.nodes[0], nil))
+	}
+	if *exportDuration > 0 {
+		f.measureExportMemory(ctx, c.nodes[0])
 	}
 	f.measureQueries(ctx, c.nodes[0])
 	c.measureBackup(ctx)

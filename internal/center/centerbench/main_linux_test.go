@@ -3,6 +3,7 @@ package main
 import (
 	"flag"
 	"testing"
+	"time"
 )
 
 func TestMain(m *testing.M) {
@@ -16,5 +17,6 @@ func TestMain(m *testing.M) {
 // runBenchmark panics on a missing, repeated or wrong total.
 func TestSmallFleetIsPublishedThroughEveryFault(t *testing.T) {
 	*neighborhoodCount, *historyLength, *burstCount, *processorCount, *collectionDuration = 12, 8, 1, 2, 0
+	*exportDuration = 100 * time.Millisecond
 	runBenchmark(t.Context(), t.TempDir())
 }

@@ -89,8 +89,7 @@ func (n *nodeProcess) kill() {
 		return
 	}
 	// The maximum in a child's rusage includes its parent's memory before exec.
-	_, peak, _ := strings.Cut(n.readProcFile("status"), "VmHWM:")
-	n.peakResidentBytes = max(n.peakResidentBytes, parseField(peak, 0)<<10)
+	n.peakResidentBytes = max(n.peakResidentBytes, n.readStatusBytes("VmHWM"))
 	requireNoError(n.command.Process.Kill())
 	_ = n.command.Wait() // It reports the signal.
 	n.command = nil
@@ -103,6 +102,11 @@ func (n *nodeProcess) readCPUTime() time.Duration {
 	const userField, systemField, clockTick = 11, 12, 10 * time.Millisecond
 	_, fields, _ := strings.Cut(n.readProcFile("stat"), ") ")
 	return time.Duration(parseField(fields, userField)+parseField(fields, systemField)) * clockTick
+}
+
+func (n *nodeProcess) readStatusBytes(field string) int64 {
+	_, kibibytes, _ := strings.Cut(n.readProcFile("status"), field+":")
+	return parseField(kibibytes, 0) << 10
 }
 
 func (n *nodeProcess) readProcFile(name string) string {
