@@ -28,7 +28,7 @@ func (m *Meter) sendPolls(now Time, out *Output) {
 	if p.due == 0 {
 		p.due = now.Monotonic + 1 + m.drawJitter(timing.RadioTimeout()+m.getLink().ContentionWindow/4)
 	}
-	if !m.checkDue(now, p.due) {
+	if !m.expireOrArmTimer(now, p.due) {
 		return
 	}
 	closed := max(timing.IntervalAt(now.Wall), 2) - 1

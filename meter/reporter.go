@@ -153,7 +153,7 @@ func (m *Meter) sendReports(now Time, out *Output) {
 	for index := len(m.pending) - 1; index >= 0 && overdue == nil; index-- {
 		report := &m.pending[index]
 		switch age = now.Wall.Sub(timing.CloseTime(report.interval)); {
-		case report.epoch == nil || !m.checkDue(now, report.timer.due):
+		case report.epoch == nil || !m.expireOrArmTimer(now, report.timer.due):
 		case age >= timing.Deadline || age >= m.getSelfRetryDelay() && !m.getLink().HasNAT:
 			overdue = report
 		default:
@@ -169,7 +169,7 @@ func (m *Meter) sendReports(now Time, out *Output) {
 			}
 		}
 	}
-	if overdue != nil && m.checkDue(now, m.backlogDue) && m.contend(now) {
+	if overdue != nil && m.expireOrArmTimer(now, m.backlogDue) && m.tryAcquireChannel(now) {
 		m.emitReport(overdue, m.startAttempt(now, &overdue.timer, overdue.epoch.neighborhood), out)
 		m.backlogDue = overdue.timer.due
 	}
@@ -197,7 +197,8 @@ func (m *Meter) sendOffsets(now Time, e *epoch, out *Output) {
 		e.offsetsUnsent = false // a later need_offsets reply sets it again
 		return
 	}
-	if !m.checkSetupDue(now, &e.offsetsTimer, blocksReport || m.countEnrolledEpochs() == 1) || !m.contend(now) {
+	if !m.expireOrArmSetupTimer(now, &e.offsetsTimer, blocksReport || m.countEnrolledEpochs() == 1) ||
+		!m.tryAcquireChannel(now) {
 		return
 	}
 	payload := m.storage.Get(kindOffsets.makeKey(e.getID()))

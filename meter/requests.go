@@ -58,7 +58,7 @@ func (m *Meter) observeRoster(now Time, n *neighborhood, header wire.Header, req
 func (m *Meter) answerRequests(now Time, n *neighborhood, out *Output) {
 	for position := range n.requests {
 		request := &n.requests[position]
-		if !request.isOpen || !m.checkDue(now, request.due) {
+		if !request.isOpen || !m.expireOrArmTimer(now, request.due) {
 			continue
 		}
 		index, isPending := m.findPendingReport(request.interval)

@@ -94,8 +94,8 @@ func (m *Meter) startAttempt(now Time, timer *retryTimer, n *neighborhood) int {
 // scheduleWakeup makes the next wake-up no later than due.
 func (m *Meter) scheduleWakeup(due time.Duration) { m.wakeup = min(m.wakeup, due) }
 
-// checkDue reports whether due has passed, and otherwise schedules a wake-up.
-func (m *Meter) checkDue(now Time, due time.Duration) bool {
+// expireOrArmTimer reports whether due has passed, and otherwise schedules a wake-up.
+func (m *Meter) expireOrArmTimer(now Time, due time.Duration) bool {
 	if due > now.Monotonic {
 		m.scheduleWakeup(due)
 	}
@@ -113,10 +113,10 @@ func (m *Meter) scheduleSyncAfterStart(now Time) {
 	}
 }
 
-// checkDueWhenIdle is checkDue for traffic that is confined to Timing.IdlePeriod. If *due has
+// expireOrArmIdleTimer is expireOrArmTimer for traffic that is confined to Timing.IdlePeriod. If *due has
 // passed outside that period, it moves to a random time in the next.
-func (m *Meter) checkDueWhenIdle(now Time, due *time.Duration) bool {
-	if !m.checkDue(now, *due) {
+func (m *Meter) expireOrArmIdleTimer(now Time, due *time.Duration) bool {
+	if !m.expireOrArmTimer(now, *due) {
 		return false
 	}
 	timing := m.getTiming()
@@ -150,9 +150,9 @@ func (m *Meter) markServed(now Time) {
 	m.contention = contention{servedUntil: now.Monotonic + m.getTiming().SessionTimeout()}
 }
 
-// contend reports whether a datagram that is otherwise due may be sent now. If not, it
+// tryAcquireChannel reports whether a datagram that is otherwise due may be sent now. If not, it
 // schedules a wake-up. On a slow mesh, only a meter without a roster sends while reports are collected.
-func (m *Meter) contend(now Time) bool {
+func (m *Meter) tryAcquireChannel(now Time) bool {
 	c, window := &m.contention, m.getLink().ContentionWindow
 	if window == 0 || now.Monotonic < c.servedUntil {
 		return true
@@ -161,7 +161,8 @@ func (m *Meter) contend(now Time) bool {
 	if c.due == 0 || c.due < now.Monotonic-m.getTiming().RadioTimeout() {
 		c.due = now.Monotonic + 1 + m.drawJitter(window<<c.unansweredCount)
 	}
-	if !m.checkDue(now, c.due) || hasRoster && window > m.getTiming().Cutoff && !m.checkDueWhenIdle(now, &c.due) {
+	if !m.expireOrArmTimer(now, c.due) ||
+		hasRoster && window > m.getTiming().Cutoff && !m.expireOrArmIdleTimer(now, &c.due) {
 		return false
 	}
 	c.due, c.unansweredCount = 0, min(c.unansweredCount+1, deployment.MaxContentionDoublings)

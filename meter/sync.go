@@ -27,14 +27,14 @@ type setupTimer struct {
 	isUrgent bool
 }
 
-func (m *Meter) checkSetupDue(now Time, timer *setupTimer, isUrgent bool) bool {
+func (m *Meter) expireOrArmSetupTimer(now Time, timer *setupTimer, isUrgent bool) bool {
 	if isUrgent && !timer.isUrgent {
 		timer.retryTimer = retryTimer{}
 	}
 	if timer.isUrgent = isUrgent; isUrgent {
-		return m.checkDue(now, timer.due)
+		return m.expireOrArmTimer(now, timer.due)
 	}
-	return m.checkDueWhenIdle(now, &timer.due)
+	return m.expireOrArmIdleTimer(now, &timer.due)
 }
 
 type syncSession struct {
@@ -199,7 +199,7 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
 	isDue := s.isShortExchangeInProgress() && s.timer.due <= now.Monotonic
-	if !isDue && !m.checkSetupDue(now, &s.timer, isUrgent) || !m.contend(now) {
+	if !isDue && !m.expireOrArmSetupTimer(now, &s.timer, isUrgent) || !m.tryAcquireChannel(now) {
 		return
 	}
 	if s.timer.attemptCount > 2*fastAttemptCount && len(n.epochs) > 0 && !n.hasOpenEnrollment() &&
