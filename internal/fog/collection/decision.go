@@ -75,7 +75,7 @@ func (c *Collection) isDropout(conditions *Conditions, m *meter) bool {
 	if reach := c.getReach(int(m.slot)); reach != ReachRequest && !conditions.hasServedRetries(reach) {
 		return false
 	}
-	return m.refusal != RefusalNoRoster && c.isAbsentSince(conditions, m, conditions.Now-conditions.Timing.Cutoff/2)
+	return m.refusal != RefusalNoRoster && c.isAbsentSince(conditions, m, conditions.Now-conditions.Timing.Cutoff/3)
 }
 
 // GetLastSealTime returns the last moment at which a seal meets the deadline.

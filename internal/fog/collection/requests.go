@@ -21,6 +21,10 @@ const (
 	priorControlCount = 2
 	// darkFraction is the prior probability that a meter is dark, for overbooking.
 	darkFraction = 0.05
+	// Below smallMeterCount, one or two false absences are over 0.5% of a neighborhood. A congested
+	// mesh causes them most often, and there they are made smallEvidenceFactor times as unlikely.
+	smallMeterCount     = 400
+	smallEvidenceFactor = 100
 	// minYieldWeight is the size of a batch whose yield is a usable estimate.
 	minYieldWeight = 100
 )
@@ -279,6 +283,9 @@ func (c *Collection) expireBatch(conditions *Conditions, batch *Batch, loss floa
 		case !batch.IsMulticast && conditions.DistrustsUnicast && c.silentMulticastCount < maxSilentMulticasts:
 			// The address may be stale, so only the multicast request that follows counts.
 		case batchLoss < 1:
+			if conditions.IsScheduled && c.enrolledCount < smallMeterCount && m.falseAbsence == 1 {
+				m.falseAbsence = smallEvidenceFactor
+			}
 			m.countIgnoredRequest(max(batchLoss, loss), yield)
 			if m.refusal == RefusalNoRoster && m.falseAbsence < maxFalseAbsence {
 				m.refusal = 0

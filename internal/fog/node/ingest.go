@@ -112,7 +112,9 @@ func (l *leader) handleReport(u uplink, report wire.Report) (_ Disposition, isRe
 		l.conditions.AddReturn(n.now, l.isOverdue(interval))
 	}
 	if answer.Delay > 0 && u.from.gateway == l.gateway {
-		l.scheduler.AddDelay(n.now, answer.Delay)
+		if l.ownsChannel() {
+			l.scheduler.AddDelay(n.now, answer.Delay)
+		}
 	} else if needsReply && !answer.IsAwaited && (disposition == Accepted || disposition == Replayed) {
 		l.queueReceipt(ackKey{u.meter, interval}, u.from)
 	}

@@ -156,6 +156,10 @@ func (l *leader) updateTime() {
 
 func (l *leader) isBehindMeters() bool { return l.meterClock.IsAheadOf(l.origin, l.timing.Interval) }
 
+// ownsChannel reports whether the previous leader's last requests have been answered. Until then
+// their answers make the mesh look slower than it is.
+func (l *leader) ownsChannel() bool { return l.node.now >= l.since+4*l.timing.RadioTimeout() }
+
 // getCloseTime returns the monotonic time at which interval closes.
 func (l *leader) getCloseTime(interval uint32) time.Duration {
 	return l.timing.CloseTime(interval).Sub(l.origin)

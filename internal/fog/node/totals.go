@@ -190,7 +190,7 @@ func (l *leader) advanceTotal(t *total) {
 		return
 	}
 	feedback := t.Advance(conditions, l.monitor.GetLoss())
-	if l.scheduler.Release(feedback.Unused); feedback.Yield > 0 {
+	if l.scheduler.Release(feedback.Unused); feedback.Yield > 0 && l.ownsChannel() {
 		l.scheduler.SetYield(feedback.Yield, l.monitor.GetLoss())
 	}
 	conditions.MinSealMargin = l.scheduler.GetAirtime(l.estimateRecoveryCost(t.epoch) * 2 / 3)
