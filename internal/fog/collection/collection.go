@@ -214,7 +214,9 @@ func (c *Collection) AddRefusal(now time.Duration, slot int, refusal Refusal) An
 	if m == nil {
 		return Answer{}
 	}
-	m.refusal, m.checkedAt, m.weight = refusal, now, 1
+	if m.refusal, m.checkedAt, m.weight = refusal, now, 1; refusal == RefusalNoRoster {
+		m.falseAbsence = 1
+	}
 	return c.answerRequest(now, m)
 }
 

@@ -282,6 +282,8 @@ func (c *Collection) expireBatch(conditions *Conditions, batch *Batch, loss floa
 			m.askedAt = -never
 		case !batch.IsMulticast && conditions.DistrustsUnicast && c.silentMulticastCount < maxSilentMulticasts:
 			// The address may be stale, so only the multicast request that follows counts.
+		case batch.IsMulticast && m.refusal == RefusalNoRoster:
+			m.countIgnoredRequest(1, yield) // it may not know its slot
 		case batchLoss < 1:
 			if conditions.IsScheduled && c.enrolledCount < smallMeterCount && m.falseAbsence == 1 {
 				m.falseAbsence = smallEvidenceFactor
