@@ -245,7 +245,9 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 			e.offsetsUnsent, e.offsetsTimer = true, setupTimer{}
 		}
 		report.needsOffsets = true
+		// Until the offsets are stored, each retry of the report would only take their airtime.
 		m.markServed(now)
+		m.backlogDue = m.contention.servedUntil
 	case wire.StatusReceipt:
 		out.addEvent(EventReceipted, ack.Interval, nil)
 		fallthrough
@@ -286,7 +288,7 @@ func (m *Meter) handleOffsetsStored(e *epoch) error {
 	e.offsetsUnsent = false
 	for index := range m.pending {
 		if report := &m.pending[index]; report.epoch == e && report.needsOffsets {
-			report.timer = retryTimer{}
+			report.timer, m.backlogDue = retryTimer{}, 0
 		}
 	}
 	return m.commitChanges(Entry{Key: kindOffsetsUnsent.makeKey(e.getID())})
