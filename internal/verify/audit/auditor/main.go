@@ -7,6 +7,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -36,9 +37,10 @@ const (
 var (
 	executable      = flag.String("fogsum", "", "path of the fogsum binary (default: build ./cmd/fogsum)")
 	outputDirectory = flag.String("output", "", "directory for the records and logs (default: a new temporary one)")
-	schemeNames     = flag.String("schemes", "elgamal,paillier", "schemes with which to run each scenario")
-	parallelCount   = flag.Int("parallel", 6, "number of clusters that run at once")
-	seedOffset      = flag.Int("seed-offset", 0, "number to add to each scenario's seed")
+	schemeNames     = flag.String("schemes", "elgamal,paillier",
+		"schemes with which to run each scenario that names none")
+	parallelCount = flag.Int("parallel", 6, "number of clusters that run at once")
+	seedOffset    = flag.Int("seed-offset", 0, "number to add to each scenario's seed")
 )
 
 func main() {
@@ -63,12 +65,13 @@ func auditPaths(ctx context.Context, paths []string) error {
 			runs.Go(func() error { return checkDirectory(path, nil) })
 			continue
 		}
-		if err := applyFlagDefaults(ctx); err != nil {
+		scenario, err := loadScenario(path)
+		if err := errors.Join(err, applyFlagDefaults(ctx)); err != nil {
 			return errors.Join(err, runs.Wait())
 		}
-		for scheme := range strings.SplitSeq(*schemeNames, ",") {
+		for scheme := range strings.SplitSeq(cmp.Or(scenario.Scheme, *schemeNames), ",") {
 			directory := filepath.Join(*outputDirectory, strings.TrimSuffix(filepath.Base(path), ".yaml")+"-"+scheme)
-			runs.Go(func() error { return checkDirectory(directory, runScenario(ctx, path, scheme, directory)) })
+			runs.Go(func() error { return checkDirectory(directory, runScenario(ctx, scenario, scheme, directory)) })
 			select {
 			case <-time.After(startPeriod):
 			case <-ctx.Done():

@@ -23,10 +23,10 @@ const readyMessage = "to query the cluster:"
 
 // runScenario runs the simulator, and writes a client history into its record in
 // directory. The seeded scenario and the simulator's output go beside directory.
-func runScenario(ctx context.Context, scenarioPath, scheme, directory string) error {
+func runScenario(ctx context.Context, scenario scenarioFile, scheme, directory string) error {
 	seededPath, logPath, historyPath := directory+".yaml", directory+".log", filepath.Join(directory, audit.HistoryFile)
 	if err := errors.Join(os.MkdirAll(directory, 0o755), os.RemoveAll(historyPath),
-		writeSeededScenario(scenarioPath, seededPath)); err != nil {
+		writeSeededScenario(scenario, seededPath)); err != nil {
 		return err
 	}
 	logFile, err := os.Create(logPath)
@@ -63,20 +63,28 @@ func runScenario(ctx context.Context, scenarioPath, scheme, directory string) er
 	return errors.Join(err, lines.Err(), recording.Wait())
 }
 
-func writeSeededScenario(sourcePath, targetPath string) error {
-	content, err := os.ReadFile(sourcePath)
+type scenarioFile struct {
+	Seed int
+	// Scheme, if not empty, is the only scheme for which the scenario holds.
+	Scheme    string         `yaml:",omitempty"`
+	OtherKeys map[string]any `yaml:",inline"`
+}
+
+func loadScenario(path string) (scenario scenarioFile, err error) {
+	content, err := os.ReadFile(path)
 	if err != nil {
-		return err
-	}
-	var scenario struct {
-		Seed      int
-		OtherKeys map[string]any `yaml:",inline"`
+		return scenario, err
 	}
 	if err := yaml.Unmarshal(content, &scenario); err != nil {
-		return fmt.Errorf("%s: %w", sourcePath, err)
+		return scenario, fmt.Errorf("%s: %w", path, err)
 	}
+	return scenario, nil
+}
+
+func writeSeededScenario(scenario scenarioFile, targetPath string) error {
 	scenario.Seed += *seedOffset
-	if content, err = yaml.Marshal(scenario); err != nil {
+	content, err := yaml.Marshal(scenario)
+	if err != nil {
 		return err
 	}
 	return os.WriteFile(targetPath, content, 0o644)
