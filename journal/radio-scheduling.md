@@ -57,3 +57,20 @@ meant to sample whichever meters were talking. That selects exactly the meters w
 
 A leader whose own meter link fails could resign. It instead sends through the next replica. That needs no write at the center, so it can be tried after one unanswered round, and a dark mesh
 does not pass its leadership around for hours.
+
+## The last moment was too early
+
+When 150 meters of one neighborhood returned at 90 s on a 60 kbit/s mesh, a quarter of the seeds left some of them out, and yet published
+at 108 s. The seal margin held two timeouts for the recovery, and a timeout is already the round trip plus four deviations, which the
+returning meters inflate. Traces also showed a hundred meters that were due for a unicast request, and were left out of every multicast
+one while they waited for it.
+
+| Passing seeds | Late return, 60 kbit/s | Storm, 52 kbit/s |
+| --- | --- | --- |
+| Before | 30 of 40 | 33 of 50 |
+| Multicast also lists meters that wait for unicast | 29 of 40 | Not run |
+| A margin of one timeout | 31 of 40 | 44 of 50 |
+| Both | 37 of 40 | Not run |
+
+I expected the smaller margin to trade omitted meters for late totals. It did not: over 140 seeds of four cases near their lowest
+rates, the same six had a late total with either margin.

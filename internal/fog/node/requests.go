@@ -110,6 +110,14 @@ func (l *leader) requestByMulticast(
 	class scheduler.Class, t *total, request wire.ReportRequest, batch *collection.Batch, answerCost int,
 ) {
 	request.Slots = slices.Clone(batch.Slots)
+	// A meter that waits for its unicast request is listed too, but its silence does not count.
+	meanCost := answerCost / batch.Slots.Count()
+	for due := range t.IterateDue(l.getConditions(t)) {
+		if due.NeedsUnicast {
+			request.Slots.Add(due.Slot)
+			answerCost += meanCost
+		}
+	}
 	if request.ExpectsReading {
 		for _, slot := range t.AddMulticastControls(batch) {
 			request.Slots.Add(slot)

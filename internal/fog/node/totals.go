@@ -144,7 +144,7 @@ func (l *leader) updateConditions() {
 	c.DistrustsUnicast = l.scheduler.HasMulticast() && n.now < l.addressesSettleAt
 	c.UpSince, c.AnsweredAt = n.now-l.monitor.GetUptime(n.now), l.monitor.GetAnswerTime()
 	c.IsLossless = !l.isScheduled && l.monitor.IsLossless()
-	sealMargin := 2*l.monitor.GetTimeout() + n.getCenterTimeout()
+	sealMargin := l.monitor.GetTimeout() + n.getCenterTimeout()
 	var window time.Duration
 	for index, t := range slices.Backward(l.totals) {
 		window = max(window, t.group.config.route.Link.ContentionWindow)
