@@ -42,7 +42,7 @@ var findingRemedies = map[string]string{
 	"no_roster":          remedies[outcome.ReasonNoRoster],
 	"roster_expiring":    remedies[outcome.ReasonNoRoster],
 	"authority_expiring": "Have the authority rotate its key (fogsum authority request-certificate).",
-	"thin_committee":     "Retire the silent holders, and draw a new committee (fogsum roster rotate).",
+	"thin_committee":     "Repair the silent holders, or retire them and draw a new committee (fogsum roster rotate).",
 }
 
 // statusBuilder accumulates a status over the groups of one ledger state.
