@@ -92,6 +92,8 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [simulator](simulator.md) | Simulated meters share event loops and sockets. |
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
 | [fault-scenarios](fault-scenarios.md) | What the checkers count as a violation on real processes. |
+| [link-models](link-models.md) | The release on real links, and two faults that only the Linux kernel showed. |
+| [outcome-times](outcome-times.md) | The checkers compare every outcome in the feed with real time. |
 | [privacy-tests](privacy-tests.md) | Each attack must succeed once its rule is removed. |
 | [firmware-from-docs](firmware-from-docs.md) | A second meter, written from the documents, tests them. |
 | [cryptographic-review](cryptographic-review.md) | What a review of diagnosis and epoch keys found. |

@@ -33,6 +33,20 @@ A receipt is safe only if the next leader's merge sees the report. So a follower
 
 The plan had one ack cover several intervals. One ack per interval is simpler, and a meter that misses it asks.
 
+## Readings lost
+
+A report that only a failed leader had is lost if its meter goes dark before it can be asked again. We ran 4,000 meters with one leader, on an ideal radio with default
+timing. At 28 s of the 30 s burst, 10% go dark for good, and the fog fault strikes. Included readings, for the same three seeds:
+
+| Fault | Views (`cd17f01`) | Acks after the freeze |
+| --- | --- | --- |
+| Leader killed | 3,972, 3,979, 3,973 | 3,962, 3,975, 3,964 |
+| Leader paused for 30 s | 3,970, 3,979, 3,972 | 3,962, 3,976, 3,964 |
+| All three killed for 5 s | 3,972, 3,979, 3,973 | 3,964, 3,975, 3,967 |
+
+Every total was published. Views lost 1 to 3 readings in a run, all sent in the last 160 ms before the fault. Version 2 lost 4 to 11 (at most 0.28%), most of them sent in the
+last 540 ms, because it replicates less often. In five of nine runs it also lost a few that were sent within 210 ms of the close, which a run without the fog fault includes. We have not found why.
+
 ## Decision
 
 Acks after the freeze.
