@@ -91,7 +91,88 @@ With `-seed-offset 900` on `0c33439`, all 16 runs pass at the first attempt, and
 With `-seed-offset 1100`, on 8 cores of a fully loaded machine, 15 of 16 runs passed. In `failover-cutoff` with ElGamal, one total of
 126 (n102) had 3,125 ms added, over the 3 s target, and the next slowest 2,662 ms. The cause was not found, and the run was not repeated.
 
+## Protocol version 2
+
+A model that wrote none of the new fog repeated the check. It added eight scenarios (scheduled meshes with and without
+multicast, NAT, clock steps, power cuts, leadership races, long outages and faulty meters), read `internal/fog`, and ported
+the release's tests of bad input. The sections above describe the fog of version 1.
+
+The last full run (`bc89243`, `-parallel 15 -seed-offset 9000`, 5.6 minutes) had 29 clusters, 1,724 outcomes (718 exactly at
+the floor, 344 in an outage), 179,841 acks, 64,017 queries and 8,288 feed rows. No total was wrong, changed, wrongly withheld
+or left pending, and the slowest failover took 2.8 s. **Six runs had late outcomes:**
+
+| Runs | Cause |
+| --- | --- |
+| `churn` with Paillier, and `faulty-meters` with both schemes | CPU starvation: the simulated meters ran 10 to 18 s behind their schedule. With the same seeds and binary, and less load, all three passed. |
+| `withholding`, both schemes, one total each, and again in a repeat | **Open.** The leader dies at 112 s (all times here are scaled to the default). Its successor needs three rounds of its own requests. If those end after the deadline, the total is overdue, and `getReturnDeadline` starts 67.5 s again: withheld at 180 s. In virtual time, with a slightly slower radio, 10 of 12 seeds were late. |
+| `mesh-unicast`, one total; 3 of 4 runs of that scenario | **Open,** and the cause is not established. With the rate halved, a total below the floor is withheld after 153 to 206 s. At the default timing, in virtual time, 3 of 3 seeds were on time. The radio's 1 s queue is not scaled with the timing, which may be why. |
+
+Both open cases delay only a `withheld`. Letting a successor withhold on inherited evidence should end the first, but
+would trade a late outcome for a risk of a wrong one.
+
+### Faults found and fixed
+
+Each has a test that failed before its fix.
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| A leader that read an outcome before the roster of its epoch acked a report of the old epoch as `included`. | Reading | A final ack needs the current config, and the meter's epoch in force. |
+| 100 replayed offsets, old reports or sync requests per second stopped a 60 kbit/s mesh: no freeze in 15 minutes. Each immediate reply booked airtime. | Reading | Replies to possible replays get an eighth of the time. |
+| Totals that closed during a first key setup were withheld. A meter without its roster answers unicast but not multicast, and the ignored multicast requests cancelled its refusal. | By accident, in an experiment with too short a setup | They no longer count. |
+| Behind a NAT, a center outage withheld a total: a leaving meter's sync needs the center, and its report needed the sync. | `TestSeeds`, seed 5001291, one of 1,500 fresh ones | Such a sync counts as an interruption of service. |
+| A total whose reports still arrived steadily was withheld at 112.5 s. This came from the fix for a straggler that made every withholding of its mesh late (124 s). | The two ported tests of arrivals, one for each direction | It waits unless most meters reported without seeming absent. |
+| Behind a NAT, one failover after 64 s delayed an outcome to 270 s. | `nat.yaml` | Time as a synced follower counts as service. |
+| After the loss of all disks, multicast requests left out the meters without a stored address. 100 meters took 23 minutes. | `long-outages.yaml` | They are asked: under 2 minutes. |
+
+The loss of every disk of a scheduled mesh is still slow, because the meters upload their share offsets unscheduled.
+Seconds from the close until the first interval's totals are published, for 2,000 meters at 60 kbit/s, one seed each:
+
+| Change, cumulative | Seconds |
+| --- | --- |
+| None | Over 2,500 |
+| Multicast requests to meters without an address | 1,020 |
+| The meter pauses overdue reports until its offsets are stored | 853 |
+| Not kept: requests also book the airtime of the upload | 867, and 40 meters that were never heard delayed a calm total by 22 s |
+
+The pause has no test of its own. Some totals of such a recovery are sealed at the floor. On real processes the recovery
+takes up to 3.2 deadlines, and the auditor allows 2. That scenario is kept, with its faults unchanged and failing, as
+`scenarios/audit/misses/all-disks-lost.yaml`; in `long-outages.yaml` one disk now survives. One more new scenario changed
+after it failed: `mesh-unicast.yaml` first cut the rate to a tenth, where the reports alone need twice the deadline.
+
+### Read, and left alone
+
+None of these was reproduced.
+
+- Behind a NAT, any replayed datagram redirects its meter's share requests until the meter's next poll.
+- Behind a NAT, a meter that is asked for its offsets and then goes dark never counts as a dropout under that leader.
+- Only the four newest frozen totals of a backlog are recovered at once, so four that are stuck hold back older ones.
+
+The checker is more lenient than the brief in two ways. It excuses a late total while the center has no quorum, and it
+counts a node with any partition, even from one peer, as unreachable. It does not judge how many live meters are included:
+only the scenarios' `expect` does.
+
+### Tests changed since the release
+
+The same model compared the replaced, loosened and deleted tests with their successors. It read those of the fog, the
+meter, the ledger scripts, the authority and the simulations as diffs. For the API, the operator's tools, the models and
+parts of the privacy tests it saw only removed lines or test names.
+
+| Tests | Verdict |
+| --- | --- |
+| Ledger `views` and `doubts`, `models/views`, disk markers, ack horizons, `data_lost`, service windows | The mechanism is gone. Each fencing case has a successor in the leadership script. |
+| Ledger `expiry`, `restore` and `rosters`, `mistakes.sh`, `all-replicas-at-once.yaml`, both record checkers, simtest's ack check, the store's bit flips | As strict or stricter. |
+| `faulty-meters.yaml` | Looser: it also passes if nothing is withheld. `TestCorruptCiphertextCostsATotalOnlyIfItIsWellFormed` fixes both results exactly. |
+| The authority's warnings and its high-bit key case | Refusals replace the warning about a third of the members. The roster's test keeps the key case. |
+| Roster refusals of 0 members and of an earlier change, `TestNextKeysAreListed...`, `checkAlertMetrics`, the key erasure of a removed meter | They follow intended changes, and the new behavior is tested. |
+| Bad datagrams, `FuzzInputs`, congestion, overload, late reports | **Deleted without a successor; restored** in `internal/fog/node`. One case now accepts any time from 120 to 240 s, in place of the removed window. 71,423 fuzz inputs found nothing. |
+| The meter's leader hint, its poll after a start, and a dead leader with 15% loss | **Lost; restored.** The last now counts included meters, not arrivals by the cutoff. |
+| Recovery | A threshold alone no longer publishes, by design. **Restored:** a wrong holder with one spare, once it is excluded, and one while the spares are dark. |
+| Setup budgets of the meter | Raised by 17 to 30%, for epoch keys. |
+| simtest: no collapse | **Loosened after a miss,** from 80% of the elapsed time to 80% of the transmitted airtime and 65% of the time. Not restored. |
+| simtest: justified withholding | One new allowance: behind a NAT, an overdue report with a receipt may be lost with a majority of the disks, and its total withheld. The release excused this only if all disks of a view were lost. Not restored. |
+| simtest: live meters | Any total that is exempt from the deadline may leave out live meters at the last moment. |
+
 ## Not covered
 
 The history shows what was published, not what a server could decrypt. SIGKILL keeps unsynced writes, so these runs do
-not test fsync. They have no center restore, fog replacement, `data_lost` or `expired` outcome, and at most 3,900 meters.
+not test fsync. They have no center restore, fog replacement or `expired` outcome, and at most 3,900 meters.
