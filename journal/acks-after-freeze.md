@@ -36,16 +36,19 @@ The plan had one ack cover several intervals. One ack per interval is simpler, a
 ## Readings lost
 
 A report that only a failed leader had is lost if its meter goes dark before it can be asked again. We ran 4,000 meters with one leader, on an ideal radio with default
-timing. At 28 s of the 30 s burst, 10% go dark for good, and the fog fault strikes. Included readings, for the same three seeds:
+timing. At 28 s of the second interval's 30 s burst, 10% go dark for good, and the fog fault strikes. Readings that were sent and not included, for the same three seeds:
 
 | Fault | Views (`cd17f01`) | Acks after the freeze |
 | --- | --- | --- |
-| Leader killed | 3,972, 3,979, 3,973 | 3,962, 3,975, 3,964 |
-| Leader paused for 30 s | 3,970, 3,979, 3,972 | 3,962, 3,976, 3,964 |
-| All three killed for 5 s | 3,972, 3,979, 3,973 | 3,964, 3,975, 3,967 |
+| Leader killed | 5, 1, 3 | 6, 8, 1 |
+| Leader paused for 30 s | 5, 0, 3 | 6, 8, 1 |
+| All three killed for 5 s | 5, 4, 3 | 6, 8, 1 |
+| Oldest lost report | 227 ms | 445 ms |
 
-Every total was published. Views lost 1 to 3 readings in a run, all sent in the last 160 ms before the fault. Version 2 lost 4 to 11 (at most 0.28%), most of them sent in the
-last 540 ms, because it replicates less often. In five of nine runs it also lost a few that were sent within 210 ms of the close, which a run without the fog fault includes. We have not found why.
+Every total was published. Both lose only the batch that was not yet stored, which is at most 0.2% here.
+
+In the first interval of a run, version 2 also lost a few reports that were sent within 210 ms of the close. The second interval has none, so the probable cause is the
+simulator's clock step, which an idle fog node notices only at the first datagram.
 
 ## Decision
 
