@@ -134,8 +134,8 @@ func (c *Collection) getWithholdTime(conditions *Conditions) time.Duration {
 // getReturnDeadline gives meters as long after an outage as from the cutoff to the last moment.
 func (c *Conditions) getReturnDeadline() time.Duration {
 	restartAt := max(c.CloseAt+c.Timing.Cutoff, c.UpSince)
-	if c.IsOverdue() {
-		restartAt = max(restartAt, c.LeaderSince, c.BacklogAt)
+	if lastEventAt := max(c.LeaderSince, c.BacklogAt); lastEventAt >= c.CloseAt+c.Timing.Deadline {
+		restartAt = max(restartAt, lastEventAt)
 	}
 	return restartAt + c.Timing.WithholdDelay() - c.Timing.Cutoff
 }
