@@ -101,6 +101,15 @@ func (c *Collection) ExpectsReadings(conditions *Conditions) bool {
 	return conditions.Now >= conditions.getBurstEnd() || conditions.IsScheduled && c.MeetsFloor()
 }
 
+// IsNearlyComplete reports whether the burst has just ended with so few reports missing that all may
+// have been lost. The total then waits for them alone, and not for the cutoff.
+func (c *Collection) IsNearlyComplete(conditions *Conditions) bool {
+	const maxMissingFraction = 0.05
+	sinceBurst := conditions.Now - conditions.getBurstEnd()
+	return !conditions.IsScheduled && sinceBurst >= 0 && sinceBurst < 4*conditions.Timing.RadioTimeout()/3 &&
+		float64(c.CountMissing()) <= maxMissingFraction*float64(c.enrolledCount)
+}
+
 // getDueTime returns the time of the next request to m, or never.
 func (c *Collection) getDueTime(conditions *Conditions, m *meter) time.Duration {
 	confirmAt := c.getConfirmationTime(conditions)
@@ -117,6 +126,9 @@ func (c *Collection) getDueTime(conditions *Conditions, m *meter) time.Duration 
 		return confirmAt // the confirmation then also serves as the second request
 	case !m.isAbsent():
 		return conditions.Now
+	case m.refusal == RefusalNoReading && c.IsNearlyComplete(conditions):
+		// Its clock may be late, and the report that it then sends by itself may be lost.
+		return m.askedAt + conditions.Timing.RadioTimeout()/3
 	case m.checkedAt < confirmAt:
 		return confirmAt
 	case !c.MeetsFloor() || conditions.IsOverdue():

@@ -136,6 +136,8 @@ func (l *leader) requestByUnicast(class scheduler.Class, t *total, request wire.
 	var batch *collection.Batch
 	var buffer [wire.ReportRequestSize]byte
 	body, reportCost, count := request.Append(buffer[:0]), l.getReportCost(t.epoch), 0
+	// With a long round trip, a second copy costs less than the timeout of a lost one.
+	isDuplicated := t.IsNearlyComplete(l.getConditions(t)) && l.monitor.GetTimeout() > l.timing.RadioTimeout()/3
 	for due := range t.IterateDue(l.getConditions(t)) {
 		m := t.getMeter(due.Slot)
 		to, found := l.selectPath(m)
@@ -143,6 +145,9 @@ func (l *leader) requestByUnicast(class scheduler.Class, t *total, request wire.
 			continue
 		}
 		sentAt := l.transmit(class, m, to, m.makeHeader(wire.TypeReportRequest), body)
+		if isDuplicated {
+			l.transmit(class, m, to, m.makeHeader(wire.TypeReportRequest), body)
+		}
 		if batch == nil {
 			batch = &collection.Batch{Start: sentAt}
 		}
