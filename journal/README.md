@@ -11,6 +11,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [standing-times](standing-times.md) | Meters send on request, and store no send time. |
 | [multicast](multicast.md) | Each batch of requests goes by multicast or unicast, whichever costs less. |
 | [acks-after-freeze](acks-after-freeze.md) | Acks follow the center's freeze, so one replica can publish alone. |
+| [slowest-totals](slowest-totals.md) | A new leader inherits the absent meters, and the last requests are hedged. |
 | [hedging](hedging.md) | A recovery asks the threshold of holders and some spares. |
 | [meter-retry-policy](meter-retry-policy.md) | A meter's own retries are six fast attempts, then doubling. Requests have replaced most of them. |
 | [roster-delivery](roster-delivery.md) | Only holders download the member list; other meters get a Merkle proof. |

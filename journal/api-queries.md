@@ -89,3 +89,13 @@ from the rest. A budget keeps a long backlog from starving queries. With a day o
 CPU per total was 932, 763, 714 µs, then 1,154, 1,140, 949 µs, and 915, 801, 823 µs with the pause: a step in progress still
 finishes. The price is that a query which starts in a burst ends after it. That includes the simulator's reads of included
 lists, which take about 260 µs per total in server and client, so its observer needed no change.
+
+## Memory under exports
+
+`go run ./internal/center/centerbench -history 200 -bursts 1 -faults=false -processors 4 -exports 8m` has one node of the fleet serve 15
+exports at once, in four formats, four of them with meter lists. Resident MB at each tenth of the 10 GB exported:
+
+1,105, 1,329, 1,384, 1,440, 1,400, 1,403, 1,388, 1,388, 1,393, 1,439, 1,405
+
+It stops growing once the block cache is full, and the limit of 32 queries bounds the rest, so nothing was changed. The node's peak was 1,923 MB, in a run
+that goes on to look up a meter ID that all 4,800 rosters of this benchmark share. Exports during a fleet-wide rotation were not measured.

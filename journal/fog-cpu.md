@@ -75,3 +75,31 @@ A leader's heartbeat stays at 333 ms. 500 ms would save an estimated 1.4 cores, 
 
 The center polls of a leader that hears no meter are 2,400 a second for the fleet. They cost the three center nodes about 1 core
 together, for the 15 s before each cutoff.
+
+## After the fog began to schedule the radio
+
+The first profile of `saturation` showed 52 µs per report and 315 late totals. The suspects were `Step`, which advances every total,
+and the bookkeeping for each datagram. Neither led the profile: roster syncs and their relays did. The simulator steps its clock from key setup to
+the first close, so every meter confirmed its roster during the first burst, and retried through the followers. Key setup now counts as
+contact before that interval (`simhook.Hook.FirstInterval`). This corrects the measurement, and makes the fog no faster: a reboot of
+all meters at that load is still that expensive.
+
+Three changes to the fog followed:
+
+- Batches last a third of the estimated time until some total is complete, up to 3 s. Samples of one node showed 14 writes in a burst and
+  about 0.12 s of CPU instead of 0.15 s, a difference that includes the syncs above. The cost is that a report waits that long for replication.
+- Awaited datagrams are read 64 times per timeout instead of every 2 ms. Not measured alone.
+- A late probe reply ends relaying through a follower. Runs with relays cost 440 to 880 µs per report, and a stall of 0.3 s can start them. Not measured alone.
+
+Three alternating runs on a quiet 32-core machine, in µs per report:
+
+| | `cd17f01` | `7b4943e` |
+| --- | --- | --- |
+| `saturation` | 21, 19, 20 | 25, 26, 25 |
+| A fifth of Prio3Sum | 24.6, 24.1, 23.6 | 23.4, 23.5, 23.8 |
+| `natural-load`, one thread | 111, 111, 103 | 90, 80, 103 |
+| `natural-load`, two threads | 144, 145, 140 | 129, 130, 94 |
+
+Both goals, a fifth of Prio3Sum and half of `cd17f01`, are missed. From the end of the burst on, the profile at the natural load is flat: 20% in
+`Step`, 15% in the runtime's monitor thread, 12% in its scheduler, 10% each in receiving and sending datagrams, and 7% in sending envelopes.
+Not tried: slower heartbeats from the end of the burst to the last request (an estimated 4 µs), and dropping the wake-up that looks for a clock step every second.

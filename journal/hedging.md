@@ -32,3 +32,17 @@ budget at 8% dropout.
 
 Two results were unexpected. No spares cost *more* bytes than 12 once there is any loss, because the second round asks everyone. And at
 15% loss asking all wins on both counts, so a spare count that follows the observed loss would be the next step.
+
+## Spares by the time that they save
+
+Requests for missing reports took a fast link from 97.4 to 101.3 B per included meter (24 neighborhoods of `full-fleet`, with its storm and
+without its crashes). Three changes brought that to 98.1-98.4 B in three runs, against a budget of 98. They were measured together, and are
+told apart by the kind of datagram:
+
+| Change | Saving (B) |
+| --- | --- |
+| Spares scale with the timeout: one or two at 150 ms, twice the estimate from 1.5 s on. Small batches share their controls. | 1.8 |
+| Without recent loss, the request before the cutoff is also a dark meter's second one | 1.5 |
+
+A holder that goes dark after its report now costs a fast link a second round, of 150 ms. Deferring the second request on a lossy link too was
+rejected: at 1% loss, an estimated tenth of the complete totals would wait 12 s.

@@ -74,3 +74,31 @@ A certificate's DNS names are `fog-17.fogsum.invalid` and `fog.fogsum.invalid`, 
 role and node with no custom verifier and no tie to an address. Each handshake rereads the three files,
 which needs no watcher. There is no revocation list: replacing the CA revokes, and reissuing all 1,204
 certificates takes 0.7 s.
+
+## Idle traffic
+
+`natural-load` with two intervals, 240 s between them, from the kernel's counters of each fog node's TCP sockets (`ss -ti`), both ways,
+with 52 B of headers per segment. One run each.
+
+| Version | Payload (B/s) | Segments/s | Total (B/s) | CPU (ms/s) |
+| --- | --- | --- | --- | --- |
+| `cd17f01` | 173 | 6.3 | 500 | 0.46 |
+| Idle heartbeats and polls every 30 s | 95 | 3.5 | 277 | 0.36 |
+| **Also pings every 2 minutes instead of 10 s, and no TCP keepalives** | 32 | 0.9 | 79 | 0.28 |
+
+A fog node sends heartbeats or polls whenever it waits, so `TCP_USER_TIMEOUT` finds a broken connection without pings. An operator's
+call only waits, and keeps the 10 s.
+
+## Generated codecs
+
+Microseconds with vtprotobuf and with the standard codec, one run on a busy machine:
+
+| Message | Marshal | Unmarshal | Clone |
+| --- | --- | --- | --- |
+| An envelope with four batches | 0.9, 3.6 | 3.5, 6.5 | 2.3, 5.1 |
+| A freeze | 0.4, 1.0 | 1.0, 2.0 | 0.9, 2.3 |
+| Its response | 0.7, 1.2 | 1.3, 1.6 | 1.0, 1.7 |
+| A ledger group | 0.2, 0.5 | 0.5, 0.5 | 0.2, 0.4 |
+
+An envelope costs about 370 µs in wake-ups, and a total 540 µs in the center. The plan was to keep the generated code for the busiest
+files, but it saves 1 to 2% even there, so all 33,000 lines went. An alternating run of `BenchmarkBurst` was too slow on that machine to finish.
