@@ -122,7 +122,7 @@ func (c *Collection) getDueTime(conditions *Conditions, m *meter) time.Duration 
 		return never // one multicast request then serves the retries of all batches
 	case !c.ExpectsReadings(conditions) && m.askedAt >= conditions.GatewaySince:
 		return conditions.getBurstEnd()
-	case conditions.IsLossless && m.checkedAt >= conditions.getBurstEnd() && m.checkedAt < confirmAt:
+	case conditions.IsLossless && m.checkedAt >= max(conditions.getBurstEnd(), c.reportedAt) && m.checkedAt < confirmAt:
 		return confirmAt // the confirmation then also serves as the second request
 	case !m.isAbsent():
 		return conditions.Now

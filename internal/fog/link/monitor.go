@@ -167,8 +167,11 @@ func (m *Monitor) AddLossSample(isLost bool) {
 // GetLoss returns the probability that a live meter does not answer a request.
 func (m *Monitor) GetLoss() float64 { return max(m.loss, minLoss) }
 
-// IsLossless reports whether no recent request to a live meter has gone unanswered.
-func (m *Monitor) IsLossless() bool { return m.loss < negligibleLoss }
+// IsLossless reports whether no recent request to a live meter has gone unanswered. With a long
+// timeout that is unknown, because a recovery ends before its lost requests expire.
+func (m *Monitor) IsLossless() bool {
+	return m.loss < negligibleLoss && m.GetTimeout() < m.timing.RadioTimeout()/6
+}
 
 // GetTimeout returns the time after which a request counts as unanswered.
 func (m *Monitor) GetTimeout() time.Duration {
