@@ -62,3 +62,11 @@ Version 2 first added up to 9 s on a fast link, where version 1 added under 3 s.
 | 10,000 to 15,999 | 6 | The unknown leader (2). Each interval's stragglers postponed a backlog forever. Two mistakes in the simulation. One wrong withholding, with two disks lost and four of five replicas cut off from the meters, whose cause was not established. |
 | 20,000 to 22,499 | 3 | A leader without addresses sent no probe, so a dead link counted as working. Share requests starved the roster downloads that they needed. An overdue receipt outlived all five disks: not fixed, because its pause grows with the report's age. |
 | 30,000 to 39,999 | 3 | A leader woke from a pause and withheld on the old answers in its socket. A meter that had answered a lost leader did not retry early. One mistake in the simulation. |
+
+## 100 seeds of each radio case
+
+| Case | Before | Cause | Rule now | After, on other seeds |
+| --- | --- | --- | --- | --- |
+| Uneven neighborhoods, 10% loss | 80 of 100 at 90 kbit/s | One false absence is over 0.5% of 150 meters. | Below 400 meters, a scheduled mesh needs 100 times the evidence. | 99 of 100 at 80 kbit/s |
+| 30 s burst, 75 kbit/s | 97 of 100 | Answers to a cut-off leader made its successor halve its rate estimate. | A new leader does not estimate from reports for 12 s. | 100 of 100 at 70 kbit/s |
+| 150 meters return at 90 s | One total withheld | Evidence from 90 s still counted as fresh. | It must be from after 97.5 s. | None in 100 |

@@ -15,7 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// defaultCases leaves out the variants of storm, and the cases that README.md lists as slow or as misses.
+// defaultCases leaves out the variants of storm, and the slowest cases, and the overload and
+// return-mesh cases, which docs/performance.md lists as missing their targets.
 const defaultCases = "storm|burst|unicast|halved|cellular-storm|rotation|reboot|power-cut|return|key-setup"
 
 var (
