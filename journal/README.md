@@ -92,6 +92,8 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | --- | --- |
 | [simulator](simulator.md) | Simulated meters share event loops and sockets. |
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
+| [radio-simulation](radio-simulation.md) | Full-size radio runs start from a copy of one key setup. |
+| [unreachable-meters](unreachable-meters.md) | Silence counts only for meters that the fog could reach, or that have retried. |
 | [fault-scenarios](fault-scenarios.md) | What the checkers count as a violation on real processes. |
 | [link-models](link-models.md) | The release on real links, and two faults that only the Linux kernel showed. |
 | [outcome-times](outcome-times.md) | The checkers compare every outcome in the feed with real time. |
