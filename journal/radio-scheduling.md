@@ -74,3 +74,16 @@ one while they waited for it.
 
 I expected the smaller margin to trade omitted meters for late totals. It did not: over 140 seeds of four cases near their lowest
 rates, the same six had a late total with either margin.
+
+## Wrong withholdings in 100,000 seeds
+
+The first pass of 101,520 fresh seeds withheld 19 totals whose meters were alive. In each, silence had counted although the fog had
+given the meter no real chance to report. The rules were added in this order, on those seeds:
+
+| Cause | Rule | Seeds left |
+| --- | --- | --- |
+| Behind a NAT, a center outage stalled syncs or left reports without a leader. | A center outage is an interruption of service. This replaced a narrower rule about syncs. | 9 |
+| A meter with an old route could not verify the new leader's multicast requests. Or it had changed its port while the mesh had no leader. | Withholding needs one ignored unicast request. A leader without a predecessor waits as after an outage. | 3 |
+| A meter without a stored address answered one multicast request, the answer was lost, and it was not asked again. | Below the floor, such meters are always worth a multicast request. | 1 |
+
+In the last seed, 1000820040, a meter changed its port during overlapping faults of several replicas. I did not find its cause.

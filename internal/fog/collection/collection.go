@@ -65,7 +65,7 @@ type Conditions struct {
 	// GatewaySince is the last time at which requests began to go through another replica.
 	GatewaySince time.Duration
 	// InterruptedAt is the last time at which this node took no reports: it was paused, its
-	// time was far behind, or it could not answer a meter's sync without the center.
+	// time was far behind, or it lacked the center, which a meter's sync may need.
 	InterruptedAt time.Duration
 	// AnsweredAt is the last time at which a meter of the mesh answered a request.
 	AnsweredAt time.Duration
@@ -99,8 +99,9 @@ type meter struct {
 	// isAwaited means that the meter is in a Batch that has not expired.
 	isAwaited bool
 	// wasUnicast is the delivery mode of the last request.
-	wasUnicast bool
-	refusal    Refusal
+	wasUnicast        bool
+	hasIgnoredUnicast bool
+	refusal           Refusal
 	// falseAbsence is the probability that a live meter ignores the requests counted so far.
 	falseAbsence float64
 	// weight is the part of a report's airtime that the next request books.

@@ -72,7 +72,8 @@ func (c *Collection) isAbsentSince(conditions *Conditions, m *meter, since time.
 
 // isDropout reports whether m counts toward withholding.
 func (c *Collection) isDropout(conditions *Conditions, m *meter) bool {
-	if reach := c.getReach(int(m.slot)); reach != ReachRequest && !conditions.hasServedRetries(reach) {
+	if reach := c.getReach(int(m.slot)); c.needsUnicastCheck(m) ||
+		reach != ReachRequest && !conditions.hasServedRetries(reach) {
 		return false
 	}
 	return m.refusal != RefusalNoRoster && c.isAbsentSince(conditions, m, conditions.Now-conditions.Timing.Cutoff/3)
@@ -134,7 +135,11 @@ func (c *Collection) getWithholdTime(conditions *Conditions) time.Duration {
 // getReturnDeadline gives meters as long after an outage as from the cutoff to the last moment.
 func (c *Conditions) getReturnDeadline() time.Duration {
 	restartAt := max(c.CloseAt+c.Timing.Cutoff, c.UpSince)
-	if lastEventAt := max(c.LeaderSince, c.BacklogAt); lastEventAt >= c.CloseAt+c.Timing.Deadline {
+	if c.FollowedFor == 0 {
+		// No leader may have served the mesh before, or learned the meters' new addresses.
+		restartAt = max(restartAt, c.LeaderSince)
+	}
+	if lastEventAt := max(c.getServiceStart(), c.BacklogAt); lastEventAt >= c.CloseAt+c.Timing.Deadline {
 		restartAt = max(restartAt, lastEventAt)
 	}
 	return restartAt + c.Timing.WithholdDelay() - c.Timing.Cutoff

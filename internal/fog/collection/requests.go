@@ -124,7 +124,7 @@ func (c *Collection) getDueTime(conditions *Conditions, m *meter) time.Duration 
 		return conditions.getBurstEnd()
 	case conditions.IsLossless && m.checkedAt >= max(conditions.getBurstEnd(), c.reportedAt) && m.checkedAt < confirmAt:
 		return confirmAt // the confirmation then also serves as the second request
-	case !m.isAbsent():
+	case !m.isAbsent() || c.needsUnicastCheck(m):
 		return conditions.Now
 	case m.refusal == RefusalNoReading && c.IsNearlyComplete(conditions):
 		// Its clock may be late, and the report that it then sends by itself may be lost.
@@ -137,6 +137,13 @@ func (c *Collection) getDueTime(conditions *Conditions, m *meter) time.Duration 
 		return conditions.CloseAt + (max(m.askedAt, m.checkedAt) - conditions.CloseAt).Truncate(period) + period
 	}
 	return never
+}
+
+// needsUnicastCheck reports whether m would count toward withholding on multicast requests alone.
+// A meter with an old route cannot verify those.
+func (c *Collection) needsUnicastCheck(m *meter) bool {
+	return m.isAbsent() && m.refusal == 0 && !m.hasIgnoredUnicast && !c.MeetsFloor() &&
+		c.getReach(int(m.slot)) == ReachRequest
 }
 
 // IterateDue yields the meters to ask now, in rotation. Call Advance first.
@@ -154,10 +161,11 @@ func (c *Collection) IterateDue(conditions *Conditions) iter.Seq[Request] {
 			switch c.getReach(request.Slot) {
 			case ReachRequest:
 				request.NeedsUnicast = (m.attemptCount+1)%unicastPeriod == 0 ||
+					c.needsUnicastCheck(m) ||
 					c.silentMulticastCount >= maxSilentMulticasts && !m.wasUnicast
 			case ReachMulticast:
-				// Until the deadline, a few meters that were never heard are not worth a multicast request.
-				request.NeedsMulticast = conditions.IsOverdue()
+				// A few meters that were never heard are worth a multicast request only if the total is at stake.
+				request.NeedsMulticast = conditions.IsOverdue() || !c.MeetsFloor()
 			default:
 				continue
 			}
@@ -305,7 +313,7 @@ func (c *Collection) expireBatch(conditions *Conditions, batch *Batch, loss floa
 				m.refusal = 0
 			}
 		}
-		m.isAwaited = false
+		m.isAwaited, m.hasIgnoredUnicast = false, m.hasIgnoredUnicast || !batch.IsMulticast && batchLoss < 1
 	}
 }
 

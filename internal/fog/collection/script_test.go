@@ -4,12 +4,16 @@ package collection_test
 // A line is a command, and times count from the close.
 //
 //	scheduled | nat | no-address SLOTS    how the fog reaches the meters
+//	multicast                             requests are multicast unless a meter needs unicast
 //	report SLOTS                          they send their reports by themselves
 //	dark | live | no-reading | no-roster SLOTS    how they answer requests from now on
+//	old-route SLOTS                       they answer only unicast requests
 //	ignore SLOTS COUNT                    they miss that many requests
 //	link down | up                        whether anything, controls included, is answered
 //	failover                              a new leader starts, with the reports so far
 //	handover                              the same, and with the absent meters too
+//	cold-start                            a failover to a node that followed no leader
+//	interrupt                             the leader was out of service until now
 //	wait TIME                             there is no decision until TIME
 //	expect DECISION REPORTS FROM TO       the next decision, which falls between FROM and TO
 //	reset                                 the next case begins
@@ -45,11 +49,12 @@ var decisionNames = map[collection.Decision]string{
 // script plays the leader and the meters.
 type script struct {
 	*collection.Collection
-	conditions  collection.Conditions
-	reaches     [meterCount]collection.Reach
-	behaviors   [meterCount]string
-	ignoreCount [meterCount]int
-	isLinkDown  bool
+	conditions   collection.Conditions
+	reaches      [meterCount]collection.Reach
+	behaviors    [meterCount]string
+	ignoreCount  [meterCount]int
+	isLinkDown   bool
+	hasMulticast bool
 }
 
 func newScript() *script {
@@ -83,10 +88,11 @@ func (s *script) runUntil(end time.Duration) collection.Decision {
 
 func (s *script) sendBatch() {
 	c := &s.conditions
-	batch := &collection.Batch{Start: c.Now, End: c.Now, Timeout: timeout}
+	batch := &collection.Batch{Start: c.Now, End: c.Now, Timeout: timeout, IsMulticast: s.hasMulticast}
 	var slots []int
 	for request := range s.IterateDue(c) {
 		batch.Add(request)
+		batch.IsMulticast = batch.IsMulticast && !request.NeedsUnicast
 		slots = append(slots, request.Slot)
 	}
 	if len(slots) == 0 {
@@ -101,6 +107,10 @@ func (s *script) sendBatch() {
 	for _, slot := range slots {
 		switch s.ignoreCount[slot]--; {
 		case s.isLinkDown || s.ignoreCount[slot] >= 0 || s.behaviors[slot] == "dark":
+		case s.behaviors[slot] == "old-route":
+			if !batch.IsMulticast {
+				s.report(slot)
+			}
 		case s.behaviors[slot] == "no-reading" && expectsReadings:
 			s.AddRefusal(c.Now, slot, collection.RefusalNoReading)
 		case s.behaviors[slot] == "no-roster" && expectsReadings:
@@ -133,13 +143,17 @@ func (s *script) execute(command string, arguments []string) error {
 	switch command {
 	case "scheduled":
 		c.IsScheduled = true
+	case "multicast":
+		s.hasMulticast = true
+	case "interrupt":
+		c.InterruptedAt = c.Now
 	case "nat":
 		forEachSlot("0-99", func(slot int) { s.reaches[slot] = collection.ReachRetry })
 	case "no-address":
 		forEachSlot(arguments[0], func(slot int) { s.reaches[slot] = collection.ReachNone })
 	case "report":
 		forEachSlot(arguments[0], s.report)
-	case "dark", "live", "no-reading", "no-roster":
+	case "dark", "live", "no-reading", "no-roster", "old-route":
 		forEachSlot(arguments[0], func(slot int) { s.behaviors[slot] = command })
 	case "ignore":
 		forEachSlot(arguments[0], func(slot int) { s.ignoreCount[slot] = schemetest.Must(strconv.Atoi(arguments[1])) })
@@ -147,9 +161,12 @@ func (s *script) execute(command string, arguments []string) error {
 		if s.isLinkDown = arguments[0] == "down"; !s.isLinkDown {
 			c.UpSince = c.Now
 		}
-	case "failover", "handover":
+	case "failover", "handover", "cold-start":
 		reported, absence := s.GetReported(), s.GetAbsence(c)
-		c.LeaderSince = c.Now
+		c.LeaderSince, c.FollowedFor = c.Now, c.Now-c.LeaderSince
+		if command == "cold-start" {
+			c.FollowedFor = 0
+		}
 		s.startCollection()
 		for slot := range reported.All() {
 			s.AddStoredReport(slot)

@@ -99,7 +99,7 @@ func TestDropoutIsWithheldDespiteLateReports(t *testing.T) {
 // The sync of a meter that leaves needs the center, and its report may need the sync. Behind a
 // NAT, it gets no request to which it could say so.
 func TestMeterWhoseSyncAwaitsTheCenterIsNoDropout(t *testing.T) {
-	for isSyncing, expectedCount := range map[bool]int{false: 1, true: 0} {
+	for isCenterDown, expectedCount := range map[bool]int{false: 1, true: 0} {
 		h := newHarness(t, 6, &rpc.Radio{Nat: true})
 		request := rostersync.NewDownload(rostersync.SectionManifest, 0, nil).AppendRequest(nil, h.members[5].Key)
 		h.members, h.respond = h.members[:5], h.answerDatagram
@@ -108,13 +108,11 @@ func TestMeterWhoseSyncAwaitsTheCenterIsNoDropout(t *testing.T) {
 			h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
 		}
 		h.advanceTime(h.timing.Cutoff)
-		for h.isCenterDown = true; h.now < h.timing.Interval; h.advanceTime(h.timing.MaxBackoff()) {
-			if isSyncing {
-				h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeSyncRequest, 5, request))
-			}
+		for h.isCenterDown = isCenterDown; h.now < h.timing.Interval; h.advanceTime(h.timing.MaxBackoff()) {
+			h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeSyncRequest, 5, request))
 		}
 		if len(h.withholds) != expectedCount {
-			t.Errorf("isSyncing=%t: %d withholdings, expected %d", isSyncing, len(h.withholds), expectedCount)
+			t.Errorf("isCenterDown=%t: %d withholdings, expected %d", isCenterDown, len(h.withholds), expectedCount)
 		}
 	}
 }

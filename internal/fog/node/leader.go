@@ -139,7 +139,8 @@ func (l *leader) updateTime() {
 	n := l.node
 	l.origin = l.meterClock.LimitOrigin(n.clock.origin, l.timing.RadioTimeout())
 	interval := l.timing.IntervalAt(l.origin.Add(n.now))
-	if n.now > l.since && interval > l.openInterval+1 || l.isBehindMeters() {
+	isCenterDown := n.now-4*l.timing.RadioTimeout() >= n.center.waitingSince && n.isCenterUnreachable()
+	if n.now > l.since && interval > l.openInterval+1 || l.isBehindMeters() || isCenterDown {
 		l.conditions.InterruptedAt = n.now
 	}
 	if interval != l.openInterval {

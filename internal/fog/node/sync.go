@@ -70,15 +70,12 @@ func (l *leader) awaitsShare(m meter) bool {
 
 // sendSyncReply returns the cost of the reply, or 0 if that waits for the center.
 func (l *leader) sendSyncReply(u uplink) (cost int) {
-	disposition := u.group.serveRoster(u, func(header wire.Header, body []byte) {
+	u.group.serveRoster(u, func(header wire.Header, body []byte) {
 		cost = l.scheduler.GetCost(wire.Overhead + len(body))
 		if l.transmit(scheduler.ClassSetup, u.meter, u.from, header, body); l.isScheduled {
 			l.setup.servedAt[u.getID()] = l.node.now
 		}
 	})
-	if disposition == Unavailable && l.node.isCenterUnreachable() {
-		l.conditions.InterruptedAt = l.node.now
-	}
 	return cost
 }
 
