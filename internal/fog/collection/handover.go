@@ -2,20 +2,21 @@ package collection
 
 import "fogsum.example/fogsum/internal/protocol/slotset"
 
-// Absence is the evidence that a leader passes to its successor. It can only hasten a seal
+// Absence is the evidence that a leader passes to its successor. It suffices for a seal
 // before the deadline, which leaves out meters that the first leader would have left out.
-// Withholding and overdue totals need the successor's own requests.
+// Withholding and overdue totals need one request of the successor too.
 type Absence struct {
 	Slots slotset.Set
 	// IsConfirmed means that none of Slots needs another request before a seal.
 	IsConfirmed bool
 }
 
-// GetAbsence returns no slots below the floor, where the absent meters are still awaited.
+// GetAbsence confirms nothing below the floor, where the absent meters are still awaited.
 func (c *Collection) GetAbsence(conditions *Conditions) Absence {
-	absence := Absence{IsConfirmed: true}
+	absence := Absence{IsConfirmed: c.MeetsFloor()}
 	for index := range c.missing {
-		if m := &c.missing[index]; c.MeetsFloor() && m.isAbsent() && !c.reported.Contains(int(m.slot)) {
+		m := &c.missing[index]
+		if m.isAbsent() && (c.MeetsFloor() || m.hasIgnoredUnicast) && !c.reported.Contains(int(m.slot)) {
 			absence.Slots.Add(int(m.slot))
 			absence.IsConfirmed = absence.IsConfirmed && m.checkedAt >= c.getConfirmationTime(conditions)
 		}

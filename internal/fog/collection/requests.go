@@ -305,6 +305,9 @@ func (c *Collection) expireBatch(conditions *Conditions, batch *Batch, loss floa
 		case batch.IsMulticast && m.refusal == RefusalNoRoster:
 			m.countIgnoredRequest(1, yield) // it may not know its slot
 		case batchLoss < 1:
+			if m.refusal == 0 && c.inherited.Slots.Contains(slot) {
+				m.falseAbsence = min(m.falseAbsence, maxFalseAbsence)
+			}
 			if conditions.IsScheduled && c.enrolledCount < smallMeterCount && m.falseAbsence == 1 {
 				m.falseAbsence = smallEvidenceFactor
 			}
