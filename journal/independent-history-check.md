@@ -110,6 +110,15 @@ or left pending, and the slowest failover took 2.8 s. **Six runs had late outcom
 Both open cases delay only a `withheld`. Letting a successor withhold on inherited evidence should end the first, but
 would trade a late outcome for a risk of a wrong one.
 
+The fog's author then took up both:
+
+- **`withholding`.** Restarting the wait only for a leader that begins after the deadline gave 122 s. With inherited absence and
+  one request of the successor's own, both schemes pass.
+- **`mesh-unicast` still fails.** The guess about the queue was right. Scaled, it holds 5 s in each direction, so answers come after
+  their requests have expired. Such answers yield no delay sample, the rate estimate stays at twice the real rate, and the queue
+  stays full. Probes expired too, so the link seemed down. Keeping probes for 12 s instead of 6 moved the withholding from 214 s to
+  138, 141, 150 and 201 s. The real fix is a delay sample from late answers, which must not mistake a late reading for a queue.
+
 ### Faults found and fixed
 
 Each has a test that failed before its fix.

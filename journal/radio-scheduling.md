@@ -87,3 +87,8 @@ given the meter no real chance to report. The rules were added in this order, on
 | A meter without a stored address answered one multicast request, the answer was lost, and it was not asked again. | Below the floor, such meters are always worth a multicast request. | 1 |
 
 In the last seed, 1000820040, a meter changed its port during overlapping faults of several replicas. I did not find its cause.
+
+A second pass of 101,520 other seeds had five failures. One was a withholding after the servers' clocks had been behind by less than an
+interval, so any forward step of over 12 s is now an interruption. Three remain: 2001051113 withholds a total behind a NAT after all three
+disks were lost, 2001380576 adds 7 s after a failover, and in 2001450050 a meter lacks its final ack after 4.5 minutes. The fifth, a total
+that was late behind a backlog, passes since probes live longer, probably by chance.

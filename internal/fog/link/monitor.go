@@ -125,7 +125,7 @@ func (m *Monitor) FinishProbe(now time.Duration, meter Meter, nonce uint64) (del
 // ExpireProbes counts the probes that will not be answered as lost. A probe outlives
 // GetTimeout, so that a round trip that has grown beyond it is still measured.
 func (m *Monitor) ExpireProbes(now time.Duration) {
-	for len(m.probes) > 0 && now-m.probes[0].sentAt > m.getMaxTimeout() {
+	for len(m.probes) > 0 && now-m.probes[0].sentAt > 2*m.getMaxTimeout() {
 		// Silence since the probe is an outage, and not loss.
 		if probe := m.probes[0]; probe.measuresLoss && m.answeredAt > probe.sentAt && m.upSince < probe.sentAt {
 			m.AddLossSample(true)

@@ -136,11 +136,12 @@ func (l *leader) hasOldState(g *group) bool { return g.stateReadAt < l.since }
 
 // updateTime follows the center's clock, unless that is ahead of the meters'.
 func (l *leader) updateTime() {
-	n := l.node
+	n, previousOrigin := l.node, l.origin
 	l.origin = l.meterClock.LimitOrigin(n.clock.origin, l.timing.RadioTimeout())
 	interval := l.timing.IntervalAt(l.origin.Add(n.now))
 	isCenterDown := n.now-4*l.timing.RadioTimeout() >= n.center.waitingSince && n.isCenterUnreachable()
-	if n.now > l.since && interval > l.openInterval+1 || l.isBehindMeters() || isCenterDown {
+	wasBehind := n.now > l.since && l.origin.Sub(previousOrigin) > 4*l.timing.RadioTimeout()
+	if wasBehind || l.isBehindMeters() || isCenterDown {
 		l.conditions.InterruptedAt = n.now
 	}
 	if interval != l.openInterval {
