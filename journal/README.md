@@ -105,3 +105,4 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [baseline](baseline.md) | The first working cluster, which later versions are compared with. |
 | [prio3](prio3.md) | The cost of Prio3Sum, the peer. |
 | [scale](scale.md) | The bottlenecks of 2.4 million meters. |
+| [fleet-on-real-links](fleet-on-real-links.md) | Protocol version 2 at full size, under real faults, in a soak and over fresh seeds. |
