@@ -30,13 +30,16 @@ within the deadline, without a violation. A *complete* total has no dropout, so 
 | --- | --- | --- | --- | --- |
 | `cfb83af` | 1.9 / 13.2 / 16.4 | 3.8, 14.5 | 12.6 | 407 µs |
 | `5a76d9f` | 1.9 / 13.2 / 15.8 | 5.7, 14.5 | 12.9 | 223 µs |
+| `81cff10` | 1.9 / 3.8 / 11.2 | 3.3, 4.2 | 12.9 | 212 µs |
 
 Our first guess was the failed nodes, or the busiest one. Splitting the totals showed the complete ones instead: many were published at 44.5 to
 45 s. From the code, a meter with a late clock answers `no_report` at the end of the burst, and counts as absent. If its own first
-transmission is then lost, the next request is the confirmation before the cutoff.
+transmission is then lost, the next request is the confirmation before the cutoff. The third run hedges the last requests of a nearly complete
+total. Its 225 totals over 3.5 s are 136 complete ones, whose last report and share round alone can take 3 s, and 89 others. In a sample, those
+were all on the busiest fog node.
 
 In the second run's last interval, about 15 meshes without a failed replica published all their totals together, 5 to 13 s after the cutoff.
-The leaders that we examined logged nothing, and one whose samples we read was idle meanwhile. We did not find the cause.
+The leaders that we examined logged nothing, and one whose samples we read was idle meanwhile. We did not find the cause, and the third run had no such mesh.
 That run's 229 leader changes are not comparable with the first's 127: 120 came after its last total, when the next run's key setup had the machines.
 
 ## Real faults
@@ -83,3 +86,7 @@ A seed of `TestSeeds` takes 0.2 core-seconds, so 282 cores run 101,520 in under 
 | --- | --- | --- |
 | `5a76d9f` | 19 `justified_withholding`, 1 `freshness` | Among them 1000211493 and 1000130094; 1000151039 |
 | `81cff10` | 2 `justified_withholding`, 2 `freshness`, 1 `liveness` | 2001051113, 2001180415; 2001380576, 2001520498; 2001450050 |
+| `5c6759f` | 5 `justified_withholding`, 1 `freshness` | 3000992458, 3001052587, 3001072585, 3001081419, 3001230505; 3001010162 |
+
+The last pass completed 98,640 seeds. The machine with the 2,880 from 3000970000 reached a timeout of 200 s, and we do not know whether it was
+slow or a seed hung.
