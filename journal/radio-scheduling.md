@@ -92,3 +92,12 @@ A second pass of 101,520 other seeds had five failures. One was a withholding af
 interval, so any forward step of over 12 s is now an interruption. Three remain: 2001051113 withholds a total behind a NAT after all three
 disks were lost, 2001380576 adds 7 s after a failover, and in 2001450050 a meter lacks its final ack after 4.5 minutes. The fifth, a total
 that was late behind a backlog, passes since probes live longer, probably by chance.
+
+"Without a predecessor" first meant that the node had not been a synced follower a moment before. The history check then withheld
+totals 11 to 20 s late after two ordinary faults in a row. It now means that the node has heard no leader for a cutoff. That brings back
+seeds 1000130094 (a sync behind a NAT that goes to failed replicas) and 1000390007 (four of five replicas fail, three with their disks).
+
+A third pass, before that change, withheld five totals in 98,640 seeds. In four, a live meter ignored every unicast request of a new
+leader, most likely because it had changed its port. A meter that retried by itself before any withholding would end this kind, at
+the price of contention in an overload. Seed 3000972099 takes minutes to run: every center clock is before 1970, and the fog nodes
+repeat each refused request at once.

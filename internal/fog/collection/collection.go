@@ -62,6 +62,8 @@ type Conditions struct {
 	LeaderSince, UpSince time.Duration
 	// FollowedFor is the time before LeaderSince for which this node has the previous leader's reports.
 	FollowedFor time.Duration
+	// IsColdStart means that this node had heard no leader for a cutoff before LeaderSince.
+	IsColdStart bool
 	// GatewaySince is the last time at which requests began to go through another replica.
 	GatewaySince time.Duration
 	// InterruptedAt is the last time at which this node took no reports: it was paused, its

@@ -135,7 +135,7 @@ func (c *Collection) getWithholdTime(conditions *Conditions) time.Duration {
 // getReturnDeadline gives meters as long after an outage as from the cutoff to the last moment.
 func (c *Conditions) getReturnDeadline() time.Duration {
 	restartAt := max(c.CloseAt+c.Timing.Cutoff, c.UpSince)
-	if c.FollowedFor == 0 {
+	if c.IsColdStart {
 		// No leader may have served the mesh before, or learned the meters' new addresses.
 		restartAt = max(restartAt, c.LeaderSince)
 	}

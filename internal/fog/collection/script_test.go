@@ -163,10 +163,8 @@ func (s *script) execute(command string, arguments []string) error {
 		}
 	case "failover", "handover", "cold-start":
 		reported, absence := s.GetReported(), s.GetAbsence(c)
-		c.LeaderSince, c.FollowedFor = c.Now, c.Now-c.LeaderSince
-		if command == "cold-start" {
-			c.FollowedFor = 0
-		}
+		c.LeaderSince = c.Now
+		c.IsColdStart = command == "cold-start"
 		s.startCollection()
 		for slot := range reported.All() {
 			s.AddStoredReport(slot)

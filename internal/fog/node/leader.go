@@ -76,6 +76,7 @@ func newLeader(m *mesh) *leader {
 		acks: acks{outcomes: map[totalID]outcome{}, isHandoverPending: !m.leaderStatus.GetIdle()},
 	}
 	l.conditions.FollowedFor = m.getFollowedTime()
+	l.conditions.IsColdStart = m.leaderStatus == nil || n.now-m.leaderStatusAt > m.timing.Cutoff
 	for _, g := range m.groups {
 		g.Lead(l.fence, m.peers)
 	}
