@@ -119,6 +119,10 @@ The fog's author then took up both:
   stays full. Probes expired too, so the link seemed down. Keeping probes for 12 s instead of 6 moved the withholding from 214 s to
   138, 141, 150 and 201 s. The real fix is a delay sample from late answers, which must not mistake a late reading for a queue.
 
+After the last fix, the whole check ran again with `-seed-offset 11000`: 27 of 29 runs passed, with no safety violation. `mesh-unicast`
+withheld one total at 154 s. `mesh-multicast` published one complete total at 283 s, in the interval with a degraded radio and a partitioned
+leader. It had passed with the same seed one commit earlier, and the cause is not established.
+
 ### Faults found and fixed
 
 Each has a test that failed before its fix.
