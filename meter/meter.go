@@ -68,6 +68,8 @@ type Config struct {
 	// MaxReadingWh bounds the magnitude of a reading, so that a cumulative register or
 	// a wrong unit cannot enter a total. Zero selects DefaultMaxReadingWh.
 	MaxReadingWh int64
+	// Topology is optional. With it, the meter relays its neighbors' reports.
+	Topology Topology
 
 	// Cache is optional, and useful only to a process that runs many meters.
 	Cache *Cache

@@ -28,6 +28,8 @@ func (o *Output) addEvent(kind EventKind, interval uint32, err error) {
 type Datagram struct {
 	Node    uint32
 	Address netip.AddrPort
+	// IsLinkLocal is true if Address is a neighbor of a meter with a Topology, and not a fog node.
+	IsLinkLocal bool
 	// Data belongs to the caller.
 	Data []byte
 	// IsReport is true if Data carries the report for Interval.
