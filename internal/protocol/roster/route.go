@@ -42,8 +42,11 @@ type Route struct {
 	// Version increases with every change.
 	Version uint32
 	// Replicas is in order of preference for leadership.
-	Replicas  []Endpoint
-	Link      Link
+	Replicas []Endpoint
+	Link     Link
+	// MeshKey is the X25519 key whose private half the replicas share. It changes when a
+	// replica leaves, and is zero in formats 1 and 2.
+	MeshKey   keys.Public
 	Signature []byte
 }
 
