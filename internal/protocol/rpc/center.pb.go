@@ -104,7 +104,9 @@ type ExchangeRequest struct {
 	// The node's wall clock, only so that the center can report a wrong one.
 	NowUnixMs int64 `protobuf:"varint,6,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	// In a registration: the node's software version.
-	Version       string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
+	// From the leader of a mesh, about once per interval.
+	Measurements  []*LinkMeasurement `protobuf:"bytes,8,rep,name=measurements,proto3" json:"measurements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *ExchangeRequest) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *ExchangeRequest) GetMeasurements() []*LinkMeasurement {
+	if x != nil {
+		return x.Measurements
+	}
+	return nil
 }
 
 type ExchangeResponse struct {
@@ -707,6 +716,7 @@ type Operation struct {
 	//	*Operation_Freeze
 	//	*Operation_Withhold
 	//	*Operation_Publish
+	//	*Operation_Count
 	//	*Operation_StoreEpochKey
 	//	*Operation_LocateMeter
 	//	*Operation_Lead
@@ -815,6 +825,15 @@ func (x *Operation) GetPublish() *Publish {
 	return nil
 }
 
+func (x *Operation) GetCount() *Count {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Count); ok {
+			return x.Count
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetStoreEpochKey() *StoreEpochKey {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_StoreEpochKey); ok {
@@ -890,6 +909,10 @@ type Operation_Publish struct {
 	Publish *Publish `protobuf:"bytes,10,opt,name=publish,proto3,oneof"`
 }
 
+type Operation_Count struct {
+	Count *Count `protobuf:"bytes,13,opt,name=count,proto3,oneof"`
+}
+
 type Operation_StoreEpochKey struct {
 	StoreEpochKey *StoreEpochKey `protobuf:"bytes,30,opt,name=store_epoch_key,json=storeEpochKey,proto3,oneof"`
 }
@@ -925,6 +948,8 @@ func (*Operation_Freeze) isOperation_Kind() {}
 func (*Operation_Withhold) isOperation_Kind() {}
 
 func (*Operation_Publish) isOperation_Kind() {}
+
+func (*Operation_Count) isOperation_Kind() {}
 
 func (*Operation_StoreEpochKey) isOperation_Kind() {}
 
@@ -1366,6 +1391,80 @@ func (x *Withhold) GetFence() uint64 {
 	return 0
 }
 
+// Count tells the center which meters have reported for an interval that is not
+// frozen, under Freeze's conditions. It decides nothing: below the privacy floor
+// the total is withheld provisionally, and may be frozen until it expires.
+type Count struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Interval uint32                 `protobuf:"varint,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	// The epoch whose slots are in reported.
+	Epoch uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The slots whose authenticated report the leader has. Empty if no roster
+	// covers interval.
+	Reported      []byte `protobuf:"bytes,3,opt,name=reported,proto3" json:"reported,omitempty"`
+	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Count) Reset() {
+	*x = Count{}
+	mi := &file_center_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Count) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Count) ProtoMessage() {}
+
+func (x *Count) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Count.ProtoReflect.Descriptor instead.
+func (*Count) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Count) GetInterval() uint32 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
+func (x *Count) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Count) GetReported() []byte {
+	if x != nil {
+		return x.Reported
+	}
+	return nil
+}
+
+func (x *Count) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 // Publish asks the center to decrypt a frozen interval. Any replica may.
 type Publish struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1376,13 +1475,15 @@ type Publish struct {
 	Conclusive bool `protobuf:"varint,3,opt,name=conclusive,proto3" json:"conclusive,omitempty"`
 	// Committee indexes.
 	FaultyHolders []uint32 `protobuf:"varint,4,rep,packed,name=faulty_holders,json=faultyHolders,proto3" json:"faulty_holders,omitempty"`
+	// The center honors conclusive only from the leader under the current fence.
+	Fence         uint64 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1495,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1508,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{17}
+	return file_center_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Publish) GetInterval() uint32 {
@@ -1438,6 +1539,13 @@ func (x *Publish) GetFaultyHolders() []uint32 {
 	return nil
 }
 
+func (x *Publish) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 type Result struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Code   Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=fogsum.v1.Code" json:"code,omitempty"`
@@ -1459,7 +1567,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1579,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1592,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{18}
+	return file_center_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetCode() Code {
@@ -1546,7 +1654,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1666,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1679,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{19}
+	return file_center_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -1607,7 +1715,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1727,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1740,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{20}
+	return file_center_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -1677,14 +1785,16 @@ type NeighborhoodConfig struct {
 	Route []byte `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	// Ascending: the latest roster of each epoch that has an unsettled interval,
 	// and of the epoch before those, whose meters may still be out of contact.
-	Epochs        []*EpochConfig `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epochs []*EpochConfig `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// The X25519 private key that matches the route's mesh key, for current replicas only.
+	MeshPrivateKey []byte `protobuf:"bytes,4,opt,name=mesh_private_key,json=meshPrivateKey,proto3" json:"mesh_private_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1806,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1819,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -1733,6 +1843,13 @@ func (x *NeighborhoodConfig) GetEpochs() []*EpochConfig {
 	return nil
 }
 
+func (x *NeighborhoodConfig) GetMeshPrivateKey() []byte {
+	if x != nil {
+		return x.MeshPrivateKey
+	}
+	return nil
+}
+
 type EpochConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed roster, as encoded by package roster.
@@ -1747,7 +1864,7 @@ type EpochConfig struct {
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1876,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1889,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -1813,7 +1930,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1942,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1955,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -1887,7 +2004,8 @@ var File_center_proto protoreflect.FileDescriptor
 
 const file_center_proto_rawDesc = "" +
 	"\n" +
-	"\fcenter.proto\x12\tfogsum.v1\x1a\x0fdiagnosis.proto\"\xa2\x02\n" +
+	"\fcenter.proto\x12\tfogsum.v1\x1a\x0fdiagnosis.proto\x1a\n" +
+	"link.proto\"\xe2\x02\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -1898,7 +2016,8 @@ const file_center_proto_rawDesc = "" +
 	"\vsigning_key\x18\x05 \x01(\fR\n" +
 	"signingKey\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x06 \x01(\x03R\tnowUnixMs\x12\x18\n" +
-	"\aversion\x18\a \x01(\tR\aversion\"\xe5\x01\n" +
+	"\aversion\x18\a \x01(\tR\aversion\x12>\n" +
+	"\fmeasurements\x18\b \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurements\"\xe5\x01\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -1939,7 +2058,7 @@ const file_center_proto_rawDesc = "" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\xa0\x05\n" +
+	"rpcAddress\"\xca\x05\n" +
 	"\tOperation\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x122\n" +
 	"\tget_state\x18\x02 \x01(\v2\x13.fogsum.v1.GetStateH\x00R\bgetState\x125\n" +
@@ -1950,7 +2069,8 @@ const file_center_proto_rawDesc = "" +
 	"\x06freeze\x18\b \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x121\n" +
 	"\bwithhold\x18\t \x01(\v2\x13.fogsum.v1.WithholdH\x00R\bwithhold\x12.\n" +
 	"\apublish\x18\n" +
-	" \x01(\v2\x12.fogsum.v1.PublishH\x00R\apublish\x12B\n" +
+	" \x01(\v2\x12.fogsum.v1.PublishH\x00R\apublish\x12(\n" +
+	"\x05count\x18\r \x01(\v2\x10.fogsum.v1.CountH\x00R\x05count\x12B\n" +
 	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKey\x12;\n" +
 	"\flocate_meter\x18\v \x01(\v2\x16.fogsum.v1.LocateMeterH\x00R\vlocateMeter\x12%\n" +
 	"\x04lead\x18\f \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
@@ -1982,14 +2102,20 @@ const file_center_proto_rawDesc = "" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\breported\x18\x04 \x01(\fR\breported\x12\x14\n" +
-	"\x05fence\x18\x06 \x01(\x04R\x05fenceJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06\"\x88\x01\n" +
+	"\x05fence\x18\x06 \x01(\x04R\x05fenceJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06\"k\n" +
+	"\x05Count\x12\x1a\n" +
+	"\binterval\x18\x01 \x01(\rR\binterval\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
+	"\breported\x18\x03 \x01(\fR\breported\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\x9e\x01\n" +
 	"\aPublish\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x1a\n" +
 	"\bunmasked\x18\x02 \x01(\fR\bunmasked\x12\x1e\n" +
 	"\n" +
 	"conclusive\x18\x03 \x01(\bR\n" +
 	"conclusive\x12%\n" +
-	"\x0efaulty_holders\x18\x04 \x03(\rR\rfaultyHolders\"\x83\x02\n" +
+	"\x0efaulty_holders\x18\x04 \x03(\rR\rfaultyHolders\x12\x14\n" +
+	"\x05fence\x18\x05 \x01(\x04R\x05fence\"\x83\x02\n" +
 	"\x06Result\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.fogsum.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -2007,11 +2133,12 @@ const file_center_proto_rawDesc = "" +
 	"\x0esettled_before\x18\a \x01(\rR\rsettledBefore\x12\x18\n" +
 	"\asettled\x18\b \x03(\rR\asettled\x12\x16\n" +
 	"\x06frozen\x18\t \x03(\rR\x06frozen\x122\n" +
-	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"t\n" +
+	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"\x9e\x01\n" +
 	"\x12NeighborhoodConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05route\x18\x02 \x01(\fR\x05route\x12.\n" +
-	"\x06epochs\x18\x03 \x03(\v2\x16.fogsum.v1.EpochConfigR\x06epochs\"c\n" +
+	"\x06epochs\x18\x03 \x03(\v2\x16.fogsum.v1.EpochConfigR\x06epochs\x12(\n" +
+	"\x10mesh_private_key\x18\x04 \x01(\fR\x0emeshPrivateKey\"c\n" +
 	"\vEpochConfig\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x16\n" +
 	"\x06grants\x18\x02 \x01(\fR\x06grants\x12$\n" +
@@ -2046,7 +2173,7 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
@@ -2066,50 +2193,54 @@ var file_center_proto_goTypes = []any{
 	(*LocateMeter)(nil),          // 15: fogsum.v1.LocateMeter
 	(*Freeze)(nil),               // 16: fogsum.v1.Freeze
 	(*Withhold)(nil),             // 17: fogsum.v1.Withhold
-	(*Publish)(nil),              // 18: fogsum.v1.Publish
-	(*Result)(nil),               // 19: fogsum.v1.Result
-	(*Member)(nil),               // 20: fogsum.v1.Member
-	(*GroupState)(nil),           // 21: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 22: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 23: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 24: fogsum.v1.Frozen
-	(*SetDiagnosis)(nil),         // 25: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 26: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 27: fogsum.v1.Diagnosis
+	(*Count)(nil),                // 18: fogsum.v1.Count
+	(*Publish)(nil),              // 19: fogsum.v1.Publish
+	(*Result)(nil),               // 20: fogsum.v1.Result
+	(*Member)(nil),               // 21: fogsum.v1.Member
+	(*GroupState)(nil),           // 22: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 23: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 24: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 25: fogsum.v1.Frozen
+	(*LinkMeasurement)(nil),      // 26: fogsum.v1.LinkMeasurement
+	(*SetDiagnosis)(nil),         // 27: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 28: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 29: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	9,  // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
-	3,  // 1: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	19, // 2: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	7,  // 3: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
-	8,  // 4: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
-	6,  // 5: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
-	5,  // 6: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
-	4,  // 7: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	20, // 8: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
-	11, // 9: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	12, // 10: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	13, // 11: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	16, // 12: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	17, // 13: fogsum.v1.Operation.withhold:type_name -> fogsum.v1.Withhold
-	18, // 14: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	14, // 15: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	15, // 16: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	10, // 17: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	25, // 18: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	26, // 19: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	20, // 20: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	0,  // 21: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	21, // 22: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	22, // 23: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	24, // 24: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	27, // 25: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	23, // 26: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
+	3,  // 2: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
+	20, // 3: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	7,  // 4: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
+	8,  // 5: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
+	6,  // 6: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
+	5,  // 7: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
+	4,  // 8: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	21, // 9: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	11, // 10: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	12, // 11: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	13, // 12: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	16, // 13: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	17, // 14: fogsum.v1.Operation.withhold:type_name -> fogsum.v1.Withhold
+	19, // 15: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	18, // 16: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	14, // 17: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	15, // 18: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	10, // 19: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	27, // 20: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	28, // 21: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	21, // 22: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	0,  // 23: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	22, // 24: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	23, // 25: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	25, // 26: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	29, // 27: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	24, // 28: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2118,6 +2249,7 @@ func file_center_proto_init() {
 		return
 	}
 	file_diagnosis_proto_init()
+	file_link_proto_init()
 	file_center_proto_msgTypes[8].OneofWrappers = []any{
 		(*Operation_GetState)(nil),
 		(*Operation_GetConfig)(nil),
@@ -2125,6 +2257,7 @@ func file_center_proto_init() {
 		(*Operation_Freeze)(nil),
 		(*Operation_Withhold)(nil),
 		(*Operation_Publish)(nil),
+		(*Operation_Count)(nil),
 		(*Operation_StoreEpochKey)(nil),
 		(*Operation_LocateMeter)(nil),
 		(*Operation_Lead)(nil),
@@ -2137,7 +2270,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
