@@ -2,11 +2,9 @@ package meter
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
 	"sync"
-	"time"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -74,30 +72,6 @@ func (m *Meter) parseRoute(encoded []byte) (*verifiedRoute, error) {
 		route, err := rostersync.ParseRoute(encoded)
 		return &verifiedRoute{Route: route, encoded: bytes.Clone(encoded)}, err
 	})
-}
-
-// verifyRoute accepts the center's signing key in any roster that the meter holds. It accepts
-// those of the deployment file for Config.Route, and until the rosters have replaced them.
-func (m *Meter) verifyRoute(route *verifiedRoute, isConfigured bool) error {
-	var signingKeys []ed25519.PublicKey
-	isFileCurrent := isConfigured || m.findLatestExpiry() == 0
-	for e := range m.iterateEpochs {
-		if e.header.Center.Serial > m.deployment.GetCenterKeys().Serial {
-			signingKeys = append(signingKeys, e.header.Center.Signing[:])
-		} else {
-			isFileCurrent = true
-		}
-	}
-	if isFileCurrent {
-		signingKeys = append(signingKeys, m.deployment.ListCenterSigningKeys(time.Time{})...)
-	}
-	matches := func(verified *[]ed25519.PublicKey) bool {
-		return slices.EqualFunc(*verified, signingKeys, slices.Equal)
-	}
-	_, err := memoize(m.cache, route, matches, func() (*[]ed25519.PublicKey, error) {
-		return &signingKeys, route.Verify(m.deployment.ID, signingKeys)
-	})
-	return err
 }
 
 type verifiedHeader struct {

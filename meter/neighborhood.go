@@ -65,7 +65,7 @@ func (m *Meter) acceptBootstrapRoute(encoded []byte) error {
 		return err
 	}
 	wasMember := m.storage.Get(kindRosterVersion.makeKey(uint64(route.Neighborhood))) != nil
-	if n := m.findNeighborhood(route.Neighborhood); n != nil && route.Version <= n.route.Version ||
+	if n := m.findNeighborhood(route.Neighborhood); n != nil && !n.isRouteNewer(route) ||
 		n == nil && wasMember && m.hasOpenEnrollment() {
 		return nil
 	}
@@ -76,10 +76,10 @@ func (m *Meter) acceptBootstrapRoute(encoded []byte) error {
 	return err
 }
 
-// storeRoute persists route, unless the meter holds that or a later version.
+// storeRoute persists route, unless the meter holds that or a newer one.
 func (m *Meter) storeRoute(route *verifiedRoute) (*neighborhood, error) {
 	n := m.findNeighborhood(route.Neighborhood)
-	if n != nil && route.Version <= n.route.Version {
+	if n != nil && !n.isRouteNewer(route) {
 		return n, nil
 	}
 	changes := []Entry{

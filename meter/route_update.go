@@ -1,5 +1,13 @@
 package meter
 
+// Which route a meter accepts. Routes are ordered by the serial of their signing key first,
+// so whatever version a stolen key signs, the next key's route replaces it.
+
+import (
+	"crypto/ed25519"
+	"slices"
+)
+
 // UpdateRoute installs a signed route that arrived outside the meter link, for
 // example from a head-end system. It ignores one that is not newer than the
 // stored route. Call Tick next.
@@ -8,4 +16,63 @@ func (m *Meter) UpdateRoute(route []byte) error {
 		return m.stopErr
 	}
 	return m.acceptBootstrapRoute(route)
+}
+
+// isRouteNewer reports whether route replaces the stored route of n.
+func (n *neighborhood) isRouteNewer(route *verifiedRoute) bool {
+	switch {
+	case route.KeySerial == n.route.KeySerial:
+		return route.Version > n.route.Version
+	case route.KeySerial > n.route.KeySerial:
+		return true
+	}
+	// The stored route may have been forwarded from a neighborhood that rotated first.
+	return route.Version >= n.route.Version && route.KeySerial == n.getRosterKeySerial()
+}
+
+// getRosterKeySerial returns the serial of the key that signs the routes of n: that of
+// its latest roster, or without one that of its stored route.
+func (n *neighborhood) getRosterKeySerial() uint16 {
+	if latest := n.getLatestEpoch(); latest != nil {
+		return latest.header.Center.Serial
+	}
+	return n.route.KeySerial
+}
+
+// needsRoute reports whether the meter downloads the route whose version a manifest lists.
+// A listedVersion of 0 means that it has done so.
+func (n *neighborhood) needsRoute(listedVersion uint32) bool {
+	return listedVersion > n.route.Version || listedVersion != 0 && n.route.KeySerial != n.getRosterKeySerial()
+}
+
+// verifyRoute accepts the center's signing key in any roster that the meter holds. It accepts
+// those of the deployment file for Config.Route, and until the rosters have replaced them.
+func (m *Meter) verifyRoute(route *verifiedRoute, isConfigured bool) error {
+	var signingKeys []ed25519.PublicKey
+	addKey := func(serial uint16, key ed25519.PublicKey) {
+		if serial == route.KeySerial || route.IsLegacy() {
+			signingKeys = append(signingKeys, key)
+		}
+	}
+	isFileCurrent := isConfigured || m.findLatestExpiry() == 0
+	for e := range m.iterateEpochs {
+		if center := &e.header.Center; center.Serial > m.deployment.GetCenterKeys().Serial {
+			addKey(center.Serial, center.Signing[:])
+		} else {
+			isFileCurrent = true
+		}
+	}
+	previous := m.deployment.PreviousCenterKeys
+	for serial, center := range m.deployment.ListCenterKeys() {
+		if isFileCurrent && (serial == len(previous) || previous[serial].RevokedAt.IsZero()) {
+			addKey(center.Serial, center.Signing[:])
+		}
+	}
+	matches := func(verified *[]ed25519.PublicKey) bool {
+		return slices.EqualFunc(*verified, signingKeys, slices.Equal)
+	}
+	_, err := memoize(m.cache, route, matches, func() (*[]ed25519.PublicKey, error) {
+		return &signingKeys, route.Verify(m.deployment.ID, signingKeys)
+	})
+	return err
 }

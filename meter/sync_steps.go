@@ -164,7 +164,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 		return m.startUpload(n, s.manifest.Epochs[0].Epoch)
 	case len(s.manifest.Epochs) > 0:
 		s.download = rostersync.NewDownload(rostersync.SectionEnrollment, s.manifest.Epochs[0].Version, nil)
-	case s.manifest.RouteVersion > n.route.Version:
+	case n.needsRoute(s.manifest.RouteVersion):
 		s.download = m.newDownloadWithNonce(rostersync.SectionRoute)
 	case s.manifest.HasForward && len(n.epochs) > 0 && !m.hasOpenEnrollment():
 		s.download = m.newDownloadWithNonce(rostersync.SectionForward)

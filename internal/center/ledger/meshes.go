@@ -2,14 +2,12 @@ package ledger
 
 // Invariants:
 //   - Every neighborhood is in one mesh, and every replica of a mesh is a fog node.
-//   - Whatever changes the content of a route also raises its version.
+//   - Whatever changes the replicas or link settings of a route also raises its version.
 
 import (
 	"fmt"
 	"iter"
-	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/RaduBerinde/btreemap"
 	"google.golang.org/protobuf/proto"
@@ -57,30 +55,10 @@ func (s *State) ApplyMeshTiming(group *Group, timing deployment.Timing) deployme
 	return s.GetMesh(group.Mesh).GetDefinition().ApplyTiming(timing)
 }
 
-// BuildRoute returns the unsigned route of group.
-func (s *State) BuildRoute(group *Group) (*roster.Route, error) {
-	mesh := s.GetMesh(group.Mesh)
-	route := &roster.Route{Neighborhood: group.Number, Version: group.RouteVersion, Link: buildLink(mesh)}
-	for _, node := range mesh.Definition.Replicas {
-		record := s.GetFogNode(node)
-		endpoint, err := ParseEndpoint(record.Definition)
-		if err != nil {
-			return nil, err
-		}
-		copy(endpoint.SigningKey[:], record.SigningKey)
-		route.Replicas = append(route.Replicas, endpoint)
-	}
-	return route, nil
-}
-
 func buildLink(mesh *ledgerpb.Mesh) roster.Link {
 	definition := mesh.GetDefinition()
-	// A stored multicast_group is valid, or is empty and gives the zero value.
-	multicastGroup, _ := netip.ParseAddrPort(definition.GetRadio().GetMulticastGroup())
 	return roster.Link{
-		Cutoff: definition.GetCutoff(), Deadline: definition.GetDeadline(),
-		ContentionWindow: time.Duration(mesh.GetContentionWindowMs()) * time.Millisecond,
-		HasNAT:           definition.GetRadio().GetNat(), MulticastGroup: multicastGroup,
+		Cutoff: definition.GetCutoff(), Deadline: definition.GetDeadline(), HasNAT: definition.GetRadio().GetNat(),
 	}
 }
 

@@ -1,8 +1,6 @@
 package ledger_test
 
 import (
-	"bytes"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -35,39 +33,27 @@ func TestRouteVersionRisesExactlyWhenItsContentChanges(t *testing.T) {
 	mesh := proto.CloneOf(c.Ledger().GetState().GetMesh(1).Definition)
 	commitMesh := func() { schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Meshes: []*rpc.Mesh{mesh}})) }
 
-	mesh.Radio = &rpc.Radio{BitsPerSecond: 60_000, FrameOverheadBytes: 160, MulticastGroup: "[ff03::1]:4059"}
 	mesh.DeadlineMs = 200_000
 	commitMesh()
-	// 3 * 20 meters * 217 B at 60 kbit/s is 1,736 ms.
-	link := roster.Link{
-		Deadline: 200 * time.Second, ContentionWindow: 2048 * time.Millisecond,
-		MulticastGroup: netip.MustParseAddrPort("[ff03::1]:4059"),
-	}
-	expectRoute("new settings", true, link)
+	link := roster.Link{Deadline: 200 * time.Second}
+	expectRoute("a new deadline", true, link)
 
-	mesh.Radio.BitsPerSecond = 55_000
+	mesh.Name = "renamed"
 	commitMesh()
-	expectRoute("a similar rate", false, link)
+	expectRoute("a new name", false, link)
 
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{
 		Neighborhoods: []*rpc.Neighborhood{{Number: 1, Id: "n1", Mesh: 1}},
 		Rosters:       [][]byte{c.SignRoster(centertest.NewSpec(1, 20))},
 	}))
-	link.ContentionWindow *= 2
-	expectRoute("a second neighborhood", true, link)
+	expectRoute("a second neighborhood", false, link)
 
-	mesh.Radio.Nat, link.HasNAT, link.ContentionWindow = true, true, 0
+	mesh.Radio, link.HasNAT = &rpc.Radio{Nat: true}, true
 	commitMesh()
 	expectRoute("a NAT", true, link)
 
-	key := bytes.Repeat([]byte{7}, 32)
-	for _, isNewKey := range []bool{true, false} {
-		schemetest.Must(c.Exchange(0, &rpc.ExchangeRequest{SigningKey: key}))
-		expectRoute("a registration", isNewKey, link)
-	}
-	if actual := previous.Replicas[0].SigningKey; !bytes.Equal(actual[:], key) {
-		t.Errorf("the signing key of replica 0 is %x, expected %x", actual, key)
-	}
+	c.RegisterNodes(0)
+	expectRoute("a registration", false, link)
 }
 
 func TestEveryReplicaLearnsOfANewLeader(t *testing.T) {

@@ -95,7 +95,8 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 		list = append(list, status)
 	}
 	return list, s.runEach(len(list), func(index int) (err error) {
-		list[index].Route, err = s.signRoute(state, state.GetGroup(list[index].Neighborhood.Number))
+		group := state.GetGroup(list[index].Neighborhood.Number)
+		list[index].Route, _, err = s.signRoute(state, group, group)
 		return err
 	})
 }

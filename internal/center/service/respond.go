@@ -158,7 +158,7 @@ func (s *Service) addPayload(
 	case *rpc.Operation_LocateMeter:
 		destination := s.moves.findDestination(state, group.Number, kind.LocateMeter.GetMeterKey())
 		if destination != nil {
-			result.Route, err = s.signRouteFor(state, destination, group)
+			result.Route, _, err = s.signRoute(state, destination, group)
 		} else {
 			result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "meter_key has not moved to another neighborhood"
 		}
@@ -169,11 +169,11 @@ func (s *Service) addPayload(
 func (s *Service) buildConfig(
 	reader keyvalue.Reader, state *ledger.State, group *ledger.Group,
 ) (*rpc.NeighborhoodConfig, error) {
-	route, err := s.signRoute(state, group)
+	route, meshKey, err := s.signRoute(state, group, group)
 	if err != nil {
 		return nil, err
 	}
-	config := &rpc.NeighborhoodConfig{Version: group.ConfigVersion, Route: route}
+	config := &rpc.NeighborhoodConfig{Version: group.ConfigVersion, Route: route, MeshPrivateKey: meshKey.Bytes()}
 	for _, r := range group.Rosters {
 		k, err := s.getKeys(r)
 		if err != nil {
@@ -198,22 +198,6 @@ func (s *Service) buildConfig(
 		config.Epochs = append(config.Epochs, epoch)
 	}
 	return config, nil
-}
-
-func (s *Service) signRoute(state *ledger.State, group *ledger.Group) ([]byte, error) {
-	return s.signRouteFor(state, group, group)
-}
-
-// signRouteFor signs the route of group with the key that the meters of recipient know.
-func (s *Service) signRouteFor(state *ledger.State, group, recipient *ledger.Group) ([]byte, error) {
-	route, err := state.BuildRoute(group)
-	if err != nil {
-		return nil, err
-	}
-	if err := route.Sign(s.config.Deployment.ID, s.getSecrets(recipient.GetCenterKeySerial()).Signing); err != nil {
-		return nil, err
-	}
-	return route.MarshalBinary()
 }
 
 // addSettled sets the slots from which a fog node derives final acks: those of the

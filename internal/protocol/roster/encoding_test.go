@@ -36,12 +36,10 @@ func encodeDocument(t testing.TB, document signedDocument) []byte {
 func buildRoute(t testing.TB) *Route {
 	route := &Route{Neighborhood: 7, Version: 3, Replicas: []Endpoint{
 		{Node: 4, Address: netip.MustParseAddrPort("127.0.0.1:4000"), Key: keys.Public{4}},
-		{Node: 9, Address: netip.MustParseAddrPort("[::1]:9000"), Key: keys.Public{9}, SigningKey: [32]byte{1}},
+		{Node: 9, Address: netip.MustParseAddrPort("[::1]:9000"), Key: keys.Public{9}},
 	}}
-	route.Link = Link{
-		Cutoff: time.Minute, ContentionWindow: time.Second, HasNAT: true,
-		MulticastGroup: netip.MustParseAddrPort("[ff03::1]:4059"),
-	}
+	route.Link = Link{Cutoff: time.Minute, HasNAT: true}
+	route.KeySerial, route.MeshKey = 2, keys.Public{5}
 	requireNoError(t, route.Sign(testDeployment.ID, centerKey))
 	return route
 }

@@ -3,13 +3,17 @@ package roster
 // An encoded route is:
 //
 //	format version (1) || neighborhood (4) || version (4) || replica count (1)
-//	for each replica: node (4) || key (32) || address || signing key (32)
-//	cutoff (4) || deadline (4) || contention window (4) || NAT (1) || multicast address
+//	for each replica: node (4) || key (32) || address
+//	cutoff (4) || deadline (4) || NAT (1) || key serial (2) || mesh key (32)
 //	signature (64)
 //
-// An address is port (2) || IP length (1) || IP (4 or 16, or 0 for none), and durations
-// are in milliseconds. Format 1, which meters may have stored, lacks the signing keys
-// and the third line.
+// An address is port (2) || IP length (1) || IP (4 or 16), and durations are in
+// milliseconds.
+//
+// Meters may have stored two earlier formats. Format 1 lacks the third line. Format 2 has
+// 32 more bytes for each replica, and this third line, whose unnamed parts are ignored:
+//
+//	cutoff (4) || deadline (4) || 4 bytes || NAT (1) || an address, or port and IP length 0
 
 import (
 	"bytes"
@@ -30,16 +34,17 @@ const (
 	// MaxRouteLength is the largest number of replicas in a route.
 	MaxRouteLength = 15
 
-	routeFormatVersion = 2
+	routeFormatVersion = 3
 	routePrefixSize    = 10
 )
 
 // Route tells a neighborhood's meters where to send. The center signs it.
 type Route struct {
-	// FormatVersion is that of the signed encoding. Sign sets it.
-	FormatVersion uint8
-	Neighborhood  uint32
-	// Version increases with every change.
+	Neighborhood uint32
+	// KeySerial is the serial of the center's keys that sign the route. It is zero in
+	// formats 1 and 2.
+	KeySerial uint16
+	// Version increases with every change under one KeySerial.
 	Version uint32
 	// Replicas is in order of preference for leadership.
 	Replicas []Endpoint
@@ -48,7 +53,13 @@ type Route struct {
 	// replica leaves, and is zero in formats 1 and 2.
 	MeshKey   keys.Public
 	Signature []byte
+
+	// legacyFields is the signed part of a route that was parsed from format 1 or 2.
+	legacyFields []byte
 }
+
+// IsLegacy reports whether the route has format 1 or 2, which names no KeySerial.
+func (r *Route) IsLegacy() bool { return r.legacyFields != nil }
 
 // Link tells the meters of a mesh when they may transmit.
 type Link struct {
@@ -80,7 +91,7 @@ type Endpoint struct {
 
 // Sign validates the route and sets Signature.
 func (r *Route) Sign(deploymentID []byte, key ed25519.PrivateKey) error {
-	r.FormatVersion = routeFormatVersion
+	r.legacyFields = nil
 	fields, err := r.encodeFields()
 	if err == nil {
 		r.Signature, err = signMessage(key, routeSignatureLabel, deploymentID, fields)
@@ -125,38 +136,36 @@ func (r *Route) validateReplicas() error {
 }
 
 func (r *Route) encodeFields() ([]byte, error) {
+	if r.IsLegacy() {
+		return slices.Clone(r.legacyFields), nil
+	}
 	if err := r.validateReplicas(); err != nil {
 		return nil, err
 	}
-	data := binary.BigEndian.AppendUint32([]byte{r.FormatVersion}, r.Neighborhood)
+	data := binary.BigEndian.AppendUint32([]byte{routeFormatVersion}, r.Neighborhood)
 	data = binary.BigEndian.AppendUint32(data, r.Version)
 	data = append(data, byte(len(r.Replicas)))
 	for _, replica := range r.Replicas {
 		data = binary.BigEndian.AppendUint32(data, replica.Node)
 		data = append(data, replica.Key[:]...)
 		data = appendAddress(data, replica.Address)
-		if r.FormatVersion > 1 {
-			data = append(data, replica.SigningKey[:]...)
-		}
-	}
-	if r.FormatVersion == 1 {
-		return data, nil
 	}
 	fields := linkFields{
 		CutoffMs: uint32(r.Link.Cutoff.Milliseconds()), DeadlineMs: uint32(r.Link.Deadline.Milliseconds()),
-		ContentionWindowMs: uint32(r.Link.ContentionWindow.Milliseconds()),
+		KeySerial: r.KeySerial, MeshKey: r.MeshKey,
 	}
 	if r.Link.HasNAT {
 		fields.NAT = 1
 	}
-	data, err := binary.Append(data, binary.BigEndian, fields)
-	return appendAddress(data, r.Link.MulticastGroup), err
+	return binary.Append(data, binary.BigEndian, fields)
 }
 
-// linkFields is the part of an encoded Link that has a fixed size.
+// linkFields is the part of an encoded route between the replicas and the signature.
 type linkFields struct {
-	CutoffMs, DeadlineMs, ContentionWindowMs uint32
-	NAT                                      uint8
+	CutoffMs, DeadlineMs uint32
+	NAT                  uint8
+	KeySerial            uint16
+	MeshKey              keys.Public
 }
 
 func appendAddress(dst []byte, address netip.AddrPort) []byte {
@@ -187,25 +196,27 @@ func readEndpoint(input io.Reader, formatVersion uint8) (endpoint Endpoint, err 
 		return endpoint, err
 	}
 	endpoint.Node, endpoint.Key = binary.BigEndian.Uint32(prefix[:]), keys.Public(prefix[4:])
-	if endpoint.Address, err = readAddress(input); err == nil && formatVersion > 1 {
-		_, err = io.ReadFull(input, endpoint.SigningKey[:])
+	if endpoint.Address, err = readAddress(input); err == nil && formatVersion == 2 {
+		_, err = io.CopyN(io.Discard, input, ed25519.PublicKeySize)
 	}
 	return endpoint, err
 }
 
-func readLink(input io.Reader) (Link, error) {
-	var fields linkFields
-	if err := binary.Read(input, binary.BigEndian, &fields); err != nil {
-		return Link{}, err
+func readLinkFields(input io.Reader, formatVersion uint8) (fields linkFields, err error) {
+	switch formatVersion {
+	case 2:
+		var stored struct {
+			CutoffMs, DeadlineMs, _ uint32
+			NAT                     uint8
+		}
+		if err = binary.Read(input, binary.BigEndian, &stored); err == nil {
+			_, err = readAddress(input)
+		}
+		fields = linkFields{CutoffMs: stored.CutoffMs, DeadlineMs: stored.DeadlineMs, NAT: stored.NAT}
+	case routeFormatVersion:
+		err = binary.Read(input, binary.BigEndian, &fields)
 	}
-	multicastGroup, err := readAddress(input)
-	return Link{
-		Cutoff:           time.Duration(fields.CutoffMs) * time.Millisecond,
-		Deadline:         time.Duration(fields.DeadlineMs) * time.Millisecond,
-		ContentionWindow: time.Duration(fields.ContentionWindowMs) * time.Millisecond,
-		HasNAT:           fields.NAT == 1,
-		MulticastGroup:   multicastGroup,
-	}, cmp.Or(err, checkRange("NAT flag", int(fields.NAT), 0, 1))
+	return fields, cmp.Or(err, checkRange("NAT flag", int(fields.NAT), 0, 1))
 }
 
 // ParseRoute decodes a route, and keeps no reference to data. It does not check
@@ -219,24 +230,31 @@ func ParseRoute(data []byte) (*Route, error) {
 	if data[0] < 1 || data[0] > routeFormatVersion {
 		return nil, fmt.Errorf("route format version is %d, expected 1 to %d", data[0], routeFormatVersion)
 	}
+	formatVersion := data[0]
 	route := &Route{
-		FormatVersion: data[0],
-		Neighborhood:  binary.BigEndian.Uint32(data[1:]),
-		Version:       binary.BigEndian.Uint32(data[5:]),
-		Replicas:      make([]Endpoint, data[9]),
-		Signature:     slices.Clone(data[signatureOffset:]),
+		Neighborhood: binary.BigEndian.Uint32(data[1:]),
+		Version:      binary.BigEndian.Uint32(data[5:]),
+		Replicas:     make([]Endpoint, data[9]),
+		Signature:    slices.Clone(data[signatureOffset:]),
 	}
 	input := bytes.NewReader(data[routePrefixSize:signatureOffset])
 	var err error
 	for index := range route.Replicas {
-		if route.Replicas[index], err = readEndpoint(input, route.FormatVersion); err != nil {
+		if route.Replicas[index], err = readEndpoint(input, formatVersion); err != nil {
 			return nil, fmt.Errorf("route is truncated or malformed in replica %d: %w", index, err)
 		}
 	}
-	if route.FormatVersion > 1 {
-		if route.Link, err = readLink(input); err != nil {
-			return nil, fmt.Errorf("route is truncated or malformed in its link settings: %w", err)
-		}
+	fields, err := readLinkFields(input, formatVersion)
+	if err != nil {
+		return nil, fmt.Errorf("route is truncated or malformed in its link settings: %w", err)
+	}
+	route.KeySerial, route.MeshKey, route.Link = fields.KeySerial, fields.MeshKey, Link{
+		Cutoff:   time.Duration(fields.CutoffMs) * time.Millisecond,
+		Deadline: time.Duration(fields.DeadlineMs) * time.Millisecond,
+		HasNAT:   fields.NAT == 1,
+	}
+	if formatVersion < routeFormatVersion {
+		route.legacyFields = slices.Clone(data[:signatureOffset])
 	}
 	if input.Len() != 0 {
 		return nil, fmt.Errorf("route has %d trailing bytes", input.Len())

@@ -84,7 +84,8 @@ func NewServer(d *deployment.Deployment, route []byte, epochs []Epoch) (*Server,
 }
 
 // ParseRoute decodes SectionRoute or SectionForward, and checks that key agreement
-// with every replica is possible. It does not check the signature.
+// with every replica, and with the mesh key if there is one, is possible. It
+// does not check the signature.
 func ParseRoute(section []byte) (*roster.Route, error) {
 	route, err := roster.ParseRoute(section)
 	if err != nil {
@@ -92,6 +93,9 @@ func ParseRoute(section []byte) (*roster.Route, error) {
 	}
 	for _, replica := range route.Replicas {
 		err = errors.Join(err, roster.ValidateKey(replica.Key))
+	}
+	if route.MeshKey != (keys.Public{}) {
+		err = errors.Join(err, roster.ValidateKey(route.MeshKey))
 	}
 	return route, err
 }

@@ -1,6 +1,7 @@
 package privacytest
 
 import (
+	"math"
 	"os"
 	"testing"
 
@@ -61,6 +62,10 @@ var attacks = []struct {
 	{"second_total_in_another_epoch", switchRoster(homeNeighborhood), []string{"answer-across-epochs", "report-once"}},
 	{"second_total_in_another_neighborhood", switchRoster(2), []string{"answer-across-epochs", "report-once"}},
 	{"revoked_authority_key", useRevokedKey, []string{"revocation"}},
+	{"route_of_replaced_center_key", blockRoutesUntilRotation, []string{"route-key-order"}},
+	{"route_of_revoked_center_key", blockConfiguredRoute(0), []string{"route-key-order"}},
+	{"route_with_future_key_serial", blockConfiguredRoute(math.MaxUint16), []string{"route-key-serial"}},
+	{"route_after_key_rotation", replaceRouteAfterRotation, []string{"route-of-previous-key"}},
 	{"forged_late_keys", forgeLateKeys, []string{"late-key-signature"}},
 	{"seized_state", seizeAllState, []string{"erasure"}},
 	{"seized_long_term_keys", seizeAllState, []string{"fresh-epoch-key"}},

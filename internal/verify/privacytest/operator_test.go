@@ -70,7 +70,7 @@ func (f *fixture) newEpoch(r *roster.Roster) *epoch {
 
 // signRoute returns a route whose replicas all have the operator's fog key.
 func (f *fixture) signRoute(neighborhood uint32) []byte {
-	route := roster.Route{Neighborhood: neighborhood, Version: 1}
+	route := roster.Route{Neighborhood: neighborhood, KeySerial: f.deployment.GetCenterKeys().Serial, Version: 1}
 	for node := range uint32(3) {
 		address := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+node))
 		route.Replicas = append(route.Replicas, roster.Endpoint{Node: node, Address: address, Key: f.fogKey.Public()})

@@ -218,7 +218,8 @@ func (s *simulation) signRoster(r *roster.Roster) []byte {
 
 func (s *simulation) encodeRoute(n *neighborhood) []byte {
 	state := s.history.state
-	route := requireValue(state.BuildRoute(state.GetGroup(n.definition.Number)))
+	route, _, err := state.BuildRoute(state.GetGroup(n.definition.Number), s.centerSecrets.Agreement)
+	requireNoError(err)
 	requireNoError(route.Sign(s.deployment.ID, s.centerSecrets.Signing))
 	return requireValue(route.MarshalBinary())
 }
