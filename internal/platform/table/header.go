@@ -15,8 +15,10 @@ type header struct {
 	separator rune
 	rowNumber int
 	fields    []string
-	// indexes maps each Column.Name that is present to the index of its field.
+	// indexes maps each Column.Name that is present, and each of matches, to the index of its field.
 	indexes map[string]int
+	// matches maps a Column.Name to the fields that match its Pattern.
+	matches map[string][]string
 	// duplicateError is set if two fields match one column.
 	duplicateError error
 }
@@ -57,19 +59,25 @@ func findHeader(sample []byte, columns []Column) (header, error) {
 }
 
 func matchHeader(fields []string, columns []Column) header {
-	result := header{fields: slices.Clone(fields), indexes: map[string]int{}}
+	result := header{fields: slices.Clone(fields), indexes: map[string]int{}, matches: map[string][]string{}}
 	for index, field := range fields {
 		normalized := normalizeName(field)
 		isMatch := func(name string) bool { return normalizeName(name) == normalized }
 		for _, column := range columns {
-			if !isMatch(column.Name) && !slices.ContainsFunc(column.Aliases, isMatch) {
+			name := column.Name
+			switch {
+			case isMatch(column.Name) || slices.ContainsFunc(column.Aliases, isMatch):
+			case column.Pattern != nil && column.Pattern.MatchString(normalized):
+				matches := append(result.matches[column.Name], field)
+				name, result.matches[column.Name] = matches[slices.IndexFunc(matches, isMatch)], matches
+			default:
 				continue
 			}
-			if previous, ok := result.indexes[column.Name]; ok {
+			if previous, ok := result.indexes[name]; ok {
 				result.duplicateError = fmt.Errorf("the headers %q and %q both mean %s; remove or rename one",
-					fields[previous], field, column.Name)
+					fields[previous], field, name)
 			}
-			result.indexes[column.Name] = index
+			result.indexes[name] = index
 		}
 	}
 	for _, column := range columns {

@@ -11,7 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -37,12 +37,15 @@ var carriageReturnMapper = runes.Map(func(character rune) rune {
 })
 
 // Column describes a column. Headers match Name and Aliases regardless of
-// letter case, spaces and punctuation. Other columns of a file are ignored.
+// letter case, spaces and punctuation.
 type Column struct {
 	Name    string
 	Aliases []string
 	// Synonyms are tried in order, and only if no header matches Name or Aliases.
 	Synonyms []string
+	// Pattern, if not nil, matches any number of further headers, in lower case and
+	// without spaces or punctuation. See Row.ListMatches.
+	Pattern  *regexp.Regexp
 	Optional bool
 }
 
@@ -65,19 +68,9 @@ type source struct {
 	dateOrders   map[string]dateOrder
 }
 
-// ReadFile calls visit for each row of the file at path, until the first error.
-func ReadFile(path string, columns []Column, visit func(Row) error) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return Read(path, file, columns, visit)
-}
-
 // Read is ReadFile for an open file, which errors call name. It reads ahead by
 // up to 1 MiB, so it does not suit an interactive stream.
-func Read(name string, input io.Reader, columns []Column, visit func(Row) error) error {
+func (f Format) Read(name string, input io.Reader, visit func(Row) error) error {
 	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(encoding.UTF8Validator)), sampleSize)
 	sample, err := text.Peek(sampleSize)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -94,13 +87,19 @@ func Read(name string, input io.Reader, columns []Column, visit func(Row) error)
 	if err == nil {
 		file.sample = file.sample[:bytes.LastIndexByte(file.sample, '\n')+1] // Omit the partial row.
 	}
-	if file.header, err = findHeader(file.sample, columns); err != nil {
+	if file.header, err = findHeader(file.sample, f.Columns); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	return file.readRows(lines, visit)
+	unknownIndexes := f.listUnknownIndexes(file.header)
+	return file.readRows(lines, f.HandleLongRow, func(row Row) error {
+		if err := f.checkUnknownFields(row, unknownIndexes); err != nil {
+			return err
+		}
+		return visit(row)
+	})
 }
 
-func (s *source) readRows(text io.Reader, visit func(Row) error) error {
+func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(Row) error) error {
 	limiter := &rowLimiter{reader: text}
 	reader := newCSVReader(limiter, s.header.separator)
 	for row := (Row{source: s}); ; {
@@ -119,10 +118,13 @@ func (s *source) readRows(text io.Reader, visit func(Row) error) error {
 			continue
 		}
 		if len(row.fields) > len(s.header.fields) {
-			return row.Errorf("%d fields, but the header has %d; quote any value that contains %q",
+			err := row.Errorf("%d fields, but the header has %d; quote any value that contains %q",
 				len(row.fields), len(s.header.fields), s.header.separator)
-		}
-		if err := visit(row); err != nil {
+			if handleLongRow == nil {
+				return err
+			}
+			handleLongRow(err)
+		} else if err := visit(row); err != nil {
 			return err
 		}
 	}
@@ -138,7 +140,7 @@ func inferConvention[T comparable](s *source, cache map[string]T, column string,
 	var unknown T
 	found := map[T]bool{}
 	// The caller's own pass reports a malformed row when it gets there.
-	_ = s.readRows(bytes.NewReader(s.sample), func(row Row) error {
+	_ = s.readRows(bytes.NewReader(s.sample), func(error) {}, func(row Row) error {
 		if class := classify(row.Text(column)); class != unknown {
 			found[class], convention = true, class
 		}
@@ -155,6 +157,15 @@ func inferConvention[T comparable](s *source, cache map[string]T, column string,
 func (r Row) Has(column string) bool {
 	_, ok := r.source.header.indexes[column]
 	return ok
+}
+
+// ListMatches returns the headers that match the Pattern of column, from left to
+// right. The other methods accept each of them as a column.
+func (r Row) ListMatches(column string) []string { return r.source.header.matches[column] }
+
+// GetHeader returns the file's own spelling of column, which it must have.
+func (r Row) GetHeader(column string) string {
+	return r.source.header.fields[r.source.header.indexes[column]]
 }
 
 // Text returns the value of column without surrounding space, or "" if the file

@@ -102,6 +102,9 @@ func TestParseTime(t *testing.T) {
 		"meter;value\na;2024-02-01T13:15:00Z\nb;2024-02-01 13:15 UTC\n" +
 			"c;2024-02-01 13:15:00+0200": "Feb 1 13:15|Feb 1 13:15|Feb 1 11:15",
 		"meter;value\na;1.2.2024 13:15\nb;Feb 1, 2024 1:15 pm\nc;01-Feb-24": "Feb 1 12:15|Feb 1 12:15|Jan 31 23:00",
+		"meter;value\na;2024-02-29 24:00\nb;2024-12-31T24:00:00Z":           "Feb 29 23:00|Jan 1 00:00",
+
+		"meter;value\na;2024-02-29 24:15": `input.csv row 2: value is "2024-02-29 24:15": expected a date`,
 
 		"meter;value\na;01/02/2024 1:00\nb;13/02/2024 1:00": "Feb 1 00:00|Feb 13 00:00",
 		"meter;value\na;01/02/2024 1:00\nb;01/13/2024 1:00": "Jan 2 00:00|Jan 13 00:00",

@@ -20,6 +20,8 @@ var (
 	// timePattern splits a value into date, time of day and UTC offset.
 	timePattern = regexp.MustCompile(
 		`^(.+?)(?:(?:T|,?\s+)(\d{1,2}:\d\d(?::\d\d(?:[.,]\d+)?)?\s*(?:[AP]M)?)\s*(Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)?)?$`)
+	// dayEndPattern matches ISO 8601's spelling of the midnight that ends a day.
+	dayEndPattern = regexp.MustCompile(`^24:00(:00([.,]0+)?)?$`)
 
 	unambiguousLayouts = []string{
 		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2.1.2006", "2.1.06", "2-Jan-2006", "2-Jan-06",
@@ -72,7 +74,10 @@ func parseTime(text string, location *time.Location, inferOrder func() dateOrder
 	if clockText == "" {
 		return findDayStart(date, location), nil
 	}
-	clock, ok := parseLayouts(strings.Join(strings.Fields(clockText), ""), clockLayouts)
+	if clockText = strings.Join(strings.Fields(clockText), ""); dayEndPattern.MatchString(clockText) {
+		date, clockText = date.AddDate(0, 0, 1), "0:00"
+	}
+	clock, ok := parseLayouts(clockText, clockLayouts)
 	if !ok {
 		return time.Time{}, errNotTime
 	}

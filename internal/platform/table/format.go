@@ -1,0 +1,87 @@
+package table
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// AnyHeader is the Format.Ignored of a file whose rows no further column can change.
+	AnyHeader = regexp.MustCompile(``)
+	// annotationPattern matches the headers of free text and of row numbers.
+	annotationPattern = regexp.MustCompile(`^((note|comment|remark)s?|description|index|row(number)?|unnamed0)$`)
+)
+
+// Format describes a file in which an unknown column could change what a row means.
+// Reading fails at the first value in such a column, with an error that names it.
+type Format struct {
+	Columns []Column
+	// Ignored, if not nil, matches the unknown headers that are harmless, in lower case
+	// and without spaces or punctuation. Notes and row numbers are always harmless.
+	Ignored *regexp.Regexp
+	// HandleLongRow, if not nil, receives the error for a row with more fields than
+	// the header, and reading continues.
+	HandleLongRow func(error)
+}
+
+// ReadFile calls visit for each row of the file at path, until the first error.
+func (f Format) ReadFile(path string, visit func(Row) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return f.Read(path, file, visit)
+}
+
+// ReadFile is Format.ReadFile for a format that ignores every unknown column.
+func ReadFile(path string, columns []Column, visit func(Row) error) error {
+	return Format{Columns: columns, Ignored: AnyHeader}.ReadFile(path, visit)
+}
+
+// Read is Format.Read for a format that ignores every unknown column.
+func Read(name string, input io.Reader, columns []Column, visit func(Row) error) error {
+	return Format{Columns: columns, Ignored: AnyHeader}.Read(name, input, visit)
+}
+
+// listUnknownIndexes returns the indexes of the fields that f neither uses nor ignores.
+func (f Format) listUnknownIndexes(h header) (indexes []int) {
+	isUsed := map[int]bool{}
+	for _, index := range h.indexes {
+		isUsed[index] = true
+	}
+	for index, field := range h.fields {
+		name := normalizeName(field)
+		isAnnotation := index == 0 && name == "" || annotationPattern.MatchString(name)
+		if !isUsed[index] && !isAnnotation && (f.Ignored == nil || !f.Ignored.MatchString(name)) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// checkUnknownFields fails if row has a value at one of unknownIndexes.
+func (f Format) checkUnknownFields(row Row, unknownIndexes []int) error {
+	if !slices.ContainsFunc(unknownIndexes, func(index int) bool {
+		return index < len(row.fields) && row.fields[index] != ""
+	}) {
+		return nil
+	}
+	var unknownNames, knownNames []string
+	for _, index := range unknownIndexes {
+		if field := row.source.header.fields[index]; field != "" {
+			unknownNames = append(unknownNames, fmt.Sprintf("%.60q", field))
+		} else {
+			unknownNames = append(unknownNames, fmt.Sprintf("number %d (no header)", index+1))
+		}
+	}
+	for _, column := range f.Columns {
+		knownNames = append(knownNames, column.Name)
+	}
+	return fmt.Errorf("%s: unknown column %s, which could change what the rows mean; rename it to one of %s, "+
+		"or delete it", row.source.name, strings.Join(unknownNames, ", "), strings.Join(knownNames, ", "))
+}
