@@ -90,6 +90,7 @@ func (n *network) startGroup(id scheme.ID, meterCount int) *group {
 func (g *group) setRoute(nodes ...uint32) {
 	g.routeVersion++
 	route := roster.Route{Neighborhood: g.number, Version: g.routeVersion, Link: g.link}
+	route.KeySerial = g.network.deployment.GetCenterKeys().Serial
 	for _, node := range nodes {
 		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(7000+node))
 		route.Replicas = append(route.Replicas, roster.Endpoint{
