@@ -1,0 +1,110 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fogsum.example/fogsum/internal/operator/meterinput"
+	"fogsum.example/fogsum/internal/platform/nexthop"
+	"fogsum.example/fogsum/meter"
+)
+
+// meterNetworkFlags are the flags of `meter run` that configure its socket.
+type meterNetworkFlags struct {
+	listenAddress string
+	isRelay       bool
+	borderRouters []net.IP
+}
+
+func (f *meterNetworkFlags) openSocket(process *meterinput.Process) error {
+	if len(f.borderRouters) > 0 && !f.isRelay {
+		return errors.New("--border-router needs --relay")
+	}
+	address, err := net.ResolveUDPAddr("udp", f.listenAddress)
+	if err == nil && f.isRelay {
+		process.Config.Topology, err = nexthop.NewDefaultRouter(address, f.borderRouters)
+	}
+	if err == nil {
+		process.Socket, err = net.ListenUDP("udp", address)
+	}
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	return nil
+}
+
+func newMeterRunCommand() *cobra.Command {
+	var process meterinput.Process
+	var rolloverKWh float64
+	var deploymentPath, routePath, timeZone string
+	var network meterNetworkFlags
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Report readings and answer share requests",
+		Long: `Report readings and answer share requests, until interrupted.
+
+Standard input takes one line per closed interval: interval_start,wh[,duration_s[,outage_s]],
+for example 2027-01-08T10:15:00Z,412. With --readings, the rows of a CSV file
+(columns interval_start and wh or kwh) are recorded as their intervals close.
+With --register, a line is read_at,import_wh,export_wh[,duration_s[,outage_s]], and a file has
+the columns read_at, wh or kwh, and optionally export_wh or export_kwh.
+outage_s, also a column, is the time without supply. An interval with an outage of
+over half its length is not reported. Events are printed as JSON lines.`,
+		Args: cobra.NoArgs,
+		RunE: runWithMeterStorage(func(command *cobra.Command, storage meter.Storage) (err error) {
+			config := &process.Config
+			config.Storage, process.Input, process.Output = storage, command.InOrStdin(), command.OutOrStdout()
+			if config.Deployment, err = meter.LoadDeployment(deploymentPath); err != nil {
+				return err
+			}
+			if routePath != "" {
+				if config.Route, err = os.ReadFile(routePath); err != nil {
+					return fmt.Errorf("--route: %w", err)
+				}
+			}
+			if cutoff := config.Deployment.Timing.Cutoff; !command.Flags().Changed("spread") {
+				config.ReportSpread = cutoff * 2 / 3
+			} else if config.ReportSpread < 0 || config.ReportSpread > cutoff {
+				return fmt.Errorf("--spread is %s, expected 0 to the cutoff (%s)", config.ReportSpread, cutoff)
+			}
+			if isValid := process.IsRegister && rolloverKWh > 0 && rolloverKWh <= 1e11; !isValid && rolloverKWh != 0 {
+				return fmt.Errorf("--register-rollover-kwh is %g, expected 0 to 1e11, and --register", rolloverKWh)
+			}
+			process.RolloverWh = int64(math.Round(1000 * rolloverKWh))
+			if process.Location, err = time.LoadLocation(timeZone); err != nil {
+				return fmt.Errorf("--time-zone: %w", err)
+			}
+			if err := network.openSocket(&process); err != nil {
+				return err
+			}
+			return errors.Join(process.Run(command.Context()), process.Socket.Close())
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&deploymentPath, "deployment", "", "the deployment file")
+	flags.StringVar(&routePath, "route", "", "the neighborhood's signed route; needed at the first start")
+	flags.StringVar(&process.ReadingsPath, "readings", "", "CSV file of readings (default: lines on standard input)")
+	flags.Int64Var(&process.Config.MaxReadingWh, "max-reading-wh", meter.DefaultMaxReadingWh,
+		fmt.Sprintf("refuse a reading of a larger magnitude; at most %d", meter.MaxReadingWh))
+	flags.BoolVar(&process.IsRegister, "register", false, "values are cumulative registers, read at each close")
+	flags.Float64Var(&rolloverKWh, "register-rollover-kwh", 0,
+		"the value at which a register restarts from zero, such as 100000 (default: every decrease is a reset)")
+	flags.StringVar(&timeZone, "time-zone", "UTC", "time zone of the file's times that have no UTC offset")
+	flags.StringVar(&network.listenAddress, "listen", ":0", "local UDP address")
+	flags.BoolVar(&network.isRelay, "relay", false,
+		"bundle reports along the mesh, with the default router as the parent; needs the same --listen port on all")
+	flags.IPSliceVar(&network.borderRouters, "border-router", nil,
+		"with --relay, next-hop `addresses` that run no meter and so are not a parent")
+	flags.DurationVar(&process.Config.ReportSpread, "spread", 0,
+		"send each report at a random time within this period after the close (default: 2/3 of the cutoff)")
+	flags.BoolVar(&process.ExitWhenDone, "exit-when-done", false,
+		"exit once every reading is settled; the meter then answers no more share requests")
+	cobra.CheckErr(command.MarkFlagRequired("deployment"))
+	return command
+}
