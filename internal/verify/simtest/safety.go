@@ -73,6 +73,9 @@ func (s *simulation) hasFaultyParticipant() bool {
 	return s.network.interceptDatagram != nil || s.network.interceptExchange != nil
 }
 
+// scheduleChecks starts the checks that are due at a time, and not after an event.
+func (s *simulation) scheduleChecks() { s.scheduleReads() }
+
 // scheduleReads acts as an API client: a read that passes the read barrier must
 // return every outcome that was committed before the read began.
 func (s *simulation) scheduleReads() {

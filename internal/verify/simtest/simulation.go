@@ -35,10 +35,14 @@ const (
 	NoEarlyDecision Property = "no_early_decision"
 	// StableLeader: a mesh without faults keeps its leader.
 	StableLeader Property = "stable_leader"
-	// JustifiedWithholding: an outage alone never withholds a total.
+	// JustifiedWithholding: a withheld total has a true count below the floor, or a faulty participant.
 	JustifiedWithholding Property = "justified_withholding"
-	Freshness            Property = "freshness"
-	Liveness             Property = "liveness"
+	// NoLostTotal: a total is published if enough meters keep readings that the fog can get.
+	NoLostTotal Property = "no_lost_total"
+	// Inclusion: a total that is due by its deadline leaves out no healthy meter.
+	Inclusion Property = "inclusion"
+	Freshness Property = "freshness"
+	Liveness  Property = "liveness"
 	// NoFailure: no state machine panics, spins or returns an unexpected error.
 	NoFailure Property = "no_failure"
 )
@@ -103,7 +107,7 @@ func (s *simulation) runToEnd() Result {
 		s.provisionCluster()
 		s.scheduleChanges(s.Changes)
 		s.scheduleEpisodes()
-		s.scheduleReads()
+		s.scheduleChecks()
 		s.runUntil(s.getHealTime())
 		s.tracef("all faults have healed")
 		s.checkLiveness()
