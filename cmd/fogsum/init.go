@@ -41,7 +41,7 @@ of the first rosters for the enrollment authority.`,
 	flags.StringVar(&f.metersPath, "meters", "",
 		"CSV `file` with the columns meter, public_key, neighborhood, feeder and substation")
 	flags.StringVar(&f.substationsPath, "substations", "",
-		"CSV `file` with the columns substation, ip_address and failure_domain (default: the meters file)")
+		"CSV `file` with the columns substation, ip_address, failure_domain and nat (default: the meters file)")
 	flags.StringVar(&f.rootPath, "root", "", "the enrollment authority's root `file`")
 	flags.StringSliceVar(&f.centerAddresses, "centers", nil,
 		"HOST or HOST:PORT of each center node (default: this machine, for a trial)")
@@ -78,6 +78,9 @@ func (f *initFlags) createDeployment(path string) error {
 		return err
 	}
 	meters, err := inventory.ReadChanges(f.metersPath, f.keysPath)
+	if err == nil && cmp.Or(f.substationsPath, f.metersPath) != f.metersPath {
+		err = inventory.CheckNoSubstationSettings(f.metersPath)
+	}
 	if err != nil {
 		return err
 	}

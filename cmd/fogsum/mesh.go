@@ -3,13 +3,15 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
-	"fogsum.example/fogsum/internal/operator/provision"
+	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -24,7 +26,7 @@ func init() {
 
 func newMeshListCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "list", Short: "List the meshes with their settings, replicas and leaders", Args: cobra.NoArgs,
+		Use: "list", Short: "List the meshes with their settings, replicas and measured links", Args: cobra.NoArgs,
 	}
 	printsJSON := command.Flags().Bool("json", false, "print JSON")
 	return addOperatorFlags(command, func(call operatorCall) error {
@@ -41,36 +43,26 @@ func newMeshListCommand() *cobra.Command {
 
 // meshFlags holds the settings of fogsum mesh set.
 type meshFlags struct {
-	rateKbps                          float64
-	frameOverheadBytes, multicastCost uint32
-	multicastGroup                    string
-	hasNAT                            bool
-	cutoff, deadline                  time.Duration
-	nodeNames                         []string
+	hasNAT           bool
+	cutoff, deadline time.Duration
+	nodeNames        []string
 }
 
 func newMeshSetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "set {SUBSTATION... | --all}",
-		Short:   "Change the radio settings, timing or replicas of meshes",
-		Example: "  fogsum mesh set north --rate-kbps 75 --multicast-group '[ff05::f0:1]:7400'",
+		Short:   "Change the NAT setting, timing or replicas of meshes",
+		Example: "  fogsum mesh set north --cutoff 70s",
 	}
 	f, flags := &meshFlags{}, command.Flags()
-	flags.Float64Var(&f.rateKbps, "rate-kbps", 0, "nominal rate in `kbit/s`, both directions together; 0 for no limit")
-	flags.Uint32Var(&f.frameOverheadBytes, "frame-overhead-bytes", provision.DefaultFrameOverheadBytes,
-		"`bytes` that the link adds to each datagram; the default comes with a mesh's first rate")
-	flags.StringVar(&f.multicastGroup, "multicast-group", "", "`IP:PORT` that reaches all meters; '' for none")
-	flags.Uint32Var(&f.multicastCost, "multicast-cost", provision.DefaultMulticastCost,
-		"airtime of a multicast datagram, as a `multiple` of a unicast one's; the default comes with a "+
-			"mesh's first group")
 	flags.BoolVar(&f.hasNAT, "nat", false, "fog nodes cannot reach a meter first; --nat=false to clear")
 	flags.DurationVar(&f.cutoff, "cutoff", 0,
 		"time after the close at which absent meters are left out; 0 for that of init")
 	flags.DurationVar(&f.deadline, "deadline", 0, "time after the close by which an outcome is due; 0 for that of init")
 	flags.StringSliceVar(&f.nodeNames, "nodes", nil, "the replicas in order of preference, as in fog-4,fog-0,fog-9")
 	replicaCount := flags.Int("replicas", 0, "the number of replicas: 3 or 5")
-	command.MarkFlagsOneRequired("rate-kbps", "frame-overhead-bytes", "multicast-group", "multicast-cost", "nat",
-		"cutoff", "deadline", "nodes", "replicas")
+	command.MarkFlagsOneRequired("nat", "cutoff", "deadline", "nodes", "replicas")
+	command.SetFlagErrorFunc(explainRemovedFlag)
 	command.MarkFlagsMutuallyExclusive("nodes", "replicas")
 	selectsAll, isForced := flags.Bool("all", false, "change every mesh"), addForceFlag(command)
 	return addOperatorFlags(command, func(call operatorCall) error {
@@ -90,6 +82,18 @@ func newMeshSetCommand() *cobra.Command {
 		admin.WriteWarnings(call.ErrOrStderr(), warnings)
 		return call.confirmf(err, "Updated. Fog nodes follow within seconds, and meters within three intervals.")
 	})
+}
+
+// removedMeshFlags lists the link settings of earlier releases.
+var removedMeshFlags = []string{"rate-kbps", "frame-overhead-bytes", "multicast-group", "multicast-cost"}
+
+func explainRemovedFlag(command *cobra.Command, err error) error {
+	if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok &&
+		slices.Contains(removedMeshFlags, unknown.GetSpecifiedName()) {
+		return fmt.Errorf("--%s: %s; drop the flag, and see the measured rates in fogsum mesh list",
+			unknown.GetSpecifiedName(), inventory.RemovedSettingReason)
+	}
+	return command.Parent().FlagErrorFunc()(command, err)
 }
 
 func (f *meshFlags) parseNodes() (nodes []uint32, err error) {
@@ -115,28 +119,15 @@ func convertMeshDelay(flag string, delay time.Duration) (milliseconds uint32, er
 
 // buildModifier returns a function that copies each flag for which isSet is true to a mesh.
 func (f *meshFlags) buildModifier(isSet func(flag string) bool) (func(*rpc.Mesh), error) {
-	if f.multicastCost == 0 {
-		return nil, errors.New("--multicast-cost is 0, expected at least 1")
-	}
-	bitsPerSecond, rateErr := provision.ConvertRate(f.rateKbps)
-	multicastGroup, groupErr := provision.ParseMulticastGroup(f.multicastGroup)
 	cutoffMs, cutoffErr := convertMeshDelay("cutoff", f.cutoff)
 	deadlineMs, deadlineErr := convertMeshDelay("deadline", f.deadline)
 	nodes, nodesErr := f.parseNodes()
 	return func(mesh *rpc.Mesh) {
-		radio := mesh.Radio
-		assignIf(isSet("frame-overhead-bytes") ||
-			bitsPerSecond > 0 && radio.BitsPerSecond+radio.FrameOverheadBytes == 0,
-			&radio.FrameOverheadBytes, f.frameOverheadBytes)
-		assignIf(isSet("multicast-cost") || multicastGroup != "" && radio.MulticastCost == 0,
-			&radio.MulticastCost, f.multicastCost)
-		assignIf(isSet("rate-kbps"), &radio.BitsPerSecond, bitsPerSecond)
-		assignIf(isSet("multicast-group"), &radio.MulticastGroup, multicastGroup)
-		assignIf(isSet("nat"), &radio.Nat, f.hasNAT)
+		assignIf(isSet("nat"), &mesh.Radio, &rpc.Radio{Nat: f.hasNAT})
 		assignIf(isSet("cutoff"), &mesh.CutoffMs, cutoffMs)
 		assignIf(isSet("deadline"), &mesh.DeadlineMs, deadlineMs)
 		assignIf(len(nodes) > 0, &mesh.Replicas, nodes)
-	}, errors.Join(rateErr, groupErr, cutoffErr, deadlineErr, nodesErr)
+	}, errors.Join(cutoffErr, deadlineErr, nodesErr)
 }
 
 func assignIf[T any](condition bool, destination *T, value T) {

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"testing"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -67,20 +66,11 @@ func TestPlaceReplicasAvoidsUnavailableNodes(t *testing.T) {
 	}
 }
 
-func TestNeighborhoodJoinsItsSubstationsMeshWithAWarningIfThatBecomesTooSlow(t *testing.T) {
-	topology := newRing(6)
-	topology.Timing = deployment.DefaultTiming()
-	topology.Meshes[2].MeterCount, topology.Meshes[2].Mesh.Radio = 1000, &rpc.Radio{
-		BitsPerSecond: 60_000, FrameOverheadBytes: 160,
-	}
-	for meterCount, expectedWarningCount := range map[int]int{200: 0, 400: 1} {
-		n := &rpc.Neighborhood{Number: 9, Id: "new", Replicas: []uint32{2}}
-		warnings, err := topology.PlaceReplicas([]Unplaced{{n, meterCount, 5}})
-		if err != nil || n.Mesh != 3 || !slices.Equal(n.Replicas, []uint32{2, 3, 4}) ||
-			len(warnings) != expectedWarningCount {
-			t.Errorf("%d meters give %v, warnings %q and error %v, expected mesh 3 and %d warnings",
-				meterCount, n, warnings, err, expectedWarningCount)
-		}
+func TestNeighborhoodJoinsItsSubstationsMesh(t *testing.T) {
+	n := &rpc.Neighborhood{Number: 9, Id: "new", Replicas: []uint32{2}}
+	warnings, err := newRing(6).PlaceReplicas([]Unplaced{{n, 400, 5}})
+	if err != nil || n.Mesh != 3 || !slices.Equal(n.Replicas, []uint32{2, 3, 4}) || len(warnings) > 0 {
+		t.Errorf("the result is %v, warnings %q and error %v, expected mesh 3 and no warning", n, warnings, err)
 	}
 }
 

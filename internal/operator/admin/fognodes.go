@@ -22,7 +22,9 @@ func DefineFogNodes(directory *provision.Directory, nodes []provision.FogNode) (
 		definitions[index] = &rpc.FogNode{
 			Node: node.Node, Name: node.Name, FailureDomain: node.FailureDomain,
 			MeterAddress: node.MeterAddress.String(), RpcAddress: node.RPCAddress, Key: key[:],
-			Radio: defineRadio(node.Radio),
+		}
+		if node.Radio.HasNAT {
+			definitions[index].Radio = &rpc.Radio{Nat: true}
 		}
 	}
 	return definitions, nil
@@ -121,11 +123,7 @@ func (c *Client) ReplaceFogNode(
 		return fmt.Errorf("%s has the separate meter address %s; pass --meter-address for its successor",
 			newFogIdentity(node), old.Node.MeterAddress)
 	}
-	radio := old.Node.GetRadio()
-	replacement.Radio = provision.Radio{
-		BitsPerSecond: radio.GetBitsPerSecond(), FrameOverheadBytes: radio.GetFrameOverheadBytes(),
-		MulticastGroup: radio.GetMulticastGroup(), MulticastCost: radio.GetMulticastCost(), HasNAT: radio.GetNat(),
-	}
+	replacement.Radio.HasNAT = old.Node.Radio.GetNat()
 	replacement.Name, replacement.FailureDomain = old.Node.Name, old.Node.FailureDomain
 	return c.addFogNodes(ctx, directory, []provision.FogNode{replacement}, node, output)
 }

@@ -7,8 +7,6 @@ import (
 	"io"
 	"slices"
 
-	"fogsum.example/fogsum/internal/operator/provision"
-	"fogsum.example/fogsum/internal/protocol/airtime"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
@@ -20,23 +18,11 @@ func (c *Client) FetchMeshes(ctx context.Context) (*rpc.ListMeshesResponse, erro
 
 // WriteMeshes writes a table of meshes.
 func (c *Client) WriteMeshes(output io.Writer, meshes []*rpc.MeshStatus) error {
-	table := newTable(output, "MESH", "METERS", "KBIT/S", "OVERHEAD", "MULTICAST", "NAT", "CUTOFF", "DEADLINE", "NEEDS",
-		"REPLICAS", "SERVING", "LEADER")
+	table := newTable(output, "MESH", "METERS", "NAT", "CUTOFF", "DEADLINE", "REPLICAS", "SERVING", "LEADER")
 	for _, status := range meshes {
-		radio, timing := status.Mesh.GetRadio(), status.Mesh.ApplyTiming(c.Deployment.Timing)
-		rate, multicast, required := "-\t-", "-", "-"
-		if radio.GetBitsPerSecond() > 0 {
-			rate = fmt.Sprintf("%v\t%d B", float64(radio.BitsPerSecond)/1000, radio.FrameOverheadBytes)
-			required = airtime.EstimateCollectionTime(status).String()
-		}
-		if airtime.DescribeOverload(status, c.Deployment.Timing) != "" {
-			required += " (too slow)"
-		}
-		if radio.GetMulticastGroup() != "" {
-			multicast = fmt.Sprintf("%s (cost %d)", radio.MulticastGroup, radio.MulticastCost)
-		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%t\t%s\t%s\t%s\t%s\t%d\t%s\n", status.Mesh.Name, status.MeterCount, rate,
-			multicast, radio.GetNat(), timing.Cutoff, timing.Deadline, required, formatFogNodes(status.Mesh.Replicas),
+		timing := status.Mesh.ApplyTiming(c.Deployment.Timing)
+		fmt.Fprintf(table, "%s\t%d\t%t\t%s\t%s\t%s\t%d\t%s\n", status.Mesh.Name, status.MeterCount,
+			status.Mesh.Radio.GetNat(), timing.Cutoff, timing.Deadline, formatFogNodes(status.Mesh.Replicas),
 			len(status.Members), cmp.Or(formatFogNodes(status.Members[:min(len(status.Members), 1)]), "-"))
 	}
 	return table.Flush()
@@ -62,7 +48,6 @@ func (c *Client) UpdateMeshes(
 			change := newMeshChange(status)
 			change.replicaCount = cmp.Or(replicaCount, change.replicaCount)
 			change.Mesh.Replicas = change.Mesh.Replicas[:min(len(change.Mesh.Replicas), change.replicaCount)]
-			change.Mesh.Radio = cmp.Or(change.Mesh.Radio, &rpc.Radio{})
 			modify(change.Mesh)
 			changes = append(changes, change)
 		}
@@ -92,14 +77,4 @@ func (c *Client) applyMeshChanges(
 		return nil, err
 	}
 	return warnings, nil
-}
-
-func defineRadio(radio provision.Radio) *rpc.Radio {
-	if radio == (provision.Radio{}) {
-		return nil
-	}
-	return &rpc.Radio{
-		BitsPerSecond: radio.BitsPerSecond, FrameOverheadBytes: radio.FrameOverheadBytes,
-		MulticastGroup: radio.MulticastGroup, MulticastCost: radio.MulticastCost, Nat: radio.HasNAT,
-	}
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/operator/placement"
-	"fogsum.example/fogsum/internal/protocol/airtime"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -61,7 +60,7 @@ func (t Topology) PlaceReplicas(unplaced []Unplaced) (warnings []string, err err
 }
 
 // placeMeshes appends the missing replicas to each of changes, from the nodes that are
-// up. It warns of meshes that are too slow or that depend on one failure domain.
+// up. It warns of meshes that depend on one failure domain.
 func (t Topology) placeMeshes(changes []meshChange) (warnings []string, err error) {
 	// Before the first neighborhood exists, no node needs to have started.
 	isInService := len(t.Neighborhoods) > 0
@@ -92,11 +91,8 @@ func (t Topology) placeMeshes(changes []meshChange) (warnings []string, err erro
 	}
 	for index, change := range changes {
 		change.Mesh.Replicas = groups[index].Replicas
-		if overload := airtime.DescribeOverload(change.MeshStatus, t.Timing); overload != "" {
-			warnings = append(warnings, fmt.Sprintf("mesh %q is too slow: %s", change.Mesh.Name, overload))
-		}
 	}
-	return append(warnings, describeSharedDomains(nodes, changes)...), nil
+	return describeSharedDomains(nodes, changes), nil
 }
 
 func describeSharedDomains(nodes []placement.Node, changes []meshChange) (warnings []string) {

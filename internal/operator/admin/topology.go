@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"fogsum.example/fogsum/internal/platform/pki"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
@@ -18,8 +17,6 @@ type Topology struct {
 	Neighborhoods []*rpc.NeighborhoodStatus
 	// Meshes is in ascending order of number.
 	Meshes []*rpc.MeshStatus
-	// Timing is that of the deployment file.
-	Timing deployment.Timing
 	// draining, if not nil, is the element of FogNodes that must receive no replica.
 	draining *rpc.FogNodeStatus
 }
@@ -37,7 +34,6 @@ func (c *Client) FetchTopology(ctx context.Context) (Topology, error) {
 	nodes, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListFogNodes, &rpc.ListFogNodesRequest{})
 	return Topology{
 		FogNodes: nodes.GetNodes(), Neighborhoods: neighborhoods.Neighborhoods, Meshes: meshes.Meshes,
-		Timing: c.Deployment.Timing,
 	}, err
 }
 

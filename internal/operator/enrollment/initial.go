@@ -27,7 +27,7 @@ func CreateDeployment(
 		if err != nil {
 			return err
 		}
-		fleet := &Fleet{Deployment: directory.Deployment, Topology: admin.Topology{Timing: spec.Timing}}
+		fleet := &Fleet{Deployment: directory.Deployment}
 		for _, definition := range definitions {
 			fleet.Topology.FogNodes = append(fleet.Topology.FogNodes, &rpc.FogNodeStatus{Node: definition})
 		}

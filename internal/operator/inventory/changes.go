@@ -50,36 +50,6 @@ type ChangeFile struct {
 	Changes []Change
 }
 
-var (
-	meterColumn = table.Column{
-		Name: "meter", Aliases: []string{"meter_id", "new_meter"},
-		Synonyms: append(listSynonyms("meter"), "meter_serial", "meter_serial_number", "serial_number", "serial_no",
-			"serial", "device_id"),
-	}
-	substationAliases = []string{"substation_id"}
-	keySynonyms       = []string{"enrollment_record", "record", "meter_public_key"}
-	changeColumns     = []table.Column{
-		meterColumn,
-		{Name: "action", Optional: true},
-		{Name: "public_key", Synonyms: keySynonyms, Optional: true},
-		{
-			Name: "replaces", Aliases: []string{"old_meter"},
-			Synonyms: append(listSynonyms("old_meter"), "old_meter_id"), Optional: true,
-		},
-		{
-			Name: "neighborhood", Aliases: []string{"neighborhood_id", "neighbourhood", "neighbourhood_id"},
-			Synonyms: append(listSynonyms("neighborhood"), listSynonyms("neighbourhood")...), Optional: true,
-		},
-		{Name: "feeder", Aliases: []string{"feeder_id"}, Synonyms: listSynonyms("feeder"), Optional: true},
-		{Name: "substation", Aliases: substationAliases, Synonyms: listSynonyms("substation"), Optional: true},
-	}
-)
-
-// listSynonyms returns the headers under which utilities export the ID of a noun.
-func listSynonyms(noun string) []string {
-	return []string{noun + "_number", noun + "_no", noun + "_nr", noun + "_num", noun + "_code", noun + "_name"}
-}
-
 // ReadChanges reads a meters file. A row without a public key takes it from the
 // file at keysPath, which has the columns meter and public_key, and may be "".
 func ReadChanges(path, keysPath string) (*ChangeFile, error) {
@@ -88,7 +58,7 @@ func ReadChanges(path, keysPath string) (*ChangeFile, error) {
 		return nil, err
 	}
 	file := &ChangeFile{Path: path}
-	err = readRows(path, changeColumns, func(row table.Row) error {
+	err = readRows(path, changeFormat, func(row table.Row) error {
 		change, err := parseChange(row, keyByMeter)
 		file.Changes = append(file.Changes, change)
 		if err != nil && !row.Has("action") && !row.Has("neighborhood") {
@@ -107,9 +77,7 @@ func readKeys(path string) (map[string]keys.Public, error) {
 	if path == "" {
 		return keyByMeter, nil
 	}
-	return keyByMeter, readRows(path, []table.Column{
-		meterColumn, {Name: "public_key", Synonyms: keySynonyms},
-	}, func(row table.Row) error {
+	return keyByMeter, readRows(path, keyFormat, func(row table.Row) error {
 		key, err := parseKey(row, keyByMeter)
 		if err == nil {
 			keyByMeter[strings.Clone(getID(row, "meter"))] = key

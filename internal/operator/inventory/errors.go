@@ -41,10 +41,10 @@ func (e *ErrorList) Join() error {
 }
 
 // readRows calls visit for every row, and collects its errors with their rows.
-func readRows(path string, columns []table.Column, visit func(table.Row) error) error {
+func readRows(path string, format table.Format, visit func(table.Row) error) error {
 	var rowErrors ErrorList
 	rowCount := 0
-	err := table.ReadFile(path, columns, func(row table.Row) error {
+	err := format.ReadFile(path, func(row table.Row) error {
 		rowCount++
 		if err := visit(row); err != nil {
 			rowErrors.Add(row.Errorf("%w", err))

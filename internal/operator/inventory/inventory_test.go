@@ -88,7 +88,7 @@ func TestReadSubstations(t *testing.T) {
 }
 
 func TestReadChangesNamesAbsentActionColumn(t *testing.T) {
-	const input = "operation,meter\nretire,m\n"
+	const input = "notes,meter\nretire,m\n"
 	_, err := ReadChanges(writeCSV(t, input), "")
 	checkError(t, input, err, "without an action column")
 }

@@ -10,14 +10,6 @@ import (
 	"fogsum.example/fogsum/internal/platform/table"
 )
 
-var substationColumns = append([]table.Column{
-	{Name: "substation", Aliases: substationAliases, Synonyms: listSynonyms("substation")},
-	{Name: "ip_address", Aliases: []string{"ip", "substation_ip"}},
-	{Name: "failure_domain", Optional: true},
-	{Name: "meter_address", Optional: true},
-	{Name: "metrics_address", Optional: true},
-}, radioColumns...)
-
 // ReadSubstations returns one fog node for each substation in the file at path,
 // numbered in order of first appearance. A substation may appear in many rows
 // that agree, so one file can list both meters and substations.
@@ -26,7 +18,7 @@ func ReadSubstations(path string) ([]provision.FogNode, error) {
 	var rowNumbers []int
 	indexByName, indexByAddress := map[string]int{}, map[string]int{}
 	var hasFailureDomains bool
-	err := readRows(path, substationColumns, func(row table.Row) error {
+	err := readRows(path, substationFormat, func(row table.Row) error {
 		hasFailureDomains = row.Has("failure_domain")
 		node, err := parseSubstation(row)
 		if err != nil {
@@ -66,12 +58,17 @@ func ReadSubstations(path string) ([]provision.FogNode, error) {
 }
 
 func parseSubstation(row table.Row) (provision.FogNode, error) {
+	action := row.Text("action")
+	if action != "" && !strings.EqualFold(action, string(ActionAdd)) && !row.Has("meter") {
+		return provision.FogNode{}, fmt.Errorf("action is %q, but every row of a substations file adds a fog node; "+
+			"remove one with fogsum node drain", action)
+	}
 	node, err := provision.NewFogNode(row.Text("ip_address"))
 	if err == nil {
 		err = node.SetAddresses(row.Text("meter_address"), row.Text("metrics_address"))
 	}
 	if err == nil {
-		node.Radio, err = parseRadio(row)
+		node.Radio.HasNAT, err = parseNAT(row.Text("nat"))
 	}
 	node.Name, node.FailureDomain = getID(row, "substation"), getID(row, "failure_domain")
 	if !row.Has("failure_domain") {
@@ -80,4 +77,28 @@ func parseSubstation(row table.Row) (provision.FogNode, error) {
 	// Two spellings of one domain would pass for independent domains.
 	node.FailureDomain = strings.ToLower(node.FailureDomain)
 	return node, cmp.Or(checkID("substation", node.Name), checkID("failure_domain", node.FailureDomain), err)
+}
+
+func parseNAT(text string) (bool, error) {
+	switch strings.ToLower(text) {
+	case "yes", "y", "true", "1":
+		return true, nil
+	case "no", "n", "false", "0", "":
+		return false, nil
+	}
+	return false, fmt.Errorf("nat is %q, expected yes or no", text)
+}
+
+// CheckNoSubstationSettings fails if the meters file at path has a setting that only the
+// separate substations file can give.
+func CheckNoSubstationSettings(path string) error {
+	return table.ReadFile(path, append([]table.Column{meterColumn}, settingColumns...), func(row table.Row) error {
+		for _, column := range settingColumns {
+			if row.Text(column.Name) != "" {
+				return fmt.Errorf("%s: column %q has no effect beside --substations; move it to that file",
+					path, row.GetHeader(column.Name))
+			}
+		}
+		return nil
+	})
 }

@@ -41,6 +41,32 @@ func NewFogNode(address string) (FogNode, error) {
 	}, nil
 }
 
+// SetAddresses replaces the addresses that NewFogNode derived from the peer address.
+// Each is HOST or HOST:PORT, or is empty for no change.
+func (n *FogNode) SetAddresses(meterAddress, metricsAddress string) error {
+	basePort := n.MeterAddress.Port()
+	if meterAddress != "" {
+		host, port, err := splitBaseAddress(meterAddress, basePort)
+		ip, parseErr := netip.ParseAddr(host)
+		if err != nil || parseErr != nil {
+			return fmt.Errorf("the meter address is %q, expected an IP address of the node, such as 2001:db8::1 or "+
+				"[2001:db8::1]:%d", meterAddress, basePort)
+		}
+		n.MeterAddress = netip.AddrPortFrom(ip, port)
+	}
+	if metricsAddress != "" {
+		host, port, err := splitBaseAddress(metricsAddress, basePort+metricsPortOffset)
+		if err != nil {
+			return fmt.Errorf("the metrics %w", err)
+		}
+		n.MetricsAddress = joinAddress(host, port)
+	}
+	if n.MetricsAddress == n.RPCAddress {
+		return fmt.Errorf("the metrics address %s is also the address for other fog nodes", n.MetricsAddress)
+	}
+	return nil
+}
+
 // NewCenterNode returns a center node at address, which is HOST or HOST:BASE_PORT.
 func NewCenterNode(node uint32, address string) (CenterNode, error) {
 	host, port, err := splitBaseAddress(address, defaultCenterPort)

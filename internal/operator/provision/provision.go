@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"go.yaml.in/yaml/v3"
+
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -35,6 +37,17 @@ type FogNode struct {
 	RPCAddress     string         `yaml:"rpc_address"`
 	MetricsAddress string         `yaml:"metrics_address"`
 	Radio          Radio          `yaml:"radio,omitempty"`
+}
+
+// Radio holds the setting with which a substation's mesh is created.
+type Radio struct {
+	HasNAT bool `yaml:"nat,omitempty"`
+}
+
+// UnmarshalYAML skips the rate, overhead and multicast keys that earlier releases stored.
+func (r *Radio) UnmarshalYAML(node *yaml.Node) error {
+	type fields Radio
+	return node.Decode((*fields)(r))
 }
 
 // substationFile is the stored form of a FogNode.

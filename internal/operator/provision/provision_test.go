@@ -135,3 +135,13 @@ func BenchmarkCreateFleet(b *testing.B) {
 		createDirectory(b, 1200)
 	}
 }
+
+func TestSubstationFileWithRemovedRadioKeysOpens(t *testing.T) {
+	d := createDirectory(t, 1)
+	path := filepath.Join(d.GetIdentityPath(pki.Identity{Role: pki.RoleFog}), substationName)
+	const radio = "radio: {bits_per_second: 50000, frame_overhead_bytes: 160, multicast_cost: 10, nat: true}\n"
+	requireSuccess(t, os.WriteFile(path, []byte(readText(t, path)+radio), 0o600))
+	if nodes, err := d.ListFogNodes(); err != nil || !nodes[0].Radio.HasNAT {
+		t.Errorf("nodes are %+v with error %v, expected one behind a NAT", nodes, err)
+	}
+}

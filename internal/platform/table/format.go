@@ -23,6 +23,9 @@ type Format struct {
 	// Ignored, if not nil, matches the unknown headers that are harmless, in lower case
 	// and without spaces or punctuation. Notes and row numbers are always harmless.
 	Ignored *regexp.Regexp
+	// Explain, if not nil, returns the reason why an unknown header, in that form, is
+	// refused, or "" for the general message.
+	Explain func(header string) string
 	// HandleLongRow, if not nil, receives the error for a row with more fields than
 	// the header, and reading continues.
 	HandleLongRow func(error)
@@ -73,7 +76,13 @@ func (f Format) checkUnknownFields(row Row, unknownIndexes []int) error {
 	}
 	var unknownNames, knownNames []string
 	for _, index := range unknownIndexes {
-		if field := row.source.header.fields[index]; field != "" {
+		field := row.source.header.fields[index]
+		if f.Explain != nil {
+			if reason := f.Explain(normalizeName(field)); reason != "" {
+				return fmt.Errorf("%s: column %.60q: %s", row.source.name, field, reason)
+			}
+		}
+		if field != "" {
 			unknownNames = append(unknownNames, fmt.Sprintf("%.60q", field))
 		} else {
 			unknownNames = append(unknownNames, fmt.Sprintf("number %d (no header)", index+1))

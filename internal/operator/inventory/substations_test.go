@@ -7,13 +7,12 @@ import (
 	"fogsum.example/fogsum/internal/operator/provision"
 )
 
-const meshHeader = "substation;ip_address;failure_domain;meter_address;metrics_address;Rate (kbit/s);" +
-	"frame_overhead_bytes;multicast_group;NAT\n"
+const meshHeader = "substation;ip_address;failure_domain;meter_address;metrics_address;Behind NAT\n"
 
-func TestReadSubstationsSeparatesAddressesAndReadsRadios(t *testing.T) {
+func TestReadSubstationsSeparatesAddressesAndReadsNAT(t *testing.T) {
 	nodes, err := ReadSubstations(writeCSV(t, meshHeader+
-		"north;192.0.2.1;a;2001:db8::1;;62,5;;[FF05::F0:1]:7400\n"+
-		"south;192.0.2.2:8000;b;;127.0.0.1;;;;TRUE\n"))
+		"north;192.0.2.1;a;2001:db8::1\n"+
+		"south;192.0.2.2:8000;b;;127.0.0.1;TRUE\n"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -21,10 +20,6 @@ func TestReadSubstationsSeparatesAddressesAndReadsRadios(t *testing.T) {
 		{
 			Name: "north", FailureDomain: "a", MeterAddress: netip.MustParseAddrPort("[2001:db8::1]:7400"),
 			RPCAddress: "192.0.2.1:7400", MetricsAddress: "192.0.2.1:7401",
-			Radio: provision.Radio{
-				BitsPerSecond: 62_500, FrameOverheadBytes: 160, MulticastGroup: "[ff05::f0:1]:7400",
-				MulticastCost: provision.DefaultMulticastCost,
-			},
 		},
 		{
 			Node: 1, Name: "south", FailureDomain: "b", MeterAddress: netip.MustParseAddrPort("192.0.2.2:8000"),
@@ -41,11 +36,7 @@ func TestReadSubstationsRejectsInvalidMeshColumns(t *testing.T) {
 	for cells, expected := range map[string]string{
 		"fog.example":                `row 2: the meter address is "fog.example"`,
 		";192.0.2.1:7400":            "row 2: the metrics address 192.0.2.1:7400 is also",
-		";;fast":                     `row 2: rate_kbps is "fast"`,
-		";;-5":                       "row 2: the rate is -5 kbit/s",
-		";;60;9999":                  `row 2: frame_overhead_bytes is "9999"`,
-		";;;;192.0.2.9:7400":         `row 2: the multicast group is "192.0.2.9:7400"`,
-		";;;;;maybe":                 `row 2: nat is "maybe"`,
+		";;maybe":                    `row 2: nat is "maybe"`,
 		"::1\nsouth;192.0.2.2;b;::1": `row 3: UDP [::1]:7400 is in use by substation "north"`,
 	} {
 		_, err := ReadSubstations(writeCSV(t, meshHeader+"north;192.0.2.1;a;"+cells+"\n"))
