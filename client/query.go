@@ -22,6 +22,9 @@ type Query struct {
 	From, To time.Time
 	// Included requests Total.Included and Total.MissingMeters, which need the scope "meters".
 	Included bool
+	// Provisional makes a total that is below the privacy floor, and may still be published,
+	// withheld with Final false. Otherwise it is pending, with the reason below_floor.
+	Provisional bool
 	// PageSize is the number of rows in a response. Zero is the server's default.
 	PageSize int
 
@@ -46,6 +49,9 @@ func (q Query) encode() url.Values {
 	}
 	if q.Included {
 		parameters.Set("included", "true")
+	}
+	if q.Provisional {
+		parameters.Set("provisional", "true")
 	}
 	if q.PageSize != 0 {
 		parameters.Set("limit", strconv.Itoa(q.PageSize))

@@ -6,7 +6,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/failover"
 )
 
-// The values of Total.Status. Published and withheld are final.
+// The values of Total.Status. Published is final. So is withheld, unless Query.Provisional is set.
 const (
 	StatusPublished = "published"
 	StatusWithheld  = "withheld"
@@ -35,12 +35,12 @@ type Total struct {
 	TotalWh *int64 `json:"total_wh" parquet:"total_wh"`
 	// IncludedCount is the number of readings in TotalWh.
 	IncludedCount int `json:"included_count" parquet:"included_count"`
-	// ReportedCount is the number of meters that reported in time. It is nil
-	// while the total is pending.
+	// ReportedCount is the number of meters that reported in time, or so far if the
+	// total is provisional. It is nil while the total is pending.
 	ReportedCount *int `json:"reported_count" parquet:"reported_count"`
 	EnrolledCount int  `json:"enrolled_count" parquet:"enrolled_count"`
-	// SettledAt is the time of the outcome by the center's clock. It is not
-	// signed, and is zero while the total is pending.
+	// SettledAt is the time at which the row became final, by the center's clock. It
+	// is not signed, and is zero until then.
 	SettledAt time.Time `json:"settled_at,omitzero" parquet:"settled_at,optional,timestamp(microsecond)"`
 	// IncludedHash and Signature are hexadecimal.
 	IncludedHash string `json:"included_hash" parquet:"included_hash,optional"`
@@ -57,6 +57,14 @@ type Total struct {
 	Substation string `json:"substation" parquet:"substation,dict"`
 	// CoveragePercent is IncludedCount as a percentage of EnrolledCount, rounded down.
 	CoveragePercent float64 `json:"coverage_percent" parquet:"coverage_percent"`
+	// Final reports whether the row is signed, and will never change.
+	Final bool `json:"final" parquet:"final"`
+}
+
+// IsProvisional reports whether t is withheld, and may still be published. It is false
+// for a withheld row of an export that predates the field Final.
+func (t *Total) IsProvisional() bool {
+	return t.Status == StatusWithheld && !t.Final && t.Signature == ""
 }
 
 // Rollup is the sum of the published totals of a group of neighborhoods over a
@@ -96,6 +104,10 @@ type Rollup struct {
 	// CoveragePercent is the percentage of the period's readings that PublishedWh
 	// contains, rounded down. Those of withheld and pending totals count as missing.
 	CoveragePercent float64 `json:"coverage_percent" parquet:"coverage_percent"`
+	// ProvisionalCount is the part of WithheldCount that may still be published.
+	ProvisionalCount int64 `json:"provisional_count" parquet:"provisional_count"`
+	// Final reports whether every total of the period is final, so that the sums will not change.
+	Final bool `json:"final" parquet:"final"`
 }
 
 // Gap is a run of consecutive totals of one neighborhood that a Rollup lacks.
@@ -105,6 +117,8 @@ type Gap struct {
 	End          time.Time `json:"end" parquet:"end,timestamp(microsecond)"`
 	Status       string    `json:"status" parquet:"status,dict"`
 	Reason       string    `json:"reason" parquet:"reason,optional,dict"`
+	// Final reports whether the gap will never be filled.
+	Final bool `json:"final" parquet:"final"`
 }
 
 // Neighborhood is an entry of the directory.

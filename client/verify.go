@@ -23,12 +23,15 @@ var ErrSignature = outcome.ErrSignature
 func LoadDeployment(path string) (*Deployment, error) { return deployment.Load(path) }
 
 // VerifyTotal returns nil if the center of d signed total, and its times, counts and
-// included list, if present, agree with the signed fields. A pending row has no
-// signature, and passes only if it has no value. It does not use the network.
+// included list, if present, agree with the signed fields. A pending or provisional
+// row has no signature, and passes only if it has no value.
+// It does not use the network.
 func VerifyTotal(d *Deployment, total *Total) error {
-	if total.Status == StatusPending {
-		if total.TotalWh != nil || total.IncludedCount != 0 || len(total.Included) > 0 || total.Signature != "" {
-			return errors.New("status is pending, but the row has a total, included meters or a signature")
+	if total.Status == StatusPending || total.IsProvisional() {
+		if total.TotalWh != nil || total.IncludedCount != 0 || len(total.Included) > 0 || total.Signature != "" ||
+			total.Final {
+			return fmt.Errorf("status is %s, but the row is final without a signature, or has a total, included "+
+				"meters or a signature without being final", total.Status)
 		}
 		return nil
 	}

@@ -54,6 +54,8 @@ and lists what each sum lacks.`,
 	flags.StringVar(&f.query.GroupBy, "group-by", "", "sum over each neighborhood, feeder or substation, or the fleet")
 	flags.BoolVar(&f.query.Included, "included", false,
 		`list the included and the missing meters; needs the scope "meters" and jsonl or parquet`)
+	flags.BoolVar(&f.query.Provisional, "provisional", true,
+		"show a total that may still be published as withheld and not final; if false, as pending")
 	flags.StringVar(&f.format, "format", "",
 		strings.Join(export.ListFormatNames(), ", ")+" (default: by the extension of --output, or table)")
 	flags.StringVarP(&f.outputPath, "output", "o", "",

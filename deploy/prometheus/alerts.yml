@@ -74,12 +74,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Neighborhood {{ $labels.neighborhood }} lacks outcomes since a restore. Run fogsum backup import."
+      - alert: FogsumTotalsBelowFloor
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="below_floor"} and on (instance) fogsum_center_is_leader == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Neighborhood {{ $labels.neighborhood }} has a total withheld until more meters report ({{ $labels.reason }}). fogsum status names them."
       - alert: FogsumTotalsWithheld
         expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="withheld"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Neighborhood {{ $labels.neighborhood }} had a total withheld ({{ $labels.reason }}). Run fogsum explain."
+          summary: "Neighborhood {{ $labels.neighborhood }} had a total withheld for good ({{ $labels.reason }}). Run fogsum explain."
       - alert: FogsumClockSkewed
         expr: max by (skewed_node) (abs(fogsum_center_clock_skew_seconds) and on (instance) fogsum_center_is_leader == 1) > 3
         for: 2m

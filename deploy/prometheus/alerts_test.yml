@@ -18,6 +18,7 @@ tests:
       - {series: 'fogsum_center_finding{instance="leader",kind="faulty_holders"}', values: _x121 1x100}
       - {series: 'fogsum_center_quarantined_meter{instance="leader",neighborhood="n1",meter="m7"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="restore_hold"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="below_floor"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="withheld",neighborhood="elm",reason="dropout"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="slow_mesh"}', values: _x121 1x100}
       - {series: 'fogsum_center_clock_skew_seconds{instance="leader",skewed_node="fog-3"}', values: _x121 -60x100}
@@ -31,11 +32,11 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 21}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 22}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
     alert_rule_test:
       - eval_time: 195m
         alertname: FogsumTotalsWithheld
         exp_alerts:
           - exp_labels: {severity: warning, neighborhood: elm, reason: dropout}
-            exp_annotations: {summary: Neighborhood elm had a total withheld (dropout). Run fogsum explain.}
+            exp_annotations: {summary: Neighborhood elm had a total withheld for good (dropout). Run fogsum explain.}

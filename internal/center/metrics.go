@@ -95,10 +95,11 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 		uint64(status.CompleteGroupCount))
 	emitGauge("unprepared_epochs", "Epochs whose meter keys this node has yet to precompute.",
 		uint64(status.UnpreparedEpochCount))
-	emitGauge("overdue_intervals", "Intervals past their deadline without an outcome.", status.OverdueCount)
+	emitGauge("overdue_intervals", "Totals that are pending past their deadline.", status.OverdueCount)
+	emitGauge("provisional_intervals", "Totals that are withheld and may still be published.", status.ProvisionalCount)
 	emitGauge("silent_meters", "Meters that missed each of the last four intervals.", uint64(status.SilentMeterCount))
 	for name, count := range map[string]uint64{"published": status.PublishedCount, "withheld": status.WithheldCount} {
-		emitMetric(prometheus.CounterValue, "outcomes_total", "Outcomes in the ledger.", count,
+		emitMetric(prometheus.CounterValue, "outcomes_total", "Final outcomes in the ledger.", count,
 			prometheus.Labels{"status": name})
 	}
 	emitQuarantined := func(neighborhoodID, meterID string, value uint64) {

@@ -55,12 +55,20 @@ func (s *apiStore) DescribePending(neighborhood, interval uint32) (outcome.Reaso
 	return s.service.DescribePending(neighborhood, interval, s.now())
 }
 
+func (s *apiStore) ReadProvisional(neighborhood, interval uint32) (*outcome.Outcome, error) {
+	record, err := s.service.ReadProvisional(s.raft.Reader(), neighborhood, interval, s.now())
+	if record == nil {
+		return nil, err
+	}
+	return &record.Outcome, nil
+}
+
 func (s *apiStore) ListIncluded(neighborhood, interval uint32) ([]string, error) {
 	return s.service.ListIncluded(s.raft.Reader(), neighborhood, interval)
 }
 
 func (s *apiStore) ListMissing(neighborhood, interval uint32) ([]string, error) {
-	return s.service.ListMissing(s.raft.Reader(), neighborhood, interval)
+	return s.service.ListMissing(s.raft.Reader(), neighborhood, interval, s.now())
 }
 
 func (s *apiStore) GetFeedHead() api.FeedHead {
@@ -103,7 +111,7 @@ func (s *apiStore) CountOverdue(neighborhood uint32) (count, oldestInterval uint
 	state := s.getState()
 	group := state.GetGroup(neighborhood)
 	timing := state.ApplyMeshTiming(group, s.config.Deployment.Timing)
-	return group.CountUnsettled(timing.IntervalAt(s.now().Add(-timing.Deadline))), group.State.SettledBefore
+	return group.CountOverdue(timing.IntervalAt(s.now().Add(-timing.Deadline)))
 }
 
 func (s *apiStore) GetStatus(findingLimit uint32) (*rpc.GetStatusResponse, error) {

@@ -117,7 +117,7 @@ func (a *accumulator) addUnenrolled(m *membership) {
 	addGap := func(from, to uint32) {
 		m.group.rollup.Missing = append(m.group.rollup.Missing, client.Gap{
 			Neighborhood: m.neighborhood.ID, Start: a.periods.getStartTime(from), End: a.periods.getStartTime(to),
-			Status: client.StatusUnenrolled, Reason: outcome.ReasonNoRoster.String(),
+			Status: client.StatusUnenrolled, Reason: outcome.ReasonNoRoster.String(), Final: true,
 		})
 	}
 	if m.from == m.neighborhood.FirstInterval && a.from < m.from {
@@ -133,7 +133,7 @@ func (a *accumulator) addRow(s *span, row *outcome.Outcome) {
 	m := &a.memberships[s.index]
 	m.group.readingCount += int64(row.EnrolledCount)
 	if row.Status != outcome.Published {
-		a.addGap(m, row.Interval, row.Interval+1, row.Reason)
+		a.addGap(m, row.Interval, row.Interval+1, row)
 		return
 	}
 	m.group.sumWh += row.TotalWh
@@ -150,26 +150,33 @@ func (a *accumulator) addFuture(firstInterval uint32, store Store) {
 		if from, to := max(firstInterval, m.from), min(a.to, m.to); from < to {
 			_, enrolledCount := store.DescribePending(m.neighborhood.Number, from)
 			m.group.readingCount += int64(enrolledCount) * int64(to-from)
-			a.addGap(m, from, to, outcome.ReasonOpen)
+			a.addGap(m, from, to, &outcome.Outcome{Reason: outcome.ReasonOpen})
 		}
 	}
 }
 
-func (a *accumulator) addGap(m *membership, from, to uint32, reason outcome.Reason) {
+// addGap adds the intervals from <= t < to, which have the status and reason of row.
+func (a *accumulator) addGap(m *membership, from, to uint32, row *outcome.Outcome) {
 	rollup, latest := &m.group.rollup, m.latestGap
-	if reason.Status() == outcome.Withheld {
+	if row.Status == outcome.Withheld {
 		rollup.WithheldCount += int64(to - from)
 	} else {
 		rollup.PendingCount += int64(to - from)
 	}
-	if latest.end != from || rollup.Missing[latest.index].Reason != reason.String() {
+	if row.IsProvisional {
+		rollup.ProvisionalCount += int64(to - from)
+	}
+	gap := client.Gap{Status: row.Status.String(), Reason: row.Reason.String(), Final: row.IsFinal()}
+	if latest.end != from || !hasSameCause(&rollup.Missing[latest.index], &gap) {
+		gap.Neighborhood, gap.Start = m.neighborhood.ID, a.periods.getStartTime(from)
 		latest.index = len(rollup.Missing)
-		rollup.Missing = append(rollup.Missing, client.Gap{
-			Neighborhood: m.neighborhood.ID, Start: a.periods.getStartTime(from), Status: reason.Status().String(),
-			Reason: reason.String(),
-		})
+		rollup.Missing = append(rollup.Missing, gap)
 	}
 	latest.end, rollup.Missing[latest.index].End = to, a.periods.getStartTime(to)
+}
+
+func hasSameCause(a, b *client.Gap) bool {
+	return a.Status == b.Status && a.Reason == b.Reason && a.Final == b.Final
 }
 
 // emitPeriod emits each group that has an interval in the current period.
@@ -180,6 +187,7 @@ func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
 		if rollup.ExpectedCount == 0 {
 			continue
 		}
+		rollup.Final = rollup.PendingCount+rollup.ProvisionalCount == 0
 		rollup.CoveragePercent = outcome.ComputeCoveragePercent(rollup.IncludedCount, g.readingCount)
 		if rollup.PublishedCount > 0 {
 			rollup.PublishedWh = &g.sumWh

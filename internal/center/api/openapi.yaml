@@ -27,6 +27,7 @@ paths:
         - $ref: "#/components/parameters/time_zone"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/provisional"
         - $ref: "#/components/parameters/included"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -60,6 +61,7 @@ paths:
         - $ref: "#/components/parameters/time_zone"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/provisional"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
         - {name: period, in: query, schema: {type: string, enum: [interval, hour, day], default: interval}}
@@ -85,7 +87,7 @@ paths:
   /v1/feed:
     get:
       operationId: readFeed
-      summary: Published and withheld totals in commit order
+      summary: Final totals in commit order
       description: |
         Needs the scope `totals`. Passing each `next_cursor` to the next request, on any
         node, yields every outcome exactly once. Without a cursor the feed starts at the
@@ -143,7 +145,7 @@ paths:
     get:
       operationId: listOverdue
       summary: The neighborhoods with totals pending past their deadline
-      description: Needs the scope `totals`.
+      description: Needs the scope `totals`. A provisional total is not overdue.
       responses:
         "200":
           description: One page.
@@ -217,6 +219,14 @@ components:
       in: query
       description: The default is the latest close.
       schema: {type: string, format: date-time}
+    provisional:
+      name: provisional
+      in: query
+      description: |
+        If true, a total that may still be published when its meters return, or its roster is renewed, is
+        withheld with final false. If false, it is pending with the reason below_floor or no_roster, and
+        every withheld row is final.
+      schema: {type: boolean, default: false}
     included:
       name: included
       in: query
@@ -253,8 +263,8 @@ components:
       description: Empty on the last page of a range, and never in the feed.
     Reason:
       type: string
-      description: Empty if published. The next five are withheld, and the rest pending. Later releases may add reasons.
-      x-extensible-enum: ["", too_few_meters, dropout, undecodable, data_lost, expired, open, collecting, recovering, no_leader, no_roster, restore_hold]
+      description: Empty if published. The next five are withheld, and the rest pending. A provisional total is withheld with too_few_meters, dropout or no_roster. Later releases may add reasons.
+      x-extensible-enum: ["", too_few_meters, dropout, undecodable, data_lost, expired, open, collecting, recovering, no_leader, no_roster, restore_hold, below_floor, no_majority]
     TotalPage:
       type: object
       required: [rows, next_cursor]
@@ -263,7 +273,7 @@ components:
         next_cursor: {$ref: "#/components/schemas/NextCursor"}
     Total:
       type: object
-      required: [neighborhood, feeder, interval, interval_start, interval_end, status, reason, total_wh, included_count, reported_count, enrolled_count, included_hash, signature, name, substation, coverage_percent]
+      required: [neighborhood, feeder, interval, interval_start, interval_end, status, reason, total_wh, included_count, reported_count, enrolled_count, included_hash, signature, name, substation, coverage_percent, final]
       properties:
         neighborhood: {type: string, description: The permanent ID.}
         name: {type: string, description: The name in this interval. Not signed.}
@@ -275,19 +285,20 @@ components:
         interval_end: {type: string, format: date-time}
         status: {type: string, enum: [published, withheld, pending]}
         reason: {$ref: "#/components/schemas/Reason"}
+        final: {type: boolean, description: The row is signed and will never change.}
         total_wh: {type: integer, format: int64, nullable: true, description: Net energy; negative for a net export. Null unless published.}
         included_count: {type: integer, description: The number of readings in total_wh.}
-        reported_count: {type: integer, nullable: true, description: The number of meters that reported in time. Null while pending.}
+        reported_count: {type: integer, nullable: true, description: "The number of meters that reported in time, or so far if provisional. Null while pending."}
         enrolled_count: {type: integer}
-        settled_at: {type: string, format: date-time, description: By the center's clock. Not signed. Absent while pending.}
+        settled_at: {type: string, format: date-time, description: "When the row became final, by the center's clock. Not signed. Absent until then."}
         included_hash: {type: string, pattern: "^([0-9a-f]{64})?$", description: Empty unless published.}
-        signature: {type: string, pattern: "^([0-9a-f]{128})?$", description: Ed25519. Empty while pending.}
+        signature: {type: string, pattern: "^([0-9a-f]{128})?$", description: Ed25519. Empty unless final.}
         included: {type: array, items: {type: string}, description: Meter IDs; on request and if published.}
         missing_meters: {type: array, items: {type: string}, description: "Enrolled meters that did not report; on request, also if withheld. Not signed."}
         included_salt: {type: string, pattern: "^[0-9a-f]{32}$"}
     Rollup:
       type: object
-      required: [neighborhood, feeder, period_start, period_end, interval_count, complete, total_wh, published_wh, expected_count, published_count, withheld_count, pending_count, included_count, enrolled_count, missing, name, substation, coverage_percent]
+      required: [neighborhood, feeder, period_start, period_end, interval_count, complete, total_wh, published_wh, expected_count, published_count, withheld_count, pending_count, included_count, enrolled_count, missing, name, substation, coverage_percent, provisional_count, final]
       properties:
         neighborhood: {type: string, description: Empty unless grouped by neighborhood.}
         name: {type: string, description: The neighborhood's last name in the period.}
@@ -303,18 +314,21 @@ components:
         expected_count: {type: integer, format: int64, description: The sum of the next three counts.}
         published_count: {type: integer, format: int64}
         withheld_count: {type: integer, format: int64}
+        provisional_count: {type: integer, format: int64, description: The part of withheld_count that is not final.}
+        final: {type: boolean, description: "Every total is final, so the sums will not change."}
         pending_count: {type: integer, format: int64, description: Includes the period's future intervals.}
         included_count: {type: integer, format: int64, description: Summed over the published totals.}
         enrolled_count: {type: integer, format: int64, description: Summed over the published totals.}
         missing: {type: array, nullable: true, items: {$ref: "#/components/schemas/Gap"}, description: Null only with missing=false.}
     Gap:
       type: object
-      required: [neighborhood, start, end, status, reason]
+      required: [neighborhood, start, end, status, reason, final]
       properties:
         neighborhood: {type: string}
         start: {type: string, format: date-time}
         end: {type: string, format: date-time}
         status: {type: string, enum: [withheld, pending, unenrolled], description: unenrolled precedes the neighborhood's first interval or follows its last.}
+        final: {type: boolean, description: The gap will never be filled.}
         reason: {$ref: "#/components/schemas/Reason"}
     Neighborhood:
       type: object

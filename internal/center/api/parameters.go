@@ -14,7 +14,8 @@ import (
 )
 
 // rangeParameters are common to totals and roll-ups.
-var rangeParameters = append([]string{"from", "to", "time_zone", "format", "limit", "cursor"}, filterParameters...)
+var rangeParameters = append([]string{"from", "to", "time_zone", "provisional", "format", "limit", "cursor"},
+	filterParameters...)
 
 // checkParameterNames refuses a misspelled filter, which would select everything.
 func (c *call) checkParameterNames(allowed []string) error {

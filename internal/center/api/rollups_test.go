@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,6 +67,8 @@ func newRandomState(seed uint64) (state apitest.State, publishedWh int64) {
 			}
 			switch kind {
 			case 0:
+			case 4:
+				state.WithholdProvisionally(neighborhood.Number, interval, outcome.ReasonDropout)
 			case 1, 2:
 				state.Withhold(neighborhood.Number, interval, outcome.Reason(kind))
 			default:
@@ -86,11 +89,11 @@ func TestRollupsAccountForEveryTotal(t *testing.T) {
 			for _, groupBy := range []string{"neighborhood", "feeder", "substation", "fleet"} {
 				query := client.Query{
 					From: firstStart, Period: period, GroupBy: groupBy, TimeZone: "America/New_York",
-					PageSize: 2 * int(seed),
+					PageSize: 2 * int(seed), Provisional: seed == 1,
 				}
 				var sumWh int64
 				for _, rollup := range apitest.CollectRows(t, cluster.Client.ListRollups(t.Context(), query)) {
-					sumWh += checkRollup(t, &state, rollup)
+					sumWh += checkRollup(t, &state, rollup, query.Provisional)
 				}
 				checkEqual(t, fmt.Sprintf("sum of %+v", query), expectedWh, sumWh)
 			}
@@ -99,14 +102,14 @@ func TestRollupsAccountForEveryTotal(t *testing.T) {
 }
 
 // checkRollup recomputes actual one total at a time, and returns its sum.
-func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup) (sumWh int64) {
+func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup, withProvisional bool) (sumWh int64) {
 	type cell struct {
 		Neighborhood string
 		Interval     uint32
 	}
 	from, to := apitest.Timing.IntervalAt(actual.Start), apitest.Timing.IntervalAt(actual.End)
 	outcomes := map[cell]outcome.Outcome{}
-	for _, o := range state.Outcomes {
+	for _, o := range slices.Concat(state.Outcomes, state.Provisional) {
 		if from <= o.Interval && o.Interval < to {
 			outcomes[cell{state.Neighborhoods[o.Neighborhood].ID, o.Interval}] = o
 		}
@@ -127,12 +130,18 @@ func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup) (sumW
 			switch o := outcomes[key]; {
 			case actual.Neighborhood == "" && (isClosed || isElsewhere):
 			case key.Interval < n.FirstInterval || isClosed:
-				expectedGaps[key] = "unenrolled no_roster"
+				expectedGaps[key] = "unenrolled no_roster final"
 			case o.Status == outcome.Published:
 				sumWh, expected.PublishedWh, expected.PublishedCount = sumWh+o.TotalWh, &sumWh,
 					expected.PublishedCount+1
+			case o.IsProvisional && !withProvisional:
+				expectedGaps[key], expected.PendingCount = "pending below_floor", expected.PendingCount+1
+			case o.IsProvisional:
+				expectedGaps[key], expected.WithheldCount = "withheld dropout", expected.WithheldCount+1
+				expected.ProvisionalCount++
 			case o.Status == outcome.Withheld:
-				expectedGaps[key], expected.WithheldCount = "withheld "+o.Reason.String(), expected.WithheldCount+1
+				expectedGaps[key] = "withheld " + o.Reason.String() + " final"
+				expected.WithheldCount++
 			case apitest.Timing.CloseTime(key.Interval).After(state.Now):
 				expectedGaps[key], expected.PendingCount = "pending open", expected.PendingCount+1
 			default:
@@ -141,6 +150,7 @@ func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup) (sumW
 		}
 	}
 	expected.ExpectedCount = expected.PublishedCount + expected.WithheldCount + expected.PendingCount
+	expected.Final = expected.PendingCount == 0 && expected.ProvisionalCount == 0
 	expected.IncludedCount, expected.EnrolledCount = 19*expected.PublishedCount, 20*expected.PublishedCount
 	expected.CoveragePercent = float64(9500*expected.PublishedCount/expected.ExpectedCount) / 100
 	if len(expectedGaps) == 0 {
@@ -148,6 +158,9 @@ func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup) (sumW
 	}
 	for _, gap := range actual.Missing {
 		key, text := cell{gap.Neighborhood, apitest.Timing.IntervalAt(gap.Start)}, gap.Status+" "+gap.Reason
+		if gap.Final {
+			text += " final"
+		}
 		if actualGaps[cell{key.Neighborhood, key.Interval - 1}] == text {
 			t.Errorf("gap %+v is not merged with the previous one", gap)
 		}

@@ -49,7 +49,7 @@ func (s *server) scanByInterval(c *call, selected selection, visit visitor) erro
 			return err
 		}
 		for interval := from; interval < to; interval++ {
-			err := s.visitInterval(&selected, interval, tile[int(interval-from)*width:], columns, visit)
+			err := s.visitInterval(c, &selected, interval, tile[int(interval-from)*width:], columns, visit)
 			if err != nil {
 				return err
 			}
@@ -61,7 +61,7 @@ func (s *server) scanByInterval(c *call, selected selection, visit visitor) erro
 
 // visitInterval visits one interval of a tile. cells[columns[i]] belongs to span i.
 func (s *server) visitInterval(
-	selected *selection, interval uint32, cells []outcome.Outcome, columns []int, visit visitor,
+	c *call, selected *selection, interval uint32, cells []outcome.Outcome, columns []int, visit visitor,
 ) error {
 	for index := range selected.spans {
 		current, cell := &selected.spans[index], &cells[columns[index]]
@@ -71,12 +71,31 @@ func (s *server) visitInterval(
 		}
 		if cell.Status == outcome.Pending {
 			cell.Neighborhood, cell.Interval = current.neighborhood.Number, interval
-			cell.Reason, cell.EnrolledCount = s.Store.DescribePending(cell.Neighborhood, interval)
+			if err := s.describeUnsettled(c, cell); err != nil {
+				return err
+			}
 		}
 		if err := visit(current, cell); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// describeUnsettled completes the cell of an interval without an outcome. A client that does not
+// ask for provisional totals expects every withheld one to be signed, so it sees them as pending.
+func (s *server) describeUnsettled(c *call, cell *outcome.Outcome) error {
+	if c.withProvisional {
+		provisional, err := s.Store.ReadProvisional(cell.Neighborhood, cell.Interval)
+		if err != nil {
+			return err
+		}
+		if provisional != nil {
+			*cell = *provisional
+			return nil
+		}
+	}
+	cell.Reason, cell.EnrolledCount = s.Store.DescribePending(cell.Neighborhood, cell.Interval)
 	return nil
 }
 
@@ -112,12 +131,14 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 			Neighborhood: rowSpan.neighborhood.ID,
 			Name:         rowSpan.site.Name, Feeder: rowSpan.site.Feeder, Substation: rowSpan.site.Substation,
 			Interval: row.Interval, Start: s.timing.StartTime(row.Interval), End: s.timing.CloseTime(row.Interval),
-			Status: row.Status.String(), Reason: row.Reason.String(),
+			Status: row.Status.String(), Reason: row.Reason.String(), Final: row.IsFinal(),
 			IncludedCount: int(row.IncludedCount()), EnrolledCount: int(row.EnrolledCount),
 			CoveragePercent: outcome.ComputeCoveragePercent(int64(row.IncludedCount()), int64(row.EnrolledCount)),
 		}
 		if row.Status != outcome.Pending {
 			reportedCount, total.ReportedCount = int(row.ReportedCount), &reportedCount
+		}
+		if total.Final {
 			total.SettledAt = time.UnixMilli(row.SettledUnixMs).UTC()
 			total.Signature = hex.EncodeToString(row.Signature[:])
 		}

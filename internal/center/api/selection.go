@@ -29,6 +29,11 @@ func (s *server) parseSelection(c *call) (selected selection, err error) {
 	if selected.spans, err = selectSpans(s.Store.ListNeighborhoods(), c.parameters); err != nil {
 		return selected, err
 	}
+	provisional, err := c.parseChoice("provisional", "false", "true")
+	if err != nil {
+		return selected, err
+	}
+	c.withProvisional = provisional == "true"
 	openInterval := s.getOpenInterval()
 	if selected.from, selected.to, err = s.parseRange(c, openInterval); err != nil {
 		return selected, err

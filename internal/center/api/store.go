@@ -32,10 +32,12 @@ type Store interface {
 	// DescribePending returns the pending reason and the enrolled count of an
 	// interval that had no outcome a moment ago.
 	DescribePending(neighborhood, interval uint32) (reason outcome.Reason, enrolledCount uint32)
+	// ReadProvisional returns the provisional total of an interval, or nil.
+	ReadProvisional(neighborhood, interval uint32) (*outcome.Outcome, error)
 	// ListIncluded returns the meter IDs with which a published outcome was signed.
 	ListIncluded(neighborhood, interval uint32) ([]string, error)
 	// ListMissing returns the IDs of the enrolled meters that did not report for an
-	// outcome, or nil if they are unknown.
+	// outcome or a provisional total, or nil if they are unknown.
 	ListMissing(neighborhood, interval uint32) ([]string, error)
 
 	// GetFeedHead returns the position of the last stored outcome.

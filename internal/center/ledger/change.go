@@ -35,6 +35,9 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := u.putRosters(change.Rosters, findEarliestChange); err != nil {
 		return err
 	}
+	if err := applyEach(change.DismissedHolds, u.dismissHold); err != nil {
+		return err
+	}
 	if err := applyEach(change.RemovedFogNodes, u.removeFogNode); err != nil {
 		return err
 	}

@@ -70,6 +70,10 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Freeze.Fence); result == nil {
 			result = u.freezeInterval(group, kind.Freeze)
 		}
+	case *ledgerpb.Write_Count:
+		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Count.Fence); result == nil {
+			result = u.storeCount(group, kind.Count)
+		}
 	case *ledgerpb.Write_Withhold:
 		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Withhold.Fence); result == nil {
 			result = u.withholdInterval(group, kind.Withhold)

@@ -1,8 +1,8 @@
 package ledger
 
 // Invariant: an interval expires only when both the center's time and the meters have
-// passed its expiry. A leader freezes or withholds an interval only once meters have
-// reported it or stated that it has closed, so no server's clock expires anything.
+// passed its expiry. A meter reports an interval only after its own clock has closed it,
+// and nothing else advances PassedBefore, so no server's clock expires anything.
 
 import (
 	"iter"
@@ -16,6 +16,23 @@ import (
 // maxExpiryCount bounds the signatures that one command computes, to about 25 ms.
 const maxExpiryCount = 1024
 
+// minorityStep is the number of intervals by which one count of a minority of the meters
+// advances PassedBefore. It exceeds 1 so that PassedBefore catches up after an outage.
+const minorityStep = 2
+
+// advancePassed records that reportedCount of enrolledCount meters have reported interval.
+// A minority cannot move PassedBefore by a week at once, because one meter may share the
+// wrong clock of the servers.
+func (g *Group) advancePassed(interval uint32, reportedCount, enrolledCount int) {
+	passedBefore := interval + 1
+	if 2*reportedCount <= enrolledCount {
+		passedBefore = min(passedBefore, max(g.PassedBefore, g.State.SettledBefore)+minorityStep)
+	}
+	if reportedCount > 0 {
+		g.PassedBefore = max(g.PassedBefore, passedBefore)
+	}
+}
+
 // NeedsExpiry reports whether an Expire command at now would withhold an interval.
 func (s *State) NeedsExpiry(timing deployment.Timing, now time.Time) bool {
 	for group, overdueBefore := range s.findOverdueBounds(timing, now) {
@@ -28,17 +45,22 @@ func (s *State) NeedsExpiry(timing deployment.Timing, now time.Time) bool {
 
 // findOverdueBounds iterates over the groups, each with the interval below which all
 // are past their deadline and meters have passed through them: either its own, or
-// those of half of the neighborhoods.
+// those of half of the open neighborhoods.
 func (s *State) findOverdueBounds(timing deployment.Timing, now time.Time) iter.Seq2[*Group, uint32] {
 	var passed []uint32
 	for _, group := range s.Groups() {
-		passed = append(passed, group.PassedBefore)
+		if r := group.FindRoster(timing.IntervalAt(now)); r != nil && !r.IsClosing() {
+			passed = append(passed, group.PassedBefore)
+		}
 	}
-	slices.Sort(passed)
+	var medianPassed uint32
+	if slices.Sort(passed); len(passed) > 0 {
+		medianPassed = passed[len(passed)/2]
+	}
 	return func(yield func(*Group, uint32) bool) {
 		for _, group := range s.Groups() {
 			overdueBefore := timing.IntervalAt(now.Add(-s.ApplyMeshTiming(group, timing).Deadline))
-			if !yield(group, min(overdueBefore, max(group.PassedBefore, passed[len(passed)/2]))) {
+			if !yield(group, min(overdueBefore, max(group.PassedBefore, medianPassed))) {
 				return
 			}
 		}
@@ -54,8 +76,7 @@ func (u *update) expireOverdue() error {
 	return nil
 }
 
-// findExpired returns an unsettled interval that can no longer be published:
-// meters have evicted it, or it is past its deadline and no roster covers it.
+// findExpired returns an unsettled interval that meters have evicted.
 func (g *Group) findExpired(overdueBefore uint32) (interval uint32, found bool) {
 	first := g.State.SettledBefore
 	if len(g.Rosters) == 0 || first >= g.LimitToOpen(overdueBefore) {
@@ -65,6 +86,9 @@ func (g *Group) findExpired(overdueBefore uint32) (interval uint32, found bool) 
 		return first, true
 	}
 	for _, r := range g.Rosters {
+		if g.Format1 == nil {
+			break
+		}
 		for interval = max(r.ExpiryInterval, first); interval < g.LimitToOpen(overdueBefore) &&
 			g.FindRoster(interval) == r; interval++ {
 			if !g.State.IsSettled(interval) {
@@ -82,13 +106,28 @@ func (u *update) expireIntervals(group *Group, overdueBefore uint32) error {
 	}
 	group = group.clone()
 	for ; found && u.result.Count < maxExpiryCount; interval, found = group.findExpired(overdueBefore) {
-		frozen, err := ReadFrozen(u.tx, group.Number, interval)
-		if err != nil {
+		if err := u.storeExpired(group, interval); err != nil {
 			return err
 		}
-		u.storeWithheld(group, interval, outcome.ReasonExpired, frozen.Included, group.State.IsFrozen(interval))
 		u.result.Count++
 	}
 	u.storeGroup(group)
 	return nil
+}
+
+// storeExpired withholds interval for good. A total below the privacy floor keeps its reason.
+func (u *update) storeExpired(group *Group, interval uint32) error {
+	provisional, err := group.ReadProvisional(u.tx, interval)
+	if err != nil {
+		return err
+	}
+	if provisional != nil && provisional.Reason != outcome.ReasonNoRoster {
+		u.storeWithheld(group, interval, provisional.Reason, provisional.Slots, false)
+		return nil
+	}
+	frozen, err := ReadFrozen(u.tx, group.Number, interval)
+	if err == nil {
+		u.storeWithheld(group, interval, outcome.ReasonExpired, frozen.Included, group.State.IsFrozen(interval))
+	}
+	return err
 }

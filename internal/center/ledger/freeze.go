@@ -6,7 +6,6 @@ package ledger
 //     interval's close, by the center's time.
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -20,89 +19,103 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// proposal is what rpc.Freeze and rpc.Withhold have in common.
-type proposal interface {
-	GetInterval() uint32
-	GetEpoch() uint32
+// findClosedRoster returns the roster in force for an interval that has closed. It may have expired.
+func (u *update) findClosedRoster(group *Group, interval uint32) (*roster.Roster, *rpc.Result) {
+	switch current := group.FindRoster(interval); {
+	case current == nil || current.IsClosing():
+		return nil, Failf(rpc.Code_CODE_INVALID, "no roster is in force for interval %d", interval)
+	case !u.hasElapsed(interval, 0):
+		return nil, u.failTooEarly(interval, "close")
+	default:
+		return current, nil
+	}
 }
 
-// decideInterval makes the checks that Freeze and Withhold share, and calls decide
-// with the roster in force if the proposal is the one to decide its interval.
-func (u *update) decideInterval(
-	group *Group, request proposal, slots slotset.Set, decide func(*roster.Roster) *rpc.Result,
-) *rpc.Result {
-	interval := request.GetInterval()
-	switch current := group.FindRoster(interval); {
-	case group.State.IsDecided(interval):
-		return nil
-	case current == nil || current.IsClosing():
-		return Failf(rpc.Code_CODE_INVALID, "no roster is in force for interval %d", interval)
-	case !u.hasElapsed(interval, 0):
-		return u.failTooEarly(interval, "close")
-	case !current.Covers(interval):
-		u.storeWithheld(group, interval, outcome.ReasonExpired, nil, false)
-	case request.GetEpoch() != uint32(current.Epoch):
-		return Failf(rpc.Code_CODE_INVALID, "epoch is %d, expected %d for interval %d",
-			request.GetEpoch(), current.Epoch, interval)
-	default:
-		enrolled := group.FindEnrolled(current, interval)
-		for slot := range slots.All() {
-			if !enrolled.Contains(slot) {
-				return Failf(rpc.Code_CODE_INVALID, "slot %d is not enrolled for interval %d", slot, interval)
-			}
-		}
-		if failure := decide(current); failure != nil {
-			return failure
+// checkEnrolled fails unless slots, which belong to epoch, are enrolled in current for interval.
+func checkEnrolled(group *Group, current *roster.Roster, interval, epoch uint32, slots slotset.Set) *rpc.Result {
+	if epoch != uint32(current.Epoch) {
+		return Failf(rpc.Code_CODE_INVALID, "epoch is %d, expected %d for interval %d", epoch, current.Epoch, interval)
+	}
+	enrolled := group.FindEnrolled(current, interval)
+	for slot := range slots.All() {
+		if !enrolled.Contains(slot) {
+			return Failf(rpc.Code_CODE_INVALID, "slot %d is not enrolled for interval %d", slot, interval)
 		}
 	}
+	return nil
+}
+
+func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
+	interval, included := request.Interval, trimSlots(request.Included)
+	if group.State.IsDecided(interval) {
+		return nil
+	}
+	current, failure := u.findClosedRoster(group, interval)
+	if failure != nil {
+		return failure
+	}
+	if !current.Covers(interval) && u.Metadata.FormatVersion == 1 {
+		return u.withholdInterval(group, &rpc.Withhold{Interval: interval})
+	}
+	if failure := checkEnrolled(group, current, interval, request.Epoch, included); failure != nil {
+		return failure
+	}
+	includedCount, enrolledCount := included.Count(), group.FindEnrolled(current, interval).Count()
+	switch {
+	case !current.Covers(interval):
+		return Failf(rpc.Code_CODE_INVALID, "the roster expired before interval %d", interval)
+	case !current.Limits.Permit(includedCount, enrolledCount):
+		return Failf(rpc.Code_CODE_INVALID, "included has %d of %d enrolled meters, expected at least %d",
+			includedCount, enrolledCount, current.Limits.CountRequired(enrolledCount))
+	case slices.ContainsFunc(group.findKeylessSlots(current), included.Contains):
+		return Failf(rpc.Code_CODE_INVALID, "included has a slot without an epoch key")
+	case len(request.Aggregate) == 0:
+		return Failf(rpc.Code_CODE_INVALID, "aggregate is empty")
+	case includedCount < enrolledCount && !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).Cutoff):
+		return u.failTooEarly(interval, "cutoff")
+	}
+	group.State.Frozen = insertSorted(group.State.Frozen, interval)
+	group.latestFrozen = &rpc.Frozen{
+		Interval:      interval,
+		Epoch:         request.Epoch,
+		RosterVersion: group.findRosterVersion(interval),
+		Included:      included,
+		Aggregate:     request.Aggregate,
+	}
+	u.setMessage(makeKey(prefixFrozen, group.Number, interval), group.latestFrozen)
+	u.deleteCount(group, interval)
 	group.PassedBefore = max(group.PassedBefore, interval+1)
 	u.storeGroup(group)
 	return nil
 }
 
-func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
-	interval, included := request.Interval, slotset.Set(bytes.TrimRight(request.Included, "\x00"))
-	return u.decideInterval(group, request, included, func(current *roster.Roster) *rpc.Result {
-		switch includedCount, enrolledCount := included.Count(), group.FindEnrolled(current, interval).Count(); {
-		case !current.Limits.Permit(includedCount, enrolledCount):
-			return Failf(rpc.Code_CODE_INVALID, "included has %d of %d enrolled meters, expected at least %d",
-				includedCount, enrolledCount, current.Limits.CountRequired(enrolledCount))
-		case slices.ContainsFunc(group.findKeylessSlots(current), included.Contains):
-			return Failf(rpc.Code_CODE_INVALID, "included has a slot without an epoch key")
-		case len(request.Aggregate) == 0:
-			return Failf(rpc.Code_CODE_INVALID, "aggregate is empty")
-		case includedCount < enrolledCount && !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).Cutoff):
-			return u.failTooEarly(interval, "cutoff")
-		}
-		group.State.Frozen = insertSorted(group.State.Frozen, interval)
-		group.latestFrozen = &rpc.Frozen{
-			Interval:      interval,
-			Epoch:         request.Epoch,
-			RosterVersion: group.findRosterVersion(interval),
-			Included:      included,
-			Aggregate:     request.Aggregate,
-		}
-		u.setMessage(makeKey(prefixFrozen, group.Number, interval), group.latestFrozen)
-		return nil
-	})
-}
-
 func (u *update) withholdInterval(group *Group, request *rpc.Withhold) *rpc.Result {
-	interval, reported := request.Interval, slotset.Set(request.Reported)
-	return u.decideInterval(group, request, reported, func(current *roster.Roster) *rpc.Result {
-		reason := outcome.ReasonDropout
-		switch reportedCount, enrolledCount := reported.Count(), group.FindEnrolled(current, interval).Count(); {
-		case current.Limits.Permit(reportedCount, enrolledCount):
-			return Failf(rpc.Code_CODE_INVALID, "reported has %d of %d enrolled meters, which meets the limits",
-				reportedCount, enrolledCount)
-		case !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).WithholdDelay()):
-			return u.failTooEarly(interval, "withhold delay")
-		case reportedCount < current.Limits.MinIncluded:
-			reason = outcome.ReasonTooFewMeters
-		}
-		u.storeWithheld(group, interval, reason, reported, false)
+	interval, reported, reason := request.Interval, slotset.Set(request.Reported), outcome.ReasonDropout
+	if group.State.IsDecided(interval) {
 		return nil
-	})
+	}
+	current, failure := u.findClosedRoster(group, interval)
+	if failure != nil {
+		return failure
+	}
+	failure = checkEnrolled(group, current, interval, request.Epoch, reported)
+	switch reportedCount, enrolledCount := reported.Count(), group.FindEnrolled(current, interval).Count(); {
+	case !current.Covers(interval):
+		reason, reported = outcome.ReasonExpired, nil
+	case failure != nil:
+		return failure
+	case current.Limits.Permit(reportedCount, enrolledCount):
+		return Failf(rpc.Code_CODE_INVALID, "reported has %d of %d enrolled meters, which meets the limits",
+			reportedCount, enrolledCount)
+	case !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).WithholdDelay()):
+		return u.failTooEarly(interval, "withhold delay")
+	case reportedCount < current.Limits.MinIncluded:
+		reason = outcome.ReasonTooFewMeters
+	}
+	u.storeWithheld(group, interval, reason, reported, false)
+	group.PassedBefore = max(group.PassedBefore, interval+1)
+	u.storeGroup(group)
+	return nil
 }
 
 // hasElapsed reports whether delay may have passed since the close of interval on

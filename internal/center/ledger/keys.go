@@ -18,6 +18,7 @@ const (
 	prefixFrozen    = 0x14 // neighborhood, interval: rpc.Frozen
 	prefixGroup     = 0x15 // neighborhood: ledgerpb.Group
 	prefixMesh      = 0x16 // mesh: ledgerpb.Mesh
+	prefixCount     = 0x18 // neighborhood, interval: ledgerpb.Count
 	prefixRoster    = 0x20 // neighborhood, epoch: the epoch's latest signed roster
 	prefixSignature = 0x21 // neighborhood, version: the signature of that roster
 	prefixNextKey   = 0x22 // neighborhood, slot: the signed epoch key last uploaded for a next epoch

@@ -39,6 +39,7 @@ func (u *update) storeOutcome(group *Group, interval uint32, record []byte) {
 	if group.State.IsFrozen(interval) {
 		u.deleteKey(makeKey(prefixFrozen, group.Number, interval))
 	}
+	u.deleteCount(group, interval)
 	group.markSettled(interval)
 }
 

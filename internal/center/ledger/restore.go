@@ -9,6 +9,7 @@ package ledger
 //   - No token of the backup is valid, because any may have been revoked since.
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -118,13 +119,33 @@ func (u *update) holdIntervals(group *Group, end uint32) {
 		return
 	}
 	u.result.Count += int(heldCount)
-	group.HeldCount, group.HeldBefore = group.HeldCount+heldCount, end
+	group.HeldCount, group.HeldBefore, group.IsHoldDismissed = group.HeldCount+heldCount, end, false
 	frozenCount := countBelow(group.State.Frozen, end)
 	for _, interval := range group.State.Frozen[:frozenCount] {
 		u.deleteKey(makeKey(prefixFrozen, group.Number, interval))
 	}
 	group.State.Frozen = group.State.Frozen[frozenCount:]
+	for _, interval := range slices.Clone(group.ListProvisional(end)) {
+		u.deleteCount(group, interval)
+	}
 	group.advanceWatermark(end)
+}
+
+// HasOpenHold reports whether g has held intervals that an operator has yet to import or dismiss.
+func (g *Group) HasOpenHold() bool { return g.HeldCount > 0 && !g.IsHoldDismissed }
+
+// dismissHold signs nothing, because the previous center may have published any held interval.
+func (u *update) dismissHold(neighborhood uint32) error {
+	group := u.GetGroup(neighborhood)
+	if group == nil {
+		return Rejectf("dismissed_holds: neighborhood %d does not exist", neighborhood)
+	}
+	if group.HasOpenHold() {
+		group = group.clone()
+		group.IsHoldDismissed = true
+		u.storeGroup(group)
+	}
+	return nil
 }
 
 // raiseCounters moves the counters of group above those of the previous center.

@@ -55,6 +55,7 @@ func TestScripts(t *testing.T) {
 
 func runScript(t *testing.T, body string) {
 	s := &script{Center: centertest.NewProvisionedCenter(centertest.NewSpec(0, scriptMeterCount))}
+	s.entryCount = len(s.Log)
 	for line := range strings.Lines(body) {
 		command, expected, hasExpected := strings.Cut(strings.TrimSpace(line), " => ")
 		fields := strings.Fields(command)
@@ -117,9 +118,10 @@ func dumpState(c *centertest.Center) []string {
 type script struct {
 	*centertest.Center
 	// arguments holds those of the current line that have not been read.
-	arguments map[string]string
-	backup    *keyvaluetest.MemoryStore
-	exported  []service.ExportedOutcome
+	arguments  map[string]string
+	backup     *keyvaluetest.MemoryStore
+	exported   []service.ExportedOutcome
+	entryCount int
 }
 
 func (s *script) takeText(key, defaultValue string) string {
@@ -173,6 +175,17 @@ func (s *script) runCommand(name string) string {
 		return fmt.Sprint(epochs)
 	case "outcome":
 		return s.formatOutcome(s.takeNumber("interval", 0))
+	case "overdue":
+		timing := s.Deployment.Timing
+		if count, oldest := s.GetGroup(0).CountOverdue(timing.IntervalAt(s.Now.Add(-timing.Deadline))); count > 0 {
+			return fmt.Sprintf("%d from %d", count, oldest)
+		}
+		return "0"
+	case "entries":
+		// The number of log entries since the start of the script, or the previous such command.
+		count := len(s.Log) - s.entryCount
+		s.entryCount = len(s.Log)
+		return fmt.Sprint(count)
 	case "expire":
 		isNeeded := s.Ledger().GetState().NeedsExpiry(s.Deployment.Timing, s.Now)
 		command := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
@@ -283,6 +296,8 @@ func (s *script) buildOperation(name string, leader uint32, fence uint64) proto.
 		return &rpc.Lead{Mesh: s.GetGroup(0).Mesh, Fence: fence, Members: s.ListMembers(s.takeList("members", "")...)}
 	case "freeze":
 		return &rpc.Freeze{Fence: fence, Interval: interval, Epoch: epoch, Included: slots, Aggregate: []byte("opaque")}
+	case "count":
+		return &rpc.Count{Fence: fence, Interval: interval, Epoch: epoch, Reported: slots}
 	case "withhold":
 		return &rpc.Withhold{Fence: fence, Interval: interval, Epoch: epoch, Reported: slots}
 	case "get-frozen":
@@ -300,6 +315,9 @@ func (s *script) formatOutcome(interval uint32) string {
 	explained := schemetest.Must(s.Explain(s.Store, "n0", interval, s.Now))
 	if record := schemetest.Must(ledger.ReadRecord(s.Store, 0, interval)); record != nil {
 		schemetest.Must(record, record.Verify(s.Deployment, "n0"))
+	}
+	if explained.Status == outcome.Withheld.String() && !explained.Final {
+		return "withheld " + explained.Reason + ", not final"
 	}
 	if explained.Reason != "" {
 		return explained.Status + " " + explained.Reason

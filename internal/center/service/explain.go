@@ -18,22 +18,23 @@ const repairRemedy = "Repair the missing meters, and retire those that will not 
 
 // remedies says what an operator can do about each reason.
 var remedies = map[outcome.Reason]string{
-	outcome.ReasonTooFewMeters: "The outcome is final. Repair the missing meters, or merge the " +
-		"neighborhood with another.",
-	outcome.ReasonDropout: "The outcome is final. " + repairRemedy,
+	outcome.ReasonTooFewMeters: "Repair the missing meters, or merge the neighborhood with another.",
+	outcome.ReasonDropout:      repairRemedy,
+	outcome.ReasonBelowFloor:   belowFloorRemedy,
 	outcome.ReasonUndecodable: "The outcome is final. Faulty meters are quarantined automatically. If it recurs " +
 		"without any, check recent changes of meter firmware.",
 	outcome.ReasonDataLost: "The outcome is final. Later intervals are not affected.",
 	outcome.ReasonExpired:  "The outcome is final. If the roster has expired, apply a new one.",
-	outcome.ReasonCollecting: "If the deadline has passed, check the meter link of the fog nodes: without it they " +
-		"wait instead of withholding.",
+	outcome.ReasonCollecting: "If the deadline has passed, check the meter link of the fog nodes, and that they " +
+		"reach the center.",
 	outcome.ReasonRecovering: "If the deadline has passed, check the meter link of the fog nodes, and the meters " +
 		"of the committee.",
-	outcome.ReasonNoLeader: "Start a replica, and check that it reaches the center.",
+	outcome.ReasonNoLeader:   "Start a replica, and check that it reaches the center.",
+	outcome.ReasonNoMajority: "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
 	outcome.ReasonNoRoster: "Propose a roster (fogsum roster renew), have the enrollment authority sign " +
 		"it, and apply it.",
 	outcome.ReasonRestoreHold: "Import the signed outcomes from an export of the previous center (fogsum backup " +
-		"import). Without one the intervals stay pending.",
+		"import). Without one the intervals stay pending, and fogsum backup dismiss ends the finding.",
 }
 
 // DescribePending returns why an interval without an outcome is pending, and its
@@ -54,16 +55,25 @@ func (s *Service) DescribePending(neighborhood, interval uint32, now time.Time) 
 func (s *Service) findPendingReason(
 	state *ledger.State, group *ledger.Group, interval uint32, now time.Time,
 ) outcome.Reason {
+	timing := state.ApplyMeshTiming(group, s.config.Deployment.Timing)
 	switch r := group.FindRoster(interval); {
 	case interval >= group.FirstInterval && interval < group.HeldBefore:
 		return outcome.ReasonRestoreHold
 	case r == nil || r.IsClosing() || !r.Covers(interval):
 		return outcome.ReasonNoRoster
+	case interval >= timing.IntervalAt(now) && !group.State.IsDecided(interval):
+		return outcome.ReasonOpen
+	case group.IsProvisional(interval):
+		return outcome.ReasonBelowFloor
+	}
+	// A minority of the replicas usually publishes too, so it is the reason only of an overdue total.
+	isOverdue := now.After(timing.CloseTime(interval).Add(timing.Deadline))
+	switch memberCount := len(s.listLiveMembers(state, group.Mesh)); {
+	case isOverdue && memberCount > 0 && 2*memberCount <= len(group.Replicas):
+		return outcome.ReasonNoMajority
 	case group.State.IsDecided(interval):
 		return outcome.ReasonRecovering
-	case interval >= s.config.Deployment.Timing.IntervalAt(now):
-		return outcome.ReasonOpen
-	case len(s.listLiveMembers(state, group.Mesh)) == 0:
+	case memberCount == 0:
 		return outcome.ReasonNoLeader
 	default:
 		return outcome.ReasonCollecting
@@ -99,7 +109,7 @@ func (s *Service) Explain(
 	if err != nil {
 		return nil, err
 	}
-	record, err := ledger.ReadRecord(reader, group.Number, interval)
+	record, err := s.ReadTotal(reader, group.Number, interval, now)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +125,7 @@ func (s *Service) Explain(
 	response := &rpc.ExplainResponse{
 		Status: record.Status.String(), Reason: record.Reason.String(), Remedy: remedies[record.Reason],
 		TotalWh: record.TotalWh, EnrolledCount: record.EnrolledCount, ReportedCount: record.ReportedCount,
+		Final: record.IsFinal(), SettledUnixMs: record.SettledUnixMs,
 		State: group.State, Mesh: s.describeMesh(state, group.Mesh),
 		Quarantine: s.findCurrentDiagnosis(group, now).describeQuarantine(group.Id),
 	}
@@ -135,6 +146,12 @@ func (s *Service) Explain(
 		response.FaultyHolderIds = listHolderIDs(r, record.FaultyHolders)
 	}
 	response.Detail = strings.TrimSpace(record.Reason.Description() + " " + describeCause(state, group, record, r))
+	if record.IsProvisional {
+		response.Detail += " " + s.describeProvisional(interval)
+		if record.Reason != outcome.ReasonNoRoster {
+			response.Remedy = belowFloorRemedy
+		}
+	}
 	return response, nil
 }
 

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"time"
+
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -10,9 +12,9 @@ import (
 func GetRemedy(reason outcome.Reason) string { return remedies[reason] }
 
 // ListMissing returns the IDs of the enrolled meters that did not report for an
-// outcome, or nil if they are unknown.
-func (s *Service) ListMissing(reader keyvalue.Reader, neighborhood, interval uint32) ([]string, error) {
-	record, err := ledger.ReadRecord(reader, neighborhood, interval)
+// outcome or a provisional total, or nil if they are unknown.
+func (s *Service) ListMissing(reader keyvalue.Reader, neighborhood, interval uint32, now time.Time) ([]string, error) {
+	record, err := s.ReadTotal(reader, neighborhood, interval, now)
 	if err != nil || record == nil || !hasReportedSlots(record) {
 		return nil, err
 	}

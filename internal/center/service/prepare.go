@@ -44,7 +44,7 @@ func (s *Service) IsBehind(node uint32, request *rpc.ExchangeRequest) bool {
 }
 
 // Prepare returns the log entry for the registration and the writes of a request
-// from the authenticated fog node, or nil if it has neither. It decrypts each
+// from the authenticated fog node, or nil if it changes nothing. It decrypts each
 // Publish. now is this node's wall clock.
 func (s *Service) Prepare(
 	reader keyvalue.Reader, node uint32, request *rpc.ExchangeRequest, now time.Time,
@@ -85,13 +85,29 @@ func (s *Service) Prepare(
 			})
 		}
 	}
-	if request.Incarnation != 0 && len(exchange.Writes) == 0 {
-		return nil, nil
+	if isRedundant, err := isExchangeRedundant(reader, state, exchange); isRedundant || err != nil {
+		return nil, err
 	}
 	if err := s.runEach(len(computations), func(index int) error { return computations[index]() }); err != nil {
 		return nil, err
 	}
 	return ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}, now), nil
+}
+
+// isExchangeRedundant reports whether exchange needs no log entry: it is no registration,
+// and each write repeats a count, as a new leader does for up to a week of intervals.
+func isExchangeRedundant(reader keyvalue.Reader, state *ledger.State, exchange *ledgerpb.Exchange) (bool, error) {
+	caller := &rpc.Member{Node: exchange.Node, Incarnation: exchange.Incarnation}
+	for _, write := range exchange.Writes {
+		if write.GetCount() == nil {
+			return false, nil
+		}
+		isRedundant, err := state.IsCountRedundant(reader, caller, write.Neighborhood, write.GetCount())
+		if !isRedundant {
+			return false, err
+		}
+	}
+	return exchange.Incarnation != 0, nil
 }
 
 func validateRegistration(request *rpc.ExchangeRequest) error {
@@ -134,6 +150,8 @@ func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
 		write.Kind = &ledgerpb.Write_Lead{Lead: kind.Lead}
 	case *rpc.Operation_Freeze:
 		write.Kind = &ledgerpb.Write_Freeze{Freeze: kind.Freeze}
+	case *rpc.Operation_Count:
+		write.Kind = &ledgerpb.Write_Count{Count: kind.Count}
 	case *rpc.Operation_Withhold:
 		write.Kind = &ledgerpb.Write_Withhold{Withhold: kind.Withhold}
 	case *rpc.Operation_SetDiagnosis:

@@ -58,7 +58,7 @@ func (s *Service) Respond(
 	var requestedRosters []*roster.Roster
 	for index, operation := range request.Operations {
 		var result *rpc.Result
-		if isRead(operation) {
+		if isRead(operation) || applied == nil { // Without an entry, each write is a redundant Count.
 			result = authorizeRead(state, node, operation, &configBytes)
 		} else {
 			result, writeResults = writeResults[0], writeResults[1:]

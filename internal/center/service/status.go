@@ -31,6 +31,7 @@ var findingRemedies = map[string]string{
 	"degraded_group":     "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
 	"slow_mesh":          "Enable multicast, raise the rate or the deadline (fogsum mesh set), or move a neighborhood.",
 	"fog_node_down":      "Start the node, and check that it reaches the center.",
+	"below_floor":        belowFloorRemedy,
 	"withheld":           "Run fogsum explain for the interval.",
 	"clock_skew":         "Repair the node's time synchronization.",
 	"overdue":            "Run fogsum explain for the oldest interval.",
@@ -80,7 +81,8 @@ func (s *Service) GetStatus(
 	}
 	for number, group := range state.Groups() {
 		// A closed neighborhood needs no attention once all its intervals have outcomes.
-		if closing := group.GetClosingInterval(); closing != 0 && group.CountUnsettled(closing)+group.HeldCount == 0 {
+		closing := group.GetClosingInterval()
+		if closing != 0 && group.CountUnsettled(closing) == 0 && !group.HasOpenHold() {
 			continue
 		}
 		b.response.NeighborhoodCount++
@@ -90,7 +92,11 @@ func (s *Service) GetStatus(
 		if finding := s.findCurrentDiagnosis(group, now).describeQuarantine(group.Id); finding != nil {
 			b.appendFinding(finding)
 		}
-		b.checkRoster(group, b.checkMeters(group, recentRecords[number]))
+		records, err := b.checkProvisional(reader, group, recentRecords[number])
+		if err != nil {
+			return nil, err
+		}
+		b.checkRoster(group, b.checkMeters(group, records))
 	}
 	b.checkMeshes()
 	b.checkClocks()
@@ -162,7 +168,7 @@ func (b *statusBuilder) checkMeshes() {
 	}
 }
 
-// checkWithheld reports a withheld total for two intervals after it was settled.
+// checkWithheld reports a final withheld total for two intervals after it was settled.
 func (b *statusBuilder) checkWithheld(group *ledger.Group) {
 	last := group.LastWithheld
 	if last == nil || b.now.Sub(time.UnixMilli(last.SettledUnixMs)) > 2*b.config.Deployment.Timing.Interval {
@@ -177,8 +183,7 @@ func (b *statusBuilder) checkWithheld(group *ledger.Group) {
 
 func (b *statusBuilder) checkProgress(group *ledger.Group) {
 	timing := b.state.ApplyMeshTiming(group, b.config.Deployment.Timing)
-	if count := group.CountUnsettled(timing.IntervalAt(b.now.Add(-timing.Deadline))); count > 0 {
-		oldest := group.State.SettledBefore
+	if count, oldest := group.CountOverdue(timing.IntervalAt(b.now.Add(-timing.Deadline))); count > 0 {
 		b.response.OverdueCount += uint64(count)
 		reason := b.findPendingReason(b.state, group, oldest, b.now)
 		b.appendFinding(&rpc.Finding{
@@ -188,7 +193,7 @@ func (b *statusBuilder) checkProgress(group *ledger.Group) {
 				count, b.formatStart(oldest), reason),
 		})
 	}
-	if group.HeldCount > 0 {
+	if group.HasOpenHold() {
 		b.addFinding("restore_hold", group, nil, "Intervals before %s without an outcome: %d.",
 			b.formatStart(group.HeldBefore), group.HeldCount)
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
@@ -53,8 +54,8 @@ func (c *Client) WriteStatus(ctx context.Context, output io.Writer, status *rpc.
 	fmt.Fprintf(output, "Neighborhoods:  %d with all replicas, %d degraded, %d without service\n",
 		status.CompleteGroupCount, status.ActiveGroupCount-status.CompleteGroupCount,
 		status.NeighborhoodCount-status.ActiveGroupCount)
-	fmt.Fprintf(output, "Totals:         %d published, %d withheld, %d overdue\n",
-		status.PublishedCount, status.WithheldCount, status.OverdueCount)
+	fmt.Fprintf(output, "Totals:         %d published, %d withheld, %d overdue, %d withheld provisionally\n",
+		status.PublishedCount, status.WithheldCount, status.OverdueCount, status.ProvisionalCount)
 	fmt.Fprintf(output, "Silent meters:  %d\n", status.SilentMeterCount)
 	for _, kind := range slices.Sorted(maps.Keys(status.FindingCounts)) {
 		if count := status.FindingCounts[kind]; count > 0 {
@@ -95,6 +96,11 @@ func (c *Client) WriteExplanation(output io.Writer, interval uint32, explanation
 		writeField(output, "Status:", fmt.Sprintf("%s, %d Wh", explanation.Status, explanation.TotalWh))
 	} else {
 		writeField(output, "Status:", fmt.Sprintf("%s (%s)", explanation.Status, explanation.Reason))
+	}
+	if explanation.Final {
+		writeField(output, "Final:", "since "+time.UnixMilli(explanation.SettledUnixMs).UTC().Format(time.RFC3339))
+	} else {
+		writeField(output, "Final:", "no")
 	}
 	writeField(output, "Detail:", explanation.Detail)
 	writeField(output, "Missing:", formatMeterIDs(explanation.MissingMeterIds))

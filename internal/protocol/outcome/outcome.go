@@ -9,6 +9,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 )
 
@@ -18,12 +19,15 @@ const storageVersion = 1
 const EncodedSize = 3 + 4 + 4 + 8 + 8 + sha256.Size + ed25519.SignatureSize
 
 // Outcome is a published or withheld total. It contains no pointer. The API
-// also describes a pending interval with an Outcome, which is never stored.
+// also describes a pending or provisional total with an Outcome, which is never stored.
 type Outcome struct {
 	Neighborhood, Interval uint32
 	Status                 Status
 	Reason                 Reason
-	// ReportedCount is the size of the frozen set, or zero if there was none.
+	// IsProvisional marks a withheld total that may still be published. It has no
+	// signature, and its Reason may also be ReasonNoRoster.
+	IsProvisional bool
+	// ReportedCount is the size of the frozen set, or else of the leader's last count.
 	ReportedCount, EnrolledCount uint32
 	// TotalWh and IncludedHash are zero unless the total is published.
 	TotalWh      int64
@@ -42,11 +46,16 @@ func (o *Outcome) IncludedCount() uint32 {
 	return o.ReportedCount
 }
 
+// IsFinal reports whether o is signed, and will never change.
+func (o *Outcome) IsFinal() bool { return o.Status != Pending && !o.IsProvisional }
+
 // Validate returns an error unless o is final and consistent.
 func (o *Outcome) Validate() error {
 	switch {
 	case o.Status != Published && o.Status != Withheld:
 		return fmt.Errorf("status is %s, expected published or withheld", o.Status)
+	case o.IsProvisional:
+		return errors.New("the total is provisional, expected a final one")
 	case int(o.Reason) >= len(reasons) || o.Reason.Status() != o.Status:
 		return fmt.Errorf("reason %q does not apply to status %s", o.Reason, o.Status)
 	case o.Status == Withheld && o.TotalWh != 0:

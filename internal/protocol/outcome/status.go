@@ -9,7 +9,7 @@ import (
 // are stored and signed, so they never change.
 type Status uint8
 
-// Published and Withheld are final. Pending is the absence of an outcome.
+// Pending is the absence of an outcome. Withheld is final unless Outcome.IsProvisional.
 const (
 	Pending Status = iota
 	Published
@@ -56,6 +56,9 @@ const (
 	ReasonNoLeader
 	ReasonNoRoster
 	ReasonRestoreHold
+	// ReasonBelowFloor describes a provisional total to a client that expects Withheld to be final.
+	ReasonBelowFloor
+	ReasonNoMajority
 )
 
 var reasons = []struct {
@@ -82,6 +85,10 @@ var reasons = []struct {
 	ReasonRestoreHold: {
 		Pending, "restore_hold", "The center was restored from a backup, and may have settled the interval before.",
 	},
+	ReasonBelowFloor: {
+		Pending, "below_floor", "Too few meters have reported so far. The total is published if enough of them return.",
+	},
+	ReasonNoMajority: {Pending, "no_majority", "Fewer than a majority of the neighborhood's fog replicas are serving."},
 }
 
 // String returns the name that the API uses, which is empty for ReasonNone.
@@ -92,7 +99,7 @@ func (r Reason) String() string {
 	return reasons[r].name
 }
 
-// Status returns the only status that r can accompany.
+// Status returns the status that r accompanies, except in a provisional total.
 func (r Reason) Status() Status { return reasons[r].status }
 
 // Description returns one sentence that explains r to a user.

@@ -42,9 +42,11 @@ type ApplyRequest struct {
 	// Applied after fog_nodes and before neighborhoods.
 	Meshes []*Mesh `protobuf:"bytes,8,rep,name=meshes,proto3" json:"meshes,omitempty"`
 	// Applied after neighborhoods.
-	SiteChanges   []*SiteChange `protobuf:"bytes,30,rep,name=site_changes,json=siteChanges,proto3" json:"site_changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SiteChanges []*SiteChange `protobuf:"bytes,30,rep,name=site_changes,json=siteChanges,proto3" json:"site_changes,omitempty"`
+	// The numbers of neighborhoods whose restore_hold finding ends. The intervals stay held.
+	DismissedHolds []uint32 `protobuf:"varint,50,rep,packed,name=dismissed_holds,json=dismissedHolds,proto3" json:"dismissed_holds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ApplyRequest) Reset() {
@@ -129,6 +131,13 @@ func (x *ApplyRequest) GetMeshes() []*Mesh {
 func (x *ApplyRequest) GetSiteChanges() []*SiteChange {
 	if x != nil {
 		return x.SiteChanges
+	}
+	return nil
+}
+
+func (x *ApplyRequest) GetDismissedHolds() []uint32 {
+	if x != nil {
+		return x.DismissedHolds
 	}
 	return nil
 }
@@ -1703,7 +1712,9 @@ type GetStatusResponse struct {
 	UnpreparedEpochCount uint32 `protobuf:"varint,12,opt,name=unprepared_epoch_count,json=unpreparedEpochCount,proto3" json:"unprepared_epoch_count,omitempty"`
 	PublishedCount       uint64 `protobuf:"varint,13,opt,name=published_count,json=publishedCount,proto3" json:"published_count,omitempty"`
 	WithheldCount        uint64 `protobuf:"varint,14,opt,name=withheld_count,json=withheldCount,proto3" json:"withheld_count,omitempty"`
-	// Intervals that are past their deadline and have no outcome.
+	// Totals that are withheld and may still be published. withheld_count omits them.
+	ProvisionalCount uint64 `protobuf:"varint,50,opt,name=provisional_count,json=provisionalCount,proto3" json:"provisional_count,omitempty"`
+	// Intervals that are past their deadline, have no outcome and are not provisional.
 	OverdueCount uint64 `protobuf:"varint,15,opt,name=overdue_count,json=overdueCount,proto3" json:"overdue_count,omitempty"`
 	// The sum of the meters in all silent_meters findings.
 	SilentMeterCount uint32 `protobuf:"varint,18,opt,name=silent_meter_count,json=silentMeterCount,proto3" json:"silent_meter_count,omitempty"`
@@ -1858,6 +1869,13 @@ func (x *GetStatusResponse) GetWithheldCount() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetProvisionalCount() uint64 {
+	if x != nil {
+		return x.ProvisionalCount
+	}
+	return 0
+}
+
 func (x *GetStatusResponse) GetOverdueCount() uint64 {
 	if x != nil {
 		return x.OverdueCount
@@ -1972,11 +1990,11 @@ type Finding struct {
 	Detail         string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// What the operator can do.
 	Remedy string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
-	// For silent_meters, quarantined_meters and faulty_holders.
+	// For below_floor, silent_meters, quarantined_meters and faulty_holders.
 	MeterIds []string `protobuf:"bytes,5,rep,name=meter_ids,json=meterIds,proto3" json:"meter_ids,omitempty"`
 	// Replaces neighborhood_id in a finding about a mesh or a node, as in "mesh north" or "fog-3".
 	Subject string `protobuf:"bytes,10,opt,name=subject,proto3" json:"subject,omitempty"`
-	// For overdue and withheld: the reason of the HTTP API.
+	// For overdue, below_floor and withheld: the reason of the HTTP API.
 	Reason        string `protobuf:"bytes,30,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2131,7 +2149,11 @@ type ExplainResponse struct {
 	State           *GroupState `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
 	Mesh            *MeshStatus `protobuf:"bytes,20,opt,name=mesh,proto3" json:"mesh,omitempty"`
 	// The meters that are quarantined now, if any.
-	Quarantine    *Finding `protobuf:"bytes,40,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	Quarantine *Finding `protobuf:"bytes,40,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	// True if the status is signed and will never change.
+	Final bool `protobuf:"varint,50,opt,name=final,proto3" json:"final,omitempty"`
+	// The time at which it became final, or zero.
+	SettledUnixMs int64 `protobuf:"varint,51,opt,name=settled_unix_ms,json=settledUnixMs,proto3" json:"settled_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2248,6 +2270,20 @@ func (x *ExplainResponse) GetQuarantine() *Finding {
 		return x.Quarantine
 	}
 	return nil
+}
+
+func (x *ExplainResponse) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *ExplainResponse) GetSettledUnixMs() int64 {
+	if x != nil {
+		return x.SettledUnixMs
+	}
+	return 0
 }
 
 type FindMeterRequest struct {
@@ -2430,7 +2466,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\x87\x03\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\xb0\x03\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
@@ -2439,7 +2475,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x06 \x03(\v2\x10.fogsum.v1.TokenR\x06tokens\x12.\n" +
 	"\x13revoked_token_names\x18\a \x03(\tR\x11revokedTokenNames\x12'\n" +
 	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshes\x128\n" +
-	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChangesJ\x04\b\x04\x10\x05\"\xa3\x01\n" +
+	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12'\n" +
+	"\x0fdismissed_holds\x182 \x03(\rR\x0edismissedHoldsJ\x04\b\x04\x10\x05\"\xa3\x01\n" +
 	"\n" +
 	"SiteChange\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
@@ -2533,7 +2570,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x16ImportOutcomesResponse\x12*\n" +
 	"\x11new_outcome_count\x18\x01 \x01(\rR\x0fnewOutcomeCount\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xc6\a\n" +
+	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xf3\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -2551,7 +2588,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x14complete_group_count\x18\v \x01(\rR\x12completeGroupCount\x124\n" +
 	"\x16unprepared_epoch_count\x18\f \x01(\rR\x14unpreparedEpochCount\x12'\n" +
 	"\x0fpublished_count\x18\r \x01(\x04R\x0epublishedCount\x12%\n" +
-	"\x0ewithheld_count\x18\x0e \x01(\x04R\rwithheldCount\x12#\n" +
+	"\x0ewithheld_count\x18\x0e \x01(\x04R\rwithheldCount\x12+\n" +
+	"\x11provisional_count\x182 \x01(\x04R\x10provisionalCount\x12#\n" +
 	"\roverdue_count\x18\x0f \x01(\x04R\foverdueCount\x12,\n" +
 	"\x12silent_meter_count\x18\x12 \x01(\rR\x10silentMeterCount\x12*\n" +
 	"\x11center_key_serial\x18# \x01(\rR\x0fcenterKeySerial\x12V\n" +
@@ -2581,7 +2619,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06reason\x18\x1e \x01(\tR\x06reason\"U\n" +
 	"\x0eExplainRequest\x12'\n" +
 	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x1a\n" +
-	"\binterval\x18\x02 \x01(\rR\binterval\"\xbe\x03\n" +
+	"\binterval\x18\x02 \x01(\rR\binterval\"\xfc\x03\n" +
 	"\x0fExplainResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\tR\x06status\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -2597,7 +2635,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x04mesh\x18\x14 \x01(\v2\x15.fogsum.v1.MeshStatusR\x04mesh\x122\n" +
 	"\n" +
 	"quarantine\x18( \x01(\v2\x12.fogsum.v1.FindingR\n" +
-	"quarantine\"-\n" +
+	"quarantine\x12\x14\n" +
+	"\x05final\x182 \x01(\bR\x05final\x12&\n" +
+	"\x0fsettled_unix_ms\x183 \x01(\x03R\rsettledUnixMs\"-\n" +
 	"\x10FindMeterRequest\x12\x19\n" +
 	"\bmeter_id\x18\x01 \x01(\tR\ameterId\"\xab\x01\n" +
 	"\x11FindMeterResponse\x12=\n" +

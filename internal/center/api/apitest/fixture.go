@@ -75,12 +75,26 @@ func (s *State) Withhold(neighborhood, interval uint32, reason outcome.Reason) {
 	})
 }
 
-// settle also advances the clock to the interval's cutoff.
-func (s *State) settle(o outcome.Outcome) {
-	settledAt := Timing.CloseTime(o.Interval).Add(Timing.Cutoff)
-	if settledAt.After(s.Now) {
-		s.Now = settledAt
+// WithholdProvisionally adds a provisional total for which half of the meters have reported.
+func (s *State) WithholdProvisionally(neighborhood, interval uint32, reason outcome.Reason) {
+	s.advanceClock(interval)
+	s.Provisional = append(slices.Clip(s.Provisional), outcome.Outcome{
+		Neighborhood: neighborhood, Interval: interval, Status: outcome.Withheld, Reason: reason, IsProvisional: true,
+		ReportedCount: s.EnrolledCount / 2, EnrolledCount: s.EnrolledCount,
+	})
+}
+
+// advanceClock raises Now to the cutoff of interval, which it returns.
+func (s *State) advanceClock(interval uint32) time.Time {
+	cutoff := Timing.CloseTime(interval).Add(Timing.Cutoff)
+	if cutoff.After(s.Now) {
+		s.Now = cutoff
 	}
+	return cutoff
+}
+
+func (s *State) settle(o outcome.Outcome) {
+	settledAt := s.advanceClock(o.Interval)
 	o.EnrolledCount, o.SettledUnixMs = s.EnrolledCount, settledAt.UnixMilli()
 	Signer.Sign(&o, s.Neighborhoods[o.Neighborhood].ID, slices.Values(ListMeterIDs(&o)))
 	s.Outcomes = append(s.Outcomes, o)

@@ -25,6 +25,8 @@ type State struct {
 	// Outcomes are in commit order.
 	Outcomes []outcome.Outcome
 	History  uint64
+	// Provisional totals are ignored once their interval has an outcome.
+	Provisional []outcome.Outcome
 	// EnrolledCount and PendingReason describe every closed, pending interval.
 	EnrolledCount uint32
 	PendingReason outcome.Reason
@@ -103,12 +105,30 @@ func (s *Store) ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func
 }
 
 // DescribePending implements api.Store.
-func (s *Store) DescribePending(_, interval uint32) (outcome.Reason, uint32) {
+func (s *Store) DescribePending(neighborhood, interval uint32) (outcome.Reason, uint32) {
 	state := s.GetState()
+	if state.findProvisional(neighborhood, interval) != nil {
+		return outcome.ReasonBelowFloor, state.EnrolledCount
+	}
 	if interval >= Timing.IntervalAt(state.Now) {
 		return outcome.ReasonOpen, state.EnrolledCount
 	}
 	return state.PendingReason, state.EnrolledCount
+}
+
+// ReadProvisional implements api.Store.
+func (s *Store) ReadProvisional(neighborhood, interval uint32) (*outcome.Outcome, error) {
+	state := s.GetState()
+	return state.findProvisional(neighborhood, interval), nil
+}
+
+func (s *State) findProvisional(neighborhood, interval uint32) *outcome.Outcome {
+	for index, provisional := range s.Provisional {
+		if provisional.Neighborhood == neighborhood && provisional.Interval == interval {
+			return &s.Provisional[index]
+		}
+	}
+	return nil
 }
 
 // ListIncluded implements api.Store.
@@ -121,6 +141,10 @@ func (s *Store) ListIncluded(neighborhood, interval uint32) (meterIDs []string, 
 
 // ListMissing implements api.Store.
 func (s *Store) ListMissing(neighborhood, interval uint32) (meterIDs []string, err error) {
+	state := s.GetState()
+	if o := state.findProvisional(neighborhood, interval); o != nil {
+		meterIDs = formatMeterIDs(neighborhood, o.ReportedCount, o.EnrolledCount)
+	}
 	err = s.ScanOutcomes([]uint32{neighborhood}, interval, interval+1, func(o *outcome.Outcome) {
 		meterIDs = formatMeterIDs(neighborhood, o.ReportedCount, o.EnrolledCount)
 	})

@@ -53,6 +53,7 @@ var totalColumns = []column[client.Total]{
 	{"coverage_percent", cellNumber, func(b []byte, t *client.Total) []byte {
 		return appendPercent(b, t.CoveragePercent)
 	}},
+	{"final", cellToken, func(b []byte, t *client.Total) []byte { return strconv.AppendBool(b, t.Final) }},
 }
 
 var rollupColumns = []column[client.Rollup]{
@@ -96,6 +97,10 @@ var rollupColumns = []column[client.Rollup]{
 	{"coverage_percent", cellNumber, func(b []byte, r *client.Rollup) []byte {
 		return appendPercent(b, r.CoveragePercent)
 	}},
+	{"provisional_count", cellNumber, func(b []byte, r *client.Rollup) []byte {
+		return appendInteger(b, &r.ProvisionalCount)
+	}},
+	{"final", cellToken, func(b []byte, r *client.Rollup) []byte { return strconv.AppendBool(b, r.Final) }},
 }
 
 // maxGapsInTable keeps a row of the table short. The other formats list every gap.
@@ -104,9 +109,9 @@ const maxGapsInTable = 2
 // A table has fewer columns, so that it fits a terminal.
 var (
 	totalTableColumns = selectColumns(totalColumns, "name", "feeder", "interval_start", "status", "reason",
-		"total_wh", "included_count", "enrolled_count", "coverage_percent")
+		"total_wh", "included_count", "enrolled_count", "coverage_percent", "final")
 	rollupTableColumns = append(selectColumns(rollupColumns, "name", "feeder", "substation", "period_start",
-		"published_wh", "coverage_percent", "expected_count", "withheld_count", "pending_count"),
+		"published_wh", "coverage_percent", "expected_count", "withheld_count", "pending_count", "final"),
 		column[client.Rollup]{"missing", cellText, func(b []byte, r *client.Rollup) []byte {
 			return appendGaps(b, r.Missing, maxGapsInTable)
 		}})
@@ -148,6 +153,9 @@ func appendGaps(dst []byte, gaps []client.Gap, limit int) []byte {
 		}
 		dst = fmt.Appendf(dst, "%s %s/%s %s (%s)",
 			gap.Neighborhood, appendTime(nil, gap.Start), appendTime(nil, gap.End), gap.Status, gap.Reason)
+		if gap.Status == client.StatusWithheld && !gap.Final {
+			dst = append(dst, " provisionally"...)
+		}
 	}
 	return dst
 }

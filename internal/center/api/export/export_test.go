@@ -132,10 +132,10 @@ func TestCSVKeepsNamesAsText(t *testing.T) {
 
 func TestTableShowsMissingAsDash(t *testing.T) {
 	checkText(t, "table", `
-NEIGHBORHOOD  FEEDER  INTERVAL_START        STATUS     REASON     TOTAL_WH  INCLUDED  ENROLLED  COVERAGE%
-n1            f0      2027-01-04T00:00:00Z  published  -                 0        19        20      95.00
-n1            f0      2027-01-04T00:15:00Z  withheld   dropout           -         0        20       0.00
-n1            f0      2027-01-04T00:30:00Z  pending    no_leader         -         0        20       0.00`,
+NEIGHBORHOOD  FEEDER  INTERVAL_START        STATUS     REASON     TOTAL_WH  INCLUDED  ENROLLED  COVERAGE%  FINAL
+n1            f0      2027-01-04T00:00:00Z  published  -                 0        19        20      95.00  true
+n1            f0      2027-01-04T00:15:00Z  withheld   dropout           -         0        20       0.00  true
+n1            f0      2027-01-04T00:30:00Z  pending    no_leader         -         0        20       0.00  false`,
 		exportTotals(t, startSample(t), "table", client.Query{
 			Neighborhoods: []string{"n1"}, To: firstStart.Add(45 * time.Minute),
 		}))

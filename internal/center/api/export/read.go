@@ -45,7 +45,7 @@ func readTotals(path, formatName string, visit totalVisitor) error {
 }
 
 // unsignedColumns are not needed for verification, so a file may lack them.
-var unsignedColumns = []string{"feeder", "settled_at", "name", "substation", "coverage_percent"}
+var unsignedColumns = []string{"feeder", "settled_at", "name", "substation", "coverage_percent", "final"}
 
 func readCSV(file *os.File, visit totalVisitor) error {
 	var columns []table.Column

@@ -259,6 +259,7 @@ type Write struct {
 	//	*Write_Withhold
 	//	*Write_Settle
 	//	*Write_Lead
+	//	*Write_Count
 	//	*Write_SetDiagnosis
 	//	*Write_StoreEpochKey
 	Kind          isWrite_Kind `protobuf_oneof:"kind"`
@@ -346,6 +347,15 @@ func (x *Write) GetLead() *rpc.Lead {
 	return nil
 }
 
+func (x *Write) GetCount() *rpc.Count {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_Count); ok {
+			return x.Count
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetSetDiagnosis() *rpc.SetDiagnosis {
 	if x != nil {
 		if x, ok := x.Kind.(*Write_SetDiagnosis); ok {
@@ -384,6 +394,10 @@ type Write_Lead struct {
 	Lead *rpc.Lead `protobuf:"bytes,8,opt,name=lead,proto3,oneof"`
 }
 
+type Write_Count struct {
+	Count *rpc.Count `protobuf:"bytes,9,opt,name=count,proto3,oneof"`
+}
+
 type Write_SetDiagnosis struct {
 	SetDiagnosis *rpc.SetDiagnosis `protobuf:"bytes,20,opt,name=set_diagnosis,json=setDiagnosis,proto3,oneof"`
 }
@@ -400,6 +414,8 @@ func (*Write_Withhold) isWrite_Kind() {}
 func (*Write_Settle) isWrite_Kind() {}
 
 func (*Write_Lead) isWrite_Kind() {}
+
+func (*Write_Count) isWrite_Kind() {}
 
 func (*Write_SetDiagnosis) isWrite_Kind() {}
 
@@ -1010,8 +1026,7 @@ type Group struct {
 	// As in NeighborhoodStatus, or empty if the replicas have never changed.
 	ReplicaSince []uint32 `protobuf:"varint,13,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
 	Mesh         uint32   `protobuf:"varint,14,opt,name=mesh,proto3" json:"mesh,omitempty"`
-	// Meters have passed through the intervals below: a leader has frozen or withheld
-	// the last of them.
+	// Meters have passed through the intervals below, as their authenticated reports show.
 	PassedBefore uint32 `protobuf:"varint,15,opt,name=passed_before,json=passedBefore,proto3" json:"passed_before,omitempty"`
 	// Those of the mesh, as route_version lists them.
 	Replicas []uint32            `protobuf:"varint,16,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
@@ -1019,9 +1034,13 @@ type Group struct {
 	// As in NeighborhoodStatus, or empty if the site has never changed.
 	SiteChanges []*rpc.SiteChange `protobuf:"bytes,30,rep,name=site_changes,json=siteChanges,proto3" json:"site_changes,omitempty"`
 	// The outcome that was withheld last, in commit order.
-	LastWithheld  *Withheld `protobuf:"bytes,31,opt,name=last_withheld,json=lastWithheld,proto3" json:"last_withheld,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastWithheld *Withheld `protobuf:"bytes,31,opt,name=last_withheld,json=lastWithheld,proto3" json:"last_withheld,omitempty"`
+	// Ascending: the intervals that have a Count.
+	Provisional []uint32 `protobuf:"varint,32,rep,packed,name=provisional,proto3" json:"provisional,omitempty"`
+	// An operator has stated that no export has the held intervals. A restore that holds more clears it.
+	IsHoldDismissed bool `protobuf:"varint,33,opt,name=is_hold_dismissed,json=isHoldDismissed,proto3" json:"is_hold_dismissed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -1187,6 +1206,73 @@ func (x *Group) GetLastWithheld() *Withheld {
 	return nil
 }
 
+func (x *Group) GetProvisional() []uint32 {
+	if x != nil {
+		return x.Provisional
+	}
+	return nil
+}
+
+func (x *Group) GetIsHoldDismissed() bool {
+	if x != nil {
+		return x.IsHoldDismissed
+	}
+	return false
+}
+
+// Count is the leader's latest count of an interval, while that is below the privacy floor.
+type Count struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Reported      []byte                 `protobuf:"bytes,2,opt,name=reported,proto3" json:"reported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Count) Reset() {
+	*x = Count{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Count) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Count) ProtoMessage() {}
+
+func (x *Count) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Count.ProtoReflect.Descriptor instead.
+func (*Count) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Count) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Count) GetReported() []byte {
+	if x != nil {
+		return x.Reported
+	}
+	return nil
+}
+
 type Withheld struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Interval      uint32                 `protobuf:"varint,1,opt,name=interval,proto3" json:"interval,omitempty"`
@@ -1198,7 +1284,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1296,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1309,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Withheld) GetInterval() uint32 {
@@ -1259,7 +1345,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1357,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1370,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RosterVersion) GetEpoch() uint32 {
@@ -1329,7 +1415,7 @@ type OutcomeDetail struct {
 
 func (x *OutcomeDetail) Reset() {
 	*x = OutcomeDetail{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1427,7 @@ func (x *OutcomeDetail) String() string {
 func (*OutcomeDetail) ProtoMessage() {}
 
 func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1440,7 @@ func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDetail.ProtoReflect.Descriptor instead.
 func (*OutcomeDetail) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OutcomeDetail) GetEpoch() uint32 {
@@ -1433,13 +1519,14 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1f\n" +
 	"\vsigning_key\x18\x05 \x01(\fR\n" +
 	"signingKey\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\xf8\x02\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\"\xa2\x03\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12+\n" +
 	"\x06freeze\x18\x05 \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x121\n" +
 	"\bwithhold\x18\x06 \x01(\v2\x13.fogsum.v1.WithholdH\x00R\bwithhold\x122\n" +
 	"\x06settle\x18\a \x01(\v2\x18.fogsum.ledger.v1.SettleH\x00R\x06settle\x12%\n" +
-	"\x04lead\x18\b \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
+	"\x04lead\x18\b \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12(\n" +
+	"\x05count\x18\t \x01(\v2\x10.fogsum.v1.CountH\x00R\x05count\x12>\n" +
 	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12B\n" +
 	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKeyB\x06\n" +
 	"\x04kindJ\x04\b\x02\x10\x05\"i\n" +
@@ -1491,7 +1578,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"definition\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x120\n" +
-	"\x14contention_window_ms\x18\x04 \x01(\rR\x12contentionWindowMs\"\xfa\x05\n" +
+	"\x14contention_window_ms\x18\x04 \x01(\rR\x12contentionWindowMs\"\xc8\x06\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1514,7 +1601,12 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\breplicas\x18\x10 \x03(\rR\breplicas\x12>\n" +
 	"\aformat1\x18\x11 \x01(\v2$.fogsum.ledger.v1.Format1.GroupStateR\aformat1\x128\n" +
 	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12?\n" +
-	"\rlast_withheld\x18\x1f \x01(\v2\x1a.fogsum.ledger.v1.WithheldR\flastWithheld\"f\n" +
+	"\rlast_withheld\x18\x1f \x01(\v2\x1a.fogsum.ledger.v1.WithheldR\flastWithheld\x12 \n" +
+	"\vprovisional\x18  \x03(\rR\vprovisional\x12*\n" +
+	"\x11is_hold_dismissed\x18! \x01(\bR\x0fisHoldDismissed\"9\n" +
+	"\x05Count\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
+	"\breported\x18\x02 \x01(\fR\breported\"f\n" +
 	"\bWithheld\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12&\n" +
@@ -1546,7 +1638,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Command)(nil),            // 0: fogsum.ledger.v1.Command
 	(*Exchange)(nil),           // 1: fogsum.ledger.v1.Exchange
@@ -1560,21 +1652,23 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*FogNode)(nil),            // 9: fogsum.ledger.v1.FogNode
 	(*Mesh)(nil),               // 10: fogsum.ledger.v1.Mesh
 	(*Group)(nil),              // 11: fogsum.ledger.v1.Group
-	(*Withheld)(nil),           // 12: fogsum.ledger.v1.Withheld
-	(*RosterVersion)(nil),      // 13: fogsum.ledger.v1.RosterVersion
-	(*OutcomeDetail)(nil),      // 14: fogsum.ledger.v1.OutcomeDetail
-	(*rpc.Freeze)(nil),         // 15: fogsum.v1.Freeze
-	(*rpc.Withhold)(nil),       // 16: fogsum.v1.Withhold
-	(*rpc.Lead)(nil),           // 17: fogsum.v1.Lead
-	(*rpc.SetDiagnosis)(nil),   // 18: fogsum.v1.SetDiagnosis
-	(*rpc.StoreEpochKey)(nil),  // 19: fogsum.v1.StoreEpochKey
-	(*Format1_Clock)(nil),      // 20: fogsum.ledger.v1.Format1.Clock
-	(*rpc.FogNode)(nil),        // 21: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),           // 22: fogsum.v1.Mesh
-	(*rpc.Member)(nil),         // 23: fogsum.v1.Member
-	(*rpc.GroupState)(nil),     // 24: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil), // 25: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),     // 26: fogsum.v1.SiteChange
+	(*Count)(nil),              // 12: fogsum.ledger.v1.Count
+	(*Withheld)(nil),           // 13: fogsum.ledger.v1.Withheld
+	(*RosterVersion)(nil),      // 14: fogsum.ledger.v1.RosterVersion
+	(*OutcomeDetail)(nil),      // 15: fogsum.ledger.v1.OutcomeDetail
+	(*rpc.Freeze)(nil),         // 16: fogsum.v1.Freeze
+	(*rpc.Withhold)(nil),       // 17: fogsum.v1.Withhold
+	(*rpc.Lead)(nil),           // 18: fogsum.v1.Lead
+	(*rpc.Count)(nil),          // 19: fogsum.v1.Count
+	(*rpc.SetDiagnosis)(nil),   // 20: fogsum.v1.SetDiagnosis
+	(*rpc.StoreEpochKey)(nil),  // 21: fogsum.v1.StoreEpochKey
+	(*Format1_Clock)(nil),      // 22: fogsum.ledger.v1.Format1.Clock
+	(*rpc.FogNode)(nil),        // 23: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),           // 24: fogsum.v1.Mesh
+	(*rpc.Member)(nil),         // 25: fogsum.v1.Member
+	(*rpc.GroupState)(nil),     // 26: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil), // 27: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),     // 28: fogsum.v1.SiteChange
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	1,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -1583,27 +1677,28 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	6,  // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
 	5,  // 4: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
 	2,  // 5: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
-	15, // 6: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
-	16, // 7: fogsum.ledger.v1.Write.withhold:type_name -> fogsum.v1.Withhold
+	16, // 6: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
+	17, // 7: fogsum.ledger.v1.Write.withhold:type_name -> fogsum.v1.Withhold
 	3,  // 8: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
-	17, // 9: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
-	18, // 10: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	19, // 11: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	7,  // 12: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	20, // 13: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	21, // 14: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	22, // 15: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	23, // 16: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	24, // 17: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	13, // 18: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	25, // 19: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	26, // 20: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	12, // 21: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 9: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
+	19, // 10: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
+	20, // 11: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	21, // 12: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	7,  // 13: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	22, // 14: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	23, // 15: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	24, // 16: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	25, // 17: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	26, // 18: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	14, // 19: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	27, // 20: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	28, // 21: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	13, // 22: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -1624,6 +1719,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Write_Withhold)(nil),
 		(*Write_Settle)(nil),
 		(*Write_Lead)(nil),
+		(*Write_Count)(nil),
 		(*Write_SetDiagnosis)(nil),
 		(*Write_StoreEpochKey)(nil),
 	}
@@ -1634,7 +1730,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,126 @@
+package ledger
+
+// A total is provisional while the leader's latest count is below the privacy floor.
+// It is not an outcome: it has no signature and no feed entry, and a later count or
+// freeze replaces it. See journal/provisional-outcomes.md.
+//
+// Invariant: Group.Provisional lists exactly the intervals that have a count record,
+// and none of them is frozen or settled.
+
+import (
+	"bytes"
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// IsProvisional reports whether the total of interval is withheld, and may still be published.
+func (g *Group) IsProvisional(interval uint32) bool { return containsSorted(g.Provisional, interval) }
+
+// ListProvisional returns the provisional intervals below end, ascending.
+func (g *Group) ListProvisional(end uint32) []uint32 {
+	return g.Provisional[:countBelow(g.Provisional, g.LimitToOpen(end))]
+}
+
+// CountOverdue returns the number of intervals below end that are neither settled nor
+// provisional, and the oldest of them.
+func (g *Group) CountOverdue(end uint32) (count, oldest uint32) {
+	count = g.CountUnsettled(end) - uint32(len(g.ListProvisional(end)))
+	oldest = g.State.SettledBefore
+	for count > 0 && (g.IsProvisional(oldest) || g.State.IsSettled(oldest)) {
+		oldest++
+	}
+	return count, oldest
+}
+
+// ReadProvisional returns the provisional total of interval, or nil. Its reason follows
+// from the current roster, which a renewal may have extended since the count.
+func (g *Group) ReadProvisional(reader keyvalue.Reader, interval uint32) (*Record, error) {
+	r := g.FindRoster(interval)
+	if !g.IsProvisional(interval) || r == nil || r.IsClosing() {
+		return nil, nil
+	}
+	var count ledgerpb.Count
+	if found, err := readMessage(reader, makeKey(prefixCount, g.Number, interval), &count); !found {
+		return nil, err
+	}
+	record := &Record{Epoch: uint32(r.Epoch), RosterVersion: g.findRosterVersion(interval), Outcome: outcome.Outcome{
+		Neighborhood: g.Number, Interval: interval, Status: outcome.Withheld, IsProvisional: true,
+		EnrolledCount: uint32(g.FindEnrolled(r, interval).Count()),
+	}}
+	if count.Epoch == record.Epoch {
+		record.Slots = count.Reported
+	}
+	switch record.ReportedCount = uint32(record.Slots.Count()); {
+	case !r.Covers(interval):
+		record.Reason = outcome.ReasonNoRoster
+	case int(record.ReportedCount) < r.Limits.MinIncluded:
+		record.Reason = outcome.ReasonTooFewMeters
+	default:
+		record.Reason = outcome.ReasonDropout
+	}
+	return record, nil
+}
+
+// IsCountRedundant reports whether request, from caller, would succeed and change nothing.
+func (s *State) IsCountRedundant(
+	reader keyvalue.Reader, caller *rpc.Member, neighborhood uint32, request *rpc.Count,
+) (bool, error) {
+	group := s.GetAssignedGroup(caller.Node, neighborhood)
+	if group == nil || checkFence(s.GetMesh(group.Mesh), caller, request.Fence) != nil {
+		return false, nil
+	}
+	if group.State.IsDecided(request.Interval) {
+		return true, nil
+	}
+	stored, err := group.ReadProvisional(reader, request.Interval)
+	return stored != nil && bytes.Equal(stored.Slots, trimSlots(request.Reported)) &&
+		(stored.Epoch == request.Epoch || stored.Reason == outcome.ReasonNoRoster), err
+}
+
+func (u *update) storeCount(group *Group, request *rpc.Count) *rpc.Result {
+	interval, reported := request.Interval, trimSlots(request.Reported)
+	if group.State.IsDecided(interval) {
+		return nil
+	}
+	current, failure := u.findClosedRoster(group, interval)
+	if failure != nil {
+		return failure
+	}
+	if !current.Covers(interval) {
+		reported = nil
+	} else if failure := checkEnrolled(group, current, interval, request.Epoch, reported); failure != nil {
+		return failure
+	}
+	if !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).Cutoff) {
+		return u.failTooEarly(interval, "cutoff")
+	}
+	enrolledCount := group.FindEnrolled(current, interval).Count()
+	if current.Limits.Permit(reported.Count(), enrolledCount) {
+		u.deleteCount(group, interval)
+	} else {
+		if !group.IsProvisional(interval) {
+			group.Provisional = insertSorted(group.Provisional, interval)
+		}
+		u.setMessage(makeKey(prefixCount, group.Number, interval),
+			&ledgerpb.Count{Epoch: uint32(current.Epoch), Reported: reported})
+	}
+	group.advancePassed(interval, reported.Count(), enrolledCount)
+	u.storeGroup(group)
+	return nil
+}
+
+// deleteCount ends the provisional state of interval, if it has one. The caller stores group.
+func (u *update) deleteCount(group *Group, interval uint32) {
+	if index, found := slices.BinarySearch(group.Provisional, interval); found {
+		group.Provisional = slices.Delete(group.Provisional, index, index+1)
+		u.deleteKey(makeKey(prefixCount, group.Number, interval))
+	}
+}
+
+// trimSlots returns the shortest encoding of a set.
+func trimSlots(encoded []byte) slotset.Set { return bytes.TrimRight(encoded, "\x00") }

@@ -1,0 +1,83 @@
+package service
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// belowFloorRemedy is the remedy of a provisional total that has a roster.
+const belowFloorRemedy = "The total is published by itself if enough meters return with their readings. " + repairRemedy
+
+// ReadProvisional returns the provisional total of a neighborhood's interval, or nil. It
+// ignores the count of an interval that is open at now, which wrong clocks have left behind.
+func (s *Service) ReadProvisional(
+	reader keyvalue.Reader, neighborhood, interval uint32, now time.Time,
+) (*ledger.Record, error) {
+	group := s.ledger.GetState().GetGroup(neighborhood)
+	if group == nil || interval >= s.config.Deployment.Timing.IntervalAt(now) {
+		return nil, nil
+	}
+	return group.ReadProvisional(reader, interval)
+}
+
+// ReadTotal returns the outcome of a neighborhood's interval, or else its provisional total, or nil.
+func (s *Service) ReadTotal(
+	reader keyvalue.Reader, neighborhood, interval uint32, now time.Time,
+) (*ledger.Record, error) {
+	// An outcome replaces a count atomically, so reading in this order finds one of them.
+	if record, err := s.ReadProvisional(reader, neighborhood, interval, now); record != nil || err != nil {
+		return record, err
+	}
+	return ledger.ReadRecord(reader, neighborhood, interval)
+}
+
+// describeProvisional returns what Explain adds to the detail of a provisional total.
+func (s *Service) describeProvisional(interval uint32) string {
+	return fmt.Sprintf("This is not final: the total can be published until %s.",
+		formatTime(s.config.Deployment.Timing.CloseTime(interval+deployment.RetainedIntervals)))
+}
+
+// checkProvisional counts the provisional totals of group, and names the missing meters of the
+// latest for two intervals after its deadline. It returns records, which is ascending, merged
+// with the recent provisional totals.
+func (b *statusBuilder) checkProvisional(
+	reader keyvalue.Reader, group *ledger.Group, records []*ledger.Record,
+) ([]*ledger.Record, error) {
+	timing := b.state.ApplyMeshTiming(group, b.config.Deployment.Timing)
+	openInterval := timing.IntervalAt(b.now)
+	intervals := group.ListProvisional(openInterval)
+	b.response.ProvisionalCount += uint64(len(intervals))
+	var latest *ledger.Record
+	for _, interval := range intervals[max(len(intervals)-recentIntervalCount, 0):] {
+		if interval+recentIntervalCount+1 < openInterval {
+			continue
+		}
+		record, err := group.ReadProvisional(reader, interval)
+		if err != nil {
+			return nil, err
+		}
+		if record != nil && hasReportedSlots(record) &&
+			!slices.ContainsFunc(records, func(other *ledger.Record) bool { return other.Interval == interval }) {
+			records, latest = append(records, record), record
+		}
+	}
+	if latest != nil && b.now.Sub(timing.CloseTime(latest.Interval)) <= timing.Deadline+2*timing.Interval {
+		r := group.FindEpoch(latest.Epoch)
+		b.appendFinding(&rpc.Finding{
+			Kind: outcome.ReasonBelowFloor.String(), NeighborhoodId: group.Id, Reason: latest.Reason.String(),
+			MeterIds: ledger.ListMeterIDs(r, findMissingSlots(r, latest)),
+			Detail: fmt.Sprintf("Totals withheld provisionally: %d. At %s, %s",
+				len(intervals), b.formatStart(latest.Interval), describeCounts(latest, r)),
+		})
+	}
+	slices.SortFunc(records, func(a, b *ledger.Record) int { return cmp.Compare(a.Interval, b.Interval) })
+	return records, nil
+}
