@@ -2,7 +2,8 @@ package transport
 
 import (
 	"context"
-	"fmt"
+	"crypto/tls"
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -41,24 +42,26 @@ type clientCredentials struct {
 	credentials.TransportCredentials
 	source   *pki.Credentials
 	expected pki.Identity
+	backoff  *rejectionBackoff
 }
 
 func (c clientCredentials) ClientHandshake(
 	ctx context.Context, _ string, connection net.Conn,
 ) (net.Conn, credentials.AuthInfo, error) {
 	start := time.Now()
-	// In TLS 1.3 the server rejects a certificate after the client's handshake has
-	// ended, and the client often sees only a closed connection.
-	if expiry := c.source.Expiry(); start.After(expiry) {
-		return nil, nil, fmt.Errorf("the local certificate expired at %s and the clock shows %s: "+
-			"renew it with `fogsum certificate rotate`", expiry.Format(time.RFC3339), start.UTC().Format(time.RFC3339))
-	}
 	secured, info, err := credentials.NewTLS(c.source.NewClientConfig(c.expected)).
 		ClientHandshake(ctx, c.expected.ServerName(), connection)
-	if socket, ok := connection.(syscall.Conn); ok && err == nil {
+	if err != nil {
+		if errors.As(err, new(*tls.CertificateVerificationError)) {
+			c.backoff.recordRejection(time.Now(), err)
+		}
+		return nil, nil, err
+	}
+	c.backoff.recordRejection(time.Now(), errUnconfirmed)
+	if socket, ok := connection.(syscall.Conn); ok {
 		err = setStallTimeout(socket, getStallTimeout(time.Since(start))) // the handshake took one round trip
 	}
-	return secured, info, err
+	return &confirmingConn{Conn: secured, backoff: c.backoff}, info, err
 }
 
 func (c clientCredentials) Clone() credentials.TransportCredentials { return c }

@@ -15,6 +15,7 @@ const attemptInterval = 1500 * time.Millisecond
 type dialer struct {
 	dialTCP func(ctx context.Context, address string) (net.Conn, error)
 	address string
+	backoff *rejectionBackoff
 	// resolved is the IP address of the latest connection.
 	resolved atomic.Pointer[net.TCPAddr]
 }
@@ -23,6 +24,9 @@ type dialer struct {
 // result, so neither the round trip nor name resolution has to fit a timeout.
 // Repeated attempts use the resolved address, which needs no DNS server.
 func (d *dialer) dial(ctx context.Context, _ string) (net.Conn, error) {
+	if err := d.backoff.checkAttempt(time.Now()); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connections := make(chan net.Conn)

@@ -105,9 +105,10 @@ func newClient(
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files: %w", err)
 	}
+	rejections := &rejectionBackoff{source: source}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithContextDialer((&dialer{dialTCP: h.Dial, address: address}).dial),
-		grpc.WithTransportCredentials(clientCredentials{credentials.NewTLS(nil), source, expected}),
+		grpc.WithContextDialer((&dialer{dialTCP: h.Dial, address: address, backoff: rejections}).dial),
+		grpc.WithTransportCredentials(clientCredentials{credentials.NewTLS(nil), source, expected, rejections}),
 		grpc.WithDefaultCallOptions(
 			grpc.MaxCallRecvMsgSize(MaxMessageSize),
 			grpc.MaxCallSendMsgSize(MaxMessageSize)),
