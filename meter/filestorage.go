@@ -5,13 +5,10 @@ package meter
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"fogsum.example/fogsum/internal/platform/filelock"
 )
@@ -28,56 +25,41 @@ const (
 // file. With a single file, no partial loss can keep the private key and
 // drop the record of what was sent under it.
 type FileStorage struct {
-	directory *os.File // holds the exclusive lock
+	directory stateDirectory
 	content   MemoryStorage
 	// file is nil until the first commit to a new storage.
-	file   *os.File
+	file   durableFile
 	logEnd logPosition
 }
 
 // OpenFileStorage opens the storage in directory, which must exist, and locks
-// it against other processes until Close.
+// it against other processes until Close. It writes the state file anew.
 func OpenFileStorage(directory string) (*FileStorage, error) {
 	handle, err := filelock.LockDirectory(directory)
 	if err != nil {
 		return nil, fmt.Errorf("open state directory: %w", err)
 	}
-	storage := &FileStorage{directory: handle}
+	storage := &FileStorage{directory: lockedDirectory{handle}}
 	if err := storage.loadFile(); err != nil {
 		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), storage.Close())
 	}
 	return storage, nil
 }
 
-func (s *FileStorage) loadFile() (err error) {
-	s.file, err = os.OpenFile(filepath.Join(s.directory.Name(), stateFileName), os.O_RDWR|unix.O_DSYNC, 0)
+func (s *FileStorage) loadFile() error {
+	data, err := s.directory.readFile(stateFileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	data, err := io.ReadAll(s.file)
-	if err == nil {
-		s.logEnd, err = decodeStateFile(data, &s.content)
-	}
-	if err != nil {
+	if err := decodeStateFile(data, &s.content); err != nil {
 		return err
 	}
-	// A previous process may have died before its write or rename was durable. What
-	// it wrote must be durable before this process sends it.
-	return errors.Join(s.file.Sync(), s.directory.Sync())
-}
-
-// readStateFile leaves content empty if directory has no state file.
-func readStateFile(directory string, content *MemoryStorage) error {
-	data, err := os.ReadFile(filepath.Join(directory, stateFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	_, err = decodeStateFile(data, content)
-	return err
+	// The last commit of a previous process may be in the page cache only. If its sync
+	// failed, another sync would succeed without writing it. The meter would then send
+	// a share response, forget it at a power failure, and answer a second time.
+	return s.replaceFile(&s.content)
 }
 
 // ReadPublicKey is LoadPublicKey for the FileStorage in directory. It takes no
@@ -93,7 +75,11 @@ func ReadEnrollmentRecord(directory string) (EnrollmentRecord, error) {
 
 func readUnlocked[T any](directory string, load func(Storage) (T, error)) (value T, err error) {
 	var content MemoryStorage
-	if err := readStateFile(directory, &content); err != nil {
+	data, err := os.ReadFile(filepath.Join(directory, stateFileName))
+	if err == nil {
+		err = decodeStateFile(data, &content)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return value, fmt.Errorf("state directory %s: %w", directory, err)
 	}
 	return load(&content)
@@ -106,7 +92,7 @@ func (s *FileStorage) Get(key uint64) []byte { return s.content.Get(key) }
 func (s *FileStorage) List(first, last uint64) []uint64 { return s.content.List(first, last) }
 
 // Commit implements Storage. After an error the file's content is unknown, so
-// the storage closes itself and must be opened again.
+// the storage closes itself and must be opened again. Reads still return the earlier content.
 func (s *FileStorage) Commit(changes ...Entry) error {
 	if s.directory == nil {
 		return fs.ErrClosed
@@ -114,7 +100,10 @@ func (s *FileStorage) Commit(changes ...Entry) error {
 	next := MemoryStorage{entries: slices.Clone(s.content.entries)}
 	next.applyChanges(changes)
 	if err := s.writeChanges(changes, &next); err != nil {
-		return errors.Join(err, s.Close())
+		confirmed := s.content
+		err = errors.Join(err, s.Close())
+		s.content = confirmed
+		return err
 	}
 	s.content = next
 	return nil
@@ -123,26 +112,30 @@ func (s *FileStorage) Commit(changes ...Entry) error {
 func (s *FileStorage) writeChanges(changes []Entry, content *MemoryStorage) error {
 	data, offset := s.logEnd.encodeCommit(changes)
 	if data == nil || slices.ContainsFunc(changes, func(change Entry) bool { return change.Purge }) {
-		data, s.logEnd = encodeStateFile(content)
-		return s.replaceFile(data)
+		return s.replaceFile(content)
 	}
 	_, err := s.file.WriteAt(data, int64(offset))
 	return err
 }
 
-func (s *FileStorage) replaceFile(data []byte) (err error) {
-	_ = s.file.Close() // It may be nil, and has no unwritten data.
-	temporaryPath := filepath.Join(s.directory.Name(), temporaryFileName)
-	if s.file, err = os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|unix.O_DSYNC, 0o600); err != nil {
+func (s *FileStorage) replaceFile(content *MemoryStorage) error {
+	file, err := s.directory.createFile(temporaryFileName)
+	if err != nil {
 		return err
 	}
-	if _, err := s.file.Write(data); err != nil {
+	s.closeFile()
+	data, logEnd := encodeStateFile(content)
+	s.file, s.logEnd = file, logEnd
+	if _, err := file.WriteAt(data, 0); err != nil {
 		return err
 	}
-	if err := os.Rename(temporaryPath, filepath.Join(s.directory.Name(), stateFileName)); err != nil {
-		return err
+	return s.directory.renameFile(temporaryFileName, stateFileName)
+}
+
+func (s *FileStorage) closeFile() {
+	if s.file != nil {
+		_ = s.file.Close() // It has no unwritten data.
 	}
-	return s.directory.Sync()
 }
 
 // Close releases the lock. A closed storage is empty and refuses commits.
@@ -150,7 +143,7 @@ func (s *FileStorage) Close() error {
 	if s.directory == nil {
 		return nil
 	}
-	_ = s.file.Close()
+	s.closeFile()
 	err := s.directory.Close()
 	*s = FileStorage{}
 	return err

@@ -75,35 +75,35 @@ func (p *logPosition) encodeCommit(changes []Entry) (data []byte, offset int) {
 }
 
 // decodeStateFile replaces content. Its errors wrap ErrCorrupt.
-func decodeStateFile(data []byte, content *MemoryStorage) (end logPosition, err error) {
+func decodeStateFile(data []byte, content *MemoryStorage) error {
 	if !bytes.HasPrefix(data, []byte(stateFileMagic)) {
-		return end, content.UnmarshalBinary(data)
+		return content.UnmarshalBinary(data)
 	}
 	logOffset := len(data) - logSectorCount*sectorSize
 	if logOffset <= 0 || logOffset%pageSize != 0 {
-		return end, fmt.Errorf("%w: the file is truncated at %d bytes", ErrCorrupt, len(data))
+		return fmt.Errorf("%w: the file is truncated at %d bytes", ErrCorrupt, len(data))
 	}
 	snapshot := data[snapshotOffset:logOffset]
 	snapshotSize := min(binary.BigEndian.Uint32(data[len(stateFileMagic):]), uint32(len(snapshot)))
 	if err := content.UnmarshalBinary(snapshot[:snapshotSize]); err != nil {
-		return end, err
+		return err
 	}
 	emptyChecksum := crc32.ChecksumIEEE(data[:logOffset])
-	end = logPosition{logOffset, len(data), emptyChecksum}
+	logChecksum := emptyChecksum
 	for offset := logOffset; offset < len(data); offset += sectorSize {
 		sector := bytes.TrimRight(data[offset:offset+sectorSize], "\x00")
 		encoded, checksum := sector[:max(len(sector)-trailerSize, 0)], emptyChecksum
 		if len(encoded) > 0 {
-			checksum = crc32.Update(end.checksum, crc32.IEEETable, encoded)
-			end.offset, end.checksum = offset+len(encoded), checksum
+			logChecksum = crc32.Update(logChecksum, crc32.IEEETable, encoded)
+			checksum = logChecksum
 		}
 		changes, isWellFormed := decodeChanges(encoded)
 		if !isWellFormed || !bytes.HasSuffix(sector, appendTrailer(nil, checksum)) {
-			return end, fmt.Errorf("%w: checksum mismatch in the sector at offset %d", ErrCorrupt, offset)
+			return fmt.Errorf("%w: checksum mismatch in the sector at offset %d", ErrCorrupt, offset)
 		}
 		content.applyChanges(changes)
 	}
-	return end, nil
+	return nil
 }
 
 func decodeChanges(encoded []byte) (changes []Entry, isWellFormed bool) {

@@ -27,6 +27,8 @@ type Entry struct {
 //     Commit returns an error, it may or may not have been persisted.
 //   - An implementation verifies its content when it is opened, and fails to
 //     open if an entry is damaged or missing. Reads therefore cannot fail.
+//   - What it reads when it is opened is durable. After a failed commit, a cache
+//     can return data that the medium lacks, so it writes such data again.
 //   - The content is never rolled back, restored from a backup, or used by two
 //     meters at once.
 //

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -57,7 +59,11 @@ func newMeterKeygenCommand() *cobra.Command {
 			if err := root.UnmarshalText([]byte(command.Flag("root").Value.String())); err != nil {
 				return fmt.Errorf("--root: %w", err)
 			}
-			if err := os.MkdirAll(command.Flag("state").Value.String(), 0o700); err != nil {
+			directory := command.Flag("state").Value.String()
+			if err := os.MkdirAll(directory, 0o700); err != nil {
+				return err
+			}
+			if err := atomicfile.SyncDirectory(filepath.Join(directory, "..")); err != nil {
 				return err
 			}
 			return runWithMeterStorage(func(command *cobra.Command, storage meter.Storage) error {

@@ -1,4 +1,8 @@
 // Package atomicfile creates files and directories that a crash leaves whole or absent.
+//
+// Each write uses a new file, so none depends on the pages of an earlier, failed sync. After
+// an error in Write or Stream, the new content may be visible without being durable: a
+// caller that finds its change already made must write it again before it relies on it.
 package atomicfile
 
 import (
@@ -42,8 +46,12 @@ func Stream(path string, mode fs.FileMode, write func(io.Writer) error) error {
 }
 
 // CreateDirectory creates the directory path, which must be absent or empty,
-// with the content that populate writes, or else leaves path unchanged.
+// with the content that populate writes, or else leaves path absent or empty.
 func CreateDirectory(path string, populate func(temporaryPath string) error) error {
+	return createDirectory(path, populate, SyncDirectory)
+}
+
+func createDirectory(path string, populate, syncDirectory func(path string) error) error {
 	if entries, err := os.ReadDir(path); len(entries) > 0 {
 		return fmt.Errorf("directory %s is not empty: %w", path, fs.ErrExist)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -62,13 +70,20 @@ func CreateDirectory(path string, populate func(temporaryPath string) error) err
 		return err
 	}
 	if err = populate(temporaryPath); err == nil {
-		// Unlike os.Rename, the system call replaces an empty directory.
-		if err = syscall.Rename(temporaryPath, path); err == nil {
-			return SyncDirectory(parent)
-		}
-		err = fmt.Errorf("create directory %s: %w", path, err)
+		err = syncDirectory(temporaryPath)
 	}
-	return errors.Join(err, os.RemoveAll(temporaryPath))
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(temporaryPath))
+	}
+	// Unlike os.Rename, the system call replaces an empty directory.
+	if err := syscall.Rename(temporaryPath, path); err != nil {
+		return errors.Join(fmt.Errorf("create directory %s: %w", path, err), os.RemoveAll(temporaryPath))
+	}
+	if err := syncDirectory(parent); err != nil {
+		// Left at path, keys that a power failure can still erase would be put to use.
+		return errors.Join(err, os.Rename(path, temporaryPath), os.RemoveAll(temporaryPath))
+	}
+	return nil
 }
 
 // SyncDirectory makes the creation and renaming of the entries of path durable.
