@@ -51,7 +51,7 @@ func (m *mesh) reserveAirtime(now time.Duration, payloadSize int, cost float64) 
 	}
 	airtime := time.Duration(float64(m.computeNominalAirtime(payloadSize)) * cost / m.bandwidthFraction)
 	m.airtime.OfferedS += airtime.Seconds()
-	endTime, ok := m.channel.ReserveAirtime(now, airtime)
+	endTime, ok := m.channel.ReserveAirtime(now, airtime, radio.DefaultQueue)
 	if !ok {
 		m.airtime.DroppedS += airtime.Seconds()
 	}

@@ -1,14 +1,14 @@
-// Package radio models the channel that the meters of a mesh share. The simulator
-// and the deterministic simulation both use it. It has neither hops nor collisions.
 package radio
 
 import "time"
 
-// MaxQueueDelay is the airtime that may wait for a channel. Beyond it, datagrams are dropped.
-const MaxQueueDelay = time.Second
+// DefaultQueue is the default of Config.Queue.
+const DefaultQueue = time.Second
 
-// Channel is one first-in, first-out queue for both directions. The zero value is
-// idle. It is not safe for concurrent use.
+// MaxQueueDelay is the airtime that may wait for a Channel by default.
+const MaxQueueDelay = DefaultQueue
+
+// Channel is one first-in, first-out queue for both directions. The zero value is idle.
 type Channel struct {
 	freeTime time.Duration
 }
@@ -18,10 +18,10 @@ func ComputeAirtime(frameSize int, bitsPerSecond float64) time.Duration {
 	return time.Duration(float64(8*frameSize) * float64(time.Second) / bitsPerSecond)
 }
 
-// ReserveAirtime returns the end of a transmission, or false if the queue is full.
-// An idle channel accepts any airtime.
-func (c *Channel) ReserveAirtime(now, airtime time.Duration) (endTime time.Duration, ok bool) {
-	if c.freeTime > now && c.freeTime+airtime > now+MaxQueueDelay {
+// ReserveAirtime returns the end of a transmission, or false if it would be later than
+// maxDelay after now. An idle channel accepts any airtime.
+func (c *Channel) ReserveAirtime(now, airtime, maxDelay time.Duration) (endTime time.Duration, ok bool) {
+	if c.freeTime > now && c.freeTime+airtime > now+maxDelay {
 		return 0, false
 	}
 	c.freeTime = max(c.freeTime, now) + airtime

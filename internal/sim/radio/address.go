@@ -1,0 +1,36 @@
+package radio
+
+import (
+	"encoding/binary"
+	"net/netip"
+)
+
+const neighborPort = 4000
+
+// GetNeighborAddress returns the link-local address of a meter of a Link.
+func GetNeighborAddress(meter int) netip.AddrPort {
+	octets := [16]byte{0xfe, 0x80}
+	binary.BigEndian.PutUint32(octets[12:], uint32(meter))
+	return netip.AddrPortFrom(netip.AddrFrom16(octets), neighborPort)
+}
+
+// FindNeighbor is the inverse of GetNeighborAddress.
+func (l *Link) FindNeighbor(address netip.AddrPort) (meter int, ok bool) {
+	octets := address.Addr().As16()
+	meter = int(binary.BigEndian.Uint32(octets[12:]))
+	return meter, meter < l.meterCount && address == GetNeighborAddress(meter)
+}
+
+// Topology implements meter.Topology for a meter that can relay.
+type Topology struct {
+	Link  *Link
+	Meter int
+}
+
+// GetParent returns the link-local address of the meter's parent.
+func (t Topology) GetParent() (netip.AddrPort, bool) {
+	if parent, ok := t.Link.GetParent(t.Meter); ok {
+		return GetNeighborAddress(parent), true
+	}
+	return netip.AddrPort{}, false
+}
