@@ -5,9 +5,6 @@ import "time"
 // DefaultQueue is the default of Config.Queue.
 const DefaultQueue = time.Second
 
-// MaxQueueDelay is the airtime that may wait for a Channel by default.
-const MaxQueueDelay = DefaultQueue
-
 // Channel is one first-in, first-out queue for both directions. The zero value is idle.
 type Channel struct {
 	freeTime time.Duration

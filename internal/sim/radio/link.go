@@ -111,6 +111,14 @@ func (l *Link) GetStats() multihop.Stats {
 	return l.hops.Stats
 }
 
+// TakeStats is GetStats, and resets the counts.
+func (l *Link) TakeStats() (stats multihop.Stats) {
+	if l.hops != nil {
+		stats, l.hops.Stats = l.hops.Stats, stats
+	}
+	return stats
+}
+
 // CanRelay reports whether a meter's network stack names its parent, and passes link-local datagrams.
 func (l *Link) CanRelay(meter int) bool {
 	return l.hops != nil && l.config.Multihop.Relays && !l.isNonRelay[meter]

@@ -89,10 +89,12 @@ type Readings struct {
 
 // Expectation lists outcomes that a run must give in addition to the promises.
 type Expectation struct {
-	Published   *int `yaml:"published"`
-	Withheld    *int `yaml:"withheld"`
-	Pending     *int `yaml:"pending"`
-	MaxWithheld *int `yaml:"max_withheld"`
+	Published *int `yaml:"published"`
+	// PublishedLate counts the published totals that were withheld first.
+	PublishedLate *int `yaml:"published_late"`
+	Withheld      *int `yaml:"withheld"`
+	Pending       *int `yaml:"pending"`
+	MaxWithheld   *int `yaml:"max_withheld"`
 	// Reasons counts the withheld totals by reason.
 	Reasons                 map[string]int `yaml:"reasons"`
 	MinIncludedFraction     float64        `yaml:"min_included_fraction"`

@@ -29,12 +29,6 @@ func (s *simulation) observeAck(sender *process, m *meterNode, id totalID, statu
 	}
 }
 
-func (s *simulation) observeMulticastAck(sender *process, id totalID, ack wire.Ack) {
-	for slot := range s.history.findRoster(id).Enrolled(id.interval).All() {
-		s.observeAck(sender, s.history.findMeter(id, slot), id, ack.Status.ForSlot(ack.Included, slot))
-	}
-}
-
 func (s *simulation) observeMeterEvent(m *meterNode, event meter.Event) {
 	s.tracef("%s: event %v", m.name, event)
 	s.counts["meter/"+event.Kind.String()]++

@@ -54,16 +54,16 @@ func useOneNeighborhood(id scheme.ID, meterCount int) func(*Plan) {
 var (
 	uncappedPlan = newMeshPlan(0, useDiagnosisTiming, useLongBurst, useOneNeighborhood(scheme.ElGamal, 500))
 	paillierPlan = newMeshPlan(0, useDiagnosisTiming, useLongBurst, useOneNeighborhood(scheme.Paillier, 250))
-	narrowPlan   = newMeshPlan(60, useDiagnosisTiming)
+	narrowPlan   = newMeshPlan(100, useDiagnosisTiming)
 
 	diagnosisCases = []diagnosisCase{
 		{name: "meters", plan: uncappedPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3, maxLostCount: 1},
 		{name: "meters-paillier", plan: paillierPlan, keyCount: 10, maxLostCount: 1},
-		{name: "meters-60kbps", plan: narrowPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3, maxLostCount: 2},
-		{name: "keys-60kbps", plan: narrowPlan, keyCount: 10, maxLostCount: 2},
+		{name: "meters-100kbps", plan: narrowPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3, maxLostCount: 2},
+		{name: "keys-100kbps", plan: narrowPlan, keyCount: 10, maxLostCount: 2},
 		{name: "holders", plan: uncappedPlan, padCount: 10, responseCount: 10},
 		{name: "holders-paillier", plan: paillierPlan, padCount: 10, responseCount: 10},
-		{name: "holders-60kbps", plan: narrowPlan, padCount: 10, responseCount: 10},
+		{name: "holders-100kbps", plan: narrowPlan, padCount: 10, responseCount: 10},
 	}
 )
 

@@ -201,6 +201,7 @@ func (s *simulation) applyFault(fault Fault, target *process, duration time.Dura
 		if node.markImpaired(end); fault == MeterDark {
 			node.darkUntil = max(node.darkUntil, end)
 		}
+		node.stopForwardingUntil(end)
 	}
 }
 

@@ -204,23 +204,6 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 	return header
 }
 
-func (s *simulation) observeMulticast(sender *fogNode, datagram []byte) wire.Header {
-	s.mixBytes(datagram)
-	header, _, err := wire.Split(datagram)
-	requireNoError(err)
-	var summary any
-	if body := requireValue(wire.ParseMulticast(datagram)).Body; header.Type == wire.TypeAck {
-		ack := requireValue(wire.ParseAck(body))
-		summary = ack
-		s.observeMulticastAck(&sender.process, totalID{header.Neighborhood, ack.Interval}, ack)
-	} else {
-		summary = requireValue(wire.ParseReportRequest(body))
-		s.fireTrigger(triggerRequest, &sender.process)
-	}
-	s.tracef("%s -> multicast: %v %+v", sender.name, header, summary)
-	return header
-}
-
 // findMesh returns the committed record of a neighborhood's mesh.
 func (s *simulation) findMesh(neighborhood uint32) *ledgerpb.Mesh {
 	return s.history.state.GetMesh(s.history.state.GetGroup(neighborhood).Mesh)

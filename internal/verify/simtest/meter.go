@@ -16,20 +16,21 @@ import (
 // meterNode replaces meter.Client, and takes a reading in every interval.
 type meterNode struct {
 	process
-	key *keys.Private
-	// address has the meter's index as its last IP byte. A reboot may change its port.
-	address netip.AddrPort
-	config  meter.Config
-	machine *meter.Meter
+	index int
+	key   *keys.Private
+	// These are set when the meter is installed. A reboot may change the port of address.
+	collector  *collector
+	linkNumber int
+	address    netip.AddrPort
+	config     meter.Config
+	machine    *meter.Meter
 	// readings is the meter's own record, by interval.
 	readings map[uint32]*reading
 	// responses holds the share response sent for each interval.
 	responses map[uint32][]byte
 	// deliveredChecksums identifies the datagrams that have arrived, in either direction.
 	deliveredChecksums map[uint32]bool
-	// bindingExpiries holds the end of the NAT's binding for each fog node.
-	bindingExpiries [firstCenterEndpoint]time.Duration
-	darkUntil       time.Duration
+	darkUntil          time.Duration
 	// impairedUntil is the end of the last fault of the meter itself or its radio.
 	impairedUntil time.Duration
 	lastLossAt    time.Duration
@@ -44,6 +45,8 @@ type reading struct {
 	recordedAt time.Duration
 	// availableAt is the first time at which the meter had the reading and was not dark.
 	availableAt time.Duration
+	// arrivedAt is the first time at which a running fog node received the report, or 0.
+	arrivedAt time.Duration
 	// report is the untagged datagram, once it has been sent to neighborhood.
 	report       []byte
 	neighborhood uint32
@@ -69,8 +72,7 @@ func (s *simulation) createMeter() *meterNode {
 func (s *simulation) addMeter(key *keys.Private, storage meter.Storage) *meterNode {
 	index := len(s.meters)
 	m := &meterNode{
-		key:      key,
-		address:  netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(index >> 8), 1, byte(index)}), 1),
+		index: index, key: key,
 		config:   meter.Config{Deployment: s.deployment, Storage: storage, Random: s.entropy},
 		readings: map[uint32]*reading{}, responses: map[uint32][]byte{}, deliveredChecksums: map[uint32]bool{},
 	}
@@ -82,6 +84,11 @@ func (s *simulation) addMeter(key *keys.Private, storage meter.Storage) *meterNo
 }
 
 func (m *meterNode) installMeter(n *neighborhood, route []byte) {
+	if m.collector == nil {
+		c := drawElement(m.sim.random, n.mesh.collectors...)
+		c.AddMeter()
+		c.attachMeter(m)
+	}
 	m.config.Route, m.config.Cache = route, n.cache
 	m.config.Hook = simhook.Hook{Accelerator: &n.accelerator}
 	m.sim.scheduleAfter(drawDuration(m.sim.random, time.Second), m.startIfDue)
@@ -89,11 +96,6 @@ func (m *meterNode) installMeter(n *neighborhood, route []byte) {
 }
 
 func (m *meterNode) isInstalled() bool { return m.config.Route != nil }
-
-func (s *simulation) findMeter(address netip.AddrPort) *meterNode {
-	octets := address.Addr().As4()
-	return s.meters[int(octets[1])<<8|int(octets[3])]
-}
 
 func (m *meterNode) startProgram() bool {
 	m.machine = requireValue(meter.New(m.config))
@@ -103,7 +105,9 @@ func (m *meterNode) startProgram() bool {
 
 func (m *meterNode) stopProgram() {
 	m.machine = nil
-	m.address = netip.AddrPortFrom(m.address.Addr(), m.address.Port()+uint16(m.sim.random.IntN(2)))
+	if drawChance(m.sim.random, 50) {
+		m.changePort()
+	}
 }
 
 func (m *meterNode) markImpaired(until time.Duration) { m.impairedUntil = max(m.impairedUntil, until) }
@@ -141,7 +145,11 @@ func (m *meterNode) callMachine(call func(meter.Time, *meter.Output) error) {
 	var output meter.Output
 	requireNoError(call(meter.Time{Wall: m.getWallTime(), Monotonic: m.getMonotonicTime()}, &output))
 	for _, datagram := range output.Datagrams {
-		m.sendUplink(datagram)
+		if datagram.IsLinkLocal {
+			m.sendToNeighbor(datagram)
+		} else {
+			m.sendUplink(datagram)
+		}
 	}
 	for _, event := range output.Events {
 		m.sim.observeMeterEvent(m, event)
@@ -149,8 +157,4 @@ func (m *meterNode) callMachine(call func(meter.Time, *meter.Output) error) {
 	if wakeup, isSet := m.machine.NextWakeup(); isSet {
 		m.setTimer(wakeup, m.tickMachine)
 	}
-}
-
-func (m *meterNode) receiveDatagram(data []byte) {
-	m.callMachine(func(now meter.Time, output *meter.Output) error { return m.machine.Receive(now, data, output) })
 }

@@ -109,7 +109,7 @@ func TestRecoveryOfManyNeighborhoodsDoesNotOverflowTheQueueOfTheirMesh(t *testin
 	requireAllPublished(t, s)
 	for _, datagramType := range []wire.Type{wire.TypeShareRequest, wire.TypeShareResponse} {
 		counted := period.classes[trafficClass{datagramType: datagramType}]
-		if counted.carriedAirtime <= radio.MaxQueueDelay || counted.droppedAirtime > 0 ||
+		if counted.carriedAirtime <= radio.DefaultQueue || counted.droppedAirtime > 0 ||
 			counted.offeredCount > neighborhoodCount*meterCount {
 			t.Errorf("%s: the traffic is %+v, expected more than one queue, with no loss or repeat",
 				datagramType, *counted)

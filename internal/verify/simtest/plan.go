@@ -25,6 +25,8 @@ type Plan struct {
 	// Radio carries meter datagrams, and Backhaul all other messages.
 	Radio, Backhaul Link
 	Mesh            MeshLink
+	// LinkLimitTime is the time before which Mesh has neither a rate limit nor hops.
+	LinkLimitTime time.Duration
 	// MaxClockSkew bounds the constant error of every wall clock, and MaxMeterClockSkew
 	// an additional one of each meter's.
 	MaxClockSkew, MaxMeterClockSkew time.Duration
@@ -135,7 +137,7 @@ func (p *Plan) drawClockSteps(random *rand.Rand) {
 
 func (p *Plan) drawSingleFailure(random *rand.Rand) {
 	p.Timing, p.IntervalCount, p.MaxServerClockStep = longTiming, 1, maxClockStep
-	p.DropoutPermille, p.Mesh.MulticastCost = drawElement(random, 0, 50), drawElement(random, 0, 2)
+	p.DropoutPermille = drawElement(random, 0, 50)
 	p.EpisodeCount, p.HasHealthyMajority, p.MaxAddedLatency = 1, true, 3*time.Second
 	p.Faults = []Fault{
 		FogCrash, FogEmptyDisk, FogOldDisk, FogCorruptDisk, FogFullDisk, FogSlowDisk, FogPause, FogPartition,
@@ -193,8 +195,6 @@ func (p *Plan) drawLinks(random *rand.Rand, natPercent int) {
 	if p.Mesh = (MeshLink{}); drawChance(random, natPercent) {
 		// The keepalives of 30 holders to 5 replicas alone take 21 kbit/s.
 		p.Mesh.NATTimeout, rates = p.Timing.Cutoff*2/3, rates[2:]
-	} else {
-		p.Mesh.MulticastCost = drawElement(random, 0, 0, 1, 3)
 	}
 	if drawChance(random, 40) {
 		p.Mesh.FrameOverheadBytes = 160

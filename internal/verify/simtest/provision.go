@@ -25,7 +25,7 @@ type neighborhood struct {
 	definition *rpc.Neighborhood
 	roster     *roster.Roster
 	mesh       *mesh
-	// meters is every meter that a roster has listed. They receive the multicast datagrams.
+	// meters is every meter that a roster has listed.
 	meters      []*meterNode
 	cache       *meter.Cache
 	accelerator accelerator.Neighborhood
@@ -86,6 +86,7 @@ func (s *simulation) applyAndStartFogs(request *rpc.ApplyRequest) {
 }
 
 func (s *simulation) installAllMeters() {
+	s.createCollectors()
 	for _, n := range s.operator.neighborhoods {
 		s.installNewMeters(n)
 	}

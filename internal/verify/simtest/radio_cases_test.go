@@ -6,21 +6,17 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
-	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/sim/radio"
 )
 
-// permanent is the duration of a fault that does not heal.
-const permanent = never / 4
-
-// radioCase requires, unless a field says otherwise, that each total of its plan's
-// intervals is published by the deadline with 99.5% of its live meters.
+// radioCase requires that 99% of its totals, or 95% on a multi-hop mesh, are published by the
+// deadline with 99.5% of their live meters, and all by 1.5 deadlines. A first interval that
+// others follow is only reported.
 type radioCase struct {
-	name string
-	plan Plan
-	// faults are scheduled in order. closeTime is that of the plan's last interval.
+	name   string
+	plan   Plan
 	faults []radioFault
 	// liveBy is the time after the close by which a reading must be available in order
 	// to count as live. The default is the cutoff.
@@ -29,24 +25,34 @@ type radioCase struct {
 	lateIntervalCount int
 	// maxAddedLatency is not checked if it is 0.
 	maxAddedLatency time.Duration
-	// isOverloaded adds the checks against collapse.
-	isOverloaded bool
+	// bestGoodput, if not 0, is the reports per second that the link can deliver on request
+	// in the last of the late intervals. Its totals must reach 70% of that.
+	bestGoodput float64
+	// isKeySetup measures the first key setup, and no total.
+	isKeySetup bool
 }
 
-type radioFault func(s *simulation, closeTime time.Duration)
-
-// newMeshPlan returns one substation's 2,000 meters on a mesh with multicast, for a
-// calm interval and then one with faults.
+// newMeshPlan returns one substation's 2,000 meters on a single channel, for a calm
+// interval and then one with faults.
 func newMeshPlan(kilobitsPerSecond int, modifiers ...func(*Plan)) Plan {
 	p := NewFaultFreePlan(0)
 	p.Timing, p.MeterCounts, p.MeshCount = deployment.DefaultTiming(), []int{500, 500, 500, 500}, 1
 	p.Timing.Interval, p.Burst, p.MaxMeterClockSkew = 300*time.Second, 2*time.Second, 2*time.Second
 	p.Radio = newUniformLink(300*time.Millisecond, 600*time.Millisecond, 5)
-	p.Mesh = MeshLink{BitsPerSecond: 1000 * kilobitsPerSecond, FrameOverheadBytes: 160, MulticastCost: 10}
+	p.Mesh = MeshLink{BitsPerSecond: 1000 * kilobitsPerSecond, FrameOverheadBytes: 160}
 	for _, modify := range modifiers {
 		modify(&p)
 	}
 	return p
+}
+
+// newMultihopPlan is newMeshPlan for one collector without relays, with interleaved
+// neighborhoods and a burst of 30 s.
+func newMultihopPlan(phyKbps, meterCount int, modifiers ...func(*Plan)) Plan {
+	return newMeshPlan(0, append([]func(*Plan){useMeters(meterCount), func(p *Plan) {
+		p.Timing.Cutoff, p.Burst, p.MaxMeterClockSkew = 70*time.Second, 30*time.Second, time.Second
+		p.Radio, p.Mesh = Link{}, MeshLink{Multihop: radio.Multihop{PHYKbps: phyKbps, Interleaved: true}}
+	}}, modifiers...)...)
 }
 
 // newUniformLink returns a link whose messages take delay, plus up to jitter.
@@ -55,218 +61,146 @@ func newUniformLink(delay, jitter time.Duration, lossPercent int) Link {
 }
 
 func useLongBurst(p *Plan)      { p.Burst = 30 * time.Second }
-func useUnicast(p *Plan)        { p.Mesh.MulticastCost = 0 }
 func useUnevenSizes(p *Plan)    { p.MeterCounts = []int{1000, 500, 250, 150, 50, 50} }
-func useHighLoss(p *Plan)       { p.Radio.LossPercent = 10 }
 func useSixCenterNodes(p *Plan) { p.CenterCount = 6 }
+func useDeepQueue(p *Plan)      { p.Mesh.Queue = 10 * time.Second }
+func useNAT(p *Plan)            { p.Mesh.NATTimeout = 30 * time.Second }
+func useFirstInterval(p *Plan)  { p.IntervalCount = 1 }
+func usePaillier(p *Plan)       { p.Scheme = scheme.Paillier }
+func useFiveCollectors(p *Plan) { p.Mesh.Multihop.Collectors = 5 }
+func useRelays(p *Plan)         { p.Mesh.Multihop.Relays = true }
+func useMixedRelays(p *Plan)    { p.Mesh.Multihop.Relays, p.Mesh.Multihop.NonRelayFraction = true, 0.2 }
+
+// useQuadrants gives each neighborhood a part of the area, and has readings available within 2 s.
+func useQuadrants(p *Plan) { p.Mesh.Multihop.Interleaved, p.Burst = false, 2*time.Second }
+
+// useMeters divides meterCount evenly among neighborhoods of at most 500.
+func useMeters(meterCount int) func(*Plan) {
+	return func(p *Plan) {
+		count := (meterCount + 499) / 500
+		p.MeterCounts = slices.Repeat([]int{meterCount / count}, count)
+		p.MeterCounts[0] += meterCount % count
+	}
+}
 
 func useCellular(p *Plan) {
-	p.MeterCounts, p.MeshCount, p.FogCount = slices.Repeat([]int{500}, 16), 4, 4
 	p.Timing.Interval, p.Burst, p.MaxMeterClockSkew, p.DropoutPermille = 130*time.Second, 30*time.Second, 0, 5
 	p.Radio = newUniformLink(60*time.Millisecond, 200*time.Millisecond, 2)
 	p.Mesh, p.Backhaul.BaseDelay = MeshLink{NATTimeout: 30 * time.Second}, 600*time.Millisecond
 }
 
-func useOneSubstation(p *Plan) { p.MeterCounts, p.MeshCount, p.FogCount = p.MeterCounts[:4], 1, 3 }
+func useCongestedCell(p *Plan) {
+	p.MeterCounts, p.Burst, p.MaxMeterClockSkew = slices.Repeat([]int{500}, 12), 30*time.Second, 0
+	p.Radio, p.DropoutPermille = newUniformLink(500*time.Millisecond, 1500*time.Millisecond, 4), 5
+	p.Mesh.FrameOverheadBytes, p.Mesh.NATTimeout = 60, 30*time.Second
+}
+
+// useLossyLink has a round trip of 1 to 3 s, and one of 600 ms on the backhaul.
+func useLossyLink(p *Plan) {
+	p.Radio, p.Burst = newUniformLink(500*time.Millisecond, time.Second, 12), 30*time.Second
+	p.Backhaul.BaseDelay = 300 * time.Millisecond
+}
+
+func useFastLink(p *Plan) { p.Radio, p.Burst = Link{MaxDelay: 20 * time.Millisecond}, 30*time.Second }
 
 func useRealIntervals(count int) func(*Plan) {
-	return func(p *Plan) { p.Timing, p.IntervalCount = deployment.DefaultTiming(), count }
+	return func(p *Plan) { p.Timing.Interval, p.IntervalCount = deployment.DefaultTiming().Interval, count }
 }
 
-const (
-	rotationLeadIntervals = 8
-	outageIntervalCount   = 16
-	allEndpoints          = fogEndpoints | centerEndpoints | meterEndpoints
-)
+func useLongKeySetup(p *Plan) {
+	useRealIntervals(40)(p)
+	p.SetupIntervalCount = 30
+}
+
+// computeChannelGoodput returns the reports per second of a single channel of newMeshPlan that
+// carries only requests of 27 bytes and their reports of 57.
+func computeChannelGoodput(kilobitsPerSecond float64) float64 {
+	const deliveryRate, overhead = 0.95, 160
+	return 1000 * kilobitsPerSecond / 8 * deliveryRate * deliveryRate / (27 + overhead + deliveryRate*(57+overhead))
+}
 
 var (
-	leaderFaults = []func(*process){
-		killProcess, pauseProcess, disconnectProcess(allEndpoints), disconnectProcess(fogEndpoints),
-		disconnectProcess(centerEndpoints), disconnectProcess(meterEndpoints),
-	}
-	stormWithAnyFailure = newStorm(leaderFaults...)
+	storm                = []radioFault{disconnectStormMeters, failLeader}
+	darkAfterReport      = []radioFault{disconnectMetersAfterReport, failLeader}
+	changedAddresses     = []radioFault{changeAddresses, failLeader}
+	useRotationIntervals = useRealIntervals(rotationLeadIntervals + 2)
+	useOutageIntervals   = useRealIntervals(outageIntervalCount + 3)
 )
 
+func newOutageCase(name string, plan Plan, faults ...radioFault) radioCase {
+	return radioCase{
+		name: name, plan: plan, faults: append(faults, startLongOutage), lateIntervalCount: outageIntervalCount,
+		liveBy: permanent,
+	}
+}
+
+// newOverloadCase has a calm interval, one in which the link needs two deadlines, and a calm one.
+func newOverloadCase(name string, plan Plan, rateFactor, bestGoodput float64) radioCase {
+	useRealIntervals(3)(&plan)
+	return radioCase{
+		name: name, plan: plan, faults: newOverload(rateFactor), lateIntervalCount: 2, bestGoodput: bestGoodput,
+	}
+}
+
 var radioCases = []radioCase{
-	{name: "calm", plan: newMeshPlan(60)},
-	{name: "storm", plan: newMeshPlan(60), faults: stormWithAnyFailure},
-	{name: "storm-kill", plan: newMeshPlan(60), faults: newStorm(killProcess)},
-	{name: "storm-pause", plan: newMeshPlan(60), faults: newStorm(pauseProcess)},
-	{name: "storm-partition", plan: newMeshPlan(60), faults: newStorm(disconnectProcess(allEndpoints))},
-	{name: "storm-partition-fog", plan: newMeshPlan(60), faults: newStorm(disconnectProcess(fogEndpoints))},
-	{name: "storm-partition-center", plan: newMeshPlan(60), faults: newStorm(disconnectProcess(centerEndpoints))},
-	{name: "storm-partition-meters", plan: newMeshPlan(60), faults: newStorm(disconnectProcess(meterEndpoints))},
-	{name: "burst", plan: newMeshPlan(75, useLongBurst), faults: stormWithAnyFailure},
-	{name: "unicast", plan: newMeshPlan(100, useUnicast), faults: stormWithAnyFailure},
-	{name: "halved", plan: newMeshPlan(150), faults: append(newStorm(leaderFaults...), halveRate)},
-	{name: "uneven", plan: newMeshPlan(75, useUnevenSizes), faults: stormWithAnyFailure},
-	{name: "loss", plan: newMeshPlan(75, useHighLoss), faults: stormWithAnyFailure},
-	{name: "uneven-loss", plan: newMeshPlan(90, useUnevenSizes, useHighLoss), faults: stormWithAnyFailure},
-	{name: "cellular", plan: newMeshPlan(0, useCellular), faults: cellularFaults, maxAddedLatency: 10 * time.Second},
+	{name: "collectors", plan: newMultihopPlan(150, 2000, useFiveCollectors), faults: storm},
+	{name: "multihop-50", plan: newMultihopPlan(50, 150), faults: storm},
+	{name: "multihop-150", plan: newMultihopPlan(150, 400), faults: storm},
+	{name: "multihop-300", plan: newMultihopPlan(300, 800), faults: storm},
+	{name: "multihop-first", plan: newMultihopPlan(150, 400, useFirstInterval), faults: storm},
+	{name: "multihop-paillier", plan: newMultihopPlan(150, 200, usePaillier), faults: storm},
+	{name: "multihop-addresses", plan: newMultihopPlan(150, 400), faults: changedAddresses},
+	{name: "multihop-reboot", plan: newMultihopPlan(150, 400), faults: []radioFault{rebootAllMeters}},
+	{name: "multihop-setup", plan: newMultihopPlan(150, 400, useLongKeySetup), isKeySetup: true},
 	{
-		name: "cellular-substation", plan: newMeshPlan(0, useCellular, useOneSubstation), faults: cellularFaults,
-		maxAddedLatency: 10 * time.Second,
-	},
-	{name: "cellular-storm", plan: newMeshPlan(0, useCellular, useOneSubstation), faults: stormWithAnyFailure},
-	// 30 kbit/s is half of the rate for which the mesh is dimensioned. At 17, sending
-	// each report and share once takes two deadlines.
-	{name: "overload-30", plan: newMeshPlan(30), lateIntervalCount: 2, isOverloaded: true},
-	{name: "overload-17", plan: newMeshPlan(17, useRealIntervals(2)), lateIntervalCount: 2, isOverloaded: true},
-	{
-		name: "rotation", plan: newMeshPlan(60, useRealIntervals(rotationLeadIntervals+2)),
+		name: "multihop-rotation", plan: newMultihopPlan(150, 400, useRotationIntervals),
 		faults: []radioFault{rotateAllEpochs},
 	},
-	{name: "drain", plan: newMeshPlan(60, useRealIntervals(14)), faults: []radioFault{schedulePrimaryReplacement}},
-	{name: "reboot", plan: newMeshPlan(60), faults: []radioFault{rebootAllMeters}},
+	newOutageCase("multihop-backlog", newMultihopPlan(150, 400, useOutageIntervals)),
+	// At 50 kbit/s the model delivers about 5 requested reports per second.
+	newOverloadCase("multihop-overload", newMultihopPlan(300, 1200), 1.0/6, 5),
+
+	{name: "relays", plan: newMultihopPlan(150, 2000, useRelays, useQuadrants), faults: storm},
+	{name: "relays-50", plan: newMultihopPlan(50, 500, useRelays, useQuadrants), faults: storm},
+	{name: "relays-150", plan: newMultihopPlan(150, 1000, useRelays), faults: storm},
+	{name: "relays-300", plan: newMultihopPlan(300, 2000, useRelays), faults: storm},
+	{name: "relays-mixed", plan: newMultihopPlan(150, 400, useMixedRelays), faults: storm},
+	{name: "relays-first", plan: newMultihopPlan(150, 400, useRelays, useFirstInterval), faults: storm},
+	{name: "relays-paillier", plan: newMultihopPlan(150, 200, useRelays, usePaillier), faults: storm},
+	{name: "relays-addresses", plan: newMultihopPlan(150, 1000, useRelays), faults: changedAddresses},
+	{name: "relays-setup", plan: newMultihopPlan(150, 2000, useRelays, useLongKeySetup), isKeySetup: true},
 	{
-		name: "outage", plan: newMeshPlan(60, useRealIntervals(outageIntervalCount+3)),
-		faults: []radioFault{startLongOutage}, lateIntervalCount: outageIntervalCount, liveBy: permanent,
+		name: "relays-rotation", plan: newMultihopPlan(150, 1000, useRelays, useRotationIntervals),
+		faults: []radioFault{rotateAllEpochs},
 	},
-	{name: "power-cut", plan: newMeshPlan(60), faults: []radioFault{cutFogPower}},
-	{name: "center-power-cut", plan: newMeshPlan(60, useSixCenterNodes), faults: []radioFault{cutCenterPower}},
-	{name: "return", plan: newMeshPlan(0, useUnicast), faults: newLateReturn(2000), liveBy: latestReturn},
-	{name: "return-mesh", plan: newMeshPlan(60), faults: newLateReturn(150), liveBy: latestReturn},
-	{name: keySetupCaseName, plan: newMeshPlan(60, useRealIntervals(40), func(p *Plan) { p.SetupIntervalCount = 30 })},
-}
+	newOutageCase("relays-backlog", newMultihopPlan(150, 1000, useRelays, useOutageIntervals)),
 
-func killProcess(p *process)  { p.crashFor(permanent) }
-func pauseProcess(p *process) { p.resumeAt = permanent }
+	{name: "channel", plan: newMeshPlan(100), faults: storm},
+	{name: "channel-deep", plan: newMeshPlan(100, useDeepQueue), faults: storm},
+	{name: "channel-halved", plan: newMeshPlan(100, useMeters(1000)), faults: append([]radioFault{halveRate}, storm...)},
+	{name: "channel-uneven", plan: newMeshPlan(100, useUnevenSizes), faults: storm},
+	{name: "channel-addresses", plan: newMeshPlan(100), faults: changedAddresses},
+	{name: "channel-setup", plan: newMeshPlan(100, useLongKeySetup), isKeySetup: true},
+	{name: "channel-reboot", plan: newMeshPlan(100), faults: []radioFault{rebootAllMeters}},
+	{name: "channel-power-cut", plan: newMeshPlan(100), faults: []radioFault{cutFogPower}},
+	{name: "channel-center-power-cut", plan: newMeshPlan(100, useSixCenterNodes), faults: []radioFault{cutCenterPower}},
+	{
+		name: "channel-drain", plan: newMeshPlan(100, useRealIntervals(14)),
+		faults: []radioFault{schedulePrimaryReplacement},
+	},
+	newOutageCase("channel-backlog", newMeshPlan(100, useOutageIntervals), changeAddressesInOutage),
+	newOverloadCase("channel-overload", newMeshPlan(100), 0.3, computeChannelGoodput(30)),
+	newOverloadCase("channel-overload-nat", newMeshPlan(100, useNAT), 0.3, computeChannelGoodput(30)),
 
-func disconnectProcess(others endpointSet) func(*process) {
-	return func(p *process) { p.disconnectFrom(others, permanent) }
-}
-
-// newStorm darkens 8% of the meters, and applies one of choices to the leader in the first 85 s.
-func newStorm(choices ...func(*process)) []radioFault {
-	return []radioFault{disconnectStormMeters, func(s *simulation, closeTime time.Duration) {
-		afterClose, index := drawDuration(s.random, 85*time.Second), s.random.IntN(len(choices))
-		s.counts["leader_fault"], s.counts["fault_ms"] = index, int(afterClose.Milliseconds())
-		s.scheduleAt(closeTime+afterClose, func() {
-			s.tracef("fault: the leader %s fails", s.findFogLeader().name)
-			choices[index](s.findFogLeader())
-		})
-	}}
-}
-
-var cellularFaults = []radioFault{disconnectStormMeters, func(s *simulation, closeTime time.Duration) {
-	s.scheduleAt(closeTime+40*time.Second, func() { killProcess(s.findFogLeader()) })
-}}
-
-func disconnectStormMeters(s *simulation, closeTime time.Duration) {
-	s.scheduleAt(closeTime-3*time.Second, func() {
-		for _, n := range s.operator.neighborhoods {
-			for _, index := range s.random.Perm(len(n.meters))[:len(n.meters)*8/100] {
-				s.applyFault(MeterDark, &n.meters[index].process, permanent)
-			}
-		}
-	})
-}
-
-// halveRate starts anywhere from the first close to 60 s after the last.
-func halveRate(s *simulation, closeTime time.Duration) {
-	start := closeTime + time.Minute - drawDuration(s.random, drawElement(s.random, 0, s.Timing.Interval)+time.Minute)
-	s.counts["halved_ms"] = int((start - closeTime).Milliseconds())
-	s.scheduleAt(start, func() { s.network.halvedUntil = permanent })
-}
-
-func rotateAllEpochs(s *simulation, _ time.Duration) {
-	request := &rpc.ApplyRequest{}
-	for _, n := range s.operator.neighborhoods {
-		next := s.startEpoch(n.roster, s.Scheme, roster.Amendment{Interval: firstInterval + rotationLeadIntervals})
-		request.Rosters = append(request.Rosters, s.signRoster(next))
-	}
-	s.submitChange(request, func(rejection error) {
-		requireNoError(rejection)
-		s.recordChange(request)
-	})
-}
-
-func schedulePrimaryReplacement(s *simulation, _ time.Duration) {
-	at := s.getCloseTime(firstInterval) + drawDuration(s.random, s.Timing.Interval)
-	s.counts["fault_ms"] = int(at.Milliseconds())
-	s.scheduleAt(at, s.replacePrimary)
-}
-
-// replacePrimary gives the first mesh a primary that its meters do not know yet.
-func (s *simulation) replacePrimary() {
-	added, definition := s.addFog(requireValue(keys.Generate(s.entropy))), s.operator.meshes[0].definition
-	s.fogs[definition.Replicas[0]].wasReplaced, definition.Replicas[0] = true, added.number
-	request := &rpc.ApplyRequest{FogNodes: []*rpc.FogNode{added.getDefinition()}, Meshes: []*rpc.Mesh{definition}}
-	s.submitChange(request, func(rejection error) {
-		requireNoError(rejection)
-		added.startIfDue()
-	})
-}
-
-// drawFaultTime returns a time from 60 s before closeTime to 60 s after it.
-func (s *simulation) drawFaultTime(closeTime time.Duration) time.Duration {
-	afterClose := drawSignedDuration(s.random, time.Minute)
-	s.counts["fault_ms"] = int(afterClose.Milliseconds())
-	return closeTime + afterClose
-}
-
-// rebootAllMeters avoids the period in which the meters take their readings.
-func rebootAllMeters(s *simulation, closeTime time.Duration) {
-	const duration = 5 * time.Second
-	start := s.drawFaultTime(closeTime)
-	for start+duration >= closeTime-s.MaxMeterClockSkew && start <= closeTime+s.MaxMeterClockSkew+s.Burst {
-		start = s.drawFaultTime(closeTime)
-	}
-	s.scheduleAt(start, func() {
-		for _, m := range s.meters {
-			s.applyFault(MeterReboot, &m.process, duration)
-		}
-	})
-}
-
-// startLongOutage cuts every fog node off from the meters, or stops every fog node. The
-// outage ends at any time in an interval.
-func startLongOutage(s *simulation, _ time.Duration) {
-	end := s.getCloseTime(firstInterval+outageIntervalCount-1) + drawDuration(s.random, s.Timing.Interval)
-	isCrash := drawChance(s.random, 50)
-	s.counts["outage_end_ms"] = int(end.Milliseconds())
-	s.scheduleAt(s.getCloseTime(firstInterval)-3*time.Second, func() {
-		for _, f := range s.fogs {
-			if isCrash {
-				f.crashFor(end - s.now)
-			} else {
-				f.disconnectFrom(meterEndpoints, end)
-			}
-		}
-	})
-}
-
-func cutFogPower(s *simulation, closeTime time.Duration) { s.schedulePowerCut(FogCrash, closeTime) }
-func cutCenterPower(s *simulation, closeTime time.Duration) {
-	s.schedulePowerCut(CenterCrash, closeTime)
-}
-
-// schedulePowerCut stops a whole tier for 5 s, and one of its nodes permanently.
-func (s *simulation) schedulePowerCut(crash Fault, closeTime time.Duration) {
-	s.scheduleAt(s.drawFaultTime(closeTime), func() {
-		nodes := s.listCandidates(crash)
-		for _, node := range nodes {
-			s.applyFault(crash, node, 5*time.Second)
-		}
-		s.applyFault(crash, drawElement(s.random, nodes...), permanent)
-	})
-}
-
-const latestReturn = 90 * time.Second
-
-// newLateReturn kills the primary, and darkens the first meterCount meters. Those of
-// neighborhood 0 return at latestReturn, and the others up to 40 s earlier.
-func newLateReturn(meterCount int) []radioFault {
-	return []radioFault{func(s *simulation, closeTime time.Duration) {
-		s.scheduleAt(s.getCloseTime(firstInterval)-time.Second, func() { killProcess(&s.fogs[0].process) })
-		s.scheduleAt(closeTime-3*time.Second, func() {
-			end := closeTime + latestReturn
-			for meters := range slices.Chunk(s.meters[:meterCount], s.MeterCounts[0]) {
-				for _, m := range meters {
-					s.applyFault(MeterDark, &m.process, end-s.now)
-				}
-				end = closeTime + latestReturn - drawDuration(s.random, 40*time.Second)
-			}
-		})
-	}}
+	{name: "congested-cell", plan: newMeshPlan(250, useCongestedCell), faults: []radioFault{congestCell, failLeader}},
+	{
+		name: "congested-cell-first", plan: newMeshPlan(250, useCongestedCell, useFirstInterval),
+		faults: []radioFault{congestCell, failLeader},
+	},
+	{name: "cellular", plan: newMeshPlan(0, useCellular), faults: storm},
+	{name: "cellular-addresses", plan: newMeshPlan(0, useCellular), faults: changedAddresses},
+	{name: "lossy", plan: newMeshPlan(0, useLossyLink), faults: storm},
+	{name: "lossy-dark-after-report", plan: newMeshPlan(0, useLossyLink), faults: darkAfterReport},
+	{name: "fast", plan: newMeshPlan(0, useFastLink), faults: storm, maxAddedLatency: 3500 * time.Millisecond},
+	{name: "return", plan: newMeshPlan(0), faults: newLateReturn(2000), liveBy: latestReturn},
 }

@@ -8,137 +8,184 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// defaultCases leaves out the variants of storm, and the slowest cases, and the overload and
-// return-mesh cases, which docs/performance.md lists as missing their targets.
-const defaultCases = "storm|burst|unicast|halved|cellular-storm|rotation|reboot|power-cut|return|key-setup"
+// defaultCases has one quick case for each kind of link.
+const defaultCases = "multihop-150|relays-150|channel-halved|cellular|lossy"
 
 var (
-	casePattern = flag.String("case", defaultCases,
-		"regular expression for the whole names of the cases of TestRadio")
+	casePattern    = flag.String("case", defaultCases, "regular expression for the whole names of the cases of TestRadio")
 	radioSeedCount = flag.Int("radio-seeds", 2, "number of seeds of each case of TestRadio")
-	radioRate      = flag.Int("kbps", 0, "nominal rate of TestRadio in kbit/s, in place of each case's own")
+	radioRate      = flag.Int("kbps", 0, "rate of the channel or the PHY in TestRadio, in place of each case's own")
+	meterCountList = flag.String("meters", "0", "comma-separated numbers of meters in TestRadio; 0 is each case's own")
+	intervalCount  = flag.Int("intervals", 0, "number of intervals in TestRadio, in place of each case's own")
+
+	leaderFaultIndex = flag.Int("leader-fault", -1, "fault of the leader in TestRadio: -1 any, 0 kill, 1 pause, "+
+		"2 to 5 partition from all, fog nodes, center or meters, 6 none")
+	isLimitedAtStart = flag.Bool("limited-start", false, "limit the link of TestRadio from the start of the meters")
+	hasTimeline      = flag.Bool("timeline", false, "run only the first seed of TestRadio, and print its progress")
+	hasTrafficTables = flag.Bool("traffic", false, "print the traffic of TestRadio by datagram type")
 )
 
 func TestRadio(t *testing.T) {
-	if *isTraceEnabled {
+	if wire.Version < 3 && *casePattern == defaultCases {
+		t.Skip("the cases need closed-loop collection")
+	}
+	if *isTraceEnabled || *hasTimeline {
 		*radioSeedCount = 1
 	}
 	pattern := regexp.MustCompile("^(" + *casePattern + ")$")
-	for _, c := range radioCases {
-		if !pattern.MatchString(c.name) {
-			continue
-		}
-		c.plan.Mesh.BitsPerSecond = cmp.Or(*radioRate*1000, c.plan.Mesh.BitsPerSecond)
-		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
-			measurements := make([]measurement, *radioSeedCount)
-			var workers errgroup.Group
-			for index := range measurements {
-				workers.Go(func() error {
-					measurements[index] = c.reportSeed(t, *firstSeed+uint64(index))
-					return nil
-				})
-			}
-			requireNoError(workers.Wait())
-			t.Log(c.formatSummary(measurements))
-		})
+	cases := slices.DeleteFunc(slices.Clone(radioCases), func(c radioCase) bool { return !pattern.MatchString(c.name) })
+	if len(cases) == 0 {
+		t.Fatalf("-case %q matches no case", *casePattern)
 	}
+	for _, c := range cases {
+		for meterCount := range strings.SplitSeq(*meterCountList, ",") {
+			t.Run(c.name, c.applyFlags(requireValue(strconv.Atoi(meterCount))).runSeeds)
+		}
+	}
+}
+
+func (c radioCase) applyFlags(meterCount int) radioCase {
+	if meterCount > 0 {
+		useMeters(meterCount)(&c.plan)
+	}
+	if link := &c.plan.Mesh; link.isMultihop() {
+		link.Multihop.PHYKbps = cmp.Or(*radioRate, link.Multihop.PHYKbps)
+	} else {
+		link.BitsPerSecond = cmp.Or(1000**radioRate, link.BitsPerSecond)
+	}
+	c.plan.IntervalCount = cmp.Or(*intervalCount, c.plan.IntervalCount)
+	return c
 }
 
 // runSlots bounds the runs in progress, and with them the memory.
 var runSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 
+func (c radioCase) runSeeds(t *testing.T) {
+	t.Parallel()
+	measurements := make([]measurement, *radioSeedCount)
+	var workers sync.WaitGroup
+	for index := range measurements {
+		runSlots <- struct{}{}
+		workers.Go(func() {
+			defer func() { <-runSlots }()
+			measurements[index] = c.reportSeed(t, *firstSeed+uint64(index))
+		})
+	}
+	workers.Wait()
+	summary, current := c.formatSummary(measurements)
+	fmt.Println(summary)
+	requiredPercent := 99
+	if c.plan.Mesh.isMultihop() {
+		requiredPercent = 95
+	}
+	if passedCount := c.countPassed(current); 100*passedCount < requiredPercent*len(current) {
+		t.Errorf("%d of %d totals pass, expected %d%%", passedCount, len(current), requiredPercent)
+	}
+}
+
+func (c radioCase) isPassed(t totalResult) bool {
+	return t.isPublished && t.delay <= c.plan.Timing.Deadline && !t.isShort() &&
+		(c.maxAddedLatency == 0 || t.added <= c.maxAddedLatency)
+}
+
+func (c radioCase) countPassed(totals []totalResult) int {
+	return len(slices.DeleteFunc(slices.Clone(totals), func(t totalResult) bool { return !c.isPassed(t) }))
+}
+
+// reportSeed logs a seed in which a total does not pass.
 func (c radioCase) reportSeed(t *testing.T, seed uint64) measurement {
-	runSlots <- struct{}{}
 	m, result := c.measureSeed(seed)
-	<-runSlots
 	maps.DeleteFunc(result.Counts, func(name string, _ int) bool {
 		return !strings.HasSuffix(name, "_ms") && !strings.HasPrefix(name, "leader_")
 	})
-	description := fmt.Sprintf("seed %d %v: totals after %v", seed, result.Counts, m.delays[max(len(m.delays)-16, 0):])
+	description := fmt.Sprintf("seed %d %v:", seed, result.Counts)
+	for _, total := range m.current {
+		if !c.isPassed(total) || *radioSeedCount == 1 {
+			description += fmt.Sprintf(" n%d/%d after %.1fs omits %d %v;", total.neighborhood, total.interval-firstInterval,
+				total.delay.Seconds(), len(total.omitted), total.omitted[:min(len(total.omitted), 2)])
+		}
+	}
 	if len(m.failures) > 0 {
-		t.Errorf("%s; %d failures: %s", description, len(m.failures),
+		t.Errorf("%.600s %d failures: %s", description, len(m.failures),
 			strings.Join(m.failures[:min(len(m.failures), 3)], "; "))
-	} else if *radioSeedCount == 1 {
-		t.Log(description)
+	} else if c.countPassed(m.current) < len(m.current) || *radioSeedCount == 1 {
+		t.Logf("%.600s", description)
 	}
 	return m
 }
 
-func (c radioCase) formatSummary(measurements []measurement) string {
-	var passedCount int
-	var maxDelays []time.Duration
+func (c radioCase) formatSummary(measurements []measurement) (summary string, current []totalResult) {
+	var first, backlog []totalResult
 	var earlier, collection []trafficPeriod
-	sum := measurement{minLiveFraction: 1}
+	var setupDurations []time.Duration
+	passedCount, failedCount, unansweredCount, meterCount, minGoodput := 0, 0, 0, 0, measurements[0].goodputFraction
 	for _, m := range measurements {
-		if len(m.failures) == 0 {
+		first, backlog, current = append(first, m.first...), append(backlog, m.backlog...), append(current, m.current...)
+		earlier, collection = append(earlier, m.earlier), append(collection, m.collection)
+		setupDurations, minGoodput = append(setupDurations, m.setupDuration), min(minGoodput, m.goodputFraction)
+		if unansweredCount += m.unansweredCount; len(m.failures) > 0 {
+			failedCount++
+		} else if c.countPassed(m.current) == len(m.current) {
 			passedCount++
 		}
-		maxDelays = append(maxDelays, m.maxDelay)
-		earlier, collection = append(earlier, m.earlier), append(collection, m.collection)
-		sum.maxAdded, sum.setupRatio = max(sum.maxAdded, m.maxAdded), max(sum.setupRatio, m.setupRatio)
-		sum.minLiveFraction = min(sum.minLiveFraction, m.minLiveFraction)
-		sum.liveCount += m.liveCount
-		sum.liveIncludedCount += m.liveIncludedCount
-		sum.unansweredCount += m.unansweredCount
 	}
-	slices.Sort(maxDelays)
-	text := fmt.Sprintf("RESULT %s at %d kbit/s: %d of %d seeds pass; slowest %.1f s (median seed %.1f s)",
-		c.name, c.plan.Mesh.BitsPerSecond/1000, passedCount, len(measurements),
-		slices.Max(maxDelays).Seconds(), maxDelays[len(maxDelays)/2].Seconds())
-	if c.name == keySetupCaseName {
-		return text + fmt.Sprintf("; %.2f times the minimum airtime", sum.setupRatio) +
-			formatTraffic("key setup", collection)
+	for _, count := range c.plan.MeterCounts {
+		meterCount += count
 	}
-	if c.isOverloaded {
-		minOfAirtime, minOfPeriod := 1.0, 1.0
-		for _, period := range collection {
-			ofAirtime, ofPeriod := period.getUsefulFractions()
-			minOfAirtime, minOfPeriod = min(minOfAirtime, ofAirtime), min(minOfPeriod, ofPeriod)
-		}
-		text += fmt.Sprintf("; useful: at least %.1f%% of the airtime and %.1f%% of the time",
-			100*minOfAirtime, 100*minOfPeriod)
+	summary = fmt.Sprintf("RESULT %s, %d meters, %d kbit/s: seeds %d/%d (%d errors)", c.name, meterCount,
+		cmp.Or(c.plan.Mesh.Multihop.PHYKbps, c.plan.Mesh.BitsPerSecond/1000), passedCount, len(measurements), failedCount)
+	summary += c.formatTotals("totals", current) + c.formatTotals("first interval", first) +
+		c.formatTotals("late intervals", backlog)
+	if c.isKeySetup {
+		summary += fmt.Sprintf(" | key setup %s, airtime %.0f s", formatDurations(setupDurations),
+			measurements[0].minSetupAirtime.Seconds())
+	} else if c.bestGoodput > 0 {
+		summary += fmt.Sprintf(" | goodput at least %.0f%% of %.1f/s", 100*minGoodput, c.bestGoodput)
 	}
-	return text + fmt.Sprintf("; added %.1f s; live included %.3f%% (worst total %.1f%%); unacked per seed %d",
-		sum.maxAdded.Seconds(), 100*float64(sum.liveIncludedCount)/float64(sum.liveCount), 100*sum.minLiveFraction,
-		sum.unansweredCount/len(measurements)) +
-		formatTraffic("before the last close", earlier) + formatTraffic("from then to the last outcome", collection)
+	summary += fmt.Sprintf(" | unacked %d | %s", unansweredCount/len(measurements), sumTraffic(collection).formatLine())
+	if *hasTrafficTables {
+		summary += sumTraffic(earlier).formatTable("before the last close") +
+			sumTraffic(collection).formatTable("from then to the last outcome")
+	}
+	return summary, current
 }
 
-// formatTraffic returns a table of the means of periods.
-func formatTraffic(title string, periods []trafficPeriod) string {
-	var duration, idleTime float64
-	rows := map[string][5]float64{}
-	for _, period := range periods {
-		duration += period.duration.Seconds() / float64(len(periods))
-		for class, counted := range period.classes {
-			name := class.datagramType.String()
-			if class.isMulticast {
-				name += " (multicast)"
-			}
-			row := rows[name]
-			for column, value := range []float64{
-				float64(counted.offeredCount), float64(counted.offeredBytes), counted.carriedAirtime.Seconds(),
-				counted.firstAirtime.Seconds(), counted.droppedAirtime.Seconds(),
-			} {
-				row[column] += value / float64(len(periods))
-			}
-			rows[name] = row
-			idleTime -= counted.carriedAirtime.Seconds() / float64(len(periods))
+func formatDurations(durations []time.Duration) string {
+	slices.Sort(durations)
+	return fmt.Sprintf("median %.1f s, worst %.1f s", durations[len(durations)/2].Seconds(), slices.Max(durations).Seconds())
+}
+
+func (c radioCase) formatTotals(title string, totals []totalResult) string {
+	if len(totals) == 0 {
+		return ""
+	}
+	var lateCount, shortCount, unpublishedCount, liveCount, omittedCount int
+	var delays, added []time.Duration
+	for _, t := range totals {
+		delays, added = append(delays, t.delay), append(added, t.added)
+		liveCount, omittedCount = liveCount+t.liveCount, omittedCount+len(t.omitted)
+		if t.isShort() {
+			shortCount++
+		}
+		if !t.isPublished {
+			unpublishedCount++
+		} else if t.delay > c.plan.Timing.Deadline {
+			lateCount++
 		}
 	}
-	text := fmt.Sprintf("\n%-44s %9s %10s %10s %10s %10s", fmt.Sprintf("%s (%.1f s)", title, duration),
-		"datagrams", "bytes", "airtime_s", "first_s", "dropped_s")
-	for _, name := range slices.Sorted(maps.Keys(rows)) {
-		row := rows[name]
-		text += fmt.Sprintf("\n  %-42s %9.0f %10.0f %10.1f %10.1f %10.1f", name, row[0], row[1], row[2], row[3], row[4])
-	}
-	return text + fmt.Sprintf("\n  %-63s %10.1f", "idle", duration+idleTime)
+	slices.Sort(added)
+	passedCount := c.countPassed(totals)
+	return fmt.Sprintf(" | %s %.1f%% (%d/%d; late %d, short %d, unpublished %d), %s, added p99 %.1f s, included %.2f%%",
+		title, 100*float64(passedCount)/float64(len(totals)), passedCount, len(totals), lateCount, shortCount,
+		unpublishedCount, formatDurations(delays), added[len(added)*99/100].Seconds(),
+		100-100*float64(omittedCount)/float64(max(liveCount, 1)))
 }

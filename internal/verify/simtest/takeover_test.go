@@ -40,22 +40,3 @@ func TestFailoverBehindANATDoesNotDelayWithholding(t *testing.T) {
 		}
 	}
 }
-
-func TestMulticastReachesMetersWhoseAddressesAreLost(t *testing.T) {
-	runForSeeds(t, "empty disks", 4, func(t *testing.T, plan Plan) {
-		plan.Timing, plan.MeterCounts, plan.HasScriptedOutage = longTiming, []int{100}, true
-		plan.Timing.Interval, plan.IntervalCount = 15*time.Minute, 3
-		plan.Mesh = MeshLink{BitsPerSecond: 30_000, FrameOverheadBytes: 160, MulticastCost: 10}
-		s := newTestSimulation(plan)
-		closeTime := s.getCloseTime(firstInterval)
-		outageEnd := closeTime + s.Timing.Deadline + time.Minute
-		s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1)
-		s.scheduleFault(FogEmptyDisk, closeTime, outageEnd, 0, 1, 2)
-		requireAllPublished(t, s)
-		settledAt := time.UnixMilli(s.history.totals[totalID{0, firstInterval}].record.SettledUnixMs)
-		if delay := settledAt.Sub(s.Timing.CloseTime(firstInterval)) - (outageEnd - closeTime); delay >
-			s.Timing.Deadline {
-			t.Errorf("published %s after the outage, expected at most %s", delay, s.Timing.Deadline)
-		}
-	})
-}

@@ -114,18 +114,3 @@ func TestNewPrimaryReachesMetersThatDoNotKnowIt(t *testing.T) {
 		requireNoViolation(t, s)
 	})
 }
-
-// A meter without its roster does not know its slot, so it answers only unicast requests.
-func TestMetersThatAwaitTheirRosterAreNoDropouts(t *testing.T) {
-	runForSeeds(t, "multicast", 3, func(t *testing.T, plan Plan) {
-		plan.MeterCounts, plan.IntervalCount, plan.HasScriptedOutage = []int{200}, 12, true
-		plan.Mesh = MeshLink{BitsPerSecond: 250_000, FrameOverheadBytes: 160, MulticastCost: 10}
-		s := newTestSimulation(plan)
-		s.scheduleAt(s.getCloseTime(firstInterval)+s.Timing.Deadline, func() {
-			if s.history.isSettled(totalID{0, firstInterval}) {
-				t.Error("the first total is settled at its deadline, expected it to wait for the key setup")
-			}
-		})
-		requireAllPublished(t, s)
-	})
-}

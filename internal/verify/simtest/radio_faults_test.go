@@ -1,0 +1,234 @@
+package simtest
+
+// This file has the faults of the radio cases.
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// radioFault schedules a fault. closeTime is that of the plan's last interval.
+type radioFault func(s *simulation, closeTime time.Duration)
+
+const (
+	// permanent is the duration of a fault that does not heal.
+	permanent = never / 4
+
+	rotationLeadIntervals = 8
+	outageIntervalCount   = 16
+	allEndpoints          = fogEndpoints | centerEndpoints | meterEndpoints
+)
+
+// leaderFaults is indexed by the flag -leader-fault.
+var leaderFaults = []func(*process){
+	killProcess, pauseProcess, disconnectProcess(allEndpoints), disconnectProcess(fogEndpoints),
+	disconnectProcess(centerEndpoints), disconnectProcess(meterEndpoints),
+}
+
+func killProcess(p *process)  { p.crashFor(permanent) }
+func pauseProcess(p *process) { p.resumeAt = permanent }
+
+func disconnectProcess(others endpointSet) func(*process) {
+	return func(p *process) { p.disconnectFrom(others, permanent) }
+}
+
+// failLeader applies one of leaderFaults to the leader of the first mesh, in the first 85 s.
+func failLeader(s *simulation, closeTime time.Duration) {
+	afterClose, index := drawDuration(s.random, 85*time.Second), s.random.IntN(len(leaderFaults))
+	if *leaderFaultIndex >= len(leaderFaults) {
+		return
+	} else if *leaderFaultIndex >= 0 {
+		index = *leaderFaultIndex
+	}
+	s.counts["leader_fault"], s.counts["fault_ms"] = index, int(afterClose.Milliseconds())
+	s.scheduleAt(closeTime+afterClose, func() {
+		s.tracef("fault: the leader %s fails", s.findFogLeader().name)
+		leaderFaults[index](s.findFogLeader())
+	})
+}
+
+// drawMeters returns percent of the meters of each neighborhood.
+func (s *simulation) drawMeters(percent int) (meters []*meterNode) {
+	for _, n := range s.operator.neighborhoods {
+		for _, index := range s.random.Perm(len(n.meters))[:len(n.meters)*percent/100] {
+			meters = append(meters, n.meters[index])
+		}
+	}
+	return meters
+}
+
+const stormPercent = 8
+
+func disconnectStormMeters(s *simulation, closeTime time.Duration) {
+	s.scheduleAt(closeTime-3*time.Second, func() {
+		for _, m := range s.drawMeters(stormPercent) {
+			s.applyFault(MeterDark, &m.process, permanent)
+		}
+	})
+}
+
+// disconnectMetersAfterReport darkens each storm meter when its report has reached a fog node.
+func disconnectMetersAfterReport(s *simulation, closeTime time.Duration) {
+	interval, remaining := firstInterval+uint32(closeTime/s.Timing.Interval)-1, s.drawMeters(stormPercent)
+	for at := closeTime; at < closeTime+s.Timing.Deadline; at += 100 * time.Millisecond {
+		s.scheduleAt(at, func() {
+			remaining = slices.DeleteFunc(remaining, func(m *meterNode) bool {
+				if r := m.readings[interval]; r == nil || r.arrivedAt == 0 {
+					return false
+				}
+				s.applyFault(MeterDark, &m.process, permanent)
+				return true
+			})
+		})
+	}
+}
+
+// changeAddresses gives a fifth of the meters a new port in the minute before the close.
+func changeAddresses(s *simulation, closeTime time.Duration) {
+	for _, m := range s.drawMeters(20) {
+		s.scheduleAt(closeTime-drawDuration(s.random, time.Minute), m.changePort)
+	}
+}
+
+// changeAddressesInOutage gives every meter a new port just before startLongOutage can end.
+func changeAddressesInOutage(s *simulation, _ time.Duration) {
+	for _, m := range s.meters {
+		s.scheduleAt(s.getCloseTime(firstInterval+outageIntervalCount-1)-time.Second, m.changePort)
+	}
+}
+
+func (s *simulation) scheduleRateFactor(at time.Duration, factor float64) {
+	s.scheduleAt(at, func() {
+		for _, c := range s.network.collectors {
+			c.SetRateFactor(factor)
+		}
+	})
+}
+
+// halveRate starts anywhere from the previous close to 60 s after the last.
+func halveRate(s *simulation, closeTime time.Duration) {
+	start := closeTime + time.Minute - drawDuration(s.random, drawElement(s.random, 0, s.Timing.Interval)+time.Minute)
+	s.counts["halved_ms"] = int((start - closeTime).Milliseconds())
+	s.scheduleRateFactor(start, 0.5)
+}
+
+// congestCell leaves 40% of the rate for the first 40 s.
+func congestCell(s *simulation, closeTime time.Duration) {
+	s.scheduleRateFactor(closeTime, 0.4)
+	s.scheduleRateFactor(closeTime+40*time.Second, 1)
+}
+
+// newOverload leaves factor of the rate from just before the last close but one, until a
+// minute before the last.
+func newOverload(factor float64) []radioFault {
+	return []radioFault{func(s *simulation, closeTime time.Duration) {
+		s.scheduleRateFactor(closeTime-s.Timing.Interval-3*time.Second, factor)
+		s.scheduleRateFactor(closeTime-time.Minute, 1)
+	}}
+}
+
+func rotateAllEpochs(s *simulation, _ time.Duration) {
+	request := &rpc.ApplyRequest{}
+	for _, n := range s.operator.neighborhoods {
+		next := s.startEpoch(n.roster, s.Scheme, roster.Amendment{Interval: firstInterval + rotationLeadIntervals})
+		request.Rosters = append(request.Rosters, s.signRoster(next))
+	}
+	s.submitChange(request, func(rejection error) {
+		requireNoError(rejection)
+		s.recordChange(request)
+	})
+}
+
+func schedulePrimaryReplacement(s *simulation, _ time.Duration) {
+	at := s.getCloseTime(firstInterval) + drawDuration(s.random, s.Timing.Interval)
+	s.counts["fault_ms"] = int(at.Milliseconds())
+	s.scheduleAt(at, s.replacePrimary)
+}
+
+// replacePrimary gives the first mesh a primary that its meters do not know yet.
+func (s *simulation) replacePrimary() {
+	added, definition := s.addFog(requireValue(keys.Generate(s.entropy))), s.operator.meshes[0].definition
+	s.fogs[definition.Replicas[0]].wasReplaced, definition.Replicas[0] = true, added.number
+	request := &rpc.ApplyRequest{FogNodes: []*rpc.FogNode{added.getDefinition()}, Meshes: []*rpc.Mesh{definition}}
+	s.submitChange(request, func(rejection error) {
+		requireNoError(rejection)
+		added.startIfDue()
+	})
+}
+
+// drawFaultTime returns a time from 60 s before closeTime to 60 s after it.
+func (s *simulation) drawFaultTime(closeTime time.Duration) time.Duration {
+	afterClose := drawSignedDuration(s.random, time.Minute)
+	s.counts["fault_ms"] = int(afterClose.Milliseconds())
+	return closeTime + afterClose
+}
+
+// rebootAllMeters avoids the period in which the meters take their readings.
+func rebootAllMeters(s *simulation, closeTime time.Duration) {
+	const duration = 5 * time.Second
+	start := s.drawFaultTime(closeTime)
+	for start+duration >= closeTime-s.MaxMeterClockSkew && start <= closeTime+s.MaxMeterClockSkew+s.Burst {
+		start = s.drawFaultTime(closeTime)
+	}
+	s.scheduleAt(start, func() {
+		for _, m := range s.meters {
+			s.applyFault(MeterReboot, &m.process, duration)
+		}
+	})
+}
+
+// startLongOutage cuts every fog node off from the meters, or stops every fog node. The
+// outage ends at any time in an interval.
+func startLongOutage(s *simulation, _ time.Duration) {
+	end := s.getCloseTime(firstInterval+outageIntervalCount-1) + drawDuration(s.random, s.Timing.Interval)
+	isCrash := drawChance(s.random, 50)
+	s.counts["outage_end_ms"] = int(end.Milliseconds())
+	s.scheduleAt(s.getCloseTime(firstInterval)-3*time.Second, func() {
+		for _, f := range s.fogs {
+			if isCrash {
+				f.crashFor(end - s.now)
+			} else {
+				f.disconnectFrom(meterEndpoints, end)
+			}
+		}
+	})
+}
+
+func cutFogPower(s *simulation, closeTime time.Duration) { s.schedulePowerCut(FogCrash, closeTime) }
+func cutCenterPower(s *simulation, closeTime time.Duration) {
+	s.schedulePowerCut(CenterCrash, closeTime)
+}
+
+// schedulePowerCut stops a whole tier for 5 s, and one of its nodes permanently.
+func (s *simulation) schedulePowerCut(crash Fault, closeTime time.Duration) {
+	s.scheduleAt(s.drawFaultTime(closeTime), func() {
+		nodes := s.listCandidates(crash)
+		for _, node := range nodes {
+			s.applyFault(crash, node, 5*time.Second)
+		}
+		s.applyFault(crash, drawElement(s.random, nodes...), permanent)
+	})
+}
+
+const latestReturn = 90 * time.Second
+
+// newLateReturn kills the primary, and darkens the first meterCount meters. Those of
+// neighborhood 0 return at latestReturn, and the others up to 40 s earlier.
+func newLateReturn(meterCount int) []radioFault {
+	return []radioFault{func(s *simulation, closeTime time.Duration) {
+		s.scheduleAt(s.getCloseTime(firstInterval)-time.Second, func() { killProcess(&s.fogs[0].process) })
+		s.scheduleAt(closeTime-3*time.Second, func() {
+			end := closeTime + latestReturn
+			for meters := range slices.Chunk(s.meters[:meterCount], s.MeterCounts[0]) {
+				for _, m := range meters {
+					s.applyFault(MeterDark, &m.process, end-s.now)
+				}
+				end = closeTime + latestReturn - drawDuration(s.random, 40*time.Second)
+			}
+		})
+	}}
+}
