@@ -121,6 +121,7 @@ func computeChannelGoodput(kilobitsPerSecond float64) float64 {
 
 var (
 	storm                = []radioFault{disconnectStormMeters, failLeader}
+	stormAtHalfRate      = []radioFault{disconnectStormMeters, failLeader, halveRate}
 	darkAfterReport      = []radioFault{disconnectMetersAfterReport, failLeader}
 	changedAddresses     = []radioFault{changeAddresses, failLeader}
 	useRotationIntervals = useRealIntervals(rotationLeadIntervals + 2)
@@ -177,7 +178,7 @@ var radioCases = []radioCase{
 
 	{name: "channel", plan: newMeshPlan(100), faults: storm},
 	{name: "channel-deep", plan: newMeshPlan(100, useDeepQueue), faults: storm},
-	{name: "channel-halved", plan: newMeshPlan(100, useMeters(1000)), faults: append([]radioFault{halveRate}, storm...)},
+	{name: "channel-halved", plan: newMeshPlan(100, useMeters(1000)), faults: stormAtHalfRate},
 	{name: "channel-uneven", plan: newMeshPlan(100, useUnevenSizes), faults: storm},
 	{name: "channel-addresses", plan: newMeshPlan(100), faults: changedAddresses},
 	{name: "channel-setup", plan: newMeshPlan(100, useLongKeySetup), isKeySetup: true},

@@ -122,7 +122,8 @@ func (r *radioRun) measureKeySetup() {
 	}
 	r.minSetupAirtime /= time.Duration(len(r.network.collectors))
 	if !r.Mesh.isMultihop() && r.setupDuration > r.minSetupAirtime*3/2 {
-		r.addFailure("key setup took %s, expected at most 1.5 times its airtime of %s", r.setupDuration, r.minSetupAirtime)
+		r.addFailure("key setup took %s, expected at most 1.5 times its airtime of %s",
+			r.setupDuration, r.minSetupAirtime)
 	}
 }
 
@@ -147,7 +148,8 @@ func (r *radioRun) runIntervals() {
 	r.collection = r.takeTraffic(start)
 	for _, id := range ids {
 		results := &r.current
-		if offset := int(id.interval - firstInterval); offset < r.lateIntervalCount && (offset > 0 || r.bestGoodput == 0) {
+		offset := int(id.interval - firstInterval)
+		if offset < r.lateIntervalCount && (offset > 0 || r.bestGoodput == 0) {
 			results = &r.backlog
 		} else if offset == 0 && r.plan.IntervalCount > 1 {
 			results = &r.first
@@ -197,7 +199,8 @@ func (r *radioRun) checkTotals() {
 		includedCount, slowest = includedCount+t.liveCount-len(t.omitted), max(slowest, t.delay)
 		// On an overloaded link, a seal at the last moment may still meet the deadline.
 		if t.isShort() && (r.bestGoodput == 0 || t.delay > r.Timing.Deadline) {
-			r.addFailure("%s omits %d of %d live meters, such as %s", t.totalID, len(t.omitted), t.liveCount, t.omitted[0])
+			r.addFailure("%s omits %d of %d live meters, such as %s",
+				t.totalID, len(t.omitted), t.liveCount, t.omitted[0])
 		}
 	}
 	if r.bestGoodput == 0 {

@@ -21,7 +21,7 @@ import (
 const defaultCases = "multihop-150|relays-150|channel-halved|cellular|lossy"
 
 var (
-	casePattern    = flag.String("case", defaultCases, "regular expression for the whole names of the cases of TestRadio")
+	casePattern    = flag.String("case", defaultCases, "regular expression for the whole case names of TestRadio")
 	radioSeedCount = flag.Int("radio-seeds", 2, "number of seeds of each case of TestRadio")
 	radioRate      = flag.Int("kbps", 0, "rate of the channel or the PHY in TestRadio, in place of each case's own")
 	meterCountList = flag.String("meters", "0", "comma-separated numbers of meters in TestRadio; 0 is each case's own")
@@ -110,8 +110,9 @@ func (c radioCase) reportSeed(t *testing.T, seed uint64) measurement {
 	description := fmt.Sprintf("seed %d %v:", seed, result.Counts)
 	for _, total := range m.current {
 		if !c.isPassed(total) || *radioSeedCount == 1 {
-			description += fmt.Sprintf(" n%d/%d after %.1fs omits %d %v;", total.neighborhood, total.interval-firstInterval,
-				total.delay.Seconds(), len(total.omitted), total.omitted[:min(len(total.omitted), 2)])
+			description += fmt.Sprintf(" n%d/%d after %.1fs omits %d %v;",
+				total.neighborhood, total.interval-firstInterval, total.delay.Seconds(),
+				len(total.omitted), total.omitted[:min(len(total.omitted), 2)])
 		}
 	}
 	if len(m.failures) > 0 {
@@ -129,7 +130,8 @@ func (c radioCase) formatSummary(measurements []measurement) (summary string, cu
 	var setupDurations []time.Duration
 	passedCount, failedCount, unansweredCount, meterCount, minGoodput := 0, 0, 0, 0, measurements[0].goodputFraction
 	for _, m := range measurements {
-		first, backlog, current = append(first, m.first...), append(backlog, m.backlog...), append(current, m.current...)
+		first, backlog = append(first, m.first...), append(backlog, m.backlog...)
+		current = append(current, m.current...)
 		earlier, collection = append(earlier, m.earlier), append(collection, m.collection)
 		setupDurations, minGoodput = append(setupDurations, m.setupDuration), min(minGoodput, m.goodputFraction)
 		if unansweredCount += m.unansweredCount; len(m.failures) > 0 {
@@ -142,7 +144,8 @@ func (c radioCase) formatSummary(measurements []measurement) (summary string, cu
 		meterCount += count
 	}
 	summary = fmt.Sprintf("RESULT %s, %d meters, %d kbit/s: seeds %d/%d (%d errors)", c.name, meterCount,
-		cmp.Or(c.plan.Mesh.Multihop.PHYKbps, c.plan.Mesh.BitsPerSecond/1000), passedCount, len(measurements), failedCount)
+		cmp.Or(c.plan.Mesh.Multihop.PHYKbps, c.plan.Mesh.BitsPerSecond/1000),
+		passedCount, len(measurements), failedCount)
 	summary += c.formatTotals("totals", current) + c.formatTotals("first interval", first) +
 		c.formatTotals("late intervals", backlog)
 	if c.isKeySetup {
@@ -161,7 +164,8 @@ func (c radioCase) formatSummary(measurements []measurement) (summary string, cu
 
 func formatDurations(durations []time.Duration) string {
 	slices.Sort(durations)
-	return fmt.Sprintf("median %.1f s, worst %.1f s", durations[len(durations)/2].Seconds(), slices.Max(durations).Seconds())
+	return fmt.Sprintf("median %.1f s, worst %.1f s",
+		durations[len(durations)/2].Seconds(), slices.Max(durations).Seconds())
 }
 
 func (c radioCase) formatTotals(title string, totals []totalResult) string {

@@ -48,8 +48,9 @@ func (r *radioRun) scheduleTimeline(start time.Duration) {
 			previousHops = multihop.Stats{}
 		}
 		if slices.Sort(counts); len(counts) > 0 {
-			fmt.Printf("%s | drops: queue %d, retry %d, dark %d; collided %d/%d | delivered/sent: %s\n", r.formatProgress(),
-				refusedCount+hops.QueueDropCount-previousHops.QueueDropCount, hops.RetryDropCount-previousHops.RetryDropCount,
+			fmt.Printf("%s | drops: queue %d, retry %d, dark %d; collided %d/%d | delivered/sent: %s\n",
+				r.formatProgress(), refusedCount+hops.QueueDropCount-previousHops.QueueDropCount,
+				hops.RetryDropCount-previousHops.RetryDropCount,
 				hops.DarkDropCount-previousHops.DarkDropCount, hops.CollisionCount-previousHops.CollisionCount,
 				hops.AttemptCount-previousHops.AttemptCount, strings.Join(counts, ", "))
 		}

@@ -56,7 +56,8 @@ func (s trafficSum) formatLine() string {
 }
 
 func (s trafficSum) formatTable(title string) string {
-	table := fmt.Sprintf("\n%-44s %9s %9s %10s %10s %10s", fmt.Sprintf("%s (%.1f s)", title, s.computeMeanSeconds(s.duration)),
+	table := fmt.Sprintf("\n%-44s %9s %9s %10s %10s %10s",
+		fmt.Sprintf("%s (%.1f s)", title, s.computeMeanSeconds(s.duration)),
 		"sent", "delivered", "bytes", "airtime_s", "first_s")
 	for _, name := range slices.Sorted(maps.Keys(s.classes)) {
 		row := s.classes[name]
