@@ -76,8 +76,10 @@ func (m *Meter) parseRoute(encoded []byte) (*verifiedRoute, error) {
 
 type verifiedHeader struct {
 	roster.Header
-	certificateSerial uint32
-	encoded           []byte
+	certificateRank uint32
+	// successorID is zero unless a successor root has issued the certificate.
+	successorID RootID
+	encoded     []byte
 }
 
 func (m *Meter) verifyHeader(encoded []byte) (*verifiedHeader, error) {
@@ -87,7 +89,9 @@ func (m *Meter) verifyHeader(encoded []byte) (*verifiedHeader, error) {
 		if err != nil {
 			return nil, err
 		}
-		header := &verifiedHeader{signed.Header, signed.Certificate.Serial, bytes.Clone(encoded)}
+		header := &verifiedHeader{
+			signed.Header, signed.Certificate.GetRank(), signed.Certificate.GetSuccessorID(), bytes.Clone(encoded),
+		}
 		return header, signed.Verify(m.deployment)
 	})
 }

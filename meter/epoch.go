@@ -28,6 +28,8 @@ type epoch struct {
 	*verifiedPeers
 	lateKeys []roster.LateKey
 	timer    epochTimer
+	// sharedKeyOrigin is 0 unless another epoch had the meter's key first: see getKeyOrigin.
+	sharedKeyOrigin uint32
 
 	// isListed means that the meter has verified its entry since the start, even if it took no slot.
 	isListed    bool
@@ -175,6 +177,14 @@ func (m *Meter) loadEpochs() error {
 			return fmt.Errorf("stored roster: %w", err)
 		}
 	}
+	for _, n := range m.neighborhoods {
+		if err := loadIntegerRecord(m.storage, kindCertificateSerial, n.getID()+1, new(uint32)); err != nil {
+			return err
+		}
+		if latest := n.getLatestEpoch(); latest != nil && latest.header.Format != roster.CurrentFormat {
+			n.generation++ // The manifest says whether the center needs the next key with the root attested.
+		}
+	}
 	return loadIntegerRecord(m.storage, kindCertificateSerial, 0, &m.certificateSerial)
 }
 
@@ -191,6 +201,7 @@ func (m *Meter) loadEpoch(id uint64) (err error) {
 	}
 	slot := uint32(math.MaxUint32) // noSlot
 	if err := errors.Join(loadIntegerRecord(m.storage, kindMembership, id, &slot, &e.from, &e.until),
+		loadIntegerRecord(m.storage, kindKeyOrigin, id, &e.sharedKeyOrigin),
 		loadIntegerRecord(m.storage, kindEpochTimer, id, &e.timer.signedOrigin, &e.timer.origin)); err != nil {
 		return err
 	}

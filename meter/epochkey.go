@@ -4,11 +4,15 @@ package meter
 //
 // Invariants:
 //   - The meter holds exactly one unused key. The commit that gives it to an epoch
-//     replaces it, so no key serves two epochs.
+//     replaces it.
+//   - A key serves further epochs of its neighborhood only if the authority lists it there, and
+//     then for no longer than the longest epoch. That lets a change follow an epoch at once.
 //   - An epoch key is random, so nothing that remains after its erasure derives it.
 //   - The unused key is signed for the next epoch only once the latest cannot spend it.
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -116,7 +120,7 @@ func (m *Meter) startUpload(n *neighborhood, epochNumber uint16) error {
 	key, err := m.selectEpochKey(n.findEpochByNumber(epochNumber))
 	if err == nil {
 		n.sync.download = rostersync.NewUpload(
-			identity.SignEpochKey(m.key, m.deployment.ID, n.route.Neighborhood, epochNumber, key.Public()))
+			identity.SignEpochKey(m.key, m.deployment, n.route.Neighborhood, epochNumber, key.Public()))
 	}
 	return err
 }
@@ -127,4 +131,53 @@ func (m *Meter) selectEpochKey(held *epoch) (*keys.Private, error) {
 		return m.loadEpochKey(held)
 	}
 	return m.loadPrivateKey(kindNextKey, 0)
+}
+
+// getKeyOrigin returns the first interval of the first epoch that has the key of e.
+func (e *epoch) getKeyOrigin() uint32 { return cmp.Or(e.sharedKeyOrigin, e.header.FirstInterval) }
+
+func outlastsKey(header *verifiedHeader, keyOrigin uint32) bool {
+	return int64(header.ExpiryInterval)-int64(keyOrigin) > int64(roster.MaxEpochLength/header.IntervalLength)
+}
+
+// findListedKey returns the meter's key in e if that is listedKey, or else nil.
+func (m *Meter) findListedKey(e *epoch, listedKey keys.Public) *keys.Private {
+	if key, err := m.loadPrivateKey(kindEpochKey, e.getID()); err == nil && key.Public() == listedKey {
+		return key
+	}
+	return nil
+}
+
+// assignEpochKey checks that a new slot may take the unused key in candidate.key, or replaces
+// that by the key of another epoch of n. The error says why the meter cannot use the slot.
+func (m *Meter) assignEpochKey(n *neighborhood, candidate *candidateRoster) error {
+	header, listedKey, unusedKey := candidate.header, candidate.EpochKey, candidate.key.Public()
+	if listedKey == (keys.Public{}) || listedKey == unusedKey {
+		if n.findLaterEpoch(header.Epoch) != nil {
+			return errors.New("the unused key may have been signed for the epoch after a later one")
+		}
+		return nil
+	}
+	longest := header
+	for _, e := range n.epochs {
+		key := m.findListedKey(e, listedKey)
+		if key == nil {
+			continue
+		}
+		candidate.key, candidate.sharedKeyOrigin = key, cmp.Or(candidate.sharedKeyOrigin, header.FirstInterval)
+		// A stolen key could otherwise backdate the origin.
+		if e.header.certificateRank == header.certificateRank {
+			candidate.sharedKeyOrigin = min(candidate.sharedKeyOrigin, e.getKeyOrigin())
+		}
+		if e.header.Epoch > header.Epoch && e.header.ExpiryInterval > longest.ExpiryInterval {
+			longest = e.header
+		}
+	}
+	switch {
+	case candidate.sharedKeyOrigin == 0:
+		return fmt.Errorf("it lists epoch key %s, but the meter's unused key is %s", listedKey, unusedKey)
+	case outlastsKey(longest, candidate.sharedKeyOrigin):
+		return fmt.Errorf("epoch key %s would be in use for longer than %s", listedKey, roster.MaxEpochLength)
+	}
+	return nil
 }

@@ -109,7 +109,7 @@ func TestUsedEpochKeyIsRefusedAndCostsOnlyThatEpoch(t *testing.T) {
 	g.checkTotal(firstInterval+3, 9)
 	g.rotateEpoch(scheme.ElGamal, firstInterval+7, n.devices)
 	n.runIntervals(firstInterval+4, firstInterval+7)
-	if g.checkTotal(firstInterval+7, 10); !d.hasRefused("the meter's unused key is") {
+	if g.checkTotal(firstInterval+7, 10); !d.hasRefused("would be in use for longer") {
 		t.Errorf("events are %v, expected a refusal of the used key", d.events)
 	}
 }

@@ -147,8 +147,12 @@ func (m *Meter) eraseEpoch(e *epoch, out *Output) error {
 	if err := m.dropReports(func(report pendingReport) bool { return report.epoch == e }, out); err != nil {
 		return err
 	}
-	if err := m.eraseReadings(intervalRange{end: min(e.getEnd(), e.header.ExpiryInterval)}, out); err != nil {
-		return err
+	// A stolen key can sign an epoch and a time that are years ahead. Intervals that the meter
+	// has yet to measure must stay usable after its revocation.
+	if end := min(e.getEnd(), e.header.ExpiryInterval, m.findReadingsEnd()); end > 0 {
+		if err := m.eraseReadings(intervalRange{end: end}, out); err != nil {
+			return err
+		}
 	}
 	n, needsHeader := e.neighborhood, m.needsHeader(e)
 	var changes []Entry
@@ -172,4 +176,14 @@ func (m *Meter) eraseEpoch(e *epoch, out *Output) error {
 		m.restartSync(n) // its candidate may hold the key of e
 	}
 	return m.commitChanges(changes...)
+}
+
+// findReadingsEnd returns the interval after the highest of a stored reading, or 0.
+func (m *Meter) findReadingsEnd() (end uint32) {
+	for _, pageID := range listIDs(m.storage, kindReadings) {
+		for entry := range slices.Chunk(m.storage.Get(kindReadings.makeKey(pageID)), readingEntrySize) {
+			end = max(end, getPageRange(pageID).first+uint32(entry[0])+1)
+		}
+	}
+	return end
 }

@@ -190,7 +190,7 @@ func (g *group) findDevice(r *roster.Roster, slot int) *device {
 // storeEpochKey is the center's part of an upload.
 func (g *group) storeEpochKey(d *device, encoded []byte) {
 	signed, rosters := requireValue(identity.ParseEpochKey(encoded)), slices.Clone(g.rosters)
-	requireNoError(signed.Verify(g.network.deployment.ID, d.key))
+	requireNoError(signed.Verify(g.network.deployment, d.key))
 	index := slices.IndexFunc(rosters, func(r *roster.Roster) bool { return r.Epoch == signed.Epoch })
 	if index < 0 {
 		d.nextKey = signed.Key

@@ -141,7 +141,8 @@ func (m *Meter) checkDeploymentRecord(trustAnchor [sha256.Size]byte) error {
 
 func (m *Meter) checkDeployment() error {
 	root, pinned := m.deployment.Root.ComputeID(), m.storage.Get(kindRoot.makeKey(0))
-	if !bytes.Equal(root[:], pinned) {
+	successor := m.deployment.SuccessorRootID
+	if !bytes.Equal(root[:], pinned) && (successor == RootID{} || !bytes.Equal(successor[:], pinned)) {
 		return fmt.Errorf("%w: the deployment file has root %s, but this meter pinned %x with its identity",
 			ErrWrongRoot, root, pinned)
 	}

@@ -1,10 +1,10 @@
 package meter
 
-// This file decides which rosters the meter accepts, and runs key setup.
+// This file verifies and installs a roster, and runs key setup.
 //
 // Invariants:
 //   - An accepted roster is signed under the pinned root by a key that is not revoked, and
-//     has a higher version than every roster accepted before for its neighborhood.
+//     is not older than one accepted before: see succession.go.
 //   - The committee, scheme and limits of an epoch never change, and its meter
 //     secret and share offsets are derived once.
 //   - A roster, its secrets and the new highest version are one commit.
@@ -31,6 +31,8 @@ type candidateRoster struct {
 	header *verifiedHeader
 	// key is the meter's epoch key. It is nil if the meter takes no slot.
 	key *keys.Private
+	// sharedKeyOrigin is 0 unless another epoch has key: see epoch.sharedKeyOrigin.
+	sharedKeyOrigin uint32
 }
 
 func (m *Meter) verifyEnrollment(n *neighborhood, section []byte, out *Output) (*candidateRoster, error) {
@@ -40,6 +42,20 @@ func (m *Meter) verifyEnrollment(n *neighborhood, section []byte, out *Output) (
 	}
 	header, err := m.verifyHeader(enrollment.Header)
 	if err != nil {
+		return nil, err
+	}
+	if err := m.checkIssuer(n, header); err != nil {
+		return nil, err
+	}
+	if enrollment.IsMember() {
+		member := roster.Member{
+			Key: m.publicKey, EpochKey: enrollment.EpochKey, From: enrollment.From, Until: enrollment.Until,
+		}
+		if err := header.VerifyMember(enrollment.Slot, member, enrollment.Proof); err != nil {
+			return nil, err
+		}
+	}
+	if err := m.revokeRosters(n, header, enrollment.EpochKey, out); err != nil {
 		return nil, err
 	}
 	if err := m.checkSuccession(n, header); err != nil {
@@ -52,16 +68,10 @@ func (m *Meter) verifyEnrollment(n *neighborhood, section []byte, out *Output) (
 	if !enrollment.IsMember() {
 		return candidate, nil
 	}
-	member := roster.Member{
-		Key: m.publicKey, EpochKey: enrollment.EpochKey, From: enrollment.From, Until: enrollment.Until,
-	}
-	if err := header.VerifyMember(enrollment.Slot, member, enrollment.Proof); err != nil {
-		return nil, err
-	}
 	if candidate.key, err = m.selectEpochKey(held); err != nil || held.hasSlot() {
 		return candidate, err
 	}
-	if err := m.checkNewSlot(candidate); err != nil {
+	if err := cmp.Or(m.checkNotExpired(candidate), m.assignEpochKey(n, candidate)); err != nil {
 		// The header is installed all the same, so that later epochs can follow it.
 		out.addEvent(EventRefused, 0, fmt.Errorf("roster version %d: %w", header.Version, err))
 		candidate.key = nil
@@ -69,38 +79,10 @@ func (m *Meter) verifyEnrollment(n *neighborhood, section []byte, out *Output) (
 	return candidate, nil
 }
 
-// checkSuccession checks that header may follow those that the meter has accepted.
-func (m *Meter) checkSuccession(n *neighborhood, header *verifiedHeader) error {
-	latest := n.getLatestEpoch()
-	switch {
-	case header.Format != roster.CurrentFormat:
-		return fmt.Errorf("roster has format %d, expected %d", header.Format, roster.CurrentFormat)
-	case int64(header.ExpiryInterval-header.FirstInterval) > int64(roster.MaxEpochLength/header.IntervalLength):
-		return fmt.Errorf("epoch %d lasts longer than %s", header.Epoch, roster.MaxEpochLength)
-	case header.certificateSerial < m.certificateSerial:
-		return fmt.Errorf("the authority's certificate %d was revoked by certificate %d",
-			header.certificateSerial, m.certificateSerial)
-	case latest != nil && !latest.hasSlot() && bytes.Equal(latest.header.encoded, header.encoded):
-		return nil
-	case header.Neighborhood != n.route.Neighborhood || header.Version <= n.rosterVersion:
-		return fmt.Errorf("roster has neighborhood %d and version %d, expected neighborhood %d and a version above %d",
-			header.Neighborhood, header.Version, n.route.Neighborhood, n.rosterVersion)
-	case latest != nil:
-		// An amendment may precede a scheduled epoch.
-		previous := cmp.Or(n.findEpochByNumber(header.Epoch), latest)
-		return roster.CheckHeaderSuccessor(&previous.header.Header, &header.Header)
-	}
-	return nil
-}
-
-// checkNewSlot returns the reason for which the meter cannot use a slot that is its own.
-func (m *Meter) checkNewSlot(candidate *candidateRoster) error {
+func (m *Meter) checkNotExpired(candidate *candidateRoster) error {
 	if m.hasPassed(candidate.header.ExpiryInterval) ||
 		candidate.Until != 0 && m.hasPassed(candidate.Until+uint32(m.getRetention())) {
 		return errors.New("the enrollment has expired")
-	}
-	if listed := candidate.EpochKey; listed != (keys.Public{}) && listed != candidate.key.Public() {
-		return fmt.Errorf("it lists epoch key %s, but the meter's unused key is %s", listed, candidate.key.Public())
 	}
 	return nil
 }
@@ -113,7 +95,7 @@ func (m *Meter) installRoster(now Time, n *neighborhood, candidate *candidateRos
 		next = *held
 	}
 	next.header, next.isListed = candidate.header, candidate.IsMember()
-	changes := []Entry{makeIntegerRecord(kindRosterVersion, n.getID(), uint32(next.header.Version))}
+	var changes []Entry
 	if candidate.key != nil {
 		if next.verifiedPeers, err = m.verifyPeers(candidate.header, candidate.IsHolder, section); err != nil {
 			return err
@@ -126,8 +108,7 @@ func (m *Meter) installRoster(now Time, n *neighborhood, candidate *candidateRos
 		}
 		// The roster to which the meter moves may be older than the one that it leaves.
 		if next.until == 0 {
-			m.certificateSerial = next.header.certificateSerial
-			changes = append(changes, makeIntegerRecord(kindCertificateSerial, 0, m.certificateSerial))
+			changes = append(changes, m.makeTrustRecords(next.header)...)
 		}
 		// The roster may cancel a move, which only the other neighborhood can confirm.
 		for _, other := range m.neighborhoods {
@@ -143,8 +124,10 @@ func (m *Meter) installRoster(now Time, n *neighborhood, candidate *candidateRos
 		held = &epoch{}
 		n.epochs = append(n.epochs, held)
 	}
-	*held, n.rosterVersion = next, next.header.Version
-	return m.commitChanges(slices.Concat(changes, next.makePublicRecords(), m.advanceEpochTimers(now, next.header))...)
+	*held, n.rosterVersion = next, max(n.rosterVersion, next.header.Version)
+	slices.SortFunc(n.epochs, func(a, b *epoch) int { return cmp.Compare(a.header.Epoch, b.header.Epoch) })
+	return m.commitChanges(slices.Concat(changes, n.makeVersionRecords(next.header.certificateRank),
+		next.makePublicRecords(), m.advanceEpochTimers(now, next.header))...)
 }
 
 // appendMemberRecords updates e from candidate, runs the key agreements that the
@@ -165,12 +148,14 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 		if err != nil {
 			return nil, err
 		}
-		nextKey, err := m.generateNextKey()
-		if err != nil {
-			return nil, err
+		keyRecord := makeIntegerRecord(kindKeyOrigin, id, candidate.sharedKeyOrigin)
+		if e.sharedKeyOrigin = candidate.sharedKeyOrigin; e.sharedKeyOrigin == 0 {
+			if keyRecord, err = m.generateNextKey(); err != nil {
+				return nil, err
+			}
 		}
 		e.scheme.PrepareEncryption()
-		changes = append(changes, nextKey, Entry{Key: kindEpochKey.makeKey(id), Value: candidate.key.Bytes()},
+		changes = append(changes, keyRecord, Entry{Key: kindEpochKey.makeKey(id), Value: candidate.key.Bytes()},
 			Entry{Key: kindMeterSecret.makeKey(id), Value: state})
 		if e.offsetsUnsent = len(offsets) > 0; e.offsetsUnsent {
 			changes = append(changes, Entry{Key: kindOffsets.makeKey(id), Value: offsets},

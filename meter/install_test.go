@@ -148,3 +148,23 @@ func TestKeyIsNeverReplacedAndIsErasedByRetire(t *testing.T) {
 			err, sumStoredBytes(d.storage))
 	}
 }
+
+func TestMeterThatPinsTheSuccessorRootRefusesTheFirst(t *testing.T) {
+	n := newNetwork(t)
+	g, successor := n.addGroup(scheme.ElGamal, n.addDevices(5)), meter.RootID{1}
+	d := n.devices[0]
+	requireNoError(meter.EraseState(d.storage))
+	record := requireValue(meter.GenerateIdentity(d.storage, successor, n.entropy))
+	d.key = record.Key
+	config := meter.Config{Deployment: n.deployment, Route: g.route, Storage: d.storage}
+	if _, err := meter.New(config); !errors.Is(err, meter.ErrWrongRoot) {
+		t.Errorf("error is %v, expected ErrWrongRoot while the deployment file names no successor", err)
+	}
+	n.deployment.SuccessorRootID, g.rosters = successor, nil
+	d.nextKey = record.EpochKey
+	g.rotateEpoch(scheme.ElGamal, firstInterval, n.devices[:1])
+	d.startMeter()
+	if n.runFor(n.timing.Interval); !d.hasRefused("not issued by the successor root") {
+		t.Errorf("events are %v, expected the first root's roster to be refused", d.events)
+	}
+}

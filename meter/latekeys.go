@@ -49,7 +49,7 @@ func (m *Meter) installLateKeys(e *epoch, section []byte) error {
 		if next.hasLateKey(late.Slot) || late.Slot >= e.header.MemberCount {
 			continue
 		}
-		if err := e.header.VerifyLateKey(m.deployment.ID, e.members.Signers[late.Slot], late); err != nil {
+		if err := e.header.VerifyLateKey(m.deployment, e.members.Signers[late.Slot], late); err != nil {
 			return err
 		}
 		next.lateKeys = append(next.lateKeys, late)

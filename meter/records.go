@@ -41,9 +41,9 @@ const (
 
 	// ID 0: see makeDeploymentRecord.
 	kindDeployment
-	kindRoot              // ID 0: the pinned RootID
+	kindRoot              // ID 0: the pinned RootID. ID successorRootID: its successor.
 	kindNextKey           // ID 0: the unused epoch key
-	kindCertificateSerial // ID 0: certificates below it are revoked
+	kindCertificateSerial // ID 0, or neighborhood+1: certificates of a lower rank are revoked
 	kindUptime            // ID 0: in seconds
 	kindPageUptime        // ID as for kindReadings: see getPageUptime
 
@@ -54,12 +54,13 @@ const (
 	kindEpochTimer // the epochTimer
 
 	kindNextKeyExpiry // ID 0: see makeNextKeyExpiryRecord
+	kindKeyOrigin     // ID neighborhood<<16 | epoch: epoch.sharedKeyOrigin
 )
 
 // epochKinds lists the records that are erased with their epoch.
 var epochKinds = []recordKind{
 	kindHeader, kindMembership, kindCommittee, kindMembers, kindMeterSecret, kindHolderSecret, kindOffsets,
-	kindOffsetsUnsent, kindEpochKey, kindGrant, kindLateKeys, kindEpochTimer,
+	kindOffsetsUnsent, kindEpochKey, kindGrant, kindLateKeys, kindEpochTimer, kindKeyOrigin,
 }
 
 // stateVersion is the version of the records above.

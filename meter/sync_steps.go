@@ -114,18 +114,6 @@ func (m *Meter) handleRoute(n *neighborhood, section []byte) error {
 	return nil
 }
 
-// needsRoster reports whether entry enrolls the meter or ends its enrollment.
-func (n *neighborhood) needsRoster(entry rostersync.ManifestEntry) bool {
-	latest := n.getLatestEpoch()
-	if latest != nil && entry.Epoch < latest.header.Epoch {
-		return entry.Version > n.rosterVersion && n.findEpochByNumber(entry.Epoch).hasSlot()
-	}
-	if entry.Version == n.rosterVersion {
-		return entry.IsMember && latest != nil && !latest.hasSlot()
-	}
-	return entry.Version > n.rosterVersion && (entry.IsMember || latest != nil && latest.getEnd() > entry.FirstInterval)
-}
-
 // hasLostKey reports whether the center lacks a late key that the meter uses, as after a restore.
 func (n *neighborhood) hasLostKey(entry rostersync.ManifestEntry) bool {
 	return entry.LacksKey && n.findEpochByNumber(entry.Epoch).hasSlot()
@@ -143,18 +131,18 @@ func (s *syncSession) fetchLateKeys(e *epoch, skipsKnown bool) {
 
 func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error {
 	s := n.sync
-	if request := s.request; request != nil && !n.needsSyncToAnswer(request) {
+	if request := s.request; request != nil && !n.lacksRoster(request) && !n.needsSyncToAnswer(request) {
 		s.request = nil
 		if err := m.handleShareRequest(now, n, *request, out); err != nil {
 			return err
 		}
 	}
-	for len(s.manifest.Epochs) > 0 && !n.needsRoster(s.manifest.Epochs[0]) && !n.hasLostKey(s.manifest.Epochs[0]) {
+	for len(s.manifest.Epochs) > 0 && !m.needsRoster(n, s.manifest.Epochs[0]) && !n.hasLostKey(s.manifest.Epochs[0]) {
 		s.manifest.Epochs = s.manifest.Epochs[1:]
 	}
 	n.confirmFromManifest()
 	switch {
-	case s.request != nil && s.request.RosterVersion <= n.rosterVersion && s.lateKeyDownloadCount < 2:
+	case s.request != nil && !n.lacksRoster(s.request) && s.lateKeyDownloadCount < 2:
 		s.lateKeyDownloadCount++
 		s.fetchLateKeys(n.findEpochByNumber(s.request.epoch), s.lateKeyDownloadCount == 1)
 	case s.announcedEpoch != nil:

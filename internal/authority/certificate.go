@@ -72,22 +72,45 @@ func (r *CertificateRequest) Sign(keyPath string) error {
 
 func (r *CertificateRequest) String() string {
 	c := r.Certificate
-	return fmt.Sprintf("certificate %d for signing key %s, valid until %s, with %d of %d required signatures",
-		c.Serial, c.Key, formatTime(c.NotAfter), len(c.Signatures), r.Root.Threshold)
+	return fmt.Sprintf("certificate %d for signing key %s, valid until %s, with %s",
+		c.Serial, c.Key, formatTime(c.NotAfter), r.FormatSignatureCount())
+}
+
+// FormatSignatureCount says how many signatures the request has, and how many it needs.
+func (r *CertificateRequest) FormatSignatureCount() string {
+	c := r.Certificate
+	text := fmt.Sprintf("%d of %d required signatures", len(c.Signatures), c.GetIssuer(r.Root).Threshold)
+	if c.Succession != nil {
+		text += fmt.Sprintf(" of the successor root, and %d of %d for the handover to it",
+			len(c.Succession.Signatures), r.Root.Threshold)
+	}
+	return text
 }
 
 // RequestCertificate generates the next signing key. The current one stays in use
-// until InstallCertificate, and is not needed for either step.
-func (a *Authority) RequestCertificate(validity time.Duration) (*CertificateRequest, error) {
+// until InstallCertificate, and is not needed for either step. Unless successor is nil,
+// the certificate also hands over to that root, for good.
+func (a *Authority) RequestCertificate(validity time.Duration, successor *trust.Root) (*CertificateRequest, error) {
 	current, err := a.readCertificate()
 	if err != nil {
 		return nil, err
 	}
-	key, err := generateKey(a.getSigningKeyPath)
-	return &CertificateRequest{
-		Root:        a.root,
-		Certificate: trust.Certificate{Serial: current.Serial + 1, NotAfter: a.now.Add(validity), Key: key},
-	}, err
+	next := trust.Certificate{Serial: current.Serial + 1, NotAfter: a.now.Add(validity), Succession: current.Succession}
+	if successor != nil && successor.ComputeID() != current.GetIssuer(a.root).ComputeID() {
+		next.Succession = &trust.Succession{Root: *successor}
+	}
+	if err := checkSameSuccessor(current, next); err != nil {
+		return nil, err
+	}
+	next.Key, err = generateKey(a.getSigningKeyPath)
+	return &CertificateRequest{Root: a.root, Certificate: next}, err
+}
+
+func checkSameSuccessor(current, next trust.Certificate) error {
+	if current.Succession != nil && next.GetSuccessorID() != current.GetSuccessorID() {
+		return fmt.Errorf("the root has handed over to %s, and meters accept no other", current.GetSuccessorID())
+	}
+	return nil
 }
 
 // InstallCertificate switches to the signing key of request, which enough root key
@@ -95,7 +118,7 @@ func (a *Authority) RequestCertificate(validity time.Duration) (*CertificateRequ
 func (a *Authority) InstallCertificate(request *CertificateRequest) error {
 	next := request.Certificate
 	current, err := a.readCertificate()
-	if err = cmp.Or(err, next.Verify(a.root, a.now)); err != nil {
+	if err = cmp.Or(err, next.Verify(a.root, a.now), checkSameSuccessor(current, next)); err != nil {
 		return err
 	}
 	if next.Serial <= current.Serial && next.Key != current.Key {

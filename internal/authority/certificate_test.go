@@ -10,9 +10,9 @@ import (
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
-func (f *fixture) requestCertificate() (request *authority.CertificateRequest) {
+func (f *fixture) requestCertificate(successor *trust.Root) (request *authority.CertificateRequest) {
 	f.requireSuccess(f.useAuthority(func(a *authority.Authority) (err error) {
-		request, err = a.RequestCertificate(authority.DefaultCertificateValidity)
+		request, err = a.RequestCertificate(authority.DefaultCertificateValidity, successor)
 		return err
 	}))
 	return request
@@ -39,7 +39,7 @@ func TestCertificateExpiresAndIsReplaced(t *testing.T) {
 		t.Fatalf("error is %v, expected ErrExpired", err)
 	}
 
-	staleRequest, request := f.requestCertificate(), f.requestCertificate()
+	staleRequest, request := f.requestCertificate(nil), f.requestCertificate(nil)
 	f.requireText(request.Sign(filepath.Join(newEmptyFixture(t).authorityPath, "root-1")), "is not in root")
 	f.requireText(f.installCertificate(request, "root-3", "root-3"), "has 1 signatures, expected 2")
 	f.requireSuccess(f.installCertificate(request, "root-3", "root-1"))
@@ -51,6 +51,32 @@ func TestCertificateExpiresAndIsReplaced(t *testing.T) {
 	}
 	if paths := schemetest.Must(filepath.Glob(filepath.Join(f.authorityPath, "signing-key-*"))); len(paths) != 1 {
 		t.Errorf("the signing keys are %v, expected only the installed one", paths)
+	}
+}
+
+func TestRootHandsOverOnce(t *testing.T) {
+	f := newFixture(t)
+	var publicKeys []trust.PublicKey
+	for _, holder := range []string{"next-1", "next-2", "next-3"} {
+		path := filepath.Join(f.authorityPath, holder)
+		publicKeys = append(publicKeys, schemetest.Must(authority.CreateRootKey(path)))
+	}
+	successor := schemetest.Must(trust.NewRoot(2, publicKeys...))
+	record := makeRecord(deriveKey("later"), successor.ComputeID()).String()
+	f.requireText(f.registerRecords(record), "pinned another root")
+	withoutHandover := f.requestCertificate(nil)
+	f.requireText(f.installCertificate(f.requestCertificate(&successor), "next-1", "next-2", "root-1"), "succession")
+	f.requireText(f.installCertificate(f.requestCertificate(&successor), "root-1", "root-2"), "has 0 signatures")
+	f.requireSuccess(f.installCertificate(f.requestCertificate(&successor), "next-1", "root-1", "next-3", "root-2"))
+	f.requireSuccess(f.registerRecords(record))
+	f.applyChanges(f.listSwaps(1, false)...)
+
+	withoutHandover.Certificate.Serial = 9
+	f.requireText(f.installCertificate(withoutHandover, "root-1", "root-2"), "meters accept no other")
+	f.requireSuccess(f.installCertificate(f.requestCertificate(nil), "next-2", "next-3"))
+	f.applyChanges(f.listSwaps(1, false)...)
+	if c := f.findRoster("large").Certificate; c.Serial != 3 || c.GetSuccessorID() != successor.ComputeID() {
+		t.Errorf("the roster has certificate %+v, expected serial 3 of the successor", c)
 	}
 }
 

@@ -48,7 +48,7 @@ func (c *change) findEpochKey(member roster.Member, uploaded []byte) (key keys.P
 		return e != nil && e.Neighborhood == signed.Neighborhood
 	}
 	if err != nil || !isSignedFor(installed) && !isSignedFor(meter.Current) ||
-		signed.Verify(c.review.deployment.ID, member.Key) != nil {
+		signed.Verify(c.review.deployment, member.Key) != nil {
 		return keys.Public{}, false
 	}
 	history, _ := c.review.findHistory(signed.Neighborhood)

@@ -122,7 +122,7 @@ func (f *fixture) signEpochKeys(neighborhoods []uint32) (map[keys.Public]identit
 }
 
 func (f *fixture) signEpochKey(key *keys.Private, neighborhood uint32, epoch uint16) identity.EpochKey {
-	return identity.SignEpochKey(key, f.fleet.Deployment.ID, neighborhood, epoch,
+	return identity.SignEpochKey(key, f.fleet.Deployment, neighborhood, epoch,
 		deriveKey(key.Public(), neighborhood, epoch).Public())
 }
 

@@ -35,9 +35,17 @@ func (a *Authority) Register(path, manufacturer string) (newCount int, err error
 	if len(rows) == 0 {
 		return 0, fmt.Errorf("%s has no enrollment records", path)
 	}
-	rootID := a.root.ComputeID()
+	certificate, err := a.readCertificate()
+	if err != nil {
+		return 0, err
+	}
+	firstID, issuerID := a.root.ComputeID(), certificate.GetIssuer(a.root).ComputeID()
 	if err := runInParallel(slices.Collect(slices.Chunk(rows, verificationBatchSize)), func(batch []recordRow) error {
 		for _, row := range batch {
+			rootID := issuerID
+			if row.record.Root == firstID { // The meter follows the succession with its first roster.
+				rootID = firstID
+			}
 			if err := row.record.Verify(rootID); err != nil {
 				return fmt.Errorf("%s row %d: %w", path, row.number, err)
 			}

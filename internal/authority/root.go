@@ -111,7 +111,7 @@ func certifyTrial(path string, keyPaths []string, now time.Time) error {
 		return err
 	}
 	defer a.Close()
-	request, err := a.RequestCertificate(DefaultCertificateValidity)
+	request, err := a.RequestCertificate(DefaultCertificateValidity, nil)
 	if err != nil {
 		return err
 	}

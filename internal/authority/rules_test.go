@@ -179,7 +179,7 @@ func TestInvalidEpochKeysCountAsNone(t *testing.T) {
 	uploaded[0] = uploaded[1]
 	uploaded[1] = []byte("malformed")
 	uploaded[2] = f.signEpochKey(f.meterKeys[members[2].Key], 99, 2).Append(nil)
-	uploaded[3] = identity.SignEpochKey(f.meterKeys[members[3].Key], f.fleet.Deployment.ID, 0, 2,
+	uploaded[3] = identity.SignEpochKey(f.meterKeys[members[3].Key], f.fleet.Deployment, 0, 2,
 		schemetest.Must(identity.ParseEpochKey(uploaded[4])).Key).Append(nil)
 	f.requireText(f.applyProposal(proposal), "without an epoch key: 5")
 	if committee := f.findRoster("large").Committee; slices.Min(committee) < 5 {

@@ -58,16 +58,25 @@ func newRootSignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Root %s: any %d of %d keys\nRequest: %s\n",
-			request.Root.ComputeID(), request.Root.Threshold, len(request.Root.Keys), request)
-		if err := askConfirmation("Has the authority itself confirmed this signing key?"); err != nil {
+		writeRoot := func(title string, root trust.Root) {
+			fmt.Fprintf(command.OutOrStdout(), "%s %s: any %d of %d keys\n",
+				title, root.ComputeID(), root.Threshold, len(root.Keys))
+		}
+		writeRoot("Root", request.Root)
+		question := "Has the authority itself confirmed this signing key?"
+		if succession := request.Certificate.Succession; succession != nil {
+			writeRoot("Successor root", succession.Root)
+			question += " Have the successor's key holders confirmed its ID? The handover is final."
+		}
+		fmt.Fprintln(command.OutOrStdout(), "Request:", request)
+		if err := askConfirmation(question); err != nil {
 			return err
 		}
 		if err := request.Sign(arguments[0]); err != nil {
 			return err
 		}
-		return cli.Confirmf(command, request.WriteFile(arguments[1]), "%s now has %d of %d required signatures.",
-			arguments[1], len(request.Certificate.Signatures), request.Root.Threshold)
+		return cli.Confirmf(command, request.WriteFile(arguments[1]), "%s now has %s.",
+			arguments[1], request.FormatSignatureCount())
 	}
 	return command
 }
@@ -79,12 +88,22 @@ func newRequestCommand() *cobra.Command {
 	}
 	outputPath := cli.AddOutputFlag(command, "the request")
 	getValidity := cli.AddValidityFlag(command, authority.DefaultCertificateValidity, cli.MaxCertificateValidity)
+	successorPath := command.Flags().String("successor-root", "",
+		"also hand over to the root in this `file`, which is possible once")
 	return addAuthority(command, 1, func(a *authority.Authority, _ []string) error {
 		validity, err := getValidity()
 		if err != nil {
 			return err
 		}
-		request, err := a.RequestCertificate(validity)
+		var successor *trust.Root
+		if command.Flags().Changed("successor-root") {
+			root, err := trust.LoadRoot(*successorPath)
+			if err != nil {
+				return err
+			}
+			successor = &root
+		}
+		request, err := a.RequestCertificate(validity, successor)
 		if err != nil {
 			return err
 		}

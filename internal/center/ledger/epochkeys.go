@@ -54,14 +54,14 @@ func (u *update) storeRoster(r *roster.Roster) {
 }
 
 // ScanNextKeys calls visit for each member of latest that has uploaded a
-// key for the next epoch.
+// key for the next epoch. A legacy key counts as none, so its meter uploads it again.
 func ScanNextKeys(reader keyvalue.Reader, latest *roster.Roster, visit func(slot int, key identity.EpochKey)) error {
 	lower := makeKey(prefixNextKey, latest.Neighborhood, 0)
 	upper := makeKey(prefixNextKey, latest.Neighborhood, uint32(len(latest.Members)))
 	return scanRange(reader, lower, upper, func(key, value []byte) error {
 		slot := int(binary.BigEndian.Uint32(key[len(key)-4:]))
 		signed, err := identity.ParseEpochKey(value)
-		if err == nil && signed.Epoch == latest.Epoch+1 {
+		if err == nil && signed.Epoch == latest.Epoch+1 && !signed.IsLegacy {
 			visit(slot, signed)
 		}
 		return err

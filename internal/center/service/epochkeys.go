@@ -14,7 +14,7 @@ import (
 func (s *Service) verifyEpochKey(request, write *rpc.StoreEpochKey) {
 	signed, err := identity.ParseEpochKey(request.SignedKey)
 	if err == nil && len(request.MeterKey) == keys.Size &&
-		signed.Verify(s.config.Deployment.ID, keys.Public(request.MeterKey)) == nil {
+		signed.Verify(s.config.Deployment, keys.Public(request.MeterKey)) == nil {
 		write.SignedKey = request.SignedKey
 	}
 }

@@ -18,7 +18,7 @@ func makeUpload(
 	c *centertest.Center, meterID string, neighborhood uint32, epoch uint16, keyName string,
 ) *rpc.StoreEpochKey {
 	meterKey := centertest.DeriveKey(meterID)
-	signed := identity.SignEpochKey(meterKey, c.Deployment.ID, neighborhood, epoch,
+	signed := identity.SignEpochKey(meterKey, c.Deployment, neighborhood, epoch,
 		centertest.DeriveEpochKey(keyName).Public())
 	return &rpc.StoreEpochKey{MeterKey: new(meterKey.Public())[:], SignedKey: signed.Append(nil)}
 }

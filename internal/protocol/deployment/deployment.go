@@ -27,6 +27,9 @@ type Deployment struct {
 	Timing Timing `yaml:"timing"`
 	// Root certifies the key that signs rosters.
 	Root trust.Root `yaml:"root"`
+	// SuccessorRootID, unless it is zero, is the root to which Root has handed over. It lets a
+	// meter start that has pinned the successor, and grants nothing: see trust.Succession.
+	SuccessorRootID trust.RootID `yaml:"successor_root_id,omitempty"`
 	// CenterSigningKey is the Ed25519 key that verifies routes and outcomes.
 	CenterSigningKey Hex `yaml:"center_signing_key"`
 	// CenterAgreementKey gives each meter a secret shared with the center.

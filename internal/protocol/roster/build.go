@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // Spec describes the first version of an epoch. It is what an operator proposes
@@ -23,12 +24,13 @@ type Spec struct {
 	Limits Limits
 	// Members is indexed by slot. From and Until are ignored.
 	Members []Member
+	// Newcomers has the slots that the operator may have chosen recently. They get few seats in the committee.
+	Newcomers slotset.Set
 }
 
 // New returns the unsigned first version of an epoch. It reads the committee
 // seed from random, so the authority calls it when it signs.
 func New(spec Spec, random io.Reader) (*Roster, error) {
-	committeeSize := min(len(listKeyedSlots(spec.Members)), MaxCommitteeSize)
 	r := &Roster{
 		Header: Header{
 			Format:             CurrentFormat,
@@ -39,8 +41,6 @@ func New(spec Spec, random io.Reader) (*Roster, error) {
 			Scheme:             spec.Scheme,
 			FirstInterval:      spec.FirstInterval,
 			ExpiryInterval:     spec.ExpiryInterval,
-			Threshold:          ComputeThreshold(committeeSize),
-			CommitteeSize:      committeeSize,
 			MemberCount:        len(spec.Members),
 			InitialMemberCount: len(spec.Members),
 			Limits:             cmp.Or(spec.Limits, DefaultLimits()),
@@ -51,7 +51,8 @@ func New(spec Spec, random io.Reader) (*Roster, error) {
 	if _, err := io.ReadFull(random, r.Seed[:]); err != nil {
 		return nil, r.wrapError(fmt.Errorf("read committee seed: %w", err))
 	}
-	r.Committee = selectCommittee(r.Seed, r.Members)
+	r.Committee = selectCommittee(r.Seed, r.Members, spec.Newcomers)
+	r.CommitteeSize, r.Threshold = len(r.Committee), ComputeThreshold(len(r.Committee))
 	if err := r.finalize(); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/identity"
 )
 
@@ -69,9 +70,13 @@ func (r *Roster) AddLateKeys(lateKeys ...LateKey) *Roster {
 }
 
 // VerifyLateKey checks that the member with the long-term key signer signed late for h's epoch.
-func (h *Header) VerifyLateKey(deploymentID []byte, signer keys.Public, late LateKey) error {
+func (h *Header) VerifyLateKey(d *deployment.Deployment, signer keys.Public, late LateKey) error {
 	signed := identity.EpochKey{Neighborhood: h.Neighborhood, Epoch: h.Epoch, Key: late.Key, Signature: late.Signature}
-	return signed.Verify(deploymentID, signer)
+	err := signed.Verify(d, signer)
+	if err != nil && h.Format == unattestedFormat {
+		return signed.VerifyLegacy(d, signer)
+	}
+	return err
 }
 
 // AppendLateKeys appends the encoding that ParseLateKeys accepts.

@@ -15,7 +15,9 @@ import (
 
 const (
 	// CurrentFormat is the first byte of a new header or roster.
-	CurrentFormat = 2
+	CurrentFormat = 3
+	// unattestedFormat has the same layout, and may have late keys that attest no root.
+	unattestedFormat = 2
 	// LegacyFormat has no certificate and no center keys, and each member's epoch key
 	// is its long-term key. Stored rosters of that format are read, but never amended.
 	LegacyFormat = 1
@@ -105,7 +107,7 @@ func (h *Header) validateFields() error {
 		checkRange("epoch", int(h.Epoch), 1, math.MaxUint16),
 		checkRange("version", int(h.Version), 1, math.MaxUint16),
 		checkRange("initial member count", h.InitialMemberCount, 0, MaxInitialMemberCount),
-		checkRange("committee size", h.CommitteeSize, min(CountRequiredKeys(h.InitialMemberCount), MaxCommitteeSize),
+		checkRange("committee size", h.CommitteeSize, computeMinCommitteeSize(h.InitialMemberCount),
 			min(h.InitialMemberCount, MaxCommitteeSize)),
 		h.Limits.Validate(),
 	); err != nil {

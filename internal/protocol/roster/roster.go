@@ -123,7 +123,7 @@ func (r *Roster) Verify(d *deployment.Deployment) error {
 		return err
 	}
 	for _, late := range r.LateKeys {
-		if err := r.VerifyLateKey(d.ID, r.Members[late.Slot].Key, late); err != nil {
+		if err := r.VerifyLateKey(d, r.Members[late.Slot].Key, late); err != nil {
 			return r.wrapError(err)
 		}
 	}

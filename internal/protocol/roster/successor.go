@@ -28,6 +28,7 @@ func CheckHeaderSuccessor(previous, next *Header) error {
 		name    string
 		isEqual bool
 	}{
+		{"format", next.Format == previous.Format},
 		{"scheme", next.Scheme == previous.Scheme},
 		{"first interval", next.FirstInterval == previous.FirstInterval},
 		{"initial member count", next.InitialMemberCount == previous.InitialMemberCount},
@@ -70,9 +71,13 @@ func findFirstChange(previous, next *Roster) (uint32, error) {
 	switch {
 	case next.NeighborhoodID != previous.NeighborhoodID:
 		return 0, fmt.Errorf("neighborhood number %d has the ID %q", previous.Neighborhood, previous.NeighborhoodID)
-	case next.Signature != nil && next.Certificate.Serial < previous.Certificate.Serial:
+	case next.Signature != nil && next.Certificate.GetRank() < previous.Certificate.GetRank():
 		return 0, fmt.Errorf("the authority's certificate %d was revoked by certificate %d",
 			next.Certificate.Serial, previous.Certificate.Serial)
+	case next.Signature != nil && previous.Certificate.Succession != nil &&
+		next.Certificate.GetSuccessorID() != previous.Certificate.GetSuccessorID():
+		return 0, fmt.Errorf("the successor root is %s, expected %s",
+			next.Certificate.GetSuccessorID(), previous.Certificate.GetSuccessorID())
 	case next.Epoch > previous.Epoch:
 		return next.FirstInterval, nil
 	case next.MemberCount < previous.MemberCount:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -84,7 +83,7 @@ func (r *Roster) validateContent() error {
 	if err := r.validateMembers(); err != nil {
 		return err
 	}
-	if !slices.Equal(r.Committee, selectCommittee(r.Seed, initialMembers)) {
+	if !r.isCommitteeRanked(initialMembers) {
 		return errors.New("the committee is not the one that the seed selects")
 	}
 	return r.checkChangeCount(r.CountChanges())

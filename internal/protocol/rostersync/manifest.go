@@ -8,7 +8,7 @@ import (
 
 const (
 	manifestPrefixSize = 8
-	manifestEntrySize  = 10
+	manifestEntrySize  = 14
 	// maxManifestEpochs keeps a manifest in one chunk, because replicas may
 	// serve different ones.
 	maxManifestEpochs = (ChunkSize - manifestPrefixSize) / manifestEntrySize
@@ -32,6 +32,8 @@ type Manifest struct {
 type ManifestEntry struct {
 	Epoch, Version uint16
 	FirstInterval  uint32
+	// CertificateRank orders rosters before Version does, so that a revoked key's cannot hide this one.
+	CertificateRank uint32
 	// IsMember is true if the roster lists the requesting meter.
 	IsMember bool
 	// LacksKey is true if the center has no epoch key for the meter's slot.
@@ -47,6 +49,7 @@ func (m *Manifest) Append(dst []byte) []byte {
 		dst = binary.BigEndian.AppendUint16(dst, entry.Version)
 		dst = binary.BigEndian.AppendUint32(dst, entry.FirstInterval)
 		dst = appendBool(appendBool(dst, entry.IsMember), entry.LacksKey)
+		dst = binary.BigEndian.AppendUint32(dst, entry.CertificateRank)
 	}
 	return dst
 }
@@ -64,11 +67,12 @@ func ParseManifest(section []byte) (*Manifest, error) {
 	}
 	for entry := range slices.Chunk(section[manifestPrefixSize:], manifestEntrySize) {
 		manifest.Epochs = append(manifest.Epochs, ManifestEntry{
-			Epoch:         binary.BigEndian.Uint16(entry),
-			Version:       binary.BigEndian.Uint16(entry[2:]),
-			FirstInterval: binary.BigEndian.Uint32(entry[4:]),
-			IsMember:      entry[8] != 0,
-			LacksKey:      entry[9] != 0,
+			Epoch:           binary.BigEndian.Uint16(entry),
+			Version:         binary.BigEndian.Uint16(entry[2:]),
+			FirstInterval:   binary.BigEndian.Uint32(entry[4:]),
+			IsMember:        entry[8] != 0,
+			LacksKey:        entry[9] != 0,
+			CertificateRank: binary.BigEndian.Uint32(entry[10:]),
 		})
 	}
 	return manifest, nil

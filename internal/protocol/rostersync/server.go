@@ -165,7 +165,8 @@ func (s *Server) makeManifest(key keys.Public) *Manifest {
 		}
 		manifest.Epochs = append(manifest.Epochs, ManifestEntry{
 			Epoch: r.Epoch, Version: r.Version, FirstInterval: r.FirstInterval,
-			IsMember: slot >= 0, LacksKey: slot >= 0 && !r.CanReport(slot),
+			CertificateRank: r.Certificate.GetRank(),
+			IsMember:        slot >= 0, LacksKey: slot >= 0 && !r.CanReport(slot),
 		})
 	}
 	return manifest

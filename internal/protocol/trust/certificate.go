@@ -1,20 +1,20 @@
 package trust
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
 const (
-	certificateFormatVersion = 1
-	// The prefix is the format version, Serial, NotAfter, Key and the signature count.
-	certificatePrefixSize = 1 + 4 + 8 + ed25519.PublicKeySize + 1
-	rootSignatureSize     = 1 + ed25519.SignatureSize
+	// A certificate has format 2 if it ends with a Succession.
+	plainFormat, successionFormat = 1, 2
+	// The fields are the format, Serial, NotAfter and Key.
+	certificateFieldsSize = 1 + 4 + 8 + ed25519.PublicKeySize
+	// successionRank exceeds every Serial.
+	successionRank = 1 << 31
 	// maxNotAfter is the last second of the year 9999.
 	maxNotAfter = 253402300799
 )
@@ -28,38 +28,61 @@ var (
 
 // Certificate is a root's statement that Key may sign rosters that expire by NotAfter.
 type Certificate struct {
-	// Serial increases with each certificate. A roster must not follow one that
-	// has a higher Serial, which is how a new certificate revokes the older ones.
+	// Serial increases with each certificate: see GetRank.
 	Serial uint32
 	// NotAfter has a resolution of one second.
 	NotAfter time.Time
 	Key      PublicKey
-	// Signatures is in ascending order of KeyIndex.
-	Signatures []RootSignature
+	// Signatures are those of the root that GetIssuer returns.
+	Signatures Signatures
+	// Succession is nil while the deployment's first root issues the certificates.
+	Succession *Succession
 }
 
-// RootSignature is the signature of Root.Keys[KeyIndex].
-type RootSignature struct {
-	KeyIndex  uint8
-	Signature [ed25519.SignatureSize]byte
+// GetRank orders certificates. A roster must not follow one whose certificate has a higher rank,
+// which is how a new certificate revokes the older ones, and a successor root its predecessor.
+func (c *Certificate) GetRank() uint32 {
+	if c.Succession != nil {
+		return successionRank + c.Serial
+	}
+	return c.Serial
+}
+
+// GetIssuer returns the root that signs c in a deployment whose first root is first.
+func (c *Certificate) GetIssuer(first Root) Root {
+	if c.Succession != nil {
+		return c.Succession.Root
+	}
+	return first
+}
+
+// GetSuccessorID returns the ID of the root in Succession, or zero.
+func (c *Certificate) GetSuccessorID() RootID {
+	if c.Succession != nil {
+		return c.Succession.Root.ComputeID()
+	}
+	return RootID{}
 }
 
 func (c *Certificate) appendFields(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint32(append(dst, certificateFormatVersion), c.Serial)
+	format := byte(plainFormat)
+	if c.Succession != nil {
+		format = successionFormat
+	}
+	dst = binary.BigEndian.AppendUint32(append(dst, format), c.Serial)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(c.NotAfter.Unix()))
 	return append(dst, c.Key[:]...)
 }
 
-func (c *Certificate) encodeMessage(root Root) []byte {
-	id := root.ComputeID()
+func (c *Certificate) encodeMessage(first Root) []byte {
+	id := c.GetIssuer(first).ComputeID()
 	return c.appendFields(append([]byte(certificateLabel), id[:]...))
 }
 
-// Append appends the encoding that CutCertificate reads: 176 bytes with two signatures.
+// Append appends the encoding that CutCertificate reads: 176 bytes with two signatures and no Succession.
 func (c *Certificate) Append(dst []byte) []byte {
-	dst = append(c.appendFields(dst), byte(len(c.Signatures)))
-	for _, signature := range c.Signatures {
-		dst = append(append(dst, signature.KeyIndex), signature.Signature[:]...)
+	if dst = c.Signatures.appendEncoding(c.appendFields(dst)); c.Succession != nil {
+		return c.Succession.appendEncoding(dst)
 	}
 	return dst
 }
@@ -67,67 +90,49 @@ func (c *Certificate) Append(dst []byte) []byte {
 // CutCertificate decodes the certificate at the start of data, and returns the
 // bytes after it. It checks no signature.
 func CutCertificate(data []byte) (c Certificate, rest []byte, err error) {
-	if len(data) < certificatePrefixSize {
-		return c, nil, fmt.Errorf("certificate has %d bytes, expected at least %d", len(data), certificatePrefixSize)
+	if len(data) < certificateFieldsSize {
+		return c, nil, fmt.Errorf("certificate has %d bytes, expected over %d", len(data), certificateFieldsSize)
 	}
-	notAfter, signatureCount := binary.BigEndian.Uint64(data[5:]), int(data[certificatePrefixSize-1])
-	size := certificatePrefixSize + signatureCount*rootSignatureSize
+	format, serial, notAfter := data[0], binary.BigEndian.Uint32(data[1:]), binary.BigEndian.Uint64(data[5:])
 	switch {
-	case data[0] != certificateFormatVersion:
-		return c, nil, fmt.Errorf("certificate format version is %d, expected %d", data[0], certificateFormatVersion)
+	case format != plainFormat && format != successionFormat:
+		return c, nil, fmt.Errorf("certificate format version is %d, expected %d or %d",
+			format, plainFormat, successionFormat)
+	case serial >= successionRank:
+		return c, nil, fmt.Errorf("certificate has serial %d, expected under %d", serial, uint32(successionRank))
 	case notAfter > maxNotAfter:
 		return c, nil, fmt.Errorf("certificate expires at Unix time %d, expected at most %d", notAfter,
 			uint64(maxNotAfter))
-	case signatureCount > MaxRootKeyCount:
-		return c, nil, fmt.Errorf("certificate has %d signatures, expected at most %d", signatureCount, MaxRootKeyCount)
-	case len(data) < size:
-		return c, nil, fmt.Errorf("certificate has %d bytes, expected %d", len(data), size)
 	}
-	c = Certificate{
-		Serial: binary.BigEndian.Uint32(data[1:]), NotAfter: time.Unix(int64(notAfter), 0).UTC(),
-		Key: PublicKey(data[13:]),
+	c = Certificate{Serial: serial, NotAfter: time.Unix(int64(notAfter), 0).UTC(), Key: PublicKey(data[13:])}
+	if c.Signatures, rest, err = cutSignatures(data[certificateFieldsSize:]); err == nil && format == successionFormat {
+		c.Succession, rest, err = cutSuccession(rest)
 	}
-	for encoded := range slices.Chunk(data[certificatePrefixSize:size], rootSignatureSize) {
-		c.Signatures = append(c.Signatures, RootSignature{encoded[0], [ed25519.SignatureSize]byte(encoded[1:])})
-	}
-	return c, data[size:], nil
+	return c, rest, err
 }
 
-// Sign adds the signature of key, which is one of root's. Each key holder calls it separately.
-func (c *Certificate) Sign(root Root, key ed25519.PrivateKey) error {
-	keyIndex := slices.Index(root.Keys, GetPublicKey(key))
-	if keyIndex < 0 {
-		return fmt.Errorf("key %s is not in root %s", GetPublicKey(key), root.ComputeID())
+// Sign adds the signature of key: to c if it is one of the issuer's, and to Succession if it is one
+// of first's. Each key holder calls it separately.
+func (c *Certificate) Sign(first Root, key ed25519.PrivateKey) error {
+	hasSigned := c.Signatures.addSignature(c.GetIssuer(first), key, c.encodeMessage(first))
+	if s := c.Succession; s != nil && s.Signatures.addSignature(first, key, s.encodeMessage(first)) || hasSigned {
+		return nil
 	}
-	c.addSignature(root, uint8(keyIndex), key)
-	return nil
+	return fmt.Errorf("key %s is not in root %s", GetPublicKey(key), c.GetIssuer(first).ComputeID())
 }
 
-func (c *Certificate) addSignature(root Root, keyIndex uint8, key ed25519.PrivateKey) {
-	c.Signatures = append(
-		slices.DeleteFunc(slices.Clone(c.Signatures), func(s RootSignature) bool { return s.KeyIndex == keyIndex }),
-		RootSignature{keyIndex, [ed25519.SignatureSize]byte(ed25519.Sign(key, c.encodeMessage(root)))})
-	slices.SortFunc(c.Signatures, func(a, b RootSignature) int { return cmp.Compare(a.KeyIndex, b.KeyIndex) })
-}
-
-// Verify checks that root issued c, and that c allows a roster that expires at
-// rosterExpiry. The error wraps ErrWrongRoot or ErrExpired.
-func (c *Certificate) Verify(root Root, rosterExpiry time.Time) error {
-	if err := root.Validate(); err != nil {
-		return fmt.Errorf("%w: %w", ErrWrongRoot, err)
-	}
-	message := c.encodeMessage(root)
-	for index, s := range c.Signatures {
-		if int(s.KeyIndex) >= len(root.Keys) || index > 0 && s.KeyIndex <= c.Signatures[index-1].KeyIndex ||
-			!ed25519.Verify(root.Keys[s.KeyIndex][:], message, s.Signature[:]) {
-			return fmt.Errorf("%w %s: signature %d is not valid", ErrWrongRoot, root.ComputeID(), index)
+// Verify checks that the root first, or the successor that it names, issued c, and that c
+// allows a roster that expires at rosterExpiry. The error wraps ErrWrongRoot or ErrExpired.
+func (c *Certificate) Verify(first Root, rosterExpiry time.Time) error {
+	if s := c.Succession; s != nil {
+		if err := s.Signatures.verifyThreshold(first, s.encodeMessage(first)); err != nil {
+			return fmt.Errorf("succession: %w", err)
 		}
 	}
-	switch {
-	case len(c.Signatures) < root.Threshold:
-		return fmt.Errorf("%w %s: it has %d signatures, expected %d",
-			ErrWrongRoot, root.ComputeID(), len(c.Signatures), root.Threshold)
-	case rosterExpiry.After(c.NotAfter):
+	if err := c.Signatures.verifyThreshold(c.GetIssuer(first), c.encodeMessage(first)); err != nil {
+		return err
+	}
+	if rosterExpiry.After(c.NotAfter) {
 		return fmt.Errorf("%w: at %s, before %s",
 			ErrExpired, c.NotAfter.UTC().Format(time.RFC3339), rosterExpiry.UTC().Format(time.RFC3339))
 	}
@@ -135,7 +140,7 @@ func (c *Certificate) Verify(root Root, rosterExpiry time.Time) error {
 }
 
 // IsRenewalDue reports whether c expires within 180 days. It can sign no routine
-// rotation in its last 52 days, and the root key holders need time to meet.
+// rotation in its last 85 days, and the root key holders need time to meet.
 func (c *Certificate) IsRenewalDue(now time.Time) bool {
 	return c.NotAfter.Before(now.AddDate(0, 0, 180))
 }
@@ -152,6 +157,6 @@ type Signer struct {
 func SelfCertify(key ed25519.PrivateKey) (Root, Signer) {
 	root := NewSingleKeyRoot(GetPublicKey(key))
 	certificate := Certificate{Serial: 1, NotAfter: time.Unix(maxNotAfter, 0).UTC(), Key: root.Keys[0]}
-	certificate.addSignature(root, 0, key)
+	certificate.Signatures.addSignature(root, key, certificate.encodeMessage(root))
 	return root, Signer{Key: key, Certificate: certificate}
 }

@@ -50,6 +50,12 @@ type RootID [sha256.Size]byte
 
 func (id RootID) String() string { return hex.EncodeToString(id[:]) }
 
+// MarshalText implements encoding.TextMarshaler.
+func (id RootID) MarshalText() ([]byte, error) { return PublicKey(id).MarshalText() }
+
+// IsZero lets a YAML encoder omit an absent ID.
+func (id RootID) IsZero() bool { return id == RootID{} }
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (id *RootID) UnmarshalText(text []byte) error { return (*PublicKey)(id).UnmarshalText(text) }
 
@@ -88,11 +94,13 @@ func (r Root) Validate() error {
 	return nil
 }
 
-// ComputeID returns the hash of the threshold and the keys.
-func (r Root) ComputeID() RootID {
-	message := append([]byte(rootLabel), byte(r.Threshold), byte(len(r.Keys)))
+func (r Root) appendEncoding(dst []byte) []byte {
+	dst = append(dst, byte(r.Threshold), byte(len(r.Keys)))
 	for _, key := range r.Keys {
-		message = append(message, key[:]...)
+		dst = append(dst, key[:]...)
 	}
-	return sha256.Sum256(message)
+	return dst
 }
+
+// ComputeID returns the hash of the threshold and the keys.
+func (r Root) ComputeID() RootID { return sha256.Sum256(r.appendEncoding([]byte(rootLabel))) }

@@ -18,10 +18,14 @@ import (
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
+// signingInterval is the time of the authority's clock.
+const signingInterval = firstInterval - 20
+
 // proposer is an operator that gets its rosters from the authority's real tool.
 type proposer struct {
 	*fixture
-	authority *authority.Authority
+	authority     *authority.Authority
+	authorityPath string
 	// exceptedRules lists the rules to which the authority grants every exception. For
 	// RuleRegistry, it registers the keys that the operator has invented.
 	exceptedRules []authority.Rule
@@ -38,12 +42,16 @@ func newProposer(t *testing.T, exceptedRules []authority.Rule) *proposer {
 		fixture: newFixture(t, scheme.ElGamal), exceptedRules: exceptedRules, appliedVersions: map[uint32]uint32{},
 		expiryInterval: firstInterval + 100,
 	}
-	path, now := t.TempDir(), p.deployment.Timing.StartTime(firstInterval-20)
-	p.requireNoError(authority.CreateTrial(path, now))
-	p.deployment.Root = schemetest.Must(trust.LoadRoot(filepath.Join(path, authority.RootName)))
-	p.authority = schemetest.Must(authority.Open(path, now))
+	p.authorityPath = t.TempDir()
+	p.requireNoError(authority.CreateTrial(p.authorityPath, p.deployment.Timing.StartTime(signingInterval)))
+	p.deployment.Root = schemetest.Must(trust.LoadRoot(filepath.Join(p.authorityPath, authority.RootName)))
+	p.openAuthority()
 	t.Cleanup(func() { p.requireNoError(p.authority.Close()) })
 	return p
+}
+
+func (p *proposer) openAuthority() {
+	p.authority = schemetest.Must(authority.Open(p.authorityPath, p.deployment.Timing.StartTime(signingInterval)))
 }
 
 // registerMeters adds registered meters. The operator has the keys of colludingCount of them.
@@ -116,7 +124,7 @@ func (p *proposer) submitProposal(from uint32, rosters ...*enrollmentpb.Proposed
 	e := p.newEpoch(r)
 	for slot := range r.Members {
 		if d := e.getDevice(slot); d.colluderKey != nil {
-			d.uploadedKey = identity.SignEpochKey(d.colluderIdentity, p.deployment.ID, r.Neighborhood, r.Epoch+1,
+			d.uploadedKey = identity.SignEpochKey(d.colluderIdentity, p.deployment, r.Neighborhood, r.Epoch+1,
 				d.member.EpochKey).Append(nil)
 		}
 	}

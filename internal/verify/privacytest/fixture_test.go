@@ -152,25 +152,39 @@ func (f *fixture) listHonestDevices() []*device {
 // addDevices starts honestCount real meters, then adds colludingCount keys.
 func (f *fixture) addDevices(honestCount, colludingCount int) (members []roster.Member) {
 	for index := range honestCount + colludingCount {
-		d := &device{member: roster.Member{ID: fmt.Sprint("m", len(f.devices))}}
+		d := f.newDevice()
 		if index < honestCount {
-			d.storage, d.offsets = &faultyStorage{remainingCommitCount: math.MaxInt}, map[wire.Header][]byte{}
 			if f.equipDevice != nil {
 				f.equipDevice(d)
 			}
-			d.wh, d.duration = 1e5+int64(f.random.Uint64()%1e5), f.deployment.Timing.Interval
 			d.record = schemetest.Must(meter.GenerateIdentity(d.openStorage(), f.deployment.Root.ComputeID(), f.random))
 			d.member.Key, d.member.EpochKey = d.record.Key, d.record.EpochKey
-			d.linkKey = wire.DeriveLinkKey(schemetest.Must(f.fogKey.Agree(d.member.Key)), f.deployment.ID, d.member.Key,
-				f.fogKey.Public())
-			f.bootMeter(d, homeNeighborhood)
+			f.startDevice(d)
 		} else {
 			d.colluderKey, d.colluderIdentity = f.generateKey(), f.generateKey()
 			d.member.Key, d.member.EpochKey = d.colluderIdentity.Public(), d.colluderKey.Public()
 		}
-		f.devices, members = append(f.devices, d), append(members, d.member)
+		members = append(members, d.member)
 	}
 	return members
+}
+
+// newDevice adds a device that has no keys yet.
+func (f *fixture) newDevice() *device {
+	d := &device{
+		member:  roster.Member{ID: fmt.Sprint("m", len(f.devices))},
+		storage: &faultyStorage{remainingCommitCount: math.MaxInt}, offsets: map[wire.Header][]byte{},
+	}
+	f.devices = append(f.devices, d)
+	return d
+}
+
+// startDevice connects an honest device to a home and to the fog.
+func (f *fixture) startDevice(d *device) {
+	d.wh, d.duration = 1e5+int64(f.random.Uint64()%1e5), f.deployment.Timing.Interval
+	d.linkKey = wire.DeriveLinkKey(schemetest.Must(f.fogKey.Agree(d.member.Key)), f.deployment.ID, d.member.Key,
+		f.fogKey.Public())
+	f.bootMeter(d, homeNeighborhood)
 }
 
 func (f *fixture) bootMeter(d *device, neighborhood uint32) {

@@ -99,7 +99,7 @@ func (e *epoch) confirmRoster(d *device) {
 }
 
 // serveRoster makes d synchronize. It serves the sections in substitutes from
-// those rosters instead. The unsigned manifest otherwise claims the highest version,
+// those rosters instead. The unsigned manifest otherwise claims the highest version and rank,
 // so that only the meter's checks of the signed content stand in the way.
 func (e *epoch) serveRoster(d *device, substitutes map[rostersync.Section]*roster.Roster) {
 	trigger := wire.ShareRequest{RosterVersion: math.MaxUint16, SlotCount: 1, Included: slotset.Set{1}}
@@ -131,9 +131,13 @@ func (e *epoch) answerSyncRequests(d *device, substitutes map[rostersync.Section
 		copy(grants, e.grants)
 		server := schemetest.Must(rostersync.NewServer(e.deployment, route,
 			[]rostersync.Epoch{{Roster: &served, Grants: grants}}))
-		if section == rostersync.SectionManifest && substitutes[section] == nil ||
-			section == rostersync.SectionEnrollment {
+		if section == rostersync.SectionManifest || section == rostersync.SectionEnrollment {
 			served.Version = math.MaxUint16 // NewServer has already encoded the signed header.
+			if listed := substitutes[rostersync.SectionManifest]; listed != nil {
+				served.Version = listed.Version
+			} else {
+				served.Certificate = trust.Certificate{Serial: math.MaxInt32, Succession: &trust.Succession{}}
+			}
 		}
 		e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply), schemetest.Must(server.Respond(d.member.Key, request)))
 	}

@@ -3,14 +3,14 @@ package privacytest
 // Attacks through the rosters that the operator delivers.
 
 import (
-	"crypto/ed25519"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
-	"fogsum.example/fogsum/internal/protocol/trust"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // surroundVictim returns a spec in which the operator has every key but the victim's.
@@ -55,14 +55,7 @@ func useExpiredRosterWithClockSetBack(f *fixture) (*int64, int64) {
 
 // useRevokedKey signs a roster of another neighborhood with the authority's previous key.
 func useRevokedKey(f *fixture) (*int64, int64) {
-	current := trust.Signer{Key: ed25519.NewKeyFromSeed(f.generateKey().Bytes())}
-	current.Certificate = trust.Certificate{
-		Serial: 2, NotAfter: f.now.Wall.AddDate(1, 0, 0), Key: trust.GetPublicKey(current.Key),
-	}
-	r := buildRoster(f.makeSpec(f.addDevices(5, 0)))
-	f.requireNoError(current.Certificate.Sign(f.deployment.Root, f.authorityKey))
-	f.requireNoError(r.Sign(f.deployment, current))
-	f.newEpoch(r).deliverRoster()
+	f.signSpec(f.makeSpec(f.addDevices(5, 0)), f.issueCertificate(2, nil, f.authorityKey)).deliverRoster()
 	spec := f.surroundVictim()
 	spec.Neighborhood, spec.FirstInterval = 2, targetInterval
 	f.rebootMeters(spec.Neighborhood)
@@ -81,11 +74,16 @@ func forgeLateKeys(f *fixture) (*int64, int64) {
 	genuine := f.startEpoch(f.makeSpec(members))
 	e, set := f.newEpoch(genuine.roster.AddLateKeys(lateKeys...)), schemetest.NewSlotRange(2, 20)
 	reports := e.collectReports(targetInterval)
-	e.requestShares(targetInterval, set)
-	for _, d := range f.listHonestDevices() {
+	return e.decryptSum(targetInterval, set, reports, e.requestSharesAfterSync(targetInterval, set)), e.sumReadings(set)
+}
+
+// requestSharesAfterSync first lets the holders fetch the late keys that set needs.
+func (e *epoch) requestSharesAfterSync(interval uint32, set slotset.Set) []scheme.Response {
+	e.requestShares(interval, set)
+	for _, d := range e.listHonestDevices() {
 		e.answerSyncRequests(d, map[rostersync.Section]*roster.Roster{rostersync.SectionManifest: e.roster})
 	}
-	return e.recoverSum(set, reports), e.sumReadings(set)
+	return e.requestShares(interval, set)
 }
 
 // rollBackRoster targets a total that must be withheld: 17 of 19 meters. Under
