@@ -6,6 +6,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/operator/admin"
 )
 
 func init() { rootCommand.AddCommand(newStatusCommand()) }
@@ -15,11 +17,11 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the cluster's health, and what needs attention",
 		Long: `Show the cluster's health, and what needs attention: degraded groups, overdue
-totals, silent meters, neighborhoods near the dropout limit, expiring rosters and
-thin committees. The exit status is 1 if the center has no quorum.`,
+totals, silent meters, neighborhoods near the dropout limit, expiring rosters, thin
+committees and the slowest collectors. The exit status is 1 if the center has no quorum.`,
 		Args: cobra.NoArgs,
 	}
-	limit := command.Flags().Uint32("limit", 10, "most neighborhoods to list for each kind of finding")
+	limit := command.Flags().Uint32("limit", 10, "most collectors, and most findings of each kind, to list")
 	waits := command.Flags().Bool("wait", false, "first wait until every center node and every replica serves")
 	printsJSON := command.Flags().Bool("json", false, "print JSON")
 	return addOperatorFlags(command, func(call operatorCall) error {
@@ -37,7 +39,7 @@ thin committees. The exit status is 1 if the center has no quorum.`,
 			call.client.WriteStatus(call.Context(), call.OutOrStdout(), status)
 		}
 		if !status.Ready {
-			return errors.New("the center has no quorum; start its nodes, all of them if a majority was stopped")
+			return errors.New(admin.DescribeMissingQuorum(status))
 		}
 		return errors.Join(err, waitErr)
 	})

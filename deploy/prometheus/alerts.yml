@@ -92,12 +92,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.skewed_node }} is off by {{ $value | humanizeDuration }}. Repair its time synchronization."
+      # One slow interval keeps the finding for an hour, so this takes at least two.
       - alert: FogsumMeshTooSlow
-        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="slow_mesh"} and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (subject) (fogsum_center_finding{kind="slow_mesh"} and on (instance) fogsum_center_is_leader == 1) > 0
+        for: 70m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.subject }} keeps missing its deadline, or comes close to it. Run fogsum mesh list."
+      # A center node forgets these two times when it restarts, so the rules look back. Both fire until the first success.
+      - alert: FogsumBackupMissing
+        expr: time() - max(max_over_time(fogsum_center_last_backup_timestamp_seconds[2d])) > 26 * 3600
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The {{ $labels.subject }} is too slow for its deadline. Run fogsum mesh list."
+          summary: "No backup has succeeded for 26 hours. Read the log of fogsum-backup.service."
+      - alert: FogsumExportStalled
+        expr: time() - (max(max_over_time(fogsum_api_feed_caught_up_timestamp_seconds{token=~"export.*"}[1h])) or vector(0)) > 30 * 60
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The export has not caught up for 30 minutes, so a restore could lose totals. Read the log of fogsum-export.service."
       - alert: FogsumNodeDown
         expr: up{job="fogsum"} == 0
         for: 5m

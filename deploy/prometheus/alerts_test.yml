@@ -22,6 +22,11 @@ tests:
       - {series: 'fogsum_center_finding{instance="leader",kind="withheld",neighborhood="elm",reason="dropout"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="slow_mesh"}', values: _x121 1x100}
       - {series: 'fogsum_center_clock_skew_seconds{instance="leader",skewed_node="fog-3"}', values: _x121 -60x100}
+      # The last backup is 26 hours old after 130 minutes. The export moves to another center node, and then stops.
+      - {series: 'fogsum_center_last_backup_timestamp_seconds{instance="leader"}', values: -85800x60 _x160}
+      - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="leader",token="export"}', values: 0+60x40 2400x180}
+      - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="follower",token="export-2"}', values: _x41 2460+60x79 7200x100}
+      - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="leader",token="billing"}', values: 0+60x220}
       - {series: 'up{job="fogsum"}', values: 1x120 0x100}
       - {series: 'fogsum_center_ready', values: 1x120 0x100}
       - {series: 'fogsum_fog_center_unreachable', values: 0x120 1x100}
@@ -32,7 +37,7 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 22}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 24}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
     alert_rule_test:
       - eval_time: 195m

@@ -183,6 +183,9 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 	}
 	response.Node, response.Ready = s.config.Node, s.isReady(raftStatus)
 	response.Term, response.AppliedIndex = raftStatus.Term, raftStatus.Applied
+	if raftStatus.Applied > 0 {
+		response.Cluster = raftStatus.Cluster
+	}
 	response.UptimeMs = new(time.Since(s.startTime).Milliseconds())
 	response.Version = telemetry.GetVersion()
 	if raftStatus.HasLeader {

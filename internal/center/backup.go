@@ -37,6 +37,15 @@ func (s *adminServer) Backup(_ *rpc.BackupRequest, stream grpc.ServerStreamingSe
 	})
 }
 
+func (s *adminServer) ConfirmBackup(
+	ctx context.Context, _ *rpc.ConfirmBackupRequest,
+) (*rpc.ConfirmBackupResponse, error) {
+	return &rpc.ConfirmBackupResponse{}, s.serveOperator(ctx, func() error {
+		s.metrics.lastBackupTime.Set(float64(s.now().Unix()))
+		return nil
+	})
+}
+
 func (s *adminServer) ImportOutcomes(
 	ctx context.Context, request *rpc.ImportOutcomesRequest,
 ) (*rpc.ImportOutcomesResponse, error) {

@@ -119,7 +119,7 @@ func runService(
 	n.metrics = registerMetrics(registry, n)
 	n.raft.Register(rpcServer)
 	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
-	rpcgrpc.RegisterClockServer(rpcServer, &clockServer{clock: n.clock})
+	rpcgrpc.RegisterClockServer(rpcServer, &clockServer{node: n})
 	rpcgrpc.RegisterAdminServer(rpcServer, &adminServer{node: n, startTime: time.Now()})
 	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address",
 		apiListener.Addr().String())

@@ -21,14 +21,18 @@ const clockPollPeriod = time.Second
 // clockServer serves the other center nodes.
 type clockServer struct {
 	rpcgrpc.UnimplementedClockServer
-	clock *clock.Clock
+	*node
 }
 
-func (s *clockServer) ReadClocks(ctx context.Context, _ *rpc.ReadClocksRequest) (*rpc.ReadClocksResponse, error) {
+func (s *clockServer) ReadClocks(
+	ctx context.Context, request *rpc.ReadClocksRequest,
+) (*rpc.ReadClocksResponse, error) {
 	if _, err := transport.RequireRole(ctx, pki.RoleCenter); err != nil {
 		return nil, err
 	}
-	return s.clock.ReadClocks(), nil
+	response := s.clock.ReadClocks()
+	response.Measurements, response.MeasurementRevision = s.service.ListMeasurements(request.MeasurementRevision)
+	return response, nil
 }
 
 func newClock(h host.Host) *clock.Clock {
@@ -91,16 +95,19 @@ func (n *node) pollClock(ctx context.Context, h host.Host, peer clockPeer) {
 		return
 	}
 	defer connection.Close()
+	var measurementRevision uint64
 	readClocks := func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, clock.MaxSkew)
 		defer cancel()
 		start := time.Now()
-		request := &rpc.ReadClocksRequest{}
+		request := &rpc.ReadClocksRequest{MeasurementRevision: measurementRevision}
 		response, err := rpcgrpc.NewClockClient(connection).ReadClocks(ctx, request, grpc.WaitForReady(true))
 		if err != nil {
 			return
 		}
 		n.clock.RecordPeerResponse(peer.node, response, time.Since(start))
+		n.service.MergeMeasurements(response.Measurements)
+		measurementRevision = response.MeasurementRevision
 		n.updateClockPeers()
 	}
 	readClocks(ctx)

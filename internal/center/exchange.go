@@ -37,6 +37,7 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 		return nil, err
 	}
 	s.clock.RecordFogRequest(fogNode, request.NowUnixMs)
+	s.service.RecordMeasurements(fogNode, request.Measurements, s.now())
 	start := time.Now()
 	response, err := s.serveExchange(ctx, fogNode, request)
 	if err != nil {

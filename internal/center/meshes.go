@@ -3,13 +3,30 @@ package center
 import (
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func (s *adminServer) ListMeshes(ctx context.Context, _ *rpc.ListMeshesRequest) (*rpc.ListMeshesResponse, error) {
 	response := &rpc.ListMeshesResponse{}
 	return response, s.serveOperator(ctx, func() error {
-		response.Meshes = s.service.ListMeshes()
+		response.Meshes = s.service.ListMeshes(s.now())
 		return nil
 	})
+}
+
+func (n *node) collectCollectorMetrics(output chan<- prometheus.Metric) {
+	for _, collector := range n.service.ListCollectors(n.now()) {
+		emitGauge := func(name, help string, value float64) {
+			labels := prometheus.Labels{"mesh": collector.Mesh, "collector": collector.Prefix}
+			description := prometheus.NewDesc(metricPrefix+"collector_"+name, help, nil, labels)
+			output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value)
+		}
+		emitGauge("reports_per_second", "The rate that the mesh's leader has measured, or 0.",
+			float64(collector.ReportsPerSecond))
+		emitGauge("deadline_ratio",
+			"The longest time from a close to the last total in the last four intervals, divided by the deadline.",
+			collector.ComputeDeadlineRatio())
+	}
 }

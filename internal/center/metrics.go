@@ -17,16 +17,19 @@ const (
 	maxFindingSeries = 100
 )
 
-// metrics counts the requests of fog nodes. The other metrics are computed from
+// metrics counts the requests of fog nodes, and dates the last backup.
+// The other metrics are computed from
 // the node's status at each scrape.
 type metrics struct {
 	operations       *prometheus.CounterVec
 	exchangeErrors   *prometheus.CounterVec
 	exchangeDuration prometheus.Histogram
+	lastBackupTime   prometheus.Gauge
 }
 
 func registerMetrics(registry *prometheus.Registry, n *node) *metrics {
 	registry.MustRegister(prometheus.CollectorFunc(n.collectMetrics))
+	registry.MustRegister(prometheus.CollectorFunc(n.collectCollectorMetrics))
 	factory := promauto.With(registry)
 	return &metrics{
 		operations: factory.NewCounterVec(prometheus.CounterOpts{
@@ -38,6 +41,10 @@ func registerMetrics(registry *prometheus.Registry, n *node) *metrics {
 		exchangeDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "exchange_duration_seconds",
 			Help: "Duration of the successful requests of fog nodes, except polls.",
+		}),
+		lastBackupTime: factory.NewGauge(prometheus.GaugeOpts{
+			Name: metricPrefix + "last_backup_timestamp_seconds",
+			Help: "When fogsum backup create last told this node that its file was on disk, or 0.",
 		}),
 	}
 }

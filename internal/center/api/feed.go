@@ -34,6 +34,7 @@ func (s *server) serveFeed(c *call) error {
 		return err
 	}
 	if s.Store.GetFeedHead().Sequence == cursor.Sequence {
+		s.caughtUpTimes.WithLabelValues(c.token.Name).Set(float64(s.Now().Unix()))
 		waitContext, cancel := context.WithTimeout(c.ctx, wait)
 		defer cancel()
 		if s.Store.WaitForFeed(waitContext, cursor.Sequence) != nil {

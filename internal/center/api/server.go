@@ -47,6 +47,7 @@ type server struct {
 	queryPool, feedPool *pool
 	unknownTokenLimiter *rate.Limiter
 	requestSeconds      *prometheus.HistogramVec
+	caughtUpTimes       *prometheus.GaugeVec
 	// storeUsers is held for reading by every request that may use the Store.
 	storeUsers sync.RWMutex
 }
@@ -117,6 +118,10 @@ func newServer(config Config) *server {
 			Name: "fogsum_api_request_duration_seconds",
 			Help: "Duration of API requests, by path and HTTP status.",
 		}, []string{"path", "status"}),
+		caughtUpTimes: promauto.With(config.Registry).NewGaugeVec(prometheus.GaugeOpts{
+			Name: "fogsum_api_feed_caught_up_timestamp_seconds",
+			Help: "When a reader of the feed last showed this node that it had every outcome, by token name.",
+		}, []string{"token"}),
 	}
 }
 

@@ -18,6 +18,8 @@ var ErrInvalidChange = core.ErrInvalidChange
 type Status struct {
 	core.Status
 	Node uint32
+	// Cluster identifies the history that the node follows, or is 0. Each restore starts one.
+	Cluster uint64
 	// Members ascend by node.
 	Members []Member
 }
@@ -35,7 +37,7 @@ type Member struct {
 // Status returns the node's current status without blocking.
 func (n *Node) Status() Status {
 	published := n.published.Load()
-	status := Status{Status: published.status, Node: n.config.Node}
+	status := Status{Status: published.status, Node: n.config.Node, Cluster: published.membership.GetCluster()}
 	for _, m := range published.membership.GetMembers() {
 		status.Members = append(status.Members, Member{
 			m.Node, n.peers.resolveAddress(m.Node, published.membership), m.Voter, n.peers.isConnected(m.Node),

@@ -24,6 +24,9 @@ import (
 // below the base of any later restore, also of the same backup.
 const historyShift = 20
 
+// GetRestoreUnixMs returns the stop time that the latest restore was given, or 0.
+func (s *State) GetRestoreUnixMs() int64 { return 1000 * int64(s.Metadata.History>>historyShift) }
+
 // Restore turns the backup in tx into the initial state of a new center. The
 // previous center committed nothing after stopped. change has the verified rosters
 // that were applied after the backup, with their neighborhoods and fog nodes.

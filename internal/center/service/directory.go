@@ -55,10 +55,12 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 }
 
 // ListMeshes returns the meshes in ascending order.
-func (s *Service) ListMeshes() (list []*rpc.MeshStatus) {
+func (s *Service) ListMeshes(now time.Time) (list []*rpc.MeshStatus) {
 	state := s.ledger.GetState()
 	for number := range state.Meshes() {
-		list = append(list, s.describeMesh(state, number))
+		status := s.describeMesh(state, number)
+		status.Collectors = s.describeCollectors(status.Mesh, now)
+		list = append(list, status)
 	}
 	return list
 }

@@ -42,11 +42,12 @@ type Config struct {
 
 // Service is one center node's ledger and key caches. It is safe for concurrent use.
 type Service struct {
-	config Config
-	signer outcome.Signer
-	ledger *ledger.Ledger
-	keys   keyCache
-	moves  moveIndex
+	config       Config
+	signer       outcome.Signer
+	ledger       *ledger.Ledger
+	keys         keyCache
+	measurements measurementStore
+	moves        moveIndex
 }
 
 // ProposeFunc commits a command and returns its result once it is applied locally.

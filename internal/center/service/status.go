@@ -7,7 +7,6 @@ import (
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/protocol/airtime"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -29,7 +28,7 @@ const (
 var findingRemedies = map[string]string{
 	"no_leader":          remedies[outcome.ReasonNoLeader],
 	"degraded_group":     "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
-	"slow_mesh":          "Enable multicast, raise the rate or the deadline (fogsum mesh set), or move a neighborhood.",
+	"slow_mesh":          slowMeshRemedy,
 	"fog_node_down":      "Start the node, and check that it reaches the center.",
 	"below_floor":        belowFloorRemedy,
 	"withheld":           "Run fogsum explain for the interval.",
@@ -67,6 +66,7 @@ func (s *Service) GetStatus(
 		CenterKeySerial:      uint32(s.config.Deployment.GetCenterKeys().Serial),
 		PublishedCount:       state.Metadata.PublishedCount,
 		WithheldCount:        state.Metadata.WithheldCount,
+		RestoredUnixMs:       state.GetRestoreUnixMs(),
 		FindingCounts:        make(map[string]uint32),
 	}}
 	for kind := range findingRemedies {
@@ -98,7 +98,7 @@ func (s *Service) GetStatus(
 		}
 		b.checkRoster(group, b.checkMeters(group, records))
 	}
-	b.checkMeshes()
+	b.checkCollectors()
 	b.checkClocks()
 	b.checkFogContact()
 	return b.response, nil
@@ -155,16 +155,6 @@ func (b *statusBuilder) checkReplicas(group *ledger.Group) {
 	} else {
 		b.addFinding("degraded_group", group, nil, "Fog nodes without the leader's records: %s.",
 			formatNodes(b.state, absent...))
-	}
-}
-
-func (b *statusBuilder) checkMeshes() {
-	for _, status := range b.ListMeshes() {
-		if overload := airtime.DescribeOverload(status, b.config.Deployment.Timing); overload != "" {
-			b.appendFinding(&rpc.Finding{
-				Kind: "slow_mesh", Subject: "mesh " + status.Mesh.Name, Detail: overload + ".",
-			})
-		}
 	}
 }
 

@@ -57,16 +57,13 @@ func TestStatusFollowsTheReplicaGroup(t *testing.T) {
 	}
 }
 
-func TestStatusFollowsTheRateAndDeadlineOfAMesh(t *testing.T) {
+func TestStatusFollowsTheDeadlineOfAMesh(t *testing.T) {
 	c := newServingCenter(30)
 	c.SetClock(100, 3*time.Minute)
 	change := c.BuildReplicaChange(0, 0, 1, 2)
-	change.Meshes[0].Radio = &rpc.Radio{BitsPerSecond: 2000, FrameOverheadBytes: 160}
-	schemetest.Must(c.CommitChange(change))
 	checkFindings(t, c,
 		"overdue: Intervals pending past their deadline: 1. The oldest starts at 1970-01-02T01:00:00Z, with the "+
-			"reason collecting. []",
-		"slow_mesh: 30 meters need about 2m43.2s at 2 kbit/s, but the deadline is 2m0s, which needs 3 kbit/s. []")
+			"reason collecting. []")
 	change.Meshes[0].DeadlineMs = 200_000
 	schemetest.Must(c.CommitChange(change))
 	checkFindings(t, c)

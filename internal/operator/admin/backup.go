@@ -18,9 +18,9 @@ import (
 const maxOutcomeLineSize = 8 << 20
 
 // WriteBackup writes a consistent copy of the center's ledger to path. A failure
-// leaves an earlier file at path intact.
+// leaves an earlier file at path intact, and a success silences the alert on backups.
 func (c *Client) WriteBackup(ctx context.Context, path string) error {
-	return c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
+	err := c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
 		stream, err := node.Backup(ctx, &rpc.BackupRequest{})
 		if err != nil {
 			return err
@@ -32,6 +32,13 @@ func (c *Client) WriteBackup(ctx context.Context, path string) error {
 			})
 		})
 	})
+	if err != nil {
+		return err
+	}
+	if _, err := callUnary(ctx, c, rpcgrpc.AdminClient.ConfirmBackup, &rpc.ConfirmBackupRequest{}); err != nil {
+		return fmt.Errorf("%s is complete, but the center has not recorded the backup: %w", path, err)
+	}
+	return nil
 }
 
 // ImportOutcomes sends the JSON Lines export at path to the center, which

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -49,19 +50,27 @@ func (c *Client) probeCenters(ctx context.Context, addresses []string, findingLi
 func (c *Client) FetchStatus(ctx context.Context, findingLimit uint32) (*rpc.GetStatusResponse, error) {
 	var best *rpc.GetStatusResponse
 	var failures string
-	for index, probe := range c.probeCenters(ctx, c.Centers, findingLimit) {
+	probes := c.probeCenters(ctx, c.Centers, findingLimit)
+	for index, probe := range probes {
 		switch candidate := probe.status; {
 		case probe.err != nil:
 			failures += fmt.Sprintf("\n  %s: %s", c.Centers[index], status.Convert(probe.err).Message())
-		case best == nil, candidate.Ready && !best.Ready, candidate.Ready == best.Ready &&
-			candidate.AppliedIndex > best.AppliedIndex:
+		case best == nil, isMoreCurrent(candidate, best):
 			best = candidate
 		}
 	}
 	if best == nil {
 		return nil, fmt.Errorf("no center node answers%s", failures)
 	}
+	markStaleMembers(best, probes)
 	return best, nil
+}
+
+func isMoreCurrent(a, b *rpc.GetStatusResponse) bool {
+	if a.Ready != b.Ready {
+		return a.Ready
+	}
+	return cmp.Or(cmp.Compare(a.RestoredUnixMs, b.RestoredUnixMs), cmp.Compare(a.AppliedIndex, b.AppliedIndex)) > 0
 }
 
 const centerStateReady = "ready"
@@ -76,6 +85,8 @@ func (c *Client) probeMembers(ctx context.Context, members []*rpc.CenterNode) (s
 		state := centerStateReady
 		if probe.err != nil || probe.status.Node != members[index].Node {
 			state = "unreachable"
+		} else if members[index].Stale {
+			state = "stale"
 		} else if !probe.status.Ready || !members[index].Voter {
 			state = "not ready"
 		}
@@ -98,7 +109,7 @@ func (c *Client) findUnreadyCenter(ctx context.Context, isRequired func(*rpc.Cen
 		return err.Error()
 	}
 	if !clusterStatus.Ready {
-		return "the center has no quorum"
+		return DescribeMissingQuorum(clusterStatus)
 	}
 	for index, state := range c.describeCenterStates(ctx, clusterStatus.CenterNodes) {
 		if member := clusterStatus.CenterNodes[index]; state != centerStateReady && isRequired(member) {

@@ -50,6 +50,7 @@ func (c *Client) WriteStatus(ctx context.Context, output io.Writer, status *rpc.
 	}
 	fmt.Fprintf(output, "Center nodes:   %d of %d ready; %s\n%s",
 		len(status.CenterNodes)-len(problems), len(status.CenterNodes), leader, strings.Join(problems, ""))
+	writeField(output, "  Remedy:", describeStaleMembers(status))
 	fmt.Fprintf(output, "Fog nodes:      %d\n", status.FogNodeCount)
 	fmt.Fprintf(output, "Neighborhoods:  %d with all replicas, %d degraded, %d without service\n",
 		status.CompleteGroupCount, status.ActiveGroupCount-status.CompleteGroupCount,
@@ -57,6 +58,11 @@ func (c *Client) WriteStatus(ctx context.Context, output io.Writer, status *rpc.
 	fmt.Fprintf(output, "Totals:         %d published, %d withheld, %d overdue, %d withheld provisionally\n",
 		status.PublishedCount, status.WithheldCount, status.OverdueCount, status.ProvisionalCount)
 	fmt.Fprintf(output, "Silent meters:  %d\n", status.SilentMeterCount)
+	fmt.Fprintf(output, "Collectors:     %d measured\n", status.CollectorCount)
+	_ = writeCollectors(output, status.Collectors)
+	if count := int(status.CollectorCount) - len(status.Collectors); count > 0 {
+		fmt.Fprintf(output, "%d faster ones: raise --limit, or run fogsum mesh list\n", count)
+	}
 	for _, kind := range slices.Sorted(maps.Keys(status.FindingCounts)) {
 		if count := status.FindingCounts[kind]; count > 0 {
 			writeFindings(output, kind, count, status.Findings)

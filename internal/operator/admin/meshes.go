@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -16,16 +17,18 @@ func (c *Client) FetchMeshes(ctx context.Context) (*rpc.ListMeshesResponse, erro
 	return callUnary(ctx, c, rpcgrpc.AdminClient.ListMeshes, &rpc.ListMeshesRequest{})
 }
 
-// WriteMeshes writes a table of meshes.
+// WriteMeshes writes a table of meshes, and one of their collectors.
 func (c *Client) WriteMeshes(output io.Writer, meshes []*rpc.MeshStatus) error {
 	table := newTable(output, "MESH", "METERS", "NAT", "CUTOFF", "DEADLINE", "REPLICAS", "SERVING", "LEADER")
+	var collectors []*rpc.CollectorStatus
 	for _, status := range meshes {
 		timing := status.Mesh.ApplyTiming(c.Deployment.Timing)
 		fmt.Fprintf(table, "%s\t%d\t%t\t%s\t%s\t%s\t%d\t%s\n", status.Mesh.Name, status.MeterCount,
 			status.Mesh.Radio.GetNat(), timing.Cutoff, timing.Deadline, formatFogNodes(status.Mesh.Replicas),
 			len(status.Members), cmp.Or(formatFogNodes(status.Members[:min(len(status.Members), 1)]), "-"))
+		collectors = append(collectors, status.Collectors...)
 	}
-	return table.Flush()
+	return errors.Join(table.Flush(), writeCollectors(output, collectors))
 }
 
 // UpdateMeshes applies modify to each mesh in names, or to all meshes if names is

@@ -25,7 +25,7 @@ var File_rpcgrpc_admin_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto2\xd3\b\n" +
+	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto2\xa7\t\n" +
 	"\x05Admin\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
 	"\fListFogNodes\x12\x1e.fogsum.v1.ListFogNodesRequest\x1a\x1f.fogsum.v1.ListFogNodesResponse\x12I\n" +
@@ -38,7 +38,8 @@ const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"ListTokens\x12\x1c.fogsum.v1.ListTokensRequest\x1a\x1d.fogsum.v1.ListTokensResponse\x12R\n" +
 	"\rAddCenterNode\x12\x1f.fogsum.v1.AddCenterNodeRequest\x1a .fogsum.v1.AddCenterNodeResponse\x12[\n" +
 	"\x10RemoveCenterNode\x12\".fogsum.v1.RemoveCenterNodeRequest\x1a#.fogsum.v1.RemoveCenterNodeResponse\x12?\n" +
-	"\x06Backup\x12\x18.fogsum.v1.BackupRequest\x1a\x19.fogsum.v1.BackupResponse0\x01\x12U\n" +
+	"\x06Backup\x12\x18.fogsum.v1.BackupRequest\x1a\x19.fogsum.v1.BackupResponse0\x01\x12R\n" +
+	"\rConfirmBackup\x12\x1f.fogsum.v1.ConfirmBackupRequest\x1a .fogsum.v1.ConfirmBackupResponse\x12U\n" +
 	"\x0eImportOutcomes\x12 .fogsum.v1.ImportOutcomesRequest\x1a!.fogsum.v1.ImportOutcomesResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.fogsum.v1.GetStatusRequest\x1a\x1c.fogsum.v1.GetStatusResponse\x12@\n" +
 	"\aExplain\x12\x19.fogsum.v1.ExplainRequest\x1a\x1a.fogsum.v1.ExplainResponse\x12F\n" +
@@ -55,24 +56,26 @@ var file_rpcgrpc_admin_proto_goTypes = []any{
 	(*rpc.AddCenterNodeRequest)(nil),      // 7: fogsum.v1.AddCenterNodeRequest
 	(*rpc.RemoveCenterNodeRequest)(nil),   // 8: fogsum.v1.RemoveCenterNodeRequest
 	(*rpc.BackupRequest)(nil),             // 9: fogsum.v1.BackupRequest
-	(*rpc.ImportOutcomesRequest)(nil),     // 10: fogsum.v1.ImportOutcomesRequest
-	(*rpc.GetStatusRequest)(nil),          // 11: fogsum.v1.GetStatusRequest
-	(*rpc.ExplainRequest)(nil),            // 12: fogsum.v1.ExplainRequest
-	(*rpc.FindMeterRequest)(nil),          // 13: fogsum.v1.FindMeterRequest
-	(*rpc.ApplyResponse)(nil),             // 14: fogsum.v1.ApplyResponse
-	(*rpc.ListFogNodesResponse)(nil),      // 15: fogsum.v1.ListFogNodesResponse
-	(*rpc.ListMeshesResponse)(nil),        // 16: fogsum.v1.ListMeshesResponse
-	(*rpc.ListNeighborhoodsResponse)(nil), // 17: fogsum.v1.ListNeighborhoodsResponse
-	(*rpc.ListRostersResponse)(nil),       // 18: fogsum.v1.ListRostersResponse
-	(*rpc.ListEpochKeysResponse)(nil),     // 19: fogsum.v1.ListEpochKeysResponse
-	(*rpc.ListTokensResponse)(nil),        // 20: fogsum.v1.ListTokensResponse
-	(*rpc.AddCenterNodeResponse)(nil),     // 21: fogsum.v1.AddCenterNodeResponse
-	(*rpc.RemoveCenterNodeResponse)(nil),  // 22: fogsum.v1.RemoveCenterNodeResponse
-	(*rpc.BackupResponse)(nil),            // 23: fogsum.v1.BackupResponse
-	(*rpc.ImportOutcomesResponse)(nil),    // 24: fogsum.v1.ImportOutcomesResponse
-	(*rpc.GetStatusResponse)(nil),         // 25: fogsum.v1.GetStatusResponse
-	(*rpc.ExplainResponse)(nil),           // 26: fogsum.v1.ExplainResponse
-	(*rpc.FindMeterResponse)(nil),         // 27: fogsum.v1.FindMeterResponse
+	(*rpc.ConfirmBackupRequest)(nil),      // 10: fogsum.v1.ConfirmBackupRequest
+	(*rpc.ImportOutcomesRequest)(nil),     // 11: fogsum.v1.ImportOutcomesRequest
+	(*rpc.GetStatusRequest)(nil),          // 12: fogsum.v1.GetStatusRequest
+	(*rpc.ExplainRequest)(nil),            // 13: fogsum.v1.ExplainRequest
+	(*rpc.FindMeterRequest)(nil),          // 14: fogsum.v1.FindMeterRequest
+	(*rpc.ApplyResponse)(nil),             // 15: fogsum.v1.ApplyResponse
+	(*rpc.ListFogNodesResponse)(nil),      // 16: fogsum.v1.ListFogNodesResponse
+	(*rpc.ListMeshesResponse)(nil),        // 17: fogsum.v1.ListMeshesResponse
+	(*rpc.ListNeighborhoodsResponse)(nil), // 18: fogsum.v1.ListNeighborhoodsResponse
+	(*rpc.ListRostersResponse)(nil),       // 19: fogsum.v1.ListRostersResponse
+	(*rpc.ListEpochKeysResponse)(nil),     // 20: fogsum.v1.ListEpochKeysResponse
+	(*rpc.ListTokensResponse)(nil),        // 21: fogsum.v1.ListTokensResponse
+	(*rpc.AddCenterNodeResponse)(nil),     // 22: fogsum.v1.AddCenterNodeResponse
+	(*rpc.RemoveCenterNodeResponse)(nil),  // 23: fogsum.v1.RemoveCenterNodeResponse
+	(*rpc.BackupResponse)(nil),            // 24: fogsum.v1.BackupResponse
+	(*rpc.ConfirmBackupResponse)(nil),     // 25: fogsum.v1.ConfirmBackupResponse
+	(*rpc.ImportOutcomesResponse)(nil),    // 26: fogsum.v1.ImportOutcomesResponse
+	(*rpc.GetStatusResponse)(nil),         // 27: fogsum.v1.GetStatusResponse
+	(*rpc.ExplainResponse)(nil),           // 28: fogsum.v1.ExplainResponse
+	(*rpc.FindMeterResponse)(nil),         // 29: fogsum.v1.FindMeterResponse
 }
 var file_rpcgrpc_admin_proto_depIdxs = []int32{
 	0,  // 0: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
@@ -85,26 +88,28 @@ var file_rpcgrpc_admin_proto_depIdxs = []int32{
 	7,  // 7: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
 	8,  // 8: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
 	9,  // 9: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	10, // 10: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	11, // 11: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	12, // 12: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	13, // 13: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
-	14, // 14: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	15, // 15: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	16, // 16: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	17, // 17: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	18, // 18: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	19, // 19: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
-	20, // 20: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	21, // 21: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	22, // 22: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	23, // 23: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	24, // 24: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	25, // 25: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	26, // 26: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	27, // 27: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
-	14, // [14:28] is the sub-list for method output_type
-	0,  // [0:14] is the sub-list for method input_type
+	10, // 10: fogsum.v1.Admin.ConfirmBackup:input_type -> fogsum.v1.ConfirmBackupRequest
+	11, // 11: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	12, // 12: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	13, // 13: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	14, // 14: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
+	15, // 15: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	16, // 16: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	17, // 17: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	18, // 18: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	19, // 19: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	20, // 20: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
+	21, // 21: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	22, // 22: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	23, // 23: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	24, // 24: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	25, // 25: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
+	26, // 26: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	27, // 27: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	28, // 28: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	29, // 29: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
+	15, // [15:30] is the sub-list for method output_type
+	0,  // [0:15] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -30,6 +30,7 @@ const (
 	Admin_AddCenterNode_FullMethodName     = "/fogsum.v1.Admin/AddCenterNode"
 	Admin_RemoveCenterNode_FullMethodName  = "/fogsum.v1.Admin/RemoveCenterNode"
 	Admin_Backup_FullMethodName            = "/fogsum.v1.Admin/Backup"
+	Admin_ConfirmBackup_FullMethodName     = "/fogsum.v1.Admin/ConfirmBackup"
 	Admin_ImportOutcomes_FullMethodName    = "/fogsum.v1.Admin/ImportOutcomes"
 	Admin_GetStatus_FullMethodName         = "/fogsum.v1.Admin/GetStatus"
 	Admin_Explain_FullMethodName           = "/fogsum.v1.Admin/Explain"
@@ -55,6 +56,8 @@ type AdminClient interface {
 	// Backup sends a consistent copy of the ledger. The concatenated chunks are
 	// the file that `fogsum center restore` reads.
 	Backup(ctx context.Context, in *rpc.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[rpc.BackupResponse], error)
+	// ConfirmBackup says that a backup is on the caller's disk. It only sets a metric.
+	ConfirmBackup(ctx context.Context, in *rpc.ConfirmBackupRequest, opts ...grpc.CallOption) (*rpc.ConfirmBackupResponse, error)
 	// ImportOutcomes stores signed outcomes that a restored ledger lacks.
 	ImportOutcomes(ctx context.Context, in *rpc.ImportOutcomesRequest, opts ...grpc.CallOption) (*rpc.ImportOutcomesResponse, error)
 	// GetStatus answers from the node's own copy, also without a quorum.
@@ -201,6 +204,16 @@ func (c *adminClient) Backup(ctx context.Context, in *rpc.BackupRequest, opts ..
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_BackupClient = grpc.ServerStreamingClient[rpc.BackupResponse]
 
+func (c *adminClient) ConfirmBackup(ctx context.Context, in *rpc.ConfirmBackupRequest, opts ...grpc.CallOption) (*rpc.ConfirmBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(rpc.ConfirmBackupResponse)
+	err := c.cc.Invoke(ctx, Admin_ConfirmBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ImportOutcomes(ctx context.Context, in *rpc.ImportOutcomesRequest, opts ...grpc.CallOption) (*rpc.ImportOutcomesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(rpc.ImportOutcomesResponse)
@@ -260,6 +273,8 @@ type AdminServer interface {
 	// Backup sends a consistent copy of the ledger. The concatenated chunks are
 	// the file that `fogsum center restore` reads.
 	Backup(*rpc.BackupRequest, grpc.ServerStreamingServer[rpc.BackupResponse]) error
+	// ConfirmBackup says that a backup is on the caller's disk. It only sets a metric.
+	ConfirmBackup(context.Context, *rpc.ConfirmBackupRequest) (*rpc.ConfirmBackupResponse, error)
 	// ImportOutcomes stores signed outcomes that a restored ledger lacks.
 	ImportOutcomes(context.Context, *rpc.ImportOutcomesRequest) (*rpc.ImportOutcomesResponse, error)
 	// GetStatus answers from the node's own copy, also without a quorum.
@@ -305,6 +320,9 @@ func (UnimplementedAdminServer) RemoveCenterNode(context.Context, *rpc.RemoveCen
 }
 func (UnimplementedAdminServer) Backup(*rpc.BackupRequest, grpc.ServerStreamingServer[rpc.BackupResponse]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
+}
+func (UnimplementedAdminServer) ConfirmBackup(context.Context, *rpc.ConfirmBackupRequest) (*rpc.ConfirmBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmBackup not implemented")
 }
 func (UnimplementedAdminServer) ImportOutcomes(context.Context, *rpc.ImportOutcomesRequest) (*rpc.ImportOutcomesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ImportOutcomes not implemented")
@@ -487,6 +505,24 @@ func _Admin_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_BackupServer = grpc.ServerStreamingServer[rpc.BackupResponse]
 
+func _Admin_ConfirmBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(rpc.ConfirmBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfirmBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfirmBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfirmBackup(ctx, req.(*rpc.ConfirmBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ImportOutcomes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(rpc.ImportOutcomesRequest)
 	if err := dec(in); err != nil {
@@ -589,6 +625,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveCenterNode",
 			Handler:    _Admin_RemoveCenterNode_Handler,
+		},
+		{
+			MethodName: "ConfirmBackup",
+			Handler:    _Admin_ConfirmBackup_Handler,
 		},
 		{
 			MethodName: "ImportOutcomes",

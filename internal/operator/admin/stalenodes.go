@@ -1,0 +1,56 @@
+package admin
+
+// A restore starts a new cluster, which ignores every node that has kept its data. Such a
+// node is running, so only the comparison of all nodes' answers shows why it does not count.
+
+import (
+	"fmt"
+	"strings"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// markStaleMembers marks the members of current whose probe names another cluster.
+func markStaleMembers(current *rpc.GetStatusResponse, probes []centerProbe) {
+	for _, probe := range probes {
+		if cluster := probe.status.GetCluster(); cluster == 0 || current.Cluster == 0 || cluster == current.Cluster {
+			continue
+		}
+		for _, member := range current.CenterNodes {
+			if member.Node == probe.status.Node {
+				member.Stale, member.RestoredLater = true, probe.status.RestoredUnixMs > current.RestoredUnixMs
+			}
+		}
+	}
+}
+
+// describeStaleMembers names the stale members with their remedy, or returns "".
+func describeStaleMembers(status *rpc.GetStatusResponse) string {
+	var names []string
+	isRestoredLater := false
+	for _, member := range status.CenterNodes {
+		if member.Stale {
+			names = append(names, newCenterIdentity(member.Node).String())
+			isRestoredLater = isRestoredLater || member.RestoredLater
+		}
+	}
+	const remedy = "stop each stale node, move its data directory away, and start it without a bootstrap or restore"
+	switch list := strings.Join(names, ", "); {
+	case isRestoredLater:
+		return fmt.Sprintf("the nodes that kept their data have a quorum, and ignore the restore on %s; to keep "+
+			"them, %s; to restore, stop all nodes and repeat it with a later --stopped-at",
+			list, remedy)
+	case list != "":
+		return fmt.Sprintf("the data on %s is not from the same restore or bootstrap as that on %s; %s",
+			list, newCenterIdentity(status.Node), remedy)
+	}
+	return ""
+}
+
+// DescribeMissingQuorum returns the cause and the remedy for a status that is not ready.
+func DescribeMissingQuorum(status *rpc.GetStatusResponse) string {
+	if description := describeStaleMembers(status); description != "" {
+		return "the center has no quorum: " + description
+	}
+	return "the center has no quorum; start its nodes, all of them if a majority was stopped"
+}
