@@ -18,25 +18,17 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-// finalCommands runs after the manual's commands, with their variables.
-const finalCommands = `
-sleep 18
-end_time=$(date -u -d "@$((EPOCHSECONDS / 6 * 6))" +%FT%TZ)
-for attempt in {1..60}; do
-  fogsum totals --from "$(date -u -d '-10 minutes' +%FT%TZ)" --to "$end_time" --included --output final.jsonl
-  grep -q pending final.jsonl || break
-  sleep 1
-done
-fogsum verify --deployment deployment/deployment.yaml final.jsonl
-fogsum roster apply rotation.signed
-revoked_token=$(fogsum token create revoked)
-fogsum token revoke revoked
-if FOGSUM_TOKEN=$revoked_token fogsum totals; then exit 1; fi
-`
+func TestTrial(test *testing.T) {
+	t := newTrial(test)
+	output := t.runScript(t.extractCommands("trial.md") + "fogsum-trial stop")
+	if !regexp.MustCompile(`(?m)^.*elm .*published`).MatchString(output) {
+		t.Errorf("fogsum totals lists no published total:\n%s", output)
+	}
+}
 
 func TestManual(test *testing.T) {
 	t := newTrial(test)
-	output := t.runScript(t.extractCommands("operations.md") + finalCommands)
+	output := t.runScript(t.insertCommands("testdata/operations.sh", "operations.md"))
 	t.Log(output)
 	for _, expected := range []string{
 		`neighborhood "elm": version 2 amends epoch 1 `,
@@ -48,7 +40,7 @@ func TestManual(test *testing.T) {
 		`Missing: .*elm-9`,
 		`Outcomes imported: [1-9]`,
 		`Rosters applied: 0, already present: 2`,
-		`center-0 +ready.*\ncenter-2 +ready.*\n.*\n.*\ncenter-5 +ready.*\n` +
+		`center-0 +ready.*\ncenter-2 +ready.*\n.*\n.*\n.*\ncenter-6 +ready.*\n` +
 			`fog-1 +up.*\nfog-3 +up.*north.*\nfog-4 +up.*west`,
 	} {
 		if !regexp.MustCompile(expected).MatchString(output) {
@@ -165,10 +157,16 @@ func (t *trial) checkAlertMetrics(directory *provision.Directory) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var exported string
-	for _, address := range []string{directory.Centers[0].MetricsAddress, fogNodes[0].MetricsAddress} {
+	addresses, exported := []string{fogNodes[0].MetricsAddress}, ""
+	for _, center := range directory.Centers {
+		addresses = append(addresses, center.MetricsAddress)
+	}
+	for _, address := range addresses {
 		t.fetchText("http://" + address + "/readyz")
 		exported += t.fetchText("http://" + address + "/metrics")
+	}
+	if !regexp.MustCompile(`last_backup_timestamp_seconds [1-9]`).MatchString(exported) {
+		t.Error("no center node has the time of the last backup")
 	}
 	rules := string(t.readFile(repositoryRoot + "/deploy/prometheus/alerts.yml"))
 	selectors := regexp.MustCompile(`fogsum_\w+(\{.*?\})?|process_\w+`).FindAllString(rules, -1)
@@ -177,7 +175,7 @@ func (t *trial) checkAlertMetrics(directory *provision.Directory) {
 	}
 	for _, selector := range selectors {
 		// A healthy cluster has no series for a finding, but a count for each kind.
-		selector = strings.Replace(selector, "_finding{", "_findings{", 1)
+		selector = strings.NewReplacer("_finding{", "_findings{", `=~"export.*"`, `="export"`).Replace(selector)
 		if !strings.Contains(exported, "\n"+selector+" ") && !strings.Contains(exported, "\n"+selector+"{") {
 			t.Errorf("no node exports %s", selector)
 		}

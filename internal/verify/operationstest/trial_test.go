@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,8 +31,7 @@ const (
 type trial struct {
 	*testing.T
 	directory, searchPath string
-	// replacer moves the addresses to a loopback subnet that no other run uses,
-	// and shortens the time that the manual leaves a reader before the first interval.
+	// replacer moves the addresses to a loopback subnet that no other run uses.
 	replacer *strings.Replacer
 }
 
@@ -56,11 +56,10 @@ func newTrial(t *testing.T) *trial {
 		t.Fatal(err)
 	}
 	t.Cleanup(reservation.Release)
-	block := reservation.Blocks[0]
+	subnet := fmt.Sprintf("127.%d.%d.", 100+reservation.Blocks[0]/256, reservation.Blocks[0]%256)
 	result := &trial{
 		T: t, directory: t.TempDir(), searchPath: programDirectory + ":" + scriptDirectory + ":" + os.Getenv("PATH"),
-		replacer: strings.NewReplacer("127.0.74.", fmt.Sprintf("127.%d.%d.", 100+block/256, block%256), "--from 5m",
-			"--from 20s"),
+		replacer: strings.NewReplacer("127.0.74.", subnet, "192.0.2.", subnet),
 	}
 	t.Cleanup(result.logNodesOnFailure)
 	return result
@@ -106,11 +105,37 @@ func (t *trial) readFile(path string) []byte {
 	return content
 }
 
-// extractCommands returns the shell blocks of a page of the manual as one script.
-func (t *trial) extractCommands(page string) (script string) {
+// listCommandBlocks returns the shell blocks of a page of the manual.
+func (t *trial) listCommandBlocks(page string) (blocks []string) {
 	content := t.readFile(repositoryRoot + "/docs/" + page)
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(content, -1) {
-		script += string(match[1])
+		blocks = append(blocks, string(match[1]))
+	}
+	return blocks
+}
+
+// extractCommands returns the shell blocks of a page of the manual as one script.
+func (t *trial) extractCommands(page string) string {
+	return strings.Join(t.listCommandBlocks(page), "")
+}
+
+// insertCommands replaces each line "# manual: TEXT" of a script by the first unused block of
+// page that starts with TEXT. Every block must be used.
+func (t *trial) insertCommands(scriptPath, page string) (script string) {
+	blocks := t.listCommandBlocks(page)
+	for line := range strings.Lines(string(t.readFile(scriptPath))) {
+		if text, isMarker := strings.CutPrefix(strings.TrimSpace(line), "# manual: "); isMarker {
+			index := slices.IndexFunc(blocks, func(block string) bool { return strings.HasPrefix(block, text) })
+			if index < 0 {
+				t.Fatalf("%s has no unused block that starts with %q", page, text)
+			}
+			line = blocks[index]
+			blocks = slices.Delete(blocks, index, index+1)
+		}
+		script += line
+	}
+	if len(blocks) > 0 {
+		t.Fatalf("%s does not run these blocks of %s: %q", scriptPath, page, blocks)
 	}
 	return script
 }

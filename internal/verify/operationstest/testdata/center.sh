@@ -59,9 +59,18 @@ wait_for_new_total
 echo '# Every disk is lost.'
 fogsum-trial stop center-{1..5}
 stop_time=$(date -u +%FT%T.%NZ)
-rm -r deployment/center-*/data
+rm -r deployment/center-{0,1,2,3,5}/data
 fogsum center restore center.backup --config deployment/center-0/config.yaml --stopped-at "$stop_time"
+
+echo '# One node was not erased, and status names it.'
 fogsum-trial start center-{0..5}
+until fogsum status 2>&1 | tee status.txt | grep 'center-4 at .* is stale'; do sleep 0.5; done
+cat status.txt
+grep 'Remedy: *the data on center-4 is not from the same restore .* move its data directory away' status.txt
+[[ $(grep -c 'is stale' status.txt) == 1 ]]
+fogsum-trial stop center-4
+mv deployment/center-4/data stale-data
+fogsum-trial start center-4
 fogsum backup import outcomes/*.jsonl | grep 'Outcomes imported: [1-9]'
 if wait "$export_pid"; then exit 1; fi # The restore has revoked its token.
 FOGSUM_TOKEN=$(fogsum token create export-2 --scopes totals,meters)
