@@ -20,9 +20,10 @@ func TestDemo(t *testing.T) {
 	demo := startSimulation(t, "Interval 0", "demo")
 	demo.expectExitCode(t, 0)
 	output := demo.getOutput()
-	if strings.Count(output, "verified") != 15 || strings.Count(output, "230 of 250") != 4 ||
-		strings.Count(output, "withheld (dropout)") != 1 {
-		t.Errorf("expected 15 verified totals, 4 of them in a storm, and 1 withheld:\n%s", output)
+	if strings.Count(output, "verified") != 16 || strings.Count(output, "230 of 250") != 4 ||
+		strings.Count(output, "withheld (dropout)") != 1 ||
+		!regexp.MustCompile(`n2 +withheld \(dropout\).*\n +n2 +published .* 250 of 250`).MatchString(output) {
+		t.Errorf("expected 16 verified totals, 4 of them in a storm, and 1 withheld first:\n%s", output)
 	}
 }
 

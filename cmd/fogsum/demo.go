@@ -20,7 +20,7 @@ func init() {
 	options := sim.Options{Progress: io.Discard, Compress: true}
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Run a small cluster through a storm, a crash and a dropout, and print the verified totals",
+		Short: "Run a small cluster through a storm, a crash and an outage, and print the verified totals",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.Scenario, err = demo.NewScenario(serve); err != nil {

@@ -42,7 +42,7 @@ func (r *run) runIntervals(ctx context.Context) (usage record.Usage, err error) 
 		defer runPeriodically(ctx, r.SamplePeriod, func() { samples.Write(r.launcher.TakeSamples()...) })()
 	}
 	if len(r.neighborhoods) > 0 {
-		usage, err = r.runMeterHost(ctx, latestEnd)
+		usage, err = r.runMeterHost(ctx, lastEvent, latestEnd)
 	} else {
 		usage, err = r.runNodeHost(ctx, latestEnd)
 	}
@@ -67,7 +67,7 @@ func (r *run) runNodeHost(ctx context.Context, latestEnd time.Time) (record.Usag
 	return usage, r.measureAckUsage(&usage, func() error { return <-finished })
 }
 
-func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage record.Usage, err error) {
+func (r *run) runMeterHost(ctx context.Context, lastEvent, latestEnd time.Time) (usage record.Usage, err error) {
 	o, err := newObserver(r)
 	if err != nil {
 		return usage, err
@@ -85,11 +85,7 @@ func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage reco
 	}
 	usage, err = r.measureUsage(ctx, func() error {
 		defer runPeriodically(ctx, progressPeriod, func() { r.printIntervalProgress(o) })()
-		select {
-		case <-o.complete:
-		case <-time.After(time.Until(latestEnd)):
-		case <-ctx.Done():
-		}
+		o.waitForOutcomes(ctx, lastEvent, latestEnd)
 		return r.waitForOtherHosts(ctx, coordination.Settled, latestEnd)
 	})
 	if err == nil {
@@ -107,7 +103,7 @@ func (r *run) runMeterHost(ctx context.Context, latestEnd time.Time) (usage reco
 	}
 	r.fleet.Close()
 	usage.SetupS, usage.UnreadCenters = r.setupDuration.Seconds(), o.unreadCenters
-	return usage, errors.Join(o.writer.Close(), o.otherWriter.Close(), r.readings.Close(),
+	return usage, errors.Join(o.writer.Close(), o.otherWriter.Close(), o.writeProvisional(), r.readings.Close(),
 		r.waitForOtherHosts(ctx, coordination.Finished, latestEnd.Add(r.Scenario.Timing.Interval)))
 }
 

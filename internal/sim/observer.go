@@ -42,20 +42,22 @@ type observer struct {
 	// otherWriter receives the outcomes of intervals outside the scenario.
 	writer, otherWriter *record.Writer[record.Total]
 	neighborhoodIDs     map[string]bool
-	// notified has capacity 1, and complete is closed when all outcomes are recorded.
+	// notified has capacity 1, and complete is closed when every total has a final outcome in the record.
 	notified, complete chan struct{}
 
-	mutex         sync.Mutex
-	seen          map[totalKey]bool
-	unrecorded    []feedObservation
-	statusCounts  map[string]int
+	mutex        sync.Mutex
+	seen         map[totalKey]bool
+	unrecorded   []feedObservation
+	statusCounts map[string]int
+	// provisional holds the first read of each total as withheld provisionally.
+	provisional   map[totalKey]*record.Total
 	unreadCenters []int
 }
 
 func newObserver(r *run) (o *observer, err error) {
 	o = &observer{
 		run: r, neighborhoodIDs: map[string]bool{}, seen: map[totalKey]bool{}, statusCounts: map[string]int{},
-		notified: make(chan struct{}, 1), complete: make(chan struct{}),
+		provisional: map[totalKey]*record.Total{}, notified: make(chan struct{}, 1), complete: make(chan struct{}),
 	}
 	for _, n := range r.neighborhoods {
 		o.neighborhoodIDs[n.ID] = true
@@ -86,6 +88,7 @@ func (o *observer) observeOutcomes(ctx context.Context) {
 	defer feeds.Wait()
 	for center := range o.run.Scenario.CenterNodes {
 		feeds.Go(func() { o.followFeed(ctx, center) })
+		feeds.Go(func() { o.pollProvisional(ctx, center) })
 	}
 	for remainingCount := len(o.neighborhoodIDs) * o.run.Scenario.Intervals; remainingCount > 0; {
 		select {
@@ -177,10 +180,10 @@ func (o *observer) recordFirstObservation(s feedObservation, fetched client.Tota
 		o.writer.Write(o.convertTotal(fetched, time.Now().UnixMilli()))
 	}
 	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	o.statusCounts[line.Status]++
-	o.mutex.Unlock()
 	if o.run.OnOutcome != nil {
-		o.run.OnOutcome(line)
+		o.run.OnOutcome(line, true)
 	}
 }
 
@@ -208,7 +211,7 @@ func (o *observer) countUnansweredReadings() int {
 func (o *observer) countOutcomes() (publishedCount, withheldCount int) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.statusCounts[record.StatusPublished], o.statusCounts[record.StatusWithheld]
+	return o.statusCounts[record.StatusPublished], o.statusCounts[record.StatusWithheld] + len(o.listWithheld())
 }
 
 // readAllCenters reads every outcome again from each of centers. Call it after
@@ -244,17 +247,19 @@ func (o *observer) readCenter(ctx context.Context, center int, neighborhoodIDs [
 	defer idleTimer.Stop()
 	timing, firstInterval := o.run.Scenario.Timing, o.run.plan.FirstInterval
 	for total, err := range o.clients[center].ListTotals(ctx, client.Query{
-		Neighborhoods: neighborhoodIDs, Included: true,
+		Neighborhoods: neighborhoodIDs, Included: true, Provisional: true,
 		From: timing.StartTime(firstInterval), To: timing.StartTime(firstInterval + uint32(o.run.Scenario.Intervals)),
 	}) {
 		if err != nil {
 			return err
 		}
 		idleTimer.Reset(catchUpTimeout)
-		if total.Status != client.StatusPending || o.seen[totalKey{total.Neighborhood, total.Interval}] {
+		if total.Final || o.seen[totalKey{total.Neighborhood, total.Interval}] {
 			line := o.convertTotal(total, time.Now().UnixMilli())
 			line.Center = &center
 			o.writer.Write(line)
+		} else {
+			o.recordNonFinal(total)
 		}
 	}
 	return nil

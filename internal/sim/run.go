@@ -57,8 +57,9 @@ type Options struct {
 	FogMaxProcs int
 
 	Progress io.Writer
-	// OnOutcome, if not nil, is called for one new outcome at a time.
-	OnOutcome func(record.Total)
+	// OnOutcome, if not nil, is called for one new outcome at a time: a final one, or a
+	// provisional withholding.
+	OnOutcome func(total record.Total, isFinal bool)
 	// ServeAPI, if not nil, runs during the measured intervals with an API client's configuration.
 	ServeAPI func(ctx context.Context, config client.Config) error
 }

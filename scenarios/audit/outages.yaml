@@ -1,5 +1,5 @@
 # Majorities fail while exactly 10% of each neighborhood is dark, so a single
-# report that an outage loses would withhold its total. None may be withheld.
+# report that an outage loses would lose its total. All must be published.
 seed: 90105
 neighborhoods: [{count: 1, meters: 500}, {count: 3, meters: 100}, {count: 3, meters: 20}, {count: 1, meters: 5}]
 fog_nodes: 4
@@ -10,7 +10,7 @@ arrivals: {burst: 3s}
 radio: {loss: 0.01, duplicate: 0.02, delay: 20ms, jitter: 80ms}
 faults:
   - {interval: 0, at: -300ms, action: meters_dark, fraction: 0.1}
-  # The meter link returns just before the decision to withhold.
+  # The meter link returns just before the deadline.
   - {interval: 0, at: 2s, for: 9s, action: partition, fog: [0, 1, 2, 3], from: [meters]}
   # All nodes resume after the deadline.
   - {interval: 1, at: 1500ms, for: 11s, action: pause, fog: [0, 1, 2, 3], center: [0, 1, 2]}

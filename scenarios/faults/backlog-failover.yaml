@@ -1,5 +1,5 @@
 # Leaders change while meters drain a backlog, newest first, for longer than a
-# deadline. The oldest intervals have no report yet, and must not be withheld.
+# deadline. The oldest intervals have no report yet, and must not be lost.
 seed: 123
 neighborhoods: [{count: 3, meters: 40}]
 fog_nodes: 3

@@ -1,4 +1,4 @@
-# One fog node and the center's leader are a day ahead. No future total may be withheld.
+# One fog node and the center's leader are a day ahead. No future total may become final.
 # Fifteen times as fast as real time.
 seed: 9043
 neighborhoods: [{count: 3, meters: 60}]

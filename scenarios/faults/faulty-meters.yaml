@@ -1,5 +1,5 @@
 # Two holders answer wrongly, which must not block a total. Then a corrupt
-# ciphertext withholds one, unless the damage makes it malformed.
+# ciphertext withholds one.
 # Every reading is the largest possible export.
 seed: 119
 neighborhoods: [{count: 3, meters: 80}]
@@ -12,4 +12,4 @@ radio: {loss: 0.01, duplicate: 0.01, delay: 30ms, jitter: 30ms}
 faults:
   - {interval: 0, at: -100ms, for: 8s, action: wrong_holders, count: 2}
   - {interval: 1, at: -100ms, for: 8s, action: corrupt_reports, neighborhoods: [1], count: 1}
-expect: {pending: 0, max_withheld: 1}
+expect: {published: 8, reasons: {undecodable: 1}}

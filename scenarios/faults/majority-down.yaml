@@ -1,4 +1,4 @@
-# A majority of the replicas is down for two deadlines: delayed, never withheld.
+# A majority of the replicas is down for two deadlines: totals are delayed, never lost.
 seed: 108
 neighborhoods: [{count: 3, meters: 80}]
 fog_nodes: 3

@@ -1,4 +1,4 @@
-# All replicas lose their meters past the deadline. That is an outage, not a dropout.
+# All replicas lose their meters past the deadline. No total may be lost.
 seed: 109
 neighborhoods: [{count: 3, meters: 80}]
 fog_nodes: 3

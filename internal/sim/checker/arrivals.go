@@ -33,7 +33,7 @@ func (t *totalState) measureArrivals(enrolledCount int, cutoffMs int64) {
 		}
 	}
 	t.result.AvailableCount = len(availableTimes)
-	required := countRequired(enrolledCount)
+	required := CountRequired(enrolledCount)
 	if len(availableTimes) < required {
 		return
 	}

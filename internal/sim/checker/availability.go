@@ -124,12 +124,16 @@ func (h *faultHistory) awaitsAbsentCenter(window period) bool {
 	}) > 0
 }
 
-// canPublish reports whether the documented assumptions of the freshness
-// promise held throughout window: a majority of the replicas, a caught-up
-// majority of the center, and a threshold of share holders.
-func (h *faultHistory) canPublish(neighborhood *record.Neighborhood, window period) bool {
+// hasServers reports whether a majority of the replicas, and a caught-up majority of
+// the center, were reachable throughout window. That suffices to withhold a total.
+func (h *faultHistory) hasServers(neighborhood *record.Neighborhood, window period) bool {
 	return h.hasMajority(h.listReplicas(neighborhood, window.startMs), window) &&
-		h.hasMajority(h.centers, window) && !h.awaitsAbsentCenter(window) && h.hasThreshold(neighborhood, window)
+		h.hasMajority(h.centers, window) && !h.awaitsAbsentCenter(window)
+}
+
+// canPublish reports whether, besides the servers, a threshold of share holders was reachable.
+func (h *faultHistory) canPublish(neighborhood *record.Neighborhood, window period) bool {
+	return h.hasServers(neighborhood, window) && h.hasThreshold(neighborhood, window)
 }
 
 func (h *faultHistory) hasThreshold(neighborhood *record.Neighborhood, window period) bool {

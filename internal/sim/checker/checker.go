@@ -33,6 +33,8 @@ const (
 	LateOutcome     = "late_outcome"
 	WronglyWithheld = "wrongly_withheld"
 	NeverSettled    = "never_settled"
+	// No lost total.
+	LostTotal = "lost_total"
 	// A node exited although no fault hit it.
 	NodeExited = "node_exited"
 )
@@ -170,9 +172,11 @@ func loadResults(directory string, topology *record.Topology) ([]record.Result, 
 		return nil, fmt.Errorf("%s has %d results, expected %d", path, len(results), expected)
 	}
 	for index, result := range results {
+		isFinal := result.ObservedMs != nil
+		isProvisional := result.Status == record.StatusWithheld && result.WithheldMs != nil
 		if result.Neighborhood != topology.Neighborhoods[index/intervalCount].ID ||
 			result.Interval != index%intervalCount ||
-			(result.Status == record.StatusPending) != (result.ObservedMs == nil) {
+			(result.Status == record.StatusPending) == isFinal && !isProvisional {
 			return nil, fmt.Errorf("%s: result %d is out of order, or its status contradicts its observed_ms",
 				path, index+1)
 		}

@@ -26,11 +26,12 @@ func offsetTime(milliseconds int64) *int64 { return new(closeMs + milliseconds) 
 
 // fixture is the record of one total.
 type fixture struct {
-	topology            record.Topology
-	readings            []record.Reading
-	totals, otherTotals []record.Total
-	faults              []record.Fault
-	meterFaults         []record.MeterFault
+	topology                         record.Topology
+	readings                         []record.Reading
+	totals, provisional, otherTotals []record.Total
+	faults                           []record.Fault
+	meterFaults                      []record.MeterFault
+	endMs                            int64
 }
 
 // newFixture returns a correct record in which meter i reads i-3 Wh and sends it
@@ -71,6 +72,34 @@ func (f *fixture) silenceMeters(count int) {
 	f.readings = f.readings[:len(f.readings)-count]
 }
 
+// withholdProvisionally adds a provisional row, and returns it.
+func (f *fixture) withholdProvisionally() *record.Total {
+	f.provisional = []record.Total{{
+		Neighborhood: f.topology.Neighborhoods[0].ID, ObservedMs: closeMs + 110_000, Status: record.StatusWithheld,
+		Reason: reasonDropout,
+	}}
+	return &f.provisional[0]
+}
+
+// leaveWithheld has silentCount dropouts, and only a provisional outcome, which it returns.
+func (f *fixture) leaveWithheld(silentCount int) *record.Total {
+	f.silenceMeters(silentCount)
+	f.totals = nil
+	return f.withholdProvisionally()
+}
+
+// returnMeters makes 51 readings available only at returnMs, in a fault that the record lists.
+func (f *fixture) returnMeters(returnMs int64) {
+	for index := range 51 {
+		f.readings[index].FirstSentMs, f.readings[index].AckedMs = offsetTime(returnMs), nil
+	}
+	f.meterFaults = []record.MeterFault{
+		{Action: scenario.MetersDark, Neighborhood: "n0", MeterCount: 51, EndMs: offsetTime(returnMs)},
+	}
+	f.totals[0].ObservedMs, f.endMs = closeMs+returnMs+20_000, closeMs+returnMs+2*deadlineMs
+}
+
+// withholdTotal makes the final outcome a withheld one.
 func (f *fixture) withholdTotal(reason string) {
 	f.totals[0] = record.Total{
 		Neighborhood: f.totals[0].Neighborhood, ObservedMs: closeMs + 110_000, Status: record.StatusWithheld,
@@ -103,6 +132,8 @@ func (f *fixture) writeRecord(t *testing.T, compress bool) string {
 		record.WriteJSON(directory, record.TopologyFile, f.topology),
 		record.WriteLines(directory, record.MetersFile, compress, f.readings),
 		record.WriteLines(directory, record.TotalsFile, compress, f.totals),
+		record.WriteJSON(directory, record.UsageFile, record.Usage{EndMs: f.endMs}),
+		record.WriteLines(directory, record.ProvisionalFile, compress, f.provisional),
 		record.WriteLines(directory, record.OtherTotalsFile, compress, f.otherTotals),
 		record.WriteLines(directory, record.FaultsFile, compress, f.faults),
 		record.WriteLines(directory, record.MeterFaultsFile, compress, f.meterFaults),
@@ -159,10 +190,10 @@ func TestViolations(t *testing.T) {
 			again := f.observeAgain()
 			again.Included = slices.Delete(slices.Clone(again.Included), 3, 4)
 		}, []string{ChangedOutcome}},
-		{"withheld total is published later", func(f *fixture) {
+		{"total that is withheld for good is published later", func(f *fixture) {
 			f.observeAgain()
 			f.withholdTotal("dropout")
-		}, []string{ChangedOutcome, WronglyWithheld}},
+		}, []string{ChangedOutcome, WithheldEarly}},
 		{"a center forgets the outcome", func(f *fixture) {
 			*f.observeAgain() = record.Total{Neighborhood: "n0", Status: record.StatusPending}
 		}, []string{ChangedOutcome}},
@@ -170,24 +201,57 @@ func TestViolations(t *testing.T) {
 		{"unacked reading left out", func(f *fixture) { f.excludeMeters(1); f.readings[499].AckedMs = nil }, nil},
 		{"450 of 500 published", func(f *fixture) { f.silenceMeters(50) }, nil},
 		{"449 of 500 published", func(f *fixture) { f.silenceMeters(51) }, []string{BelowPrivacyFloor}},
-		{"449 of 500 withheld", func(f *fixture) { f.silenceMeters(51); f.withholdTotal("dropout") }, nil},
-		{"450 of 500 withheld", func(f *fixture) {
+		{"449 of 500 withheld", func(f *fixture) { f.leaveWithheld(51) }, nil},
+		{"450 of 500 withheld", func(f *fixture) { f.leaveWithheld(50) }, []string{LostTotal}},
+		{"450 of 500 withheld, and published after the deadline", func(f *fixture) {
 			f.silenceMeters(50)
-			f.withholdTotal("dropout")
+			f.withholdProvisionally()
+			f.delayTotal()
+		}, []string{LateOutcome}},
+		{"withheld, and published after a return", func(f *fixture) {
+			f.returnMeters(300_000)
+			f.withholdProvisionally()
+		}, nil},
+		{"pending until a return", func(f *fixture) { f.returnMeters(300_000) }, []string{LateOutcome}},
+		{"pending at the deadline after a return just before it", func(f *fixture) {
+			f.returnMeters(110_000)
+		}, []string{LateOutcome}},
+		{"not published after a return", func(f *fixture) {
+			f.returnMeters(300_000)
+			f.leaveWithheld(0)
+		}, []string{LostTotal}},
+		{"withheld because meters went dark with their readings", func(f *fixture) {
+			f.leaveWithheld(0)
+			f.meterFaults = []record.MeterFault{
+				{Action: scenario.MetersDark, Neighborhood: "n0", MeterCount: 51, StartMs: closeMs + 1},
+			}
+		}, nil},
+		{"withheld provisionally after it was published", func(f *fixture) {
+			f.withholdProvisionally()
+		}, []string{ChangedOutcome}},
+		{"withheld provisionally as undecodable", func(f *fixture) {
+			f.leaveWithheld(51).Reason = reasonUndecodable
 		}, []string{WronglyWithheld}},
+		{"never withheld", func(f *fixture) { f.silenceMeters(51); f.totals = nil }, []string{NeverSettled}},
 		{"5 of 5 published", func(f *fixture) { *f = *newFixture("n0", 5) }, nil},
 		{"4 of 4 published", func(f *fixture) { *f = *newFixture("n0", 4) }, []string{BelowPrivacyFloor}},
-		{"withheld total disclosed", func(f *fixture) {
-			f.silenceMeters(51)
-			f.withholdTotal("dropout")
-			f.totals[0].TotalWh = new(int64(9))
+		{"provisional total disclosed", func(f *fixture) {
+			f.leaveWithheld(51).TotalWh = new(int64(9))
 		}, []string{BelowPrivacyFloor}},
+		{"withheld total disclosed", func(f *fixture) {
+			f.withholdTotal(reasonUndecodable)
+			f.totals[0].TotalWh = new(int64(9))
+		}, []string{BelowPrivacyFloor, WronglyWithheld}},
 		{"published at the deadline", func(f *fixture) { f.totals[0].ObservedMs = closeMs + deadlineMs }, nil},
 		{"published late", (*fixture).delayTotal, []string{LateOutcome}},
 		{"withheld late", func(f *fixture) {
-			f.silenceMeters(51)
-			f.withholdTotal("dropout")
-			f.delayTotal()
+			f.leaveWithheld(51).ObservedMs = closeMs + deadlineMs + 1
+		}, []string{LateOutcome}},
+		{"withheld late with every holder dark", func(f *fixture) {
+			f.leaveWithheld(51).ObservedMs = closeMs + deadlineMs + 1
+			f.meterFaults = []record.MeterFault{
+				{Action: scenario.MetersDark, Neighborhood: "n0", MeterCount: 51, Holders: []int{0, 1, 2, 3, 4}},
+			}
 		}, []string{LateOutcome}},
 		{"late with one replica down", func(f *fixture) {
 			f.delayTotal()
@@ -222,19 +286,19 @@ func TestViolations(t *testing.T) {
 				{Action: scenario.MetersDark, Neighborhood: "n0", MeterCount: 5, Holders: []int{0, 1, 2, 3, 4}},
 			}
 		}, nil},
-		{"pending without a fault", func(f *fixture) { f.totals = nil }, []string{NeverSettled}},
+		{"pending without a fault", func(f *fixture) { f.totals = nil }, []string{LostTotal}},
 		{"pending after the outage healed", func(f *fixture) {
 			f.totals = nil
 			f.killNodes(fog, keep, 0, offsetTime(300_000), 0, 1)
-		}, []string{NeverSettled}},
+		}, []string{LostTotal}},
 		{"pending in a permanent outage", func(f *fixture) {
 			f.totals = nil
 			f.killNodes(fog, keep, 0, nil, 0, 1)
 		}, nil},
 		{"withheld because of an outage", func(f *fixture) {
-			f.withholdTotal("dropout")
+			f.leaveWithheld(0)
 			f.killNodes(fog, keep, 0, offsetTime(99_000), 0, 1, 2)
-		}, []string{WronglyWithheld}},
+		}, []string{LostTotal}},
 		{"data lost with all disks", func(f *fixture) {
 			f.withholdTotal("data_lost")
 			f.killNodes(fog, scenario.DiskEmpty, 0, offsetTime(9000), 0, 1, 2)
@@ -333,6 +397,20 @@ func TestLiveIncludedFractionIgnoresStragglers(t *testing.T) {
 	f.readings[0].AvailableMs = offsetTime(cutoffMs + 1)
 	if fraction := checkRecords(t, nil, f.writeRecord(t, false)).Summary.LiveIncludedFraction; fraction != 0.95 {
 		t.Errorf("live_included_fraction is %g, expected 0.95", fraction)
+	}
+}
+
+func TestSummaryCountsTheStateAtTheEndOfTheRun(t *testing.T) {
+	late, withheld, frozen := newFixture("n0", 500), newFixture("n1", 500), newFixture("n2", 500)
+	late.returnMeters(300_000)
+	late.withholdProvisionally()
+	withheld.leaveWithheld(51)
+	frozen.leaveWithheld(51).IsPendingAgain = true
+	summary := checkRecords(t, nil,
+		late.writeRecord(t, false), withheld.writeRecord(t, true), frozen.writeRecord(t, false)).Summary
+	if summary.Published != 1 || summary.PublishedLate != 1 || summary.Withheld != 1 || summary.Pending != 1 ||
+		summary.WithheldReasons[reasonDropout] != 1 {
+		t.Errorf("summary is %+v, expected one total each as published late, dropout and pending", summary)
 	}
 }
 

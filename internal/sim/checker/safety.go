@@ -2,7 +2,9 @@ package checker
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"path/filepath"
 	"slices"
@@ -39,7 +41,8 @@ type totalState struct {
 	included []int32
 }
 
-func countRequired(enrolledCount int) int {
+// CountRequired returns the number of readings that meets the privacy floor.
+func CountRequired(enrolledCount int) int {
 	return max(minIncludedMeters, enrolledCount-enrolledCount/maxMissingDivisor)
 }
 
@@ -90,6 +93,15 @@ func checkSafety(directory string, topology *record.Topology) ([]record.Result, 
 		}
 		return state.addObservation(line)
 	}); err != nil {
+		return nil, err
+	}
+	if err := record.ReadLines(filepath.Join(directory, record.ProvisionalFile), func(line *record.Total) error {
+		state, err := findState(line.Neighborhood, line.Interval)
+		if err != nil {
+			return err
+		}
+		return state.totals[line.Interval].addProvisional(line)
+	}); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var results []record.Result
@@ -166,6 +178,28 @@ func (n *neighborhoodState) addObservation(line *record.Total) error {
 	return nil
 }
 
+// addProvisional is called after every final observation has been added.
+func (t *totalState) addProvisional(line *record.Total) error {
+	result := &t.result
+	switch {
+	case line.Status != record.StatusWithheld:
+		return fmt.Errorf("status is %q, expected withheld", line.Status)
+	case result.WithheldMs != nil:
+		return fmt.Errorf("neighborhood %q has a second row for interval %d", line.Neighborhood, line.Interval)
+	case line.TotalWh != nil:
+		t.addViolation(BelowPrivacyFloor, "a provisional outcome discloses a total of %d Wh", *line.TotalWh)
+	case line.ObservedMs > getTime(result.ObservedMs):
+		t.addViolation(ChangedOutcome, "withheld provisionally %d ms after it was %s",
+			line.ObservedMs-*result.ObservedMs, result.Status)
+	case !isBelowFloorReason(line.Reason):
+		t.addViolation(WronglyWithheld, "withheld provisionally as %q", line.Reason)
+	}
+	if result.WithheldMs = &line.ObservedMs; result.ObservedMs == nil && !line.IsPendingAgain {
+		result.Status, result.Reason = line.Status, line.Reason
+	}
+	return nil
+}
+
 // checkPublished checks one observation of a published total. included is sorted.
 func (n *neighborhoodState) checkPublished(total *totalState, included []int32, totalWh int64) {
 	var expectedWh int64
@@ -185,7 +219,7 @@ func (n *neighborhoodState) checkPublished(total *totalState, included []int32, 
 	if totalWh != expectedWh {
 		total.addViolation(WrongTotal, "total is %d Wh, but the included readings sum to %d Wh", totalWh, expectedWh)
 	}
-	if required := countRequired(n.MeterCount); distinctCount < required {
+	if required := CountRequired(n.MeterCount); distinctCount < required {
 		total.addViolation(BelowPrivacyFloor, "%d of %d meters are included, expected at least %d",
 			distinctCount, n.MeterCount, required)
 	}

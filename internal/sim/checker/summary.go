@@ -81,6 +81,9 @@ func computeFigures(verdicts []verdict, endMs int64) record.Figures {
 		switch v.Status {
 		case record.StatusPublished:
 			figures.Published++
+			if v.WithheldMs != nil {
+				figures.PublishedLate++
+			}
 			includedCount += v.IncludedCount
 			enrolledCount += v.enrolledCount
 			liveIncludedCount += v.LiveIncludedCount

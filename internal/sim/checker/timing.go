@@ -40,8 +40,7 @@ func checkOutcomeTime(
 		kind = SealedEarly
 	case result.Reason == reasonExpired && isBefore(retainedIntervals*topology.IntervalMs):
 		kind = WronglyExpired
-	case result.Status == record.StatusWithheld && result.Reason != reasonUndecodable &&
-		neighborhood.MeterCount >= minIncludedMeters && isBefore((topology.CutoffMs+topology.DeadlineMs)/2):
+	case isBelowFloorReason(result.Reason) && isBefore(retainedIntervals*topology.IntervalMs):
 		kind = WithheldEarly
 	default:
 		return nil
@@ -72,7 +71,7 @@ func loadOtherResults(directory string, topology *record.Topology) (results []re
 	return results, err
 }
 
-// checkOtherResults accepts only that an interval after the run's last is withheld in due time.
+// checkOtherResults accepts only that an interval after the run's last expires.
 func checkOtherResults(r *run, history *faultHistory) (violations []record.Violation) {
 	for _, result := range r.otherResults {
 		neighborhood := &r.topology.Neighborhoods[r.neighborhoodIndexes[result.Neighborhood]]

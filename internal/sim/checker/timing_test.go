@@ -8,7 +8,7 @@ import (
 )
 
 func TestOutcomesThatAreFinalTooSoon(t *testing.T) {
-	const midpointMs = (cutoffMs + deadlineMs) / 2
+	const retentionMs = retainedIntervals * intervalMs
 	seal := func(elapsedMs int64) func(*fixture) {
 		return func(f *fixture) { f.silenceMeters(1); f.totals[0].ObservedMs = closeMs + elapsedMs }
 	}
@@ -16,6 +16,9 @@ func TestOutcomesThatAreFinalTooSoon(t *testing.T) {
 		return func(f *fixture) {
 			f.silenceMeters(51)
 			f.withholdTotal(reason)
+			if elapsedMs > deadlineMs {
+				f.withholdProvisionally()
+			}
 			f.totals[0].ObservedMs = closeMs + elapsedMs
 		}
 	}
@@ -40,15 +43,16 @@ func TestOutcomesThatAreFinalTooSoon(t *testing.T) {
 			f.faults = []record.Fault{{Action: scenario.ClockStep, Tier: scenario.TierFog}}
 		}, []string{SealedEarly}},
 		{"withheld before the close", withhold("too_few_meters", -1), []string{PrematureOutcome}},
-		{"withheld before the midpoint", withhold("dropout", midpointMs-1), []string{WithheldEarly}},
-		{"withheld at the midpoint", withhold("dropout", midpointMs), nil},
+		{"withheld for good at the deadline", withhold("dropout", deadlineMs), []string{WithheldEarly}},
+		{"withheld for good before the expiry", withhold("dropout", retentionMs-1), []string{WithheldEarly}},
+		{"withheld for good at the expiry", withhold("dropout", retentionMs), nil},
 		{"expired while meters keep their reports", withhold(reasonExpired, deadlineMs), []string{WronglyExpired}},
 		{"future interval withheld", addOther(96, withheld, "too_few_meters", -1), []string{PrematureOutcome}},
-		{"later interval withheld early", addOther(1, withheld, "too_few_meters", 0), []string{WithheldEarly}},
-		{"later interval withheld in due time", addOther(1, withheld, "too_few_meters", deadlineMs), nil},
+		{"later interval withheld early", addOther(1, withheld, "too_few_meters", deadlineMs), []string{WithheldEarly}},
+		{"later interval withheld in due time", addOther(1, withheld, "too_few_meters", retentionMs), nil},
 		{"later interval expired", addOther(1, withheld, reasonExpired, 671*intervalMs), []string{WronglyExpired}},
 		{"later interval expired in due time", addOther(1, withheld, reasonExpired, 672*intervalMs), nil},
 		{"later interval published", addOther(1, published, "", deadlineMs), []string{UnsentReading}},
-		{"interval before enrollment", addOther(-1, withheld, "dropout", deadlineMs), []string{WronglyWithheld}},
+		{"interval before enrollment", addOther(-1, withheld, "dropout", retentionMs), []string{WronglyWithheld}},
 	})
 }

@@ -16,7 +16,7 @@ var phases = []string{
 	"calm: every meter reports",
 	"storm: 8% of the meters go dark",
 	"crash: fog node 1 is killed in the middle of the burst",
-	"dropout: 20% of n2 goes dark, which is over the 10% limit",
+	"outage: 20% of n2 is dark until after the deadline, which is over the 10% limit",
 }
 
 // endlessCycleCount makes the endless demo last about 22 hours.
@@ -46,7 +46,7 @@ func NewScenario(isEndless bool) (*scenario.Scenario, error) {
 			NodeSet: scenario.NodeSet{Fog: []int{1}},
 		},
 		{
-			Interval: 3, At: beforeClose, For: &s.Timing.Interval, Action: scenario.MetersDark, Fraction: new(0.2),
+			Interval: 3, At: beforeClose, For: new(9 * time.Second), Action: scenario.MetersDark, Fraction: new(0.2),
 			Neighborhoods: []int{2},
 		},
 	}
@@ -58,7 +58,7 @@ func NewScenario(isEndless bool) (*scenario.Scenario, error) {
 
 // NewOutcomePrinter returns a function that prints each outcome, beside the sum of the
 // readings that only the simulated meters know.
-func NewOutcomePrinter(s *scenario.Scenario, output io.Writer) func(record.Total) {
+func NewOutcomePrinter(s *scenario.Scenario, output io.Writer) func(total record.Total, isFinal bool) {
 	meterIndexes, meterCounts := map[string]int{}, map[string]int{}
 	for _, n := range s.ListNeighborhoods() {
 		meterCounts[n.ID] = n.MeterCount
@@ -67,10 +67,14 @@ func NewOutcomePrinter(s *scenario.Scenario, output io.Writer) func(record.Total
 		}
 	}
 	lastInterval := -1
-	return func(total record.Total) {
+	return func(total record.Total, isFinal bool) {
 		if total.Interval != lastInterval {
 			lastInterval = total.Interval
 			fmt.Fprintf(output, "\nInterval %d, %s\n", total.Interval, phases[total.Interval%len(phases)])
+		}
+		if !isFinal {
+			fmt.Fprintf(output, "  %-3s withheld (%s) until its meters return\n", total.Neighborhood, total.Reason)
+			return
 		}
 		if total.Status != record.StatusPublished {
 			fmt.Fprintf(output, "  %-3s %s (%s)\n", total.Neighborhood, total.Status, total.Reason)

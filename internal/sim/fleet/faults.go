@@ -104,7 +104,7 @@ func (m *simulatedMeter) applyTransmitFaults(datagram meter.Datagram) (data []by
 	return data, copyCount
 }
 
-// damagePayload flips a bit of a ciphertext or a share before the datagram is
+// damagePayload alters a ciphertext or a share before the datagram is
 // authenticated, as a fault in the meter's memory would.
 func (m *simulatedMeter) damagePayload(datagram []byte) ([]byte, error) {
 	key, err := keys.NewPrivate(m.keySeed[:])
@@ -122,9 +122,9 @@ func (m *simulatedMeter) damagePayload(datagram []byte) ([]byte, error) {
 		}
 		linkKey := wire.DeriveLinkKey(secret, m.shard.fleet.Deployment.ID, key.Public(), replica.Key)
 		if wire.Verify(datagram, &linkKey) {
-			const intervalSize, damagedIndex = 4, 8
+			const intervalSize = 4
 			untagged := slices.Clone(wire.StripTag(datagram))
-			untagged[wire.HeaderSize+intervalSize+damagedIndex] ^= 1
+			damageValue(untagged[wire.HeaderSize+intervalSize:])
 			return wire.AppendTag(untagged, &linkKey), nil
 		}
 	}

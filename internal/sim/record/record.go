@@ -13,6 +13,7 @@ const (
 	TopologyFile    = "topology.json"
 	MetersFile      = "meters.jsonl"
 	TotalsFile      = "totals.jsonl"
+	ProvisionalFile = "provisional.jsonl"
 	OtherTotalsFile = "other_totals.jsonl"
 	FaultsFile      = "faults.jsonl"
 	SummaryFile     = "summary.json"
@@ -79,8 +80,9 @@ type Reading struct {
 	AckedMs     *int64 `json:"acked_ms"`
 }
 
-// Total is one outcome, as a client read it from the public API. Those of intervals
-// outside the scenario are in OtherTotalsFile, without their included lists.
+// Total is one outcome, as a client read it from the public API. TotalsFile has the final
+// ones, and ProvisionalFile the first read of each total as withheld provisionally. Final
+// outcomes of intervals outside the scenario are in OtherTotalsFile, without their included lists.
 type Total struct {
 	Neighborhood string   `json:"neighborhood"`
 	Interval     int      `json:"interval"`
@@ -91,6 +93,8 @@ type Total struct {
 	Reason       string   `json:"reason"`
 	// Center is the node that answered a read at the end of the run.
 	Center *int `json:"center,omitempty"`
+	// IsPendingAgain marks a provisional row whose total was pending at the end of the run.
+	IsPendingAgain bool `json:"pending_again,omitempty"`
 }
 
 // Fault is the effect of one fault on one node.

@@ -75,7 +75,8 @@ type Violation struct {
 }
 
 // Result condenses the readings and outcomes of one total. It does not depend
-// on faults, so results can be merged and judged again with more faults.
+// on faults, so results can be merged and judged again with more faults. Status and
+// Reason are those at the end of the run.
 type Result struct {
 	Neighborhood   string `json:"neighborhood"`
 	Interval       int    `json:"interval"`
@@ -93,9 +94,11 @@ type Result struct {
 	// These count the same for the reports with a receipt by the cutoff.
 	ReceiptedCount         int `json:"receipted_count"`
 	ReceiptedIncludedCount int `json:"receipted_included_count"`
-	// ReadyMs is nil if too few readings were ever available, and ObservedMs if pending.
+	// ReadyMs is nil if too few readings were ever available, ObservedMs without a final
+	// outcome, and WithheldMs if the total was never read as withheld provisionally.
 	ReadyMs    *int64 `json:"ready_ms"`
 	ObservedMs *int64 `json:"observed_ms"`
+	WithheldMs *int64 `json:"withheld_ms"`
 	// AckHistogram counts acks by latency in ms, rounded up to 2 significant digits.
 	AckHistogram map[int64]int `json:"ack_histogram"`
 	Violations   []Violation   `json:"violations,omitempty"`
@@ -107,6 +110,8 @@ type Figures struct {
 	Withheld  int `json:"withheld"`
 	Pending   int `json:"pending"`
 	Eligible  int `json:"eligible"`
+	// PublishedLate counts the published totals that were withheld first.
+	PublishedLate int `json:"published_late"`
 	// IncludedFraction is included over enrolled meters in published totals.
 	IncludedFraction float64 `json:"included_fraction"`
 	// LiveIncludedFraction is the included share of the readings that were

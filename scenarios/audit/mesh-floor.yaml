@@ -1,5 +1,5 @@
-# One scheduled mesh without multicast, at 100 kbit/s and five times as fast as real time. One neighborhood is a
-# single meter below the privacy floor and two are at it, so one false absence would withhold a total.
+# One channel at 100 kbit/s and five times as fast as real time. One neighborhood is a
+# single meter below the privacy floor and two are at it, so one missed meter would make a total late.
 seed: 90112
 scheme: elgamal
 neighborhoods: [{count: 1, meters: 500}, {count: 3, meters: 100}]

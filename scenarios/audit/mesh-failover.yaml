@@ -1,4 +1,4 @@
-# One scheduled mesh with multicast and uneven neighborhoods, at 60 kbit/s and five times as fast as real time.
+# One channel with uneven neighborhoods, at 60 kbit/s and five times as fast as real time.
 # Its leader fails in another way in each interval. Every total is due by its deadline.
 seed: 90111
 scheme: elgamal
@@ -8,7 +8,7 @@ placement_skew: 100
 intervals: 4
 timing: {interval: 30s, cutoff: 9s, deadline: 24s}
 arrivals: {burst: 2s, straggler_fraction: 0.005, straggler_max: 14s}
-radio: {loss: 0.05, duplicate: 0.02, delay: 60ms, jitter: 120ms, bandwidth_kbps: 300, frame_overhead_bytes: 160, multicast_cost: 10}
+radio: {loss: 0.05, duplicate: 0.02, delay: 60ms, jitter: 120ms, bandwidth_kbps: 300, frame_overhead_bytes: 160}
 clock_skew: 400ms
 faults:
   - {interval: 0, at: -600ms, action: meters_dark, fraction: 0.08, contiguous: true}

@@ -1,5 +1,4 @@
-# long-outages.yaml, but the last outage loses every disk. The auditor fails it: the meters upload their share
-# offsets again unscheduled, and the totals take more than two deadlines. None is withheld.
+# long-outages.yaml, but the last outage loses every disk, so the meters must upload their share offsets again.
 seed: 90117
 scheme: elgamal
 neighborhoods: [{count: 1, meters: 300}, {count: 2, meters: 100}, {count: 1, meters: 5}]
@@ -8,7 +7,7 @@ placement_skew: 100
 intervals: 8
 timing: {interval: 14s, cutoff: 4500ms, deadline: 12s}
 arrivals: {burst: 1s}
-radio: {loss: 0.03, delay: 30ms, jitter: 60ms, bandwidth_kbps: 1000, frame_overhead_bytes: 160, multicast_cost: 10}
+radio: {loss: 0.03, delay: 30ms, jitter: 60ms, bandwidth_kbps: 1000, frame_overhead_bytes: 160}
 faults:
   - {interval: 0, at: -300ms, action: meters_dark, neighborhoods: [0, 1], fraction: 0.1}
   - {interval: 0, at: 500ms, for: 30s, action: partition, fog: [0, 1, 2], from: [meters]}
