@@ -34,8 +34,10 @@ type total struct {
 	neighborhood *neighborhood
 	closeMs      int64
 	readings     map[string]reading
-	// outcomes is sorted by ObservedMs, and empty if the total stayed pending.
+	// outcomes holds the reads of the final outcome, sorted by ObservedMs.
 	outcomes []outcome
+	// provisional is nil if the total was never read as withheld provisionally.
+	provisional *provisionalOutcome
 	// floorMs is the time at which enough readings were available to meet the privacy floor.
 	floorMs, readyMs, observedMs int64
 }
@@ -99,6 +101,13 @@ func (c *checker) joinTotals() {
 			t.outcomes, t.observedMs = append(t.outcomes, o), min(t.observedMs, o.ObservedMs)
 		}
 	}
+	for _, o := range c.provisionalOutcomes {
+		if t := c.totalsByKey[o.totalKey]; t == nil || t.provisional != nil || o.Status != statusWithheld {
+			c.addViolation("invalid_record", o.totalKey, "the provisional row is repeated, unknown or not withheld")
+		} else {
+			t.provisional = &o
+		}
+	}
 	for _, t := range c.totals {
 		slices.SortStableFunc(t.outcomes, func(a, b outcome) int { return cmp.Compare(a.ObservedMs, b.ObservedMs) })
 		availableMs := slices.Repeat([]int64{neverMs}, max(t.neighborhood.MeterCount, minIncludedCount))
@@ -111,11 +120,23 @@ func (c *checker) joinTotals() {
 	}
 }
 
+// getStatus returns the status at the end of the run.
 func (t *total) getStatus() string {
-	if len(t.outcomes) == 0 {
-		return statusPending
+	switch {
+	case len(t.outcomes) > 0:
+		return t.outcomes[0].Status
+	case t.provisional != nil && !t.provisional.IsPendingAgain:
+		return statusWithheld
 	}
-	return t.outcomes[0].Status
+	return statusPending
+}
+
+// getFirstReadMs returns the time at which t first read published or withheld.
+func (t *total) getFirstReadMs() int64 {
+	if t.provisional == nil {
+		return t.observedMs
+	}
+	return min(t.observedMs, t.provisional.ObservedMs)
 }
 
 // getMidpointMs returns the midpoint between the cutoff and the deadline of t.

@@ -19,7 +19,7 @@ const (
 var signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // newValidRecord has two neighborhoods of 20 meters. In n0, 18 report and the total
-// is published. In n1, 17 report and it is withheld.
+// is published. In n1, 17 report and it is withheld provisionally.
 func newValidRecord(t *testing.T) *Record {
 	t.Helper()
 	r := &Record{
@@ -33,11 +33,13 @@ func newValidRecord(t *testing.T) *Record {
 				totalKey: totalKey{"n0", 0}, ObservedMs: closeMs + 45_200, Status: statusPublished,
 				TotalWh: new(int64(153)),
 			},
-			{totalKey: totalKey{"n1", 0}, ObservedMs: closeMs + 113_000, Status: statusWithheld, Reason: "dropout"},
 		},
+		provisionalOutcomes: []provisionalOutcome{{outcome: outcome{
+			totalKey: totalKey{"n1", 0}, ObservedMs: closeMs + 113_000, Status: statusWithheld, Reason: "dropout",
+		}}},
 		summary: map[string]any{
-			"published": 1.0, "withheld": 1.0, "pending": 0.0, "eligible": 1.0, "included_fraction": 0.9,
-			"on_time_fraction": 1.0, "live_included_fraction": 1.0,
+			"published": 1.0, "withheld": 1.0, "pending": 0.0, "published_late": 0.0, "eligible": 1.0,
+			"included_fraction": 0.9, "on_time_fraction": 1.0, "live_included_fraction": 1.0,
 			"publish_p50_ms": 45200.0, "publish_p99_ms": 45200.0, "publish_max_ms": 45200.0,
 			"added_p99_ms": 200.0, "added_max_ms": 200.0, "ack_p99_ms": 120.0, "reports_acked": 35.0,
 		},
@@ -49,7 +51,7 @@ func newValidRecord(t *testing.T) *Record {
 				newResponse("", 50_000, 0),
 				newResponse("a", 50_000, 0),
 				newResponse("a", 60_000),
-				newResponse("a", 114_000, 1),
+				newResponse("", 114_000, 0, 1),
 			},
 		},
 	}
@@ -60,13 +62,40 @@ func newValidRecord(t *testing.T) *Record {
 	for index := range 17 {
 		r.addReading("n1", index)
 	}
-	for _, o := range r.outcomes {
-		r.history.Rows = append(r.history.Rows, r.history.newSignedRow(t, o))
+	r.history.Responses[4].IsProvisional = true
+	r.history.Rows = []row{
+		r.history.newSignedRow(t, r.outcomes[0]),
+		{outcome: outcome{totalKey: totalKey{"n1", firstInterval}, Status: statusWithheld}, ReportedCount: 17},
+		{outcome: outcome{totalKey: totalKey{"n0", firstInterval}, Status: statusPending}},
 	}
-	r.history.Rows = append(r.history.Rows, row{
-		outcome: outcome{totalKey: totalKey{"n0", firstInterval}, Status: statusPending},
-	})
 	return r
+}
+
+// returnMeter makes the 18th reading of n1 available, and its total meet the floor.
+func (r *Record) returnMeter(afterCloseMs int64) {
+	timeMs := new(closeMs + afterCloseMs)
+	r.readings = append(r.readings, reading{totalKey{"n1", 0}, "m17", 17, timeMs, timeMs, nil})
+}
+
+// publishLate gives n1 the total of n0, which is right after returnMeter.
+func (r *Record) publishLate(afterCloseMs int64) {
+	late := r.outcomes[0]
+	late.Neighborhood, late.ObservedMs = "n1", closeMs+afterCloseMs
+	r.outcomes = append(r.outcomes, late)
+}
+
+// withholdForGood makes the provisional outcome of n1 a final one.
+func (r *Record) withholdForGood(reason string) {
+	r.outcomes, r.provisionalOutcomes = append(r.outcomes, r.provisionalOutcomes[0].outcome), nil
+	r.outcomes[1].Reason = reason
+}
+
+// addSecondFinalOutcome publishes n1 late, as row 3 of the history.
+func (r *Record) addSecondFinalOutcome(t *testing.T) {
+	t.Helper()
+	r.returnMeter(114_200)
+	r.publishLate(114_500)
+	r.history.Rows = append(r.history.Rows, r.history.newSignedRow(t, r.outcomes[1]))
 }
 
 func (r *Record) addReading(neighborhoodID string, index int) {
@@ -102,6 +131,7 @@ func (h *History) newSignedRow(t *testing.T, o outcome) row {
 	o.Interval, o.Included = o.Interval+firstInterval, slices.Clone(o.Included)
 	r := row{
 		outcome: o, Start: time.Unix(0, 0), End: time.Unix(900, 0), IncludedCount: len(o.Included), EnrolledCount: 20,
+		IsFinal: true,
 	}
 	var err error
 	if r.IncludedHash, err = hashIncluded(r); err != nil {
@@ -124,6 +154,14 @@ func expectViolation(t *testing.T, report Report, expectedKind string) {
 	}
 }
 
+func checkWithoutSummary(r *Record) Report {
+	report := Check(r, Options{})
+	report.Violations = slices.DeleteFunc(report.Violations, func(v Violation) bool {
+		return v.Kind == "wrong_summary"
+	})
+	return report
+}
+
 type mutation struct {
 	name, expectedKind string
 	apply              func(*Record)
@@ -141,13 +179,33 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 	for _, m := range []mutation{
 		{"unchanged", "", func(*Record) {}},
 		{"future interval withheld", "premature_outcome", withholdLater("too_few_meters", 899_999)},
-		{"later interval withheld in due time", "", withholdLater("too_few_meters", 1_013_000)},
+		{"later interval withheld for good", "withheld_early", withholdLater("too_few_meters", 672*900_000)},
+		{"later interval withheld at its expiry", "", withholdLater("too_few_meters", 673*900_000)},
 		{"later interval expired", "wrongly_expired", withholdLater("expired", 2_000_000)},
-		{"withheld before the midpoint", "withheld_early", func(r *Record) {
-			r.outcomes[1].ObservedMs = closeMs + 82_499
+		{"withheld for good at the deadline", "withheld_early", func(r *Record) { r.withholdForGood("dropout") }},
+		{"withheld late", "late_outcome", func(r *Record) { r.provisionalOutcomes[0].ObservedMs = closeMs + 120_001 }},
+		{"never withheld", "never_settled", func(r *Record) { r.provisionalOutcomes = nil }},
+		{"published after a return", "", func(r *Record) { r.returnMeter(300_000); r.publishLate(540_000) }},
+		{"published long after a return", "slow_recovery", func(r *Record) {
+			r.returnMeter(300_000)
+			r.publishLate(540_001)
+		}},
+		{"not published after a return", "lost_total", func(r *Record) { r.returnMeter(300_000) }},
+		{"frozen after a return, and not published", "lost_total", func(r *Record) {
+			r.returnMeter(300_000)
+			r.provisionalOutcomes[0].IsPendingAgain = true
+		}},
+		{"pending at the deadline after a late return", "late_outcome", func(r *Record) {
+			r.returnMeter(110_000)
+			r.publishLate(120_001)
+			r.provisionalOutcomes = nil
+		}},
+		{"withheld after it was published", "changed_outcome", func(r *Record) {
+			r.returnMeter(90_000)
+			r.publishLate(100_000)
 		}},
 		{"no readings", "invalid_record", func(r *Record) {
-			r.readings, r.outcomes, r.topology.Neighborhoods = nil, nil, nil
+			r.readings, r.outcomes, r.provisionalOutcomes, r.topology.Neighborhoods = nil, nil, nil, nil
 		}},
 		{"repeated reading", "invalid_record", func(r *Record) { r.addReading("n0", 3) }},
 		{"total off by 1 Wh", "wrong_total", func(r *Record) { *r.outcomes[0].TotalWh++ }},
@@ -164,16 +222,16 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 			r.outcomes[0].Included, *r.outcomes[0].TotalWh = r.outcomes[0].Included[:4], 6
 		}},
 		{"withheld with a total", "unpublished_total_disclosed", func(r *Record) {
-			r.outcomes[1].TotalWh = new(int64(136))
+			r.provisionalOutcomes[0].TotalWh = new(int64(136))
 		}},
 		{"shortened cutoff", "sealed_before_cutoff", func(r *Record) { r.outcomes[0].ObservedMs = closeMs + 30_000 }},
 		{"second read with another total", "changed_outcome", func(r *Record) {
 			r.outcomes = append(r.outcomes, r.outcomes[0])
-			r.outcomes[2].TotalWh = new(int64(0))
+			r.outcomes[1].TotalWh = new(int64(0))
 		}},
 		{"second read with another list", "changed_outcome", func(r *Record) {
 			r.outcomes = append(r.outcomes, r.outcomes[0])
-			r.outcomes[2].Included = r.outcomes[2].Included[1:]
+			r.outcomes[1].Included = r.outcomes[1].Included[1:]
 		}},
 		{"late with a minority down", "late_outcome", func(r *Record) {
 			r.addFault("kill", "fog", "keep", 0, 10_000, 0)
@@ -201,31 +259,37 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 		}},
 		{"pending after an outage", "never_settled", func(r *Record) {
 			r.addFault("pause", "fog", "keep", 0, 1000, 1, 2)
-			r.outcomes = r.outcomes[:1]
+			r.provisionalOutcomes = nil
 		}},
 		{"pending in a permanent outage", "", func(r *Record) {
 			r.addFault("pause", "fog", "keep", 0, neverMs, 2, 3)
-			r.outcomes = r.outcomes[:1]
+			r.provisionalOutcomes = nil
 		}},
-		{"withheld at the floor", "wrongly_withheld", func(r *Record) { r.addReading("n1", 17) }},
-		{"withheld because an outage kept a meter from sending", "wrongly_withheld", func(r *Record) {
+		{"withheld at the floor", "lost_total", func(r *Record) { r.addReading("n1", 17) }},
+		{"withheld at the floor, and published after the deadline", "late_outcome", func(r *Record) {
+			r.returnMeter(82_500)
+			r.publishLate(120_001)
+		}},
+		{"withheld because an outage kept a meter from sending", "lost_total", func(r *Record) {
 			r.addFault("pause", "fog", "keep", 0, 100_000, 1, 2, 3)
-			r.readings = append(r.readings, reading{totalKey: totalKey{"n1", 0}, Meter: "m17"})
+			r.readings = append(r.readings,
+				reading{totalKey: totalKey{"n1", 0}, Meter: "m17", AvailableMs: new(int64(closeMs))})
 		}},
-		{"withheld because a meter was dark", "", func(r *Record) {
-			r.meterFaults = []meterFault{{Action: "meters_dark", Neighborhood: "n1", MeterCount: 1}}
-			r.readings = append(r.readings, reading{totalKey: totalKey{"n1", 0}, Meter: "m17"})
-		}},
-		{"withheld although the dark meter returned", "wrongly_withheld", func(r *Record) {
-			r.meterFaults = []meterFault{
-				{Action: "meters_dark", Neighborhood: "n1", MeterCount: 1, EndMs: new(int64(closeMs + 1))},
-			}
+		{"withheld because a meter went dark with its reading", "", func(r *Record) {
+			r.meterFaults = []meterFault{{"meters_dark", "n1", 1, closeMs + 20_000, nil}}
 			r.addReading("n1", 17)
+		}},
+		{"withheld although that meter returned", "lost_total", func(r *Record) {
+			r.meterFaults = []meterFault{{"meters_dark", "n1", 1, closeMs + 20_000, new(int64(closeMs + 500_000))}}
+			r.addReading("n1", 17)
+		}},
+		{"withheld provisionally as undecodable", "wrongly_withheld", func(r *Record) {
+			r.provisionalOutcomes[0].Reason = "undecodable"
 		}},
 		{"data_lost with one empty disk", "wrongly_withheld", func(r *Record) {
 			r.addFault("kill", "fog", "empty", 0, 1000, 1)
 			r.addFault("kill", "fog", "keep", 0, 1000, 2, 3)
-			r.outcomes[1].Reason = "data_lost"
+			r.withholdForGood("data_lost")
 		}},
 		{"late after a power cut that one replica did not survive", "late_outcome", func(r *Record) {
 			r.addFault("kill", "fog", "keep", -9000, neverMs, 0)
@@ -240,21 +304,17 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 		}},
 		{"data_lost with every disk empty", "wrongly_withheld", func(r *Record) {
 			r.addFault("kill", "fog", "empty", 0, 1000, 1, 2, 3)
-			r.outcomes[1].Reason = "data_lost"
+			r.withholdForGood("data_lost")
 		}},
 		{"undecodable without corruption", "wrongly_withheld", func(r *Record) {
-			r.outcomes[1].Reason = "undecodable"
+			r.withholdForGood("undecodable")
 		}},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			r := newValidRecord(t)
 			r.history = nil
 			m.apply(r)
-			report := Check(r, Options{})
-			report.Violations = slices.DeleteFunc(report.Violations, func(v Violation) bool {
-				return v.Kind == "wrong_summary"
-			})
-			expectViolation(t, report, m.expectedKind)
+			expectViolation(t, checkWithoutSummary(r), m.expectedKind)
 		})
 	}
 }
@@ -266,15 +326,34 @@ func TestEachViolationOfTheHistoryIsRejected(t *testing.T) {
 		{"expired cursor", "unexpected_status", func(r *Record) {
 			r.history.Responses[3].StatusCode = http.StatusGone
 		}},
-		{"stale node", "pending_after_final", func(r *Record) { r.addResponse("", 2, 1) }},
-		{"absent row", "pending_after_final", func(r *Record) { r.addResponse("", 1) }},
+		{"stale node", "pending_after_final", func(r *Record) { r.addResponse("", 2) }},
+		{"absent row", "pending_after_final", func(r *Record) { r.addResponse("") }},
+		{"provisional after final", "pending_after_final", func(r *Record) {
+			r.addSecondFinalOutcome(t)
+			r.addResponse("", 0, 1)
+			r.history.Responses[5].IsProvisional = true
+		}},
+		{"provisional row for a client of the release", "unrequested_provisional", func(r *Record) {
+			r.addResponse("", 0, 1)
+		}},
+		{"provisional row in the feed", "unrequested_provisional", func(r *Record) { r.addResponse("a", 1) }},
+		{"signed provisional row", "wrong_finality", func(r *Record) { r.history.Rows[1].Signature = "00" }},
+		{"final pending row", "wrong_finality", func(r *Record) {
+			r.history.Rows = append(r.history.Rows, r.history.Rows[2])
+			r.history.Rows[3].IsFinal = true
+		}},
+		{"count of more reports than were sent", "wrong_count", func(r *Record) { r.readings[20].FirstSentMs = nil }},
+		{"withheld with a count at the floor", "wrong_count", func(r *Record) {
+			r.addSecondFinalOutcome(t)
+			r.history.Rows[1].ReportedCount++
+		}},
 		{"pending after another client's read", "pending_after_final", func(r *Record) {
 			r.history.Responses[2] = newResponse("a", 45_000, 0)
 		}},
 		{"pending with a total", "unpublished_total_disclosed", func(r *Record) {
 			r.history.Rows[2].TotalWh = new(int64(1))
 		}},
-		{"altered count", "invalid_signature", func(r *Record) { r.history.Rows[1].ReportedCount++ }},
+		{"altered count", "invalid_signature", func(r *Record) { r.history.Rows[0].ReportedCount++ }},
 		{"altered list", "invalid_signature", func(r *Record) { slices.Reverse(r.history.Rows[0].Included) }},
 		{"second signed outcome", "changed_outcome", func(r *Record) {
 			other := r.outcomes[0]
@@ -292,19 +371,22 @@ func TestEachViolationOfTheHistoryIsRejected(t *testing.T) {
 			r.addResponse("a", 3)
 		}},
 		{"future interval withheld in the feed alone", "premature_outcome", func(r *Record) {
-			other := r.outcomes[1]
+			other := r.provisionalOutcomes[0].outcome
 			other.Interval++
 			r.history.Rows = append(r.history.Rows, r.history.newSignedRow(t, other))
 			r.addResponse("a", 3)
 		}},
-		{"repeated feed row", "feed_duplicate", func(r *Record) { r.addResponse("a", 1) }},
-		{"skipped feed row", "feed_order", func(r *Record) { r.addResponse("b", 1) }},
-		{"premature end of the feed", "feed_gap", func(r *Record) { r.addResponse("b", 0); r.addResponse("b") }},
+		{"repeated feed row", "feed_duplicate", func(r *Record) { r.addResponse("a", 0) }},
+		{"skipped feed row", "feed_order", func(r *Record) {
+			r.addSecondFinalOutcome(t)
+			r.addResponse("b", 3)
+		}},
+		{"premature end of the feed", "feed_gap", func(r *Record) { r.addResponse("b") }},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			r := newValidRecord(t)
 			m.apply(r)
-			expectViolation(t, Check(r, Options{}), m.expectedKind)
+			expectViolation(t, checkWithoutSummary(r), m.expectedKind)
 		})
 	}
 }

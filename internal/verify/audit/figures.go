@@ -20,7 +20,7 @@ func (c *checker) checkSummary() {
 // computeFigures omits a ratio of no cases, and a percentile that falls on a
 // total that was never published: neither has a defined value.
 func (c *checker) computeFigures() map[string]float64 {
-	figures := map[string]float64{statusPublished: 0, statusWithheld: 0, statusPending: 0}
+	figures := map[string]float64{statusPublished: 0, statusWithheld: 0, statusPending: 0, "published_late": 0}
 	var publishMs, addedMs, ackMs []int64
 	var includedCount, enrolledCount, liveIncludedCount, liveCount, onTimeCount int
 	for _, t := range c.totals {
@@ -28,6 +28,9 @@ func (c *checker) computeFigures() map[string]float64 {
 		publishedMs := neverMs
 		if t.getStatus() == statusPublished {
 			publishedMs = t.observedMs
+			if t.provisional != nil {
+				figures["published_late"]++
+			}
 			includedCount += len(t.outcomes[0].Included)
 			enrolledCount += t.neighborhood.MeterCount
 			liveCount += c.countLiveMeters(t, maps.Keys(t.readings))

@@ -28,6 +28,7 @@ type row struct {
 	IncludedCount int       `json:"included_count"`
 	ReportedCount int       `json:"reported_count"`
 	EnrolledCount int       `json:"enrolled_count"`
+	IsFinal       bool      `json:"final"`
 	SettledAt     string    `json:"settled_at"`
 	IncludedHash  string    `json:"included_hash"`
 	IncludedSalt  string    `json:"included_salt"`
@@ -36,10 +37,12 @@ type row struct {
 
 type response struct {
 	// Feed names the client that follows the feed. It is empty for a query of all totals.
-	Feed    string `json:"feed,omitempty"`
-	Center  int    `json:"center"`
-	StartMs int64  `json:"start_ms"`
-	EndMs   int64  `json:"end_ms"`
+	Feed string `json:"feed,omitempty"`
+	// IsProvisional marks a query with provisional=true.
+	IsProvisional bool  `json:"provisional,omitempty"`
+	Center        int   `json:"center"`
+	StartMs       int64 `json:"start_ms"`
+	EndMs         int64 `json:"end_ms"`
 	// StatusCode is 0 if no complete response arrived.
 	StatusCode int   `json:"status_code"`
 	RowIndexes []int `json:"row_indexes,omitempty"`
@@ -59,8 +62,7 @@ func (c *checker) checkHistory() {
 	}
 	for _, r := range c.history.Responses {
 		for _, rowIndex := range r.RowIndexes {
-			if key := c.getRowKey(rowIndex); c.totalsByKey[key] != nil &&
-				c.history.Rows[rowIndex].Status != statusPending {
+			if key := c.getRowKey(rowIndex); c.totalsByKey[key] != nil && c.history.Rows[rowIndex].IsFinal {
 				finalMs[key] = min(finalMs[key], r.EndMs)
 			}
 		}
@@ -90,8 +92,8 @@ func (c *checker) checkRows() {
 	for rowIndex, r := range c.history.Rows {
 		key := c.getRowKey(rowIndex)
 		c.checkDisclosure(r.outcome)
-		if r.Status == statusPending {
-			c.Coverage["pending_"+r.Reason]++
+		if !r.IsFinal || r.Status == statusPending {
+			c.checkNonFinalRow(key, r)
 			continue
 		}
 		c.Coverage["signatures"]++
@@ -119,13 +121,40 @@ func (c *checker) checkRows() {
 	}
 }
 
+// checkNonFinalRow requires that r claims nothing final. If it is withheld, it must count
+// too few reports, and no more than meters have sent.
+func (c *checker) checkNonFinalRow(key totalKey, r row) {
+	c.Coverage[r.Status+"_"+r.Reason]++
+	if r.IsFinal || r.Status == statusPublished || r.Signature != "" || r.SettledAt != "" {
+		c.addViolation("wrong_finality", key, "status is %s, final is %t, settled_at is %q and signature is %q",
+			r.Status, r.IsFinal, r.SettledAt, r.Signature)
+	}
+	t := c.totalsByKey[key]
+	if t == nil || r.Status != statusWithheld {
+		return
+	}
+	sentCount := 0
+	for _, taken := range t.readings {
+		if taken.FirstSentMs != nil {
+			sentCount++
+		}
+	}
+	if r.ReportedCount > sentCount || r.ReportedCount >= t.countRequired() {
+		c.addViolation("wrong_count", key, "withheld with reported_count %d; %d meters sent, and %d are required",
+			r.ReportedCount, sentCount, t.countRequired())
+	}
+}
+
 // checkQuery requires linearizability: a query returns every outcome that any
 // client had read, from any node, before the query began.
 func (c *checker) checkQuery(r response, finalMs map[totalKey]int64) {
 	c.Coverage["queries"]++
 	isFinal := map[totalKey]bool{}
 	for _, rowIndex := range r.RowIndexes {
-		isFinal[c.getRowKey(rowIndex)] = c.history.Rows[rowIndex].Status != statusPending
+		key, received := c.getRowKey(rowIndex), &c.history.Rows[rowIndex]
+		if isFinal[key] = received.IsFinal; !r.IsProvisional && !received.IsFinal && received.Status != statusPending {
+			c.addViolation("unrequested_provisional", key, "center %d answered %s", r.Center, received.Status)
+		}
 	}
 	for key, timeMs := range finalMs {
 		if timeMs >= r.StartMs {
@@ -134,7 +163,7 @@ func (c *checker) checkQuery(r response, finalMs map[totalKey]int64) {
 		c.Coverage["reads_after_final"]++
 		if !isFinal[key] {
 			c.addViolation("pending_after_final", key,
-				"pending or absent on center %d, %d ms after it was read as final", r.Center, r.StartMs-timeMs)
+				"not final, or absent, on center %d, %d ms after it was read as final", r.Center, r.StartMs-timeMs)
 		}
 	}
 }
@@ -153,6 +182,9 @@ func (c *checker) checkFeedPage(r response, finalMs map[totalKey]int64, feeds *f
 		c.Coverage["feed_rows"]++
 		key := c.getRowKey(rowIndex)
 		switch {
+		case !c.history.Rows[rowIndex].IsFinal:
+			c.addViolation("unrequested_provisional", key, "the feed of center %d has a non-final row", r.Center)
+			continue
 		case slices.Contains(received, key):
 			c.addViolation("feed_duplicate", key, "center %d repeated it to client %s", r.Center, r.Feed)
 			continue

@@ -26,6 +26,8 @@ type Record struct {
 	topology topology
 	readings []reading
 	outcomes []outcome
+	// provisionalOutcomes holds the first read of each total as withheld provisionally.
+	provisionalOutcomes []provisionalOutcome
 	// otherOutcomes are those of intervals outside the topology.
 	otherOutcomes []outcome
 	nodeFaults    []nodeFault
@@ -77,6 +79,11 @@ type outcome struct {
 	Reason     string   `json:"reason"`
 }
 
+type provisionalOutcome struct {
+	outcome
+	IsPendingAgain bool `json:"pending_again"`
+}
+
 type nodeFault struct {
 	Action  string `json:"action"`
 	Tier    string `json:"tier"`
@@ -106,6 +113,7 @@ func LoadRecord(directory string) (*Record, error) {
 		readObject(filepath.Join(directory, "summary.json"), &r.summary),
 		readLines(filepath.Join(directory, "meters.jsonl"), &r.readings),
 		readLines(filepath.Join(directory, "totals.jsonl"), &r.outcomes),
+		readLines(filepath.Join(directory, "provisional.jsonl"), &r.provisionalOutcomes),
 		readLines(filepath.Join(directory, "other_totals.jsonl"), &r.otherOutcomes),
 		readLines(filepath.Join(directory, "faults.jsonl"), &r.nodeFaults),
 		readLines(filepath.Join(directory, "meter_faults.jsonl"), &r.meterFaults))

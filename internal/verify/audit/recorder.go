@@ -110,11 +110,15 @@ func newRecorder(directory string) (*recorder, error) {
 }
 
 // pollTotals uses the short timeout, so that a paused node resumes with a query
-// that began after the other nodes had committed further outcomes.
+// that began after the other nodes had committed further outcomes. Every second
+// query asks for provisional outcomes.
 func (r *recorder) pollTotals(ctx context.Context, center int) error {
-	for ctx.Err() == nil {
-		_, err := r.recordRequest(ctx, response{Center: center}, "/v1/totals?"+r.runRange.Encode(), shortTimeout)
-		if err != nil {
+	for isProvisional := false; ctx.Err() == nil; isProvisional = !isProvisional {
+		path, entry := "/v1/totals?"+r.runRange.Encode(), response{Center: center, IsProvisional: isProvisional}
+		if isProvisional {
+			path += "&provisional=true"
+		}
+		if _, err := r.recordRequest(ctx, entry, path, shortTimeout); err != nil {
 			return err
 		}
 		time.Sleep(queryPeriod)

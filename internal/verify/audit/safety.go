@@ -15,6 +15,12 @@ func (t *total) countRequired() int {
 }
 
 func (c *checker) checkSafety(t *total) {
+	if t.provisional != nil {
+		c.checkDisclosure(t.provisional.outcome)
+		if t.provisional.ObservedMs > t.observedMs {
+			c.addViolation("changed_outcome", t, "withheld provisionally after it was %s", t.getStatus())
+		}
+	}
 	if len(t.outcomes) == 0 {
 		return
 	}

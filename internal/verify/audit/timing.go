@@ -8,7 +8,7 @@ import (
 // retainedIntervals is the number of intervals for which meters keep a report.
 const retainedIntervals = 672
 
-// checkOutcomeTimes compares every outcome that any client read with real time. That
+// checkOutcomeTimes compares every final outcome that any client read with real time. That
 // includes the intervals outside the topology, in which no meter takes a reading.
 func (c *checker) checkOutcomeTimes() {
 	isChecked := map[totalKey]bool{}
@@ -34,6 +34,9 @@ func (c *checker) listOutcomeReads() (reads []outcomeRead) {
 	if c.history != nil {
 		for _, r := range c.history.Responses {
 			for _, rowIndex := range r.RowIndexes {
+				if !c.history.Rows[rowIndex].IsFinal {
+					continue
+				}
 				o := c.history.Rows[rowIndex].outcome
 				o.totalKey, o.ObservedMs = c.getRowKey(rowIndex), r.EndMs
 				reads = append(reads, outcomeRead{o, c.history.Rows[rowIndex].IncludedCount})
@@ -61,12 +64,11 @@ func (c *checker) checkOutcomeTime(o outcomeRead) {
 	case ageMs < 0:
 		kind = "premature_outcome"
 	case o.Status == statusPublished && ageMs < topology.CutoffMs &&
-		o.includedCount+c.countCorruptMeters(o.outcome) < first.neighborhood.MeterCount:
+		o.includedCount+c.countCorruptMeters(o.outcome, 0) < first.neighborhood.MeterCount:
 		kind = "sealed_before_cutoff"
 	case o.Reason == "expired" && ageMs < retainedIntervals*topology.IntervalMs:
 		kind = "wrongly_expired"
-	case (o.Reason == "dropout" || o.Reason == "too_few_meters") &&
-		first.neighborhood.MeterCount >= minIncludedCount && 2*ageMs < topology.CutoffMs+topology.DeadlineMs:
+	case isBelowFloorReason(o.Reason) && ageMs < retainedIntervals*topology.IntervalMs:
 		kind = "withheld_early"
 	default:
 		return
@@ -75,10 +77,11 @@ func (c *checker) checkOutcomeTime(o outcomeRead) {
 		o.Status, o.Reason, o.ObservedMs-closeMs)
 }
 
-// countCorruptMeters returns an upper bound on the meters that were in quarantine when o was read.
-func (c *checker) countCorruptMeters(o outcome) (meterCount int) {
+// countCorruptMeters returns an upper bound on the meters that corrupted reports between startMs and the read o.
+func (c *checker) countCorruptMeters(o outcome, startMs int64) (meterCount int) {
 	for _, f := range c.meterFaults {
-		if f.Action == "corrupt_reports" && f.Neighborhood == o.Neighborhood && f.StartMs < o.ObservedMs {
+		if f.Action == "corrupt_reports" && f.Neighborhood == o.Neighborhood && f.StartMs < o.ObservedMs &&
+			getTimeOrNever(f.EndMs) > startMs {
 			meterCount += f.MeterCount
 		}
 	}
