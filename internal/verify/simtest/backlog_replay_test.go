@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -29,26 +28,23 @@ func (s *simulation) replayFirstReport(period time.Duration) {
 	}
 }
 
-func TestReplayedReportPostponesWithholdingOnlyForABoundedTime(t *testing.T) {
+func TestReplayedReportPostponesNeitherWithholdingNorALateSeal(t *testing.T) {
 	t.Parallel()
-	// With this timing the bound is 210 intervals.
-	s := newScriptedRun(shortTiming, 230)
+	s := newScriptedRun(shortTiming, 5)
 	s.HasScriptedOutage = true
 	closeTime, id := s.getCloseTime(firstInterval), totalID{0, firstInterval}
-	s.scheduleFault(MeterDark, closeTime-time.Second, s.getHealTime(), 0, 1)
-	// The outage makes the total overdue, so that its withholding waits for backlog.
-	s.scheduleMeterLinkOutage(closeTime, closeTime+s.Timing.Deadline)
-	// A follower sees no replay, so it takes over in order to withhold. A replay
-	// must reach it before its view is active.
+	outageEnd, returnTime := closeTime+s.Timing.Deadline, closeTime+4*s.Timing.Deadline
+	// One meter stays dark, so the total is sealed only when arrivals have stopped.
+	s.scheduleFault(MeterDark, closeTime-time.Second, never/4, 0)
+	s.scheduleFault(MeterDark, closeTime-time.Second, returnTime, 1)
+	// The outage makes the total a part of the backlog.
+	s.scheduleMeterLinkOutage(closeTime, outageEnd)
 	s.Backhaul.MaxDelay = 60 * time.Millisecond
 	s.replayFirstReport(50 * time.Millisecond)
-	s.scheduleAt(s.getHealTime()-time.Second, func() {
-		if !s.history.isSettled(id) || s.history.totals[id].record.Reason != outcome.ReasonDropout {
-			t.Errorf("%s is not withheld %s after its close, expected the reason dropout", id, s.now-closeTime)
-			return
-		}
-		t.Logf("withheld %s after the close",
-			time.UnixMilli(s.history.totals[id].record.SettledUnixMs).Sub(s.Timing.CloseTime(firstInterval)))
-	})
 	requireNoViolation(t, s)
+	if w := s.history.withholdings[id]; w == nil || w.firstAt > outageEnd+s.Timing.Cutoff {
+		t.Errorf("the withholding of %s is %+v, expected it within a cutoff of the outage's end", id, w)
+	}
+	publishedAt := requirePublishedBy(t, s, []totalID{id}, returnTime+s.Timing.Deadline*3/4)
+	t.Logf("published %s after the return", publishedAt-returnTime)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
-	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
 const maxClockStep = 50 * 365 * 24 * time.Hour
@@ -51,39 +50,39 @@ func (p *process) stepClock(step time.Duration) {
 	}
 }
 
-// getEarliestDecisionTime returns the time before which t must be neither frozen nor withheld.
+// getEarliestDecisionTime returns the time before which t must be neither frozen nor final.
 func (s *simulation) getEarliestDecisionTime(t *total) time.Duration {
 	closeTime := s.getCloseTime(t.interval)
 	switch {
-	case t.record != nil && t.record.Reason == outcome.ReasonExpired:
-		if t.interval < s.history.findRoster(t.totalID).ExpiryInterval {
-			return s.getCloseTime(t.interval + deployment.RetainedIntervals)
-		}
-		return closeTime
-	case !t.isFrozen:
-		return closeTime + s.Timing.WithholdDelay()
+	case t.isExpired() || !t.isFrozen:
+		return s.getCloseTime(t.interval + deployment.RetainedIntervals)
 	case len(t.meters) < len(s.history.listEnrolledMeters(t.totalID)):
 		return closeTime + s.Timing.Cutoff
 	}
 	return closeTime
 }
 
+// getServerClockError returns how far the steps of the servers' clocks may have put their time ahead.
+func (s *simulation) getServerClockError() (step time.Duration) {
+	for _, server := range s.listServers() {
+		step = max(step, server.maxClockStep)
+	}
+	// Center nodes read each other's clocks across a link that may be slow in one direction.
+	step += s.Backhaul.MaxDelay + time.Millisecond
+	if s.EpisodeCount > 0 || s.Backhaul != s.Backhaul.removeImpairments() {
+		step += 1500 * time.Millisecond
+	}
+	return step
+}
+
 // getClockTolerance returns how far a fog node's time may be ahead. That is the error of
 // the servers' clocks, but at most that of the meters' plus the error of measuring it.
 func (s *simulation) getClockTolerance() time.Duration {
-	var serverStep, meterStep time.Duration
-	for _, server := range s.listServers() {
-		serverStep = max(serverStep, server.maxClockStep)
-	}
+	var meterStep time.Duration
 	for _, m := range s.meters {
 		meterStep = max(meterStep, m.maxClockStep)
 	}
-	// Center nodes read each other's clocks across a link that may be slow in one direction.
-	serverStep += s.Backhaul.MaxDelay + time.Millisecond
-	if s.EpisodeCount > 0 || s.Backhaul != s.Backhaul.removeImpairments() {
-		serverStep += 1500 * time.Millisecond
-	}
-	return s.MaxClockSkew + min(serverStep, meterStep+s.MaxMeterClockSkew+2*s.Timing.RadioTimeout())
+	return s.MaxClockSkew + min(s.getServerClockError(), meterStep+s.MaxMeterClockSkew+s.Timing.Cutoff*2/15)
 }
 
 func (s *simulation) checkNotEarly(t *total) {

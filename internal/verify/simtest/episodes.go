@@ -43,7 +43,7 @@ func (s *simulation) fireOperationTrigger(operation *rpc.Operation, sender *fogN
 	switch operation.Kind.(type) {
 	case *rpc.Operation_Lead:
 		s.fireTrigger(triggerLead, &sender.process)
-	case *rpc.Operation_Freeze, *rpc.Operation_Withhold:
+	case *rpc.Operation_Freeze, *rpc.Operation_Count:
 		s.fireTrigger(triggerFreeze, &sender.process)
 		if s.now >= sender.requestsHeldUntil {
 			s.releaseHeldRequests()

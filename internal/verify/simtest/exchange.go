@@ -38,8 +38,6 @@ func (f *fogNode) startExchange(exchange node.Exchange) {
 	for _, operation := range exchange.Request.Operations {
 		if freeze := operation.GetFreeze(); freeze != nil {
 			s.observeProposal(f, totalID{operation.Neighborhood, freeze.Interval}, freeze.Fence, freeze.Included)
-		} else if withhold := operation.GetWithhold(); withhold != nil {
-			s.observeProposal(f, totalID{operation.Neighborhood, withhold.Interval}, withhold.Fence, withhold.Reported)
 		}
 		s.fireOperationTrigger(operation, f)
 	}

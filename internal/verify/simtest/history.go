@@ -25,12 +25,17 @@ type history struct {
 	signedRosters    map[string]*roster.Roster
 	committedRosters map[uint32][]*roster.Roster
 	// entries is the center's log, and state the ledger after lastIndex.
-	entries   map[uint64][]byte
-	lastIndex uint64
-	state     *ledger.State
-	proposals map[totalID][]proposal
-	totals    map[totalID]*total
+	entries      map[uint64][]byte
+	lastIndex    uint64
+	state        *ledger.State
+	proposals    map[totalID][]proposal
+	totals       map[totalID]*total
+	withholdings map[totalID]*withholding
+	linkUsage    map[*meterNode]linkUsage
 }
+
+// linkUsage counts the UDP payload that a meter has sent to fog nodes, and they to it.
+type linkUsage struct{ datagramCount, byteCount int }
 
 type totalID struct{ neighborhood, interval uint32 }
 
@@ -54,7 +59,8 @@ func newHistory() history {
 		metersByID: map[string]*meterNode{}, signedRosters: map[string]*roster.Roster{},
 		committedRosters: map[uint32][]*roster.Roster{},
 		entries:          map[uint64][]byte{}, proposals: map[totalID][]proposal{},
-		totals: map[totalID]*total{},
+		totals: map[totalID]*total{}, withholdings: map[totalID]*withholding{},
+		linkUsage: map[*meterNode]linkUsage{},
 	}
 }
 
@@ -102,7 +108,11 @@ func (s *simulation) observeLogEntry(
 		return
 	}
 	for _, group := range result.State.Groups() {
+		if h.state != nil && h.state.GetGroup(group.Number) == group {
+			continue // the ledger replaces a group that it changes
+		}
 		s.observeGroup(group)
+		s.observeProvisional(reader, group)
 		for _, interval := range slices.Concat(group.State.Frozen, group.State.Settled) {
 			s.observeTotal(reader, result.State, group, interval)
 		}
@@ -153,16 +163,18 @@ func (s *simulation) observeTotal(reader consensus.Reader, state *ledger.State, 
 	}
 	h.totals[id] = current
 	s.checkNotEarly(current)
-	if previous == nil && (current.record == nil || current.record.Reason != outcome.ReasonExpired) {
-		s.checkProposal(current, h.state.GetMesh(group.Mesh).Fence, state.GetMesh(group.Mesh).Fence)
-	}
 	if previous == nil && current.isFrozen {
+		s.checkProposal(current, h.state.GetMesh(group.Mesh).Fence, state.GetMesh(group.Mesh).Fence)
 		s.tracef("commit: %s is frozen with %d meters", id, len(current.meters))
 		s.checkFrozenSet(current)
+		s.checkInclusion(current)
 	}
 	if record := current.record; record != nil {
 		s.tracef("commit: %s is %s %s with %d meters", id, record.Status, record.Reason, len(current.meters))
 		s.counts[fmt.Sprintf("outcome/%s/%s", record.Status, record.Reason)]++
+		if h.withholdings[id] != nil && record.Status == outcome.Published {
+			s.counts["outcome/published_late"]++
+		}
 		s.checkOutcome(current)
 	}
 }
@@ -171,6 +183,9 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 	s.mixBytes(datagram)
 	header, body, err := wire.Split(datagram)
 	requireNoError(err)
+	if usage := s.history.linkUsage[m]; receiver == &m.process || !m.isDark() {
+		s.history.linkUsage[m] = linkUsage{usage.datagramCount + 1, usage.byteCount + len(datagram)}
+	}
 	if receiver == &m.process {
 		s.observeContact(m, header.Neighborhood)
 	} else if !slices.Contains(s.findMesh(header.Neighborhood).Definition.Replicas,
@@ -194,8 +209,6 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 	case wire.TypeReportRequest:
 		summary = requireValue(wire.ParseReportRequest(body))
 		s.fireTrigger(triggerRequest, sender)
-	case wire.TypeNoReport:
-		summary = requireValue(wire.ParseNoReport(body))
 	default:
 	}
 	if s.isTracing() {

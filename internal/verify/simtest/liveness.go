@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -22,39 +21,6 @@ func (s *simulation) listTotalIDs(end uint32) (ids []totalID) {
 		}
 	}
 	return ids
-}
-
-// findReadyTime returns the time at which every reading of id was available or, if that
-// is sooner, the later of the cutoff and the time at which they met the privacy floor.
-func (s *simulation) findReadyTime(id totalID) time.Duration {
-	var times []time.Duration
-	for _, m := range s.history.listEnrolledMeters(id) {
-		if times = append(times, never); m.readings[id.interval] != nil {
-			times[len(times)-1] = m.readings[id.interval].availableAt
-		}
-	}
-	slices.Sort(times)
-	floorTime := times[len(times)-1-len(times)/10]
-	return min(times[len(times)-1], max(s.getCloseTime(id.interval)+s.Timing.Cutoff, floorTime))
-}
-
-// checkFreshness applies the deadline to an interval that closed a deadline or
-// more after the faults healed, and to a total that was published while at most a
-// minority of the fog nodes had faults.
-func (s *simulation) checkFreshness(t *total) {
-	closeTime := s.getCloseTime(t.interval)
-	isPromised := closeTime >= s.getHealTime()+s.Timing.Deadline || s.HasHealthyMajority ||
-		s.EpisodeCount == 0 && !s.HasScriptedOutage
-	if !isPromised || t.record.Status != outcome.Published {
-		return
-	}
-	s.counts["deadlines_checked"]++
-	if delay := s.now - closeTime; delay > s.Timing.Deadline {
-		s.failf(Freshness, "%s: published %s after the close, expected at most %s", t, delay, s.Timing.Deadline)
-	}
-	if added := s.now - s.findReadyTime(t.totalID); s.MaxAddedLatency > 0 && added > s.MaxAddedLatency {
-		s.failf(Freshness, "%s: published %s after it was ready, expected at most %s", t, added, s.MaxAddedLatency)
-	}
 }
 
 // checkNewLeader allows a first leader, any leader during faults, and the primary after them.
@@ -80,9 +46,9 @@ func (s *simulation) checkLiveness() {
 	end := firstInterval + uint32((s.now+s.Timing.Deadline)/s.Timing.Interval) + 1
 	timeout := s.now + time.Duration(maxRecoveryIntervals+s.IntervalCount)*s.Timing.Interval
 	s.runUntil(s.getCloseTime(end - 1))
-	for work := s.findOutstandingWork(end); work != ""; work = s.findOutstandingWork(end) {
+	for property, work := s.findOutstandingWork(end); work != ""; property, work = s.findOutstandingWork(end) {
 		if s.now >= timeout {
-			s.failf(Liveness, "%s, %s after the faults healed", work, s.now-s.getHealTime())
+			s.failf(property, "%s, %s after the faults healed", work, s.now-s.getHealTime())
 		}
 		s.runUntil(s.now + s.Timing.Cutoff/4)
 	}
@@ -90,23 +56,32 @@ func (s *simulation) checkLiveness() {
 
 // findOutstandingWork describes something unfinished below the interval end, or
 // returns "".
-func (s *simulation) findOutstandingWork(end uint32) string {
+func (s *simulation) findOutstandingWork(end uint32) (Property, string) {
 	for _, id := range s.listTotalIDs(end) {
 		if !s.history.isSettled(id) {
-			return fmt.Sprintf("%s has no outcome", id)
+			if s.history.totals[id] == nil && s.history.withholdings[id] == nil {
+				return Liveness, fmt.Sprintf("%s is neither frozen nor withheld", id)
+			} else if loss := s.describeLostTotal(id); loss != "" {
+				return NoLostTotal, loss
+			} else if !s.isWithheldProvisionally(id) {
+				return Liveness, fmt.Sprintf("%s is pending, although it is below the floor", id)
+			}
+			continue
 		}
 		for _, m := range s.history.listEnrolledMeters(id) {
-			if r := m.readings[id.interval]; r != nil && !r.isFinished && !s.hasMissedTwoEpochs(m, id) {
-				return fmt.Sprintf("%s: the reading of %s has no final answer", id, m.name)
+			if r := m.readings[id.interval]; r != nil && !r.isFinished && !m.isDark() &&
+				!s.hasMissedTwoEpochs(m, id) {
+				return Liveness, fmt.Sprintf("%s: the reading of %s has no final answer", id, m.name)
 			}
 		}
 	}
 	for number, mesh := range s.history.state.Meshes() {
 		if members := s.history.state.ListCurrentMembers(mesh); len(members) != len(mesh.Definition.Replicas) {
-			return fmt.Sprintf("mesh %d has the members %v, expected %v", number, members, mesh.Definition.Replicas)
+			return Liveness, fmt.Sprintf("mesh %d has the members %v, expected %v",
+				number, members, mesh.Definition.Replicas)
 		}
 	}
-	return ""
+	return "", ""
 }
 
 // hasMissedTwoEpochs reports whether m may need an epoch that the center no longer

@@ -55,8 +55,6 @@ type reading struct {
 	holders      []*fogNode
 	receiptedAt  time.Duration
 	receiptFence uint64
-	// overdueReceiptAt is the time of the first receipt after the deadline, or 0.
-	overdueReceiptAt time.Duration
 	// isFinished means that the meter has stopped sending it.
 	isFinished bool
 }

@@ -59,7 +59,7 @@ func (s *simulation) scheduleFlappingMeterLink(closeTime time.Duration, nodes ..
 	}
 }
 
-func TestFlappingMeterLinkDoesNotWithholdATotal(t *testing.T) {
+func TestFlappingMeterLinkLosesNoTotal(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
 			t.Parallel()
@@ -78,17 +78,17 @@ func TestFlappingMeterLinkOfTheLeaderDoesNotDelayWithholding(t *testing.T) {
 	requireWithheldByTheDeadline(t, s, closeTime)
 }
 
-// requireWithheldByTheDeadline runs s with 3 of its 20 meters dark.
+// requireWithheldByTheDeadline runs s with 3 of its 20 meters dark until the faults heal.
 func requireWithheldByTheDeadline(t *testing.T, s *simulation, closeTime time.Duration) {
 	t.Helper()
 	s.IntervalCount = 2
 	s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1, 2)
 	s.scheduleAt(closeTime+s.Timing.Deadline, func() {
-		if !s.history.isSettled(totalID{0, firstInterval}) {
+		if !s.isWithheldProvisionally(totalID{0, firstInterval}) {
 			t.Error("the total is pending at the deadline, expected withheld")
 		}
 	})
-	requireNoViolation(t, s)
+	requireAllPublished(t, s)
 }
 
 func TestRecoveryOfManyNeighborhoodsDoesNotOverflowTheQueueOfTheirMesh(t *testing.T) {

@@ -1,7 +1,7 @@
 package simtest
 
 // A receipt is checked twice. When it is sent, a majority of the disks must hold the
-// report. When a leader proposes a decision, that must include the report if the leader
+// report. When a leader proposes a freeze, that must include the report if the leader
 // can reach one of those disks.
 
 import (
@@ -14,7 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// proposal is a Freeze or a Withhold that a fog node has sent.
+// proposal is a Freeze that a fog node has sent.
 type proposal struct {
 	fence  uint64
 	meters []*meterNode
@@ -24,10 +24,10 @@ type proposal struct {
 
 func (s *simulation) observeReceipt(m *meterNode, id totalID) {
 	r := m.readings[id.interval]
-	if r.overdueReceiptAt == 0 && s.now > s.getCloseTime(id.interval)+s.Timing.Deadline {
-		r.overdueReceiptAt = s.now
+	if r.receiptedAt != 0 || s.history.totals[id] != nil {
+		return
 	}
-	if s.SkipsReceiptChecks || r.receiptedAt != 0 || s.history.totals[id] != nil {
+	if r.receiptedAt, r.receiptFence = s.now, s.findMesh(id.neighborhood).Fence; s.SkipsReceiptChecks {
 		return
 	}
 	s.counts["receipts_checked"]++
@@ -41,7 +41,6 @@ func (s *simulation) observeReceipt(m *meterNode, id totalID) {
 			lostCount++
 		}
 	}
-	r.receiptedAt, r.receiptFence = s.now, s.findMesh(id.neighborhood).Fence
 	if 2*(len(r.holders)+lostCount) <= s.ReplicaCount {
 		s.failf(DurableReceipts, "%s: %s gets a receipt for a report on %d of %d disks",
 			id, m.name, len(r.holders), s.ReplicaCount)
@@ -59,11 +58,6 @@ func (f *fogNode) readDurableState() *store.State {
 
 func (f *fogNode) hasLostDataSince(since time.Duration) bool {
 	return f.disk.damagedAt >= since || f.wasReplaced
-}
-
-func (s *simulation) hasMajorityLostDataSince(since time.Duration) bool {
-	lost := slices.DeleteFunc(slices.Clone(s.fogs), func(f *fogNode) bool { return !f.hasLostDataSince(since) })
-	return 2*len(lost) > s.ReplicaCount
 }
 
 func (s *simulation) observeProposal(leader *fogNode, id totalID, fence uint64, slots slotset.Set) {
@@ -102,7 +96,7 @@ func (s *simulation) areConnected(a, b *fogNode) bool {
 	return a == b || endedAt < s.now-reconnectTime && s.Backhaul == s.Backhaul.removeImpairments()
 }
 
-// checkProposal requires that the decision on t comes from a valid proposal. fences holds
+// checkProposal requires that the freeze of t comes from a valid proposal. fences holds
 // the fence of its mesh before and after the log entry.
 func (s *simulation) checkProposal(t *total, fences ...uint64) {
 	problem := fmt.Sprintf("no leader with a fence in %v proposed that set", fences)

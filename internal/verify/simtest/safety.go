@@ -45,9 +45,9 @@ func (s *simulation) checkFrozenSet(t *total) {
 }
 
 func (s *simulation) checkOutcome(t *total) {
-	s.checkFreshness(t)
+	s.checkAddedLatency(t)
 	if t.record.Status != outcome.Published {
-		s.checkWithholding(t)
+		s.checkFinalWithholding(t)
 		return
 	}
 	var expectedWh int64
@@ -74,7 +74,10 @@ func (s *simulation) hasFaultyParticipant() bool {
 }
 
 // scheduleChecks starts the checks that are due at a time, and not after an event.
-func (s *simulation) scheduleChecks() { s.scheduleReads() }
+func (s *simulation) scheduleChecks() {
+	s.scheduleReads()
+	s.scheduleDeadlineChecks(s.getFirstRosterInterval())
+}
 
 // scheduleReads acts as an API client: a read that passes the read barrier must
 // return every outcome that was committed before the read began.

@@ -3,6 +3,7 @@ package simtest
 // These tests script faults that are too long or too specific for random seeds.
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -37,9 +38,11 @@ func (s *simulation) scheduleMeterLinkOutage(start, end time.Duration) {
 	})
 }
 
+var seedFactor = flag.Uint64("seed-factor", 1, "multiplier of the number of seeds of each scripted test")
+
 // runForSeeds runs test in parallel on seedCount plans without faults.
 func runForSeeds(t *testing.T, name string, seedCount uint64, test func(*testing.T, Plan)) {
-	for seed := range seedCount {
+	for seed := *firstSeed; seed < *firstSeed+seedCount**seedFactor; seed++ {
 		t.Run(fmt.Sprintf("%s/seed %d", name, seed), func(t *testing.T) {
 			t.Parallel()
 			test(t, NewFaultFreePlan(seed))
@@ -65,9 +68,11 @@ func newScriptedRun(timing deployment.Timing, intervalCount int) *simulation {
 func requireAllPublished(t *testing.T, s *simulation) {
 	t.Helper()
 	requireNoViolation(t, s)
-	for id, total := range s.history.totals {
-		if total.record != nil && total.record.Status != outcome.Published {
-			t.Fatalf("%s is withheld (%s), expected published", id, total.record.Reason)
+	for _, id := range s.listTotalIDs(firstInterval + uint32(s.IntervalCount)) {
+		if !s.history.isSettled(id) {
+			t.Fatalf("%s is withheld provisionally, expected published", id)
+		} else if record := s.history.totals[id].record; record.Status != outcome.Published {
+			t.Fatalf("%s is withheld (%s), expected published", id, record.Reason)
 		}
 	}
 }
@@ -130,7 +135,7 @@ func TestFollowerRecoversFromADuplicateRegistration(t *testing.T) {
 	requireAllPublished(t, s)
 }
 
-func TestFastFogClockAndAnOutageDoNotWithholdATotal(t *testing.T) {
+func TestFastFogClockAndAnOutageLoseNoTotal(t *testing.T) {
 	s := newScriptedRun(mediumTiming, 2)
 	s.HasScriptedOutage = true
 	closeTime := s.getCloseTime(firstInterval)

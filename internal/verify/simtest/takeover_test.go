@@ -40,3 +40,20 @@ func TestFailoverBehindANATDoesNotDelayWithholding(t *testing.T) {
 		}
 	}
 }
+
+func TestTotalIsPublishedWithinADeadlineOfTheLossOfEveryDisk(t *testing.T) {
+	runForSeeds(t, "narrow mesh", 4, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.MeterCounts, plan.HasScriptedOutage = longTiming, []int{100}, true
+		plan.Timing.Interval, plan.IntervalCount = 15*time.Minute, 3
+		plan.Mesh = MeshLink{BitsPerSecond: 30_000, FrameOverheadBytes: 160}
+		s := newTestSimulation(plan)
+		closeTime := s.getCloseTime(firstInterval)
+		outageEnd := closeTime + s.Timing.Deadline + time.Minute
+		s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1)
+		s.scheduleFault(FogEmptyDisk, closeTime, outageEnd, 0, 1, 2)
+		requireAllPublished(t, s)
+		if delay := s.history.totals[totalID{0, firstInterval}].settledAt - outageEnd; delay > s.Timing.Deadline {
+			t.Errorf("published %s after the outage, expected at most %s", delay, s.Timing.Deadline)
+		}
+	})
+}

@@ -1,24 +1,15 @@
 package simtest
 
-// In these tests live meters are silent toward the leader, which must not count them as dropouts.
+// In these tests live meters are silent toward the leader, and every total must be published.
 
 import (
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-var scheduledLink = MeshLink{BitsPerSecond: 450_000, FrameOverheadBytes: 160}
-
-// scheduleTrafficCheck passes the traffic of one datagram type during [start, end) to check.
-func (s *simulation) scheduleTrafficCheck(start, end time.Duration, datagramType wire.Type, check func(traffic)) {
-	class := trafficClass{datagramType: datagramType}
-	s.scheduleAt(start, func() { s.network.traffic[class] = &traffic{} })
-	s.scheduleAt(end, func() { check(*s.network.traffic[class]) })
-}
+var narrowLink = MeshLink{BitsPerSecond: 450_000, FrameOverheadBytes: 160}
 
 func newOutageRun(plan Plan, link MeshLink) (s *simulation, closeTime time.Duration) {
 	plan.Mesh, plan.IntervalCount, plan.HasScriptedOutage = link, 4, true
@@ -26,20 +17,15 @@ func newOutageRun(plan Plan, link MeshLink) (s *simulation, closeTime time.Durat
 	return s, s.getCloseTime(firstInterval + 1)
 }
 
-func TestMetersWhoseAddressesAreLostAreNoDropouts(t *testing.T) {
-	for name, link := range map[string]MeshLink{"scheduled mesh": scheduledLink, "link is down": {}} {
+func TestMetersWhoseAddressesAreLostLoseNoTotal(t *testing.T) {
+	for name, link := range map[string]MeshLink{"narrow mesh": narrowLink, "link is down": {}} {
 		runForSeeds(t, name, 4, func(t *testing.T, plan Plan) {
 			s, closeTime := newOutageRun(plan, link)
 			start := closeTime - s.Timing.Interval + s.Timing.Cutoff + time.Second
 			s.scheduleFault(FogEmptyDisk, start, start+100*time.Millisecond, 0, 1, 2)
-			if link != scheduledLink {
+			if link != narrowLink {
 				s.scheduleMeterLinkOutage(start, closeTime+s.Timing.Deadline)
 			}
-			s.scheduleTrafficCheck(closeTime, closeTime+s.Timing.Cutoff, wire.TypeReportRequest, func(counted traffic) {
-				if counted.offeredCount > 0 {
-					t.Errorf("%d requests were sent, expected a leader without addresses", counted.offeredCount)
-				}
-			})
 			requireAllPublished(t, s)
 		})
 	}
@@ -47,7 +33,7 @@ func TestMetersWhoseAddressesAreLostAreNoDropouts(t *testing.T) {
 
 func TestNextLeaderReachesAMeterThatHasChangedItsAddress(t *testing.T) {
 	runForSeeds(t, "reboot", 4, func(t *testing.T, plan Plan) {
-		s, closeTime := newOutageRun(plan, scheduledLink)
+		s, closeTime := newOutageRun(plan, narrowLink)
 		s.scheduleAt(closeTime-s.Timing.Interval/2, func() {
 			for _, m := range s.meters[:3] {
 				s.applyFault(MeterReboot, &m.process, time.Second)
@@ -65,7 +51,7 @@ func TestNextLeaderReachesAMeterThatHasChangedItsAddress(t *testing.T) {
 	})
 }
 
-func TestMetersWhoseReceiptedReportsAreLostAreNoDropouts(t *testing.T) {
+func TestMetersWhoseReceiptedReportsAreLostLoseNoTotal(t *testing.T) {
 	runForSeeds(t, "NAT", 4, func(t *testing.T, plan Plan) {
 		s, closeTime := newOutageRun(plan, MeshLink{NATTimeout: plan.Timing.Cutoff})
 		faultTime := closeTime + s.Timing.Cutoff - time.Second
@@ -78,7 +64,7 @@ func TestMetersWhoseReceiptedReportsAreLostAreNoDropouts(t *testing.T) {
 	})
 }
 
-func TestMetersWhoseReportsASlowClockRefusedAreNoDropouts(t *testing.T) {
+func TestMetersWhoseReportsASlowClockRefusedLoseNoTotal(t *testing.T) {
 	for _, step := range []time.Duration{-100 * time.Second, -720 * time.Hour} {
 		runForSeeds(t, step.String(), 4, func(t *testing.T, plan Plan) {
 			s, closeTime := newOutageRun(plan, MeshLink{NATTimeout: plan.Timing.Cutoff})
@@ -88,9 +74,12 @@ func TestMetersWhoseReportsASlowClockRefusedAreNoDropouts(t *testing.T) {
 					server.stepClockUntil(step, s.getHealTime())
 				}
 			})
-			s.scheduleTrafficCheck(closeTime, closeTime+s.Timing.Deadline, wire.TypeReport, func(counted traffic) {
-				if counted.firstCount != len(s.meters) || s.meters[0].readings[firstInterval+1].receiptedAt != 0 {
-					t.Errorf("%d reports arrived, expected %d, and no receipt", counted.firstCount, len(s.meters))
+			s.scheduleAt(closeTime+s.Timing.Deadline, func() {
+				for _, m := range s.meters {
+					if r := m.readings[firstInterval+1]; r.arrivedAt == 0 || r.receiptedAt != 0 {
+						t.Errorf("the report of %s arrived at %s and was receipted at %s, expected only the former",
+							m.name, r.arrivedAt, r.receiptedAt)
+					}
 				}
 			})
 			requireAllPublished(t, s)
@@ -100,7 +89,7 @@ func TestMetersWhoseReportsASlowClockRefusedAreNoDropouts(t *testing.T) {
 
 func TestNewPrimaryReachesMetersThatDoNotKnowIt(t *testing.T) {
 	runForSeeds(t, "drain", 4, func(t *testing.T, plan Plan) {
-		s, closeTime := newOutageRun(plan, scheduledLink)
+		s, closeTime := newOutageRun(plan, narrowLink)
 		s.scheduleAt(s.Timing.Interval/2, s.replacePrimary)
 		// These meters miss the interval in which the others learn the route.
 		s.scheduleFault(MeterDark, s.Timing.Interval/2, closeTime, 0, 1, 2)

@@ -1,57 +1,133 @@
 package simtest
 
-// This file decides whether the injected faults justify a withheld total.
+// This file checks both halves of provisional withholding: what a provisional outcome
+// states is true, and no total is lost whose readings can reach the fog.
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-func (s *simulation) checkWithholding(t *total) {
-	switch reason := t.record.Reason; {
-	case reason == outcome.ReasonDropout || reason == outcome.ReasonTooFewMeters:
-		s.checkDropout(t)
-	case reason == outcome.ReasonExpired: // checkNotEarly accounts for it
-	case reason == outcome.ReasonUndecodable && s.hasFaultyParticipant():
-	default:
-		s.failf(JustifiedWithholding, "%s: no fault explains the reason %s", t, reason)
+// withholding is the provisional outcome of a total.
+type withholding struct {
+	// firstAt is the time at which it was first visible.
+	firstAt time.Duration
+	// record is the latest one.
+	record *ledger.Record
+}
+
+// observeProvisional checks the provisional outcomes of group, after a log entry has changed it.
+func (s *simulation) observeProvisional(reader consensus.Reader, group *ledger.Group) {
+	for _, interval := range group.Provisional {
+		id, record := totalID{group.Number, interval}, requireValue(group.ReadProvisional(reader, interval))
+		w := s.history.withholdings[id]
+		if w == nil {
+			w = &withholding{firstAt: s.now}
+			s.history.withholdings[id] = w
+			s.counts["provisional/"+record.Reason.String()]++
+		} else if w.record.ReportedCount == record.ReportedCount {
+			continue
+		}
+		w.record = record
+		s.tracef("commit: %s is withheld provisionally with %d meters", id, record.ReportedCount)
+		s.checkProvisional(id, record)
 	}
 }
 
-// checkDropout fails if the missing meters that were able to report would have met
-// the floor.
-func (s *simulation) checkDropout(t *total) {
-	enrolled := s.history.listEnrolledMeters(t.totalID)
-	var omitted []string
-	for _, m := range enrolled {
-		if !slices.Contains(t.meters, m) && s.canReport(m, t.totalID) {
-			omitted = append(omitted, m.name)
+func (s *simulation) checkProvisional(id totalID, record *ledger.Record) {
+	reported, enrolledCount := s.history.listMeters(id, record.Slots), len(s.history.listEnrolledMeters(id))
+	if s.history.totals[id] != nil {
+		s.failf(Finality, "%s is withheld provisionally after it was frozen or settled", id)
+	}
+	if meetsPrivacyFloor(len(reported), enrolledCount) {
+		s.failf(JustifiedWithholding, "%s: withheld with %d of %d reports", id, len(reported), enrolledCount)
+	}
+	for _, m := range reported {
+		if r := m.readings[id.interval]; r == nil || r.report == nil {
+			s.failf(JustifiedWithholding, "%s: the count includes %s, which sent no report", id, m.name)
 		}
 	}
-	if meetsPrivacyFloor(len(t.meters)+len(omitted), len(enrolled)) {
-		s.failf(JustifiedWithholding, "%s: withheld with %d of %d reports, although %v had readings and working radios",
-			t, len(t.meters), len(enrolled), omitted)
+	// A count is not final, so wrong server clocks may advance it by their whole error.
+	early := s.getCloseTime(id.interval) + s.Timing.Cutoff - s.now
+	if tolerance := s.MaxClockSkew + s.getServerClockError(); early > tolerance {
+		s.failf(NoEarlyDecision, "%s: withheld provisionally %s before the cutoff, expected at most %s",
+			id, early, tolerance)
 	}
 }
 
-// canReport reports whether only an outage of id's own servers can have kept m
-// from reporting.
-func (s *simulation) canReport(m *meterNode, id totalID) bool {
+func (s *simulation) isWithheldProvisionally(id totalID) bool {
+	return s.history.state.GetGroup(id.neighborhood).IsProvisional(id.interval)
+}
+
+// checkFinalWithholding allows an expiry, whose time checkNotEarly judges, and a faulty participant's work.
+func (s *simulation) checkFinalWithholding(t *total) {
+	switch {
+	case t.isExpired():
+		if !s.HasScriptedOutage && s.canMeetFloor(t.totalID, s.canDeliver) {
+			s.failf(NoLostTotal, "%s has expired, although its meters had enough readings", t)
+		}
+	case t.record.Reason != outcome.ReasonUndecodable || !s.hasFaultyParticipant():
+		s.failf(JustifiedWithholding, "%s: no fault explains the final reason %s", t, t.record.Reason)
+	}
+}
+
+func (t *total) isExpired() bool {
+	return t.record != nil && slices.Contains(
+		[]outcome.Reason{outcome.ReasonExpired, outcome.ReasonDropout, outcome.ReasonTooFewMeters}, t.record.Reason)
+}
+
+// canMeetFloor reports whether the meters of id for which isCounted holds meet the privacy floor.
+func (s *simulation) canMeetFloor(id totalID, isCounted func(*meterNode, totalID) bool) bool {
+	enrolled, count := s.history.listEnrolledMeters(id), 0
+	for _, m := range enrolled {
+		if isCounted(m, id) {
+			count++
+		}
+	}
+	return meetsPrivacyFloor(count, len(enrolled))
+}
+
+// canDeliver reports whether m keeps a reading for id that the fog can get now. No past
+// fault of a meter, a link or a server is an excuse, and neither is a receipt.
+func (s *simulation) canDeliver(m *meterNode, id totalID) bool {
 	switch r := m.readings[id.interval]; {
-	case r == nil || m.impairedUntil >= s.getCloseTime(id.interval)-s.Timing.MaxBackoff():
-		return false
-	case r.overdueReceiptAt != 0 && s.hasMajorityLostDataSince(r.overdueReceiptAt) && s.Mesh.NATTimeout > 0:
-		s.counts["readings_lost_with_a_majority_of_disks"]++
+	case r == nil || m.isDark() || !m.isRunning:
 		return false
 	case r.isWrongEpoch && id.interval <= m.staleRosterThrough:
-		s.counts["readings_lost_to_late_roster"]++
-		return false
-	default: // a meter that moves also depends on its old neighborhood's servers
-		return !m.hasMoved
+		return false // it is encrypted under the previous epoch, and a meter encrypts once
+	default: // a meter that moves needs an epoch of its old neighborhood
+		return !m.hasMoved || !r.isFinished && !s.hasMissedTwoEpochs(m, id)
 	}
+}
+
+// describeLostTotal returns "" unless id is unsettled although its meters could deliver enough readings.
+func (s *simulation) describeLostTotal(id totalID) string {
+	if s.history.isSettled(id) || s.history.totals[id] == nil && !s.canMeetFloor(id, s.canDeliver) {
+		return ""
+	}
+	if s.history.totals[id] != nil {
+		return fmt.Sprintf("%s is frozen and not published", id)
+	}
+	var counted, missing []string
+	if w := s.history.withholdings[id]; w != nil {
+		for _, m := range s.history.listMeters(id, w.record.Slots) {
+			counted = append(counted, m.name)
+		}
+	}
+	for _, m := range s.history.listEnrolledMeters(id) {
+		if s.canDeliver(m, id) && !slices.Contains(counted, m.name) {
+			missing = append(missing, m.name)
+		}
+	}
+	return fmt.Sprintf("%s is not frozen: the center counts %d reports, and %d more meters have readings, such as %v",
+		id, len(counted), len(missing), missing[:min(len(missing), 5)])
 }
 
 // observeResponse records the first assignment and the roster versions that f receives.
@@ -74,6 +150,6 @@ func (s *simulation) observeContact(m *meterNode, neighborhood uint32) {
 		version := f.rosterVersions[neighborhood]
 		return f.isRunning && version != 0 && version < s.operator.neighborhoods[neighborhood].signedVersion
 	}) {
-		m.staleRosterThrough = s.Timing.IntervalAt(m.getWallTime().Add(s.Timing.RadioTimeout())) + 1
+		m.staleRosterThrough = s.Timing.IntervalAt(m.getWallTime().Add(s.Timing.Cutoff/15)) + 1
 	}
 }

@@ -9,28 +9,29 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-func TestRefusedWithholdingIsRepeatedWhileAMeterRetries(t *testing.T) {
-	s := newScriptedRun(mediumTiming, 5)
+func TestRefusedCountIsRepeated(t *testing.T) {
+	s := newScriptedRun(mediumTiming, 2)
 	s.HasScriptedOutage = true
-	closeTime, id := s.getCloseTime(firstInterval), totalID{0, firstInterval}
+	closeTime := s.getCloseTime(firstInterval)
+	refusalEnd := closeTime + s.Timing.Deadline*5/4
 	s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1)
-	// This meter reports after the seal, so it gets no answer until the outcome.
+	// This meter reports after the first count.
 	s.scheduleFault(MeterDark, closeTime, closeTime+s.Timing.Deadline, 2)
 	isRefused := false
 	s.network.interceptExchange = func(request *rpc.ExchangeRequest) {
 		for _, operation := range request.Operations {
-			if withhold := operation.GetWithhold(); withhold != nil &&
-				s.now < closeTime+s.Timing.Deadline+s.Timing.MaxBackoff() {
-				isRefused, withhold.Fence = true, withhold.Fence+1
+			if count := operation.GetCount(); count != nil && s.now < refusalEnd {
+				isRefused, count.Fence = true, count.Fence+1
 			}
 		}
 	}
-	s.scheduleAt(s.getHealTime()-time.Second, func() {
-		if !isRefused || !s.history.isSettled(id) {
-			t.Errorf("%s: refused is %t and settled is %t, expected both", id, isRefused, s.history.isSettled(id))
+	s.scheduleAt(refusalEnd+s.Timing.Deadline, func() {
+		w := s.history.withholdings[totalID{0, firstInterval}]
+		if !isRefused || w == nil || w.record.ReportedCount != 8 {
+			t.Errorf("refused is %t and the withholding is %+v, expected a refusal and then a count of 8", isRefused, w)
 		}
 	})
-	requireNoViolation(t, s)
+	requireAllPublished(t, s)
 }
 
 func TestAckUnderAFastMeterClockDoesNotConfirmALaterEpoch(t *testing.T) {
@@ -55,10 +56,9 @@ func TestAckUnderAFastMeterClockDoesNotConfirmALaterEpoch(t *testing.T) {
 	requireAllPublished(t, s)
 }
 
-// Behind a NAT, the report of an overdue total arrives only when its meter retries, at the
-// maximum backoff. Here each of three retries goes to a replica that cannot receive just then,
-// while the other meters have reported and answer probes.
-func TestOverdueTotalWaitsForAMeterThatRetriesThroughFailedReplicas(t *testing.T) {
+// Behind a NAT, the report of an overdue total arrives only when its meter retries.
+// Here each of three retries goes to a replica that cannot receive just then.
+func TestOverdueTotalGetsAReportThatIsRetriedThroughFailedReplicas(t *testing.T) {
 	const failedRetryCount = 3
 	for _, clockStep := range []time.Duration{0, -11600 * time.Millisecond, 11600 * time.Millisecond} {
 		runForSeeds(t, fmt.Sprint("leader's clock off by ", clockStep), 8, func(t *testing.T, plan Plan) {

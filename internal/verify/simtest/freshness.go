@@ -1,0 +1,92 @@
+package simtest
+
+// This file checks what a total must be by its deadline, and which meters it must include.
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/outcome"
+)
+
+// isPromised reports whether the deadline applies to interval: it closed a deadline or more
+// after the faults healed, or at most a minority of the fog nodes has faults.
+func (s *simulation) isPromised(interval uint32) bool {
+	return s.getCloseTime(interval) >= s.getHealTime()+s.Timing.Deadline || s.HasHealthyMajority ||
+		s.EpisodeCount == 0 && !s.HasScriptedOutage
+}
+
+// scheduleDeadlineChecks checks each interval from interval on, just after its deadline.
+func (s *simulation) scheduleDeadlineChecks(interval uint32) {
+	s.scheduleAt(s.getCloseTime(interval)+s.Timing.Deadline+1, func() {
+		s.scheduleDeadlineChecks(interval + 1)
+		if !s.isPromised(interval) {
+			return
+		}
+		for neighborhood := range uint32(len(s.MeterCounts)) {
+			s.checkDeadline(totalID{neighborhood, interval})
+		}
+	})
+}
+
+// checkDeadline requires a final outcome if enough healthy meters had their readings by the
+// midpoint between cutoff and deadline. Otherwise a provisional one suffices.
+func (s *simulation) checkDeadline(id totalID) {
+	midpoint := s.getCloseTime(id.interval) + (s.Timing.Cutoff+s.Timing.Deadline)/2
+	switch {
+	case s.history.isSettled(id):
+		s.counts["deadlines_checked"]++
+	case s.canMeetFloor(id, func(m *meterNode, id totalID) bool { return s.isHealthyWithReading(m, id, midpoint) }):
+		s.failf(Freshness, "at its deadline, %s", s.describeLostTotal(id))
+	case s.history.withholdings[id] == nil:
+		s.failf(Freshness, "%s has been neither published nor withheld by its deadline; frozen is %t",
+			id, s.history.totals[id] != nil)
+	default:
+		s.counts["withholding_deadlines_checked"]++
+	}
+}
+
+// isHealthyWithReading reports whether m had its reading for id by availableBy, and no fault
+// of its own or of its radio from shortly before the close on.
+func (s *simulation) isHealthyWithReading(m *meterNode, id totalID, availableBy time.Duration) bool {
+	return s.canDeliver(m, id) && m.readings[id.interval].availableAt <= availableBy && !m.hasMoved &&
+		m.impairedUntil < s.getCloseTime(id.interval)-s.Timing.Deadline/4
+}
+
+// checkInclusion requires a newly frozen set to have every healthy meter that had its reading
+// within the burst, and has lost no datagram since the close.
+func (s *simulation) checkInclusion(t *total) {
+	closeTime := s.getCloseTime(t.interval)
+	if !s.isPromised(t.interval) || s.hasFaultyParticipant() {
+		return
+	}
+	for _, m := range s.history.listEnrolledMeters(t.totalID) {
+		if !slices.Contains(t.meters, m) && m.lastLossAt < closeTime &&
+			s.isHealthyWithReading(m, t.totalID, closeTime+s.Timing.Cutoff*2/3) {
+			s.failf(Inclusion, "%s: frozen %s after the close without the healthy %s", t, s.now-closeTime, m.name)
+		}
+	}
+}
+
+// findReadyTime returns the time at which every reading of id was available or, if that
+// is sooner, the later of the cutoff and the time at which they met the privacy floor.
+func (s *simulation) findReadyTime(id totalID) time.Duration {
+	var times []time.Duration
+	for _, m := range s.history.listEnrolledMeters(id) {
+		if times = append(times, never); m.readings[id.interval] != nil {
+			times[len(times)-1] = m.readings[id.interval].availableAt
+		}
+	}
+	slices.Sort(times)
+	floorTime := times[len(times)-1-len(times)/10]
+	return min(times[len(times)-1], max(s.getCloseTime(id.interval)+s.Timing.Cutoff, floorTime))
+}
+
+func (s *simulation) checkAddedLatency(t *total) {
+	if s.MaxAddedLatency == 0 || !s.isPromised(t.interval) || t.record.Status != outcome.Published {
+		return
+	}
+	if added := s.now - s.findReadyTime(t.totalID); added > s.MaxAddedLatency {
+		s.failf(Freshness, "%s: published %s after it was ready, expected at most %s", t, added, s.MaxAddedLatency)
+	}
+}

@@ -1,0 +1,187 @@
+package simtest
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+)
+
+var dropoutMeterCount = flag.Int("dropout-meters", 0,
+	"run every case of TestEightDaysBelowTheFloor in real time with this many meters, which takes minutes")
+
+const (
+	intervalsPerDay = 96
+	// calmIntervalCount intervals precede the dropout. The first includes the end of key setup.
+	calmIntervalCount = 6
+	firstDarkInterval = firstInterval + calmIntervalCount
+	returnInterval    = firstDarkInterval + 8*intervalsPerDay
+	// firstRetainedInterval is the oldest that meters keep at their return.
+	firstRetainedInterval = returnInterval - deployment.RetainedIntervals
+	// expirySlack is the number of intervals by which an expiry may follow the meters' eviction.
+	expirySlack = 3
+	// maxStoreSize is the fog's documented cap on the reports in its memory.
+	maxStoreSize = 256 << 20
+)
+
+// longDropout keeps neighborhood 0 below its floor for 8 days, with a fog failure on each.
+// Neighborhood 1, if there is one, is healthy.
+type longDropout struct {
+	*simulation
+	t *testing.T
+	// frameBytes is the traffic of neighborhood 0 by interval, and storeSizes the largest store by day.
+	frameBytes, storeSizes []int
+}
+
+func TestEightDaysBelowTheFloor(t *testing.T) {
+	for _, link := range allLinks {
+		for _, id := range []scheme.ID{scheme.ElGamal, scheme.Paillier} {
+			for _, isAlone := range []bool{false, true} {
+				isQuick := id == scheme.ElGamal && (link == natLink && !isAlone || link == fastLink && isAlone)
+				if *dropoutMeterCount == 0 && !isQuick {
+					continue
+				}
+				t.Run(fmt.Sprintf("%s/%s/alone=%t", link.name, id, isAlone), func(t *testing.T) {
+					t.Parallel()
+					plan := link.newPlan(*firstSeed, returnInterval-firstInterval+1, max(*dropoutMeterCount, 20), 20)
+					if plan.Scheme, plan.Radio.LossPercent = id, 0; isAlone {
+						plan.MeterCounts = plan.MeterCounts[:1]
+					}
+					if *dropoutMeterCount == 0 {
+						plan.Timing.Interval /= 5
+						plan.LinkLimitTime /= 5
+					}
+					(&longDropout{simulation: newTestSimulation(plan), t: t}).runAndCheck()
+				})
+			}
+		}
+	}
+}
+
+func (d *longDropout) runAndCheck() {
+	darkCount := d.MeterCounts[0] * 15 / 100
+	returnTime := d.getCloseTime(returnInterval) - d.Timing.Interval/2
+	start := d.getCloseTime(firstDarkInterval) - d.Timing.Interval/4
+	d.scheduleFault(MeterDark, start, returnTime, listIndexes(darkCount)...)
+	// From the return on, only the fog can have this meter's reports.
+	d.scheduleFault(MeterDark, returnTime, never/4, darkCount)
+	d.scheduleFogFailures()
+	d.scheduleSamples()
+	d.scheduleAt(returnTime-time.Second, d.checkExpiries)
+	requireNoViolation(d.t, d.simulation)
+	d.checkAirtime()
+	d.checkStoreSizes()
+	if len(d.MeterCounts) > 1 {
+		d.checkHealthyNeighborhood()
+	}
+	d.checkRecovery(returnTime, d.meters[darkCount])
+}
+
+// scheduleFogFailures hits the leader once a day, at any phase of an interval, for a third of one.
+func (d *longDropout) scheduleFogFailures() {
+	d.HasScriptedFailure = true
+	for day, fault := range []Fault{FogCrash, FogEmptyDisk, FogPause, FogCrash, FogSlowDisk, FogEmptyDisk, FogCrash} {
+		closeTime := d.getCloseTime(firstDarkInterval + uint32(day*intervalsPerDay+intervalsPerDay/2))
+		d.scheduleAt(closeTime+drawDuration(d.random, d.Timing.Interval/2), func() {
+			d.applyFault(fault, d.findFogLeader(), d.Timing.Interval/3)
+		})
+	}
+}
+
+func (d *longDropout) scheduleSamples() {
+	d.storeSizes = make([]int, 9)
+	previous := 0
+	for interval := uint32(firstInterval); interval < returnInterval; interval++ {
+		// Each sample ends shortly before the next close.
+		d.scheduleAt(d.getCloseTime(interval+1)-d.Timing.Interval*3/5, func() {
+			current := d.sumFrameBytes(d.meters[:d.MeterCounts[0]], meshFrameOverheadBytes)
+			d.frameBytes, previous = append(d.frameBytes, current-previous), current
+			for _, f := range d.fogs {
+				if day := (max(interval, firstDarkInterval) - firstDarkInterval) / intervalsPerDay; f.isRunning {
+					d.storeSizes[day] = max(d.storeSizes[day], f.machine.GetStats().StoreSize)
+				}
+			}
+		})
+	}
+}
+
+func (d *longDropout) checkExpiries() {
+	for interval := uint32(firstDarkInterval); interval < firstRetainedInterval-expirySlack; interval++ {
+		if id := (totalID{0, interval}); !d.history.isSettled(id) ||
+			d.history.totals[id].record.Reason != outcome.ReasonDropout {
+			d.t.Errorf("%s is not final as a dropout %d intervals later", id, returnInterval-interval)
+			return
+		}
+	}
+}
+
+func (d *longDropout) checkAirtime() {
+	calm, worstDay := computeMean(d.frameBytes[2:calmIntervalCount]), 0.0
+	for day := range slices.Chunk(d.frameBytes[calmIntervalCount:], intervalsPerDay) {
+		worstDay = max(worstDay, computeMean(day))
+	}
+	d.t.Logf("airtime: %.2f times that of a calm interval on the worst day, and %.2f times in the worst interval",
+		worstDay/calm, float64(slices.Max(d.frameBytes[calmIntervalCount:]))/calm)
+	if worstDay > 2*calm {
+		d.t.Error("expected at most twice a calm interval's airtime")
+	}
+}
+
+// checkStoreSizes requires that expiry ends the growth.
+func (d *longDropout) checkStoreSizes() {
+	d.t.Logf("largest store by day: %d bytes", d.storeSizes[:8])
+	if slices.Max(d.storeSizes) > maxStoreSize || d.storeSizes[7] > d.storeSizes[6]*105/100 {
+		d.t.Errorf("expected at most %d bytes, and no growth on the eighth day", maxStoreSize)
+	}
+}
+
+// checkHealthyNeighborhood allows the delay of one fog failure. The deadline is checked in any case.
+func (d *longDropout) checkHealthyNeighborhood() {
+	var calm, worst time.Duration
+	for interval := uint32(firstInterval + 1); interval <= returnInterval; interval++ {
+		id := totalID{1, interval}
+		if !d.history.isSettled(id) {
+			d.t.Fatalf("%s is not published", id)
+		}
+		if delay := d.history.totals[id].settledAt - d.findReadyTime(id); interval < firstDarkInterval {
+			calm = max(calm, delay)
+		} else {
+			worst = max(worst, delay)
+		}
+	}
+	d.t.Logf("added latency of the other neighborhood: at most %.1f s, and %.1f s before",
+		worst.Seconds(), calm.Seconds())
+	if d.Mesh.BitsPerSecond == 0 && !d.Mesh.isMultihop() && worst > calm+3*time.Second {
+		d.t.Error("expected at most 3 s more on a fast link")
+	}
+}
+
+// checkRecovery requires every total that the meters still keep, with the receipted reports of lost.
+func (d *longDropout) checkRecovery(returnTime time.Duration, lost *meterNode) {
+	var ids []totalID
+	for interval := uint32(firstRetainedInterval + expirySlack); interval < returnInterval; interval++ {
+		ids = append(ids, totalID{0, interval})
+	}
+	limit := d.getNextDeadline(returnTime)
+	if d.Mesh.BitsPerSecond > 0 || d.Mesh.isMultihop() {
+		limit = d.now // a week of reports congests these links
+	}
+	latest, receiptedCount := requirePublishedBy(d.t, d.simulation, ids, limit), 0
+	for _, id := range ids {
+		if lost.readings[id.interval].receiptedAt != 0 {
+			if receiptedCount++; !slices.Contains(d.history.totals[id].meters, lost) {
+				d.t.Fatalf("%s omits the receipted report of %s", id, lost.name)
+			}
+		}
+	}
+	d.t.Logf("%d totals published %.0f s after the return, with %d receipted reports of a dark meter",
+		len(ids), (latest - returnTime).Seconds(), receiptedCount)
+	if receiptedCount == 0 && d.Mesh.NATTimeout > 0 {
+		d.t.Error("expected receipts behind a NAT")
+	}
+}
