@@ -227,7 +227,7 @@ func (m *Meter) loadPeers(e *epoch) (err error) {
 	if e.verifiedPeers, err = m.verifyPeers(e.header, isHolder, section); err != nil {
 		return err
 	}
-	if e.scheme.PrepareEncryption(); !isHolder {
+	if !isHolder {
 		return nil
 	}
 	key, err := m.loadEpochKey(e)

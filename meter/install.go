@@ -154,7 +154,6 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 				return nil, err
 			}
 		}
-		e.scheme.PrepareEncryption()
 		changes = append(changes, keyRecord, Entry{Key: kindEpochKey.makeKey(id), Value: candidate.key.Bytes()},
 			Entry{Key: kindMeterSecret.makeKey(id), Value: state})
 		if e.offsetsUnsent = len(offsets) > 0; e.offsetsUnsent {

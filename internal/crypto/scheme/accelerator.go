@@ -21,4 +21,7 @@ type Accelerator interface {
 	// the encoding of a point of prime order. scalePoint has the coordinates x || y,
 	// or is nil if there is no second term.
 	MultiplyPoints(factor *edwards25519.Scalar, base [32]byte, wh int64, scalePoint []byte) ([]byte, error)
+	// EncryptPaillier returns the encoded ciphertext of plaintext, in which the fixed base
+	// has the exponent randomness. All three arguments are big-endian integers.
+	EncryptPaillier(modulus, plaintext, randomness []byte) []byte
 }

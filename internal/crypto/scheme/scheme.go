@@ -86,9 +86,6 @@ type Epoch interface {
 	// the secret state for Encrypt, and the public per-epoch share offsets.
 	// Both are deterministic.
 	SetUpMeter(secrets MeterSecrets) (state, offsets []byte, err error)
-	// PrepareEncryption runs the public precomputation that would otherwise delay
-	// the first Encrypt of the process. Further calls do nothing.
-	PrepareEncryption()
 	// Encrypt returns the report payload for a reading. Two different payloads
 	// for one interval reveal the difference of their readings.
 	Encrypt(random io.Reader, state []byte, interval uint32, wh int64) ([]byte, error)

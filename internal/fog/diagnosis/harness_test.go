@@ -17,6 +17,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/sim/accelerator"
 )
 
 const (
@@ -49,6 +50,7 @@ func newHarness(t *testing.T, id scheme.ID, meterCount int) *harness {
 		Neighborhood: schemetest.NewNeighborhood(t, id, meterCount, 16), t: t, random: rand.NewChaCha8([32]byte{1}),
 		interval: firstInterval, uploadedOffsets: map[int][]byte{},
 	}
+	h.UseAccelerator(new(accelerator.Neighborhood))
 	h.startSession(&rpc.Diagnosis{})
 	return h
 }

@@ -1,6 +1,6 @@
 // Package accelerator lets one process simulate millions of meters. It computes
 // the same bytes as the cryptographic libraries that a real meter uses, from tables
-// of public points that the meters of a neighborhood share. It holds no secret.
+// of public values that the meters of a neighborhood share. It holds no secret.
 // See journal/key-setup.md and journal/library-cryptography.md.
 package accelerator
 

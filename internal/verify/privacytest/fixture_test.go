@@ -17,6 +17,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/sim/accelerator"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -189,9 +190,13 @@ func (f *fixture) startDevice(d *device) {
 
 func (f *fixture) bootMeter(d *device, neighborhood uint32) {
 	d.storage.remainingCommitCount = math.MaxInt
-	d.meter = schemetest.Must(meter.New(meter.Config{
+	config := meter.Config{
 		Deployment: f.deployment, Route: f.signRoute(neighborhood), Storage: d.openStorage(), Random: f.random,
-	}))
+	}
+	if f.schemeID == scheme.Paillier {
+		config.Hook.Accelerator = new(accelerator.Neighborhood) // The same reports, in a thirtieth of the time.
+	}
+	d.meter = schemetest.Must(meter.New(config))
 }
 
 func (f *fixture) rebootMeters(neighborhood uint32) {

@@ -82,9 +82,6 @@ func parseMeterState(state []byte) (key *edwards25519.Scalar, scalePoint []byte,
 	return key, state[scalarSize:], nil
 }
 
-// PrepareEncryption does nothing, because Encrypt builds no table of its own.
-func (*epoch) PrepareEncryption() {}
-
 // Encrypt is deterministic.
 func (e *epoch) Encrypt(_ io.Reader, state []byte, interval uint32, wh int64) ([]byte, error) {
 	if err := scheme.CheckReading(wh); err != nil {

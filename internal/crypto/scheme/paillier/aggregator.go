@@ -6,39 +6,34 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
+	"fogsum.example/fogsum/internal/crypto/scheme/paillier/ciphertext"
 )
 
-// encodeReport encodes a report or an aggregate, which have the same layout.
-func encodeReport(c *ciphertext, offsets []element) []byte {
-	encoded := make([]byte, 0, ciphertextSize+len(offsets)*elementSize)
-	return appendElements(c.appendBytes(encoded), offsets...)
-}
-
-// decodeReport validates a report or an aggregate, sets ciphertext, and returns
-// the encoded offsets.
-func (e *epoch) decodeReport(name string, encoded []byte, c *ciphertext) (offsets []byte, err error) {
+// decodeReport validates a report or an aggregate, which have the same layout. It sets c,
+// and returns the encoded offsets.
+func (e *epoch) decodeReport(name string, encoded []byte, c *ciphertext.Pair) (offsets []byte, err error) {
 	if err := scheme.CheckSize(name, encoded, e.Sizes().Report); err != nil {
 		return nil, err
 	}
-	if err := e.key.decodeCiphertext(c, encoded[:ciphertextSize]); err != nil {
+	if err := e.key.Decode(c, encoded[:ciphertext.Size]); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	offsets = encoded[ciphertextSize:]
+	offsets = encoded[ciphertext.Size:]
 	return offsets, checkElements(name, offsets, e.Params.OffsetCount())
 }
 
 type aggregator struct {
 	epoch   *epoch
-	product *product
+	product *ciphertext.Product
 	// offsets are public, and their sums are reduced only in Bytes.
 	offsets []big.Int
 	// decoded and offset are reused between calls of Add.
-	decoded ciphertext
+	decoded ciphertext.Pair
 	offset  big.Int
 }
 
 func (e *epoch) NewAggregator() scheme.Aggregator {
-	return &aggregator{epoch: e, product: e.key.newProduct(), offsets: make([]big.Int, e.Params.OffsetCount())}
+	return &aggregator{epoch: e, product: e.key.NewProduct(), offsets: make([]big.Int, e.Params.OffsetCount())}
 }
 
 func (a *aggregator) Add(report, offsets []byte) error {
@@ -49,7 +44,7 @@ func (a *aggregator) Add(report, offsets []byte) error {
 	if err != nil {
 		return err
 	}
-	a.product.multiplyBy(&a.decoded)
+	a.product.Multiply(&a.decoded)
 	for index := range a.offsets {
 		a.offsets[index].Add(&a.offsets[index], a.offset.SetBytes(offsets[index*elementSize:][:elementSize]))
 	}
@@ -61,11 +56,11 @@ func (a *aggregator) Bytes() []byte {
 	for index := range offsets {
 		offsets[index] = convertInteger(&a.offsets[index])
 	}
-	return encodeReport(a.product.reduceProduct(), offsets)
+	return appendElements(a.product.Reduce().Append(nil), offsets...)
 }
 
 func (e *epoch) Unmask(_ uint32, aggregate []byte, responses []scheme.Response) ([]byte, error) {
-	var masked ciphertext
+	var masked ciphertext.Pair
 	offsets, err := e.decodeReport("aggregate", aggregate, &masked)
 	if err != nil {
 		return nil, err
@@ -84,11 +79,11 @@ func (e *epoch) Unmask(_ uint32, aggregate []byte, responses []scheme.Response) 
 		sum = sum.add(share.multiply(convertInteger(numerators[position])))
 	}
 	mask := sum.multiply(convertInteger(denominator).invert())
-	return e.key.addPlaintext(&masked, mask.toInteger()).appendBytes(nil), nil
+	return e.key.AddPlaintext(&masked, mask.toInteger()).Append(nil), nil
 }
 
 func (e *epoch) FindFaultyHolders(_ uint32, aggregate []byte, responses []scheme.Response) ([]int, error) {
-	offsets, err := e.decodeReport("aggregate", aggregate, new(ciphertext))
+	offsets, err := e.decodeReport("aggregate", aggregate, new(ciphertext.Pair))
 	if err != nil {
 		return nil, err
 	}

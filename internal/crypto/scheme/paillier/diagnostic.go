@@ -74,11 +74,10 @@ func (d *diagnostic) Unmask(samples []scheme.Sample, responses []scheme.Response
 }
 
 func (d *decrypter) IsZero(nonce uint64, slots slotset.Set, unmasked []byte) (bool, error) {
-	var decoded ciphertext
 	padSum, err := sumWeightedPads(d.pads, nonce, slots)
-	if err != nil || d.publicKey.decodeCiphertext(&decoded, unmasked) != nil {
+	if err != nil {
 		return false, err
 	}
-	plaintext, ok := d.key.decrypt(d.publicKey.joinCiphertext(&decoded), plaintextSize+masking.WeightBits/8)
-	return ok && plaintext.subtract(padSum) == element{}, nil
+	plaintext, isValid := d.key.decrypt(unmasked, plaintextSize+masking.WeightBits/8)
+	return isValid&plaintext.subtract(padSum).compareAtMost(0) == 1, nil
 }

@@ -20,6 +20,7 @@ import (
 const elementSize = 16
 
 var (
+	one          = big.NewInt(1)
 	fieldOrder   = new(big.Int).Sub(new(big.Int).Lsh(one, 127), one)
 	encodedOrder = fieldOrder.Bytes()
 	// NewModulus fails only for a value below 2.
@@ -77,6 +78,15 @@ func appendElements(encoded []byte, elements ...element) []byte {
 	return encoded
 }
 
+// compareAtMost returns 1 if a <= limit, and otherwise 0.
+func (a element) compareAtMost(limit uint64) uint {
+	encoded := appendElements(nil, a)
+	_, borrow := bits.Sub64(limit, binary.BigEndian.Uint64(encoded[8:]), 0)
+	_, borrow = bits.Sub64(0, binary.BigEndian.Uint64(encoded), borrow)
+	return uint(borrow ^ 1)
+}
+
+// toInteger converts a public element.
 func (a element) toInteger() *big.Int { return new(big.Int).SetBytes(appendElements(nil, a)) }
 
 func (a element) add(b element) element {
@@ -91,10 +101,8 @@ func (a element) multiply(b element) element {
 	return element(a.loadInto(bigmod.NewNat()).Mul(b.loadInto(bigmod.NewNat()), fieldModulus).Bits())
 }
 
-// invert returns a^(p-2).
 func (a element) invert() element {
-	exponent := new(big.Int).Sub(fieldOrder, two).Bytes()
-	return element(bigmod.NewNat().Exp(a.loadInto(bigmod.NewNat()), exponent, fieldModulus).Bits())
+	return element(invertResidue(a.loadInto(bigmod.NewNat()), fieldModulus).Bits())
 }
 
 // fieldGroup is the shamir.Group of elements.

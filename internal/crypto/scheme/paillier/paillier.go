@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
+	"fogsum.example/fogsum/internal/crypto/scheme/paillier/ciphertext"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
@@ -40,7 +41,7 @@ func NewEpoch(params scheme.Params) (scheme.Epoch, error) {
 }
 
 func (e *epoch) Sizes() scheme.Sizes {
-	return scheme.Sizes{Report: ciphertextSize + e.Params.OffsetCount()*elementSize, Response: elementSize}
+	return scheme.Sizes{Report: ciphertext.Size + e.Params.OffsetCount()*elementSize, Response: elementSize}
 }
 
 // SetUpMeter returns the state scale || center pad || holder pads || scale. No
@@ -62,8 +63,6 @@ func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, 
 func (e *epoch) getMeterStateSize() int {
 	return 2*elementSize + (1+len(e.Params.Committee))*masking.PadSize
 }
-
-func (e *epoch) PrepareEncryption() { e.key.getTables() }
 
 func (e *epoch) Encrypt(random io.Reader, state []byte, interval uint32, wh int64) ([]byte, error) {
 	return e.encryptAt(random, state, encodeInterval(interval), wh)
@@ -94,11 +93,12 @@ func (e *epoch) encryptAt(random io.Reader, state []byte, input padInput, wh int
 		padValues[index] = evaluatePad((*masking.Pad)(state[elementSize+index*masking.PadSize:]), input)
 	}
 	mask, offsets := masking.ComputeOffsets(fieldGroup{}, padValues[1:], e.Params.Threshold)
-	encrypted, err := e.key.encrypt(random, reduceBytes(state).multiply(convertInt64(wh)).add(padValues[0]).add(mask))
+	plaintext := reduceBytes(state).multiply(convertInt64(wh)).add(padValues[0]).add(mask)
+	encrypted, err := e.key.encrypt(random, plaintext, e.Params.Accelerator)
 	if err != nil {
 		return nil, err
 	}
-	return encodeReport(encrypted, offsets), nil
+	return appendElements(encrypted, offsets...), nil
 }
 
 func (e *epoch) Respond(state []byte, interval uint32, included slotset.Set) ([]byte, error) {

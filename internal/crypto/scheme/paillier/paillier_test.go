@@ -1,7 +1,6 @@
 package paillier
 
 import (
-	"bytes"
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"math"
@@ -10,7 +9,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/paillier/ciphertext"
 )
+
+var two = big.NewInt(2)
 
 // testKey holds a key pair, and the values for textbook Paillier.
 type testKey struct {
@@ -28,10 +31,8 @@ func must[T any](value T, err error) T {
 
 var getTestKey = sync.OnceValue(func() testKey {
 	public, private, _ := GenerateKey(rand.NewChaCha8([32]byte{1}))
-	key := testKey{
-		public: must(loadPublicKey(public)), private: must(loadPrivateKey(private, public)),
-		n: new(big.Int).SetBytes(public),
-	}
+	key := testKey{public: must(loadPublicKey(public)), n: new(big.Int).SetBytes(public)}
+	key.private = must(loadPrivateKey(private, key.public))
 	key.square = new(big.Int).Mul(key.n, key.n)
 	key.totient = new(big.Int).SetBytes(key.private.factors[0].exponent)
 	key.totient.Mul(key.totient, new(big.Int).SetBytes(key.private.factors[1].exponent))
@@ -48,6 +49,13 @@ func (k testKey) decryptTextbook(ciphertext *big.Int) *big.Int {
 	plaintext := new(big.Int).Exp(ciphertext, k.totient, k.square)
 	plaintext.Div(plaintext, k.n).Mul(plaintext, new(big.Int).ModInverse(k.totient, k.n))
 	return plaintext.Mod(plaintext, k.n)
+}
+
+func (k testKey) encodeTextbook(value *big.Int) []byte { return k.public.Split(value).Append(nil) }
+
+func (k testKey) decodePair(encoded []byte) *ciphertext.Pair {
+	pair := new(ciphertext.Pair)
+	return must(pair, k.public.Decode(pair, encoded))
 }
 
 func drawEdgeWord(random *rand.ChaCha8) uint64 {
@@ -77,29 +85,12 @@ func TestFieldMatchesBigIntegers(t *testing.T) {
 		check("sum", a.add(b), new(big.Int).Add(x, y))
 		check("difference", a.subtract(b), new(big.Int).Sub(x, y))
 		check("product", a.multiply(b), new(big.Int).Mul(x, y))
+		limit := drawEdgeWord(random)
+		if isAtMost := x.Cmp(new(big.Int).SetUint64(limit)) <= 0; isAtMost != (a.compareAtMost(limit) == 1) {
+			t.Fatalf("compareAtMost(%#x) of %#x is not %t", limit, x, isAtMost)
+		}
 		if x.Sign() != 0 {
 			check("inverse", a.invert(), new(big.Int).ModInverse(x, fieldOrder))
-		}
-	}
-}
-
-func TestLazyProductMatchesBigIntegers(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{3})
-	for _, encoded := range [][]byte{getTestKey().public.encoded, bytes.Repeat([]byte{0xff}, modulusSize)} {
-		key := must(loadPublicKey(encoded))
-		lazy, expected := key.newProduct(), big.NewInt(1)
-		for range 300 {
-			factor := []*big.Int{
-				one, two, new(big.Int).Sub(key.square, one), must(cryptorand.Int(random, key.square)),
-			}[random.Uint64()%4]
-			if new(big.Int).ModInverse(factor, key.n) == nil {
-				continue
-			}
-			expected.Mul(expected, factor).Mod(expected, key.square)
-			if key.joinCiphertext(lazy.multiplyBy(key.splitCiphertext(factor)).reduceProduct()).Cmp(expected) != 0 ||
-				lazy.unit.BitLen() > foldBits+2 {
-				t.Fatalf("product is wrong or has grown to %d bits after the factor %x", lazy.unit.BitLen(), factor)
-			}
 		}
 	}
 }
@@ -107,8 +98,9 @@ func TestLazyProductMatchesBigIntegers(t *testing.T) {
 func TestCiphertextsInteroperateWithTextbookPaillier(t *testing.T) {
 	key, random := getTestKey(), rand.NewChaCha8([32]byte{4})
 	for _, plaintext := range []element{{}, {1}, convertInt64(-1)} {
-		first, second := must(key.public.encrypt(random, plaintext)), must(key.public.encrypt(random, plaintext))
-		if decrypted := key.decryptTextbook(key.public.joinCiphertext(first)); first.unit.Cmp(&second.unit) == 0 ||
+		first := key.decodePair(must(key.public.encrypt(random, plaintext, nil)))
+		second := key.decodePair(must(key.public.encrypt(random, plaintext, nil)))
+		if decrypted := key.decryptTextbook(key.public.Join(first)); first.Unit.Cmp(&second.Unit) == 0 ||
 			decrypted.Cmp(plaintext.toInteger()) != 0 {
 			t.Errorf("ciphertext of %x is deterministic, or decrypts to %x", plaintext, decrypted)
 		}
@@ -117,32 +109,16 @@ func TestCiphertextsInteroperateWithTextbookPaillier(t *testing.T) {
 	// The last plaintext is P+1, which is small modulo one prime only.
 	prime := new(big.Int).SetBytes(key.private.factors[0].exponent)
 	for _, plaintext := range []*big.Int{two, fieldOrder, new(big.Int).Sub(limit, one), limit, prime.Add(prime, two)} {
-		decrypted, ok := key.private.decrypt(key.encryptTextbook(random, plaintext), plaintextSize)
-		if ok != (plaintext.Cmp(limit) < 0) || ok && decrypted != convertInteger(plaintext) {
+		decrypted, isValid := key.private.decrypt(key.encodeTextbook(key.encryptTextbook(random, plaintext)),
+			plaintextSize)
+		if ok := isValid == 1; ok != (plaintext.Cmp(limit) < 0) || ok && decrypted != convertInteger(plaintext) {
 			t.Errorf("plaintext %x decrypts to %x, %t", plaintext, decrypted, ok)
 		}
 	}
-	for _, value := range []*big.Int{new(big.Int), key.n, key.square} {
-		if _, ok := key.private.decrypt(value, plaintextSize); ok {
+	for _, value := range []*big.Int{new(big.Int), key.n, new(big.Int).SetBytes(key.private.encoded[1:][:primeSize])} {
+		if _, isValid := key.private.decrypt(key.encodeTextbook(value), plaintextSize); isValid == 1 {
 			t.Errorf("decrypt accepted the non-unit %x", value)
 		}
-	}
-}
-
-// A comb that lost exponent bits would still decrypt correctly.
-func TestCombUsesEveryExponentBit(t *testing.T) {
-	key, digits, exponent := getTestKey(), make([]byte, combRounds*combTables), new(big.Int)
-	_, _ = rand.NewChaCha8([32]byte{5}).Read(digits)
-	for position, digit := range digits {
-		round, table := position/combTables, position%combTables
-		for tooth := range combTeeth {
-			exponent.SetBit(exponent, (table*combTeeth+tooth+1)*combRounds-1-round, uint(digit>>tooth&1))
-		}
-	}
-	expected := new(big.Int).Exp(key.public.deriveBase(), exponent, key.square)
-	if key.public.joinCiphertext(must(key.public.encrypt(bytes.NewReader(digits), element{}))).Cmp(expected) != 0 ||
-		exponent.BitLen() < 1020 {
-		t.Errorf("ciphertext is not the base to the power of the %d-bit exponent", exponent.BitLen())
 	}
 }
 
@@ -152,14 +128,14 @@ func TestLoadPrivateKeyRefusesCorruptKeys(t *testing.T) {
 		corrupt := slices.Clone(key.encoded)
 		corrupt[position] ^= 2
 		for _, encoded := range [][]byte{corrupt, key.encoded[:position]} {
-			if _, err := loadPrivateKey(encoded, key.modulus); err == nil {
+			if _, err := loadPrivateKey(encoded, key.public); err == nil {
 				t.Errorf("key that is changed or truncated at byte %d was accepted", position)
 			}
 		}
 	}
 }
 
-// BenchmarkPaillier compares each tuned operation with its textbook form.
+// BenchmarkPaillier compares each operation with its textbook form.
 func BenchmarkPaillier(b *testing.B) {
 	key, random := getTestKey(), rand.NewChaCha8([32]byte{6})
 	run := func(name string, operation func(), getPlaintext func() *big.Int) {
@@ -172,23 +148,31 @@ func BenchmarkPaillier(b *testing.B) {
 			}
 		})
 	}
-	integer, pair := key.encryptTextbook(random, two), must(key.public.encrypt(random, element{2}))
+	integer, encoded := key.encryptTextbook(random, two), must(key.public.encrypt(random, element{2}, nil))
 	decryptInteger := func() *big.Int { return key.decryptTextbook(integer) }
-	decryptPair := func() *big.Int { return key.decryptTextbook(key.public.joinCiphertext(pair)) }
+	decryptPair := func() *big.Int { return key.decryptTextbook(key.public.Join(key.decodePair(encoded))) }
 	run("Encrypt/textbook", func() { integer = key.encryptTextbook(random, two) }, decryptInteger)
-	run("Encrypt/tuned", func() { pair = must(key.public.encrypt(random, element{2})) }, decryptPair)
+	run("Encrypt/bigmod", func() { encoded = must(key.public.encrypt(random, element{2}, nil)) }, decryptPair)
 
 	factor := key.encryptTextbook(random, new(big.Int))
 	var wide, quotient big.Int
-	lazy, splitFactor := key.public.newProduct().multiplyBy(pair), key.public.splitCiphertext(factor)
+	lazy, splitFactor := key.public.NewProduct().Multiply(key.decodePair(encoded)), key.public.Split(factor)
 	run("Combine/math_big", func() { quotient.QuoRem(wide.Mul(integer, factor), key.square, integer) }, decryptInteger)
-	run("Combine/tuned", func() { lazy.multiplyBy(splitFactor) }, func() *big.Int {
-		return key.decryptTextbook(key.public.joinCiphertext(lazy.reduceProduct()))
+	run("Combine/tuned", func() { lazy.Multiply(splitFactor) }, func() *big.Int {
+		return key.decryptTextbook(key.public.Join(lazy.Reduce()))
 	})
 
 	var decrypted element
 	run("Decrypt/textbook", func() { decryptInteger() }, decryptInteger)
 	run("Decrypt/tuned", func() {
-		decrypted, _ = key.private.decrypt(key.public.joinCiphertext(pair), plaintextSize)
+		decrypted, _ = key.private.decrypt(encoded, plaintextSize)
 	}, func() *big.Int { return decrypted.toInteger() })
+}
+
+func BenchmarkLoadPrivateKey(b *testing.B) {
+	key := getTestKey().private
+	for b.Loop() {
+		cachedPrivateKey.Store(nil)
+		must(loadPrivateKey(key.encoded, key.public))
+	}
 }

@@ -99,6 +99,12 @@ func NewNeighborhood(tb testing.TB, id scheme.ID, meterCount, committeeSize int)
 	return n
 }
 
+// UseAccelerator makes the meters compute the same bytes with accelerator.
+func (n *Neighborhood) UseAccelerator(accelerator scheme.Accelerator) {
+	n.Params.Accelerator = accelerator
+	n.Epoch = Must(schemes.NewEpoch(n.Params))
+}
+
 // SetUpSlot runs the key setup of the meter in slot from its Secrets.
 func (n *Neighborhood) SetUpSlot(slot int) {
 	meter := &n.Meters[slot]
