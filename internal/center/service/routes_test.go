@@ -1,11 +1,15 @@
 package service_test
 
 import (
+	"crypto/ed25519"
 	"testing"
 
 	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -48,5 +52,51 @@ func TestMeshKeyIsKnownOnlyToCurrentReplicas(t *testing.T) {
 	other.Incarnations = c.Incarnations
 	if key := fetchKeyedRoute(t, other, 1, 0).MeshKey; key != reduced.MeshKey {
 		t.Errorf("another center node has the mesh key %s, expected %s", key, reduced.MeshKey)
+	}
+}
+
+func TestMeshKeySurvivesARestore(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	before := fetchKeyedRoute(t, c, 1, 0)
+	schemetest.Must(c.Restore(c.Store, &rpc.ApplyRequest{}, c.Now, c.Now))
+	c.RegisterNodes(1)
+	if after := fetchKeyedRoute(t, c, 1, 0); after.MeshKey != before.MeshKey || after.Version <= before.Version {
+		t.Errorf("route is %+v after the restore, and was %+v", after, before)
+	}
+}
+
+func TestMeshKeyFollowsTheCenterKeysOfItsNeighborhood(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20), centertest.NewSpec(1, 20))
+	source, destination := fetchKeyedRoute(t, c, 1, 0), fetchKeyedRoute(t, c, 1, 1)
+	secrets, previous := c.Secrets, c.Deployment.GetCenterKeys()
+	secrets.Previous = []config.CenterSecrets{c.Secrets}
+	secrets.Agreement, secrets.Signing = centertest.DeriveKey("next"), ed25519.NewKeyFromSeed(make([]byte, 32))
+	c.Deployment.PreviousCenterKeys = []deployment.PreviousCenterKeys{{
+		SigningKey: previous.Signing, AgreementKey: previous.Agreement,
+	}}
+	c.Deployment.CenterAgreementKey = secrets.Agreement.Public()
+	c.Deployment.CenterSigningKey = deployment.Hex(secrets.Signing[ed25519.SeedSize:])
+	c.Service = service.New(service.Config{Deployment: c.Deployment, Secrets: secrets})
+	schemetest.Must(0, c.Ledger().Reload(c.Store))
+
+	// Neighborhood 0 rotates, and a meter moves from it to neighborhood 1, which does not.
+	rotated, mover := centertest.NewSpec(0, 19), centertest.NewMember("n0-m19")
+	rotated.Epoch, rotated.Version, rotated.FirstInterval = 2, 2, 105
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{
+		c.SignRoster(rotated),
+		c.SignAmendment(c.GetGroup(1).GetLatestRoster(), roster.Amendment{Interval: 105, Add: []roster.Member{mover}}),
+	}}))
+	if route := fetchKeyedRoute(t, c, 1, 0); route.KeySerial != 1 || route.MeshKey == source.MeshKey {
+		t.Errorf("the rotated route is %+v, expected serial 1 and a new mesh key", route)
+	}
+	if route := fetchKeyedRoute(t, c, 1, 1); route.KeySerial != 0 || route.MeshKey != destination.MeshKey {
+		t.Errorf("the other route is %+v, expected %+v", route, destination)
+	}
+	result := c.RunOperation(1, 0, &rpc.LocateMeter{MeterKey: mover.Key[:]})
+	forwarded := schemetest.Must(roster.ParseRoute(result.Route))
+	err := forwarded.Verify(c.Deployment.ID, c.Deployment.ListCenterSigningKeys(c.Now)[:1])
+	if err != nil || forwarded.KeySerial != 1 || forwarded.Version >= destination.Version {
+		t.Errorf("the forwarded route is %+v with error %v, expected serial 1 and a version below %d",
+			forwarded, err, destination.Version)
 	}
 }

@@ -7,7 +7,10 @@ import (
 	"crypto/ed25519"
 	"math"
 	"net/netip"
+	"testing"
+	"time"
 
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -83,4 +86,18 @@ func replaceRouteAfterRotation(f *fixture) (*int64, int64) {
 	f.startEpochWithNewSigningKey()
 	f.requireNoError(f.getVictim().meter.UpdateRoute(forged))
 	return f.checkVictimRoute()
+}
+
+// A move during a rotation leaves a meter with a route under a key that its neighborhood does not use yet.
+func TestRouteUnderTheRostersKeyReplacesOneUnderALaterKey(t *testing.T) {
+	f := newFixture(t, scheme.ElGamal)
+	f.startEpoch(f.makeSpec(f.addDevices(6, 0)))
+	route := f.forgeRoute(0)
+	f.replaceSigningKey()
+	f.deployment.PreviousCenterKeys[0].RevokedAt = time.Time{}
+	f.rebootMeters(homeNeighborhood)
+	f.requireNoError(f.getVictim().meter.UpdateRoute(route))
+	if isReplaced, _ := f.checkVictimRoute(); isReplaced == nil {
+		t.Error("the meter kept the route of serial 1")
+	}
 }
