@@ -50,6 +50,8 @@ type testNode struct {
 	*Node
 	config  Config
 	machine *keyValueMachine
+	// isUpgraded makes the node start with an upgradedMachine.
+	isUpgraded bool
 	// listener keeps its port between restarts.
 	listener *reusableListener
 	cancel   context.CancelFunc
@@ -139,7 +141,11 @@ func (n *testNode) start() error {
 		return err
 	}
 	n.machine = &keyValueMachine{}
-	node, err := Open(n.config, n.machine)
+	var machine StateMachine = n.machine
+	if n.isUpgraded {
+		machine = upgradedMachine{n.machine}
+	}
+	node, err := Open(n.config, machine)
 	if err != nil {
 		return err
 	}

@@ -88,6 +88,15 @@ func (n *Node) load() error {
 	if state.Applied.Index > 0 && state.Applied.Membership == nil {
 		return errIncompleteRestore
 	}
+	n.writer = logWriter{n.database, state.Compacted.Index, state.Compacted.Index + uint64(len(state.Entries))}
+	if err := n.machine.Reload(n.Reader()); err != nil {
+		return err
+	}
+	if upgrader, isUpgrader := n.machine.(Upgrader); isUpgrader {
+		if err := n.upgradeLog(upgrader, &state); err != nil {
+			return err
+		}
+	}
 	c, err := core.New(core.Config{
 		Node: n.config.Node, Peers: slices.Sorted(maps.Keys(n.config.Peers)), Seed: rand.Uint64(),
 		RetainedLogBytes: n.config.RetainedLogBytes, Logger: n.logger,
@@ -95,10 +104,9 @@ func (n *Node) load() error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	n.writer = logWriter{n.database, state.Compacted.Index, state.Compacted.Index + uint64(len(state.Entries))}
 	n.loop = &eventLoop{node: n, core: c, proposed: map[uint64]*request{}}
 	n.loop.publishStatus()
-	return n.machine.Reload(n.Reader())
+	return nil
 }
 
 // Run serves until ctx ends, and returns nil, or until the disk or the state

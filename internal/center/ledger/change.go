@@ -102,10 +102,8 @@ func (u *update) putNeighborhoods(neighborhoods []*rpc.Neighborhood, siteChanges
 }
 
 func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
-	if u.Metadata.FormatVersion > 1 {
-		if err := u.resolveMesh(neighborhood); err != nil {
-			return err
-		}
+	if err := u.resolveMesh(neighborhood); err != nil {
+		return err
 	}
 	if err := u.validateNeighborhood(neighborhood); err != nil {
 		return err
@@ -125,8 +123,7 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	default:
 		group = group.clone()
 	}
-	// Log entries of format 1 have no SiteChange, and replace the feeder.
-	if u.GetGroup(group.Number) == nil || u.Metadata.FormatVersion == 1 {
+	if u.GetGroup(group.Number) == nil {
 		group.Feeder = neighborhood.Feeder
 	} else {
 		group.SiteChanges = u.ListSiteChanges(group) // The first substation outlives a change of mesh.

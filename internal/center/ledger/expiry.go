@@ -79,24 +79,8 @@ func (u *update) expireOverdue() error {
 // findExpired returns an unsettled interval that meters have evicted.
 func (g *Group) findExpired(overdueBefore uint32) (interval uint32, found bool) {
 	first := g.State.SettledBefore
-	if len(g.Rosters) == 0 || first >= g.LimitToOpen(overdueBefore) {
-		return 0, false
-	}
-	if overdueBefore-first > deployment.RetainedIntervals {
-		return first, true
-	}
-	for _, r := range g.Rosters {
-		if g.Format1 == nil {
-			break
-		}
-		for interval = max(r.ExpiryInterval, first); interval < g.LimitToOpen(overdueBefore) &&
-			g.FindRoster(interval) == r; interval++ {
-			if !g.State.IsSettled(interval) {
-				return interval, true
-			}
-		}
-	}
-	return 0, false
+	return first, len(g.Rosters) > 0 && first < g.LimitToOpen(overdueBefore) &&
+		overdueBefore-first > deployment.RetainedIntervals
 }
 
 func (u *update) expireIntervals(group *Group, overdueBefore uint32) error {

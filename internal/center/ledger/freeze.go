@@ -54,7 +54,7 @@ func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
 	if failure != nil {
 		return failure
 	}
-	if !current.Covers(interval) && u.Metadata.FormatVersion == 1 {
+	if !current.Covers(interval) && u.Metadata.FormatVersion == 2 {
 		return u.withholdInterval(group, &rpc.Withhold{Interval: interval})
 	}
 	if failure := checkEnrolled(group, current, interval, request.Epoch, included); failure != nil {

@@ -169,7 +169,7 @@ func FuzzApply(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
 		c := centertest.NewCenter(base.Store.Clone())
-		if _, err := ledger.UnwrapResult(c.CommitEntry(append([]byte{2}, command...))); err != nil &&
+		if _, err := ledger.UnwrapResult(c.CommitEntry(append(base.Log[0][:1:1], command...))); err != nil &&
 			!cmp.Equal(dumpStore(base.Store), dumpStore(c.Store)) {
 			t.Fatalf("the command rejected with %q modified a record", err)
 		}

@@ -32,7 +32,7 @@ func (g *Group) clone() *Group {
 
 // listAssignedNodes returns, in ascending order, the nodes that may operate on g.
 func (g *Group) listAssignedNodes() []uint32 {
-	return mergeSorted(g.Replicas, g.listViewMembers())
+	return slices.Sorted(slices.Values(g.Replicas))
 }
 
 // ListReplicaSince returns, for each replica, the interval in which it became one,

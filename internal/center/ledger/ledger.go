@@ -4,7 +4,7 @@
 // Invariants:
 //   - Apply is a function of the state and the command. It reads no clock, and
 //     no command makes it panic or fail, short of a storage error or a command
-//     format from a later release.
+//     of another release.
 //   - A rejected command changes nothing.
 //   - An interval is frozen at most once and settled at most once, and an outcome
 //     record is never rewritten.
@@ -25,7 +25,7 @@ import (
 )
 
 // formatVersion is the first byte of a command, and the version of the records.
-const formatVersion = 2
+const formatVersion = 3
 
 // Ledger implements consensus.StateMachine.
 type Ledger struct {
@@ -109,9 +109,13 @@ func (l *Ledger) Apply(tx keyvalue.Transaction, index uint64, entry []byte) (any
 		return nil, fmt.Errorf("log entry %d has format version %d, expected %d: upgrade this node",
 			index, entry[0], formatVersion)
 	}
-	if len(entry) > 0 && uint32(entry[0]) > l.applied.Metadata.FormatVersion {
-		if _, err := l.runUpdate(tx, (*update).migrateRecords); err != nil {
-			return nil, fmt.Errorf("migrate the ledger at log entry %d: %w", index, err)
+	if l.IsOutdated(entry) {
+		if err := l.CheckOutdated(entry); err != nil {
+			return nil, fmt.Errorf("log entry %d: %w: upgrade all center nodes together", index, err)
+		}
+	} else if len(entry) > 0 && uint32(entry[0]) > l.applied.Metadata.FormatVersion {
+		if _, err := l.runUpdate(tx, (*update).convertRecords); err != nil {
+			return nil, fmt.Errorf("convert the ledger at log entry %d: %w", index, err)
 		}
 	}
 	result, err := l.runUpdate(tx, func(u *update) error { return u.applyEntry(entry) })
@@ -144,10 +148,10 @@ func (l *Ledger) runUpdate(tx keyvalue.Transaction, run func(*update) error) (*R
 
 // Committed implements consensus.StateMachine.
 func (l *Ledger) Committed(uint64) {
-	// Readers see format 2 even before the log has migrated the records. If this
-	// fails, so does that migration, which reports the error.
+	// Readers see the current format even before the log has converted the records. If
+	// this fails, so does that conversion, which reports the error.
 	u := l.newUpdate(nil)
-	if u.migrateRecords() != nil {
+	if u.convertRecords() != nil {
 		return
 	}
 	next := &committedState{state: u.State, superseded: make(chan struct{})}

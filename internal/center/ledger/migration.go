@@ -1,7 +1,7 @@
 package ledger
 
-// Records of format 1 are converted just before the first log entry of format 2 is
-// applied, which is the same point of the log on every node.
+// The records of an earlier format are converted once, just before the first log entry of
+// the current format is applied, which is the same point of the log on every node.
 
 import (
 	"cmp"
@@ -12,21 +12,49 @@ import (
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-// migrateRecords converts the state from format 1, in which each neighborhood had its
-// own replicas. It reads neither u.tx nor u.now.
-func (u *update) migrateRecords() error {
-	if u.Metadata.FormatVersion == formatVersion {
+// convertRecords rewrites every record that State holds. loadState has dropped their
+// removed fields. It reads neither u.tx nor u.now.
+func (u *update) convertRecords() error {
+	previousFormat := u.Metadata.FormatVersion
+	if previousFormat == formatVersion {
 		return nil
 	}
-	u.Metadata.FormatVersion, u.Metadata.Format1Clocks = formatVersion, nil
+	u.Metadata.FormatVersion = formatVersion
 	u.Metadata.DirectoryRevision++
 	for _, record := range u.clone().FogNodes() {
-		record = proto.CloneOf(record)
-		record.Format1LostBefore = 0
 		u.storeFogNode(record)
 	}
+	if previousFormat == 1 {
+		return u.createMeshes()
+	}
+	for number, mesh := range u.Meshes() {
+		u.setMessage(makeKey(prefixMesh, number), mesh)
+	}
+	for _, group := range u.clone().Groups() {
+		u.storeConverted(group.clone())
+	}
+	return nil
+}
+
+// storeConverted stores group with a route that meters prefer to that of the earlier release.
+func (u *update) storeConverted(group *Group) {
+	group.RouteVersion++
+	group.ConfigVersion++
+	u.storeGroup(group)
+}
+
+// decodeFormat1Replicas returns the replicas in a group record of format 1.
+func decodeFormat1Replicas(record []byte) ([]uint32, error) {
+	var group ledgerpb.Format1Group
+	err := proto.Unmarshal(record, &group)
+	return group.State.GetReplicas(), err
+}
+
+// createMeshes converts the groups of format 1, in which each had its own replicas.
+func (u *update) createMeshes() error {
 	groupsByPrimary := make(map[uint32][]*Group)
 	for _, group := range u.Groups() {
 		primary := group.Replicas[0]
@@ -69,11 +97,9 @@ func (u *update) mergeIntoMesh(groups []*Group) error {
 	}
 	for _, group := range merged {
 		group = group.clone()
-		group.Mesh, group.Format1, group.Format1LostBefore = number, nil, 0
+		group.Mesh = number
 		group.setReplicas(replicas, u.Metadata.LatestInterval+1)
-		group.RouteVersion++
-		group.ConfigVersion++
-		u.storeGroup(group)
+		u.storeConverted(group)
 	}
 	return u.mergeIntoMesh(remaining)
 }

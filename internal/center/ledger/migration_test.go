@@ -4,6 +4,7 @@ import (
 	"compress/gzip"
 	"encoding/gob"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -18,7 +19,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
-// releaseHistory is a log that a release wrote. See testdata/format1/generate.sh.
+// releaseHistory is a log that a release wrote. See testdata/releases/generate.sh.
 type releaseHistory struct {
 	Log [][]byte
 	// Stores maps a number of applied entries to the records that the release then had.
@@ -26,7 +27,7 @@ type releaseHistory struct {
 }
 
 func readReleaseHistories(commit string) (histories []releaseHistory) {
-	file := schemetest.Must(os.Open("testdata/format1/" + commit + ".gob.gz"))
+	file := schemetest.Must(os.Open("testdata/releases/" + commit + ".gob.gz"))
 	defer file.Close()
 	err := gob.NewDecoder(schemetest.Must(gzip.NewReader(file))).Decode(&histories)
 	return schemetest.Must(histories, err)
@@ -41,37 +42,71 @@ func (h releaseHistory) openCenter(appliedCount int) *centertest.Center {
 	return centertest.NewCenter(store)
 }
 
-func TestNodesUpgradedAtAnyLogIndexAgreeWithTheRelease(t *testing.T) {
-	for _, commit := range []string{"48555e2", "cd17f01"} {
+var releases = []string{"48555e2", "cd17f01", "511d4af"}
+
+// selectHistory returns the records that an upgrade must not change: frozen sets, rosters,
+// outcomes and the feed.
+func selectHistory(records map[string]string) map[string]string {
+	selected := maps.Clone(records)
+	maps.DeleteFunc(selected, func(key, _ string) bool { return key[0] != 0x14 && key[0] < 0x20 })
+	return selected
+}
+
+func TestRecordsOfEveryReleaseAreConvertedWhole(t *testing.T) {
+	for _, commit := range releases {
 		reasons := make(map[outcome.Reason]bool)
-		for index, history := range readReleaseHistories(commit) {
-			expected := history.openCenter(len(history.Log))
-			feed := schemetest.Must(ledger.ReadFeed(expected.Store, 0, math.MaxInt))
-			expected.RegisterNodes(0)
-			for appliedCount := range history.Stores {
+		for _, history := range readReleaseHistories(commit) {
+			for appliedCount, stored := range history.Stores {
 				c := history.openCenter(appliedCount)
-				for _, entry := range history.Log[appliedCount:] {
-					c.CommitEntry(entry)
-				}
 				schemetest.Must(c.GetStatus(c.Store, 1, c.Now))
-				checkReload(t, c)
+				previous := c.GetGroup(0).State
 				c.RegisterNodes(0)
 				checkReload(t, c)
-				if !cmp.Equal(dumpStore(expected.Store), dumpStore(c.Store)) ||
-					!slices.Equal(feed, schemetest.Must(ledger.ReadFeed(c.Store, 0, math.MaxInt))) {
-					t.Errorf("%s, history %d: a node upgraded after %d entries has other records",
-						commit, index, appliedCount)
+				if state := c.GetGroup(0).State; formatState(state) != formatState(previous) ||
+					!maps.Equal(selectHistory(stored), selectHistory(dumpStore(c.Store))) {
+					t.Errorf("%s: the conversion after %d entries changed a frozen set, roster or outcome",
+						commit, appliedCount)
 				}
-			}
-			for _, settled := range feed {
-				reasons[settled.Reason] = true
-				if err := settled.Verify(expected.Deployment, fmt.Sprint("n", settled.Neighborhood)); err != nil {
-					t.Errorf("%s, history %d: %v", commit, index, err)
+				for _, settled := range schemetest.Must(ledger.ReadFeed(c.Store, 0, math.MaxInt)) {
+					reasons[settled.Reason] = true
+					schemetest.Must(0, settled.Verify(c.Deployment, fmt.Sprint("n", settled.Neighborhood)))
 				}
 			}
 		}
-		if !reasons[outcome.ReasonDataLost] || !reasons[outcome.ReasonExpired] || !reasons[outcome.ReasonDropout] {
+		if !reasons[outcome.ReasonExpired] || !reasons[outcome.ReasonDropout] {
 			t.Errorf("the histories of %s have only the reasons %v", commit, reasons)
+		}
+	}
+}
+
+func TestUnappliedEntriesAreRefusedOrHaveTheEffectOfTheirRelease(t *testing.T) {
+	for _, commit := range releases {
+		var appliedCount, refusedCount int
+		for _, history := range readReleaseHistories(commit) {
+			indexes := slices.Sorted(maps.Keys(history.Stores))
+			for position, end := range indexes[1:] {
+				lagging, current := history.openCenter(indexes[position]), history.openCenter(end)
+				entries := history.Log[indexes[position]:end]
+				isRefused := func(entry []byte) bool { return lagging.Ledger().CheckOutdated(entry) != nil }
+				if slices.ContainsFunc(entries, isRefused) {
+					refusedCount++
+					continue
+				}
+				appliedCount++
+				for _, entry := range entries {
+					lagging.CommitEntry(entry)
+				}
+				lagging.RegisterNodes(0)
+				current.RegisterNodes(0)
+				if !cmp.Equal(dumpStore(current.Store), dumpStore(lagging.Store)) {
+					t.Errorf("%s: entries %d to %d have another effect than in the release",
+						commit, indexes[position], end)
+				}
+			}
+		}
+		if appliedCount < 5 || refusedCount < 5 {
+			t.Errorf("%s: %d sequences were applied and %d refused, expected at least 5 of each",
+				commit, appliedCount, refusedCount)
 		}
 	}
 }
@@ -89,9 +124,15 @@ func TestMigrationLeavesEveryMeterAReplicaThatItKnows(t *testing.T) {
 	}
 }
 
-func TestEntryOfFormat1IsRejectedAfterTheMigration(t *testing.T) {
-	c := centertest.NewProvisionedCenter()
-	if _, err := ledger.UnwrapResult(c.CommitEntry(readReleaseHistories("cd17f01")[0].Log[0])); err == nil {
-		t.Error("the entry was applied")
+func TestOutdatedEntryStopsAnUnconvertedLedgerAndIsRejectedAfterTheConversion(t *testing.T) {
+	for _, commit := range releases {
+		entry := readReleaseHistories(commit)[0].Log[0]
+		c := centertest.NewCenter(keyvaluetest.NewMemoryStore())
+		if _, err := c.Ledger().Apply(c.Store, 1, entry); err == nil {
+			t.Errorf("%s: an empty ledger applied or skipped the first entry", commit)
+		}
+		if _, err := ledger.UnwrapResult(centertest.NewProvisionedCenter().CommitEntry(entry)); err == nil {
+			t.Errorf("%s: a converted ledger applied the entry", commit)
+		}
 	}
 }

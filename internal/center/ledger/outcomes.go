@@ -26,11 +26,8 @@ func (u *update) storeOutcome(group *Group, interval uint32, record []byte) {
 		u.Metadata.PublishedCount++
 	} else {
 		u.Metadata.WithheldCount++
-		// Records of format 1 must equal those of a node that is not upgraded yet.
-		if u.Metadata.FormatVersion > 1 {
-			group.LastWithheld = &ledgerpb.Withheld{
-				Interval: interval, Reason: uint32(parsed.Reason), SettledUnixMs: parsed.SettledUnixMs,
-			}
+		group.LastWithheld = &ledgerpb.Withheld{
+			Interval: interval, Reason: uint32(parsed.Reason), SettledUnixMs: parsed.SettledUnixMs,
 		}
 	}
 	u.Metadata.LatestInterval = max(u.Metadata.LatestInterval, interval)

@@ -57,9 +57,6 @@ func (u *update) applyEntry(entry []byte) error {
 	if command.NowUnixMs < 0 || u.timing.IntervalAt(u.now) > maxInterval {
 		return Rejectf("now_unix_ms %d is out of range", command.NowUnixMs)
 	}
-	if u.Metadata.FormatVersion == 1 {
-		return u.replayFormat1(&command, entry[1:])
-	}
 	return u.applyCommand(&command)
 }
 
@@ -138,9 +135,6 @@ func (u *update) raiseAssignmentVersions(nodes []uint32) {
 // from it. The caller does not modify group afterwards.
 func (u *update) storeGroup(group *Group) {
 	previous := u.GetGroup(group.Number)
-	if u.Metadata.FormatVersion == 1 {
-		group.normalizeFormat1(previous)
-	}
 	group.dropObsolete()
 	group.cacheEnrollment()
 	group.State.Revision++

@@ -17,6 +17,7 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center"
 	"fogsum.example/fogsum/internal/center/api"
+	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/platform/config"
@@ -43,7 +44,8 @@ func openCenterFixture(t *testing.T) *centerFixture {
 	return f
 }
 
-func (f *centerFixture) startCenter(t *testing.T) {
+// prepareListeners gives the center free ports, and a certificate of the returned CA.
+func (f *centerFixture) prepareListeners(t *testing.T) *pki.CA {
 	reservation := schemetest.Must(loopback.ReservePorts(2, nil))
 	t.Cleanup(reservation.Release)
 	formatAddress := func(index int) string {
@@ -52,7 +54,11 @@ func (f *centerFixture) startCenter(t *testing.T) {
 	f.config.RPCListen, f.config.APIListen, f.config.MetricsListen = formatAddress(0), formatAddress(1), ""
 	ca := pkitest.NewCA(t) // The stored certificates expire.
 	f.config.TLS = pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleCenter})
-	result := make(chan error)
+	return ca
+}
+
+func (f *centerFixture) startCenter(t *testing.T) {
+	ca, result := f.prepareListeners(t), make(chan error)
 	go func() { result <- center.Run(t.Context(), f.config, f.host, slog.New(slog.DiscardHandler)) }()
 	f.admin = admin.NewClient(&config.Operator{
 		Deployment: f.Deployment, TLS: pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleOperator}),
@@ -81,6 +87,7 @@ func (f *centerFixture) checkContent(t *testing.T) {
 	// The release's export lacks these fields.
 	expected[0].Name, expected[0].Substation, expected[0].CoveragePercent = "elm", "north", 100
 	expected[1].Name, expected[1].Substation, expected[1].MissingMeters = "elm", "north", []string{"m-5"}
+	expected[0].Final, expected[1].Final = true, true
 	apiClient := schemetest.Must(client.New(client.Config{
 		URLs: []string{"https://" + f.config.APIListen}, Token: f.token, CAFile: f.config.TLS.CA,
 	}))
@@ -101,8 +108,8 @@ func TestCenterDatabase(t *testing.T) {
 	f.checkContent(t)
 }
 
-// A crash can leave any number of log entries unapplied. Here it is all of them.
-func TestCenterRaftLog(t *testing.T) {
+// Only its own release can apply a log, so a node with unapplied entries does not start.
+func TestUnappliedRaftLogIsRefused(t *testing.T) {
 	f := openCenterFixture(t)
 	appliedKey, firstLedgerKey := []byte{0x0f}, []byte{0x10}
 	database := schemetest.Must(pebble.Open(f.config.DataDirectory, nil))
@@ -114,8 +121,11 @@ func TestCenterRaftLog(t *testing.T) {
 		database.Set(appliedKey, schemetest.Must(proto.Marshal(&applied)), nil),
 		database.DeleteRange(firstLedgerKey, []byte{0xff}, nil),
 		database.Close()))
-	f.startCenter(t)
-	f.checkContent(t)
+	f.prepareListeners(t)
+	err = center.Run(t.Context(), f.config, f.host, slog.New(slog.DiscardHandler))
+	if !errors.Is(err, consensus.ErrUnappliedLog) {
+		t.Errorf("the center returned %v, expected ErrUnappliedLog", err)
+	}
 }
 
 func TestCenterBackup(t *testing.T) {

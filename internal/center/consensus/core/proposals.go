@@ -33,6 +33,14 @@ func (c *Core) decodeEnvelope(data []byte) (id uint64, payload []byte, err error
 	return id, data[envelopeHeaderSize:], nil
 }
 
+// GetCommand returns the state machine's command in entry, or nil if it has none.
+func GetCommand(entry *raftpb.Entry) []byte {
+	if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > envelopeHeaderSize {
+		return data[envelopeHeaderSize:]
+	}
+	return nil
+}
+
 // Propose submits one or more commands in a single message. They get
 // consecutive IDs from firstID, which reappear in Command.Proposal.
 func (c *Core) Propose(commands ...[]byte) (firstID uint64, err error) {

@@ -1,0 +1,66 @@
+package ledger
+
+// An upgrade stops every node, and each drops the log entries that it has applied. What
+// remains is the end of the log, which a crash or the loss of the quorum left unapplied.
+// Another node may have applied it under the earlier release, so it is applied here only if
+// it has exactly that effect. Otherwise the node does not start. See journal/ledger-migration.md.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+// IsOutdated implements consensus.Upgrader.
+func (*Ledger) IsOutdated(entry []byte) bool {
+	return len(entry) > 0 && entry[0] > 0 && entry[0] < formatVersion
+}
+
+// CheckOutdated implements consensus.Upgrader.
+func (l *Ledger) CheckOutdated(entry []byte) error {
+	var command ledgerpb.Command
+	format, storedFormat := uint32(entry[0]), l.applied.Metadata.FormatVersion
+	switch {
+	case format < storedFormat || proto.Unmarshal(entry[1:], &command) != nil:
+		// Every release rejects it.
+	case format == 1 && command.Kind == nil &&
+		!l.applied.hasUnpublishable(l.signer.Deployment.Timing, time.UnixMilli(command.NowUnixMs)):
+		// Each node of format 1 logged its clock every 2 s, which had no other effect than expiry.
+	case format == 2 && storedFormat == 2 && command.GetExchange().GetIncarnation() != 0 &&
+		!slices.ContainsFunc(command.GetExchange().Writes, hasChangedRules):
+	default:
+		return fmt.Errorf("it has ledger format %d, and only the release that wrote it can apply it", format)
+	}
+	return nil
+}
+
+// hasChangedRules reports whether write may have had another effect in format 2.
+func hasChangedRules(write *ledgerpb.Write) bool {
+	switch write.Kind.(type) {
+	case *ledgerpb.Write_Lead, *ledgerpb.Write_Freeze, *ledgerpb.Write_Withhold, *ledgerpb.Write_Settle,
+		*ledgerpb.Write_StoreEpochKey:
+		return false
+	}
+	return true
+}
+
+// hasUnpublishable reports whether an overdue interval lacks a roster, or meters have evicted it.
+func (s *State) hasUnpublishable(timing deployment.Timing, now time.Time) bool {
+	overdueBefore := timing.IntervalAt(now.Add(-timing.Deadline))
+	for _, group := range s.Groups() {
+		if _, found := group.findExpired(overdueBefore); found {
+			return true
+		}
+		for interval := group.State.SettledBefore; len(group.Rosters) > 0 && interval < overdueBefore; interval++ {
+			if r := group.FindRoster(interval); r != nil && !r.Covers(interval) && !group.State.IsSettled(interval) {
+				return true
+			}
+		}
+	}
+	return false
+}
