@@ -47,7 +47,7 @@ func (h *Hosts) validate(s *scenario.Scenario) error {
 		return errors.New("--meter-hosts names a host twice")
 	case len(h.Meter) > len(groupNeighborhoods(s)):
 		return fmt.Errorf("--meter-hosts has %d hosts, expected at most %d: a neighborhood, and a mesh with "+
-			"a bandwidth or multicast, runs on one host", len(h.Meter), len(groupNeighborhoods(s)))
+			"a bandwidth or hops, runs on one host", len(h.Meter), len(groupNeighborhoods(s)))
 	}
 	return nil
 }
@@ -62,9 +62,9 @@ func (h *Hosts) getNodeHost(node scenario.Node) string {
 }
 
 // groupNeighborhoods returns the sets of neighborhoods that must run on one meter host:
-// those of a mesh, if they share its airtime or its multicast group.
+// those of a mesh, if they share its airtime.
 func groupNeighborhoods(s *scenario.Scenario) (groups [][]scenario.Neighborhood) {
-	if s.Radio.BandwidthKbps == 0 && s.Radio.MulticastCost == 0 {
+	if !s.Radio.HasSharedMedium() {
 		return slices.Collect(slices.Chunk(s.ListNeighborhoods(), 1))
 	}
 	groups = make([][]scenario.Neighborhood, s.FogNodes)

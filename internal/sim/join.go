@@ -140,6 +140,7 @@ func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.
 		Node: node,
 		Parameters: simnode.Parameters{
 			Tier: node.Tier, ListenHost: r.Hosts.Listen, BackhaulRoundTrip: r.Scenario.Backhaul.RoundTrip,
+			HasCollectors: r.Scenario.Radio.Multihop != nil,
 		},
 		Conditions: simnode.Conditions{ClockOffset: r.getClockOffset() + r.Scenario.DrawNodeSkew(node)},
 	}

@@ -3,8 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"math"
-	"net/netip"
 	"slices"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -27,23 +25,10 @@ func listMeshes(neighborhoods []scenario.Neighborhood) (meshes []*rpc.Mesh) {
 	return meshes
 }
 
-// configureRadio tells the center what an operator would know of this host's meshes. It
-// states the bandwidth only if isCapped, because fog nodes pace their datagrams to it.
-func (o *operator) configureRadio(ctx context.Context, isCapped bool) error {
-	self, err := resolveHost(o.run.Hosts.Self)
-	if err != nil {
-		return err
-	}
-	radio := &o.run.Scenario.Radio
+// configureRadio tells the center all that an operator states about this host's meshes.
+func (o *operator) configureRadio(ctx context.Context) error {
 	for _, mesh := range o.meshes {
-		mesh.Radio = &rpc.Radio{FrameOverheadBytes: uint32(radio.FrameOverheadBytes), Nat: radio.NATTimeout > 0}
-		if isCapped {
-			mesh.Radio.BitsPerSecond = uint32(1000 * radio.BandwidthKbps)
-		}
-		if radio.MulticastCost > 0 {
-			mesh.Radio.MulticastCost = uint32(math.Ceil(radio.MulticastCost))
-			mesh.Radio.MulticastGroup = netip.AddrPortFrom(self, o.run.fleet.GetMulticastPort(mesh.Number)).String()
-		}
+		mesh.Radio = &rpc.Radio{Nat: o.run.Scenario.Radio.NATTimeout > 0}
 	}
 	if err := o.client.Apply(ctx, &rpc.ApplyRequest{Meshes: o.meshes}); err != nil {
 		return fmt.Errorf("configure meshes: %w", err)

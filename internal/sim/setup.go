@@ -117,7 +117,7 @@ func (r *run) enrollMeters(ctx context.Context) (err error) {
 	if _, err := r.waitAtBarrier(ctx, coordination.Placed); err != nil {
 		return err
 	}
-	if err := r.operator.configureRadio(ctx, r.Scenario.Radio.CapSetup); err != nil {
+	if err := r.operator.configureRadio(ctx); err != nil {
 		return err
 	}
 	createRoster := r.createMeters
@@ -226,10 +226,7 @@ func (r *run) setUpMeters(ctx context.Context) error {
 	r.keySetup = r.fleet.FinishKeySetup()
 	r.keySetup.DurationS = duration.Seconds()
 	r.printProgress("key setup: %s", formatKeySetup(r.keySetup))
-	if radio := &r.Scenario.Radio; err != nil || radio.BandwidthKbps == 0 || radio.CapSetup {
-		return err
-	}
-	return r.announceBandwidth(ctx)
+	return err
 }
 
 // describeSetupAirtime shows the progress on a slow mesh, where the first meter may finish late.
@@ -238,18 +235,6 @@ func (r *run) describeSetupAirtime() string {
 		return ""
 	}
 	return fmt.Sprintf("; %.0f s of necessary airtime are done", r.fleet.SumMinSetupAirtime().Seconds())
-}
-
-// announceBandwidth gives nodes and meters the bandwidth that applies after the first key setup.
-func (r *run) announceBandwidth(ctx context.Context) error {
-	if err := r.operator.configureRadio(ctx, true); err != nil {
-		return err
-	}
-	routes, _, err := r.operator.fetchRoutes(ctx)
-	if err == nil {
-		r.fleet.UpdateRoutes(routes)
-	}
-	return err
 }
 
 // waitUntil polls check until it returns nil, and shows its errors as progress.

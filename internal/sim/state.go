@@ -46,8 +46,12 @@ type savedNeighborhood struct {
 
 func (r *run) computeFleetFingerprint() (string, error) {
 	s := r.Scenario
+	var collectorSizes []int // they decide which socket a meter uses
+	if s.Radio.Multihop != nil {
+		collectorSizes = s.Radio.DivideMeters(s.CountMeters())
+	}
 	return computeFingerprint(s.ListNeighborhoods(), s.CountFogProcesses(), s.CenterNodes, s.Timing, s.Readings.File,
-		r.schemeID.String())
+		r.schemeID.String(), collectorSizes)
 }
 
 // createState runs key setup, stops everything and writes the state directory.

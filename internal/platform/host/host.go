@@ -6,6 +6,7 @@ package host
 import (
 	"context"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +22,9 @@ type Host struct {
 	FS vfs.FS
 	// DropDatagram reports whether a meter datagram is lost. It may be nil.
 	DropDatagram func(outbound bool) bool
+	// MapAddress translates the source of an inbound meter datagram, and back for the
+	// destination of an outbound one. It may be nil.
+	MapAddress func(address netip.AddrPort, outbound bool) netip.AddrPort
 }
 
 // System returns the Host of the operating system.

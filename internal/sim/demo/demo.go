@@ -37,7 +37,8 @@ func NewScenario(isEndless bool) (*scenario.Scenario, error) {
 		Interval: 8 * time.Second, Cutoff: 3500 * time.Millisecond, Deadline: 7500 * time.Millisecond,
 	}
 	s.Arrivals.Burst = 1500 * time.Millisecond
-	s.Radio = scenario.Radio{Loss: 0.01, Duplicate: 0.01, Delay: 10 * time.Millisecond, Jitter: 30 * time.Millisecond}
+	s.Radio.Loss, s.Radio.Duplicate = 0.01, 0.01
+	s.Radio.Delay, s.Radio.Jitter = 10*time.Millisecond, 30*time.Millisecond
 	const beforeClose = -200 * time.Millisecond
 	s.Faults = []scenario.Fault{
 		{Interval: 1, At: beforeClose, For: &s.Timing.Interval, Action: scenario.MetersDark, Fraction: new(0.08)},

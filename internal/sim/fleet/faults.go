@@ -62,11 +62,12 @@ func (f *Fleet) StartFault(faultIndex int) (effects []record.MeterFault, heal fu
 	}
 	enqueueForMeters(allTargets, func(m *simulatedMeter) {
 		m.faults = append(m.faults, &activeFault{fault, fault.AfterAck})
+		m.applyDarkState()
 	})
 	return effects, func() {
 		enqueueForMeters(allTargets, func(m *simulatedMeter) {
 			m.faults = slices.DeleteFunc(m.faults, func(active *activeFault) bool { return active.Fault == fault })
-			m.markReadingsAvailable()
+			m.applyDarkState()
 			if fault.Action == scenario.MetersReboot && m.machine != nil {
 				m.bootMeter()
 			}
@@ -83,6 +84,25 @@ func (m *simulatedMeter) isDark() bool {
 	return m.shard.fleet.readClock() < m.silentUntil || slices.ContainsFunc(m.faults, func(fault *activeFault) bool {
 		return !fault.awaitsDelivery && (fault.Action == scenario.MetersDark || fault.Action == scenario.MetersReboot)
 	})
+}
+
+// applyDarkState follows every event that can change the result of isDark.
+func (m *simulatedMeter) applyDarkState() {
+	m.markReadingsAvailable()
+	if m.linkNumber >= 0 {
+		m.shard.advanceRadio()
+		m.collector.SetDark(int(m.linkNumber), m.isDark())
+	}
+}
+
+// startDelayedFaults is called when a fog node has received the meter's report.
+func (m *simulatedMeter) startDelayedFaults() {
+	for _, fault := range m.faults {
+		if fault.awaitsDelivery {
+			fault.awaitsDelivery = false
+			m.shard.scheduleNow(m.applyDarkState)
+		}
+	}
 }
 
 // applyTransmitFaults returns the bytes that the meter sends, and how many times.

@@ -24,6 +24,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/sim/accelerator"
+	"fogsum.example/fogsum/internal/sim/events"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/meter"
@@ -68,7 +69,6 @@ type Fleet struct {
 	// setupTurns has one element for each shard that is starting meters.
 	setupTurns    chan struct{}
 	neighborhoods map[uint32]*neighborhood
-	meshes        map[int]*mesh
 	shards        []*shard
 	meterCount    int
 	origin        time.Time
@@ -87,7 +87,8 @@ type neighborhood struct {
 	firstLocalMeter int
 	cache           *meter.Cache
 	hook            simhook.Hook
-	mesh            *mesh
+	// initialMeters has a meter, with its position, for each of the first roster's.
+	initialMeters []*simulatedMeter
 	// slots maps an epoch to its meters by slot, and epoch 0 to all meters by
 	// sync ID. It is replaced and never modified.
 	slots atomic.Pointer[map[uint16][]*simulatedMeter]
@@ -104,13 +105,10 @@ type neighborhood struct {
 func New(config Config) (*Fleet, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &Fleet{Config: config, neighborhoods: map[uint32]*neighborhood{}, origin: time.Now(), stop: stop}
-	f.meshes = map[int]*mesh{}
 	f.SetUnreachableNodes(nil)
 	for index := range config.Neighborhoods {
 		n := &neighborhood{Neighborhood: &config.Neighborhoods[index], cache: meter.NewCache()}
 		n.hook = simhook.Hook{Accelerator: new(accelerator.Neighborhood), AcquireKeySetup: n.acquireKeySetup}
-		n.mesh = cmp.Or(f.meshes[n.GetMeshNumber()], newMesh(&config.Scenario.Radio))
-		f.meshes[n.GetMeshNumber()] = n.mesh
 		n.slots.Store(&map[uint16][]*simulatedMeter{})
 		f.neighborhoods[uint32(n.Number)] = n
 		n.firstLocalMeter = f.meterCount
@@ -119,7 +117,7 @@ func New(config Config) (*Fleet, error) {
 	const minMetersPerShard = 100
 	coreCount := runtime.GOMAXPROCS(0)
 	shardCount := max(min(coreCount, f.meterCount/minMetersPerShard), f.meterCount/maxMetersPerShard+1)
-	shardCount = cmp.Or(len(config.Ports), shardCount)
+	shardCount = cmp.Or(len(config.Ports), max(shardCount, f.countCollectors()))
 	computingLimit, gcPercent := coreCount, largeFleetGCPercent
 	if shardCount > coreCount {
 		// Without an idle processor, an API client in this process would queue behind
@@ -134,10 +132,16 @@ func New(config Config) (*Fleet, error) {
 	for range shardCount {
 		s, err := newShard(f)
 		if err != nil {
-			f.Close()
+			for _, opened := range f.shards {
+				_ = opened.socket.Close()
+			}
+			stop()
 			return nil, err
 		}
 		f.shards = append(f.shards, s)
+	}
+	f.placeMeters()
+	for _, s := range f.shards {
 		f.running.Go(func() { s.runLoop(ctx) })
 	}
 	return f, nil
@@ -163,11 +167,14 @@ func (f *Fleet) AddMeters(number int, ids []string) ([]roster.Member, error) {
 func (f *Fleet) addMeter(n *neighborhood, id string) *simulatedMeter {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	m := &simulatedMeter{id: id, neighborhood: n, syncID: uint16(len(n.meters)), wakeup: never}
-	// A meter that joins later repeats the draws of an initial one.
-	m.drawIndex = n.FirstMeter + len(n.meters)%n.MeterCount
-	localIndex := int64(n.firstLocalMeter + len(n.meters)%n.MeterCount)
-	m.shard = f.shards[localIndex*int64(len(f.shards))/int64(f.meterCount)]
+	// A meter that joins later has the collector of an initial one, and repeats its draws.
+	index := len(n.meters) % n.MeterCount
+	m := n.initialMeters[index]
+	if len(n.meters) >= n.MeterCount {
+		m = &simulatedMeter{shard: m.shard, collector: m.collector, linkNumber: -1}
+	}
+	m.id, m.neighborhood, m.syncID, m.wakeup = id, n, uint16(len(n.meters)), events.Never
+	m.drawIndex = n.FirstMeter + index
 	n.meters = append(n.meters, m)
 	return m
 }
@@ -202,18 +209,6 @@ func (f *Fleet) Enroll(r *roster.Roster, route []byte) {
 			m.shard.queueStart(m, slices.Contains(holders, m))
 		}
 	})
-}
-
-// UpdateRoutes gives each meter its neighborhood's route, without the use of the radio.
-func (f *Fleet) UpdateRoutes(routes map[uint32][]byte) {
-	for number, n := range f.neighborhoods {
-		enqueueForMeters((*n.slots.Load())[0], func(m *simulatedMeter) {
-			m.route = routes[number]
-			m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
-				return cmp.Or(machine.UpdateRoute(m.route), machine.Tick(now, output))
-			})
-		})
-	}
 }
 
 func (n *neighborhood) listHolders() []*simulatedMeter {
@@ -274,18 +269,8 @@ func (f *Fleet) StartReadings(clockOffset time.Duration) {
 
 // MeasureUsage returns the simulator's lag and the traffic on the meter link so far. Call it before Close.
 func (f *Fleet) MeasureUsage() (usage record.Usage) {
-	results := make(chan record.Usage, len(f.shards))
-	for _, s := range f.shards {
-		s.enqueueCommand(func() { results <- s.usage })
-	}
-	for range f.shards {
-		usage.Merge(<-results)
-	}
-	for _, m := range f.meshes {
-		m.mutex.Lock()
-		usage.Airtime.Merge(m.airtime)
-		m.mutex.Unlock()
-	}
+	f.visitShards(func(s *shard) { usage.Merge(s.usage) })
+	f.visitCollectors(func(c *collector) { usage.Airtime.Merge(c.airtime.buildRecord(c.GetStats())) })
 	return usage
 }
 

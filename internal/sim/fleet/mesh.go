@@ -1,111 +1,158 @@
 package fleet
 
+// This file places the meters on links, and the links in shards.
+
 import (
 	"sync"
 	"time"
 
 	"fogsum.example/fogsum/internal/sim/radio"
 	"fogsum.example/fogsum/internal/sim/record"
-	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
-// mesh is the radio channel that the meters of one primary fog node share.
-type mesh struct {
-	radio *scenario.Radio
-
-	mutex    sync.Mutex
-	isCapped bool
-	// bandwidthFraction is the part of the nominal bandwidth that radio_degraded faults leave.
-	bandwidthFraction float64
-	channel           radio.Channel
-	airtime           record.Airtime
-	// minSetupAirtime counts each datagram that the first key setup needs once.
-	minSetupAirtime time.Duration
+// collector is a link and its meters, which belong to one shard. On a multi-hop mesh that is a
+// border router. Any other mesh has one for each of its shards, and they share a channel.
+type collector struct {
+	*radio.Link
+	meshNumber int
+	shard      *shard
+	// meters is indexed by their number on the link.
+	meters  []*simulatedMeter
+	airtime airtimeCounter
 }
 
-// transmission is a datagram that a mesh has accepted.
-type transmission struct {
-	endTime time.Duration
-	// airtime is 0 on a mesh that is not capped.
-	airtime time.Duration
+// countCollectors returns the number of shards that the collectors of one mesh need. The fog
+// nodes tell collectors apart by the address of their shard's socket.
+func (f *Fleet) countCollectors() int {
+	return len(f.Scenario.Radio.DivideMeters(f.meterCount))
 }
 
-func newMesh(settings *scenario.Radio) *mesh {
-	return &mesh{radio: settings, isCapped: settings.CapSetup, bandwidthFraction: 1}
-}
-
-// computeNominalAirtime returns the airtime of a unicast datagram at the nominal bandwidth.
-func (m *mesh) computeNominalAirtime(payloadSize int) time.Duration {
-	return radio.ComputeAirtime(payloadSize+m.radio.FrameOverheadBytes, 1000*m.radio.BandwidthKbps)
-}
-
-// reserveAirtime charges cost times a datagram's airtime. It returns false if the queue is full.
-func (m *mesh) reserveAirtime(now time.Duration, payloadSize int, cost float64) (transmission, bool) {
-	if m.radio.BandwidthKbps == 0 {
-		return transmission{endTime: now}, true
+// placeMeters creates the initial meters of every neighborhood, and the links.
+func (f *Fleet) placeMeters() {
+	var meshNumbers []int
+	metersByMesh := map[int][]*simulatedMeter{}
+	for _, placed := range f.Neighborhoods {
+		n, meshNumber := f.neighborhoods[uint32(placed.Number)], placed.GetMeshNumber()
+		for index := range n.MeterCount {
+			localIndex := int64(n.firstLocalMeter + index)
+			n.initialMeters = append(n.initialMeters, &simulatedMeter{
+				shard: f.shards[localIndex*int64(len(f.shards))/int64(f.meterCount)],
+			})
+		}
+		if metersByMesh[meshNumber] == nil {
+			meshNumbers = append(meshNumbers, meshNumber)
+		}
+		metersByMesh[meshNumber] = append(metersByMesh[meshNumber], n.initialMeters...)
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if !m.isCapped {
-		return transmission{endTime: now}, true
+	nextShard := 0
+	for _, meshNumber := range meshNumbers {
+		meters := metersByMesh[meshNumber]
+		if f.Scenario.Radio.Multihop != nil {
+			unplaced := meters
+			for _, meterCount := range f.Scenario.Radio.DivideMeters(len(meters)) {
+				for _, m := range unplaced[:meterCount] {
+					m.shard = f.shards[nextShard%len(f.shards)]
+				}
+				nextShard, unplaced = nextShard+1, unplaced[meterCount:]
+			}
+		}
+		f.createCollectors(meshNumber, meters)
 	}
-	airtime := time.Duration(float64(m.computeNominalAirtime(payloadSize)) * cost / m.bandwidthFraction)
-	m.airtime.OfferedS += airtime.Seconds()
-	endTime, ok := m.channel.ReserveAirtime(now, airtime, radio.DefaultQueue)
-	if !ok {
-		m.airtime.DroppedS += airtime.Seconds()
+}
+
+// createCollectors gives a mesh one collector in each shard that has some of its meters.
+func (f *Fleet) createCollectors(meshNumber int, meters []*simulatedMeter) {
+	channel, collectors := &radio.Channel{}, map[*shard]*collector{}
+	for _, m := range meters {
+		c := collectors[m.shard]
+		if c == nil {
+			c = &collector{meshNumber: meshNumber, shard: m.shard}
+			seed := uint64(f.Scenario.Seed)<<32 + uint64(meshNumber)<<12 + uint64(len(collectors))
+			collectors[m.shard], m.shard.collectors = c, append(m.shard.collectors, c)
+			m.shard.enqueueCommand(func() { c.createLink(channel, seed) })
+		}
+		m.collector, m.linkNumber, c.meters = c, int32(len(c.meters)), append(c.meters, m)
 	}
-	return transmission{endTime, airtime}, ok
 }
 
-func (m *mesh) addCarriedAirtime(class record.TrafficClass, airtime, minSetupAirtime time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.airtime.AddCarried(class, airtime.Seconds())
-	m.minSetupAirtime += minSetupAirtime
+func (c *collector) createLink(channel *radio.Channel, seed uint64) {
+	settings := &c.shard.fleet.Scenario.Radio
+	c.Link = radio.NewLink(settings.Config, len(c.meters), &c.shard.radio, seed)
+	c.Channel = channel
+	c.OnParentChange = func(number int) { c.shard.scheduleNow(c.meters[number].tickMachine) }
+	if settings.CapSetup {
+		c.SetLimited()
+	}
 }
 
-func (m *mesh) scaleBandwidth(factor float64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.bandwidthFraction *= factor
+// attachMeter gives a meter that joins later its number on the link.
+func (c *collector) attachMeter(m *simulatedMeter) {
+	if m.linkNumber < 0 {
+		m.linkNumber, c.meters = int32(c.AddMeter()), append(c.meters, m)
+	}
 }
 
-// finishKeySetup caps the mesh, and returns and resets its airtime so far.
-func (m *mesh) finishKeySetup() record.KeySetup {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	result := record.KeySetup{Airtime: m.airtime, MinAirtimeS: m.minSetupAirtime.Seconds()}
-	m.isCapped, m.airtime = true, record.Airtime{}
-	return result
+// visitShards calls visit on the goroutine of each shard, one at a time, and waits for all.
+func (f *Fleet) visitShards(visit func(*shard)) {
+	var mutex sync.Mutex
+	var pending sync.WaitGroup
+	pending.Add(len(f.shards))
+	for _, s := range f.shards {
+		s.enqueueCommand(func() {
+			defer pending.Done()
+			mutex.Lock()
+			defer mutex.Unlock()
+			visit(s)
+		})
+	}
+	pending.Wait()
 }
 
-// FinishKeySetup applies the bandwidth cap from now on. It returns the airtime of
+func (f *Fleet) visitCollectors(visit func(*collector)) {
+	f.visitShards(func(s *shard) {
+		s.advanceRadio()
+		for _, c := range s.collectors {
+			visit(c)
+		}
+	})
+}
+
+// FinishKeySetup applies the limits of the links from now on. It returns the airtime of
 // the first key setup on the mesh that needed most.
 func (f *Fleet) FinishKeySetup() (busiest record.KeySetup) {
-	for _, m := range f.meshes {
-		busiest.Merge(m.finishKeySetup())
+	setups := map[int]record.KeySetup{}
+	f.visitCollectors(func(c *collector) {
+		setup := setups[c.meshNumber]
+		setup.Airtime.Merge(c.airtime.buildRecord(c.TakeStats()))
+		setup.MinAirtimeS += c.airtime.minSetup.Seconds()
+		setups[c.meshNumber], c.airtime = setup, airtimeCounter{}
+		c.SetLimited()
+	})
+	for _, setup := range setups {
+		busiest.Merge(setup)
 	}
 	return busiest
 }
 
 // SumMinSetupAirtime returns the airtime of the distinct key setup messages that all meshes have carried.
 func (f *Fleet) SumMinSetupAirtime() (sum time.Duration) {
-	for _, m := range f.meshes {
-		m.mutex.Lock()
-		sum += m.minSetupAirtime
-		m.mutex.Unlock()
-	}
+	f.visitCollectors(func(c *collector) { sum += c.airtime.minSetup })
 	return sum
 }
 
-// DegradeRadio removes fraction of every mesh's bandwidth, until heal is called.
+// DegradeRadio removes fraction of every link's rate, until heal is called.
 func (f *Fleet) DegradeRadio(fraction float64) (heal func()) {
-	scaleMeshes := func(factor float64) {
-		for _, m := range f.meshes {
-			m.scaleBandwidth(factor)
+	scaleRates := func(factor float64) {
+		for _, s := range f.shards {
+			s.enqueueCommand(func() {
+				s.advanceRadio()
+				s.rateFactor *= factor
+				for _, c := range s.collectors {
+					c.SetRateFactor(s.rateFactor)
+				}
+			})
 		}
 	}
-	scaleMeshes(1 - fraction)
-	return func() { scaleMeshes(1 / (1 - fraction)) }
+	scaleRates(1 - fraction)
+	return func() { scaleRates(1 / (1 - fraction)) }
 }

@@ -3,10 +3,11 @@ package fleet
 import (
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/sim/events"
+	"fogsum.example/fogsum/internal/sim/radio"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -16,6 +17,9 @@ type simulatedMeter struct {
 	id           string
 	neighborhood *neighborhood
 	shard        *shard
+	collector    *collector
+	// linkNumber is the meter's number on its collector's link, or -1 until a meter that joins later is switched on.
+	linkNumber int32
 	// drawIndex is the meter's coordinate in the scenario's draws.
 	drawIndex int
 	syncID    uint16
@@ -36,36 +40,35 @@ type simulatedMeter struct {
 	silentUntil time.Duration
 	faults      []*activeFault
 	readings    []openReading
-	// bindingExpiries is nil without a NAT, and countedMessages without a bandwidth cap.
-	bindingExpiries map[netip.AddrPort]time.Duration
-	countedMessages map[messageKey]bool
+	// countedMessages is nil on a link without a limit.
+	countedMessages []messageKey
 }
+
+type meterInput func(*meter.Meter, meter.Time, *meter.Output) error
 
 func (m *simulatedMeter) bootMeter() {
 	hook := m.neighborhood.hook
 	hook.SyncSlot, hook.FirstInterval = m.syncID, m.shard.fleet.FirstInterval
-	machine, err := meter.New(meter.Config{
+	config := meter.Config{
 		Deployment: m.shard.fleet.Deployment, Route: m.route, Storage: &m.storage,
 		Cache: m.neighborhood.cache, Hook: hook, MaxReadingWh: m.shard.fleet.Scenario.GetMaxReadingWh(),
-	})
+	}
+	if m.collector.CanRelay(int(m.linkNumber)) {
+		config.Topology = radio.Topology{Link: m.collector.Link, Meter: int(m.linkNumber)}
+	}
+	machine, err := meter.New(config)
 	if err != nil {
 		m.shard.fleet.Fail(fmt.Errorf("boot meter %s: %w", m.id, err))
 		return
 	}
 	m.machine = machine
-	m.stepMachine((*meter.Meter).Tick)
+	m.tickMachine()
 }
 
-func (m *simulatedMeter) receiveDatagram(source netip.AddrPort, datagram []byte) {
-	if m.isReachableFrom(source) {
-		m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
-			return machine.Receive(now, datagram, output)
-		})
-	}
-}
+func (m *simulatedMeter) tickMachine() { m.stepMachine((*meter.Meter).Tick) }
 
 // stepMachine gives the state machine one input, and carries out its output.
-func (m *simulatedMeter) stepMachine(input func(*meter.Meter, meter.Time, *meter.Output) error) {
+func (m *simulatedMeter) stepMachine(input meterInput) {
 	if m.machine == nil {
 		return
 	}
@@ -78,10 +81,10 @@ func (m *simulatedMeter) stepMachine(input func(*meter.Meter, meter.Time, *meter
 	}
 	if due, ok := m.machine.NextWakeup(); ok && due < m.wakeup {
 		m.wakeup = due
-		s.events.pushEvent(due, func() {
+		s.events.Push(due, func() {
 			if m.wakeup == due {
-				m.wakeup = never
-				m.stepMachine((*meter.Meter).Tick)
+				m.wakeup = events.Never
+				m.tickMachine()
 			}
 		})
 	}
@@ -92,27 +95,6 @@ func (m *simulatedMeter) stepMachine(input func(*meter.Meter, meter.Time, *meter
 		for _, datagram := range s.output.Datagrams {
 			m.sendDatagram(datagram)
 		}
-	}
-}
-
-func (m *simulatedMeter) sendDatagram(datagram meter.Datagram) {
-	if index := m.findReading(datagram.Interval); datagram.IsReport && index >= 0 &&
-		m.readings[index].firstSentMs == 0 {
-		m.readings[index].firstSentMs = time.Now().UnixMilli()
-	}
-	s, sendTime := m.shard, m.shard.fleet.readClock()
-	data, copyCount := m.applyTransmitFaults(datagram)
-	deliver := func() {
-		s.socket.Send(datagram.Address, data)
-		m.refreshBinding(datagram.Address, sendTime)
-		if datagram.IsReport && s.fleet.isNodeReachable(datagram.Node) {
-			for _, fault := range m.faults {
-				fault.awaitsDelivery = false
-			}
-		}
-	}
-	for range copyCount {
-		m.transmitUnicast(&s.outbound, data, s.fleet.isNodeReachable(datagram.Node), deliver)
 	}
 }
 

@@ -1,18 +1,25 @@
 package fleet
 
+// This file carries datagrams between the meters and their shard's socket, over package radio.
+
 import (
+	"fmt"
 	"net/netip"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/sim/radio"
+	"fogsum.example/fogsum/meter"
 )
 
-// GetMulticastPort returns the UDP port of this host that stands for the multicast group of a mesh.
-func (f *Fleet) GetMulticastPort(meshNumber uint32) uint16 {
-	return f.shards[int(meshNumber)%len(f.shards)].getPort()
-}
+// advanceRadio runs the links up to the present. Each of their events has its exact time, so a
+// shard that lags delays deliveries, and does not change what happens on the air.
+func (s *shard) advanceRadio() { s.radio.RunUntil(s.fleet.readClock()) }
 
-// routeInbound sends a fog node's datagram to the meters that its header names.
+// scheduleNow lets a link's event call a meter, which may itself be sending at that moment.
+func (s *shard) scheduleNow(run func()) { s.events.Push(s.radio.Now(), run) }
+
+// routeInbound sends a fog node's datagram to the meter that its header names.
 func (s *shard) routeInbound(source netip.AddrPort, datagram []byte) {
 	header, _, err := wire.Split(datagram)
 	n := s.fleet.neighborhoods[header.Neighborhood]
@@ -20,77 +27,89 @@ func (s *shard) routeInbound(source netip.AddrPort, datagram []byte) {
 		return
 	}
 	slots := (*n.slots.Load())[header.Epoch]
-	switch {
-	case header.Slot == wire.MulticastSlot && s.fleet.Scenario.Radio.MulticastCost > 0:
-		s.transmitMulticast(n, source, datagram)
-	case int(header.Slot) < len(slots) && slots[header.Slot].shard == s:
-		m := slots[header.Slot]
-		m.transmitUnicast(&s.events, datagram, m.isReachableFrom(source), func() {
-			m.receiveDatagram(source, datagram)
+	if int(header.Slot) >= len(slots) || slots[header.Slot].shard != s || slots[header.Slot].linkNumber < 0 {
+		return
+	}
+	m := slots[header.Slot]
+	m.transmitDatagram(datagram, func(arrive func()) radio.Transmission {
+		return m.collector.SendDown(int(m.linkNumber), source, len(datagram), arrive)
+	}, func() bool {
+		return m.scheduleInput(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
+			return machine.Receive(now, datagram, output)
 		})
-	}
-}
-
-// transmitUnicast sends a datagram to or from m. hasReceiver is false if its
-// destination is known to be down, which affects only how its airtime is classified.
-func (m *simulatedMeter) transmitUnicast(queue *eventQueue, datagram []byte, hasReceiver bool, deliver func()) {
-	s, channel := m.shard, m.neighborhood.mesh
-	class := s.countTraffic(datagram)
-	sent, ok := channel.reserveAirtime(s.fleet.readClock(), len(datagram), 1)
-	if !ok {
-		return
-	}
-	isDelivered := s.propagateDatagram(queue, sent.endTime, deliver) && hasReceiver
-	if sent.airtime > 0 {
-		m.accountAirtime(class, datagram, sent.airtime, isDelivered)
-	}
-}
-
-// transmitMulticast charges the mesh once. Each meter then loses and delays its copy independently.
-func (s *shard) transmitMulticast(n *neighborhood, source netip.AddrPort, datagram []byte) {
-	class := s.countTraffic(datagram)
-	sent, ok := n.mesh.reserveAirtime(s.fleet.readClock(), len(datagram), s.fleet.Scenario.Radio.MulticastCost)
-	if !ok {
-		return
-	}
-	if sent.airtime > 0 {
-		n.mesh.addCarriedAirtime(class, sent.airtime, 0)
-	}
-	enqueueForMeters((*n.slots.Load())[0], func(m *simulatedMeter) {
-		m.shard.propagateDatagram(&m.shard.events, sent.endTime, func() { m.receiveDatagram(source, datagram) })
 	})
 }
 
-// propagateDatagram adds deliver to queue zero, one or two times, due the radio's
-// delay after sendTime. It returns false if the datagram is lost.
-func (s *shard) propagateDatagram(queue *eventQueue, sendTime time.Duration, deliver func()) bool {
-	radio := &s.fleet.Scenario.Radio
-	if s.random.Float64() < radio.Loss {
+// scheduleInput returns false if m is dark.
+func (m *simulatedMeter) scheduleInput(input meterInput) bool {
+	if m.isDark() {
 		return false
 	}
-	copyCount := 1
-	if s.random.Float64() < radio.Duplicate {
-		copyCount = 2
-	}
-	for range copyCount {
-		queue.pushEvent(sendTime+radio.Delay+time.Duration(s.random.Int64N(int64(radio.Jitter)+1)), deliver)
-	}
+	m.shard.scheduleNow(func() { m.stepMachine(input) })
 	return true
 }
 
-// refreshBinding records a datagram that has passed the radio, and so has reached the NAT.
-func (m *simulatedMeter) refreshBinding(destination netip.AddrPort, sendTime time.Duration) {
-	timeout := m.shard.fleet.Scenario.Radio.NATTimeout
-	if timeout == 0 {
-		return
+func (m *simulatedMeter) sendDatagram(datagram meter.Datagram) {
+	if index := m.findReading(datagram.Interval); datagram.IsReport && index >= 0 &&
+		m.readings[index].firstSentMs == 0 {
+		m.readings[index].firstSentMs = time.Now().UnixMilli()
 	}
-	if m.bindingExpiries == nil {
-		m.bindingExpiries = map[netip.AddrPort]time.Duration{}
+	data, copyCount := m.applyTransmitFaults(datagram)
+	for range copyCount {
+		if datagram.IsLinkLocal {
+			m.sendToNeighbor(datagram.Address, data)
+		} else {
+			m.sendToFog(datagram, data)
+		}
 	}
-	m.bindingExpiries[destination] = max(m.bindingExpiries[destination], sendTime+timeout)
 }
 
-func (m *simulatedMeter) isReachableFrom(source netip.AddrPort) bool {
-	f := m.shard.fleet
-	return !m.isDark() && (f.Scenario.Radio.NATTimeout == 0 || f.readClock() < m.bindingExpiries[source])
+func (m *simulatedMeter) sendToFog(datagram meter.Datagram, data []byte) {
+	s := m.shard
+	m.transmitDatagram(data, func(arrive func()) radio.Transmission {
+		return m.collector.SendUp(int(m.linkNumber), datagram.Address, len(data), arrive)
+	}, func() bool {
+		s.socket.Send(datagram.Address, data)
+		if !s.fleet.isNodeReachable(datagram.Node) {
+			return false
+		}
+		if datagram.IsReport {
+			m.startDelayedFaults()
+		}
+		return true
+	})
+}
+
+func (m *simulatedMeter) sendToNeighbor(address netip.AddrPort, data []byte) {
+	number, ok := m.collector.FindNeighbor(address)
+	if !ok {
+		m.shard.fleet.Fail(fmt.Errorf("meter %s sends a link-local datagram to the unknown %s", m.id, address))
+		return
+	}
+	neighbor, source := m.collector.meters[number], radio.GetNeighborAddress(int(m.linkNumber))
+	m.transmitDatagram(data, func(arrive func()) radio.Transmission {
+		return m.collector.SendToNeighbor(int(m.linkNumber), number, len(data), arrive)
+	}, func() bool {
+		return neighbor.scheduleInput(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
+			return machine.ReceiveFrom(now, source, data, output)
+		})
+	})
+}
+
+// transmitDatagram sends a datagram to or from m with send, and counts it. deliver is called
+// for each copy that arrives, and returns false if the receiver is down.
+func (m *simulatedMeter) transmitDatagram(
+	datagram []byte, send func(arrive func()) radio.Transmission, deliver func() bool,
+) {
+	m.shard.advanceRadio()
+	class := m.shard.countTraffic(datagram)
+	var sent radio.Transmission
+	sent = send(func() {
+		if deliver() && sent.Airtime > 0 {
+			m.countDelivery(class, datagram, sent.Airtime)
+		}
+	})
+	if sent.Airtime > 0 {
+		m.collector.airtime.addTransmission(class, sent)
+	}
 }

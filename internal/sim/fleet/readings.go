@@ -28,12 +28,13 @@ func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Durati
 	wh, ok := f.Scenario.DrawReading(m.drawIndex, scenarioInterval)
 	if !ok {
 		m.silentUntil = localCloseTime + timing.Interval
-		m.shard.events.pushEvent(m.silentUntil, m.markReadingsAvailable)
+		m.applyDarkState()
+		m.shard.events.Push(m.silentUntil, m.applyDarkState)
 		return
 	}
 	m.readings = append(m.readings, openReading{interval: interval, wh: wh})
 	arrival := localCloseTime + f.Scenario.DrawArrival(m.drawIndex, scenarioInterval)
-	m.shard.events.pushEvent(arrival, func() {
+	m.shard.events.Push(arrival, func() {
 		m.shard.usage.SimulatorLagMaxMs = max(m.shard.usage.SimulatorLagMaxMs, (f.readClock() - arrival).Milliseconds())
 		if index := m.findReading(interval); index >= 0 {
 			m.readings[index].hasArrived = true
@@ -83,23 +84,15 @@ func (m *simulatedMeter) finishReading(index int, isAcked bool) {
 // CountUnansweredReadings counts the readings of live meters that have no final ack,
 // although isSettled holds for their total. Call it before Close.
 func (f *Fleet) CountUnansweredReadings(isSettled func(neighborhoodID string, interval uint32) bool) (total int) {
-	counts := make(chan int, len(f.shards))
-	for _, s := range f.shards {
-		s.enqueueCommand(func() {
-			count := 0
-			for _, m := range s.meters {
-				for _, reading := range m.readings {
-					if reading.hasArrived && m.machine != nil && !m.isDark() &&
-						isSettled(m.neighborhood.ID, reading.interval) {
-						count++
-					}
+	f.visitShards(func(s *shard) {
+		for _, m := range s.meters {
+			for _, reading := range m.readings {
+				if reading.hasArrived && m.machine != nil && !m.isDark() &&
+					isSettled(m.neighborhood.ID, reading.interval) {
+					total++
 				}
 			}
-			counts <- count
-		})
-	}
-	for range f.shards {
-		total += <-counts
-	}
+		}
+	})
 	return total
 }

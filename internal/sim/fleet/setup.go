@@ -8,7 +8,7 @@ package fleet
 import (
 	"time"
 
-	"fogsum.example/fogsum/meter"
+	"fogsum.example/fogsum/internal/sim/events"
 )
 
 const (
@@ -26,11 +26,12 @@ type setupQueue struct {
 	isStartScheduled bool
 	hasSetupTurn     bool
 	// keySetups holds the queued key agreements. Their due times only order them.
-	keySetups eventQueue
+	keySetups events.Queue
 }
 
 func (s *shard) queueStart(m *simulatedMeter, isHolder bool) {
 	s.meters = append(s.meters, m)
+	m.collector.attachMeter(m)
 	if isHolder {
 		s.unstartedHolders = append(s.unstartedHolders, m)
 	} else {
@@ -78,14 +79,14 @@ func (s *shard) scheduleStart() {
 	}
 	s.isStartScheduled = true
 	if !s.acquireSetupTurn() {
-		s.events.pushEvent(s.fleet.readClock()+setupTurnRetryDelay, func() {
+		s.events.Push(s.fleet.readClock()+setupTurnRetryDelay, func() {
 			s.isStartScheduled = false
 			s.scheduleStart()
 		})
 		return
 	}
 	scheduleTime := s.fleet.readClock()
-	s.events.pushEvent(scheduleTime+startPeriod, func() {
+	s.events.Push(scheduleTime+startPeriod, func() {
 		// A restored meter is set up at once, and does not count.
 		limit := s.settingUpCount + int((s.fleet.readClock()-scheduleTime)/startPeriod)
 		for s.settingUpCount < limit && s.canStart() {
@@ -121,24 +122,24 @@ func (n *neighborhood) acquireKeySetup(syncID uint16, isHolder bool) bool {
 	}
 	s, order := m.shard, time.Duration(n.Number)
 	if isHolder {
-		order += never / 2
+		order += events.Never / 2
 	}
-	if s.keySetups.getNextDue() == never {
-		s.events.pushEvent(s.fleet.readClock(), s.runNextKeySetup)
+	if s.keySetups.GetNextDue() == events.Never {
+		s.events.Push(s.fleet.readClock(), s.runNextKeySetup)
 	}
 	m.keySetup = keySetupQueued
-	s.keySetups.pushEvent(order, func() {
+	s.keySetups.Push(order, func() {
 		m.keySetup = keySetupGranted
-		m.stepMachine((*meter.Meter).Tick)
+		m.tickMachine()
 		m.keySetup = keySetupIdle
 	})
 	return false
 }
 
 func (s *shard) runNextKeySetup() {
-	s.keySetups.popEvent()()
-	if s.keySetups.getNextDue() != never {
-		s.events.pushEvent(s.fleet.readClock(), s.runNextKeySetup)
+	s.keySetups.Pop()()
+	if s.keySetups.GetNextDue() != events.Never {
+		s.events.Push(s.fleet.readClock(), s.runNextKeySetup)
 	}
 }
 

@@ -3,12 +3,12 @@ package fleet
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
 
 	"fogsum.example/fogsum/internal/platform/udp"
+	"fogsum.example/fogsum/internal/sim/events"
 	"fogsum.example/fogsum/internal/sim/loopback"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/meter"
@@ -30,23 +30,24 @@ type shard struct {
 	notified chan struct{}
 
 	meters   []*simulatedMeter
-	events   eventQueue
-	random   *rand.Rand
+	events   events.Queue
 	output   meter.Output
 	finished []record.Reading
 	usage    record.Usage
 
-	// outbound delivers the meters' datagrams. In events, each would wait until every
-	// meter with earlier input had computed, though real meters compute in parallel.
-	outbound eventQueue
+	// radio runs the links. In events, a datagram would wait until every meter with
+	// earlier input had computed, though real meters compute in parallel.
+	radio      events.Loop
+	collectors []*collector
+	// rateFactor is the part of the links' rate that radio_degraded faults leave.
+	rateFactor float64
 
 	setupQueue
 }
 
 func newShard(f *Fleet) (*shard, error) {
 	socket, err := f.openShardSocket(len(f.shards))
-	random := rand.New(rand.NewPCG(uint64(f.Scenario.Seed), uint64(f.Neighborhoods[0].FirstMeter+len(f.shards))))
-	return &shard{fleet: f, socket: socket, notified: make(chan struct{}, 1), random: random}, err
+	return &shard{fleet: f, socket: socket, notified: make(chan struct{}, 1), rateFactor: 1}, err
 }
 
 func (f *Fleet) openShardSocket(index int) (*udp.Socket, error) {
@@ -99,16 +100,15 @@ func (s *shard) runLoop(ctx context.Context) {
 		receivedCount, drained := s.socket.Receive(func(source netip.AddrPort, datagram []byte) {
 			s.routeInbound(source, bytes.Clone(datagram))
 		})
+		s.advanceRadio()
 		sliceEnd := s.fleet.readClock() + timeSlice
-		for now := s.fleet.readClock(); s.events.getNextDue() <= now && now < sliceEnd; now = s.fleet.readClock() {
-			s.events.popEvent()()
+		for now := s.fleet.readClock(); s.events.GetNextDue() <= now && now < sliceEnd; now = s.fleet.readClock() {
+			s.events.Pop()()
 		}
-		for now := s.fleet.readClock(); s.outbound.getNextDue() <= now; {
-			s.outbound.popEvent()()
-		}
+		s.advanceRadio()
 		s.socket.Flush()
 		<-s.fleet.computingShards
-		if delay := min(s.events.getNextDue(), s.outbound.getNextDue()) - s.fleet.readClock(); delay > 0 && drained {
+		if delay := min(s.events.GetNextDue(), s.radio.GetNextDue()) - s.fleet.readClock(); delay > 0 && drained {
 			var readable <-chan struct{}
 			if receivedCount > 0 || delay <= 4*s.fleet.timerResolution {
 				delay = s.fleet.timerResolution
@@ -146,7 +146,7 @@ func (s *shard) scheduleInterval(interval int) {
 		return
 	}
 	closeTime := s.fleet.getCloseTime(interval)
-	s.events.pushEvent(closeTime-s.fleet.Scenario.ClockSkew, func() {
+	s.events.Push(closeTime-s.fleet.Scenario.ClockSkew, func() {
 		for _, m := range s.meters {
 			m.takeReading(interval, closeTime)
 		}

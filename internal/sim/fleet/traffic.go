@@ -1,13 +1,21 @@
 package fleet
 
+// This file counts the bytes and the airtime of the meter link.
+
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/sim/multihop"
+	"fogsum.example/fogsum/internal/sim/radio"
 	"fogsum.example/fogsum/internal/sim/record"
 )
+
+// maxCountedMessages bounds the deliveries that each meter remembers in order to recognize repeats.
+const maxCountedMessages = 1024
 
 // messageKey is equal for all copies and retries of one message to or from a meter.
 type messageKey struct {
@@ -17,65 +25,96 @@ type messageKey struct {
 	position uint32
 }
 
+// airtimeCounter is the use of one link.
+type airtimeCounter struct {
+	refused time.Duration
+	carried map[record.TrafficClass]time.Duration
+	// minSetup counts each datagram that the first key setup needs once.
+	minSetup time.Duration
+}
+
+func countsOnlyFirstDeliveries(class record.TrafficClass) bool {
+	return class == record.ClassFirstDeliveries || class == record.ClassShareExchanges
+}
+
+// addTransmission counts a report or a share message as a repeat, until countDelivery finds that it is none.
+func (a *airtimeCounter) addTransmission(class record.TrafficClass, sent radio.Transmission) {
+	if sent.IsRefused {
+		a.refused += sent.Airtime
+	} else if countsOnlyFirstDeliveries(class) {
+		a.addCarried(record.ClassRepeats, sent.Airtime)
+	} else {
+		a.addCarried(class, sent.Airtime)
+	}
+}
+
+func (a *airtimeCounter) addCarried(class record.TrafficClass, airtime time.Duration) {
+	if a.carried == nil {
+		a.carried = map[record.TrafficClass]time.Duration{}
+	}
+	a.carried[class] += airtime
+}
+
+func (a *airtimeCounter) buildRecord(hops multihop.Stats) record.Airtime {
+	result := record.Airtime{OfferedS: a.refused.Seconds(), DroppedS: a.refused.Seconds(), Hops: hops}
+	for class, airtime := range a.carried {
+		if airtime > 0 {
+			result.OfferedS += airtime.Seconds()
+			result.AddCarried(class, airtime.Seconds())
+		}
+	}
+	return result
+}
+
 // countTraffic adds a valid datagram to the byte counts, and returns the class that
 // it has unless it is a repeat.
 func (s *shard) countTraffic(datagram []byte) record.TrafficClass {
 	header, body, _ := wire.Split(datagram)
-	size := int64(len(datagram))
-	byteCount, class := &s.usage.SetupBytes, record.ClassSetup
+	byteCount, class := &s.usage.ReportBytes, record.ClassRequests
 	switch header.Type {
 	case wire.TypeReport:
-		byteCount, class = &s.usage.ReportBytes, record.ClassFirstDeliveries
-	case wire.TypeReportRequest, wire.TypeNoReport:
-		byteCount, class = &s.usage.ReportBytes, record.ClassRequests
+		class = record.ClassFirstDeliveries
 	case wire.TypeAck:
-		if ack, _ := wire.ParseAck(body); header.Slot == wire.MulticastSlot || ack.Status != wire.StatusOffsetsStored {
-			byteCount, class = &s.usage.ReportBytes, record.ClassAcks
+		class = record.ClassAcks
+		if ack, _ := wire.ParseAck(body); ack.Status == wire.StatusOffsetsStored {
+			byteCount, class = &s.usage.SetupBytes, record.ClassSetup
 		}
 	case wire.TypeShareRequest, wire.TypeShareResponse:
 		byteCount, class = &s.usage.RecoveryBytes, record.ClassShareExchanges
-	case wire.TypePoll:
-		byteCount, class = &s.usage.RecoveryBytes, record.ClassRequests
-	case wire.TypeProbe, wire.TypeProbeReply:
-		byteCount, class = &s.usage.RecoveryBytes, record.ClassRequests
-		s.usage.ProbeBytes += size
+	case wire.TypePoll, wire.TypeDiagnosisRequest, wire.TypeDiagnosisResponse:
+		byteCount = &s.usage.RecoveryBytes
+	case wire.TypeOffsets, wire.TypeSyncRequest, wire.TypeSyncReply:
+		byteCount, class = &s.usage.SetupBytes, record.ClassSetup
 	default:
 	}
-	*byteCount += size
+	*byteCount += int64(len(datagram))
 	return class
 }
 
-// accountAirtime classifies a unicast datagram that a capped mesh has carried. A report
-// or share message is a repeat unless it is the first copy to be delivered.
-func (m *simulatedMeter) accountAirtime(
-	class record.TrafficClass, datagram []byte, airtime time.Duration, isDelivered bool,
-) {
+// countDelivery is called for a datagram to or from m that has reached a running receiver over a limited link.
+func (m *simulatedMeter) countDelivery(class record.TrafficClass, datagram []byte, airtime time.Duration) {
 	header, body, _ := wire.Split(datagram)
-	channel, key := m.neighborhood.mesh, messageKey{datagramType: header.Type}
-	var minSetupAirtime time.Duration
+	c, key := m.collector, messageKey{datagramType: header.Type}
 	switch {
-	case class == record.ClassFirstDeliveries || class == record.ClassShareExchanges:
-		if key.position = binary.BigEndian.Uint32(body); !isDelivered || !m.addCountedMessage(key) {
-			class = record.ClassRepeats
+	case countsOnlyFirstDeliveries(class):
+		if key.position = binary.BigEndian.Uint32(body); m.addCountedMessage(key) {
+			c.airtime.addCarried(record.ClassRepeats, -airtime)
+			c.airtime.addCarried(class, airtime)
 		}
 	case class != record.ClassSetup || header.Type == wire.TypeSyncRequest:
 	case header.Type == wire.TypeSyncReply:
 		if key.section, key.position = body[0], binary.BigEndian.Uint32(body[3:]); m.addCountedMessage(key) {
-			minSetupAirtime = channel.computeNominalAirtime(len(datagram)) +
-				channel.computeNominalAirtime(wire.Overhead+rostersync.RequestSize)
+			c.airtime.minSetup += airtime + c.ComputeAirtime(wire.Overhead+rostersync.RequestSize)
 		}
 	case m.addCountedMessage(key):
-		minSetupAirtime = channel.computeNominalAirtime(len(datagram))
+		c.airtime.minSetup += airtime
 	}
-	channel.addCarriedAirtime(class, airtime, minSetupAirtime)
 }
 
 // addCountedMessage returns false if key has been added before.
 func (m *simulatedMeter) addCountedMessage(key messageKey) (isNew bool) {
-	if m.countedMessages == nil {
-		m.countedMessages = map[messageKey]bool{}
+	if isNew = !slices.Contains(m.countedMessages, key); isNew {
+		m.countedMessages = append(m.countedMessages[max(len(m.countedMessages)-maxCountedMessages, 0):], key)
 	}
-	isNew = !m.countedMessages[key]
-	m.countedMessages[key] = true
 	return isNew
 }

@@ -3,6 +3,7 @@ package multihop
 // This file is the physical layer: airtime, frequency hopping, carrier sense and collisions.
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -57,7 +58,7 @@ func newMedium(bitsPerSecond int, broadcastPhase time.Duration) medium {
 
 // SetRateFactor makes the radios send at a fraction of their nominal rate.
 func (m *Mesh) SetRateFactor(factor float64) {
-	m.bitsPerSecond = max(int(factor*float64(m.config.BitsPerSecond)), 1)
+	m.bitsPerSecond = max(int(math.Round(factor*float64(m.config.BitsPerSecond))), 1)
 }
 
 func (m *medium) computeAirtime(byteCount int) time.Duration {

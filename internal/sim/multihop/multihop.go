@@ -7,6 +7,8 @@
 package multihop
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -33,15 +35,20 @@ type Config struct {
 	IsInterleaved bool
 	// HasFixedRepair replaces the repair times of a real stack by 20 to 60 s.
 	HasFixedRepair bool
+	// Radius is that of the disc of meters around the root. 0 selects the usual density.
+	Radius float64
 	// OnParentChange is optional.
 	OnParentChange func(meter int)
 }
 
-// Stats counts events since the start.
+// Stats counts events. The caller may reset it.
 type Stats struct {
-	AttemptCount, CollisionCount int
+	AttemptCount   int `json:"attempts"`
+	CollisionCount int `json:"collisions"`
 	// A datagram is dropped by a full queue or for its age, after its last attempt, or before a dark node.
-	QueueDropCount, RetryDropCount, DarkDropCount int
+	QueueDropCount int `json:"queue_drops"`
+	RetryDropCount int `json:"retry_drops"`
+	DarkDropCount  int `json:"dark_drops"`
 }
 
 // Add adds the counts of other.
@@ -78,6 +85,7 @@ type node struct {
 // New builds a mesh. All of its behavior is a function of config, seed and the calls to it.
 func New(config Config, clock events.Clock, seed uint64) *Mesh {
 	m := &Mesh{config: config, clock: clock, random: rand.New(rand.NewPCG(seed, 1))}
+	m.config.Radius = cmp.Or(config.Radius, referenceRadius*math.Sqrt(float64(config.MeterCount)/referenceMeterCount))
 	m.medium = newMedium(config.BitsPerSecond, m.drawDuration(0, broadcastInterval))
 	for m.placeNodes(); !m.buildTree(); {
 		m.placeNodes()

@@ -11,7 +11,7 @@ import (
 const (
 	// rootRange is longer than a meter's, because the root's antenna is on a pole.
 	rootRange = 1.5
-	// A disc of referenceRadius holds referenceMeterCount meters. Every mesh has that density.
+	// A disc of referenceRadius holds referenceMeterCount meters.
 	referenceRadius, referenceMeterCount = 5.5, 2000
 	// referenceFrameSize is the size of the frames by which nodes rate a link.
 	referenceFrameSize = 200
@@ -77,7 +77,7 @@ func (m *Mesh) placeNodes() {
 // drawNode returns the next node, at a uniform position in its quadrant of the disc.
 func (m *Mesh) drawNode() *node {
 	number, meterCount := len(m.nodes), m.config.MeterCount
-	radius := referenceRadius * math.Sqrt(float64(meterCount)/referenceMeterCount) * math.Sqrt(m.random.Float64())
+	radius := m.config.Radius * math.Sqrt(m.random.Float64())
 	quadrant := quadrantCount * (number - 1) / meterCount
 	if m.config.IsInterleaved {
 		quadrant = m.random.IntN(quadrantCount)

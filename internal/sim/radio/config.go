@@ -44,6 +44,11 @@ type Multihop struct {
 	Interleaved      bool    `yaml:"interleaved"`
 	// Repair is RepairMeasured if it is empty.
 	Repair string `yaml:"repair"`
+	// Speedup divides every time of the model, for a run with shortened intervals. 0 selects 1.
+	Speedup int `yaml:"speedup"`
+	// Radius, unless 0, replaces the size of the area, in ranges of a link. By default a
+	// collector with under 150 meters has only one hop.
+	Radius float64 `yaml:"-"`
 }
 
 // HasSharedMedium reports whether the meters of a link compete for airtime.

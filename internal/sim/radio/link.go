@@ -19,13 +19,14 @@ import (
 type Link struct {
 	// OnParentChange is optional, and is called only for a meter that can relay.
 	OnParentChange func(meter int)
+	// Channel may be replaced by that of another link, on which the rest of the same mesh runs.
+	Channel *Channel
 
 	config     Config
 	clock      events.Clock
 	random     *rand.Rand
 	isLimited  bool
 	rateFactor float64
-	channel    Channel
 	// hops is nil without Config.Multihop.
 	hops        *multihop.Mesh
 	meterCount  int
@@ -51,14 +52,15 @@ type Transmission struct {
 func NewLink(config Config, meterCount int, clock events.Clock, seed uint64) *Link {
 	l := &Link{
 		config: config, clock: clock, random: rand.New(rand.NewPCG(seed, 2)), rateFactor: 1,
-		isNonRelay: map[int]bool{}, natBindings: map[int][]natBinding{},
+		Channel: &Channel{}, isNonRelay: map[int]bool{}, natBindings: map[int][]natBinding{},
 	}
 	if settings := config.Multihop; settings != nil {
 		l.config = Config{NATTimeout: config.NATTimeout, Multihop: settings}
 		l.hops = multihop.New(multihop.Config{
 			MeterCount: meterCount, BitsPerSecond: 1000 * settings.PHYKbps, IsInterleaved: settings.Interleaved,
-			HasFixedRepair: settings.Repair == RepairFixed, OnParentChange: l.notifyParentChange,
-		}, clock, seed)
+			HasFixedRepair: settings.Repair == RepairFixed, Radius: settings.Radius,
+			OnParentChange: l.notifyParentChange,
+		}, fastClock{clock, max(settings.Speedup, 1)}, seed)
 	}
 	for range meterCount {
 		l.registerMeter()
@@ -150,7 +152,7 @@ func (l *Link) SendUp(meter int, server netip.AddrPort, size int, deliver func()
 		return l.sendOnChannel(size, deliver)
 	}
 	l.hops.SendUp(meter+1, size, deliver)
-	return Transmission{Airtime: l.hops.ComputeHopAirtime(size, true)}
+	return Transmission{Airtime: l.computeHopAirtime(size, true)}
 }
 
 // SendDown is SendUp in the other direction. A datagram that the NAT drops still takes airtime.
@@ -158,7 +160,7 @@ func (l *Link) SendDown(meter int, server netip.AddrPort, size int, deliver func
 	if l.config.NATTimeout > 0 {
 		forward := deliver
 		deliver = func() {
-			if l.IsReachable(meter, server) {
+			if l.isReachable(meter, server) {
 				forward()
 			}
 		}
@@ -167,7 +169,7 @@ func (l *Link) SendDown(meter int, server netip.AddrPort, size int, deliver func
 		return l.sendOnChannel(size, deliver)
 	}
 	l.hops.SendDown(meter+1, size, deliver)
-	return Transmission{Airtime: l.hops.ComputeHopAirtime(size, true)}
+	return Transmission{Airtime: l.computeHopAirtime(size, true)}
 }
 
 // SendToNeighbor sends a link-local datagram. A neighbor that cannot relay discards it.
@@ -179,7 +181,11 @@ func (l *Link) SendToNeighbor(meter, neighbor, size int, deliver func()) Transmi
 		return l.sendOnChannel(size, deliver)
 	}
 	l.hops.SendToNeighbor(meter+1, neighbor+1, size, deliver)
-	return Transmission{Airtime: l.hops.ComputeHopAirtime(size, false)}
+	return Transmission{Airtime: l.computeHopAirtime(size, false)}
+}
+
+func (l *Link) computeHopAirtime(size int, isRouted bool) time.Duration {
+	return l.hops.ComputeHopAirtime(size, isRouted) / time.Duration(max(l.config.Multihop.Speedup, 1))
 }
 
 func (l *Link) usesHops() bool { return l.hops != nil && l.isLimited }
@@ -188,11 +194,11 @@ func (l *Link) usesHops() bool { return l.hops != nil && l.isLimited }
 func (l *Link) ComputeAirtime(size int) time.Duration {
 	switch {
 	case l.hops != nil:
-		return l.hops.ComputeHopAirtime(size, true)
+		return l.computeHopAirtime(size, true)
 	case l.config.BandwidthKbps == 0:
 		return 0
 	}
-	return ComputeAirtime(size+l.config.FrameOverheadBytes, 1000*l.config.BandwidthKbps*l.rateFactor)
+	return computeAirtime(size+l.config.FrameOverheadBytes, 1000*l.config.BandwidthKbps*l.rateFactor)
 }
 
 func (l *Link) sendOnChannel(size int, deliver func()) (sent Transmission) {
@@ -200,7 +206,7 @@ func (l *Link) sendOnChannel(size int, deliver func()) (sent Transmission) {
 	if l.isLimited && c.BandwidthKbps > 0 {
 		sent.Airtime = l.ComputeAirtime(size)
 		var ok bool
-		if endTime, ok = l.channel.ReserveAirtime(endTime, sent.Airtime, cmp.Or(c.Queue, DefaultQueue)); !ok {
+		if endTime, ok = l.Channel.reserveAirtime(endTime, sent.Airtime, cmp.Or(c.Queue, DefaultQueue)); !ok {
 			sent.IsRefused = true
 			return sent
 		}
@@ -218,8 +224,8 @@ func (l *Link) sendOnChannel(size int, deliver func()) (sent Transmission) {
 	return sent
 }
 
-// IsReachable reports whether the NAT, if there is one, passes datagrams from server to a meter.
-func (l *Link) IsReachable(meter int, server netip.AddrPort) bool {
+// isReachable reports whether the NAT, if there is one, passes datagrams from server to a meter.
+func (l *Link) isReachable(meter int, server netip.AddrPort) bool {
 	return l.config.NATTimeout == 0 || slices.ContainsFunc(l.natBindings[meter], func(binding natBinding) bool {
 		return binding.server == server && l.clock.Now() < binding.expiry
 	})

@@ -1,5 +1,7 @@
 package record
 
+import "fogsum.example/fogsum/internal/sim/multihop"
+
 // TrafficClass names a use of a mesh's airtime.
 type TrafficClass string
 
@@ -11,7 +13,7 @@ const (
 	ClassShareExchanges TrafficClass = "share_exchanges"
 	// ClassRepeats is every other copy of those messages, lost ones included.
 	ClassRepeats TrafficClass = "repeats"
-	// ClassRequests is report requests, no_report replies, polls and probes.
+	// ClassRequests is report requests, polls and diagnosis.
 	ClassRequests TrafficClass = "requests"
 	// ClassAcks is acks and receipts.
 	ClassAcks TrafficClass = "acks"
@@ -25,6 +27,8 @@ type Airtime struct {
 	// DroppedS is what full queues refused.
 	DroppedS float64                  `json:"dropped_s"`
 	CarriedS map[TrafficClass]float64 `json:"carried_s"`
+	// Hops is for multi-hop meshes, where the airtime of a datagram is that of one attempt on one hop.
+	Hops multihop.Stats `json:"hops,omitzero"`
 }
 
 // AddCarried adds seconds to CarriedS[class].
@@ -39,6 +43,7 @@ func (a *Airtime) AddCarried(class TrafficClass, seconds float64) {
 func (a *Airtime) Merge(other Airtime) {
 	a.OfferedS += other.OfferedS
 	a.DroppedS += other.DroppedS
+	a.Hops.Add(other.Hops)
 	for class, seconds := range other.CarriedS {
 		a.AddCarried(class, seconds)
 	}

@@ -4,12 +4,14 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
 
 	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/sim/radio"
 )
 
 // Scenario is the content of a scenario file, which docs/simulator.md describes.
@@ -55,24 +57,13 @@ type Arrivals struct {
 	DropoutFraction   float64       `yaml:"dropout_fraction"`
 }
 
-// Radio applies to each datagram on the meter link, in each direction.
+// Radio is the meter link of every mesh.
 type Radio struct {
-	Loss      float64       `yaml:"loss"`
-	Duplicate float64       `yaml:"duplicate"`
-	Delay     time.Duration `yaml:"delay"`
-	// Jitter is the upper bound of a uniform addition to Delay.
-	Jitter time.Duration `yaml:"jitter"`
-	// BandwidthKbps caps each mesh, both ways together; 0 is unlimited. It applies
-	// to the first key setup only with CapSetup.
-	BandwidthKbps float64 `yaml:"bandwidth_kbps"`
-	CapSetup      bool    `yaml:"cap_setup"`
-	// FrameOverheadBytes is added to each UDP payload when its airtime is charged.
-	FrameOverheadBytes int `yaml:"frame_overhead_bytes"`
-	// MulticastCost is the airtime of a datagram to a whole neighborhood, as a
-	// multiple of a unicast one's. With 0, the mesh has no multicast.
+	radio.Config `yaml:",inline"`
+	// CapSetup applies the bandwidth, or the multi-hop mesh, also to the first key setup.
+	CapSetup bool `yaml:"cap_setup"`
+	// MulticastCost has no effect, because the protocol uses no multicast.
 	MulticastCost float64 `yaml:"multicast_cost"`
-	// NATTimeout, unless 0, is how long an address can reach a meter that has sent to it.
-	NATTimeout time.Duration `yaml:"nat_timeout"`
 }
 
 // Backhaul is the link between any fog node and any other fog or center node.
@@ -151,7 +142,7 @@ func (s *Scenario) Prepare() (err error) {
 		return err
 	}
 	s.placeNeighborhoods()
-	if err := s.validateReadingsFile(); err != nil {
+	if err := errors.Join(s.validateCollectorSizes(), s.validateReadingsFile()); err != nil {
 		return err
 	}
 	if err := s.validateFaults(); err != nil {

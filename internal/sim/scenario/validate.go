@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/sim/radio"
 )
 
 // Limits of a scenario.
@@ -24,6 +25,10 @@ const (
 	maxBandwidthKbps     = 4_000_000
 	maxFrameOverhead     = 1000
 	maxMulticastCost     = 1000
+	maxPHYKbps           = 10_000
+	maxCollectors        = 256
+	maxCollectorSize     = 10_000
+	maxSpeedup           = 100
 	maxRepeat            = 10_000
 	maxDuration          = 24 * time.Hour
 	maxFaultDuration     = 365 * maxDuration
@@ -113,10 +118,42 @@ func (r *Radio) validate() error {
 		checkRange("radio.delay", r.Delay, 0, maxDuration),
 		checkRange("radio.jitter", r.Jitter, 0, maxDuration),
 		checkRange("radio.bandwidth_kbps", cmp.Or(r.BandwidthKbps, 1), 1, maxBandwidthKbps),
-		checkCondition(!r.CapSetup || r.BandwidthKbps > 0, "radio.cap_setup requires radio.bandwidth_kbps"),
+		checkCondition(!r.CapSetup || r.HasSharedMedium(),
+			"radio.cap_setup requires radio.bandwidth_kbps or radio.multihop"),
+		checkRange("radio.queue", r.Queue, 0, maxDuration),
+		checkCondition(r.Queue == 0 || r.HasSharedMedium(), "radio.queue requires radio.bandwidth_kbps"),
+		validateMultihop(r.Multihop),
 		checkRange("radio.frame_overhead_bytes", r.FrameOverheadBytes, 0, maxFrameOverhead),
 		checkRange("radio.multicast_cost", cmp.Or(r.MulticastCost, 1), 1, maxMulticastCost),
 		checkRange("radio.nat_timeout", r.NATTimeout, 0, maxDuration))
+}
+
+func validateMultihop(m *radio.Multihop) error {
+	if m == nil {
+		return nil
+	}
+	return errors.Join(
+		checkRange("radio.multihop.phy_kbps", m.PHYKbps, 1, maxPHYKbps),
+		checkRange("radio.multihop.collectors", cmp.Or(m.Collectors, 1), 1, maxCollectors),
+		checkRange("radio.multihop.non_relay_fraction", m.NonRelayFraction, 0, 1),
+		checkCondition(m.Relays || m.NonRelayFraction == 0, "radio.multihop.non_relay_fraction requires relays"),
+		checkChoice("radio.multihop.repair", cmp.Or(m.Repair, radio.RepairMeasured),
+			radio.RepairMeasured, radio.RepairFixed),
+		checkRange("radio.multihop.speedup", cmp.Or(m.Speedup, 1), 1, maxSpeedup))
+}
+
+// validateCollectorSizes bounds the time to build a tree, which is quadratic.
+func (s *Scenario) validateCollectorSizes() error {
+	meterCounts := make([]int, s.FogNodes)
+	for _, n := range s.layout {
+		meterCounts[n.Fog[0]] += n.MeterCount
+	}
+	largest := slices.Max(s.Radio.DivideMeters(slices.Max(meterCounts)))
+	if s.Radio.Multihop != nil && largest > maxCollectorSize {
+		return fmt.Errorf("a collector has %d meters, expected at most %d: raise radio.multihop.collectors",
+			largest, maxCollectorSize)
+	}
+	return nil
 }
 
 func (s *Scenario) validateNeighborhoods() error {
@@ -261,8 +298,8 @@ func (s *Scenario) validateActionParameters(fault *Fault) error {
 				s.validateNodeSet("peers.", *fault.Peers))
 		}
 	case RadioDegraded:
-		if fault.Fraction == nil || s.Radio.BandwidthKbps == 0 {
-			return errors.New("fraction and radio.bandwidth_kbps are required")
+		if fault.Fraction == nil || !s.Radio.HasSharedMedium() {
+			return errors.New("fraction and either radio.multihop or radio.bandwidth_kbps are required")
 		}
 		return checkRange("fraction", *fault.Fraction, 0, 0.999)
 	case DiskSlow:

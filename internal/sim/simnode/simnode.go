@@ -34,6 +34,8 @@ type Parameters struct {
 	ProfilePrefix string
 	// BackhaulRoundTrip delays the connections of a fog node.
 	BackhaulRoundTrip time.Duration
+	// HasCollectors makes a fog node see each socket of a meter host in a prefix of its own.
+	HasCollectors bool
 }
 
 // Conditions is each later value on the control stream, and replaces the last.
@@ -75,7 +77,7 @@ func (e *environment) newHost(system host.Host) host.Host {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return e.dialLink(ctx, system, address)
 		},
-		FS: e.wrapDisk(system.FS),
+		FS: e.wrapDisk(system.FS), MapAddress: system.MapAddress,
 		DropDatagram: func(outbound bool) bool {
 			blockage := e.current.Load().MeterLink
 			return outbound && blockage.Send || !outbound && blockage.Receive
@@ -98,6 +100,9 @@ func Run(ctx context.Context, control io.Reader, logger *slog.Logger) error {
 			return fmt.Errorf("map the backhaul counter: %w", err)
 		}
 		system.Dial = backhaul{parameters.BackhaulRoundTrip, byteCount}.wrapDial(system.Dial)
+	}
+	if parameters.HasCollectors {
+		system.MapAddress = mapCollectorAddress
 	}
 	var e environment
 	readConditions := func() error {

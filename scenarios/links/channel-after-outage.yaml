@@ -1,4 +1,4 @@
-# The backlog of three intervals must drain over a 50 kbit/s mesh without delaying the next one.
+# The backlog of three intervals must drain over a 50 kbit/s channel without delaying the next one.
 # Ten times as fast as real time.
 seed: 9048
 neighborhoods: [{count: 4, meters: 500}]

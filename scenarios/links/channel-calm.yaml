@@ -1,4 +1,4 @@
-# Without a fault, a lossy 50 kbit/s mesh must not cost a total its live meters. Five times as fast as real time.
+# Without a fault, a lossy 50 kbit/s channel must not cost a total its live meters. Five times as fast as real time.
 seed: 9047
 neighborhoods: [{count: 4, meters: 500}]
 fog_nodes: 3

@@ -1,4 +1,4 @@
-# scale/mesh-storm.yaml, five times as fast.
+# scale/single-channel.yaml, five times as fast.
 seed: 31
 neighborhoods: [{count: 4, meters: 500}]
 fog_nodes: 3
@@ -7,7 +7,7 @@ intervals: 2
 timing: {interval: 60s, cutoff: 9s, deadline: 24s}
 arrivals: {burst: 400ms}
 clock_skew: 400ms
-radio: {loss: 0.05, delay: 60ms, jitter: 120ms, bandwidth_kbps: 300, frame_overhead_bytes: 160, multicast_cost: 10}
+radio: {loss: 0.05, delay: 60ms, jitter: 120ms, bandwidth_kbps: 500, frame_overhead_bytes: 160}
 faults:
   - {interval: 1, at: -600ms, action: meters_dark, fraction: 0.08}
   - {interval: 1, at: 4s, action: kill, fog: [0]}

@@ -1,4 +1,4 @@
-# A new epoch's key setup shares a lossy 50 kbit/s mesh with the reports, and must not delay a total.
+# A new epoch's key setup shares a lossy 50 kbit/s channel with the reports, and must not delay a total.
 # Thirty times as fast as real time.
 seed: 9027
 neighborhoods: [{count: 4, meters: 500}]

@@ -1,0 +1,16 @@
+# Five border routers serve 400 meters each, none of which relays. After a calm interval,
+# 8% go dark, which also cuts off their descendants, and the leader crashes.
+seed: 35
+neighborhoods: [{count: 4, meters: 500}]
+fog_nodes: 3
+placement_skew: 100 # one mesh, with fog node 0 as its primary
+intervals: 2
+timing: {interval: 300s, cutoff: 70s, deadline: 120s}
+arrivals: {burst: 30s}
+clock_skew: 1s
+radio:
+  multihop: {phy_kbps: 150, collectors: 5, interleaved: true}
+faults:
+  - {action: meters_dark, fraction: 0.08, interval: 1, at: -3s}
+  - {action: kill, fog: [0], interval: 1, at: 20s}
+expect: {published: 8, on_time_fraction: 1, min_live_included_fraction: 0.995}
