@@ -165,6 +165,8 @@ type Finding struct {
 	Meters []string `json:"meters,omitempty"`
 	// KindCount is the number of findings of this kind, including unlisted ones.
 	KindCount int `json:"kind_count"`
+	// KindMeterCount is the number of meters that all those findings name.
+	KindMeterCount int `json:"kind_meter_count"`
 }
 
 // FogNode is the center's record of a fog node.

@@ -141,6 +141,7 @@ func runService(
 	group.Go(func() error { return runPeriodically(groupCtx, keyEvictionPeriod, n.evictKeys) })
 	group.Go(func() error { return runPeriodically(groupCtx, cutoffPreparationPeriod, n.prepareForCutoff) })
 	group.Go(func() error { return runPeriodically(groupCtx, expiryPeriod, n.expireIntervals) })
+	group.Go(func() error { return runPeriodically(groupCtx, rosterIndexPeriod, n.indexRosters) })
 	group.Go(func() error { return n.pollClocks(groupCtx, h) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

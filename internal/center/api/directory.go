@@ -34,22 +34,16 @@ func (s *server) serveInfo(c *call) error {
 
 func (s *server) serveNeighborhoods(c *call) error {
 	openInterval := s.getOpenInterval()
-	getOptionalStart := func(interval uint32) time.Time {
-		if interval == 0 {
-			return time.Time{}
-		}
-		return s.timing.StartTime(interval)
-	}
 	return sendList(c, s.Store.ListNeighborhoods(), func(neighborhood Neighborhood) *client.Neighborhood {
 		current := neighborhood.Sites.FindSite(openInterval)
 		row := &client.Neighborhood{
 			ID: neighborhood.ID, Name: current.Name, Feeder: current.Feeder, Substation: current.Substation,
-			FirstIntervalStart: getOptionalStart(neighborhood.FirstInterval),
-			LastIntervalEnd:    getOptionalStart(neighborhood.ClosingInterval),
+			FirstIntervalStart: s.getOptionalStart(neighborhood.FirstInterval),
+			LastIntervalEnd:    s.getOptionalStart(neighborhood.ClosingInterval),
 		}
 		for _, entry := range neighborhood.Sites {
 			row.Sites = append(row.Sites, client.Site{
-				Start: getOptionalStart(entry.FirstInterval),
+				Start: s.getOptionalStart(entry.FirstInterval),
 				Name:  entry.Name, Feeder: entry.Feeder, Substation: entry.Substation,
 			})
 		}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -58,15 +59,23 @@ func (s *server) serveFindings(c *call) error {
 	if err := c.lease.acquireWorker(c.ctx); err != nil {
 		return err
 	}
-	status, err := s.Store.GetStatus(maxFindingsPerKind)
+	status, err := s.Store.GetStatus(math.MaxUint32)
 	if err != nil {
 		return err
 	}
-	return sendList(c, status.Findings, func(finding *rpc.Finding) *client.Finding {
+	var listed []*rpc.Finding
+	findingCounts, meterCounts := map[string]int{}, map[string]int{}
+	for _, finding := range status.Findings {
+		meterCounts[finding.Kind] += len(finding.MeterIds)
+		if findingCounts[finding.Kind]++; findingCounts[finding.Kind] <= maxFindingsPerKind {
+			listed = append(listed, finding)
+		}
+	}
+	return sendList(c, listed, func(finding *rpc.Finding) *client.Finding {
 		row := &client.Finding{
 			Kind: finding.Kind, Subject: cmp.Or(finding.NeighborhoodId, finding.Subject),
 			Detail: finding.Detail, Remedy: finding.Remedy,
-			KindCount: int(status.FindingCounts[finding.Kind]),
+			KindCount: findingCounts[finding.Kind], KindMeterCount: meterCounts[finding.Kind],
 		}
 		if slices.Contains(c.token.Scopes, ScopeMeters) {
 			row.Meters = finding.MeterIds

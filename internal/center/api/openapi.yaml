@@ -175,6 +175,58 @@ paths:
                   rows: {type: array, items: {$ref: "#/components/schemas/Finding"}}
                   next_cursor: {$ref: "#/components/schemas/NextCursor"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/thresholds:
+    get:
+      operationId: listThresholds
+      summary: The cutoff, deadline and privacy floor of every neighborhood
+      description: Needs the scope `totals`.
+      parameters:
+        - name: from
+          in: query
+          description: The limits cover at least the intervals from this time on. The default is the latest closed interval.
+          schema: {type: string, format: date-time}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, next_cursor]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/Thresholds"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/collectors:
+    get:
+      operationId: listCollectors
+      summary: The measured rate of every collector, and how close its totals came to the deadline
+      description: Needs the scope `health`. A collector without a recent measurement is absent.
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, next_cursor]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/Collector"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/meter:
+    get:
+      operationId: findMeter
+      summary: One meter's state, enrollments and recent totals
+      description: Needs the scope `meters`. The status is 404 if the meter has never been enrolled.
+      parameters:
+        - {name: id, in: query, required: true, description: The exact ID., schema: {type: string}}
+      responses:
+        "200":
+          description: The meter.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Meter"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/info:
     get:
       operationId: getInfo
@@ -359,7 +411,7 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
     Finding:
       type: object
-      required: [kind, subject, detail, remedy, kind_count]
+      required: [kind, subject, detail, remedy, kind_count, kind_meter_count]
       properties:
         kind: {type: string}
         subject: {type: string, description: "A neighborhood's ID, or the name of a node or substation."}
@@ -367,6 +419,70 @@ components:
         remedy: {type: string}
         meters: {type: array, items: {type: string}, description: Only with the scope meters.}
         kind_count: {type: integer, description: "The number of findings of this kind, including unlisted ones."}
+        kind_meter_count: {type: integer, description: The number of meters that all those findings name.}
+    Thresholds:
+      type: object
+      required: [neighborhood, cutoff_ms, deadline_ms, limits]
+      properties:
+        neighborhood: {type: string}
+        cutoff_ms: {type: number, description: The current one of the neighborhood's mesh.}
+        deadline_ms: {type: number, description: The current one of the neighborhood's mesh.}
+        limits: {type: array, items: {$ref: "#/components/schemas/Limits"}, description: In order of time. Each applies until the next.}
+    Limits:
+      type: object
+      description: A total needs min_included meters, and may lack at most max_missing_permille thousandths of the enrolled ones.
+      required: [start, min_included, max_missing_permille]
+      properties:
+        start: {type: string, format: date-time}
+        min_included: {type: integer}
+        max_missing_permille: {type: integer}
+    Collector:
+      type: object
+      required: [mesh, prefix, state, interval_start, meter_count, reports_per_second, round_trip_ms, interval_count, late_count, completion_ms, deadline_ms]
+      properties:
+        mesh: {type: string}
+        prefix: {type: string, description: "The source prefix of its meters, or nat."}
+        state: {type: string, enum: [on_time, close, late], description: close begins at 80% of the deadline.}
+        interval_start: {type: string, format: date-time, description: "The latest measured interval, which the next three fields describe."}
+        meter_count: {type: integer}
+        reports_per_second: {type: number, description: Zero if unknown.}
+        round_trip_ms: {type: integer}
+        interval_count: {type: integer, description: The number of recent intervals that the next two fields cover.}
+        late_count: {type: integer, description: The number of them that missed the deadline.}
+        completion_ms: {type: integer, description: The longest time from a close to the last total. A lower bound if a total was still missing.}
+        deadline_ms: {type: integer, description: That of the mesh.}
+    Meter:
+      type: object
+      required: [id, state, remedy, neighborhood, missed_count, enrollments, recent_totals]
+      properties:
+        id: {type: string}
+        state: {type: string, x-extensible-enum: [scheduled, enrolled, reporting, silent, quarantined, retired]}
+        remedy: {type: string, description: Empty unless the meter needs attention.}
+        neighborhood: {type: string, description: "The current one, or else the last or the first."}
+        last_report_start: {type: string, format: date-time, description: The start of the last interval that counts its report. Absent if there is none.}
+        missed_count: {type: integer, description: The number of later totals that lack its report.}
+        enrollments: {type: array, items: {$ref: "#/components/schemas/Enrollment"}, description: "Past, current and scheduled."}
+        recent_totals: {type: array, items: {$ref: "#/components/schemas/MeterTotal"}, description: "The last 96 closed intervals of its enrollments, in order of time."}
+    Enrollment:
+      type: object
+      required: [neighborhood, start]
+      properties:
+        neighborhood: {type: string}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time, description: Absent if no end is scheduled.}
+    MeterTotal:
+      type: object
+      required: [neighborhood, interval_start, status, reason, final, participation]
+      properties:
+        neighborhood: {type: string}
+        interval_start: {type: string, format: date-time}
+        status: {type: string, enum: [published, withheld, pending]}
+        reason: {$ref: "#/components/schemas/Reason"}
+        final: {type: boolean}
+        participation:
+          type: string
+          enum: [included, reported, missing, unknown]
+          description: included means that the published total contains its reading, and reported that it reported for a total that is not published.
     FogNode:
       type: object
       required: [node, name, failure_domain, state, neighborhoods, member_count, leader_count, version]

@@ -67,8 +67,11 @@ var endpoints = []endpoint{
 	{"/v1/info", "", nil, (*server).serveInfo},
 	{"/v1/neighborhoods", ScopeTotals, nil, (*server).serveNeighborhoods},
 	{"/v1/fog-nodes", ScopeHealth, nil, (*server).serveFogNodes},
+	{"/v1/collectors", ScopeHealth, nil, (*server).serveCollectors},
 	{"/v1/findings", ScopeHealth, nil, (*server).serveFindings},
 	{"/v1/overdue", ScopeTotals, nil, (*server).serveOverdue},
+	{"/v1/thresholds", ScopeTotals, []string{"from"}, (*server).serveThresholds},
+	{"/v1/meter", ScopeMeters, []string{"id"}, (*server).serveMeter},
 	{"/v1/totals", ScopeTotals, append([]string{"included"}, rangeParameters...), (*server).serveTotals},
 	{
 		"/v1/rollups", ScopeTotals, append([]string{"period", "group_by", "missing"}, rangeParameters...),

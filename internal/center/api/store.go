@@ -4,7 +4,9 @@ import (
 	"context"
 
 	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -61,6 +63,13 @@ type Store interface {
 	GetStatus(findingLimit uint32) (*rpc.GetStatusResponse, error)
 	// GetRemedy returns what an operator can do about reason, or "".
 	GetRemedy(reason outcome.Reason) string
+	// ListCollectors returns the collectors that have a recent measurement, by mesh.
+	ListCollectors() []*rpc.CollectorStatus
+	// FindMeter returns the state and history of a meter, or nil if it was never enrolled.
+	FindMeter(ctx context.Context, meterID string) (*rpc.FindMeterResponse, error)
+	// ReadThresholds returns the current timing of a neighborhood's mesh, and the limits
+	// of its rosters for at least the intervals from firstInterval on.
+	ReadThresholds(neighborhood, firstInterval uint32) (deployment.Timing, []roster.DatedLimits, error)
 }
 
 // Neighborhood is an entry of the directory.

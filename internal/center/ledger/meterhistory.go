@@ -1,10 +1,8 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -20,33 +18,40 @@ type Membership struct {
 	From, Until uint32
 }
 
-// ReadMemberships returns every membership of a meter, in order of time. It reads all
-// stored rosters and parses only those that contain meterID, so the ledger needs no
-// index of its 2.4 million meters. See journal/grid-changes.md.
-func ReadMemberships(ctx context.Context, reader keyvalue.Reader, meterID string) ([]Membership, error) {
+// ReadMemberships returns every membership of a meter, in order of time.
+func (i *RosterIndex) ReadMemberships(
+	ctx context.Context, reader keyvalue.Reader, state *State, meterID string,
+) (memberships []Membership, err error) {
+	hash := hashMeterID(meterID)
+	for number, group := range state.Groups() {
+		summary, err := i.loadSummary(reader, group)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if containsSorted(summary.meterHashes, hash) {
+			found, err := readGroupMemberships(reader, number, meterID)
+			if err != nil {
+				return nil, err
+			}
+			memberships = append(memberships, found...)
+		}
+	}
+	slices.SortFunc(memberships, func(a, b Membership) int { return cmp.Compare(a.From, b.From) })
+	return memberships, nil
+}
+
+func readGroupMemberships(reader keyvalue.Reader, neighborhood uint32, meterID string) ([]Membership, error) {
 	var memberships []Membership
-	err := scanRange(reader, makeKey(prefixRoster), makeKey(prefixRoster+1), func(key, value []byte) error {
-		neighborhood := binary.BigEndian.Uint32(key[1:])
-		isLaterEpoch := len(memberships) > 0 && memberships[len(memberships)-1].Roster.Neighborhood == neighborhood
-		if !isLaterEpoch && !bytes.Contains(value, []byte(meterID)) {
-			return ctx.Err()
-		}
-		r, err := roster.Parse(slices.Clone(value))
-		if err != nil {
-			return err
-		}
+	err := scanRosters(reader, neighborhood, func(r *roster.Roster) {
 		for index, earlier := range memberships {
-			if earlier.Roster.Neighborhood == neighborhood {
-				memberships[index].Until = min(earlier.Until, r.FirstInterval)
+			memberships[index].Until = min(earlier.Until, r.FirstInterval)
+		}
+		for slot, member := range r.Members {
+			if member.ID == meterID {
+				until := cmp.Or(member.Until, math.MaxUint32)
+				memberships = append(memberships, Membership{r, slot, member.From, until})
 			}
 		}
-		if slot := slices.IndexFunc(r.Members, func(m roster.Member) bool { return m.ID == meterID }); slot >= 0 {
-			member := r.Members[slot]
-			memberships = append(memberships, Membership{r, slot, member.From, cmp.Or(member.Until, math.MaxUint32)})
-		}
-		return nil
 	})
-	memberships = slices.DeleteFunc(memberships, func(m Membership) bool { return m.From >= m.Until })
-	slices.SortFunc(memberships, func(a, b Membership) int { return cmp.Compare(a.From, b.From) })
-	return memberships, err
+	return slices.DeleteFunc(memberships, func(m Membership) bool { return m.From >= m.Until }), err
 }

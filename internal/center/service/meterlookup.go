@@ -2,23 +2,36 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// reportSearchStep is the number of intervals that one read of a backward search covers.
-const reportSearchStep = 96
+// recentTotalCount is the length of FindMeterResponse.RecentTotals: one day by default.
+const recentTotalCount = 96
 
-// FindMeter returns the history of a meter.
+// The values of rpc.MeterTotal.Participation.
+const (
+	participationIncluded = "included"
+	participationReported = "reported"
+	participationMissing  = "missing"
+	participationUnknown  = "unknown"
+)
+
+// FindMeter returns the state and the history of a meter. The error is a
+// *ledger.Rejection if the meter has never been enrolled.
 func (s *Service) FindMeter(
-	ctx context.Context, reader keyvalue.Reader, meterID string,
+	ctx context.Context, reader keyvalue.Reader, meterID string, now time.Time,
 ) (*rpc.FindMeterResponse, error) {
-	memberships, err := ledger.ReadMemberships(ctx, reader, meterID)
+	state := s.ledger.GetState()
+	memberships, err := s.rosters.ReadMemberships(ctx, reader, state, meterID)
 	if err != nil {
 		return nil, err
 	}
@@ -26,12 +39,32 @@ func (s *Service) FindMeter(
 		return nil, ledger.Rejectf("meter %.128q has never been enrolled; check its ID, or add it with "+
 			"fogsum roster change", meterID)
 	}
-	response := &rpc.FindMeterResponse{Enrollments: mergeMemberships(memberships)}
-	for _, membership := range slices.Backward(memberships) {
-		membership.Until = min(membership.Until, s.ledger.GetState().Metadata.LatestInterval+1)
-		if err := searchLastReport(reader, membership, response); err != nil || response.LastReportedInterval != 0 {
-			return response, err
+	openInterval := max(s.config.Deployment.Timing.IntervalAt(now), state.Metadata.LatestInterval+1)
+	response, current := &rpc.FindMeterResponse{Enrollments: mergeMemberships(memberships)}, memberships[0]
+	for _, m := range memberships {
+		if m.From <= openInterval {
+			current = m
 		}
+	}
+	response.NeighborhoodId = current.Roster.NeighborhoodID
+	if err := s.searchTotals(ctx, reader, memberships, openInterval, now, response); err != nil {
+		return nil, err
+	}
+	quarantine := s.findCurrentDiagnosis(state.GetGroup(current.Roster.Neighborhood), now).
+		describeQuarantine(response.NeighborhoodId)
+	switch {
+	case openInterval < current.From:
+		response.State = "scheduled"
+	case current.Until <= openInterval:
+		response.State = "retired"
+	case slices.Contains(quarantine.GetMeterIds(), meterID):
+		response.State, response.Remedy = "quarantined", quarantine.Remedy
+	case response.MissedCount > 0:
+		response.State, response.Remedy = "silent", findingRemedies["silent_meters"]
+	case response.LastReportedInterval == 0:
+		response.State = "enrolled"
+	default:
+		response.State = "reporting"
 	}
 	return response, nil
 }
@@ -53,25 +86,59 @@ func mergeMemberships(memberships []ledger.Membership) (enrollments []*rpc.Enrol
 	return enrollments
 }
 
-// searchLastReport counts the outcomes of m in MissedCount, from the last backwards,
-// until one has the meter's report.
-func searchLastReport(reader keyvalue.Reader, m ledger.Membership, response *rpc.FindMeterResponse) error {
-	for to := m.Until; to > m.From; {
-		from := to - min(to-m.From, reportSearchStep)
-		var records []*ledger.Record
-		if err := ledger.ScanRecords(reader, []uint32{m.Roster.Neighborhood}, from, to, func(record *ledger.Record) {
-			records = append(records, record)
-		}); err != nil {
-			return err
-		}
-		for _, record := range slices.Backward(records) {
-			if record.Slots.Contains(m.Slot) || slices.Contains(record.IncludedIDs, m.Roster.Members[m.Slot].ID) {
-				response.LastReportedInterval = record.Interval
+// searchTotals reads the meter's intervals below openInterval backwards, until response
+// has its RecentTotals, LastReportedInterval and MissedCount.
+func (s *Service) searchTotals(
+	ctx context.Context, reader keyvalue.Reader, memberships []ledger.Membership, openInterval uint32, now time.Time,
+	response *rpc.FindMeterResponse,
+) error {
+	for _, m := range slices.Backward(memberships) {
+		for end := min(m.Until, openInterval); end > m.From; end-- {
+			if len(response.RecentTotals) == recentTotalCount && response.LastReportedInterval != 0 {
 				return nil
 			}
-			response.MissedCount++
+			total, err := s.readMeterTotal(reader, m, end-1, now)
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			if len(response.RecentTotals) < recentTotalCount {
+				response.RecentTotals = slices.Insert(response.RecentTotals, 0, total)
+			}
+			switch {
+			case response.LastReportedInterval != 0 || total.Participation == participationUnknown:
+			case total.Participation == participationMissing:
+				response.MissedCount++
+			default:
+				response.LastReportedInterval = total.Interval
+			}
 		}
-		to = from
 	}
 	return nil
+}
+
+func (s *Service) readMeterTotal(
+	reader keyvalue.Reader, m ledger.Membership, interval uint32, now time.Time,
+) (*rpc.MeterTotal, error) {
+	record, err := s.ReadTotal(reader, m.Roster.Neighborhood, interval, now)
+	if err != nil {
+		return nil, err
+	}
+	if record == nil {
+		record = &ledger.Record{}
+		record.Reason, _ = s.DescribePending(m.Roster.Neighborhood, interval, now)
+	}
+	total := &rpc.MeterTotal{
+		NeighborhoodId: m.Roster.NeighborhoodID, Interval: interval, Status: record.Status.String(),
+		Reason: record.Reason.String(), Final: record.IsFinal(), Participation: participationUnknown,
+	}
+	switch hasReport := record.Slots.Contains(m.Slot) ||
+		slices.Contains(record.IncludedIDs, m.Roster.Members[m.Slot].ID); {
+	case hasReport && record.Status == outcome.Published:
+		total.Participation = participationIncluded
+	case hasReport:
+		total.Participation = participationReported
+	case hasReportedSlots(record) || len(record.IncludedIDs) > 0:
+		total.Participation = participationMissing
+	}
+	return total, nil
 }

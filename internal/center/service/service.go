@@ -48,6 +48,7 @@ type Service struct {
 	keys         keyCache
 	measurements measurementStore
 	moves        moveIndex
+	rosters      ledger.RosterIndex
 }
 
 // ProposeFunc commits a command and returns its result once it is applied locally.

@@ -69,7 +69,7 @@ func (c *Client) DescribeRosters(ctx context.Context, name string) (*Description
 		}
 	}
 	r := rosters[len(rosters)-1]
-	return &Description{tableName: "meters", table: table, fields: []field{
+	return &Description{fields: []field{
 		{"version", r.Version},
 		{"epoch", r.Epoch},
 		{"scheme", r.Scheme.String()},
@@ -78,6 +78,7 @@ func (c *Client) DescribeRosters(ctx context.Context, name string) (*Description
 		{"holders", r.CommitteeSize},
 		{"threshold", r.Threshold},
 		{"closing", r.IsClosing()},
+		{"meters", table},
 	}}, nil
 }
 

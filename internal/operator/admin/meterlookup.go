@@ -4,14 +4,16 @@ import (
 	"context"
 	"encoding/hex"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
-// DescribeMeter returns a meter's state, neighborhood, last report and enrollments.
+// DescribeMeter returns a meter's state, neighborhood, enrollments and recent totals.
 func (c *Client) DescribeMeter(ctx context.Context, meterID string) (*Description, error) {
-	history, err := callUnary(ctx, c, rpcgrpc.AdminClient.FindMeter, &rpc.FindMeterRequest{MeterId: meterID})
+	meter, err := callUnary(ctx, c, rpcgrpc.AdminClient.FindMeter, &rpc.FindMeterRequest{MeterId: meterID})
 	if err != nil {
 		return nil, err
 	}
@@ -19,42 +21,46 @@ func (c *Client) DescribeMeter(ctx context.Context, meterID string) (*Descriptio
 	if err != nil {
 		return nil, err
 	}
-	table := &Table{columns: []string{"neighborhood", "from", "until", "public_key"}}
-	current, openInterval := history.Enrollments[0], c.getOpenInterval()
-	for _, e := range history.Enrollments {
-		table.addRow(e.NeighborhoodId, c.makeIntervalCell(e.From), c.makeIntervalCell(e.Until),
-			hex.EncodeToString(e.Key))
-		if e.From <= openInterval {
-			current = e
-		}
-	}
-	status, err := topology.FindNeighborhood(current.NeighborhoodId)
+	status, err := topology.FindNeighborhood(meter.NeighborhoodId)
 	if err != nil {
 		return nil, err
 	}
-	s := site.BuildHistory(status.SiteChanges).FindSite(openInterval)
-	return &Description{tableName: "enrollments", table: table, fields: []field{
+	enrollments := &Table{columns: []string{"neighborhood", "from", "until", "public_key"}}
+	for _, e := range meter.Enrollments {
+		enrollments.addRow(e.NeighborhoodId, c.makeIntervalCell(e.From), c.makeIntervalCell(e.Until),
+			hex.EncodeToString(e.Key))
+	}
+	s := site.BuildHistory(status.SiteChanges).FindSite(c.getOpenInterval())
+	return &Description{fields: []field{
 		{"meter", meterID},
-		{"state", classifyMeter(history, current, openInterval)},
-		{"neighborhood", current.NeighborhoodId},
+		{"state", meter.State},
+		{"remedy", meter.Remedy},
+		{"neighborhood", meter.NeighborhoodId},
 		{"name", s.Name},
 		{"feeder", s.Feeder},
 		{"substation", s.Substation},
-		{"last_report", c.makeIntervalCell(history.LastReportedInterval)},
-		{"missed_since", history.MissedCount},
+		{"last_report", c.makeIntervalCell(meter.LastReportedInterval)},
+		{"missed_since", meter.MissedCount},
+		{"enrollments", enrollments},
+		{"recent_totals", c.tabulateTotals(meter.RecentTotals)},
 	}}, nil
 }
 
-func classifyMeter(history *rpc.FindMeterResponse, current *rpc.EnrollmentPeriod, openInterval uint32) string {
-	switch {
-	case openInterval < current.From:
-		return "scheduled"
-	case current.Until != 0 && current.Until <= openInterval:
-		return "retired"
-	case history.MissedCount > 0:
-		return "silent"
-	case history.LastReportedInterval == 0:
-		return "enrolled"
+// tabulateTotals returns one row for each run of totals that differ only in their interval.
+func (c *Client) tabulateTotals(totals []*rpc.MeterTotal) *Table {
+	table := &Table{
+		columns: []string{"neighborhood", "from", "until", "totals", "participation", "status", "final", "reason"},
 	}
-	return "reporting"
+	for len(totals) > 0 {
+		first, successor := totals[0], proto.CloneOf(totals[0])
+		length := 0
+		for length < len(totals) && proto.Equal(totals[length], successor) {
+			length++
+			successor.Interval++
+		}
+		table.addRow(first.NeighborhoodId, c.makeIntervalCell(first.Interval), c.makeIntervalCell(successor.Interval),
+			length, first.Participation, first.Status, first.Final, first.Reason)
+		totals = totals[length:]
+	}
+	return table
 }

@@ -81,10 +81,11 @@ func (c *Client) DescribeNeighborhood(ctx context.Context, name string) (*Descri
 	for _, s := range site.BuildHistory(status.SiteChanges) {
 		table.addRow(c.makeIntervalCell(s.FirstInterval), s.Name, s.Feeder, s.Substation)
 	}
-	return &Description{tableName: "sites", table: table, fields: []field{
+	return &Description{fields: []field{
 		{"neighborhood", status.Neighborhood.Id},
 		{"meters", status.EnrolledCount},
 		{"closes", c.makeIntervalCell(status.ClosingInterval)},
+		{"sites", table},
 	}}, nil
 }
 

@@ -61,12 +61,8 @@ func newTable(output io.Writer, columns ...string) *tabwriter.Writer {
 	return table
 }
 
-// Description is a list of fields, followed by a table.
-type Description struct {
-	fields    []field
-	tableName string
-	table     *Table
-}
+// Description is a list of fields. The value of each is a cell, or else a *Table.
+type Description struct{ fields []field }
 
 type field struct {
 	name  string
@@ -75,23 +71,27 @@ type field struct {
 
 // MarshalJSON encodes one object.
 func (d *Description) MarshalJSON() ([]byte, error) {
-	object := map[string]any{d.tableName: d.table}
+	object := map[string]any{}
 	for _, f := range d.fields {
 		object[f.name] = f.value
 	}
 	return json.Marshal(object)
 }
 
-// WriteText writes a line for each field that has a value, and then the table.
+// WriteText writes a line for each cell that has a value, and an empty line before each table.
 func (d *Description) WriteText(output io.Writer) error {
 	for _, f := range d.fields {
-		if text := formatCell(f.value); text != "" {
+		if table, isTable := f.value.(*Table); isTable {
+			fmt.Fprintln(output)
+			if err := table.WriteText(output); err != nil {
+				return err
+			}
+		} else if text := formatCell(f.value); text != "" {
 			label := strings.ToUpper(f.name[:1]) + strings.ReplaceAll(f.name[1:], "_", " ")
 			fmt.Fprintf(output, "%-14s %s\n", label+":", text)
 		}
 	}
-	fmt.Fprintln(output)
-	return d.table.WriteText(output)
+	return nil
 }
 
 // makeIntervalCell returns the start of interval, or nil for 0.

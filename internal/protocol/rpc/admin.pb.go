@@ -2604,8 +2604,16 @@ type FindMeterResponse struct {
 	Enrollments []*EnrollmentPeriod `protobuf:"bytes,1,rep,name=enrollments,proto3" json:"enrollments,omitempty"`
 	// The last interval whose outcome counts a report of the meter, or zero.
 	LastReportedInterval uint32 `protobuf:"varint,2,opt,name=last_reported_interval,json=lastReportedInterval,proto3" json:"last_reported_interval,omitempty"`
-	// The number of later outcomes for which the meter was enrolled.
-	MissedCount   uint32 `protobuf:"varint,3,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	// The number of later totals that are known to lack its report.
+	MissedCount uint32 `protobuf:"varint,3,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	// scheduled, enrolled, reporting, silent, quarantined or retired.
+	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// What the operator can do. Empty if nothing is needed.
+	Remedy string `protobuf:"bytes,5,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// The current neighborhood, or else the last or the first.
+	NeighborhoodId string `protobuf:"bytes,6,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
+	// The last closed intervals of the enrollments, in order of time.
+	RecentTotals  []*MeterTotal `protobuf:"bytes,7,rep,name=recent_totals,json=recentTotals,proto3" json:"recent_totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2661,6 +2669,121 @@ func (x *FindMeterResponse) GetMissedCount() uint32 {
 	return 0
 }
 
+func (x *FindMeterResponse) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *FindMeterResponse) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+func (x *FindMeterResponse) GetNeighborhoodId() string {
+	if x != nil {
+		return x.NeighborhoodId
+	}
+	return ""
+}
+
+func (x *FindMeterResponse) GetRecentTotals() []*MeterTotal {
+	if x != nil {
+		return x.RecentTotals
+	}
+	return nil
+}
+
+// MeterTotal is a total for which a meter was enrolled.
+type MeterTotal struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	NeighborhoodId string                 `protobuf:"bytes,1,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
+	Interval       uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	// As in the HTTP API.
+	Status string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Final  bool   `protobuf:"varint,5,opt,name=final,proto3" json:"final,omitempty"`
+	// included, reported (to a total that is not published), missing or unknown.
+	Participation string `protobuf:"bytes,6,opt,name=participation,proto3" json:"participation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeterTotal) Reset() {
+	*x = MeterTotal{}
+	mi := &file_admin_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeterTotal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeterTotal) ProtoMessage() {}
+
+func (x *MeterTotal) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeterTotal.ProtoReflect.Descriptor instead.
+func (*MeterTotal) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *MeterTotal) GetNeighborhoodId() string {
+	if x != nil {
+		return x.NeighborhoodId
+	}
+	return ""
+}
+
+func (x *MeterTotal) GetInterval() uint32 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
+func (x *MeterTotal) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *MeterTotal) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *MeterTotal) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *MeterTotal) GetParticipation() string {
+	if x != nil {
+		return x.Participation
+	}
+	return ""
+}
+
 type EnrollmentPeriod struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	NeighborhoodId string                 `protobuf:"bytes,1,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
@@ -2674,7 +2797,7 @@ type EnrollmentPeriod struct {
 
 func (x *EnrollmentPeriod) Reset() {
 	*x = EnrollmentPeriod{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2809,7 @@ func (x *EnrollmentPeriod) String() string {
 func (*EnrollmentPeriod) ProtoMessage() {}
 
 func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2822,7 @@ func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentPeriod.ProtoReflect.Descriptor instead.
 func (*EnrollmentPeriod) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EnrollmentPeriod) GetNeighborhoodId() string {
@@ -2936,11 +3059,23 @@ const file_admin_proto_rawDesc = "" +
 	"\x05final\x182 \x01(\bR\x05final\x12&\n" +
 	"\x0fsettled_unix_ms\x183 \x01(\x03R\rsettledUnixMs\"-\n" +
 	"\x10FindMeterRequest\x12\x19\n" +
-	"\bmeter_id\x18\x01 \x01(\tR\ameterId\"\xab\x01\n" +
+	"\bmeter_id\x18\x01 \x01(\tR\ameterId\"\xbe\x02\n" +
 	"\x11FindMeterResponse\x12=\n" +
 	"\venrollments\x18\x01 \x03(\v2\x1b.fogsum.v1.EnrollmentPeriodR\venrollments\x124\n" +
 	"\x16last_reported_interval\x18\x02 \x01(\rR\x14lastReportedInterval\x12!\n" +
-	"\fmissed_count\x18\x03 \x01(\rR\vmissedCount\"w\n" +
+	"\fmissed_count\x18\x03 \x01(\rR\vmissedCount\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x16\n" +
+	"\x06remedy\x18\x05 \x01(\tR\x06remedy\x12'\n" +
+	"\x0fneighborhood_id\x18\x06 \x01(\tR\x0eneighborhoodId\x12:\n" +
+	"\rrecent_totals\x18\a \x03(\v2\x15.fogsum.v1.MeterTotalR\frecentTotals\"\xbd\x01\n" +
+	"\n" +
+	"MeterTotal\x12'\n" +
+	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x1a\n" +
+	"\binterval\x18\x02 \x01(\rR\binterval\x12\x16\n" +
+	"\x06status\x18\x03 \x01(\tR\x06status\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\x12$\n" +
+	"\rparticipation\x18\x06 \x01(\tR\rparticipation\"w\n" +
 	"\x10EnrollmentPeriod\x12'\n" +
 	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +
@@ -2959,7 +3094,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_admin_proto_goTypes = []any{
 	(*ApplyRequest)(nil),              // 0: fogsum.v1.ApplyRequest
 	(*SiteChange)(nil),                // 1: fogsum.v1.SiteChange
@@ -3001,43 +3136,45 @@ var file_admin_proto_goTypes = []any{
 	(*ExplainResponse)(nil),           // 37: fogsum.v1.ExplainResponse
 	(*FindMeterRequest)(nil),          // 38: fogsum.v1.FindMeterRequest
 	(*FindMeterResponse)(nil),         // 39: fogsum.v1.FindMeterResponse
-	(*EnrollmentPeriod)(nil),          // 40: fogsum.v1.EnrollmentPeriod
-	nil,                               // 41: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*Mesh)(nil),                      // 42: fogsum.v1.Mesh
-	(*Radio)(nil),                     // 43: fogsum.v1.Radio
-	(*StoreEpochKey)(nil),             // 44: fogsum.v1.StoreEpochKey
-	(*GroupState)(nil),                // 45: fogsum.v1.GroupState
+	(*MeterTotal)(nil),                // 40: fogsum.v1.MeterTotal
+	(*EnrollmentPeriod)(nil),          // 41: fogsum.v1.EnrollmentPeriod
+	nil,                               // 42: fogsum.v1.GetStatusResponse.FindingCountsEntry
+	(*Mesh)(nil),                      // 43: fogsum.v1.Mesh
+	(*Radio)(nil),                     // 44: fogsum.v1.Radio
+	(*StoreEpochKey)(nil),             // 45: fogsum.v1.StoreEpochKey
+	(*GroupState)(nil),                // 46: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	3,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
 	4,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
 	5,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
-	42, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
+	43, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
 	1,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
-	43, // 5: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
+	44, // 5: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
 	8,  // 6: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
 	3,  // 7: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
 	11, // 8: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	42, // 9: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	43, // 9: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
 	12, // 10: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
 	15, // 11: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
 	4,  // 12: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
 	1,  // 13: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
-	44, // 14: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
+	45, // 14: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
 	5,  // 15: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
 	34, // 16: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	41, // 17: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	42, // 17: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
 	35, // 18: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
 	12, // 19: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
-	45, // 20: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	46, // 20: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
 	11, // 21: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
 	35, // 22: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
-	40, // 23: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	41, // 23: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	40, // 24: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3053,7 +3190,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

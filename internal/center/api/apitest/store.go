@@ -11,7 +11,9 @@ import (
 
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -33,6 +35,13 @@ type State struct {
 
 	// OverdueIntervals lists, by neighborhood, the overdue intervals in ascending order.
 	OverdueIntervals map[uint32][]uint32
+
+	Collectors []*rpc.CollectorStatus
+	// Meters maps meter IDs to the results of FindMeter.
+	Meters map[string]*rpc.FindMeterResponse
+	// Timings and LimitChanges replace the defaults, by neighborhood.
+	Timings      map[uint32]deployment.Timing
+	LimitChanges map[uint32][]roster.DatedLimits
 
 	// HasNoQuorum makes Barrier fail.
 	HasNoQuorum bool

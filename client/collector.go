@@ -1,0 +1,23 @@
+package client
+
+import "time"
+
+// Collector is what the leader of a mesh has measured for the meters behind one address prefix.
+type Collector struct {
+	Mesh   string `json:"mesh"`
+	Prefix string `json:"prefix"`
+	// State is on_time, close (to the deadline) or late.
+	State string `json:"state"`
+	// Start is that of the latest measured interval, which the next three fields describe.
+	Start      time.Time `json:"interval_start"`
+	MeterCount int       `json:"meter_count"`
+	// ReportsPerSecond is zero if it is unknown.
+	ReportsPerSecond float32 `json:"reports_per_second"`
+	RoundTripMs      int     `json:"round_trip_ms"`
+	// Of the last IntervalCount intervals, LateCount missed the deadline, and the slowest
+	// took CompletionMs from its close to its last total.
+	IntervalCount int `json:"interval_count"`
+	LateCount     int `json:"late_count"`
+	CompletionMs  int `json:"completion_ms"`
+	DeadlineMs    int `json:"deadline_ms"`
+}

@@ -1,0 +1,50 @@
+package center
+
+import (
+	"context"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+const rosterIndexPeriod = time.Minute
+
+func (s *adminServer) FindMeter(
+	ctx context.Context, request *rpc.FindMeterRequest,
+) (response *rpc.FindMeterResponse, err error) {
+	err = s.serveOperator(ctx, func() (err error) {
+		response, err = s.service.FindMeter(ctx, s.raft.Reader(), request.MeterId, s.now())
+		return err
+	})
+	return response, err
+}
+
+func (s *apiStore) FindMeter(ctx context.Context, meterID string) (*rpc.FindMeterResponse, error) {
+	response, err := s.service.FindMeter(ctx, s.raft.Reader(), meterID, s.now())
+	if ledger.AsRejection(err) != nil {
+		return nil, nil
+	}
+	return response, err
+}
+
+func (s *apiStore) ReadThresholds(neighborhood, firstInterval uint32) (deployment.Timing, []roster.DatedLimits, error) {
+	return s.service.ReadThresholds(s.raft.Reader(), neighborhood, firstInterval)
+}
+
+func (s *apiStore) ListCollectors() []*rpc.CollectorStatus { return s.service.ListCollectors(s.now()) }
+
+// indexRosters keeps the index of the meter lookup current, outside bursts of publication.
+func (n *node) indexRosters(ctx context.Context) {
+	for _, group := range n.getState().Groups() {
+		if n.queryGate.waitUntilOpen(ctx); ctx.Err() != nil {
+			return
+		}
+		if err := n.service.IndexRosters(n.raft.Reader(), group); err != nil {
+			n.logger.Error("roster indexing failed", "neighborhood", group.Id, "error", err)
+			return
+		}
+	}
+}
