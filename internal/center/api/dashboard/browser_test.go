@@ -2,6 +2,7 @@ package dashboard_test
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -14,20 +15,25 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// TestBrowser runs testdata/browser.js in Chromium. To keep its screenshots, set
+// runBrowserScript runs a script in Chromium. To keep its screenshots, set
 // FOGSUM_SCREENSHOT_DIRECTORY to an absolute path.
-func TestBrowser(t *testing.T) {
+func runBrowserScript(t *testing.T, path string, variables ...string) {
+	t.Helper()
 	apitest.RequireProgram(t, "node_modules/.bin/playwright-core")
-	command := exec.CommandContext(t.Context(), apitest.RequireProgram(t, "node"), "testdata/browser.js")
-	command.Env = append(os.Environ(),
+	command := exec.CommandContext(t.Context(), apitest.RequireProgram(t, "node"), path)
+	command.Env = append(append(os.Environ(), variables...),
 		"CHROMIUM="+apitest.RequireProgram(t, "chromium"),
-		"FLEET_URL="+startLoopback(t, apitest.StartCluster(t, 1, generateFleet(4800, 12))),
-		"SMALL_FLEET_URL="+startLoopback(t, apitest.StartCluster(t, 1, generateFleet(48, 4))),
-		"EMPTY_FLEET_URL="+startLoopback(t, apitest.StartCluster(t, 1, apitest.NewState(0, 1, 2_000_000))),
 		"SCREENSHOT_DIRECTORY="+cmp.Or(os.Getenv("FOGSUM_SCREENSHOT_DIRECTORY"), t.TempDir()))
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
+}
+
+func TestBrowser(t *testing.T) {
+	runBrowserScript(t, "testdata/browser.js",
+		"FLEET_URL="+startLoopback(t, apitest.StartCluster(t, 1, generateFleet(4800, 12))),
+		"SMALL_FLEET_URL="+startLoopback(t, apitest.StartCluster(t, 1, generateFleet(48, 4))),
+		"EMPTY_FLEET_URL="+startLoopback(t, apitest.StartCluster(t, 1, apitest.NewState(0, 1, 2_000_000))))
 }
 
 // generateFleet returns a synthetic, unsigned day. In its last 12 intervals a storm
@@ -69,6 +75,7 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 	}
 
 	random := rand.New(rand.NewPCG(1, 2))
+	state.Collectors = generateCollectors(neighborhoodCount, firstInterval+95)
 	stormSize := neighborhoodCount/32 + 4
 	for step := range uint32(96) {
 		hour := math.Mod(19.5+float64(step)/4, 24)
@@ -100,8 +107,35 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 				o.Status, o.Reason = outcome.Published, outcome.ReasonNone
 				o.TotalWh = int64(meterWh * float64(o.ReportedCount) * (1 + random.NormFloat64()/25))
 			}
-			state.Outcomes = append(state.Outcomes, o)
+			if o.Status == outcome.Withheld {
+				o.IsProvisional, o.SettledUnixMs = true, 0
+				state.Provisional = append(state.Provisional, o)
+			} else {
+				state.Outcomes = append(state.Outcomes, o)
+			}
 		}
 	}
 	return state
+}
+
+// generateCollectors returns four collectors for each mesh. The second is late, and the next two are close.
+func generateCollectors(count int, interval uint32) (collectors []*rpc.CollectorStatus) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for index := range count {
+		collector := &rpc.CollectorStatus{
+			Mesh: fmt.Sprint("s", index/4), Prefix: fmt.Sprintf("2001:db8:%x::/64", index+1), MeterCount: 500,
+			Interval: interval, IntervalCount: 4, CompletionMs: 46000 + uint32(4000*random.ExpFloat64()),
+			DeadlineMs: 120000, State: "on_time",
+		}
+		switch index {
+		case 1:
+			collector.CompletionMs, collector.LateCount, collector.State = 134000, 1, "late"
+		case 2, 3:
+			collector.CompletionMs, collector.State = 92000+5000*uint32(index), "close"
+		}
+		collector.ReportsPerSecond = 600000 / float32(collector.CompletionMs)
+		collector.RoundTripMs = collector.CompletionMs / 60
+		collectors = append(collectors, collector)
+	}
+	return collectors
 }

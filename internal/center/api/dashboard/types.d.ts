@@ -12,10 +12,53 @@ interface Site {
 interface Neighborhood extends Site {
   id: string;
   sites: Site[];
+  first_interval_start?: string;
+  last_interval_end?: string;
 }
 
-/** Maps the ID of a neighborhood to its name. */
-type Names = Map<string, string>;
+interface Limits {
+  start: string;
+  min_included: number;
+  max_missing_permille: number;
+}
+
+interface Thresholds {
+  neighborhood: string;
+  cutoff_ms: number;
+  deadline_ms: number;
+  limits: Limits[];
+}
+
+/** Maps the ID of a neighborhood to its entry. */
+type Directory = Map<string, Neighborhood & Thresholds>;
+
+interface Meter {
+  id: string;
+  state: string;
+  remedy: string;
+  neighborhood: string;
+  last_report_start?: string;
+  missed_count: number;
+  enrollments: { neighborhood: string; start: string; end?: string }[];
+  recent_totals: MeterTotal[];
+}
+
+interface MeterTotal extends Pick<Total, "neighborhood" | "interval_start" | "status" | "reason" | "final"> {
+  participation: "included" | "reported" | "missing" | "unknown";
+}
+
+interface Collector {
+  mesh: string;
+  prefix: string;
+  meter_count: number;
+  reports_per_second: number;
+  round_trip_ms: number;
+  completion_ms: number;
+  deadline_ms: number;
+  state: string;
+  interval_count: number;
+  late_count: number;
+}
 
 interface Overdue {
   neighborhood: string;
@@ -31,6 +74,7 @@ interface Finding {
   remedy: string;
   meters?: string[];
   kind_count: number;
+  kind_meter_count: number;
 }
 
 interface Total extends Site {
@@ -43,10 +87,31 @@ interface Total extends Site {
   included_count: number;
   reported_count: number | null;
   enrolled_count: number;
+  final: boolean;
   settled_at?: string;
 }
 
+type TotalState = Total["status"] | "near-limit" | "provisional" | "overdue";
+
+/** A total with what follows from the thresholds of its own neighborhood. */
+interface AssessedTotal extends Total {
+  thresholds: Thresholds;
+  /** Those of the total's interval. */
+  limits: Limits | undefined;
+  state: TotalState;
+  /** The total became final after its deadline, or is past it and not final. */
+  isLate: boolean;
+  /** The highest number of missing meters with which it is published. */
+  permittedCount: number | null;
+  /** Null if the reports were never counted. */
+  dropoutPercent: number | null;
+  /** Null unless it is published. */
+  latencySeconds: number | null;
+}
+
 interface Rollup {
+  neighborhood: string;
+  final: boolean;
   period_start: string;
   period_end: string;
   complete: boolean;
@@ -54,6 +119,7 @@ interface Rollup {
   published_wh: number | null;
   expected_count: number;
   withheld_count: number;
+  provisional_count: number;
   pending_count: number;
   included_count: number;
   enrolled_count: number;

@@ -7,12 +7,12 @@ const REQUEST_TIMEOUT_MS = 20_000;
 const MESSAGE_BY_STATUS = {
   401: "Sign-in failed: the token is unknown, expired or revoked. An operator creates one with fogsum token create.",
   403: "Sign-in failed: the token lacks the scope “totals”. An operator creates one with fogsum token create.",
-  429: "The center is busy with other requests. The page keeps trying.",
-  503: "The center is unavailable: too few of its nodes are running or connected. Run fogsum status. The page keeps trying.",
+  429: "The center is busy with other requests.",
+  503: "The center is unavailable: too few of its nodes are running or connected. Run fogsum status.",
 };
 
 /** A response with a status other than 200. */
-export class RequestError extends Error {
+class RequestError extends Error {
   /** @param {number} status */
   constructor(status) {
     super(MESSAGE_BY_STATUS[status] ?? `The center could not answer (HTTP status ${status}). Its log has the cause.`);
@@ -26,7 +26,24 @@ export class RequestError extends Error {
  */
 export function describeFailure(error) {
   if (error instanceof RequestError) return error.message;
-  return "The center cannot be reached. Check the network connection. The page keeps trying.";
+  return "The center cannot be reached. Check the network connection.";
+}
+
+/**
+ * @param {unknown} error the failure of a request
+ * @returns {error is RequestError}
+ */
+export function isTokenRefusal(error) {
+  return error instanceof RequestError && (error.status === 401 || error.status === 403);
+}
+
+/**
+ * @param {unknown} error the failure of a request, which is thrown again unless its status is 404
+ * @returns {null}
+ */
+export function ignoreNotFound(error) {
+  if (error instanceof RequestError && error.status === 404) return null;
+  throw error;
 }
 
 /** @returns {string} */

@@ -1,52 +1,48 @@
 // The totals that need attention, and the center's other findings.
 
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatCode, formatCount, formatPercent, formatTime } from "./format.js";
+import { formatCode, formatCount, formatPercent, formatQuantity, formatTime } from "./format.js";
 import { createNeighborhoodButton, createNotice } from "./notices.js";
-import { classifyTotal, computeDropoutPercent, DROPOUT_LIMIT_PERCENT, NEAR_LIMIT_PERCENT } from "./totals.js";
+import { STATE_TITLES } from "./totals.js";
 
 /** The states of the selected interval that need attention, most urgent first. */
-const STATE_TITLES = { withheld: "Withheld", "near-limit": "Near the dropout limit", pending: "Pending" };
-const NEAR_LIMIT_EXPLANATION =
-  `Published with ${NEAR_LIMIT_PERCENT}% or more of the meters missing. ` +
-  `Over ${DROPOUT_LIMIT_PERCENT}% is withheld.`;
+const ATTENTION_STATES = /** @type {const} */ (["withheld", "provisional", "near-limit", "pending"]);
+const NEAR_LIMIT_EXPLANATION = "Published, with at least half as many meters missing as its own limit permits.";
 const NEAR_LIMIT_REMEDY = "Repair or retire the missing meters: fogsum explain lists them.";
+/** The pending reasons of normal operation, which need no remedy before the deadline. */
+const PROGRESS_REASONS = ["collecting", "recovering"];
 /** renderAttention covers these kinds of findings, without their limit of 100. */
 const TOTAL_FINDING_KINDS = ["overdue", "withheld", "near_dropout_limit"];
 
 /**
  * Lists the overdue totals of all intervals, and then what else the selected interval lacks.
  * @param {Info} info
- * @param {Names} names
- * @param {Total[]} totals
+ * @param {Directory} directory
+ * @param {AssessedTotal[]} totals
  * @param {Overdue[]} overdue
  */
-export function renderAttention(info, names, totals, overdue) {
-  const overdueIDs = new Set(overdue.map((entry) => entry.neighborhood));
-  const totalsByState = Map.groupBy(totals, (total) => String(classifyTotal(total, overdueIDs)));
+export function renderAttention(info, directory, totals, overdue) {
   const notices = [...Map.groupBy(overdue, (entry) => entry.reason)].map(([reason, items]) =>
     createNotice({
-      ...describeReason(info, "Overdue", reason),
-      state: "overdue",
+      ...describeReason(info, "overdue", reason),
       items,
       renderItem: ({ neighborhood, interval_count: count, oldest_interval_start: start }) =>
         createNeighborhoodButton(
-          names,
+          directory,
           neighborhood,
-          `${formatCount(count)} ${count === 1 ? "total" : "totals"} since ${formatTime(info, start)}`,
+          `${formatQuantity(count, "total")} since ${formatTime(info, start)}`,
         ),
     }),
   );
-  const affectedIDs = new Set(overdueIDs);
-  for (const [state, title] of Object.entries(STATE_TITLES)) {
+  const affectedIDs = new Set(overdue.map((entry) => entry.neighborhood));
+  const totalsByState = Map.groupBy(totals, (total) => total.state);
+  for (const state of ATTENTION_STATES) {
     for (const [reason, items] of Map.groupBy(totalsByState.get(state) ?? [], (total) => total.reason)) {
-      items.sort((first, second) => (computeDropoutPercent(second) ?? 0) - (computeDropoutPercent(first) ?? 0));
+      items.sort((first, second) => (second.dropoutPercent ?? 0) - (first.dropoutPercent ?? 0));
       for (const total of items) affectedIDs.add(total.neighborhood);
-      const renderItem = (/** @type {Total} */ total) => {
-        const dropout = computeDropoutPercent(total);
-        return createNeighborhoodButton(names, total.neighborhood, dropout === null ? "" : formatPercent(dropout));
-      };
-      notices.push(createNotice({ ...describeReason(info, title, reason), state, items, renderItem }));
+      const renderItem = (/** @type {AssessedTotal} */ { neighborhood, dropoutPercent }) =>
+        createNeighborhoodButton(directory, neighborhood, dropoutPercent === null ? "" : formatPercent(dropoutPercent));
+      notices.push(createNotice({ ...describeReason(info, state, reason), items, renderItem }));
     }
   }
   if (notices.length === 0)
@@ -55,20 +51,31 @@ export function renderAttention(info, names, totals, overdue) {
   updateChildren(getElement("attention"), notices);
 }
 
-/** @type {(info: Info, title: string, reason: string) => { title: string, explanation: string, remedy: string }} */
-function describeReason(info, title, reason) {
-  if (!reason) return { title, explanation: NEAR_LIMIT_EXPLANATION, remedy: NEAR_LIMIT_REMEDY };
-  return { title: `${title}: ${formatCode(reason)}`, explanation: info.reasons[reason], remedy: info.remedies[reason] };
+/**
+ * @param {Info} info
+ * @param {TotalState} state
+ * @param {string} reason
+ * @returns {{ state: string, title: string, explanation: string, remedy: string }}
+ */
+function describeReason(info, state, reason) {
+  const title = STATE_TITLES[state];
+  if (!reason) return { state, title, explanation: NEAR_LIMIT_EXPLANATION, remedy: NEAR_LIMIT_REMEDY };
+  let remedy = info.remedies[reason];
+  if (state === "provisional" && reason !== "no_roster") remedy = info.remedies.below_floor;
+  if (state === "pending" && PROGRESS_REASONS.includes(reason)) remedy = "These totals are not due yet.";
+  return { state, title: `${title}: ${formatCode(reason)}`, explanation: info.reasons[reason], remedy };
 }
 
 /**
- * @param {Names} names
+ * @param {Directory} directory
  * @param {Finding[]} findings
  */
-export function renderFindings(names, findings) {
+export function renderFindings(directory, findings) {
   const shown = findings.filter((finding) => !TOTAL_FINDING_KINDS.includes(finding.kind));
   const renderItem = (/** @type {Finding} */ { subject, detail, meters = [] }) => {
-    const label = names.has(subject) ? createNeighborhoodButton(names, subject) : createElement("strong", "", subject);
+    const label = directory.has(subject)
+      ? createNeighborhoodButton(directory, subject)
+      : createElement("strong", "", subject);
     return createElement("p", "", label, ` ${detail} `, createElement("strong", "", meters.join(", ")));
   };
   getElement("findings-card").hidden = shown.length === 0;
@@ -78,7 +85,7 @@ export function renderFindings(names, findings) {
       createNotice({
         state: "finding",
         title: formatCode(kind[0].toUpperCase() + kind.slice(1)),
-        subtitle: formatCount(items[0].kind_count),
+        subtitle: describeExtent(directory, items[0]),
         explanation: "",
         remedy: items[0].remedy,
         items,
@@ -86,4 +93,14 @@ export function renderFindings(names, findings) {
       }),
     ),
   );
+}
+
+/**
+ * @param {Directory} directory
+ * @param {Finding} finding
+ * @returns {string} the extent of all findings of its kind, with units
+ */
+function describeExtent(directory, { subject, kind_count: count, kind_meter_count: meterCount }) {
+  const extent = formatQuantity(count, directory.has(subject) ? "neighborhood" : "finding");
+  return meterCount > 0 ? `${formatQuantity(meterCount, "meter")} in ${extent}` : extent;
 }

@@ -1,13 +1,12 @@
 // The theme, thresholds, tooltips and keyboard control that all charts share.
 
-import { moveTooltip, refreshTooltip } from "./tooltip.js";
+import { isTap, moveTooltip, refreshTooltip } from "./tooltip.js";
 
 /** @typedef {import("uplot")} Plot */
 
 /**
  * @typedef {object} Threshold
- * @property {"x" | "y"} axis
- * @property {number} value
+ * @property {number} value on the x axis
  * @property {string} label
  * @property {string} color
  */
@@ -23,7 +22,8 @@ import { moveTooltip, refreshTooltip } from "./tooltip.js";
  * @property {number} [pointsPerValue] the number of consecutive points that show one value
  * @property {Threshold[]} [thresholds]
  * @property {(plot: Plot) => void} [drawBackground]
- * @property {(index: number) => void} [selectPoint]
+ * @property {(index: number) => void} [selectPoint] for a click or Enter
+ * @property {(index: number) => void} [tapPoint] for a tap, in place of selectPoint and the tooltip
  */
 
 const FONT_FAMILY = "Inter, system-ui, sans-serif";
@@ -74,7 +74,7 @@ export function renderChart(container, chart) {
     ],
     hooks: {
       drawClear: [(plot) => chart.drawBackground?.(plot)],
-      draw: (chart.thresholds ?? []).map((threshold) => (plot) => drawThreshold(plot, threshold)),
+      draw: [(plot) => drawThresholds(plot, chart.thresholds ?? [])],
       setCursor: [
         ({ over, cursor }) => {
           over.dataset.tooltip =
@@ -91,12 +91,31 @@ export function renderChart(container, chart) {
   previous?.destroy();
   // The new plot keeps the cursor, so that an open tooltip shows the new value.
   const plot = new uPlot({ ...options, cursor: { ...options.cursor, left, top } }, chart.data, container);
-  plot.over.addEventListener("click", (event) => {
-    if (chart.data[0].length > 0) chart.selectPoint?.(plot.posToIdx(event.offsetX));
-  });
+  plot.over.addEventListener("click", (event) => handleClick(event, plot, chart));
   container.onkeydown = (event) => handleKey(event, plot, chart);
   container.onblur = () => moveTooltip(null);
   plots.set(container, plot);
+}
+
+/**
+ * Selects the point under a mouse. A finger cannot hover, so a tap only shows the point's value.
+ * @param {MouseEvent} event
+ * @param {Plot} plot
+ * @param {Chart} chart
+ */
+function handleClick(event, plot, { data: [positions], selectPoint, tapPoint }) {
+  if (positions.length === 0) return;
+  const box = plot.over.getBoundingClientRect();
+  const left = event.x - box.left;
+  if (!isTap()) selectPoint?.(plot.posToIdx(left));
+  else if (tapPoint) {
+    plot.setCursor({ left: -1, top: -1 });
+    moveTooltip(null);
+    tapPoint(plot.posToIdx(left));
+  } else {
+    plot.setCursor({ left, top: event.y - box.top });
+    moveTooltip(event);
+  }
 }
 
 /**
@@ -122,31 +141,31 @@ function handleKey(event, plot, { data: [positions], pointsPerValue = 1, selectP
 }
 
 /**
+ * Draws a vertical line for each threshold. A label that would overlap an earlier one goes below it.
  * @param {Plot} plot
- * @param {Threshold} threshold
+ * @param {Threshold[]} thresholds
  */
-function drawThreshold(plot, { axis, value, label, color }) {
+function drawThresholds(plot, thresholds) {
   const { ctx: context, bbox: box } = plot;
   const pixel = devicePixelRatio;
-  const position = plot.valToPos(value, axis, true);
-  const [startX, startY, endX, endY] =
-    axis === "x"
-      ? [position, box.top + box.height, position, box.top]
-      : [box.left, position, box.left + box.width, position];
+  /** @type {number[]} */
+  const rowEnds = [];
   context.save();
-  Object.assign(context, {
-    strokeStyle: getColor(color),
-    fillStyle: getColor(color),
-    lineWidth: pixel,
-    font: `${11 * pixel}px ${FONT_FAMILY}`,
-    textAlign: "right",
-    textBaseline: axis === "x" ? "top" : "bottom",
-  });
+  Object.assign(context, { font: `${11 * pixel}px ${FONT_FAMILY}`, textAlign: "left", textBaseline: "top" });
+  context.lineWidth = pixel;
   context.setLineDash([4 * pixel, 3 * pixel]);
-  context.beginPath();
-  context.moveTo(startX, startY);
-  context.lineTo(endX, endY);
-  context.stroke();
-  context.fillText(label, endX - 4 * pixel, endY - 2 * pixel);
+  for (const { value, label, color } of thresholds.toSorted((first, second) => first.value - second.value)) {
+    const position = plot.valToPos(value, "x", true);
+    Object.assign(context, { strokeStyle: getColor(color), fillStyle: getColor(color) });
+    context.beginPath();
+    context.moveTo(position, box.top + box.height);
+    context.lineTo(position, box.top);
+    context.stroke();
+    const width = context.measureText(label).width + 8 * pixel;
+    const left = position - width < box.left ? position : position - width;
+    const row = [...rowEnds, -Infinity].findIndex((end) => end <= left);
+    rowEnds[row] = left + width;
+    context.fillText(label, left + 4 * pixel, box.top + (13 * row - 2) * pixel);
+  }
   context.restore();
 }

@@ -1,5 +1,7 @@
 // DOM construction. Names from the API only ever become text nodes and attribute values.
 
+import { formatCode, formatCount } from "./format.js";
+
 /**
  * @param {string} id
  * @returns {HTMLElement}
@@ -59,6 +61,31 @@ export function updateChildren(parent, children) {
 export function linkGroup(element, group) {
   Object.assign(element.dataset, group);
   return element;
+}
+
+/**
+ * Makes a click on element select the interval that contains time.
+ * @param {HTMLElement} element
+ * @param {number} time in Unix milliseconds
+ * @returns {HTMLElement}
+ */
+export function linkTime(element, time) {
+  element.dataset.time = String(time);
+  return element;
+}
+
+/**
+ * Lists each distinct element of states with its count.
+ * @param {HTMLElement} legend
+ * @param {string[]} states
+ */
+export function renderLegend(legend, states) {
+  updateChildren(
+    legend,
+    [...Map.groupBy(states, (state) => state)].map(([state, { length }]) =>
+      createElement("li", state, `${formatCount(length)} ${formatCode(state)}`),
+    ),
+  );
 }
 
 /**

@@ -2,14 +2,14 @@
 
 import { listLatencies } from "./distributions.js";
 import { createElement, getElement, renderCellGrid, updateChildren } from "./dom.js";
-import { formatCount, formatDuration, formatLoad, formatPercent } from "./format.js";
-import { classifyTotal, computeLoad, computePercent, describeTotal } from "./totals.js";
+import { computeLoad, formatCount, formatDuration, formatLoad, formatPercent } from "./format.js";
+import { computePercent, describeTotal } from "./totals.js";
 
 const GRID_HEIGHT = 270;
 
 /**
  * @param {Info} info
- * @param {Total[]} totals
+ * @param {AssessedTotal[]} totals
  * @param {Overdue[]} overdue of all intervals
  */
 export function renderSummary(info, totals, overdue) {
@@ -18,6 +18,8 @@ export function renderSummary(info, totals, overdue) {
     totals.reduce((sum, total) => sum + (total[field] ?? 0), 0);
   const overdueCount = overdue.reduce((sum, entry) => sum + entry.interval_count, 0);
   const missingCount = totals.length - published.length;
+  const finalCount = withheld.filter((total) => total.final).length;
+  const lateCount = published.filter((total) => total.isLate).length;
   const latencies = listLatencies(totals);
   const formatQuantile = (/** @type {number} */ quantile) =>
     formatDuration(latencies[Math.ceil(quantile * latencies.length) - 1] ?? null);
@@ -34,7 +36,12 @@ export function renderSummary(info, totals, overdue) {
       formatCount(published.length),
       `of ${formatCount(totals.length)}, with ${formatCount(pending.length)} pending`,
     ],
-    ["Withheld", formatCount(withheld.length), "final, never estimated", withheld.length > 0 ? "withheld" : ""],
+    [
+      "Withheld",
+      formatCount(withheld.length),
+      `${formatCount(withheld.length - finalCount)} provisional, ${formatCount(finalCount)} final`,
+      finalCount > 0 ? "withheld" : (withheld[0]?.state ?? ""),
+    ],
     ["Overdue now", formatCount(overdueCount), "totals past their deadline", overdueCount > 0 ? "overdue" : ""],
     [
       "Coverage",
@@ -43,7 +50,11 @@ export function renderSummary(info, totals, overdue) {
       ),
       `${formatCount(sumField("included_count"))} of ${formatCount(sumField("enrolled_count"))} meters`,
     ],
-    ["Publication latency, p99", formatQuantile(0.99), `median ${formatQuantile(0.5)}, max ${formatQuantile(1)}`],
+    [
+      "Publication latency, p99",
+      formatQuantile(0.99),
+      `median ${formatQuantile(0.5)}, max ${formatQuantile(1)}${lateCount > 0 ? `, ${formatCount(lateCount)} late` : ""}`,
+    ],
   ];
   updateChildren(
     getElement("summary"),
@@ -61,25 +72,21 @@ export function renderSummary(info, totals, overdue) {
 
 /**
  * @param {Info} info
- * @param {Total[]} totals
- * @param {Overdue[]} overdue
+ * @param {AssessedTotal[]} totals
  * @param {Group} selected
  */
-export function renderFleetGrid(info, totals, overdue, selected) {
-  const overdueIDs = new Set(overdue.map((entry) => entry.neighborhood));
+export function renderFleetGrid(info, totals, selected) {
   const grid = getElement("fleet-grid");
   if (totals.length === 0) {
     updateChildren(grid, [createElement("p", "note", "No neighborhood is enrolled in this interval.")]);
     return;
   }
-  /** @type {(total: Total) => import("./dom.js").Cell} */
+  /** @type {(total: AssessedTotal) => import("./dom.js").Cell} */
   const createCell = (total) => ({
     label: total.name,
-    detail: total.status === "published" ? formatLoad(info, computeLoad(info, total.total_wh)) : total.status,
+    detail: total.status === "published" ? formatLoad(info, computeLoad(info, total.total_wh)) : total.state,
     block: total.feeder,
-    className:
-      classifyTotal(total, overdueIDs) +
-      (selected.kind !== "fleet" && total[selected.kind] === selected.name ? " selected" : ""),
+    className: total.state + (selected.kind !== "fleet" && total[selected.kind] === selected.name ? " selected" : ""),
     tooltip: `${total.name}${total.feeder && ` on feeder ${total.feeder}`}\n${describeTotal(info, total)}`,
     group: { kind: "neighborhood", name: total.neighborhood },
   });

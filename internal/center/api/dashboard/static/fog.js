@@ -1,6 +1,6 @@
 // The current state of the fog nodes, and the neighborhoods that a failure affects.
 
-import { createElement, getElement, renderCellGrid, showText, updateChildren } from "./dom.js";
+import { createElement, getElement, renderCellGrid, renderLegend, showText, updateChildren } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { createNeighborhoodButton, createNotice } from "./notices.js";
 
@@ -19,10 +19,10 @@ function describeContact(info, node) {
 
 /**
  * @param {Info} info
- * @param {Names} names
+ * @param {Directory} directory
  * @param {FogNode[] | null} nodes null if the token lacks the scope
  */
-export function renderFogNodes(info, names, nodes) {
+export function renderFogNodes(info, directory, nodes) {
   const cells = (nodes ?? []).map((node) => ({
     label: node.name || formatNode(node),
     detail: node.state,
@@ -35,22 +35,39 @@ export function renderFogNodes(info, names, nodes) {
     ].join("\n"),
   }));
   renderCellGrid(getElement("fog-grid"), cells, GRID_HEIGHT);
-  updateChildren(
+  renderLegend(
     getElement("fog-legend"),
-    [...Map.groupBy(cells, (cell) => cell.className)].map(([state, members]) =>
-      createElement("li", state, `${formatCount(members.length)} ${state}`),
-    ),
+    cells.map((cell) => cell.className),
   );
-  renderFailures(info, names, nodes);
+  renderFailures(info, directory, nodes);
+}
+
+/**
+ * @param {FogNode[]} nodes
+ * @returns {Map<string, number>} the number of each neighborhood's replicas among nodes
+ */
+function countReplicas(nodes) {
+  const counts = new Map();
+  for (const id of nodes.flatMap((node) => node.neighborhoods)) counts.set(id, (counts.get(id) ?? 0) + 1);
+  return counts;
 }
 
 /** @type {typeof renderFogNodes} */
-function renderFailures(info, names, nodes) {
+function renderFailures(info, directory, nodes) {
   const { stopped = [], running = [] } = Object.groupBy(nodes ?? [], (node) =>
     STOPPED_STATES.includes(node.state) ? "stopped" : "running",
   );
-  const servedIDs = new Set(running.flatMap((node) => node.neighborhoods));
-  const unservedIDs = new Set(stopped.flatMap((node) => node.neighborhoods).filter((id) => !servedIDs.has(id)));
+  const [stoppedCounts, runningCounts] = [stopped, running].map(countReplicas);
+  const { unserved = [], minority = [] } = Object.groupBy(stoppedCounts, ([id, stoppedCount]) => {
+    const runningCount = runningCounts.get(id) ?? 0;
+    if (runningCount === 0) return "unserved";
+    return runningCount <= stoppedCount ? "minority" : "majority";
+  });
+  const describeReplicas = (/** @type {string} */ id) => {
+    const [runningCount = 0, stoppedCount = 0] = [runningCounts.get(id), stoppedCounts.get(id)];
+    if (runningCount === 0) return "no replica left";
+    return runningCount <= stoppedCount ? `${runningCount} of ${runningCount + stoppedCount} replicas left` : "";
+  };
   const failed = [...stopped, ...running.filter((node) => node.state === "degraded")];
   const notices = failed.slice(0, MAX_DESCRIBED_NODES).map((node) =>
     createNotice({
@@ -60,16 +77,18 @@ function renderFailures(info, names, nodes) {
       explanation: describeContact(info, node),
       remedy: "Check that it runs, and that it reaches the center and the other replicas.",
       items: node.neighborhoods,
-      renderItem: (id) => createNeighborhoodButton(names, id, unservedIDs.has(id) ? "no replica left" : ""),
+      renderItem: (id) => createNeighborhoodButton(directory, id, describeReplicas(id)),
     }),
   );
   let note = failed.length > notices.length ? `${formatCount(failed.length - notices.length)} more nodes.` : "";
   if (failed.length === 0) note = nodes ? "Every node is in contact now." : "This token lacks the scope “health”.";
   updateChildren(getElement("fog-failures"), [...notices, createElement("p", "note", note)]);
-  const consequence =
-    unservedIDs.size > 0
-      ? `Neighborhoods with no replica left, whose totals are delayed: ${formatCount(unservedIDs.size)}.`
-      : "Every neighborhood still has a replica.";
+  const consequences = [
+    unserved.length && `Neighborhoods with no replica left, whose totals are delayed: ${formatCount(unserved.length)}.`,
+    minority.length &&
+      `Neighborhoods without a majority of their replicas, whose totals may be late: ${formatCount(minority.length)}.`,
+  ];
+  const consequence = consequences.filter(Boolean).join(" ") || "Every neighborhood has a majority of its replicas.";
   const warning = `Fog nodes down: ${formatCount(stopped.length)} of ${formatCount(nodes?.length ?? 0)}. ${consequence}`;
   showText("warning", stopped.length > 0 ? warning : "");
 }

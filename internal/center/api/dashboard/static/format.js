@@ -15,6 +15,15 @@ export function formatCount(count) {
 }
 
 /**
+ * @param {number} count
+ * @param {string} noun in the singular
+ * @returns {string}
+ */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/**
  * @param {number | null} percent
  * @returns {string}
  */
@@ -40,8 +49,17 @@ function formatMeasurement(value, units) {
  * @param {Info} info
  * @returns {"W" | "Wh"}
  */
-export function getLoadUnit(info) {
+function getLoadUnit(info) {
   return info.interval_ms < 60_000 ? "Wh" : "W";
+}
+
+/**
+ * @param {Info} info
+ * @param {number | null} wattHours the energy of one interval
+ * @returns {number | null} the load, in the unit of getLoadUnit
+ */
+export function computeLoad(info, wattHours) {
+  return wattHours === null || getLoadUnit(info) === "Wh" ? wattHours : (wattHours * 3_600_000) / info.interval_ms;
 }
 
 /**
@@ -60,6 +78,23 @@ export function formatLoad(info, load) {
 }
 
 /**
+ * @param {Info} info
+ * @param {number | null} wattHours the energy of one interval
+ * @returns {string} the rounded load, and the exact energy
+ */
+export function formatEnergy(info, wattHours) {
+  return `${formatLoad(info, computeLoad(info, wattHours))} (${formatCount(wattHours)} Wh)`;
+}
+
+/**
+ * @param {number | null} perSecond
+ * @returns {string}
+ */
+export function formatRate(perSecond) {
+  return perSecond === null ? MISSING : measurementFormat.format(perSecond);
+}
+
+/**
  * @param {number | null} seconds
  * @returns {string}
  */
@@ -67,7 +102,7 @@ export function formatDuration(seconds) {
   return formatMeasurement(seconds, [
     [2 * 86_400, 86_400, "days"],
     [2 * 3600, 3600, "h"],
-    [180, 60, "min"],
+    [600, 60, "min"],
     [0, 1, "s"],
   ]);
 }

@@ -1,18 +1,21 @@
 // The page's refresh loop and its controls.
 
-import { describeFailure, getToken, RequestError, setToken, takeTokenFromFragment } from "./api.js";
+import { describeFailure, getToken, isTokenRefusal, setToken, takeTokenFromFragment } from "./api.js";
 import { renderAttention, renderFindings } from "./attention.js";
+import { filterInput, renderCollectors } from "./collectors.js";
 import { renderDropout, renderLatency } from "./distributions.js";
 import { getElement, showText, updateChildren } from "./dom.js";
 import { renderFleetGrid, renderSummary } from "./fleet.js";
 import { renderFogNodes } from "./fog.js";
 import { formatDuration, formatInputTime, formatInterval } from "./format.js";
-import { downloadHistory, renderHistory } from "./history.js";
+import { renderHistory } from "./history.js";
+import { renderMeter } from "./meter.js";
 import { expandNotice } from "./notices.js";
 import { setUpSearch } from "./search.js";
 import { fetchSnapshot } from "./snapshot.js";
-import { moveTooltip, refreshTooltip } from "./tooltip.js";
-import { parseInterval } from "./totals.js";
+import { downloadHistory } from "./steps.js";
+import { moveTooltip, refreshTooltip, setUpTooltip } from "./tooltip.js";
+import { assessTotals, parseInterval } from "./totals.js";
 import { pushView, RANGE_CHOICES, readView } from "./view.js";
 
 /** @typedef {import("./snapshot.js").Snapshot} Snapshot */
@@ -23,6 +26,8 @@ const REFRESH_DELAY_MS = 2000;
 let snapshot;
 /** Identifies the latest refresh. The results of earlier ones are discarded. */
 let refreshCount = 0;
+/** Identifies one visit to the time input, whose changes share an entry of the browser's history. */
+let timeEditID = 0;
 
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 const timeInput = /** @type {HTMLInputElement} */ (getElement("time"));
@@ -51,19 +56,25 @@ function renderControls({ info, view, interval }) {
  * @param {Snapshot} [previous]
  */
 function renderSnapshot(current, previous) {
-  const { info, view, totals, steps, overdue } = current;
-  const names = new Map(totals.map((total) => [total.neighborhood, total.name]));
+  const { info, view, directory, overdue } = current;
+  const totals = assessTotals(info, directory, overdue, current.totals);
+  const hasNewHistory =
+    current.history !== previous?.history ||
+    directory !== previous.directory ||
+    JSON.stringify(view) !== JSON.stringify(previous.view);
   renderControls(current);
   renderSummary(info, totals, overdue);
-  renderAttention(info, names, totals, overdue);
-  if (totals !== previous?.totals || steps !== previous.steps) {
-    renderFleetGrid(info, totals, overdue, view.group);
+  renderAttention(info, directory, totals, overdue);
+  if (hasNewHistory || current.totals !== previous?.totals) {
+    renderFleetGrid(info, totals, view.group);
     renderDropout(totals);
     renderLatency(info, totals);
   }
-  if (steps !== previous?.steps) renderHistory(info, view.group, steps, (time) => updateView({ time }));
-  renderFogNodes(info, names, current.fogNodes);
-  renderFindings(names, current.findings ?? []);
+  renderMeter(current);
+  if (hasNewHistory) renderHistory(current, (time) => updateView({ time }));
+  renderFogNodes(info, directory, current.fogNodes);
+  renderCollectors(current.collectors);
+  renderFindings(directory, current.findings ?? []);
   getElement("findings-note").hidden = info.scopes.includes("meters");
   refreshTooltip();
 }
@@ -87,12 +98,12 @@ function renderFrame(errorMessage) {
 
 /** @param {unknown} error */
 function reportFailure(error) {
-  if (error instanceof RequestError && (error.status === 401 || error.status === 403)) {
+  if (isTokenRefusal(error)) {
     signOut(describeFailure(error));
     return;
   }
   const age = snapshot ? ` The data below is from ${new Date(snapshot.info.now).toLocaleString()}.` : "";
-  renderFrame(describeFailure(error) + age);
+  renderFrame(`${describeFailure(error)} The page keeps trying.${age}`);
 }
 
 /** @param {string} errorMessage */
@@ -103,12 +114,22 @@ function signOut(errorMessage) {
   renderFrame(errorMessage);
 }
 
-/** Refreshes the page now and periodically, until another call supersedes this one. */
+/**
+ * Refreshes the page now and periodically, until another call supersedes this one.
+ * @returns {Promise<void>} settles after the first refresh
+ */
 async function startRefreshing() {
   const refreshNumber = ++refreshCount;
-  while (getToken() && refreshNumber === refreshCount) {
-    const previous = snapshot;
-    await fetchSnapshot(readView(), previous).then(
+  const previous = snapshot;
+  if (!getToken()) return;
+  // A hidden tab gets no animation frame, and so sends no request.
+  const scheduleRefresh = () =>
+    setTimeout(
+      () => requestAnimationFrame(() => refreshNumber === refreshCount && startRefreshing()),
+      REFRESH_DELAY_MS,
+    );
+  await fetchSnapshot(readView(), previous)
+    .then(
       (current) => {
         if (refreshNumber !== refreshCount) return;
         snapshot = current;
@@ -117,24 +138,38 @@ async function startRefreshing() {
         renderSnapshot(current, previous);
       },
       (error) => refreshNumber === refreshCount && reportFailure(error),
-    );
-    // A hidden tab gets no animation frame, and so sends no request.
-    await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), REFRESH_DELAY_MS));
-  }
+    )
+    .finally(scheduleRefresh);
 }
 
-/** @param {Partial<import("./view.js").View>} change */
-function updateView(change) {
-  pushView({ ...readView(), ...change });
-  startRefreshing();
+/**
+ * @param {Partial<import("./view.js").View>} change
+ * @param {number} [editID] as for pushView
+ * @returns {Promise<void>} settles when the new view is on display, or its request has failed
+ */
+function updateView(change, editID) {
+  pushView({ ...readView(), ...change }, editID);
+  showText("download-error", "");
+  return startRefreshing();
 }
 
-/** @param {Group} group */
-function selectGroup(group) {
-  updateView({ group });
-  getElement("history-card").scrollIntoView({ block: "nearest" });
-  // This also closes a phone's keyboard, which would cover the curve.
+/** @type {(group: Group, meterID?: string) => Promise<void>} */
+async function selectGroup(group, meterID = "") {
+  moveTooltip(null);
+  // This also closes a phone's keyboard, which would cover the result.
   getElement("history-card").focus({ preventScroll: true });
+  await updateView({ group, meterID });
+  getElement(meterID ? "meter-card" : "history-card").scrollIntoView({ block: "nearest" });
+}
+
+async function downloadCurrentHistory() {
+  showText("download-error", "");
+  try {
+    if (snapshot) await downloadHistory(snapshot.view.group, snapshot.range);
+  } catch (error) {
+    if (isTokenRefusal(error)) reportFailure(error);
+    else showText("download-error", `Nothing was downloaded. ${describeFailure(error)} Then download it again.`);
+  }
 }
 
 /** @param {number} offset in intervals */
@@ -149,13 +184,14 @@ function stepInterval(offset) {
 
 /** @param {MouseEvent} event */
 function handleDashboardClick(event) {
-  const control = /** @type {Element} */ (event.target).closest("[data-kind], [data-expands]");
+  const control = /** @type {Element} */ (event.target).closest("[data-kind], [data-expands], [data-time]");
   if (!(control instanceof HTMLElement)) return;
-  const { kind, name, expands } = control.dataset;
+  const { kind, name, expands, time } = control.dataset;
   if (expands) {
     expandNotice(expands);
     redrawPage();
-  } else selectGroup(/** @type {Group} */ ({ kind, name }));
+  } else if (time) updateView({ time: Number(time) });
+  else selectGroup(/** @type {Group} */ ({ kind, name }));
 }
 
 function openPage() {
@@ -173,23 +209,21 @@ getElement("sign-out").addEventListener("click", () => signOut(""));
 getElement("previous").addEventListener("click", () => stepInterval(-1));
 getElement("next").addEventListener("click", () => stepInterval(1));
 getElement("live").addEventListener("click", () => updateView({ time: null }));
-getElement("download").addEventListener(
-  "click",
-  () => snapshot && downloadHistory(snapshot.view.group, snapshot.range).catch(reportFailure),
-);
+getElement("download").addEventListener("click", downloadCurrentHistory);
+getElement("close-meter").addEventListener("click", () => updateView({ meterID: "" }));
+filterInput.addEventListener("input", () => renderCollectors(snapshot?.collectors ?? null));
 getElement("dashboard").addEventListener("click", handleDashboardClick);
 rangeSelect.addEventListener("change", () => updateView({ intervalCount: Number(rangeSelect.value) }));
+timeInput.addEventListener("focus", () => {
+  timeEditID = Date.now();
+});
 timeInput.addEventListener("change", () => {
   // While a year is being typed, the value passes through the years 2, 20 and 202.
   const time = Date.parse(timeInput.value);
-  if (time > 0) updateView({ time });
+  if (time > 0) updateView({ time }, timeEditID);
 });
-setUpSearch(selectGroup, reportFailure);
-document.documentElement.addEventListener("mousemove", moveTooltip);
-document.documentElement.addEventListener("mouseleave", () => moveTooltip(null));
-addEventListener("keydown", (event) => event.key === "Escape" && moveTooltip(null));
-addEventListener("scroll", refreshTooltip);
-addEventListener("touchmove", () => moveTooltip(null));
+setUpSearch(() => snapshot, selectGroup);
+setUpTooltip();
 addEventListener("resize", redrawPage);
 matchMedia("(prefers-color-scheme: dark)").addEventListener("change", redrawPage);
 // A new fragment also causes this event.

@@ -28,20 +28,27 @@ const expandedTitles = new Set();
  */
 export function createNotice(notice) {
   const { state, title, explanation, remedy, items, subtitle = formatCount(items.length) } = notice;
-  const shown = expandedTitles.has(title) ? items : items.slice(0, COLLAPSED_COUNT);
-  const list = createElement("div", "", ...shown.map(notice.renderItem));
-  if (shown.length < items.length) {
-    const button = createElement("button", "note", `${formatCount(items.length - shown.length)} more`);
-    button.dataset.expands = title;
-    list.append(button);
-  }
+  const { shown, controls } = collapseItems(title, items);
   return createElement(
     "section",
     `notice ${state}`,
     createElement("h3", "", `${title} `, createElement("span", "note", subtitle)),
     createElement("p", "note", `${explanation} `, createElement("span", "remedy", remedy)),
-    list,
+    createElement("div", "", ...shown.map(notice.renderItem), ...controls),
   );
+}
+
+/**
+ * @template Item
+ * @param {string} title unique on the page
+ * @param {Item[]} items
+ * @returns {{ shown: Item[], controls: HTMLElement[] }} the items to list, and a button for the others, if any
+ */
+export function collapseItems(title, items) {
+  if (expandedTitles.has(title) || items.length <= COLLAPSED_COUNT) return { shown: items, controls: [] };
+  const button = createElement("button", "note", `${formatCount(items.length - COLLAPSED_COUNT)} more`);
+  button.dataset.expands = title;
+  return { shown: items.slice(0, COLLAPSED_COUNT), controls: [button] };
 }
 
 /**
@@ -53,12 +60,13 @@ export function expandNotice(title) {
 }
 
 /**
- * @param {Names} names
+ * @param {Directory} directory
  * @param {string} id
  * @param {string} [note]
  * @returns {HTMLElement} a button that selects the neighborhood
  */
-export function createNeighborhoodButton(names, id, note = "") {
-  const button = createElement("button", "", names.get(id) ?? id, createElement("span", "note", note && ` ${note}`));
+export function createNeighborhoodButton(directory, id, note = "") {
+  const name = directory.get(id)?.name ?? id;
+  const button = createElement("button", "", name, createElement("span", "note", note && ` ${note}`));
   return linkGroup(button, { kind: "neighborhood", name: id });
 }

@@ -1,49 +1,68 @@
-// The search box: finds neighborhoods, feeders and substations by any part of a past or present name.
+// The search box. It finds neighborhoods, feeders and substations by any part of a past or present name,
+// in the directory on display, and asks the center for a meter with exactly that ID.
 
-import { fetchRows } from "./api.js";
+import { describeFailure } from "./api.js";
+import { describeLifetime } from "./directory.js";
 import { createElement, getElement } from "./dom.js";
+import { fetchMeter, MISSING_SCOPE_MESSAGE } from "./meter.js";
 
 const MAX_RESULTS = 12;
+/** The pause in typing after which the text is looked up as a meter's ID. */
+const LOOKUP_DELAY_MS = 200;
 
 /**
  * @typedef {object} Entry
  * @property {Group} group
+ * @property {string} [meterID]
  * @property {string} label
+ * @property {string} note
  * @property {string[]} terms normalized
  */
+
+/** @typedef {import("./snapshot.js").Snapshot} Snapshot */
 
 const input = /** @type {HTMLInputElement} */ (getElement("search"));
 const resultList = getElement("search-results");
 
-/** @type {Promise<Entry[]>} */
-let loadedEntries = Promise.resolve([]);
+/** @type {WeakMap<Directory, Entry[]>} */
+const entriesByDirectory = new WeakMap();
+/** @type {Entry[]} */
+let matches = [];
 let activeIndex = 0;
+/** Identifies the latest search. The lookups of earlier ones are discarded. */
+let searchCount = 0;
 
 /** @type {(text: string) => string} */
 const normalizeText = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase().trim();
 
-/** @returns {Promise<Entry[]>} */
-async function fetchEntries() {
-  /** @type {Neighborhood[]} */
-  const neighborhoods = await fetchRows("neighborhoods");
+/** @type {(snapshot: Snapshot) => Entry[]} */
+function listEntries({ info, directory }) {
+  const neighborhoods = [...directory.values()];
   /** @type {Entry[]} */
-  const entries = neighborhoods.map(({ id, name, sites }) => ({
-    group: { kind: "neighborhood", name: id },
-    label: name === id ? id : `${name} (${id})`,
-    terms: [id, ...sites.map((site) => site.name)].map(normalizeText),
-  }));
+  const entries = neighborhoods.map((neighborhood) => {
+    const { id, name, sites } = neighborhood;
+    return {
+      group: { kind: "neighborhood", name: id },
+      label: name === id ? id : `${name} (${id})`,
+      note: ["neighborhood", describeLifetime(info, neighborhood)].filter(Boolean).join(", "),
+      terms: [id, ...sites.map((site) => site.name)].map(normalizeText),
+    };
+  });
   for (const kind of /** @type {const} */ (["feeder", "substation"])) {
     for (const name of new Set(neighborhoods.flatMap(({ sites }) => sites.map((site) => site[kind])))) {
-      entries.push({ group: { kind, name }, label: name, terms: [normalizeText(name)] });
+      entries.push({ group: { kind, name }, label: name, note: kind, terms: [normalizeText(name)] });
     }
   }
+  entriesByDirectory.set(directory, entries);
   return entries;
 }
 
-/** @returns {Promise<Entry[]>} the entries that contain each word of the input: equal ones first, then prefixes */
-async function findMatches() {
-  const entries = await loadedEntries;
-  const query = normalizeText(input.value);
+/**
+ * @param {Entry[]} entries
+ * @param {string} query normalized
+ * @returns {Entry[]} the entries that contain each word of query: equal ones first, then prefixes
+ */
+function findMatches(entries, query) {
   const words = query.split(/\s+/);
   const rankEntry = (/** @type {Entry} */ { terms }) =>
     Number(terms.includes(query)) + Number(terms.some((term) => term.startsWith(query)));
@@ -53,59 +72,105 @@ async function findMatches() {
     .slice(0, MAX_RESULTS);
 }
 
+/** @type {(directory: Directory, meter: Meter) => Entry} */
+function createMeterEntry(directory, { id, neighborhood, state }) {
+  return {
+    group: { kind: "neighborhood", name: neighborhood },
+    meterID: id,
+    label: id,
+    note: `meter in ${directory.get(neighborhood)?.name ?? neighborhood}, ${state}`,
+    terms: [normalizeText(id)],
+  };
+}
+
+/**
+ * Shows the matching names at once, and adds a meter when its lookup ends.
+ * @param {Snapshot} snapshot
+ * @param {number} lookupDelayMs
+ * @returns {Promise<boolean>} false if the lookup failed, or a later search has replaced this one
+ */
+async function runSearch(snapshot, lookupDelayMs) {
+  const { info, directory } = snapshot;
+  const [searchNumber, text, query] = [++searchCount, input.value.trim(), normalizeText(input.value)];
+  const entries = entriesByDirectory.get(directory) ?? listEntries(snapshot);
+  [matches, activeIndex] = [findMatches(entries, query), 0];
+  const describeAbsence = (/** @type {string} */ detail) =>
+    matches.length ? "" : `No name contains “${text}”. ${detail}`;
+  if (!text || !info.scopes.includes("meters")) {
+    renderResults(describeAbsence(MISSING_SCOPE_MESSAGE));
+    return true;
+  }
+  renderResults(matches.length ? "" : "Looking for a meter…");
+  await new Promise((resolve) => setTimeout(resolve, lookupDelayMs));
+  try {
+    const meter = searchNumber === searchCount ? await fetchMeter(info, text) : null;
+    if (searchNumber !== searchCount) return false;
+    if (meter) matches = findMatches([...matches, createMeterEntry(directory, meter)], query);
+    renderResults(describeAbsence("No meter has exactly this ID."));
+    return true;
+  } catch (error) {
+    if (searchNumber === searchCount)
+      renderResults(`The search for a meter failed. ${describeFailure(error)} Press Enter to try again.`);
+    return false;
+  }
+}
+
+/** @param {string} message */
+function renderResults(message) {
+  const options = matches.map(({ label, note }, index) => {
+    const option = createElement("div", "", label, createElement("span", "note", ` ${note}`));
+    return Object.assign(option, { id: `result-${index}`, role: "option" });
+  });
+  resultList.replaceChildren(...options, ...(message ? [createElement("p", "note", message)] : []));
+  activateOption(activeIndex);
+  toggleResults(input.value.trim() !== "" && document.activeElement === input);
+}
+
+/** @param {number} index */
+function activateOption(index) {
+  const options = resultList.querySelectorAll("[role=option]");
+  activeIndex = Math.max(0, Math.min(index, options.length - 1));
+  for (const option of options) option.ariaSelected = String(option === options[activeIndex]);
+  input.setAttribute("aria-activedescendant", options[activeIndex]?.id ?? "");
+}
+
 /** @param {boolean} isOpen */
 function toggleResults(isOpen) {
   resultList.hidden = !isOpen;
   input.ariaExpanded = String(isOpen);
 }
 
-/** @param {(group: Group) => void} chooseGroup */
-async function renderResults(chooseGroup) {
-  const matches = await findMatches();
-  activeIndex = Math.max(0, Math.min(activeIndex, matches.length - 1));
-  const options = matches.map(({ group, label }, index) => {
-    const option = createElement("div", "", label, createElement("span", "note", ` ${group.kind}`));
-    Object.assign(option, { id: `result-${index}`, role: "option", ariaSelected: String(index === activeIndex) });
-    option.addEventListener("click", () => chooseGroup(group));
-    return option;
-  });
-  resultList.replaceChildren(...options);
-  if (matches.length === 0) resultList.append(createElement("p", "note", `No name contains “${input.value.trim()}”.`));
-  input.setAttribute("aria-activedescendant", options[activeIndex]?.id ?? "");
-  toggleResults(input.value.trim() !== "" && document.activeElement === input);
-}
-
 /**
- * @param {(group: Group) => void} selectGroup
- * @param {(error: unknown) => void} reportFailure
+ * @param {() => Snapshot | undefined} getSnapshot
+ * @param {(group: Group, meterID?: string) => void} selectGroup
  */
-export function setUpSearch(selectGroup, reportFailure) {
-  const chooseGroup = (/** @type {Group} */ group) => {
+export function setUpSearch(getSnapshot, selectGroup) {
+  const startSearch = (/** @type {number} */ lookupDelayMs) => {
+    const snapshot = getSnapshot();
+    return snapshot && runSearch(snapshot, lookupDelayMs);
+  };
+  const chooseEntry = (/** @type {Entry | undefined} */ entry) => {
+    if (!entry) return;
+    searchCount++;
     input.value = "";
     toggleResults(false);
-    selectGroup(group);
+    selectGroup(entry.group, entry.meterID);
   };
-  const showResults = (/** @type {number} */ index) => {
-    activeIndex = index;
-    renderResults(chooseGroup);
-  };
-  input.addEventListener("focus", () => {
-    loadedEntries = fetchEntries().catch((error) => {
-      reportFailure(error);
-      return [];
-    });
-  });
   input.addEventListener("blur", () => toggleResults(false));
-  input.addEventListener("input", () => showResults(0));
+  for (const type of ["focus", "input"]) input.addEventListener(type, () => startSearch(LOOKUP_DELAY_MS));
   input.addEventListener("keydown", async (event) => {
     if (event.key === "ArrowDown" || event.key === "ArrowUp") {
       event.preventDefault();
-      showResults(activeIndex + (event.key === "ArrowDown" ? 1 : -1));
+      activateOption(activeIndex + (event.key === "ArrowDown" ? 1 : -1));
     } else if (event.key === "Enter" && input.value.trim()) {
-      const match = (await findMatches())[activeIndex];
-      if (match) chooseGroup(match.group);
+      // A meter with this ID would precede a name that only contains it.
+      const isCertain = activeIndex > 0 || matches[0]?.terms.includes(normalizeText(input.value));
+      if (isCertain || (await startSearch(0))) chooseEntry(matches[activeIndex]);
     }
   });
+  resultList.addEventListener("click", ({ target }) =>
+    chooseEntry(matches[[...resultList.children].findIndex((child) => child.contains(/** @type {Node} */ (target)))]),
+  );
   // The input keeps the focus, or the list would close before the click arrives.
   resultList.addEventListener("mousedown", (event) => event.preventDefault());
 }

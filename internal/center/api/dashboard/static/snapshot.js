@@ -1,11 +1,15 @@
 // The data on display, and the requests that refresh it.
 
 import { encodeRange, fetchRows, sendRequest } from "./api.js";
-import { fetchHistory } from "./history.js";
+import { fetchDirectory } from "./directory.js";
+import { fetchMeter } from "./meter.js";
+import { fetchHistory } from "./steps.js";
 import { parseInterval } from "./totals.js";
 
-/** Findings make the center read the latest outcomes of every neighborhood, so they are fetched less often. */
-const FINDINGS_PERIOD_MS = 10_000;
+/** The period of the requests that make the center read something of every neighborhood. */
+const SLOW_PERIOD_MS = 10_000;
+/** The longest period of the directory, which changes only with an operator's command. */
+const DIRECTORY_PERIOD_MS = 30_000;
 
 /**
  * @typedef {object} Snapshot
@@ -13,13 +17,17 @@ const FINDINGS_PERIOD_MS = 10_000;
  * @property {import("./view.js").View} view
  * @property {number} interval
  * @property {Record<string, string>} range
- * @property {string} historyKey changes whenever steps may have changed
- * @property {number} findingsKey changes when findings are due again
+ * @property {string} historyKey changes with the selection, and with every final outcome
+ * @property {number} slowKey changes once in SLOW_PERIOD_MS
+ * @property {string} directoryKey changes when directory is due again
+ * @property {Directory} directory has the neighborhood of each total
  * @property {Total[]} totals
- * @property {import("./history.js").Step[] | null} steps null if the group does not exist
+ * @property {Total[] | Rollup[] | null} history null if the group does not exist
  * @property {Overdue[]} overdue
+ * @property {Meter | null} meter
  * @property {FogNode[] | null} fogNodes
  * @property {Finding[] | null} findings
+ * @property {Collector[] | null} collectors
  */
 
 /**
@@ -31,27 +39,41 @@ const FINDINGS_PERIOD_MS = 10_000;
 export async function fetchSnapshot(view, previous) {
   /** @type {Info} */
   const info = await (await sendRequest("info")).json();
-  // Until its cutoff an interval is nearly all pending, so the live view waits for that.
+  // Until the cutoff an interval is nearly all pending, so the live view waits for that.
   const time = view.time ?? Date.parse(info.now) - info.cutoff_ms - info.interval_ms;
   const interval = Math.min(Math.floor(time / info.interval_ms), parseInterval(info, info.latest_interval_start));
   const range = encodeRange(info, interval, view.intervalCount);
+  const firstInterval = interval - view.intervalCount + 1;
   const historyKey = JSON.stringify([info.feed_cursor, view.group, range]);
-  const findingsKey = Math.floor(Date.parse(info.now) / FINDINGS_PERIOD_MS);
+  const slowKey = Math.floor(Date.now() / SLOW_PERIOD_MS);
+  const directoryKey = `${firstInterval} ${Math.floor(Date.now() / Math.min(DIRECTORY_PERIOD_MS, info.interval_ms))}`;
+  const isSlowCurrent = previous?.slowKey === slowKey;
+  // A row that is not final changes without moving the feed. A provisional one can last for days, so it is
+  // fetched less often, but its publication moves the feed and shows at once.
+  const isRowCurrent = (/** @type {Total | Rollup} */ row) =>
+    row.final || (isSlowCurrent && !("status" in row && row.status === "pending"));
   const hasCurrentTotals =
     previous?.interval === interval &&
     previous.info.feed_cursor === info.feed_cursor &&
-    previous.totals.every((total) => total.status !== "pending");
-  // A neighborhood's curve shows why a total is pending, which changes without a new outcome.
-  const hasCurrentSteps =
-    previous?.historyKey === historyKey &&
-    (view.group.kind !== "neighborhood" || previous.steps?.every((step) => step.status !== "pending"));
+    previous.totals.every(isRowCurrent);
+  const hasCurrentHistory = previous?.historyKey === historyKey && previous.history?.every(isRowCurrent);
   const fetchHealth = (/** @type {string} */ path) => (info.scopes.includes("health") ? fetchRows(path) : null);
-  const [totals, steps, overdue, fogNodes, findings] = await Promise.all([
-    hasCurrentTotals ? previous.totals : fetchRows("totals", encodeRange(info, interval, 1)),
-    hasCurrentSteps ? previous.steps : fetchHistory(info, view.group, range),
+  const [totals, history, overdue, meter, fogNodes, findings, collectors] = await Promise.all([
+    hasCurrentTotals
+      ? previous.totals
+      : fetchRows("totals", { ...encodeRange(info, interval, 1), provisional: "true" }),
+    hasCurrentHistory ? previous.history : fetchHistory(view.group, range),
     fetchRows("overdue"),
+    fetchMeter(info, view.meterID),
     fetchHealth("fog-nodes"),
-    previous?.findingsKey === findingsKey ? previous.findings : fetchHealth("findings"),
+    isSlowCurrent ? previous.findings : fetchHealth("findings"),
+    isSlowCurrent ? previous.collectors : fetchHealth("collectors"),
   ]);
-  return { info, view, interval, range, historyKey, findingsKey, totals, steps, overdue, fogNodes, findings };
+  const hasCurrentDirectory =
+    previous?.directoryKey === directoryKey &&
+    [...totals, ...(history ?? [])].every((row) => !row.neighborhood || previous.directory.has(row.neighborhood));
+  const directory = hasCurrentDirectory ? previous.directory : await fetchDirectory(info, firstInterval);
+  const keys = { historyKey, slowKey, directoryKey };
+  const health = { fogNodes, findings, collectors };
+  return { info, view, interval, range, directory, totals, history, overdue, meter, ...keys, ...health };
 }

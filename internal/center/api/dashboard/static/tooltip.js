@@ -6,6 +6,29 @@ const MARGIN = 14;
 
 /** @type {{ x: number, y: number } | null} */
 let anchor = null;
+/** Safari reports the click that follows a tap as that of a mouse, so the type is taken from earlier events. */
+let pointerType = "mouse";
+
+/** @returns {boolean} whether the current click is a tap */
+export function isTap() {
+  return pointerType !== "mouse";
+}
+
+/** Makes the tooltip follow a mouse, and stay at a tap until the next touch. */
+export function setUpTooltip() {
+  addEventListener("pointerdown", (event) => {
+    pointerType = event.pointerType;
+    if (isTap()) moveTooltip(null);
+  });
+  addEventListener("pointerup", moveTooltip);
+  addEventListener("pointermove", (event) => {
+    pointerType = event.pointerType;
+    if (!isTap()) moveTooltip(event);
+  });
+  document.documentElement.addEventListener("pointerleave", () => isTap() || moveTooltip(null));
+  addEventListener("keydown", (event) => event.key === "Escape" && moveTooltip(null));
+  addEventListener("scroll", refreshTooltip);
+}
 
 /** @param {{ x: number, y: number } | null} position in the viewport; null hides the tooltip */
 export function moveTooltip(position) {

@@ -1,10 +1,16 @@
 // Quantities that are derived from totals.
 
-import { formatCount, formatLoad, formatPercent, getLoadUnit } from "./format.js";
+import { formatCount, formatDuration, formatEnergy, formatPercent } from "./format.js";
 
-/** No roster permits more missing meters than this. */
-export const DROPOUT_LIMIT_PERCENT = 10;
-export const NEAR_LIMIT_PERCENT = 5;
+/** @type {Record<TotalState, string>} */
+export const STATE_TITLES = {
+  overdue: "Overdue",
+  withheld: "Withheld, final",
+  provisional: "Withheld, provisional",
+  "near-limit": "Near the dropout limit",
+  pending: "Pending",
+  published: "Published",
+};
 
 /**
  * @param {Info} info
@@ -13,15 +19,6 @@ export const NEAR_LIMIT_PERCENT = 5;
  */
 export function parseInterval(info, start) {
   return Math.round(Date.parse(start) / info.interval_ms);
-}
-
-/**
- * @param {Info} info
- * @param {number | null} wattHours the energy of one interval
- * @returns {number | null} the load, in the unit of getLoadUnit
- */
-export function computeLoad(info, wattHours) {
-  return wattHours === null || getLoadUnit(info) === "Wh" ? wattHours : (wattHours * 3_600_000) / info.interval_ms;
 }
 
 /**
@@ -34,36 +31,78 @@ export function computePercent(part, whole) {
 }
 
 /**
- * @param {Total} total
- * @returns {number | null} null if the reports were never counted
+ * Judges each total by the limits that its neighborhood had in its interval, and by the deadline of its mesh.
+ * @param {Info} info
+ * @param {Directory} directory
+ * @param {Overdue[]} overdue
+ * @param {Total[]} totals
+ * @returns {AssessedTotal[]}
  */
-export function computeDropoutPercent(total) {
-  if (total.reported_count === null || total.reason === "data_lost" || total.reason === "expired") return null;
-  return computePercent(total.enrolled_count - total.reported_count, total.enrolled_count);
+export function assessTotals(info, directory, overdue, totals) {
+  const overdueIDs = new Set(overdue.map((entry) => entry.neighborhood));
+  return totals.map((total) => {
+    const thresholds = /** @type {Thresholds} */ (directory.get(total.neighborhood));
+    const limits = thresholds.limits.findLast(({ start }) => Date.parse(start) <= Date.parse(total.interval_start));
+    const permittedCount = limits ? countPermittedMissing(limits, total.enrolled_count) : null;
+    const missingCount = countMissing(total);
+    const elapsedMs = Math.max(0, Date.parse(total.settled_at ?? info.now) - Date.parse(total.interval_end));
+    const isLate = elapsedMs > thresholds.deadline_ms;
+    /** @type {TotalState} */
+    let state = total.status;
+    if (state === "withheld" && !total.final) state = "provisional";
+    if (state === "pending" && isLate && overdueIDs.has(total.neighborhood)) state = "overdue";
+    if (state === "published" && missingCount && 2 * missingCount >= (permittedCount ?? Infinity)) state = "near-limit";
+    return {
+      ...total,
+      thresholds,
+      limits,
+      state,
+      isLate,
+      permittedCount,
+      dropoutPercent: missingCount === null ? null : computePercent(missingCount, total.enrolled_count),
+      latencySeconds: total.status === "published" ? elapsedMs / 1000 : null,
+    };
+  });
+}
+
+/**
+ * @param {Limits} limits
+ * @param {number} enrolledCount
+ * @returns {number} negative if the neighborhood is too small to publish
+ */
+function countPermittedMissing(limits, enrolledCount) {
+  const byFraction = Math.floor((enrolledCount * limits.max_missing_permille) / 1000);
+  return Math.min(byFraction, enrolledCount - limits.min_included);
 }
 
 /**
  * @param {Total} total
- * @param {Set<string>} overdueIDs the neighborhoods with a total past the deadline, which depends on the mesh
- * @returns {"published" | "near-limit" | "withheld" | "pending" | "overdue"}
+ * @returns {number | null} null if the reports were never counted
  */
-export function classifyTotal(total, overdueIDs) {
-  if (total.status === "published" && (computeDropoutPercent(total) ?? 0) >= NEAR_LIMIT_PERCENT) return "near-limit";
-  if (total.status === "pending" && overdueIDs.has(total.neighborhood)) return "overdue";
-  return total.status;
+function countMissing(total) {
+  if (total.reported_count === null || ["data_lost", "expired", "no_roster"].includes(total.reason)) return null;
+  return total.enrolled_count - total.reported_count;
 }
 
 /**
  * @param {Info} info
- * @param {Total} total
+ * @param {AssessedTotal} total
  * @returns {string}
  */
 export function describeTotal(info, total) {
-  const result =
+  const { dropoutPercent, permittedCount, latencySeconds, enrolled_count: enrolledCount } = total;
+  const lines = [
     total.status === "published"
-      ? `${formatLoad(info, computeLoad(info, total.total_wh))} (${formatCount(total.total_wh)} Wh)`
-      : `${total.status === "withheld" ? "Withheld" : "Pending"}. ${info.reasons[total.reason]}`;
-  const dropout = computeDropoutPercent(total);
-  if (dropout === null) return result;
-  return `${result}\n${formatCount(total.reported_count)} of ${formatCount(total.enrolled_count)} meters, ${formatPercent(dropout)} missing`;
+      ? `${formatEnergy(info, total.total_wh)}.`
+      : `${STATE_TITLES[total.state]}. ${info.reasons[total.reason]}`,
+  ];
+  if (dropoutPercent !== null) {
+    const counts = `${formatCount(total.reported_count)} of ${formatCount(enrolledCount)} meters`;
+    const required = permittedCount === null ? "" : ` A total needs ${formatCount(enrolledCount - permittedCount)}.`;
+    lines.push(`${counts}, ${formatPercent(dropoutPercent)} missing.${required}`);
+  }
+  const deadline = `Its deadline is ${formatDuration(total.thresholds.deadline_ms / 1000)}`;
+  if (latencySeconds !== null) lines.push(`Published after ${formatDuration(latencySeconds)}. ${deadline}.`);
+  if (total.status === "pending") lines.push(`${deadline} after the close.`);
+  return lines.join("\n");
 }

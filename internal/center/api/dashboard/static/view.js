@@ -8,6 +8,7 @@ const GROUP_KINDS = /** @type {const} */ (["neighborhood", "feeder", "substation
  * @typedef {object} View
  * @property {number | null} time Unix milliseconds within the selected interval; null follows the clock
  * @property {Group} group
+ * @property {string} meterID empty if no meter is shown
  * @property {number} intervalCount the length of the curves, which end with the selected interval
  */
 
@@ -19,6 +20,7 @@ export function readView() {
   return {
     time: time > 0 ? time : null,
     group: kind ? { kind, name: parameters.get(kind) ?? "" } : { kind: "fleet", name: "" },
+    meterID: parameters.get("meter") ?? "",
     intervalCount: RANGE_CHOICES.find((count) => String(count) === parameters.get("range")) ?? DEFAULT_RANGE,
   };
 }
@@ -26,11 +28,15 @@ export function readView() {
 /**
  * Adds an entry to the browser's history, unless view is already the current one.
  * @param {View} view
+ * @param {number} [editID] consecutive views with the same one share an entry
  */
-export function pushView({ time, group, intervalCount }) {
+export function pushView({ time, group, meterID, intervalCount }, editID) {
   const url = new URL(location.pathname, location.href);
   if (group.kind !== "fleet") url.searchParams.set(group.kind, group.name);
+  if (meterID) url.searchParams.set("meter", meterID);
   if (intervalCount !== DEFAULT_RANGE) url.searchParams.set("range", String(intervalCount));
   if (time !== null) url.searchParams.set("time", new Date(time).toISOString());
-  if (url.href !== location.href) history.pushState(null, "", url);
+  if (url.href === location.href) return;
+  if (editID !== undefined && history.state === editID) history.replaceState(editID, "", url);
+  else history.pushState(editID ?? null, "", url);
 }

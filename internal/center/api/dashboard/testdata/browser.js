@@ -13,14 +13,19 @@ describe("dashboard", () => {
     await waitForText(page, "#history-note", "Of 96 intervals, 0 without a total (shaded) and 18 with a partial sum");
     assert.equal(new URL(page.url()).hash, "");
     assert.deepEqual((await page.locator("#summary strong").allTextContents()).slice(1, 4), ["4,774", "22", "8"]);
-    for (const [state, expectedCount] of Object.entries({ cell: 4800, withheld: 22, "near-limit": 132, overdue: 4 })) {
+    for (const [state, expectedCount] of Object.entries({
+      cell: 4800,
+      provisional: 22,
+      "near-limit": 132,
+      overdue: 4,
+    })) {
       assert.equal(await page.locator(`#fleet-grid .${state}`).count(), expectedCount, state);
     }
     const lastCell = await page.locator("#fleet-grid .cell").last().boundingBox();
     assert.ok(lastCell && lastCell.width >= 6 && lastCell.y < 700, JSON.stringify(lastCell));
     await waitForText(page, ".notice.overdue", "n4797 2 totals since Jan 7, 19:00");
     await waitForText(page, "#fog-legend", "1,196 serving1 degraded3 down");
-    await waitForText(page, ".notice.withheld", "Repair the missing meters");
+    await waitForText(page, ".notice.provisional", /published by itself.*Repair the missing meters/);
     await waitForText(page, "#findings", /Repair or swap the meters.*n9 .* meter-9-4/);
     await waitForText(page, "#findings", "fog-2 Its clock is 41 s ahead.");
     await saveScreenshot(page, "fleet");
@@ -31,13 +36,13 @@ describe("dashboard", () => {
     await page.evaluate(() => scrollTo(0, 0));
     await saveScreenshot(page, "dashboard");
     await page.getByRole("button", { name: "15 more" }).click();
-    assert.equal(await page.locator(".notice.withheld button").count(), 22);
+    assert.equal(await page.locator(".notice.provisional button").count(), 22);
   });
 
   testPage("navigates between groups and intervals, and exports", SMALL_FLEET_URL, async (page) => {
     await page.hover('.cell[data-name="n19"]');
-    await waitForText(page, "#tooltip", /n19 on feeder f4\sWithheld\. More of the enrolled meters/);
-    await page.click(".notice.withheld button");
+    await waitForText(page, "#tooltip", /n19 on feeder f4\sWithheld, provisional\. More of the enrolled meters/);
+    await page.click(".notice.provisional button");
     await page.getByRole("button", { name: "feeder f4" }).click();
     await waitForText(page, "#history-note", "12 with a partial sum");
     await page.emulateMedia({ colorScheme: "dark" });
@@ -49,7 +54,7 @@ describe("dashboard", () => {
 
     await page.click("#load-chart .u-over", { position: { x: 8, y: 40 } });
     await waitForText(page, "#interval-label", /13:30\s–\s13:45/);
-    assert.equal(await page.locator(".notice.withheld").count(), 0);
+    assert.equal(await page.locator(".notice.provisional").count(), 0);
     await waitForText(page, "#summary", "Overdue now8");
     await page.click("#next");
     await waitForText(page, "#interval-label", /13:45\s–\s14:00/);
@@ -80,7 +85,7 @@ describe("dashboard", () => {
     await page.fill("#time", "2027-01-06T22:05");
     await waitForText(page, "#interval-label", /Jan 6, 22:00\s–\s22:15/);
     await waitForText(page, "#history-note", "Of 11 intervals");
-    assert.match(await downloadCSV(page), /\n,,2027-01-06T22:00:00Z,.*,s2,[\d.]+\n$/);
+    assert.match(await downloadCSV(page), /\n,,2027-01-06T22:00:00Z,.*,s2,[\d.]+,0,true\n$/);
   });
 
   testPage("finds parts of names, and shows long ones whole", SMALL_FLEET_URL, async (page) => {
@@ -98,7 +103,11 @@ describe("dashboard", () => {
     await waitForText(page, "#history-note", "Of 96 intervals");
     await page.focus("#download");
     for (const key of ["Tab", "Home", "ArrowRight", "ArrowRight", "ArrowLeft"]) await page.keyboard.press(key);
-    await waitForText(page, "#tooltip", /Jan 6, 19:45\s–\s20:00 UTC\s[\d.]+ MW, from 9[\d.]+% of the meters/);
+    await waitForText(
+      page,
+      "#tooltip",
+      /Jan 6, 19:45\s–\s20:00 UTC\s[\d.]+ MW \([\d,]+ Wh\), from 9[\d.]+% of the meters/,
+    );
     assert.match((await page.getAttribute("#load-chart", "aria-valuetext")) ?? "", /19:45/);
     await page.keyboard.press("Enter");
     await waitForText(page, "#interval-label", /Jan 6, 19:45/);

@@ -10,15 +10,23 @@ import { chromium } from "playwright-core";
 const { CHROMIUM, SCREENSHOT_DIRECTORY } = process.env;
 export const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--disable-gpu", "--disable-quic"] });
 
+export const PHONE = { viewport: { width: 390, height: 800 }, deviceScaleFactor: 2, hasTouch: true, isMobile: true };
+
 /**
  * Defines a test that also fails on a script error, a policy violation or a request to another origin.
  * @param {string} name
  * @param {string} url
  * @param {(page: Page) => Promise<void>} runSteps
+ * @param {import("playwright-core").BrowserContextOptions} [device]
  */
-export function testPage(name, url, runSteps) {
+export function testPage(name, url, runSteps, device) {
   test(name, async () => {
-    const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, locale: "en-US", timezoneId: "UTC" });
+    const page = await browser.newPage({
+      viewport: { width: 1440, height: 900 },
+      locale: "en-US",
+      timezoneId: "UTC",
+      ...device,
+    });
     /** @type {string[]} */
     const problems = [];
     page.on("pageerror", (error) => problems.push(error.message));
