@@ -118,11 +118,16 @@ func (m *Meter) openSecretsWithKey(e *epoch, key *keys.Private, grant []byte) (s
 // uses there, or else the unused one.
 func (m *Meter) startUpload(n *neighborhood, epochNumber uint16) error {
 	key, err := m.selectEpochKey(n.findEpochByNumber(epochNumber))
-	if err == nil {
-		n.sync.download = rostersync.NewUpload(
-			identity.SignEpochKey(m.key, m.deployment, n.route.Neighborhood, epochNumber, key.Public()))
+	if err != nil {
+		return err
 	}
-	return err
+	var randomness keys.SignatureRandomness
+	if _, err := io.ReadFull(m.random, randomness[:]); err != nil {
+		return fmt.Errorf("read signature randomness: %w", err)
+	}
+	n.sync.download = rostersync.NewUpload(
+		identity.SignEpochKey(m.key, m.deployment, n.route.Neighborhood, epochNumber, key.Public(), randomness))
+	return nil
 }
 
 // selectEpochKey returns the key of held if the meter has a slot there, and else the unused key.

@@ -123,7 +123,7 @@ func (f *fixture) signEpochKeys(neighborhoods []uint32) (map[keys.Public]identit
 
 func (f *fixture) signEpochKey(key *keys.Private, neighborhood uint32, epoch uint16) identity.EpochKey {
 	return identity.SignEpochKey(key, f.fleet.Deployment, neighborhood, epoch,
-		deriveKey(key.Public(), neighborhood, epoch).Public())
+		deriveKey(key.Public(), neighborhood, epoch).Public(), keys.SignatureRandomness{})
 }
 
 func (f *fixture) writeFile(content string) string {

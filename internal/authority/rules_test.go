@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -180,7 +181,7 @@ func TestInvalidEpochKeysCountAsNone(t *testing.T) {
 	uploaded[1] = []byte("malformed")
 	uploaded[2] = f.signEpochKey(f.meterKeys[members[2].Key], 99, 2).Append(nil)
 	uploaded[3] = identity.SignEpochKey(f.meterKeys[members[3].Key], f.fleet.Deployment, 0, 2,
-		schemetest.Must(identity.ParseEpochKey(uploaded[4])).Key).Append(nil)
+		schemetest.Must(identity.ParseEpochKey(uploaded[4])).Key, keys.SignatureRandomness{}).Append(nil)
 	f.requireText(f.applyProposal(proposal), "without an epoch key: 5")
 	if committee := f.findRoster("large").Committee; slices.Min(committee) < 5 {
 		t.Errorf("committee %v has a slot without a valid key", committee)

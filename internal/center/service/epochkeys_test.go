@@ -19,7 +19,7 @@ func makeUpload(
 ) *rpc.StoreEpochKey {
 	meterKey := centertest.DeriveKey(meterID)
 	signed := identity.SignEpochKey(meterKey, c.Deployment, neighborhood, epoch,
-		centertest.DeriveEpochKey(keyName).Public())
+		centertest.DeriveEpochKey(keyName).Public(), keys.SignatureRandomness{})
 	return &rpc.StoreEpochKey{MeterKey: new(meterKey.Public())[:], SignedKey: signed.Append(nil)}
 }
 

@@ -6,6 +6,7 @@ package keys
 import (
 	"crypto/ed25519"
 	"crypto/sha512"
+	"crypto/subtle"
 	"fmt"
 	"slices"
 
@@ -13,23 +14,46 @@ import (
 	"filippo.io/edwards25519/field"
 )
 
-const nonceLabel = "fogsum/v2/signature-nonce\x00"
+const nonceLabel = "fogsum/v3/signature-nonce\x00"
 
 // Signature is an Ed25519 signature.
 type Signature [ed25519.SignatureSize]byte
 
-// Sign returns the deterministic signature of message. crypto/ed25519 cannot compute
-// it, because it takes a seed, and no seed hashes to an existing X25519 key.
-func (p *Private) Sign(message []byte) Signature {
+// SignatureRandomness is the input Z of XEdDSA.
+type SignatureRandomness [64]byte
+
+// Sign returns a signature of message. crypto/ed25519 cannot compute it, because it
+// takes a seed, and no seed hashes to an existing X25519 key.
+//
+// randomness must be fresh if another party can have one message signed twice. With equal
+// randomness both signatures have the same nonce, and a hardware fault in one reveals the key.
+func (p *Private) Sign(message []byte, randomness SignatureRandomness) Signature {
+	key := p.convertToEdwards()
+	return key.signWithNonce(key.deriveNonce(message, randomness), message)
+}
+
+type edwardsKey struct {
+	secret *edwards25519.Scalar
+	public []byte
+}
+
+// convertToEdwards negates the scalar, in constant time, if its point has sign 1.
+func (p *Private) convertToEdwards() edwardsKey {
 	secret, _ := edwards25519.NewScalar().SetBytesWithClamping(p.Bytes()) // the length is fixed
-	public := new(edwards25519.Point).ScalarBaseMult(secret).Bytes()
-	if public[Size-1]&0x80 != 0 {
-		public[Size-1] &= 0x7f
-		secret.Negate(secret)
-	}
-	nonce := hashToScalar([]byte(nonceLabel), secret.Bytes(), message)
+	public, encoded := new(edwards25519.Point).ScalarBaseMult(secret).Bytes(), secret.Bytes()
+	subtle.ConstantTimeCopy(int(public[Size-1]>>7), encoded, secret.Negate(secret).Bytes())
+	public[Size-1] &= 0x7f
+	secret, _ = secret.SetCanonicalBytes(encoded) // Bytes is canonical
+	return edwardsKey{secret, public}
+}
+
+func (k edwardsKey) deriveNonce(message []byte, randomness SignatureRandomness) *edwards25519.Scalar {
+	return hashToScalar([]byte(nonceLabel), k.secret.Bytes(), message, randomness[:])
+}
+
+func (k edwardsKey) signWithNonce(nonce *edwards25519.Scalar, message []byte) Signature {
 	commitment := new(edwards25519.Point).ScalarBaseMult(nonce).Bytes()
-	response := edwards25519.NewScalar().MultiplyAdd(hashToScalar(commitment, public, message), secret, nonce)
+	response := edwards25519.NewScalar().MultiplyAdd(hashToScalar(commitment, k.public, message), k.secret, nonce)
 	return Signature(slices.Concat(commitment, response.Bytes()))
 }
 

@@ -22,7 +22,7 @@ func TestSignaturesInteroperateWithEd25519(t *testing.T) {
 			t.Errorf("seed %d: Verify of a signature by crypto/ed25519 is not %t", index, expected)
 		}
 		edwardsKey[31] &= 0x7f
-		signature := key.Sign(message)
+		signature := key.Sign(message, keys.SignatureRandomness{index})
 		if !ed25519.Verify(edwardsKey, message, signature[:]) || !key.Public().Verify(message, signature) ||
 			key.Public().Verify(message[1:], signature) {
 			t.Errorf("seed %d: the signature is not valid for exactly its message", index)

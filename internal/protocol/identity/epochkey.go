@@ -34,12 +34,14 @@ type EpochKey struct {
 	IsLegacy bool
 }
 
-// SignEpochKey signs key with the long-term key identity.
+// SignEpochKey signs key with the long-term key identity. A fog node can ask for that any
+// number of times, so a meter must supply fresh randomness.
 func SignEpochKey(
 	identity *keys.Private, d *deployment.Deployment, neighborhood uint32, epoch uint16, key keys.Public,
+	randomness keys.SignatureRandomness,
 ) EpochKey {
 	signed := EpochKey{Neighborhood: neighborhood, Epoch: epoch, Key: key}
-	signed.Signature = identity.Sign(signed.encodeMessage(d))
+	signed.Signature = identity.Sign(signed.encodeMessage(d), randomness)
 	return signed
 }
 

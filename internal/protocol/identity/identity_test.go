@@ -49,7 +49,7 @@ func TestRecord(t *testing.T) {
 }
 
 func TestEpochKey(t *testing.T) {
-	signed := SignEpochKey(meterKey, testDeployment, 7, 2, epochKey)
+	signed := SignEpochKey(meterKey, testDeployment, 7, 2, epochKey, keys.SignatureRandomness{})
 	checkEveryByteIsVerified(t, signed.Append(nil), func(data []byte) error {
 		parsed, err := ParseEpochKey(data)
 		return errors.Join(err, parsed.Verify(testDeployment, meterKey.Public()))
@@ -65,14 +65,15 @@ func TestEpochKey(t *testing.T) {
 func TestSignedKeyOutsideTheSubgroupIsRefused(t *testing.T) {
 	for _, key := range []keys.Public{{}, {1}, {2}} {
 		if NewRecord(meterKey, root, key).Verify(root) == nil ||
-			SignEpochKey(meterKey, testDeployment, 7, 2, key).Verify(testDeployment, meterKey.Public()) == nil {
+			SignEpochKey(meterKey, testDeployment, 7, 2, key, keys.SignatureRandomness{}).
+				Verify(testDeployment, meterKey.Public()) == nil {
 			t.Errorf("epoch key %s was accepted", key)
 		}
 	}
 }
 
 func BenchmarkVerifyEpochKey(b *testing.B) {
-	signed := SignEpochKey(meterKey, testDeployment, 7, 2, epochKey)
+	signed := SignEpochKey(meterKey, testDeployment, 7, 2, epochKey, keys.SignatureRandomness{})
 	for b.Loop() {
 		schemetest.Must(0, signed.Verify(testDeployment, meterKey.Public()))
 	}
@@ -81,7 +82,7 @@ func BenchmarkVerifyEpochKey(b *testing.B) {
 func TestLegacyEpochKeyParsesAndAttestsNoRoot(t *testing.T) {
 	legacy := EpochKey{Neighborhood: 7, Epoch: 2, Key: epochKey, IsLegacy: true}
 	legacy.Signature = meterKey.Sign(slices.Concat([]byte("fogsum/v2/epoch-key\x00"), testDeployment.ID,
-		[]byte{0, 0, 0, 7, 0, 2}, epochKey[:]))
+		[]byte{0, 0, 0, 7, 0, 2}, epochKey[:]), keys.SignatureRandomness{})
 	parsed, err := ParseEpochKey(legacy.Append(nil))
 	if err = errors.Join(err, parsed.VerifyLegacy(testDeployment, meterKey.Public())); err != nil || parsed != legacy {
 		t.Errorf("parsed %+v with error %v, expected %+v", parsed, err, legacy)

@@ -35,10 +35,11 @@ type Record struct {
 	Signature keys.Signature
 }
 
-// NewRecord returns the signed record of the meter whose long-term key is key.
+// NewRecord returns the signed record of the meter whose long-term key is key. It is
+// deterministic, which is safe because only a caller that can read key can ask for it.
 func NewRecord(key *keys.Private, root trust.RootID, epochKey keys.Public) Record {
 	record := Record{Key: key.Public(), Root: root, EpochKey: epochKey}
-	record.Signature = key.Sign(record.appendFields([]byte(recordLabel)))
+	record.Signature = key.Sign(record.appendFields([]byte(recordLabel)), keys.SignatureRandomness{})
 	return record
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
@@ -125,7 +126,7 @@ func (p *proposer) submitProposal(from uint32, rosters ...*enrollmentpb.Proposed
 	for slot := range r.Members {
 		if d := e.getDevice(slot); d.colluderKey != nil {
 			d.uploadedKey = identity.SignEpochKey(d.colluderIdentity, p.deployment, r.Neighborhood, r.Epoch+1,
-				d.member.EpochKey).Append(nil)
+				d.member.EpochKey, keys.SignatureRandomness{}).Append(nil)
 		}
 	}
 	return e
