@@ -6,6 +6,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/sim/radio"
 )
 
 // Plan is the configuration of one run. Seed also fixes every later random draw.
@@ -173,6 +174,9 @@ func (p *Plan) drawTopology(random *rand.Rand) {
 
 func (p *Plan) drawEnvironment(random *rand.Rand) {
 	p.Radio.MaxDelay = drawLogDuration(random, time.Millisecond, p.Timing.RadioTimeout()/3)
+	if drawChance(random, 25) {
+		p.Radio.BaseDelay = drawDuration(random, p.Timing.RadioTimeout()/6)
+	}
 	if drawChance(random, 40) {
 		p.Radio.LossPercent, p.Radio.DuplicatePercent = random.IntN(16), random.IntN(10)
 		p.Radio.LatePercent = random.IntN(5)
@@ -189,19 +193,34 @@ func (p *Plan) drawEnvironment(random *rand.Rand) {
 	p.drawLinks(random, 25)
 }
 
-// drawLinks scales real links with the timing.
+// drawLinks draws the kind of the meter link and its parameters, so that no rule fits only one
+// link. Its times and rates are those of a real link, scaled with the timing.
 func (p *Plan) drawLinks(random *rand.Rand, natPercent int) {
-	rates := []int{30_000, 60_000, 150_000}
+	speedup, minBitsPerSecond := int(longTiming.Cutoff/p.Timing.Cutoff), 30_000
 	if p.Mesh = (MeshLink{}); drawChance(random, natPercent) {
-		// The keepalives of 30 holders to 5 replicas alone take 21 kbit/s.
-		p.Mesh.NATTimeout, rates = p.Timing.Cutoff*2/3, rates[2:]
+		// Holders keep bindings open to up to 5 replicas.
+		p.Mesh.NATTimeout, minBitsPerSecond = p.Timing.Cutoff*2/3, 100_000
 	}
-	if drawChance(random, 40) {
-		p.Mesh.FrameOverheadBytes = 160
-		p.Mesh.BitsPerSecond = drawElement(random, rates...) * int(longTiming.Cutoff/p.Timing.Cutoff)
+	switch kind := random.IntN(100); {
+	case kind < 30:
+		p.Mesh.BitsPerSecond = speedup * (minBitsPerSecond + random.IntN(minBitsPerSecond)) << random.IntN(3)
+		p.Mesh.FrameOverheadBytes = drawElement(random, 0, 60, 160)
+		p.Mesh.Queue = drawLogDuration(random, 500*time.Millisecond, 10*time.Second) / time.Duration(speedup)
+	case kind < 65:
+		p.Mesh.Multihop = drawMultihop(random, speedup)
 	}
 	if drawChance(random, 20) {
 		p.Backhaul.BaseDelay = drawDuration(random, p.Timing.Cutoff/60)
+	}
+}
+
+// drawMultihop spreads the few meters of a plan thinly, so that most need a relay.
+func drawMultihop(random *rand.Rand, speedup int) radio.Multihop {
+	return radio.Multihop{
+		PHYKbps: drawElement(random, 50, 150, 300), Collectors: drawElement(random, 1, 1, 2, 3),
+		Relays: drawChance(random, 65), NonRelayFraction: drawElement(random, 0, 0, 0.2),
+		Interleaved: drawChance(random, 50), Speedup: speedup, Radius: 2.5,
+		Repair: drawElement(random, radio.RepairMeasured, radio.RepairFixed),
 	}
 }
 

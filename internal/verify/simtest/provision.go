@@ -59,11 +59,11 @@ func (s *simulation) provisionServers() {
 	s.applyAndStartFogs(request)
 }
 
-// buildLinkChange gives every mesh the link of the plan.
+// buildLinkChange tells the center all that an operator states of a link.
 func (s *simulation) buildLinkChange() *rpc.ApplyRequest {
 	request := &rpc.ApplyRequest{}
 	for _, m := range s.operator.meshes {
-		m.definition.Radio = s.Mesh.buildRadio()
+		m.definition.Radio = &rpc.Radio{Nat: s.Mesh.NATTimeout > 0}
 		request.Meshes = append(request.Meshes, m.definition)
 	}
 	return request

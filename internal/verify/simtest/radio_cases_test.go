@@ -158,8 +158,8 @@ var radioCases = []radioCase{
 		faults: []radioFault{rotateAllEpochs},
 	},
 	newOutageCase("multihop-backlog", newMultihopPlan(150, 400, useOutageIntervals)),
-	// At 50 kbit/s the model delivers about 5 requested reports per second.
-	newOverloadCase("multihop-overload", newMultihopPlan(300, 1200), 1.0/6, 5),
+	// At 50 kbit/s the model delivers at best 4.5 requested reports per second.
+	newOverloadCase("multihop-overload", newMultihopPlan(300, 1200), 1.0/6, 4.5),
 
 	{name: "relays", plan: newMultihopPlan(150, 2000, useRelays, useQuadrants), faults: storm},
 	{name: "relays-50", plan: newMultihopPlan(50, 500, useRelays, useQuadrants), faults: storm},
