@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -22,7 +23,8 @@ import (
 
 const (
 	checkpointName    = "cursor.json"
-	checkpointVersion = 1
+	checkpointVersion = 2
+	dayFileMode       = 0o600
 	// maxIndexedDayCount exceeds the days over which totals settle at one time.
 	maxIndexedDayCount = 16
 )
@@ -37,6 +39,9 @@ type checkpoint struct {
 	// belongs in a file before the oldest, is in a file that the user has removed.
 	OldestFile string    `json:"oldest_file,omitempty"`
 	RewoundAt  time.Time `json:"rewound_at,omitzero"`
+	// SyncedSizes has the number of bytes of each day file that are known to be durable.
+	// Format 1 lacks it.
+	SyncedSizes map[string]int64 `json:"synced_sizes"`
 }
 
 type archive struct {
@@ -49,17 +54,23 @@ type archive struct {
 func (a *archive) getPath(name string) string { return filepath.Join(a.directory.Name(), name) }
 
 func (a *archive) readCheckpoint() error {
+	a.SyncedSizes = map[string]int64{}
 	content, err := os.ReadFile(a.getPath(checkpointName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if json.Unmarshal(content, &a.checkpoint) != nil || a.FormatVersion != checkpointVersion {
-		return fmt.Errorf("%s is not a cursor file of format %d: delete it to read the feed again, which "+
+	err = json.Unmarshal(content, &a.checkpoint)
+	if err != nil || a.FormatVersion < 1 || a.FormatVersion > checkpointVersion || a.SyncedSizes == nil {
+		return fmt.Errorf("%s is not a cursor file of format 1 to %d: delete it to read the feed again, which "+
 			"repeats no row",
 			a.getPath(checkpointName), checkpointVersion)
 	}
+	maps.DeleteFunc(a.SyncedSizes, func(name string, _ int64) bool {
+		_, err := os.Stat(a.getPath(name))
+		return err != nil
+	})
 	return nil
 }
 
@@ -75,10 +86,14 @@ func formatFileName(instant time.Time) string { return instant.UTC().Format(time
 // rewindCursor makes the export read the feed from its start.
 func (a *archive) rewindCursor() error {
 	names, err := fs.Glob(os.DirFS(a.directory.Name()), "????-??-??.jsonl")
-	if a.Cursor = ""; len(names) > 0 {
+	if err != nil {
+		return err
+	}
+	if len(names) > 0 {
 		a.OldestFile, a.RewoundAt = names[0], a.LastSettledAt
 	}
-	return err
+	clear(a.rowsByFile) // It may have reserved rows that were not appended.
+	return a.writeCursor("")
 }
 
 // reserveNewTotals returns those of totals that the archive lacks. The caller must append them.
@@ -92,9 +107,11 @@ func (a *archive) reserveNewTotals(totals []client.Total) (newTotals []client.To
 			if len(a.rowsByFile) == maxIndexedDayCount {
 				clear(a.rowsByFile)
 			}
-			if a.rowsByFile[name], err = recoverDayFile(a.getPath(name)); err != nil {
+			rows, err := a.recoverFile(name)
+			if err != nil {
 				return nil, err
 			}
+			a.rowsByFile[name] = rows
 		}
 		if a.rowsByFile[name].add(total.Neighborhood, total.Interval) {
 			newTotals = append(newTotals, total)
@@ -124,7 +141,7 @@ func (a *archive) appendBatch(batch client.Batch) error {
 }
 
 func (a *archive) appendTotals(name string, totals []*client.Total) error {
-	file, err := os.OpenFile(a.getPath(name), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(a.getPath(name), os.O_WRONLY|os.O_APPEND|os.O_CREATE, dayFileMode)
 	if err != nil {
 		return err
 	}
@@ -136,37 +153,36 @@ func (a *archive) appendTotals(name string, totals []*client.Total) error {
 			return err
 		}
 	}
-	return errors.Join(output.Flush(), file.Sync())
+	if err := errors.Join(output.Flush(), file.Sync()); err != nil {
+		return err
+	}
+	a.SyncedSizes[name], err = file.Seek(0, io.SeekCurrent)
+	return err
 }
 
-// recoverDayFile returns the rows of the file at path, and makes them durable. It
-// removes a last line that a crash left incomplete.
-func recoverDayFile(path string) (rowSet, error) {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
+// recoverFile returns the rows of a day file, and makes them durable. After errLostPages,
+// the caller reads the feed from the rewound cursor, to fetch the lost rows again.
+func (a *archive) recoverFile(name string) (rowSet, error) {
+	file, err := os.OpenFile(a.getPath(name), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return rowSet{}, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	rows, reader := rowSet{}, bufio.NewReader(file)
-	for lineNumber, size := 1, int64(0); ; lineNumber++ {
-		line, err := reader.ReadBytes('\n')
-		if errors.Is(err, io.EOF) {
-			return rows, errors.Join(file.Truncate(size), file.Sync())
+	rows, size, err := recoverRows(file, a.SyncedSizes[name])
+	a.SyncedSizes[name] = size
+	if errors.Is(err, errLostPages) {
+		// The cursor comes first, because the NUL bytes are the only evidence of the loss.
+		if err := a.rewindCursor(); err != nil {
+			return nil, err
 		}
-		var key struct {
-			Neighborhood string `json:"neighborhood"`
-			Interval     uint32 `json:"interval"`
+		if err := removeLostLines(file.Name()); err != nil {
+			return nil, err
 		}
-		if err == nil {
-			err = json.Unmarshal(line, &key)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: line %d: %w; delete that line and %s to fetch the row again",
-				file.Name(), lineNumber, err, checkpointName)
-		}
-		rows.add(key.Neighborhood, key.Interval)
-		size += int64(len(line))
 	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	return rows, nil
 }

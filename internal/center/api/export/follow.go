@@ -14,7 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/filelock"
 )
 
-// FollowFeed appends every outcome, with its meter lists, to the archive in directory
+// FollowFeed appends every final outcome, with its meter lists, to the archive in directory
 // exactly once. Once connected, it waits through outages. It returns nil when ctx is done.
 func FollowFeed(ctx context.Context, c *client.Client, directory string, logger *slog.Logger) (err error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -30,7 +30,9 @@ func FollowFeed(ctx context.Context, c *client.Client, directory string, logger 
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "cursor_expired" {
 			logger.Warn("the cursor has expired, as after a restore; reading the feed from its start")
 			err = a.rewindCursor()
-			clear(a.rowsByFile) // It may have reserved rows that were not appended.
+		} else if errors.Is(err, errLostPages) {
+			logger.Warn("reading the feed from its start, to fetch lost rows again", "error", err)
+			err = nil
 		}
 	}
 	if ctx.Err() != nil {

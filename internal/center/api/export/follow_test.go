@@ -90,6 +90,16 @@ func TestContinuousExportHasNoGapOrDuplicate(t *testing.T) {
 		checkArchive(2, 3)
 	}
 
+	// Pages that never reached the disk read as NUL bytes, before or after the cursor.
+	for _, lost := range [][2]int{{len(oldRows) + 9, len(rows)}, {len(oldRows), lineEnd - 9}, {5, lineEnd + 9}} {
+		damaged := slices.Clone(rows)
+		clear(damaged[lost[0]:lost[1]])
+		apitest.RequireNoError(t, errors.Join(os.WriteFile("cursor.json", oldCursor, 0o600),
+			os.WriteFile("2027-01-04.jsonl", damaged, 0o600)))
+		followFeed(t, cluster, ".")
+		checkArchive(2, 3)
+	}
+
 	// A restored center has lost some outcomes, and has one that was not exported.
 	cluster.Stores[1].Update(func(s *apitest.State) {
 		s.History, s.Outcomes = s.History+1, slices.Clone(s.Outcomes[:2])
