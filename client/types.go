@@ -59,6 +59,8 @@ type Total struct {
 	CoveragePercent float64 `json:"coverage_percent" parquet:"coverage_percent"`
 	// Final reports whether the row is signed, and will never change.
 	Final bool `json:"final" parquet:"final"`
+	// Closing reports whether this is the last interval of a closed neighborhood. It is not signed.
+	Closing bool `json:"closing" parquet:"closing"`
 }
 
 // IsProvisional reports whether t is withheld, and may still be published. It is false

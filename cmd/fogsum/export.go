@@ -12,8 +12,8 @@ func init() {
 	var f apiFlags
 	command := &cobra.Command{
 		Use:   "export DIRECTORY",
-		Short: "Copy every outcome into daily files, continuously",
-		Long: `Follow the feed until SIGINT or SIGTERM, and append each outcome with its meter lists
+		Short: "Copy every final outcome into daily files, continuously",
+		Long: `Follow the feed until SIGINT or SIGTERM, and append each final outcome with its meter lists
 to DIRECTORY/YYYY-MM-DD.jsonl, by the UTC day of its interval. Crashes, failovers and
 restores cause no gap and no duplicate. "fogsum backup import" reads these files.
 

@@ -57,7 +57,7 @@ func (s *adminServer) ImportOutcomes(
 			if err := json.Unmarshal(line, &total); err != nil {
 				return ledger.Rejectf("outcomes[%d]: %v", index, err)
 			}
-			if total.Status == client.StatusPending {
+			if total.Status == client.StatusPending || total.IsProvisional() {
 				continue
 			}
 			verified, err := verifyOutcome(s.config.Deployment, &total)
@@ -67,6 +67,7 @@ func (s *adminServer) ImportOutcomes(
 			}
 			exported = append(exported, service.ExportedOutcome{
 				NeighborhoodID: total.Neighborhood, Outcome: verified, IncludedIDs: total.Included,
+				Name: total.Name, Feeder: total.Feeder, Substation: total.Substation,
 			})
 		}
 		count, err := s.service.ImportOutcomes(ctx, s.proposeCommand, s.raft.Reader(), exported)

@@ -325,7 +325,7 @@ components:
         next_cursor: {$ref: "#/components/schemas/NextCursor"}
     Total:
       type: object
-      required: [neighborhood, feeder, interval, interval_start, interval_end, status, reason, total_wh, included_count, reported_count, enrolled_count, included_hash, signature, name, substation, coverage_percent, final]
+      required: [neighborhood, feeder, interval, interval_start, interval_end, status, reason, total_wh, included_count, reported_count, enrolled_count, included_hash, signature, name, substation, coverage_percent, final, closing]
       properties:
         neighborhood: {type: string, description: The permanent ID.}
         name: {type: string, description: The name in this interval. Not signed.}
@@ -338,6 +338,7 @@ components:
         status: {type: string, enum: [published, withheld, pending]}
         reason: {$ref: "#/components/schemas/Reason"}
         final: {type: boolean, description: The row is signed and will never change.}
+        closing: {type: boolean, description: This is the last interval of a closed neighborhood. Not signed.}
         total_wh: {type: integer, format: int64, nullable: true, description: Net energy; negative for a net export. Null unless published.}
         included_count: {type: integer, description: The number of readings in total_wh.}
         reported_count: {type: integer, nullable: true, description: "The number of meters that reported in time, or so far if provisional. Null while pending."}

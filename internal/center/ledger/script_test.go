@@ -199,7 +199,7 @@ func (s *script) runCommand(name string) string {
 	case "restore":
 		return s.restoreBackup()
 	case "export":
-		s.exportOutcomes()
+		s.exported = exportOutcomes(s.Center)
 	case "import":
 		count, err := s.ImportOutcomes(context.Background(), s.ProposeCommand, s.Store, s.exported)
 		return formatResult(err, fmt.Sprintf("imported %d", count))
@@ -228,16 +228,6 @@ func (s *script) restoreBackup() string {
 	}
 	s.Center = restored
 	return fmt.Sprintf("held %d", result.Count)
-}
-
-func (s *script) exportOutcomes() {
-	for _, settled := range schemetest.Must(ledger.ReadFeed(s.Store, 0, 1000)) {
-		exported := service.ExportedOutcome{NeighborhoodID: "n0", Outcome: settled}
-		if settled.Status == outcome.Published {
-			exported.IncludedIDs = schemetest.Must(s.ListIncluded(s.Store, 0, settled.Interval))
-		}
-		s.exported = append(s.exported, exported)
-	}
 }
 
 func (s *script) buildChange(name string) *rpc.ApplyRequest {

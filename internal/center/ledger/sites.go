@@ -41,10 +41,8 @@ func (u *update) changeSite(change *rpc.SiteChange) error {
 	if group == nil {
 		return Rejectf("site_changes: neighborhood %d does not exist", change.Neighborhood)
 	}
-	for _, name := range []string{change.Name, change.Feeder, change.Substation} {
-		if err := validateOptionalName(name); err != nil {
-			return Rejectf("neighborhood %q: %v", group.Id, err)
-		}
+	if err := validateSiteChange(group, change); err != nil {
+		return err
 	}
 	earliest := u.Metadata.LatestInterval + 1
 	change.FirstInterval = cmp.Or(change.FirstInterval, max(u.timing.IntervalAt(u.now), earliest))
@@ -53,6 +51,22 @@ func (u *update) changeSite(change *rpc.SiteChange) error {
 			group.Id, u.timing.StartTime(earliest).Format(time.RFC3339))
 	}
 	group = group.clone()
+	u.insertSiteChange(group, change)
+	u.storeGroup(group)
+	return nil
+}
+
+func validateSiteChange(group *Group, change *rpc.SiteChange) error {
+	for _, name := range []string{change.Name, change.Feeder, change.Substation} {
+		if err := validateOptionalName(name); err != nil {
+			return Rejectf("neighborhood %q: %v", group.Id, err)
+		}
+	}
+	return nil
+}
+
+// insertSiteChange modifies group, which the caller stores.
+func (u *update) insertSiteChange(group *Group, change *rpc.SiteChange) {
 	group.SiteChanges = u.ListSiteChanges(group)
 	index, exists := slices.BinarySearchFunc(group.SiteChanges, change, func(a, b *rpc.SiteChange) int {
 		return cmp.Compare(a.FirstInterval, b.FirstInterval)
@@ -63,8 +77,6 @@ func (u *update) changeSite(change *rpc.SiteChange) error {
 		group.SiteChanges = slices.Insert(group.SiteChanges, index, change)
 	}
 	u.Metadata.DirectoryRevision++
-	u.storeGroup(group)
-	return nil
 }
 
 func (s *State) checkNamesUnique() error {

@@ -33,6 +33,8 @@ type ExportedOutcome struct {
 	NeighborhoodID string
 	Outcome        outcome.Outcome
 	IncludedIDs    []string
+	// Name, Feeder and Substation are those of the outcome's interval, or empty.
+	Name, Feeder, Substation string
 }
 
 // ImportOutcomes atomically stores the outcomes that the ledger lacks, and returns
@@ -88,5 +90,6 @@ func convertExported(
 	}
 	return &ledgerpb.ImportedOutcome{
 		Neighborhood: group.Number, Interval: record.Interval, Record: record.Encode(),
+		Name: exported.Name, Feeder: exported.Feeder, Substation: exported.Substation,
 	}, nil
 }

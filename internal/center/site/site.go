@@ -26,6 +26,9 @@ func BuildHistory(changes []*rpc.SiteChange) (history History) {
 			current.FirstInterval, cmp.Or(change.Name, current.Name), cmp.Or(change.Feeder, current.Feeder),
 			cmp.Or(change.Substation, current.Substation),
 		}
+		if change.ClearsFeeder {
+			next.Feeder = change.Feeder
+		}
 		if next != current {
 			current, current.FirstInterval = next, change.FirstInterval
 			history = append(history, current)

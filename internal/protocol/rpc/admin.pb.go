@@ -149,9 +149,11 @@ type SiteChange struct {
 	// In a request, zero means the open interval.
 	FirstInterval uint32 `protobuf:"varint,2,opt,name=first_interval,json=firstInterval,proto3" json:"first_interval,omitempty"`
 	// An empty field keeps its previous value.
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Feeder        string `protobuf:"bytes,4,opt,name=feeder,proto3" json:"feeder,omitempty"`
-	Substation    string `protobuf:"bytes,5,opt,name=substation,proto3" json:"substation,omitempty"`
+	Name       string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Feeder     string `protobuf:"bytes,4,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Substation string `protobuf:"bytes,5,opt,name=substation,proto3" json:"substation,omitempty"`
+	// With an empty feeder: the neighborhood has none from here on. Only an import sets it.
+	ClearsFeeder  bool `protobuf:"varint,6,opt,name=clears_feeder,json=clearsFeeder,proto3" json:"clears_feeder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *SiteChange) GetSubstation() string {
 		return x.Substation
 	}
 	return ""
+}
+
+func (x *SiteChange) GetClearsFeeder() bool {
+	if x != nil {
+		return x.ClearsFeeder
+	}
+	return false
 }
 
 type ApplyResponse struct {
@@ -2867,7 +2876,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x13revoked_token_names\x18\a \x03(\tR\x11revokedTokenNames\x12'\n" +
 	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshes\x128\n" +
 	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12'\n" +
-	"\x0fdismissed_holds\x182 \x03(\rR\x0edismissedHoldsJ\x04\b\x04\x10\x05\"\xa3\x01\n" +
+	"\x0fdismissed_holds\x182 \x03(\rR\x0edismissedHoldsJ\x04\b\x04\x10\x05\"\xc8\x01\n" +
 	"\n" +
 	"SiteChange\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
@@ -2876,7 +2885,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06feeder\x18\x04 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x05 \x01(\tR\n" +
-	"substation\"\x15\n" +
+	"substation\x12#\n" +
+	"\rclears_feeder\x18\x06 \x01(\bR\fclearsFeeder\"\x15\n" +
 	"\rApplyResponseJ\x04\b\x01\x10\x02\"\xd8\x01\n" +
 	"\aFogNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +

@@ -54,6 +54,7 @@ var totalColumns = []column[client.Total]{
 		return appendPercent(b, t.CoveragePercent)
 	}},
 	{"final", cellToken, func(b []byte, t *client.Total) []byte { return strconv.AppendBool(b, t.Final) }},
+	{"closing", cellToken, func(b []byte, t *client.Total) []byte { return strconv.AppendBool(b, t.Closing) }},
 }
 
 var rollupColumns = []column[client.Rollup]{

@@ -26,10 +26,11 @@ import (
 const maxLineSize = 4 << 20
 
 // totalVisitor receives a row and its number in the file. It may retain total.
-type totalVisitor func(rowNumber int, total *client.Total) error
+type totalVisitor = func(rowNumber int, total *client.Total) error
 
-// readTotals reads an export of totals in a format that holds signatures.
-func readTotals(path, formatName string, visit totalVisitor) error {
+// ReadTotals reads an export of totals in a format that holds signatures. An unknown column
+// is an error, because it could change what a row means, and no signature covers it.
+func ReadTotals(path, formatName string, visit totalVisitor) error {
 	read := map[string]func(*os.File, totalVisitor) error{
 		"csv": readCSV, "jsonl": readJSONLines, "parquet": readParquet,
 	}[strings.ToLower(formatName)]
@@ -45,7 +46,13 @@ func readTotals(path, formatName string, visit totalVisitor) error {
 }
 
 // unsignedColumns are not needed for verification, so a file may lack them.
-var unsignedColumns = []string{"feeder", "settled_at", "name", "substation", "coverage_percent", "final"}
+var unsignedColumns = []string{"feeder", "settled_at", "name", "substation", "coverage_percent", "final", "closing"}
+
+// booleans has the words for true and false in the locales of spreadsheets.
+var booleans = map[string]bool{
+	"true": true, "1": true, "wahr": true, "waar": true, "vrai": true, "vero": true, "verdadero": true,
+	"false": false, "0": false, "falsch": false, "onwaar": false, "faux": false, "falso": false, "": false,
+}
 
 func readCSV(file *os.File, visit totalVisitor) error {
 	var columns []table.Column
@@ -53,7 +60,7 @@ func readCSV(file *os.File, visit totalVisitor) error {
 		isUnsigned := slices.Contains(unsignedColumns, column.name)
 		columns = append(columns, table.Column{Name: column.name, Optional: isUnsigned})
 	}
-	return table.Read(file.Name(), file, columns, func(row table.Row) error {
+	return table.Format{Columns: columns}.Read(file.Name(), file, func(row table.Row) error {
 		total, err := parseCSVRow(row)
 		if err != nil {
 			return err
@@ -75,6 +82,13 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 		failures = append(failures, err)
 		return value
 	}
+	parseBoolean := func(column string) bool {
+		value, isKnown := booleans[strings.ToLower(row.Text(column))]
+		if !isKnown {
+			failures = append(failures, row.Errorf("%s is %.100q, expected true or false", column, row.Text(column)))
+		}
+		return value
+	}
 	total := &client.Total{
 		Neighborhood:  strings.TrimPrefix(row.Text("neighborhood"), textMarker),
 		Interval:      uint32(parseInteger("interval", 0, math.MaxUint32)),
@@ -86,6 +100,8 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 		EnrolledCount: int(parseInteger("enrolled_count", 0, math.MaxInt32)),
 		IncludedHash:  row.Text("included_hash"),
 		Signature:     row.Text("signature"),
+		Final:         parseBoolean("final"),
+		Closing:       parseBoolean("closing"),
 	}
 	if row.Text("total_wh") != "" {
 		total.TotalWh = new(parseInteger("total_wh", -1<<53, 1<<53))
@@ -102,6 +118,11 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 	return total, errors.Join(failures...)
 }
 
+func newUnknownColumnError(name string) error {
+	return fmt.Errorf("unknown column %.60q, which could change what the rows mean; delete it, or use the "+
+		"release that wrote it", name)
+}
+
 func readJSONLines(file *os.File, visit totalVisitor) error {
 	scanner := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, maxLineSize)
@@ -113,7 +134,12 @@ func readJSONLines(file *os.File, visit totalVisitor) error {
 		var total client.Total
 		// A key that occurs twice, in any letter case, is an error. Otherwise another
 		// reader could see a value that was not verified.
-		if err := json.Unmarshal(scanner.Bytes(), &total, json.MatchCaseInsensitiveNames(true)); err != nil {
+		err := json.Unmarshal(scanner.Bytes(), &total, json.MatchCaseInsensitiveNames(true),
+			json.RejectUnknownMembers(true))
+		if failure, ok := errors.AsType[*json.SemanticError](err); ok && errors.Is(err, json.ErrUnknownName) {
+			err = newUnknownColumnError(failure.JSONPointer.LastToken())
+		}
+		if err != nil {
 			return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err)
 		}
 		if err := visit(rowNumber, &total); err != nil {
@@ -140,6 +166,13 @@ func readParquet(file *os.File, visit totalVisitor) (err error) {
 	opened, err := parquet.OpenFile(file, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return fmt.Errorf("%s: not a Parquet export of totals: %w", file.Name(), err)
+	}
+	for _, field := range opened.Schema().Fields() {
+		if !slices.ContainsFunc(parquet.SchemaOf(client.Total{}).Fields(), func(known parquet.Field) bool {
+			return known.Name() == field.Name()
+		}) {
+			return fmt.Errorf("%s: %w", file.Name(), newUnknownColumnError(field.Name()))
+		}
 	}
 	reader := parquet.NewGenericReader[client.Total](opened)
 	defer reader.Close()

@@ -9,8 +9,11 @@ type rowSetKey struct {
 }
 
 func (s rowSet) add(neighborhood string, interval uint32) (isNew bool) {
-	key, bit := rowSetKey{neighborhood, interval / 64}, uint64(1)<<(interval%64)
-	isNew = s[key]&bit == 0
-	s[key] |= bit
+	isNew = !s.contains(neighborhood, interval)
+	s[rowSetKey{neighborhood, interval / 64}] |= 1 << (interval % 64)
 	return isNew
+}
+
+func (s rowSet) contains(neighborhood string, interval uint32) bool {
+	return s[rowSetKey{neighborhood, interval / 64}]&(1<<(interval%64)) != 0
 }

@@ -20,13 +20,14 @@ const (
 
 // Report is the result of verifying an export.
 type Report struct {
-	// These counts cover the valid rows. Pending rows have no signature.
-	PublishedCount, WithheldCount, PendingCount int
+	// These counts cover the valid rows. Provisional and pending rows have no signature.
+	PublishedCount, WithheldCount, ProvisionalCount, PendingCount int
 	// IncludedListCount is the number of published rows with a verified meter list.
 	IncludedListCount int
-	// AbsentCount is the number of rows that the file lacks between each
-	// neighborhood's first row and the file's last interval.
+	// AbsentCount is the number of rows that the file lacks between each neighborhood's
+	// first row and its closure or the file's last interval. Absences says where.
 	AbsentCount int64
+	Absences    []Absence
 	// InvalidCount is the number of forged, altered or repeated rows, and Failures
 	// describes the first few.
 	InvalidCount int
@@ -37,23 +38,24 @@ type Report struct {
 // without the network. It returns an error if the file cannot be read, a row is
 // invalid, or no row is signed.
 func VerifyFile(ctx context.Context, d *deployment.Deployment, path, formatName string) (Report, error) {
-	v := verifier{deployment: d, seen: rowSet{}, firstIntervals: map[string]uint32{}}
-	err := readTotals(path, formatName, func(rowNumber int, total *client.Total) error {
+	v := verifier{deployment: d, index: rowIndex{rows: rowSet{}, ranges: map[string]rowRange{}}}
+	err := ReadTotals(path, formatName, func(rowNumber int, total *client.Total) error {
 		if v.batch = append(v.batch, checkedRow{number: rowNumber, total: total}); len(v.batch) == verifyBatchRows {
 			v.verifyBatch()
 		}
 		return ctx.Err()
 	})
 	v.verifyBatch()
-	for _, firstInterval := range v.firstIntervals {
-		v.AbsentCount += int64(v.lastInterval-firstInterval) + 1
+	v.Absences = v.index.listAbsences()
+	for _, absence := range v.Absences {
+		v.AbsentCount += absence.RowCount
 	}
-	v.AbsentCount -= int64(v.PublishedCount + v.WithheldCount + v.PendingCount)
 	if err == nil && v.InvalidCount > 0 {
-		err = fmt.Errorf("%s: %d of %d rows failed verification:\n%w", path, v.InvalidCount,
-			v.InvalidCount+v.PublishedCount+v.WithheldCount+v.PendingCount, errors.Join(v.Failures...))
+		rowCount := v.InvalidCount + v.PublishedCount + v.WithheldCount + v.ProvisionalCount + v.PendingCount
+		err = fmt.Errorf("%s: %d of %d rows failed verification:\n%w",
+			path, v.InvalidCount, rowCount, errors.Join(v.Failures...))
 	} else if err == nil && v.PublishedCount+v.WithheldCount == 0 {
-		err = fmt.Errorf("%s: no row is published or withheld, so there is no signature to verify", path)
+		err = fmt.Errorf("%s: no row is final, so there is no signature to verify", path)
 	}
 	return v.Report, err
 }
@@ -62,10 +64,7 @@ type verifier struct {
 	Report
 	deployment *deployment.Deployment
 	batch      []checkedRow
-	// seen has the valid rows, which may come in any order.
-	seen           rowSet
-	firstIntervals map[string]uint32
-	lastInterval   uint32
+	index      rowIndex
 }
 
 type checkedRow struct {
@@ -93,25 +92,23 @@ func (v *verifier) verifyBatch() {
 			continue
 		}
 		if v.InvalidCount++; v.InvalidCount <= maxListedFailures {
-			v.Failures = append(v.Failures,
-				fmt.Errorf("row %d (neighborhood %.100q): %w", row.number, row.total.Neighborhood, row.err))
+			v.Failures = append(v.Failures, fmt.Errorf("row %d (neighborhood %.100q): %w",
+				row.number, row.total.Neighborhood, explainFailure(v.deployment, *row.total, row.err)))
 		}
 	}
 	v.batch = v.batch[:0]
 }
 
 func (v *verifier) countRow(total *client.Total) error {
-	if !v.seen.add(total.Neighborhood, total.Interval) {
+	if !v.index.addRow(total) {
 		return fmt.Errorf("interval %d occurs in an earlier row too", total.Interval)
 	}
-	if first, exists := v.firstIntervals[total.Neighborhood]; !exists || total.Interval < first {
-		v.firstIntervals[total.Neighborhood] = total.Interval
-	}
-	v.lastInterval = max(v.lastInterval, total.Interval)
-	switch total.Status {
-	case client.StatusPublished:
+	switch {
+	case total.Status == client.StatusPublished:
 		v.PublishedCount++
-	case client.StatusWithheld:
+	case total.IsProvisional():
+		v.ProvisionalCount++
+	case total.Status == client.StatusWithheld:
 		v.WithheldCount++
 	default:
 		v.PendingCount++

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
+
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/api/export"
@@ -39,12 +41,71 @@ func TestVerifyAcceptsExports(t *testing.T) {
 
 func TestVerifyAcceptsResavedCSVAndCountsDeletedRows(t *testing.T) {
 	lines := strings.Split(exportTotals(t, startSample(t), "csv", client.Query{}), "\n")
-	lines = slices.Delete(lines, 100, 103)
+	lines, first := slices.Delete(lines, 100, 103), apitest.Timing.IntervalAt(firstStart)
 	slices.Reverse(lines[1:])
 	content := "\ufeffJanuary\r\n" + strings.ReplaceAll(strings.Join(lines, "\r\n"), ",", ";")
 	checkReport(t, "csv", content, export.Report{
 		PublishedCount: 395, WithheldCount: 1, PendingCount: 1, AbsentCount: 3,
+		Absences: []export.Absence{
+			{Neighborhood: "n0", RowCount: 1, FirstInterval: first + 50},
+			{Neighborhood: "n1", RowCount: 2, FirstInterval: first + 49},
+		},
 	})
+}
+
+func TestVerifyCountsNoRowAfterAClosureAsAbsent(t *testing.T) {
+	first := apitest.Timing.IntervalAt(firstStart)
+	state := apitest.NewState(3, 3, first)
+	state.Neighborhoods[0].ClosingInterval = first + 1
+	state.Publish(0, first, 1)
+	state.Publish(1, first+2, 1)
+	c := apitest.StartCluster(t, 1, state).Client
+	for _, format := range []string{"csv", "jsonl", "parquet"} {
+		checkReport(t, format, exportTotals(t, c, format, client.Query{}),
+			export.Report{PublishedCount: 2, PendingCount: 5})
+	}
+	lines := slices.Collect(strings.Lines(exportTotals(t, c, "csv", client.Query{})))
+	checkReport(t, "csv", strings.Join(lines[:len(lines)-1], ""), export.Report{
+		PublishedCount: 2, PendingCount: 4, AbsentCount: 1,
+		Absences: []export.Absence{{Neighborhood: "n2", RowCount: 1, FirstInterval: first + 2}},
+	})
+}
+
+func TestVerifyNamesAnIDThatASpreadsheetReadAsANumber(t *testing.T) {
+	for id, saved := range map[string]string{"0042": "42", "3.10": "3.1", "7.0": "7", "12E4": "1.20E+05"} {
+		content := exportTotals(t, startNamed(t, id), "csv", client.Query{})
+		_, err := verifyContent(t, "csv", strings.Replace(content, "\n"+id+",", "\n"+saved+",", 1))
+		if err == nil || !strings.Contains(err.Error(), "into the number "+saved) {
+			t.Errorf("with %s saved as %s: error is %v, expected one that names the spreadsheet", id, saved, err)
+		}
+	}
+	content := exportTotals(t, startNamed(t, "42"), "csv", client.Query{})
+	_, err := verifyContent(t, "csv", strings.Replace(content, ",-5,", ",-6,", 1))
+	if err == nil || strings.Contains(err.Error(), "spreadsheet") {
+		t.Errorf("with an altered total: error is %v, expected one that blames no spreadsheet", err)
+	}
+}
+
+func TestVerifyRefusesAnUnknownColumn(t *testing.T) {
+	c := startNamed(t, "elm")
+	header, row, _ := strings.Cut(exportTotals(t, c, "csv", client.Query{}), "\n")
+	type correctedTotal struct {
+		client.Total
+		Correction int `parquet:"correction"`
+	}
+	var parquetFile strings.Builder
+	apitest.RequireNoError(t, parquet.Write(&parquetFile, []correctedTotal{{Correction: 5}}))
+	for format, content := range map[string]string{
+		"csv":     "correction," + header + "\n5," + row,
+		"jsonl":   strings.Replace(exportTotals(t, c, "jsonl", client.Query{}), "{", `{"correction":5,`, 1),
+		"parquet": parquetFile.String(),
+	} {
+		_, err := verifyContent(t, format, content)
+		if err == nil || !strings.Contains(err.Error(), `unknown column "correction"`) {
+			t.Errorf("%s: error is %v, expected one that names the column", format, err)
+		}
+	}
+	checkReport(t, "csv", "Notes,"+header+"\nchecked,"+row, export.Report{PublishedCount: 1})
 }
 
 func TestVerifyRejectsAlteredRows(t *testing.T) {

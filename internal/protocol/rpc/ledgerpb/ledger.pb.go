@@ -641,10 +641,14 @@ func (x *ImportOutcomes) GetOutcomes() []*ImportedOutcome {
 }
 
 type ImportedOutcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Neighborhood  uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
-	Interval      uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
-	Record        []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	Interval     uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	Record       []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	// The site in the export. An empty field is unknown.
+	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Feeder        string `protobuf:"bytes,5,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Substation    string `protobuf:"bytes,6,opt,name=substation,proto3" json:"substation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +702,27 @@ func (x *ImportedOutcome) GetRecord() []byte {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *ImportedOutcome) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ImportedOutcome) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *ImportedOutcome) GetSubstation() string {
+	if x != nil {
+		return x.Substation
+	}
+	return ""
 }
 
 // Metadata is the record of the ledger as a whole.
@@ -1510,11 +1535,16 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x16_expected_change_count\"\b\n" +
 	"\x06Expire\"O\n" +
 	"\x0eImportOutcomes\x12=\n" +
-	"\boutcomes\x18\x01 \x03(\v2!.fogsum.ledger.v1.ImportedOutcomeR\boutcomes\"i\n" +
+	"\boutcomes\x18\x01 \x03(\v2!.fogsum.ledger.v1.ImportedOutcomeR\boutcomes\"\xb5\x01\n" +
 	"\x0fImportedOutcome\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x16\n" +
-	"\x06record\x18\x03 \x01(\fR\x06record\"\x8e\x03\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
+	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
+	"\n" +
+	"substation\x18\x06 \x01(\tR\n" +
+	"substation\"\x8e\x03\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +

@@ -1,0 +1,124 @@
+package ledger
+
+// Invariants:
+//   - An import never replaces an outcome, or changes the site of one.
+//   - An imported outcome has the site of its export, which the backup may predate.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+// outcomeImport is the execution of one ImportOutcomes command.
+type outcomeImport struct {
+	*update
+	// imported holds, by outcome key, the records that tx does not have yet.
+	imported map[string]*Record
+}
+
+// importOutcomes stores outcomes whose signatures the proposer has verified.
+func (u *update) importOutcomes(request *ledgerpb.ImportOutcomes) error {
+	return applyEach(request.Outcomes, outcomeImport{u, make(map[string]*Record)}.importOutcome)
+}
+
+func (i outcomeImport) readRecord(neighborhood, interval uint32) (*Record, error) {
+	if record := i.imported[string(makeOutcomeKey(neighborhood, interval))]; record != nil {
+		return record, nil
+	}
+	return ReadRecord(i.tx, neighborhood, interval)
+}
+
+func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
+	record, err := parseRecord(item.Neighborhood, item.Interval, item.Record)
+	if err != nil {
+		return Rejectf("%v", err)
+	}
+	stored, err := i.readRecord(item.Neighborhood, item.Interval)
+	group, startTime := i.GetGroup(item.Neighborhood), i.timing.StartTime(item.Interval).Format(time.RFC3339)
+	switch {
+	case err != nil:
+		return err
+	case group == nil:
+		return Rejectf("neighborhood %d does not exist", item.Neighborhood)
+	case len(group.Rosters) == 0 || item.Interval < group.FirstInterval || item.Interval > maxInterval:
+		return Rejectf("neighborhood %q has no roster for the interval at %s", group.Id, startTime)
+	case stored != nil && stored.Signature != record.Signature:
+		return Rejectf("neighborhood %q already has a different outcome for the interval at %s", group.Id, startTime)
+	case stored != nil:
+		return nil
+	}
+	group = group.clone()
+	if err := i.importSite(group, item); err != nil {
+		return err
+	}
+	if group.State.IsSettled(item.Interval) {
+		group.HeldCount--
+	}
+	i.storeOutcome(group, item.Interval, item.Record)
+	i.storeGroup(group)
+	i.imported[string(makeOutcomeKey(item.Neighborhood, item.Interval))] = record
+	i.result.Count++
+	return nil
+}
+
+// importSite gives group the site of item, from its interval until the next outcome or the
+// next site change. An empty field of item, as in an export of an earlier release, changes nothing.
+func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) error {
+	history := site.BuildHistory(i.ListSiteChanges(group))
+	current := *history.FindSite(item.Interval)
+	exported := site.Site{
+		FirstInterval: current.FirstInterval, Name: cmp.Or(item.Name, current.Name),
+		Feeder: cmp.Or(item.Feeder, current.Feeder), Substation: cmp.Or(item.Substation, current.Substation),
+	}
+	if exported.Name != current.Name && i.isNameOfAnother(group, exported.Name) {
+		exported.Name = current.Name
+	}
+	if exported == current {
+		return nil
+	}
+	change := subtractSite(group, item.Interval, exported, current)
+	if err := validateSiteChange(group, change); err != nil {
+		return err
+	}
+	i.insertSiteChange(group, change)
+	changedHistory := site.BuildHistory(group.SiteChanges)
+	for interval := item.Interval + 1; interval <= i.Metadata.LatestInterval; interval++ {
+		if record, err := i.readRecord(group.Number, interval); record != nil {
+			i.insertSiteChange(group,
+				subtractSite(group, interval, *history.FindSite(interval), *changedHistory.FindSite(interval)))
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// subtractSite returns the change at interval that turns previous into next.
+func subtractSite(group *Group, interval uint32, next, previous site.Site) *rpc.SiteChange {
+	selectChanged := func(next, previous string) string {
+		if next == previous {
+			return ""
+		}
+		return next
+	}
+	return &rpc.SiteChange{
+		Neighborhood: group.Number, FirstInterval: interval, Name: selectChanged(next.Name, previous.Name),
+		Feeder: selectChanged(next.Feeder, previous.Feeder), ClearsFeeder: next.Feeder == "" && previous.Feeder != "",
+		Substation: selectChanged(next.Substation, previous.Substation),
+	}
+}
+
+func (s *State) isNameOfAnother(group *Group, name string) bool {
+	for number, other := range s.Groups() {
+		if number != group.Number && slices.Contains(other.ListNames(), name) {
+			return true
+		}
+	}
+	return false
+}

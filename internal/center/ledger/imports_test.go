@@ -1,0 +1,123 @@
+package ledger_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+func findSite(c *centertest.Center, interval uint32) site.Site {
+	found := *site.BuildHistory(c.Ledger().GetState().ListSiteChanges(c.GetGroup(0))).FindSite(interval)
+	found.FirstInterval = 0
+	return found
+}
+
+func publishAtClose(c *centertest.Center, interval uint32) {
+	c.SetClock(interval, time.Minute)
+	c.PublishInterval(0, 0, interval, schemetest.NewSlotRange(0, 5))
+}
+
+func restoreCenter(backup *centertest.Center, now time.Time) *centertest.Center {
+	c := centertest.NewCenter(backup.Store.Clone())
+	c.Now = now
+	schemetest.Must(c.Restore(c.Store, &rpc.ApplyRequest{}, now, now))
+	c.RegisterNodes(0)
+	c.LeadMesh(0, 0)
+	return c
+}
+
+// exportOutcomes returns the outcomes of neighborhood 0 in commit order.
+func exportOutcomes(c *centertest.Center) (exported []service.ExportedOutcome) {
+	for _, settled := range schemetest.Must(ledger.ReadFeed(c.Store, 0, 1000)) {
+		s := findSite(c, settled.Interval)
+		row := service.ExportedOutcome{
+			NeighborhoodID: "n0", Outcome: settled, Name: s.Name, Feeder: s.Feeder, Substation: s.Substation,
+		}
+		if settled.IncludedCount() > 0 {
+			row.IncludedIDs = schemetest.Must(c.ListIncluded(c.Store, 0, settled.Interval))
+		}
+		exported = append(exported, row)
+	}
+	return exported
+}
+
+func TestRestoreAndImportChangeTheSiteOfNoOutcome(t *testing.T) {
+	for _, feeder := range []string{"F3", ""} {
+		t.Run("feeder="+feeder, func(t *testing.T) { checkImportedSites(t, feeder) })
+	}
+}
+
+func checkImportedSites(t *testing.T, firstFeeder string) {
+	original := centertest.NewProvisionedCenter()
+	schemetest.Must(original.CommitChange(&rpc.ApplyRequest{
+		Neighborhoods: []*rpc.Neighborhood{{Id: "n0", Feeder: firstFeeder, Replicas: []uint32{0}}},
+		Rosters:       [][]byte{original.SignRoster(centertest.NewSpec(0, 5))},
+	}))
+	original.LeadMesh(0, 0)
+	backup := centertest.NewCenter(original.Store.Clone())
+	schemetest.Must(original.CommitChange(&rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{
+		{FirstInterval: 101, Feeder: "F1"}, {FirstInterval: 103, Name: "Elm", Substation: "south"},
+		{FirstInterval: 104, Feeder: "F2"},
+	}}))
+	for interval := uint32(100); interval < 106; interval++ {
+		publishAtClose(original, interval)
+	}
+	for seed := range uint64(12) {
+		c, random := restoreCenter(backup, original.Now), rand.New(rand.NewPCG(seed, 0))
+		expectedNext := findSite(original, 106)
+		if seed%2 == 1 {
+			publishAtClose(c, 106)
+			expectedNext = findSite(c, 106)
+		}
+		exported := exportOutcomes(original)
+		if seed > 1 {
+			random.Shuffle(len(exported), func(i, j int) { exported[i], exported[j] = exported[j], exported[i] })
+		}
+		for part := range slices.Chunk(exported, 1+random.IntN(6)) {
+			schemetest.Must(c.ImportOutcomes(t.Context(), c.ProposeCommand, c.Store, part))
+		}
+		for interval := uint32(100); interval < 106; interval++ {
+			if actual, expected := findSite(c, interval), findSite(original, interval); actual != expected {
+				t.Errorf("seed %d: interval %d has the site %v, expected %v", seed, interval, actual, expected)
+			}
+		}
+		if actual := findSite(c, 106); actual != expectedNext {
+			t.Errorf("seed %d: the interval after the restore has the site %v, expected %v", seed, actual, expectedNext)
+		}
+		checkReload(t, c)
+	}
+}
+
+func TestDismissedHoldSignsNothingAndCanStillBeFilled(t *testing.T) {
+	original := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	original.LeadMesh(0, 0)
+	backup := centertest.NewCenter(original.Store.Clone())
+	publishAtClose(original, 100)
+	original.SetClock(101, time.Minute)
+	c := restoreCenter(backup, original.Now)
+	checkHold := func(expectedFindingCount uint32, expectedOutcomeCount uint64) {
+		t.Helper()
+		findingCount := schemetest.Must(c.GetStatus(c.Store, 0, c.Now)).FindingCounts["restore_hold"]
+		reason := schemetest.Must(c.Explain(c.Store, "n0", 101, c.Now)).Reason
+		if count := c.Ledger().GetState().CountOutcomes(); findingCount != expectedFindingCount ||
+			count != expectedOutcomeCount || reason != "restore_hold" {
+			t.Errorf("%d findings, %d outcomes and the reason %s, expected %d, %d and restore_hold",
+				findingCount, count, reason, expectedFindingCount, expectedOutcomeCount)
+		}
+	}
+	checkHold(1, 0)
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{DismissedHolds: []uint32{0}}))
+	checkHold(0, 0)
+	schemetest.Must(c.ImportOutcomes(t.Context(), c.ProposeCommand, c.Store, exportOutcomes(original)))
+	checkHold(0, 1)
+	c = restoreCenter(c, c.Now.Add(time.Hour))
+	checkHold(1, 1)
+}
