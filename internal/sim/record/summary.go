@@ -18,8 +18,6 @@ type Usage struct {
 	ReportBytes   int64 `json:"report_bytes"`
 	RecoveryBytes int64 `json:"recovery_bytes"`
 	SetupBytes    int64 `json:"setup_bytes"`
-	// ProbeBytes is the part of RecoveryBytes that tests the meter link.
-	ProbeBytes int64 `json:"probe_bytes"`
 	// BackhaulBytes is the TCP payload between a fog node and any other node, both
 	// ways, from the first close to the last ack.
 	BackhaulBytes int64 `json:"backhaul_bytes"`
@@ -53,7 +51,6 @@ func (u *Usage) Merge(other Usage) {
 	u.ReportBytes += other.ReportBytes
 	u.RecoveryBytes += other.RecoveryBytes
 	u.SetupBytes += other.SetupBytes
-	u.ProbeBytes += other.ProbeBytes
 	u.BackhaulBytes += other.BackhaulBytes
 	u.FogAckCPUS += other.FogAckCPUS
 	u.Airtime.Merge(other.Airtime)
