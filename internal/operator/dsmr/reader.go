@@ -1,0 +1,87 @@
+// Package dsmr reads the telegrams of a smart meter's P1 port, as the P1 Companion Standard
+// of DSMR 4 and 5 defines them. Its errors contain no value of a telegram.
+package dsmr
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+)
+
+// MaxTelegramSize exceeds a telegram with the longest text message and four M-Bus devices.
+const MaxTelegramSize = 16 << 10
+
+// ErrInvalid is wrapped by each error after which a Reader can continue.
+var ErrInvalid = errors.New("invalid P1 telegram")
+
+// headerPattern matches the identification line and the empty line after it.
+var headerPattern = regexp.MustCompile(`/[^/\r\n]*\r\n\r\n`)
+
+// Reader splits a stream into telegrams.
+type Reader struct {
+	input *bufio.Reader
+	// hasSeenEnd is false during the first telegram, whose start the stream may lack.
+	hasSeenEnd bool
+}
+
+// NewReader returns a reader of input, which may start within a telegram.
+func NewReader(input io.Reader) *Reader {
+	return &Reader{input: bufio.NewReaderSize(input, MaxTelegramSize)}
+}
+
+// ReadTelegram returns the next telegram as soon as its last line has arrived. It skips
+// what precedes the header, and accepts lines that have lost their carriage return.
+func (r *Reader) ReadTelegram() (Telegram, error) {
+	var text []byte
+	for len(text) <= MaxTelegramSize {
+		line, err := r.input.ReadSlice('\n')
+		if err != nil && !errors.Is(err, bufio.ErrBufferFull) && (len(line) == 0 || !errors.Is(err, io.EOF)) {
+			return Telegram{}, err
+		}
+		line = bytes.TrimRight(line, "\r\n")
+		checksum, isEnd := bytes.CutPrefix(line, []byte("!"))
+		if !isEnd {
+			text = append(append(text, line...), "\r\n"...)
+			continue
+		}
+		headers, isFirst := headerPattern.FindAllIndex(text, -1), !r.hasSeenEnd
+		if r.hasSeenEnd = true; headers != nil {
+			return decodeTelegram(append(text[headers[len(headers)-1][0]:], '!'), string(checksum))
+		} else if !isFirst {
+			return Telegram{}, fmt.Errorf("%w: it has no header", ErrInvalid)
+		}
+		text = nil
+	}
+	return Telegram{}, fmt.Errorf("%w: no end within %d bytes; expected 115,200 baud, 8N1 and an inverting cable",
+		ErrInvalid, MaxTelegramSize)
+}
+
+func decodeTelegram(text []byte, checksum string) (Telegram, error) {
+	if checksum == "" {
+		return Telegram{}, fmt.Errorf("%w: it has no checksum, expected DSMR 4 or later", ErrInvalid)
+	}
+	if stated, err := strconv.ParseUint(checksum, 16, 16); err != nil || uint16(stated) != ComputeChecksum(text) {
+		return Telegram{}, fmt.Errorf("%w: checksum mismatch", ErrInvalid)
+	}
+	telegram, err := parseTelegram(string(text))
+	if err != nil {
+		return Telegram{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return telegram, nil
+}
+
+// ComputeChecksum returns the CRC-16/ARC of a telegram from its "/" to its "!".
+func ComputeChecksum(text []byte) (checksum uint16) {
+	const reflectedPolynomial = 0xa001 // x^16 + x^15 + x^2 + 1
+	for _, character := range text {
+		checksum ^= uint16(character)
+		for range 8 {
+			checksum = checksum>>1 ^ checksum&1*reflectedPolynomial
+		}
+	}
+	return checksum
+}
