@@ -40,7 +40,7 @@ func (f *meterNetworkFlags) openSocket(process *meterinput.Process) error {
 }
 
 func newMeterRunCommand() *cobra.Command {
-	var process meterinput.Process
+	process := meterinput.Process{ReadClocks: meterinput.ReadSystemClocks}
 	var rolloverKWh float64
 	var deploymentPath, routePath, timeZone string
 	var network meterNetworkFlags
@@ -49,13 +49,20 @@ func newMeterRunCommand() *cobra.Command {
 		Short: "Report readings and answer share requests",
 		Long: `Report readings and answer share requests, until interrupted.
 
-Standard input takes one line per closed interval: interval_start,wh[,duration_s[,outage_s]],
-for example 2027-01-08T10:15:00Z,412. With --readings, the rows of a CSV file
-(columns interval_start and wh or kwh) are recorded as their intervals close.
-With --register, a line is read_at,import_wh,export_wh[,duration_s[,outage_s]], and a file has
-the columns read_at, wh or kwh, and optionally export_wh or export_kwh.
-outage_s, also a column, is the time without supply. An interval with an outage of
-over half its length is not reported. Events are printed as JSON lines.`,
+With --p1, the source is a DSMR 4 or 5 meter, and this command measures each interval.
+
+With --readings, the rows of a CSV file (columns interval_start and wh or kwh)
+are recorded as their intervals close.
+
+Otherwise standard input takes one line per closed interval: interval_start,wh,duration_s,outage_s,
+for example 2027-01-08T10:15:00Z,412,900.02,0. Measure the duration, and the time without supply,
+on a timer that time synchronization cannot adjust. An interval with an outage of
+over half its length is not reported.
+
+With --register, a line is read_at,import_wh,export_wh,duration_s,outage_s, and a file has
+the columns read_at, import_kwh and optionally export_kwh, or one such column per tariff.
+
+Events are printed as JSON lines.`,
 		Args: cobra.NoArgs,
 		RunE: runWithMeterStorage(func(command *cobra.Command, storage meter.Storage) (err error) {
 			config := &process.Config
@@ -73,8 +80,10 @@ over half its length is not reported. Events are printed as JSON lines.`,
 			} else if config.ReportSpread < 0 || config.ReportSpread > cutoff {
 				return fmt.Errorf("--spread is %s, expected 0 to the cutoff (%s)", config.ReportSpread, cutoff)
 			}
-			if isValid := process.IsRegister && rolloverKWh > 0 && rolloverKWh <= 1e11; !isValid && rolloverKWh != 0 {
-				return fmt.Errorf("--register-rollover-kwh is %g, expected 0 to 1e11, and --register", rolloverKWh)
+			hasRegister := process.IsRegister || process.P1Path != ""
+			if isValid := hasRegister && rolloverKWh > 0 && rolloverKWh <= 1e11; !isValid && rolloverKWh != 0 {
+				return fmt.Errorf("--register-rollover-kwh is %g, expected 0 to 1e11, and --register or --p1",
+					rolloverKWh)
 			}
 			process.RolloverWh = int64(math.Round(1000 * rolloverKWh))
 			if process.Location, err = time.LoadLocation(timeZone); err != nil {
@@ -90,6 +99,8 @@ over half its length is not reported. Events are printed as JSON lines.`,
 	flags.StringVar(&deploymentPath, "deployment", "", "the deployment file")
 	flags.StringVar(&routePath, "route", "", "the neighborhood's signed route; needed at the first start")
 	flags.StringVar(&process.ReadingsPath, "readings", "", "CSV file of readings (default: lines on standard input)")
+	flags.StringVar(&process.P1Path, "p1", "", "serial `port` or named pipe with DSMR telegrams; - is standard input")
+	command.MarkFlagsMutuallyExclusive("readings", "p1")
 	flags.Int64Var(&process.Config.MaxReadingWh, "max-reading-wh", meter.DefaultMaxReadingWh,
 		fmt.Sprintf("refuse a reading of a larger magnitude; at most %d", meter.MaxReadingWh))
 	flags.BoolVar(&process.IsRegister, "register", false, "values are cumulative registers, read at each close")

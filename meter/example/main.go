@@ -51,13 +51,14 @@ func main() {
 // recordReadings stands in for the metrology: at each close, it records the
 // energy since the previous one.
 func recordReadings(client *meter.Client, timing meter.Timing) {
-	for start := time.Now(); ; {
-		interval := timing.IntervalAt(start)
+	for start := meter.ReadRawTimer(); ; {
+		interval := timing.IntervalAt(time.Now())
 		time.Sleep(time.Until(timing.CloseTime(interval)))
-		end := time.Now()
-		duration := end.Sub(start) // on the monotonic clock
+		end := meter.ReadRawTimer()
+		duration := end - start // never from the wall clock, which the operator sets
 		start = end
-		// The meter refuses the first, partial interval with ErrDuration.
+		// The meter refuses the first, partial interval with ErrDuration. A meter that runs
+		// through a blackout must also set Outage, on the same timer.
 		if err := client.Record(meter.Reading{
 			Interval: interval, Wh: int64(loadWatts * duration.Hours()), Duration: duration,
 		}); err != nil {

@@ -1,92 +1,98 @@
 package meterinput
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
-	"strings"
+	"math"
 	"time"
 
+	"fogsum.example/fogsum/internal/operator/energy"
 	"fogsum.example/fogsum/meter"
 )
 
 const (
-	samplePeriod = 50 * time.Millisecond
-	maxLineSize  = 4096
+	pollPeriod = 50 * time.Millisecond
+	// minSuppliedWatts is the mean power that shows a supply, if the source does not state
+	// outages. A short outage lets most homes pass it, and a long one fails them.
+	minSuppliedWatts = 40
 )
 
-var errLongLine = fmt.Errorf("longer than %d bytes", maxLineSize)
-
-// recorder is the part of meter.Client that takes readings.
-type recorder interface {
+// Recorder is the part of meter.Client that takes readings.
+type Recorder interface {
 	CheckReading(meter.Reading) error
 	Record(meter.Reading) error
-	PendingCount() int
 }
 
 // feeder passes readings to a client.
 type feeder struct {
 	format
 	converter
-	client recorder
-	origin time.Time
-	clock  clockMonitor
+	client        Recorder
+	storage       *checkpointStorage
+	readClocks    func() meter.Time
+	handleRefusal func(error)
+	// savedInterval is that of the checkpoint that an earlier process left.
+	savedInterval uint32
 }
 
-func (p *Process) newFeeder(client recorder) *feeder {
+// Feed passes the source's readings to client, until the source ends, ctx is done or the
+// source or the storage fails. It calls handleRefusal for each reading that it leaves out.
+func (p *Process) Feed(ctx context.Context, client Recorder, handleRefusal func(error)) error {
 	f := &feeder{
-		format:    format{p.Config.Deployment.Timing, p.Location, p.IsRegister},
-		converter: &fractionCarrier{checkReading: client.CheckReading}, client: client, origin: time.Now(),
+		format:    format{p.Config.Deployment.Timing, p.Location, p.IsRegister || p.P1Path != ""},
+		converter: &fractionCarrier{checkReading: client.CheckReading},
+		client:    client, storage: p.wrapStorage(), readClocks: p.ReadClocks, handleRefusal: handleRefusal,
 	}
-	if p.IsRegister {
-		f.converter = &registerSubtractor{
-			rolloverWh: p.RolloverWh, maxReadingWh: cmp.Or(p.Config.MaxReadingWh, meter.DefaultMaxReadingWh),
-		}
-	}
-	return f
-}
-
-// feedFile records the readings of the file at path as their intervals close. It records
-// nothing if the meter would refuse one of them. It skips those older than the meter's
-// history, so that a long file can be resumed, outages, and the gaps and resets of a register.
-func (f *feeder) feedFile(ctx context.Context, path string, handleRefusal func(error)) error {
-	samples, err := f.readFile(path)
-	if err != nil {
-		return err
-	}
-	var readings []fileSample
-	evictedCount := 0
-	for _, s := range samples {
-		if s.Reading, err = f.convertSample(s.sample); err == nil {
-			err = f.client.CheckReading(s.Reading)
-		}
-		switch {
-		case err == nil:
-			readings = append(readings, s)
-		case errors.Is(err, meter.ErrEvicted):
-			evictedCount++
-		case errors.Is(err, errRegisterGap), errors.Is(err, errRegisterReset), errors.Is(err, meter.ErrNoSupply):
-			handleRefusal(fmt.Errorf("%s row %d: %w", path, s.rowNumber, err))
-		case !errors.Is(err, errBaseline):
-			return fmt.Errorf("%s row %d: %w", path, s.rowNumber, addRemedy(err))
-		}
-	}
-	if evictedCount > 0 {
-		handleRefusal(fmt.Errorf("%s: skipped %d rows: %w", path, evictedCount, meter.ErrEvicted))
-	}
-	for _, reading := range readings {
-		if err := f.recordAfterClose(ctx, reading.Reading); errors.Is(err, meter.ErrEvicted) ||
-			errors.Is(err, meter.ErrFuture) {
-			handleRefusal(fmt.Errorf("%s row %d: %w", path, reading.rowNumber, err))
-		} else if err != nil {
+	if f.isRegister {
+		latest, err := decodeCheckpoint(f.storage.Get(checkpointKey))
+		if err != nil {
 			return err
 		}
+		f.savedInterval, f.converter = latest.Interval, &registerSubtractor{
+			rolloverWh: p.RolloverWh, maxReadingWh: cmp.Or(p.Config.MaxReadingWh, meter.DefaultMaxReadingWh),
+			getCurrentInterval: func() uint32 { return f.timing.IntervalAt(f.readClocks().Wall) }, latest: latest,
+		}
+	}
+	switch {
+	case p.ReadingsPath != "":
+		return f.feedFile(ctx, p.ReadingsPath)
+	case p.P1Path == StandardInputPath:
+		return f.feedTelegrams(ctx, p.Input)
+	case p.P1Path != "":
+		return f.feedPort(ctx, p.P1Path)
+	}
+	return f.feedLines(ctx, p.Input)
+}
+
+// recordSample records the reading of a live source's sample, or returns why there is none.
+func (f *feeder) recordSample(s sample, next []energy.Channel) error {
+	reading, err := f.convertSample(s, next)
+	minWh := minSuppliedWatts * f.timing.Interval.Hours()
+	if err == nil && s.isOutageUnknown && math.Abs(float64(reading.Wh)) < minWh {
+		err = fmt.Errorf("%w, or may: a reading near zero needs outage_s", meter.ErrNoSupply)
+	}
+	return f.storage.saveCheckpoint(f.encodeCheckpoint(), func() error {
+		if err != nil {
+			return err
+		}
+		return addRemedy(f.client.Record(reading))
+	})
+}
+
+// reportError returns err if the meter has stopped, and otherwise reports it as a refusal at position.
+func (f *feeder) reportError(position string, err error) error {
+	if isStopped(err) {
+		return err
+	} else if err != nil && !errors.Is(err, errSkipped) {
+		f.handleRefusal(fmt.Errorf("%s: %w", position, err))
 	}
 	return nil
+}
+
+func isStopped(err error) bool {
+	return errors.Is(err, meter.ErrStorage) || errors.Is(err, meter.ErrNoKey)
 }
 
 func addRemedy(err error) error {
@@ -96,92 +102,9 @@ func addRemedy(err error) error {
 	return err
 }
 
-// feedLines records one reading per line of input, until its end. It passes the
-// error for a bad line to handleRefusal, and continues with the next.
-func (f *feeder) feedLines(ctx context.Context, input io.Reader, handleRefusal func(error)) error {
-	reader := bufio.NewReaderSize(input, maxLineSize)
-	for lineNumber := 1; ; lineNumber++ {
-		line, err := f.readLine(ctx, reader)
-		switch {
-		case errors.Is(err, io.EOF):
-			return nil
-		case errors.Is(err, errLongLine):
-		case err != nil:
-			return fmt.Errorf("line %d: %w", lineNumber, err)
-		case headerPattern.MatchString(line):
-			if err := f.checkHeader(line); err != nil {
-				return fmt.Errorf("line %d: %w", lineNumber, err)
-			}
-		case line != "":
-			err = f.recordLine(line)
-		}
-		if errors.Is(err, meter.ErrStorage) || errors.Is(err, meter.ErrNoKey) {
-			return err
-		} else if err != nil && !errors.Is(err, errBaseline) {
-			handleRefusal(fmt.Errorf("line %d: %w", lineNumber, addRemedy(err)))
-		}
-	}
-}
-
-func (f *feeder) recordLine(line string) error {
-	s, err := f.parseLine(line, f.clock.measureDuration)
-	if err == nil {
-		s.Reading, err = f.convertSample(s)
-	}
-	if err == nil {
-		err = f.client.Record(s.Reading)
-	}
-	if errors.Is(err, meter.ErrDuration) && len(splitLine(line)) <= slices.Index(f.listLineFields(), "duration_s") {
-		return fmt.Errorf("%w; without duration_s, only the time that this process observed counts", err)
-	}
-	return err
-}
-
-// readLine returns the next line, trimmed. It samples the clocks and observes ctx while it blocks.
-func (f *feeder) readLine(ctx context.Context, reader *bufio.Reader) (string, error) {
-	var line string
-	result := make(chan error, 1)
-	go func() {
-		content, isPrefix, err := reader.ReadLine()
-		for line = string(content); isPrefix; err = errLongLine {
-			_, isPrefix, _ = reader.ReadLine() // The next call gets any error again.
-		}
-		result <- err
-	}()
-	for {
-		f.sampleClocks()
-		select {
-		case err := <-result:
-			f.sampleClocks()
-			return strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")), err
-		case <-ctx.Done():
-			return "", ctx.Err()
-		case <-time.After(samplePeriod):
-		}
-	}
-}
-
-func (f *feeder) sampleClocks() {
-	instant := time.Now()
-	f.clock.addSample(meter.Time{Wall: instant.Round(0), Monotonic: instant.Sub(f.origin)})
-}
-
-func (f *feeder) recordAfterClose(ctx context.Context, reading meter.Reading) error {
-	closeTime := f.timing.CloseTime(reading.Interval)
-	if err := waitUntil(ctx, func() bool { return !time.Now().Before(closeTime) }); err != nil {
-		return err
-	}
-	return f.client.Record(reading)
-}
-
-// waitUntilSettled returns once every recorded reading has had its final event.
-func (f *feeder) waitUntilSettled(ctx context.Context) error {
-	return waitUntil(ctx, func() bool { return f.client.PendingCount() == 0 })
-}
-
 func waitUntil(ctx context.Context, isDone func() bool) error {
 	for ctx.Err() == nil && !isDone() {
-		time.Sleep(samplePeriod)
+		time.Sleep(pollPeriod)
 	}
 	return ctx.Err()
 }

@@ -13,12 +13,15 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-// fakeRecorder has the meter's rules on range, supply and conflicts.
+// fakeRecorder has the meter's rules on range, duration, supply and conflicts.
 type fakeRecorder struct{ readings []meter.Reading }
 
 func (r *fakeRecorder) CheckReading(reading meter.Reading) error {
 	if max(reading.Wh, -reading.Wh) > meter.DefaultMaxReadingWh {
 		return fmt.Errorf("%w: %d Wh, expected less", meter.ErrOutOfRange, reading.Wh)
+	}
+	if (reading.Duration - timing.Interval).Abs() > timing.Interval/10 {
+		return fmt.Errorf("%w: duration is %s", meter.ErrDuration, reading.Duration)
 	}
 	if reading.Outage > reading.Duration/2 {
 		return meter.ErrNoSupply
@@ -39,19 +42,12 @@ func (r *fakeRecorder) Record(reading meter.Reading) error {
 	return err
 }
 
-func (*fakeRecorder) PendingCount() int { return 0 }
-
 // formatReadings lists each reading as its offset from testStart's interval, and its Wh.
 func (r *fakeRecorder) formatReadings() (text string) {
 	for _, reading := range r.readings {
 		text += fmt.Sprintf(" %d:%d", reading.Interval-timing.IntervalAt(testStart), reading.Wh)
 	}
 	return strings.TrimSpace(text)
-}
-
-func newTestFeeder(p Process, client recorder) *feeder {
-	p.Config.Deployment, p.Location = &meter.Deployment{Timing: timing}, time.FixedZone("CET", 3600)
-	return p.newFeeder(client)
 }
 
 // formatRows puts values at consecutive times from testStart, and omits empty ones.
@@ -64,15 +60,26 @@ func formatRows(header string, values ...string) string {
 	return header
 }
 
-func feedText(t *testing.T, f *feeder, isFile bool, text string) (refusals []error, err error) {
+// feedInput runs the source of p, on an empty storage unless p has one.
+func feedInput(t *testing.T, p Process, client Recorder) (refusals []error, err error) {
 	t.Helper()
-	handleRefusal := func(err error) { refusals = append(refusals, err) }
-	if isFile {
-		err = f.feedFile(t.Context(), writeText(t, text), handleRefusal)
-	} else {
-		err = f.feedLines(t.Context(), strings.NewReader(text), handleRefusal)
+	p.Config.Deployment, p.Location = &meter.Deployment{Timing: timing}, time.FixedZone("CET", 3600)
+	if p.ReadClocks == nil {
+		p.ReadClocks = ReadSystemClocks
 	}
+	if p.Config.Storage == nil {
+		p.Config.Storage = meter.NewMemoryStorage()
+	}
+	err = p.Feed(t.Context(), client, func(err error) { refusals = append(refusals, err) })
 	return refusals, err
+}
+
+func feedText(t *testing.T, p Process, client Recorder, isFile bool, text string) (refusals []error, err error) {
+	t.Helper()
+	if p.Input = strings.NewReader(text); isFile {
+		p.ReadingsPath = writeText(t, text)
+	}
+	return feedInput(t, p, client)
 }
 
 func writeText(t *testing.T, text string) (path string) {
@@ -116,13 +123,125 @@ func TestSources(t *testing.T) {
 		"registers that roll over": {
 			process: register,
 			text: formatRows("read_at,import_wh,export_wh", "99999900,99999000,900", "50,99999000,900", "60,700,900",
-				"0,0,900", "-5,0,900", "100000000,0,900", "9,0,900", "20,1,900"),
+				"0,0,900", "-5,0,900", "100000000,0,900", "9,0,900", "20,1,900,0"),
 			readings: "0:150 1:-1690 6:10", refusalCount: 4,
+		},
+		"lines without a duration": {
+			text: formatRows("interval_start,wh", "410", "411,", "415,900"), readings: "2:415", refusalCount: 2,
+		},
+		"near zero without a stated outage": {
+			text: formatRows("", "0,900", "-9,900,", "0,900,0", "10,900"), readings: "2:0 3:10", refusalCount: 2,
+		},
+		"header with tariffs": {
+			process: register, text: "read_at,import_t1_wh,import_t2_wh,duration_s", expectedError: "header is",
+		},
+		"transient zero": {
+			process: Process{IsRegister: true}, isFile: true,
+			text:     formatRows("read_at,import_kwh,export_kwh", "182.4,0", "182.65,0", "0,0", "183.1,0", "183.4,0"),
+			readings: "0:250 3:300", refusalCount: 2,
+		},
+		"two transient zeros": {
+			process: Process{IsRegister: true},
+			text: formatRows("", "2400,0,900", "2650,0,900", "0,0,900,0", "0,0,900,0", "3100,0,900",
+				"3400,0,900"),
+			readings: "0:250 4:300", refusalCount: 3,
+		},
+		"zero as the first sample": {
+			process: Process{IsRegister: true}, isFile: true,
+			text: formatRows("read_at,kwh", "0", "183.1", "183.4"), readings: "1:300", refusalCount: 1,
+		},
+		"zero near the rollover": {
+			process: register, text: formatRows("", "99990000,0,900", "0,0,900", "99990600,0,900", "99990900,0,900"),
+			readings: "2:300", refusalCount: 2,
+		},
+		"dip that may be a spike before it": {
+			process: Process{IsRegister: true}, isFile: true,
+			text:     formatRows("read_at,import_kwh", "7310.5", "7310.8", "7310.7", "7311.0", "7311.2"),
+			readings: "3:200", refusalCount: 3,
+		},
+		"negative register": {
+			process: Process{IsRegister: true}, isFile: true,
+			text:     formatRows("read_at,import_kwh", "27.1", "27.5", "-21474836.13", "28.3", "28.5"),
+			readings: "0:400 3:200", refusalCount: 2,
+		},
+		"lower repeat": {
+			process:  Process{IsRegister: true},
+			text:     formatRows("", "51000,0,900", "51300,0,900") + formatRows("", "", "51100,0,900", "51600,0,900"),
+			readings: "0:300 1:300", refusalCount: 1,
+		},
+		"late samples": {
+			process: Process{IsRegister: true},
+			text: formatRows("", "", "", "900,0,900", "950,0,900") +
+				formatRows("", "100,0,900", "400,0,900", "900,0,900"),
+			readings: "2:50 0:300 1:500",
+		},
+		"large customer": {
+			process:  Process{IsRegister: true},
+			text:     formatRows("", "1000,0,900", "81000,0,900", "171000,0,900", "371000,0,900"),
+			readings: "1:90000 2:200000", refusalCount: 1,
+		},
+		"readings as a register": {
+			process: Process{IsRegister: true}, isFile: true,
+			text: formatRows("time,wh", "300", "200", "250", "100", "400", "350"), expectedError: "expected cumulative",
+		},
+		"tariff registers": {
+			process: Process{IsRegister: true}, isFile: true,
+			text: formatRows("read_at,Export T2 (kWh),import_kwh,export_t1_wh", "500,5000.3,310", "500.9,5000.4,310",
+				"501.6,5000.4,410"),
+			readings: "0:-800 1:-800",
+		},
+		"both directions by tariff": {
+			isFile: true, readings: "0:-750", refusalCount: 1,
+			text: formatRows("interval_start,import_peak_wh,import_off_peak_wh,export_kwh", "100,50,0.9", "1,1,-0.2"),
+		},
+		"export beside net energy": {
+			isFile: true, text: formatRows("interval_start,kwh,export_kwh", "0.1,0.9"), expectedError: `"export_kwh"`,
+		},
+		"total beside tariffs": {
+			isFile: true, text: formatRows("interval_start,kwh,t1_kwh", "0.1,0.1"), expectedError: "the same energy",
+		},
+		"kWh as Wh": {
+			isFile: true, text: formatRows("interval_start,wh", "0.412", "1.234", "388"), expectedError: "the unit",
+		},
+		"kWh as a Wh register": {
+			process: Process{IsRegister: true}, isFile: true,
+			text: formatRows("read_at,wh", "5310.12", "5310.31"), expectedError: "the unit",
+		},
+		"outage without a unit": {
+			isFile: true, text: formatRows("interval_start,wh,outage", "412,0"), expectedError: `column "outage"`,
+		},
+		"empty outage": {
+			isFile: true, text: formatRows("interval_start,wh,outage_s,Notes", "412,,new", "0,900", "300,"),
+			readings: "0:412 2:300", refusalCount: 1,
+		},
+		"empty export": {
+			process: Process{IsRegister: true}, isFile: true,
+			text:          formatRows("read_at,import_kwh,export_kwh", "5000.3,", "5000.4,"),
+			expectedError: "export_kwh is empty",
+		},
+		"midnight as 24:00": {
+			process: Process{IsRegister: true}, isFile: true, readings: "51:200 52:300",
+			text: "read_at,kwh\n2021-01-18 23:45,10.0\n2021-01-18 24:00,10.2\n2021-01-19 00:15,10.5",
+		},
+		"one long row": {
+			isFile: true, text: formatRows("interval_start,wh", "1", "2,3", "4"), readings: "0:1 2:4", refusalCount: 1,
+		},
+		"conflicting rows": {
+			isFile: true, text: formatRows("interval_start,wh", "1", "2") + formatRows("", "3"),
+			readings: "1:2", refusalCount: 1,
+		},
+		"hourly rows": {
+			isFile: true, text: formatRows("interval_start,wh", "1", "", "", "", "2", "", "", "", "3"),
+			expectedError: "no two rows are consecutive",
+		},
+		"hourly row with its end": {
+			isFile: true, text: formatRows("interval_start,interval_end,wh", "2021-01-18T11:00:00Z,5"),
+			expectedError: "interval_end is 1h0m0s after",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			client := &fakeRecorder{}
-			refusals, err := feedText(t, newTestFeeder(test.process, client), test.isFile, test.text)
+			refusals, err := feedText(t, test.process, client, test.isFile, test.text)
 			if (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 				t.Errorf("error is %v, expected %q", err, test.expectedError)
 			}
@@ -139,13 +258,13 @@ func TestSources(t *testing.T) {
 
 func TestFileWithFractionsResumesFromAnyRow(t *testing.T) {
 	client := &fakeRecorder{}
-	for _, values := range [][]string{{"0.4", "0.4", "0.4"}, {"", "0.4", "0.4", "0.9"}} {
-		_, err := feedText(t, newTestFeeder(Process{}, client), true, formatRows("interval_start,wh", values...))
+	for _, values := range [][]string{{"50.4", "50.4", "50.4"}, {"", "50.4", "50.4", "50.9"}} {
+		_, err := feedText(t, Process{}, client, true, formatRows("interval_start,wh", values...))
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	if readings, expected := client.formatReadings(), "0:0 1:1 2:0 3:1"; readings != expected {
+	if readings, expected := client.formatReadings(), "0:50 1:51 2:50 3:51"; readings != expected {
 		t.Errorf("readings are %q, expected %q", readings, expected)
 	}
 }
@@ -154,7 +273,7 @@ func TestIntervalWithoutSupplyIsSkipped(t *testing.T) {
 	for _, isFile := range []bool{false, true} {
 		client := &fakeRecorder{}
 		text := formatRows("interval_start,wh,duration_s,outage_s", "7,900,0", "0,900,451", "3,900,450")
-		refusals, err := feedText(t, newTestFeeder(Process{}, client), isFile, text)
+		refusals, err := feedText(t, Process{}, client, isFile, text)
 		if actual := client.formatReadings(); err != nil || actual != "0:7 2:3" || len(refusals) != 1 {
 			t.Errorf("readings are %q with refusals %v and error %v, expected all but the second",
 				actual, refusals, err)
@@ -165,7 +284,7 @@ func TestIntervalWithoutSupplyIsSkipped(t *testing.T) {
 func TestMalformedReadingIsInNoError(t *testing.T) {
 	for _, isFile := range []bool{false, true} {
 		for _, value := range []string{"4127 Wh", "4127x", "4127e30", "4127,900,0,0"} {
-			refusals, err := feedText(t, newTestFeeder(Process{}, &fakeRecorder{}), isFile,
+			refusals, err := feedText(t, Process{}, &fakeRecorder{}, isFile,
 				formatRows("interval_start,wh", value))
 			err = errors.Join(append(refusals, err)...)
 			if _, message, _ := strings.Cut(fmt.Sprint(err), " "); err == nil || strings.Contains(message, "127") {

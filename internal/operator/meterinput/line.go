@@ -1,18 +1,26 @@
 package meterinput
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"fogsum.example/fogsum/internal/operator/energy"
 )
 
-// headerPattern matches a line that names a unit of energy and has no value.
-var headerPattern = regexp.MustCompile(`^\D*[,;\t]\D*(?i:wh)\b\D*$`)
+// wordsPattern matches a line with several fields, each of which starts with a letter.
+var wordsPattern = regexp.MustCompile(`^\W*\pL[^,;\t]*([,;\t]["' ]*(\pL[^,;\t]*)?)+$`)
 
-// listLineFields returns the fields of a line. The last two are optional.
+// isHeader reports whether line names a unit of energy and has no value.
+func isHeader(line string) bool {
+	return wordsPattern.MatchString(line) && strings.Contains(strings.ToLower(line), "wh")
+}
+
+// listLineFields returns the fields of a line. The last is optional.
 func (f format) listLineFields() []string {
 	if f.isRegister {
 		return []string{"read_at", "import_wh", "export_wh", "duration_s", "outage_s"}
@@ -38,42 +46,46 @@ func splitLine(line string) []string {
 	return fields
 }
 
+// errNoDuration refuses a line that only a wall clock delimits. With a step back and a step
+// forward, the operator can make such a line cover a moment, in every home but one.
+var errNoDuration = errors.New("duration_s is missing; measure it on a timer that time synchronization cannot " +
+	"adjust, such as CLOCK_MONOTONIC_RAW")
+
 // parseLine decodes a line. Programs write this format, so it has one spelling.
-// measureDuration supplies an absent duration. Errors reach logs, so they quote no field.
-func (f format) parseLine(line string, measureDuration func(start, end time.Time) time.Duration) (s sample, err error) {
+func (f format) parseLine(line string) (s sample, err error) {
 	names, fields := f.listLineFields(), splitLine(line)
 	durationIndex := slices.Index(names, "duration_s")
 	if len(fields) < durationIndex || len(fields) > len(names) {
-		return s, fmt.Errorf("%d comma-separated fields, expected %s[,duration_s[,outage_s]]", len(fields),
-			strings.Join(names[:durationIndex], ","))
+		return s, fmt.Errorf("%d comma-separated fields, expected %s", len(fields), strings.Join(names, ","))
 	}
 	instant, err := time.Parse(time.RFC3339, fields[0])
 	if err != nil {
 		return s, fmt.Errorf("%s is not an RFC 3339 time such as 2027-01-08T10:15:00Z", names[0])
 	}
-	if s.Interval, err = f.convertTime(instant); err != nil {
+	if s, err = f.newSample(instant); err != nil {
 		return s, err
 	}
-	for index, destination := range []*float64{&s.energyWh, &s.exportWh}[:durationIndex-1] {
-		wh, err := strconv.ParseInt(fields[1+index], 10, energyBits)
+	for index := 1; index < durationIndex; index++ {
+		wh, err := strconv.ParseInt(fields[index], 10, energy.Bits)
 		if err != nil {
-			return s, fmt.Errorf("%s is not a whole number of at most 14 digits, without a unit", names[1+index])
+			return s, fmt.Errorf("%s is not a whole number of at most 14 digits, without a unit", names[index])
 		}
-		*destination = float64(wh)
+		s.channels = append(s.channels, energy.Channel{Wh: float64(wh), IsExport: names[index] == "export_wh"})
 	}
-	if len(fields) == durationIndex {
-		s.Duration = measureDuration(f.timing.StartTime(s.Interval), f.timing.CloseTime(s.Interval))
-		return s, nil
+	for len(fields) > durationIndex && fields[len(fields)-1] == "" {
+		fields = fields[:len(fields)-1]
 	}
-	for index, field := range fields[durationIndex:] {
-		name := names[durationIndex+index]
-		seconds, err := strconv.ParseFloat(field, 64)
+	for index := durationIndex; index < len(fields); index++ {
+		seconds, err := strconv.ParseFloat(fields[index], 64)
 		if err != nil {
-			return s, fmt.Errorf("%s is not a number", name)
+			return s, fmt.Errorf("%s is not a number", names[index])
 		}
-		if err := s.setSeconds(name, seconds); err != nil {
+		if err := s.setSeconds(names[index], seconds); err != nil {
 			return s, err
 		}
+	}
+	if s.isOutageUnknown = len(fields) < len(names); len(fields) == durationIndex {
+		return s, errNoDuration
 	}
 	return s, nil
 }

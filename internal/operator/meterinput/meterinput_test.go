@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/operator/energy"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/meter"
 )
@@ -19,7 +20,7 @@ var (
 
 func readText(t *testing.T, text string) (readings []meter.Reading, err error) {
 	client := &fakeRecorder{}
-	_, err = feedText(t, newTestFeeder(Process{}, client), true, text)
+	_, err = feedText(t, Process{}, client, true, text)
 	return client.readings, err
 }
 
@@ -49,8 +50,9 @@ func TestReadFileNamesTheInvalidRow(t *testing.T) {
 		"row 2: duration_s is -2":             "interval_start,wh,Duration\n2021-01-18T10:00:00Z,1,-2\n",
 		"row 2: duration_s is -1":             "interval_start,wh,duration_s\n2021-01-18T10:00:00Z,1,-1\n",
 		"has no readings":                     "interval_start,wh\n",
-		`row 2: duration_s is ""`:             "interval_start,wh,duration_s\n2021-01-18T10:00:00Z,1,\n",
-		"exactly one of the columns":          "interval_start,energy\n2021-01-18T10:00:00Z,1\n",
+		"duration is 0s":                      "interval_start,wh,duration_s\n2021-01-18T10:00:00Z,1,\n",
+		"exactly one of the columns":          "interval_start\n2021-01-18T10:00:00Z\n",
+		`unknown column "energy"`:             "interval_start,energy\n2021-01-18T10:00:00Z,1\n",
 
 		"row 3: reading conflicts": "interval_start,wh\n2021-01-18T10:00:00Z,1\n2021-01-18T11:00:00+01:00,2\n",
 		`row 3: meter is "b"`:      "meter,interval_start,wh\na,2021-01-18T10:00:00Z,1\nb,2021-01-18T10:15:00Z,2\n",
@@ -61,57 +63,12 @@ func TestReadFileNamesTheInvalidRow(t *testing.T) {
 	}
 }
 
-func TestClockMonitorMeasuresSteppedIntervals(t *testing.T) {
-	var clock clockMonitor
-	now := meter.Time{Wall: testStart}
-	advanceClocks := func(elapsed, step time.Duration) {
-		now = meter.Time{Wall: now.Wall.Add(elapsed + step), Monotonic: now.Monotonic + elapsed}
-		clock.addSample(now)
-	}
-	measureMinutes := func() (minutes [5]float64) {
-		for index := range minutes {
-			start := testStart.Add(time.Duration(index) * timing.Interval)
-			minutes[index] = clock.measureDuration(start, start.Add(timing.Interval)).Minutes()
-		}
-		return minutes
-	}
-	advanceClocks(0, 0)
-	advanceClocks(10*time.Minute, 22*time.Minute) // from 10:10 to 10:32
-	advanceClocks(18*time.Minute, -2*time.Minute) // from 10:50 to 10:48
-	advanceClocks(30*time.Minute, 0)
-	if actual, expected := measureMinutes(), [5]float64{10, 0, 13, 17, 15}; actual != expected {
-		t.Errorf("durations are %v minutes, expected %v", actual, expected)
-	}
-	for range 2 * maxStepCount {
-		advanceClocks(0, minStep)
-	}
-	advanceClocks(timing.Interval, 0)
-	if minutes := measureMinutes(); minutes[1] != 0 ||
-		clock.measureDuration(now.Wall.Add(-timing.Interval), now.Wall) != timing.Interval ||
-		len(clock.steps) != maxStepCount {
-		t.Errorf("after many small steps, durations are %v minutes with %d logged steps", minutes, len(clock.steps))
-	}
-}
-
-// While the process was not running, the clock may have been stepped through the
-// interval, and may have been stepped back since.
-func TestClockMonitorCountsOnlyObservedTime(t *testing.T) {
-	for _, startOffset := range []time.Duration{0, 14 * time.Minute} {
-		var clock clockMonitor
-		clock.addSample(meter.Time{Wall: testStart.Add(startOffset)})
-		clock.addSample(meter.Time{Wall: testStart.Add(startOffset + time.Minute), Monotonic: time.Minute})
-		if duration := clock.measureDuration(testStart, testStart.Add(timing.Interval)); duration != time.Minute {
-			t.Errorf("started %s into the interval: duration is %s, expected 1m", startOffset, duration)
-		}
-	}
-}
-
 func FuzzParseLine(f *testing.F) {
-	f.Add("2021-01-18T10:00:00Z,412")
+	f.Add("2021-01-18T10:00:00Z,412,900,0")
 	f.Add("2021-01-18T11:15:00+01:00, -35, 899.5")
 	f.Add("1969-01-01T00:00:00Z,1,NaN")
 	f.Fuzz(func(t *testing.T, line string) {
-		reading, err := format{timing: timing}.parseLine(line, new(clockMonitor).measureDuration)
+		reading, err := format{timing: timing}.parseLine(line)
 		if err != nil {
 			return
 		}
@@ -126,9 +83,9 @@ func FuzzParseLine(f *testing.F) {
 func FuzzReadFile(f *testing.F) {
 	f.Add("interval_start;kwh;duration_s\n2021-01-18 10:00;0,5;900\n2021-01-18 10:15;-8e3;\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		samples, _ := format{timing: timing, location: time.UTC}.readFile(writeText(t, text))
+		samples, _, _ := format{timing: timing, location: time.UTC}.readFile(writeText(t, text))
 		for index, s := range samples {
-			if !(math.Abs(s.energyWh) < 1<<energyBits) || index > 0 && s.Interval <= samples[index-1].Interval {
+			if !(math.Abs(s.channels[0].Wh) < 1<<energy.Bits) || index > 0 && s.Interval <= samples[index-1].Interval {
 				t.Errorf("sample %d is out of range or order: %v", index, samples)
 			}
 		}

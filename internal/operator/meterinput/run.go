@@ -15,12 +15,16 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
+// StandardInputPath is the Process.P1Path that selects Process.Input.
+const StandardInputPath = "-"
+
 // Process is a meter with its source of readings and its event log.
 type Process struct {
 	Config meter.Config
 	Socket *net.UDPConn
-	// ReadingsPath names a CSV file. If it is empty, lines are read from Input.
-	ReadingsPath string
+	// ReadingsPath names a CSV file, and P1Path a serial port or a pipe of DSMR telegrams.
+	// If both are empty, lines are read from Input.
+	ReadingsPath, P1Path string
 	// Location applies to the file's times that have no UTC offset.
 	Location *time.Location
 	Input    io.Reader
@@ -28,6 +32,8 @@ type Process struct {
 	// zero at RolloverWh, unless that is zero.
 	IsRegister bool
 	RolloverWh int64
+	// ReadClocks is ReadSystemClocks, except in tests.
+	ReadClocks func() meter.Time
 	// Output receives one JSON object per event.
 	Output io.Writer
 	// ExitWhenDone ends Run once every reading of the source is settled. A share
@@ -35,9 +41,25 @@ type Process struct {
 	ExitWhenDone bool
 }
 
+// ReadSystemClocks returns the wall clock, and the timer that time synchronization cannot adjust.
+func ReadSystemClocks() meter.Time {
+	return meter.Time{Wall: time.Now().Round(0), Monotonic: meter.ReadRawTimer()}
+}
+
+// wrapStorage makes Config.Storage one that the meter and the source can share.
+func (p *Process) wrapStorage() *checkpointStorage {
+	storage, isWrapped := p.Config.Storage.(*checkpointStorage)
+	if !isWrapped {
+		storage = &checkpointStorage{storage: p.Config.Storage}
+		p.Config.Storage = storage
+	}
+	return storage
+}
+
 // Run runs the meter until ctx is done or an error occurs.
 func (p *Process) Run(ctx context.Context) (err error) {
 	log := &eventLog{encoder: json.NewEncoder(p.Output), timing: p.Config.Deployment.Timing}
+	p.wrapStorage()
 	client, err := meter.NewClient(p.Config, p.Socket, log.writeEvent)
 	if err != nil {
 		return err
@@ -47,7 +69,7 @@ func (p *Process) Run(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return client.Run(ctx) })
 	group.Go(func() error {
-		err := p.feedReadings(ctx, p.newFeeder(client), log)
+		err := p.feedReadings(ctx, client, log)
 		if p.ExitWhenDone {
 			cancel()
 		}
@@ -59,7 +81,7 @@ func (p *Process) Run(ctx context.Context) (err error) {
 	return nil
 }
 
-func (p *Process) feedReadings(ctx context.Context, feeder *feeder, log *eventLog) (err error) {
+func (p *Process) feedReadings(ctx context.Context, client *meter.Client, log *eventLog) error {
 	var firstRefusal error
 	handleRefusal := func(err error) {
 		if firstRefusal == nil {
@@ -67,15 +89,10 @@ func (p *Process) feedReadings(ctx context.Context, feeder *feeder, log *eventLo
 		}
 		log.writeEvent(meter.Event{Kind: meter.EventRefused, Err: err})
 	}
-	if p.ReadingsPath != "" {
-		err = feeder.feedFile(ctx, p.ReadingsPath, handleRefusal)
-	} else {
-		err = feeder.feedLines(ctx, p.Input, handleRefusal)
-	}
-	if err != nil || !p.ExitWhenDone {
+	if err := p.Feed(ctx, client, handleRefusal); err != nil || !p.ExitWhenDone {
 		return err
 	}
-	return errors.Join(feeder.waitUntilSettled(ctx), firstRefusal)
+	return errors.Join(waitUntil(ctx, func() bool { return client.PendingCount() == 0 }), firstRefusal)
 }
 
 type eventLog struct {

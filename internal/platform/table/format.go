@@ -58,7 +58,7 @@ func (f Format) listUnknownIndexes(h header) (indexes []int) {
 		isUsed[index] = true
 	}
 	for index, field := range h.fields {
-		name := normalizeName(field)
+		name := NormalizeName(field)
 		isAnnotation := index == 0 && name == "" || annotationPattern.MatchString(name)
 		if !isUsed[index] && !isAnnotation && (f.Ignored == nil || !f.Ignored.MatchString(name)) {
 			indexes = append(indexes, index)
@@ -78,7 +78,7 @@ func (f Format) checkUnknownFields(row Row, unknownIndexes []int) error {
 	for _, index := range unknownIndexes {
 		field := row.source.header.fields[index]
 		if f.Explain != nil {
-			if reason := f.Explain(normalizeName(field)); reason != "" {
+			if reason := f.Explain(NormalizeName(field)); reason != "" {
 				return fmt.Errorf("%s: column %.60q: %s", row.source.name, field, reason)
 			}
 		}

@@ -61,8 +61,8 @@ func findHeader(sample []byte, columns []Column) (header, error) {
 func matchHeader(fields []string, columns []Column) header {
 	result := header{fields: slices.Clone(fields), indexes: map[string]int{}, matches: map[string][]string{}}
 	for index, field := range fields {
-		normalized := normalizeName(field)
-		isMatch := func(name string) bool { return normalizeName(name) == normalized }
+		normalized := NormalizeName(field)
+		isMatch := func(name string) bool { return NormalizeName(name) == normalized }
 		for _, column := range columns {
 			name := column.Name
 			switch {
@@ -83,7 +83,7 @@ func matchHeader(fields []string, columns []Column) header {
 	for _, column := range columns {
 		for _, synonym := range column.Synonyms {
 			index := slices.IndexFunc(fields, func(field string) bool {
-				return normalizeName(field) == normalizeName(synonym)
+				return NormalizeName(field) == NormalizeName(synonym)
 			})
 			if _, isMatched := result.indexes[column.Name]; !isMatched && index >= 0 {
 				result.indexes[column.Name] = index
@@ -93,7 +93,8 @@ func matchHeader(fields []string, columns []Column) header {
 	return result
 }
 
-func normalizeName(name string) string {
+// NormalizeName returns a header in lower case, without spaces or punctuation.
+func NormalizeName(name string) string {
 	return strings.Map(func(character rune) rune {
 		if unicode.IsLetter(character) || unicode.IsDigit(character) {
 			return unicode.ToLower(character)

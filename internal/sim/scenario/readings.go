@@ -5,10 +5,10 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/operator/energy"
 	"fogsum.example/fogsum/internal/platform/table"
 )
 
@@ -70,17 +70,21 @@ type fileReadings struct {
 	maxMagnitudeWh int64
 }
 
-var readingColumns = []table.Column{
-	{Name: "meter"}, {Name: "interval_start"}, {Name: "wh", Optional: true}, {Name: "kwh", Optional: true},
+var readingsFormat = table.Format{
+	Columns: []table.Column{energy.MeterColumn, {Name: "interval_start"}, energy.Column},
+	Ignored: energy.HarmlessPattern,
 }
 
 func loadFileReadings(path string) (*fileReadings, error) {
 	readings := &fileReadings{values: map[readingKey]int64{}}
 	meterIndexes := map[string]int{}
 	times := map[int64]bool{}
-	err := table.ReadFile(path, readingColumns, func(row table.Row) error {
-		if row.Has("wh") == row.Has("kwh") {
-			return fmt.Errorf("%s: expected exactly one of the columns wh and kwh", path)
+	var layout *energy.Layout
+	err := readingsFormat.ReadFile(path, func(row table.Row) (err error) {
+		if layout == nil {
+			if layout, err = energy.NewLayout(row, false); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
 		}
 		meterID := row.Text("meter")
 		if meterID == "" {
@@ -96,9 +100,13 @@ func loadFileReadings(path string) (*fileReadings, error) {
 		}
 		key := readingKey{meterIndexes[meterID], start.UnixMilli()}
 		times[key.startUnixMs] = true
-		wh, present, err := parseEnergy(row)
-		if err != nil || !present {
+		channels, err := layout.ParseRow(row)
+		if channels == nil {
 			return err
+		}
+		wh := int64(math.Round(energy.ComputeNet(channels)))
+		if max(wh, -wh) > scheme.MaxReadingWh {
+			return row.Errorf("net wh is %d, expected a reading within ±%d Wh", wh, scheme.MaxReadingWh)
 		}
 		if previous, repeated := readings.values[key]; repeated && previous != wh {
 			return row.Errorf("meter %q has two readings for %s: %d Wh and %d Wh",
@@ -107,33 +115,17 @@ func loadFileReadings(path string) (*fileReadings, error) {
 		readings.values[key], readings.maxMagnitudeWh = wh, max(readings.maxMagnitudeWh, wh, -wh)
 		return nil
 	})
-	if err == nil && len(readings.values) == 0 {
-		err = fmt.Errorf("%s has no reading below its header", path)
+	if err != nil {
+		return nil, err
+	}
+	if len(readings.values) == 0 {
+		return nil, fmt.Errorf("%s has no reading below its header", path)
+	}
+	if err := layout.CheckUnits(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	readings.times = slices.Sorted(maps.Keys(times))
-	return readings, err
-}
-
-// parseEnergy returns the row's reading, rounded to the nearest Wh.
-func parseEnergy(row table.Row) (wh int64, present bool, err error) {
-	column, whPerUnit := "wh", 1.0
-	if row.Has("kwh") {
-		column, whPerUnit = "kwh", 1000
-	}
-	if text := row.Text(column); text == "" || strings.EqualFold(text, "null") {
-		return 0, false, nil
-	}
-	value, err := row.ParseNumber(column)
-	if err != nil {
-		return 0, false, err
-	}
-	// The inner rounding removes binary error, so that 0.5005 kWh is a tie.
-	rounded := math.Round(math.Round(value*whPerUnit*1e6) / 1e6)
-	if math.Abs(rounded) > scheme.MaxReadingWh {
-		return 0, false, row.Errorf("%s is %s, expected a reading within ±%d Wh",
-			column, row.Text(column), scheme.MaxReadingWh)
-	}
-	return int64(rounded), true, nil
+	return readings, nil
 }
 
 func (s *Scenario) validateReadingsFile() error {

@@ -73,6 +73,12 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"sign-next-key-last", "meter", "«n.canSignNextKey(s.manifest.NextKeyEpoch)»", "true"},
 	{"purge", "meter", "«change.Purge»", "false"},
 	{"supply", "meter", "«reading.Outage > reading.Duration/2»", "false"},
+	{"stated-duration", "internal/operator/meterinput", "«len(fields) == durationIndex»", "false"},
+	{"stated-outage", "internal/operator/meterinput", "err == nil && «s.isOutageUnknown»", "false"},
+	{
+		"raw-timer", "internal/operator/meterinput", "«candidate.clocks.Monotonic - t.start.clocks.Monotonic»",
+		"candidate.Time.Sub(t.start.Time)",
+	},
 	{"monotonic-counter", "meter", "«slices.Equal(stored, encodeCounter(value))»", "true"},
 	{"spare-response", "internal/fog/recovery", "«s.config.Threshold+1»", "s.config.Threshold"},
 	{"attested-root", "internal/protocol/identity", "«r.Root != root»", "false"},

@@ -1,0 +1,147 @@
+// Package energy reads the energy columns of a readings file: Wh or kWh, import and
+// export, in total or by tariff.
+package energy
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"fogsum.example/fogsum/internal/platform/table"
+)
+
+// Bits keeps a signed number of Wh exact in a float64.
+const Bits = 48
+
+const qualifierPattern = `(?:(?P<import>import(?:ed)?|consum(?:ed|ption))|` +
+	`(?P<export>export(?:ed)?|received|returned)|` +
+	`(?:t|tariff|rate)(?P<tariff>[1-9])|(?P<tariff>low|high|normal|day|night|(?:on|mid|off)?peak)(?:tariff)?)*`
+
+// headerPattern matches a header such as kwh, export_t1_kwh or "Wh import (off-peak)".
+var headerPattern = regexp.MustCompile(`^` + qualifierPattern + `(?P<unit>k?wh)` + qualifierPattern + `$`)
+
+var (
+	// Column matches all energy columns of a file.
+	Column = table.Column{Name: "wh or kwh", Pattern: headerPattern, Optional: true}
+	// MeterColumn names the meter of a row.
+	MeterColumn = table.Column{Name: "meter", Synonyms: []string{"meter_id", "meter_number", "serial_number"}}
+	// HarmlessPattern matches the headers that cannot change what a reading means.
+	HarmlessPattern = regexp.MustCompile(
+		`^(address|street|customer|name|neighbou?rhood|feeder|substation|currency|(cost|price|temperature|voltage).*)$`)
+)
+
+// Channel is the value of one energy column or register.
+type Channel struct {
+	Wh       float64
+	IsExport bool
+}
+
+// ComputeNet returns import minus export in Wh.
+func ComputeNet(channels []Channel) (wh float64) {
+	for _, channel := range channels {
+		if channel.IsExport {
+			wh -= channel.Wh
+		} else {
+			wh += channel.Wh
+		}
+	}
+	return removeBinaryError(wh)
+}
+
+// removeBinaryError makes 1.001 kWh a whole number of Wh, and 0.5005 kWh a tie.
+func removeBinaryError(wh float64) float64 {
+	whole := math.Trunc(wh)
+	return whole + math.Round((wh-whole)*1e6)/1e6
+}
+
+// Layout is the energy columns of one file: imports before exports, each in order of tariff.
+type Layout struct {
+	columns    []column
+	isRegister bool
+}
+
+type column struct {
+	header, tariff, unit string
+	isImport, isExport   bool
+	evidence             unitEvidence
+}
+
+// NewLayout returns the layout of the file that has row. Its values are cumulative
+// if isRegister is true. Errors do not name the file.
+func NewLayout(row table.Row, isRegister bool) (*Layout, error) {
+	layout := &Layout{isRegister: isRegister}
+	for _, header := range row.ListMatches(Column.Name) {
+		groups := map[string]string{}
+		for index, text := range headerPattern.FindStringSubmatch(table.NormalizeName(header)) {
+			groups[headerPattern.SubexpNames()[index]] += text
+		}
+		layout.columns = append(layout.columns, column{
+			header: header, tariff: groups["tariff"], unit: groups["unit"],
+			isImport: groups["import"] != "", isExport: groups["export"] != "",
+		})
+	}
+	slices.SortStableFunc(layout.columns, func(a, b column) int {
+		switch {
+		case a.isExport == b.isExport:
+			return strings.Compare(a.tariff, b.tariff)
+		case a.isExport:
+			return 1
+		}
+		return -1
+	})
+	return layout, layout.checkColumns()
+}
+
+func (l *Layout) checkColumns() error {
+	if len(l.columns) == 0 || l.columns[0].isExport {
+		return errors.New("expected exactly one of the columns wh and kwh, or columns such as import_t1_kwh")
+	}
+	last := l.columns[len(l.columns)-1]
+	for index, c := range l.columns {
+		switch previous := l.columns[max(index-1, 0)]; {
+		case c.isImport && c.isExport:
+			return fmt.Errorf("column %q names both import and export", c.header)
+		case index > 0 && previous.isExport == c.isExport && (previous.tariff == "" || previous.tariff == c.tariff):
+			return fmt.Errorf("the columns %q and %q count the same energy; delete one", previous.header, c.header)
+		case !l.isRegister && last.isExport && !c.isImport && !c.isExport:
+			return fmt.Errorf("column %q may already have %q subtracted; rename it to import_%s if not, or else "+
+				"delete %[2]q", c.header, last.header, c.unit)
+		}
+	}
+	return nil
+}
+
+func isEmpty(text string) bool { return text == "" || strings.EqualFold(text, "null") }
+
+// ParseRow returns one channel for each column, or nil if all of them are empty.
+// Errors reach a meter's log, so they quote no value.
+func (l *Layout) ParseRow(row table.Row) ([]Channel, error) {
+	if !slices.ContainsFunc(l.columns, func(c column) bool { return !isEmpty(row.Text(c.header)) }) {
+		return nil, nil
+	}
+	channels := make([]Channel, len(l.columns))
+	for index, c := range l.columns {
+		wh, err := row.ParseNumber(c.header)
+		if c.unit == "kwh" {
+			wh *= 1000
+		}
+		switch {
+		case isEmpty(row.Text(c.header)):
+			return nil, row.Errorf("%s is empty; write its value or 0, or delete the column", c.header)
+		case err != nil:
+			return nil, row.Errorf("%s is not a number, or its thousands separator could be a decimal mark", c.header)
+		case math.Abs(wh) >= 1<<(Bits-1):
+			return nil, row.Errorf("%s: reading is out of range", c.header)
+		case wh < 0 && (l.isRegister || c.isImport || c.isExport):
+			return nil, row.Errorf("%s is negative, expected the energy of one direction", c.header)
+		}
+		channels[index] = Channel{Wh: removeBinaryError(wh), IsExport: c.isExport}
+	}
+	for index, channel := range channels {
+		l.columns[index].evidence.addValue(channel.Wh, l.isRegister)
+	}
+	return channels, nil
+}

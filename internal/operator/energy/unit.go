@@ -1,0 +1,43 @@
+package energy
+
+import (
+	"fmt"
+	"math"
+)
+
+// maxTypicalKWh is 40 kW for 15 minutes if a value is kWh, and 40 W if it is Wh.
+const maxTypicalKWh = 10
+
+// unitEvidence collects the signs that a column's values are kWh.
+type unitEvidence struct {
+	hasFraction, hasPrevious bool
+	previousWh               float64
+	// The counts omit zeros, which both units have.
+	smallCount, largeCount int
+}
+
+func (e *unitEvidence) addValue(wh float64, isRegister bool) {
+	magnitude := math.Abs(wh)
+	if isRegister {
+		magnitude = math.Abs(wh - e.previousWh)
+	}
+	switch {
+	case magnitude == 0 || isRegister && !e.hasPrevious:
+	case magnitude < maxTypicalKWh:
+		e.smallCount++
+	default:
+		e.largeCount++
+	}
+	e.hasFraction, e.hasPrevious, e.previousWh = e.hasFraction || wh != math.Trunc(wh), true, wh
+}
+
+// CheckUnits fails if the rows that ParseRow has read look like kWh in a column of Wh.
+func (l *Layout) CheckUnits() error {
+	for _, c := range l.columns {
+		if c.unit == "wh" && c.evidence.hasFraction && c.evidence.smallCount > c.evidence.largeCount {
+			return fmt.Errorf("the unit of column %q is Wh, but it has fractions and most readings are below %d, as "+
+				"kWh are; name the unit kwh, and divide the values by 1000 if they are Wh", c.header, maxTypicalKWh)
+		}
+	}
+	return nil
+}

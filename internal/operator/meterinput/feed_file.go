@@ -1,0 +1,116 @@
+package meterinput
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/meter"
+)
+
+// A file may have one invalid row and two resets, and more at these rates. Beyond them its
+// unit or layout is wrong, and its other rows would be misread too.
+const (
+	rowsPerInvalidRow = 100
+	rowsPerReset      = 10
+)
+
+// fileStep is what a row does once its interval has closed.
+type fileStep struct {
+	position   string
+	reading    meter.Reading
+	checkpoint []byte
+	// err is why the row has no reading.
+	err error
+}
+
+// feedFile records the readings of the file at path as their intervals close. It skips
+// isolated invalid rows, and rows older than the meter's history, so that a long file can
+// be resumed. If more rows are invalid, it records nothing.
+func (f *feeder) feedFile(ctx context.Context, path string) error {
+	samples, rowErrors, err := f.readFile(path)
+	if err != nil {
+		return err
+	}
+	steps := make([]fileStep, len(samples))
+	for index, s := range samples {
+		var next []energy.Channel
+		if index+1 < len(samples) && !samples[index+1].isDisputed {
+			next = samples[index+1].channels
+		}
+		steps[index] = f.planStep(path, s, next)
+	}
+	refusals, err := listRefusals(path, steps, rowErrors)
+	if err != nil {
+		return fmt.Errorf("%w; nothing was recorded", err)
+	}
+	for _, refusal := range refusals {
+		f.handleRefusal(refusal)
+	}
+	return f.performSteps(ctx, steps)
+}
+
+// listRefusals returns an error for each row without a reading, or fails if there are too many.
+func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []error, err error) {
+	rowCount := len(steps) + len(rowErrors)
+	var validCount, evictedCount, resetCount int
+	for _, step := range steps {
+		switch {
+		case step.err == nil:
+			validCount++
+		case errors.Is(step.err, errSkipped):
+		case errors.Is(step.err, meter.ErrEvicted):
+			evictedCount++
+		case errors.Is(step.err, errRegisterReset):
+			resetCount++
+			fallthrough
+		case errors.Is(step.err, errNoDifference), errors.Is(step.err, meter.ErrNoSupply):
+			refusals = append(refusals, fmt.Errorf("%s: %w", step.position, step.err))
+		default:
+			rowErrors = append(rowErrors, fmt.Errorf("%s: %w", step.position, step.err))
+		}
+	}
+	switch hasValidRow := validCount+evictedCount+len(refusals) > 0; {
+	case len(rowErrors) > 1+rowCount/rowsPerInvalidRow || len(rowErrors) > 0 && !hasValidRow:
+		return nil, fmt.Errorf("%w (invalid rows: %d of %d)", rowErrors[0], len(rowErrors), rowCount)
+	case resetCount > 2+rowCount/rowsPerReset:
+		return nil, fmt.Errorf("%s: a register decreases or jumps in %d of %d rows, expected cumulative values",
+			path, resetCount, rowCount)
+	case evictedCount > 0:
+		refusals = append(refusals, fmt.Errorf("%s: skipped %d rows: %w", path, evictedCount, meter.ErrEvicted))
+	}
+	return append(rowErrors, refusals...), nil
+}
+
+func (f *feeder) planStep(path string, s fileSample, next []energy.Channel) fileStep {
+	step := fileStep{position: fmt.Sprintf("%s row %d", path, s.rowNumber)}
+	if step.reading, step.err = f.convertSample(s.sample, next); step.err == nil {
+		step.err = addRemedy(f.client.CheckReading(step.reading))
+	}
+	if s.Interval >= f.savedInterval { // Reading a file again costs no write.
+		step.checkpoint = f.encodeCheckpoint()
+	}
+	return step
+}
+
+func (f *feeder) performSteps(ctx context.Context, steps []fileStep) error {
+	for _, step := range steps {
+		if step.err != nil && (step.checkpoint == nil || errors.Is(step.err, meter.ErrEvicted)) {
+			continue
+		}
+		closeTime := f.timing.CloseTime(step.reading.Interval)
+		if err := waitUntil(ctx, func() bool { return !f.readClocks().Wall.Before(closeTime) }); err != nil {
+			return err
+		}
+		if err := f.reportError(step.position, f.storage.saveCheckpoint(step.checkpoint, func() error {
+			if step.err != nil {
+				return nil
+			}
+			return f.client.Record(step.reading)
+		})); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package meterinput
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"go.bug.st/serial"
+
+	"fogsum.example/fogsum/internal/operator/dsmr"
+	"fogsum.example/fogsum/meter"
+)
+
+const (
+	p1BaudRate  = 115_200
+	reopenDelay = time.Second
+	// maxClockOffset exceeds the error of a meter's clock, and exposes a wrong DST flag.
+	maxClockOffset = 5 * time.Minute
+	// telegramQueueSize keeps arrival times exact while a commit blocks the consumer.
+	telegramQueueSize = 64
+)
+
+// p1Result is a telegram, or why there is none.
+type p1Result struct {
+	arrival
+	err error
+}
+
+// p1Feeder passes the telegrams of one port to a feeder.
+type p1Feeder struct {
+	*feeder
+	sampler telegramSampler
+	// quietUntil limits the refusals of telegrams, which arrive every second, to one per interval.
+	quietUntil time.Duration
+}
+
+func (f *feeder) feedTelegrams(ctx context.Context, input io.Reader) error {
+	err := (&p1Feeder{feeder: f, sampler: telegramSampler{format: f.format}}).feedStream(ctx, input)
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// feedPort reads the port at path until ctx is done. It reopens a port that fails, as when
+// its cable is unplugged, because the meter must keep answering share requests.
+func (f *feeder) feedPort(ctx context.Context, path string) error {
+	p := &p1Feeder{feeder: f, sampler: telegramSampler{format: f.format}}
+	port, err := openPort(path)
+	if err != nil {
+		return fmt.Errorf("P1 port: %w", err)
+	}
+	for ; ctx.Err() == nil; port, err = openPort(path) {
+		if err == nil {
+			err = p.feedStream(ctx, port)
+			_ = port.Close() // Nothing was written to it.
+		}
+		if ctx.Err() != nil || isStopped(err) {
+			return err
+		}
+		p.reportFault(fmt.Errorf("read %s: %w", path, err))
+		time.Sleep(reopenDelay)
+	}
+	return ctx.Err()
+}
+
+func openPort(path string) (io.ReadCloser, error) {
+	switch info, err := os.Stat(path); {
+	case err != nil:
+		return nil, err
+	case info.Mode()&fs.ModeNamedPipe != 0:
+		return os.OpenFile(path, os.O_RDWR, 0) // As a writer too, it neither waits for one nor ends with it.
+	case info.Mode()&fs.ModeCharDevice == 0:
+		return nil, fmt.Errorf("%s is neither a serial port nor a pipe; a recording has no arrival times", path)
+	}
+	port, err := serial.Open(path, &serial.Mode{BaudRate: p1BaudRate})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", path, err)
+	}
+	return port, nil
+}
+
+// feedStream records readings until input, ctx or the storage gives an error.
+func (p *p1Feeder) feedStream(ctx context.Context, input io.Reader) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan p1Result, telegramQueueSize)
+	go p.readTelegrams(ctx, input, results)
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(maxTelegramGap):
+			p.reportFault(fmt.Errorf("no telegram for %s; check the cable and the supply", maxTelegramGap))
+		case result := <-results:
+			if errors.Is(result.err, dsmr.ErrInvalid) {
+				p.reportFault(result.err)
+			} else if result.err != nil {
+				return result.err
+			} else if err := p.addTelegram(&result.arrival); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (p *p1Feeder) readTelegrams(ctx context.Context, input io.Reader, results chan<- p1Result) {
+	for reader := dsmr.NewReader(input); ; {
+		telegram, err := reader.ReadTelegram()
+		select {
+		case results <- p1Result{arrival{Telegram: telegram, clocks: p.readClocks()}, err}:
+		case <-ctx.Done():
+			return
+		}
+		if err != nil && !errors.Is(err, dsmr.ErrInvalid) {
+			return
+		}
+	}
+}
+
+func (p *p1Feeder) addTelegram(next *arrival) error {
+	if offset := next.Time.Sub(next.clocks.Wall); offset.Abs() > maxClockOffset {
+		p.reportFault(fmt.Errorf("the telegram's time differs from the system clock by %s, expected at most %s",
+			offset.Round(time.Second), maxClockOffset))
+		return nil
+	}
+	s, isSelected := p.sampler.addTelegram(next)
+	if !isSelected {
+		return nil
+	}
+	err := p.recordSample(s, next.listChannels())
+	if errors.Is(err, meter.ErrDuration) && s.Duration == 0 {
+		err = fmt.Errorf("%w: this process did not read this meter at its start", meter.ErrDuration)
+	}
+	return p.reportError("interval "+p.timing.StartTime(s.Interval).UTC().Format(time.RFC3339), err)
+}
+
+func (p *p1Feeder) reportFault(err error) {
+	if now := p.readClocks().Monotonic; now >= p.quietUntil {
+		p.quietUntil = now + p.timing.Interval
+		p.handleRefusal(fmt.Errorf("P1: %w", err))
+	}
+}

@@ -1,0 +1,151 @@
+package meterinput
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/internal/platform/table"
+	"fogsum.example/fogsum/meter"
+)
+
+// minSpacingEvidence is the number of rows that show a file's own interval.
+const minSpacingEvidence = 3
+
+func (f format) listColumns() []table.Column {
+	columns := []table.Column{{Name: "interval_start"}, {Name: "interval_end", Optional: true}}
+	if f.isRegister {
+		columns = []table.Column{{Name: "read_at", Synonyms: []string{"interval_end", "timestamp", "time"}}}
+	}
+	meterColumn := energy.MeterColumn
+	meterColumn.Optional = true
+	return append(columns, energy.Column, meterColumn, table.Column{
+		Name: "duration_s", Aliases: []string{"duration", "duration_sec", "duration_seconds"}, Optional: true,
+	}, table.Column{Name: "outage_s", Aliases: []string{"outage_sec", "outage_seconds"}, Optional: true})
+}
+
+// fileSample is a sample and the row that states it.
+type fileSample struct {
+	sample
+	rowNumber int
+}
+
+// fileReader collects the rows of one CSV file.
+type fileReader struct {
+	format
+	path, meterID string
+	layout        *energy.Layout
+	// samples includes the rows without a value.
+	samples   map[uint32]fileSample
+	rowErrors []error
+	// statesLength means that a column has each row's duration or end.
+	statesLength bool
+}
+
+// readFile returns the valid samples in the CSV file at path, in ascending order of interval,
+// and an error for each invalid row. A row without a value is skipped, and without a
+// duration_s column each row covers its whole interval.
+func (f format) readFile(path string) (samples []fileSample, rowErrors []error, err error) {
+	r := &fileReader{format: f, path: path, samples: map[uint32]fileSample{}}
+	if err := (table.Format{
+		Columns: f.listColumns(), Ignored: energy.HarmlessPattern,
+		HandleLongRow: func(err error) { r.rowErrors = append(r.rowErrors, err) },
+	}).ReadFile(path, r.addRow); err != nil {
+		return nil, nil, err
+	}
+	if r.layout != nil {
+		if err := cmp.Or(r.layout.CheckUnits(), r.checkSpacing()); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	for _, interval := range slices.Sorted(maps.Keys(r.samples)) {
+		if s := r.samples[interval]; s.channels != nil {
+			samples = append(samples, s)
+		}
+	}
+	if len(samples) == 0 && len(r.rowErrors) == 0 {
+		return nil, nil, fmt.Errorf("%s has no readings", path)
+	}
+	return samples, r.rowErrors, nil
+}
+
+func (r *fileReader) addRow(row table.Row) (err error) {
+	if r.layout == nil {
+		if r.layout, err = energy.NewLayout(row, r.isRegister); err != nil {
+			return fmt.Errorf("%s: %w", r.path, err)
+		}
+		r.statesLength = row.Has("duration_s") || row.Has("interval_end")
+	}
+	s, err := r.parseRow(row)
+	if err != nil {
+		r.rowErrors = append(r.rowErrors, err)
+		return nil
+	}
+	meterID := cmp.Or(row.Text("meter"), r.meterID)
+	if r.meterID = cmp.Or(r.meterID, meterID); meterID != r.meterID {
+		return row.Errorf("meter is %q, expected only the readings of meter %q", meterID, r.meterID)
+	}
+	switch earlier := r.samples[s.Interval]; {
+	case earlier.channels == nil:
+		r.samples[s.Interval] = fileSample{sample: s, rowNumber: row.Number}
+	case s.channels != nil && (earlier.Reading != s.Reading || !slices.Equal(earlier.channels, s.channels)):
+		earlier.isDisputed = true
+		r.samples[s.Interval] = earlier
+		r.rowErrors = append(r.rowErrors, row.Errorf("%w: row %d has the same time, so neither is used",
+			meter.ErrConflict, earlier.rowNumber))
+	}
+	return nil
+}
+
+func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
+	instant, err := row.ParseTime(r.listLineFields()[0], r.location)
+	if err != nil {
+		return s, err
+	}
+	if s, err = r.newSample(instant); err != nil {
+		return s, row.Errorf("%w", err)
+	}
+	if s.channels, err = r.layout.ParseRow(row); s.channels == nil {
+		return s, err
+	}
+	if row.Has("interval_end") {
+		if end, err := row.ParseTime("interval_end", r.location); err != nil {
+			return s, err
+		} else if length := end.Sub(instant); length > r.timing.Interval || length < r.timing.Interval-time.Minute {
+			// Some exports end an interval at its last second or minute.
+			return s, row.Errorf("interval_end is %s after interval_start, expected %s", length, r.timing.Interval)
+		}
+	}
+	for _, column := range []string{"duration_s", "outage_s"} {
+		var seconds float64 // An empty outage_s is none. The meter refuses an empty duration_s.
+		if row.Text(column) != "" {
+			if seconds, err = row.ParseNumber(column); err != nil {
+				return s, err
+			}
+		}
+		if row.Has(column) {
+			if err := s.setSeconds(column, seconds); err != nil {
+				return s, row.Errorf("%w", err)
+			}
+		}
+	}
+	return s, nil
+}
+
+// checkSpacing fails for hourly rows, for example, each of which has the energy of four intervals.
+func (r *fileReader) checkSpacing() error {
+	intervals := slices.Sorted(maps.Keys(r.samples))
+	if r.isRegister || r.statesLength || len(intervals) < minSpacingEvidence {
+		return nil
+	}
+	for index := 1; index < len(intervals); index++ {
+		if intervals[index] == intervals[index-1]+1 {
+			return nil
+		}
+	}
+	return fmt.Errorf("no two rows are consecutive intervals of %s, so each may have the energy of several; if not, "+
+		"add the column duration_s", r.timing.Interval)
+}

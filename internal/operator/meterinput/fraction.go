@@ -1,0 +1,32 @@
+package meterinput
+
+import (
+	"errors"
+	"math"
+
+	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/meter"
+)
+
+// fractionCarrier rounds each reading to whole Wh, and adds the remainder to the next.
+type fractionCarrier struct {
+	checkReading func(meter.Reading) error
+	carryWh      float64
+}
+
+func (c *fractionCarrier) convertSample(s sample, _ []energy.Channel) (meter.Reading, error) {
+	if s.isDisputed {
+		return s.Reading, errSkipped
+	}
+	netWh := energy.ComputeNet(s.channels)
+	lowerWh, upperWh := int64(math.Floor(netWh)), int64(math.Ceil(netWh))
+	s.Wh = min(max(int64(math.Round(netWh+c.carryWh)), lowerWh), upperWh)
+	if errors.Is(c.checkReading(s.Reading), meter.ErrConflict) {
+		s.Wh = lowerWh + upperWh - s.Wh // An earlier process may have had another remainder.
+	}
+	c.carryWh += netWh - float64(s.Wh)
+	return s.Reading, nil
+}
+
+// encodeCheckpoint omits the remainder, which is part of a reading.
+func (*fractionCarrier) encodeCheckpoint() []byte { return nil }

@@ -1,0 +1,199 @@
+package meterinput
+
+// A register never decreases, so a decrease proves that one of two samples is bad, without
+// telling which. A reading is the difference of two consecutive samples, and is refused if
+// either of them can be the bad one. The energy of a refused reading is in no total.
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/meter"
+)
+
+const (
+	// maxUnconfirmedWh exceeds what a connection of 3 x 80 A delivers in 15 minutes.
+	maxUnconfirmedWh = 15_000
+	// maxJumpFactor bounds a larger, unconfirmed increase by that of an adjacent interval.
+	maxJumpFactor = 4
+	// faultReadingCount is the most readings that one bad sample can cost.
+	faultReadingCount = 3
+	// unknownWh is below every register and increase.
+	unknownWh = math.MinInt64
+)
+
+var (
+	// errNoDifference is wrapped by each reason why a valid sample gives no reading.
+	errNoDifference  = errors.New("the register gives no reading")
+	errRegisterGap   = fmt.Errorf("%w: it was not read at the start of the interval", errNoDifference)
+	errRegisterReset = fmt.Errorf("%w: it decreased or jumped, so it was misread, reset or replaced, or "+
+		"--register-rollover-kwh is not its range", errNoDifference)
+	errDoubtfulStart = fmt.Errorf("%w: other samples contradict the one at the start of the interval", errNoDifference)
+	errDoubtfulEnd   = fmt.Errorf("%w: the next sample is lower", errNoDifference)
+	errUnconfirmed   = fmt.Errorf("%w: it rose by more than %d Wh, and the adjacent samples do not confirm that",
+		errNoDifference, maxUnconfirmedWh)
+	errRepeatedTime = fmt.Errorf("%w: an earlier sample has the same time", meter.ErrConflict)
+)
+
+// register is the state of one register after a sample.
+type register struct {
+	Wh int64
+	// IncreaseWh is the increase from the previous close, or unknownWh.
+	IncreaseWh int64
+	// PeakWh is the value before a decrease until the register rises again, or else unknownWh.
+	PeakWh int64
+}
+
+// baselineStatus is the part of a baseline that all registers share.
+type baselineStatus struct {
+	// Interval closes at the sample.
+	Interval uint32
+	// FaultInterval is the latest interval whose reading was refused for a bad sample.
+	FaultInterval uint32
+	// IsDisputed means that two samples with different values have this time.
+	IsDisputed bool
+}
+
+// baseline is the latest sample. The zero value precedes the first.
+type baseline struct {
+	baselineStatus
+	registers []register
+}
+
+// registerSubtractor converts samples of cumulative registers.
+type registerSubtractor struct {
+	// rolloverWh is the value at which a register restarts from zero, or zero.
+	rolloverWh, maxReadingWh int64
+	getCurrentInterval       func() uint32
+	// latest follows new samples, and replay those that a source sends again or late.
+	latest, replay baseline
+}
+
+func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (meter.Reading, error) {
+	if slices.ContainsFunc(s.channels, func(channel energy.Channel) bool {
+		return channel.Wh < 0 || r.rolloverWh > 0 && channel.Wh >= float64(r.rolloverWh)
+	}) {
+		return s.Reading, errors.New("a register is negative, or not below --register-rollover-kwh")
+	}
+	if s.isDisputed {
+		r.latest.FaultInterval = s.Interval + 1
+		return s.Reading, errSkipped
+	}
+	// A higher register is newer whatever its time says: the source's clock was set back.
+	hasIncrease, hasDecrease := r.compareSample(&r.latest, s)
+	isReplay := len(s.channels) == len(r.latest.registers) && !hasIncrease &&
+		s.Interval <= r.latest.Interval && r.latest.Interval <= r.getCurrentInterval()
+	if isReplay && s.Interval == r.latest.Interval && hasDecrease {
+		return s.Reading, errRepeatedTime
+	}
+	b, fault := &r.latest, r.latest.FaultInterval
+	if isReplay {
+		b = &r.replay
+	}
+	reading, err := r.advanceBaseline(b, s, next)
+	// A source that resumes at the bad sample omits the one that exposed it.
+	if err == nil && s.Interval <= fault && fault-s.Interval < faultReadingCount {
+		return s.Reading, errSkipped
+	}
+	return reading, err
+}
+
+func (r *registerSubtractor) compareSample(b *baseline, s sample) (hasIncrease, hasDecrease bool) {
+	for index := range min(len(b.registers), len(s.channels)) {
+		changeWh := r.computeChange(b.registers[index].Wh, roundRegister(s.channels[index]))
+		hasIncrease, hasDecrease = hasIncrease || changeWh > 0, hasDecrease || changeWh < 0
+	}
+	return hasIncrease, hasDecrease
+}
+
+// advanceBaseline returns the reading from b to s, and moves b to s.
+func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energy.Channel) (meter.Reading, error) {
+	if len(b.registers) != len(s.channels) {
+		b.Interval, b.IsDisputed, b.registers = s.Interval, false, nil
+		for _, channel := range s.channels {
+			b.registers = append(b.registers, register{roundRegister(channel), unknownWh, unknownWh})
+		}
+		return s.Reading, errSkipped
+	}
+	hasIncrease, hasDecrease := r.compareSample(b, s)
+	if s.Interval == b.Interval && !hasIncrease && !hasDecrease {
+		return s.Reading, errSkipped
+	} else if s.Interval == b.Interval {
+		b.IsDisputed = b.IsDisputed || hasIncrease
+		return s.Reading, errRepeatedTime
+	}
+	var fault error
+	isConsecutive := s.Interval == b.Interval+1
+	isStuck := !hasIncrease && !hasDecrease && b.FaultInterval == b.Interval &&
+		slices.ContainsFunc(b.registers, func(state register) bool { return state.PeakWh != unknownWh })
+	if b.IsDisputed || isStuck {
+		fault = errDoubtfulStart
+	}
+	increases := slices.Clone(s.channels)
+	for index, channel := range s.channels {
+		nextWh := int64(unknownWh)
+		if len(next) == len(s.channels) {
+			nextWh = roundRegister(next[index])
+		}
+		state := &b.registers[index]
+		if err := r.advanceRegister(state, roundRegister(channel), nextWh); err != nil {
+			fault = err
+		}
+		if increases[index].Wh = float64(state.IncreaseWh); !isConsecutive {
+			state.IncreaseWh = unknownWh
+		}
+	}
+	if b.Interval, b.IsDisputed = s.Interval, false; fault != nil {
+		b.FaultInterval = s.Interval
+	}
+	if !isConsecutive {
+		return s.Reading, errRegisterGap
+	} else if fault == nil {
+		s.Wh = int64(energy.ComputeNet(increases))
+	}
+	return s.Reading, fault
+}
+
+// advanceRegister moves state to wh, and fails if the step may not be consumption.
+func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh int64) error {
+	previous, increaseWh := *state, r.computeChange(state.Wh, wh)
+	nextIncreaseWh, peakDistanceWh := r.computeChange(wh, nextWh), r.computeChange(previous.Wh, previous.PeakWh)
+	*state = register{Wh: wh, IncreaseWh: unknownWh, PeakWh: unknownWh}
+	switch {
+	case increaseWh < 0 || increaseWh > r.maxReadingWh || wh == 0 && increaseWh > 0:
+		// A rollover to exactly 0 is far rarer than a failed read.
+		if increaseWh < 0 {
+			state.PeakWh = previous.Wh
+		}
+		return errRegisterReset
+	case increaseWh == 0:
+		state.PeakWh = previous.PeakWh
+	case peakDistanceWh > 0 && peakDistanceWh <= increaseWh:
+		return errDoubtfulStart // After a reset or a spike, the register would still be below its peak.
+	}
+	state.IncreaseWh = increaseWh
+	isConfirmed := previous.IncreaseWh != unknownWh && nextIncreaseWh >= 0
+	switch {
+	case nextIncreaseWh < 0 && nextIncreaseWh >= -increaseWh:
+		return errDoubtfulEnd
+	case !isConfirmed && increaseWh > max(maxUnconfirmedWh, maxJumpFactor*max(previous.IncreaseWh, nextIncreaseWh, 0)):
+		return errUnconfirmed
+	}
+	return nil
+}
+
+// computeChange returns toWh - fromWh, the shorter way around a rollover. toWh may be unknownWh.
+func (r *registerSubtractor) computeChange(fromWh, toWh int64) int64 {
+	if toWh == unknownWh {
+		return unknownWh
+	} else if r.rolloverWh == 0 {
+		return toWh - fromWh
+	}
+	return int64(math.Remainder(float64(toWh-fromWh), float64(r.rolloverWh)))
+}
+
+// roundRegister rounds a register instead of a difference, which loses no fraction.
+func roundRegister(channel energy.Channel) int64 { return int64(math.Round(channel.Wh)) }

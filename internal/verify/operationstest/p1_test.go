@@ -1,0 +1,111 @@
+//go:build linux
+
+package operationstest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/operator/dsmr"
+	"fogsum.example/fogsum/internal/operator/dsmr/dsmrtest"
+)
+
+// exportP1Totals waits for three published totals.
+const exportP1Totals = `
+export FOGSUM_CONFIG=deployment/operator-0/config.yaml FOGSUM_TOKEN=$(<api.token)
+for attempt in {1..120}; do
+  fogsum totals --from "$(date -u -d '-5 minutes' +%FT%TZ)" --included --output totals.jsonl
+  (($(grep -c '"published"' totals.jsonl) < 3)) || exit 0
+  sleep 1
+done
+exit 1
+`
+
+// makeTelegram returns the telegram of a home at instant. Its load varies by the second, it
+// changes its tariff every 5 s, and odd homes export more than they import.
+func makeTelegram(home int, instant time.Time) dsmr.Telegram {
+	second := instant.Unix() % 1_000_000
+	computeRegister := func(phase, wh int64) int64 {
+		return wh * ((second+phase)/10*5 + min((second+phase)%10, 5))
+	}
+	return dsmr.Telegram{
+		Time: instant, EquipmentID: fmt.Sprint("453", home),
+		ImportWh: []int64{computeRegister(0, int64(7+home)), computeRegister(5, int64(31*home))},
+		ExportWh: []int64{computeRegister(0, int64(home%2*90)), computeRegister(5, int64(home%2*110))},
+	}
+}
+
+func computeNetRegister(home int, instant time.Time) int64 {
+	telegram := makeTelegram(home, instant)
+	return telegram.ImportWh[0] + telegram.ImportWh[1] - telegram.ExportWh[0] - telegram.ExportWh[1]
+}
+
+// createPort returns the meter's end of a new pseudoterminal or named pipe at path.
+func (t *trial) createPort(path string, isSerial bool) (port *os.File) {
+	if isSerial {
+		port = schemetest.Must(os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0))
+		schemetest.Must(0, unix.IoctlSetPointerInt(int(port.Fd()), unix.TIOCSPTLCK, 0))
+		number := schemetest.Must(unix.IoctlGetUint32(int(port.Fd()), unix.TIOCGPTN))
+		schemetest.Must(0, os.Symlink(fmt.Sprint("/dev/pts/", number), path))
+	} else {
+		schemetest.Must(0, unix.Mkfifo(path, 0o600))
+		port = schemetest.Must(os.OpenFile(path, os.O_RDWR, 0))
+	}
+	t.Cleanup(func() { _ = port.Close() })
+	return port
+}
+
+// sendTelegrams writes one telegram a second, and corrupts one in each interval.
+func sendTelegrams(ctx context.Context, port *os.File, home int) {
+	for instant := time.Now().Truncate(time.Second); ctx.Err() == nil; instant = instant.Add(time.Second) {
+		time.Sleep(time.Until(instant))
+		text := dsmrtest.Encode(42+home%2*8, makeTelegram(home, instant))
+		if instant.Unix()%8 == 4 {
+			text = strings.Replace(text, "1.8.1(0", "1.8.1(9", 1)
+		}
+		_, _ = port.WriteString(text) // A lost telegram shows as a missing total.
+	}
+}
+
+func TestP1TelegramsGiveExactTotals(test *testing.T) {
+	t := newTrial(test)
+	ports := map[int]*os.File{}
+	for home := 1; home <= 6; home++ {
+		ports[home] = t.createPort(filepath.Join(t.directory, fmt.Sprintf("m-%d.p1", home)), home <= 2)
+	}
+	t.runScript(string(t.readFile("testdata/p1.sh")))
+	ctx, cancel := context.WithCancel(t.Context())
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer cancel()
+	for home, port := range ports {
+		senders.Go(func() { sendTelegrams(ctx, port, home) })
+	}
+	t.runScript(exportP1Totals)
+	totals := slices.DeleteFunc(t.readExport("totals.jsonl"), func(total client.Total) bool {
+		return total.Status != client.StatusPublished
+	})
+	for _, total := range totals {
+		var expectedWh int64
+		for home := range ports {
+			expectedWh += computeNetRegister(home, total.Start.Add(8*time.Second)) -
+				computeNetRegister(home, total.Start)
+		}
+		if *total.TotalWh != expectedWh || len(total.Included) != len(ports) {
+			t.Errorf("the total at %s is %d Wh of %v, expected %d Wh of all", total.Start, *total.TotalWh,
+				total.Included, expectedWh)
+		}
+	}
+	t.Logf("checked %d totals", len(totals))
+}
