@@ -39,7 +39,7 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 	// The clock of a rebuilt machine may be wrong, so it cannot be the default.
 	cobra.CheckErr(command.MarkFlagRequired("stopped-at"))
 	rosterPaths := command.Flags().StringArray("rosters", nil,
-		"a signed rosters `file` that was applied after the backup; repeat in the original order")
+		"a signed rosters `file` that was applied after the backup; may be repeated")
 	return addCenterConfig(command, func(command *cobra.Command, c *config.Center, arguments []string) error {
 		stopped, err := table.ParseTime(*stoppedText, time.UTC)
 		if err != nil {

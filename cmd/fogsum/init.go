@@ -84,7 +84,9 @@ func (f *initFlags) createDeployment(path string) error {
 	if err != nil {
 		return err
 	}
-	plan, err := enrollment.CreateDeployment(path, spec, meters, options)
+	plan, err := enrollment.CreateDeployment(path, spec, meters, options, func(plan *enrollment.Plan) error {
+		return f.checkPlan(plan, nil)
+	})
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
+	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -19,8 +20,9 @@ const year = 365 * 24 * time.Hour
 // proposalFlags are the flags of the commands that propose rosters.
 type proposalFlags struct {
 	command                                       *cobra.Command
-	from, schemeName, keysPath                    string
+	from, schemeName, keysPath, archivePath       string
 	replicaCount, minIncluded, maxMissingPermille int
+	plannedAt                                     time.Time
 	cancelsScheduled                              bool
 	getValidity                                   func() (time.Duration, error)
 }
@@ -74,6 +76,8 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 			from.Format(time.RFC3339), enrollmentpb.MaxLead/(24*time.Hour))
 	}
 	options.ReplicaCount, options.CancelsScheduled = f.replicaCount, f.cancelsScheduled
+	f.plannedAt = time.Now()
+	options.PlannedInterval = timing.IntervalAt(f.plannedAt)
 	options.EffectiveInterval = timing.IntervalAt(from.Add(timing.Interval - 1))
 	options.ExpiryInterval = timing.IntervalAt(timing.StartTime(options.EffectiveInterval).Add(validity))
 	if f.command.Flags().Changed("min-included") {
@@ -90,6 +94,23 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 		options.Scheme = &id
 	}
 	return options, checkReplicaCount(f.replicaCount)
+}
+
+// checkPlan runs the authority's review of plan, and adds a warning for each exception that it needs.
+func (f *proposalFlags) checkPlan(plan *enrollment.Plan, rosters []*roster.Roster) (err error) {
+	var violations []authority.Violation
+	if f.archivePath != "" {
+		violations, err = authority.CheckAgainstArchive(plan.Proposal, f.archivePath, f.plannedAt)
+	} else {
+		violations, err = authority.CheckAgainstRosters(plan.Proposal, rosters, f.plannedAt)
+	}
+	if err != nil {
+		return fmt.Errorf("the authority would refuse this proposal: %w", err)
+	}
+	for _, violation := range violations {
+		plan.Warnings = append(plan.Warnings, "the authority signs this only with the exception "+violation.String())
+	}
+	return nil
 }
 
 func checkReplicaCount(count int) error {

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,8 @@ type planFunc func(operatorCall, *enrollment.Fleet, enrollment.Options) (*enroll
 func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 	flags := addProposalFlags(command)
 	outputPath := cli.AddOutputFlag(command, "the proposal")
+	command.Flags().StringVar(&flags.archivePath, "archive", os.Getenv("FOGSUM_ARCHIVE"),
+		"a copy of the authority's archive `file`, to also check its registry and history (or set FOGSUM_ARCHIVE)")
 	addOperatorFlags(command, func(call operatorCall) error {
 		timing := call.client.Deployment.Timing
 		options, err := flags.buildOptions(timing)
@@ -41,6 +44,9 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 			return err
 		}
 		plan, err := buildPlan(call, fleet, options)
+		if err == nil {
+			err = flags.checkPlan(plan, fleet.Rosters)
+		}
 		if err != nil {
 			return err
 		}
@@ -52,7 +58,7 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 		digest, err := plan.WriteFile(*outputPath)
 		return call.confirmf(err,
 			"Proposal %x\nWrote %s (rosters: %d), which takes effect at %s.\nHave the authority sign it, and apply "+
-				"the result before %s.",
+				"the result before %s. Signing it later postpones it.",
 			digest, *outputPath, len(plan.Proposal.Rosters),
 			timing.StartTime(firstInterval).Format(time.RFC3339),
 			enrollment.ComputeApplyDeadline(timing, firstInterval).Format(time.RFC3339))
@@ -117,7 +123,7 @@ func newRosterRenewCommand() *cobra.Command {
 		Use: "renew", Short: "Propose the routine rotations that are due, and new epochs for thin committees",
 		Args: cobra.NoArgs,
 	}
-	dayCount := command.Flags().Uint16("within-days", 7,
+	dayCount := command.Flags().Uint16("within-days", uint16(enrollment.RenewalHorizon/(24*time.Hour)),
 		"include the rotations that are scheduled within this many `days`")
 	addPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {

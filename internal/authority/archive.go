@@ -19,8 +19,15 @@ type archive struct {
 	registry map[keys.Public]*enrollmentpb.MeterIdentity
 }
 
+func newArchive() *archive {
+	return &archive{
+		AuthorityArchive: &enrollmentpb.AuthorityArchive{}, signed: map[uint32]roster.Schedule{},
+		registry: map[keys.Public]*enrollmentpb.MeterIdentity{},
+	}
+}
+
 func readArchive(path string) (*archive, error) {
-	a := &archive{AuthorityArchive: &enrollmentpb.AuthorityArchive{}, signed: map[uint32]roster.Schedule{}}
+	a := newArchive()
 	if _, err := enrollmentpb.ReadFile(path, a.AuthorityArchive); err != nil {
 		return nil, err
 	}
@@ -39,7 +46,7 @@ func readArchive(path string) (*archive, error) {
 		a.registry[keys.Public(meter.Key)] = meter
 	}
 	if a.Histories == nil {
-		a.migrateRosters()
+		a.deriveHistories()
 	}
 	return a, nil
 }

@@ -37,25 +37,28 @@ func TestRetiringHoldersStartsAnEpoch(t *testing.T) {
 	f := newFixture(t)
 	f.applyExceptionally(f.proposeChanges(repeatRow(300, "add,more-%d,large")...), "peers:large")
 	f.requireText(f.applyChanges(f.listSwaps(6, true)...), "amends epoch 2 (58 of 64")
-	f.requireText(f.applyChanges(f.listSwaps(1, true)...), "starts epoch 3 (too few share holders")
+	f.requireText(f.applyExceptionally(f.proposeChanges(f.listSwaps(1, true)...), "holders:large"),
+		"starts epoch 3 (too few share holders")
 }
 
 func TestMoveAndReturn(t *testing.T) {
 	f := newFixture(t)
-	f.applyExceptionally(f.proposeChanges("move,large-3,small"), "peers:small")
+	f.applyExceptionally(f.proposeChanges("move,large-3,small"), "move:small")
 	left, joined := f.findRoster("large").Members[3], f.findRoster("small").Members[12]
 	if left.Until != f.options.EffectiveInterval || joined.From != left.Until || joined.Key != left.Key ||
 		!joined.HasEpochKey() || joined.EpochKey == left.EpochKey {
 		t.Errorf("the meter left as %+v and joined as %+v", left, joined)
 	}
-	f.requireText(f.applyExceptionally(f.proposeChanges("move,large-3,large"), "peers:large", "size:small"),
+	f.requireText(f.applyExceptionally(f.proposeChanges("move,large-3,large"), "move:large", "size:small"),
 		`the ID or key of meter "large-3" is already in the epoch`)
 }
 
 func TestReviewNotes(t *testing.T) {
 	f := newFixture(t)
-	f.requireText(f.applyChanges("swap,large-5,,large-5"), `keeps its ID and gets another key: 1 ("large")`)
-	diff := f.applyExceptionally(f.proposeChanges("add,alone,hut,,f,s2"), "size:hut")
+	diff := f.applyChanges("swap,large-5,,large-5")
+	f.requireText(diff, `keeps its ID and gets another key: 1 ("large")`)
+	f.requireText(diff, `gain a meter, whose other meters must still be at homes: 1 ("large")`)
+	diff = f.applyExceptionally(f.proposeChanges("add,alone,hut,,f,s2"), "size:hut")
 	f.requireText(diff, `must be installed at homes: 1 ("hut")`)
 	f.requireText(diff, `one dropout withholds: 1 ("hut")`)
 	f.options.Scheme = new(scheme.Paillier)
@@ -111,26 +114,6 @@ func TestAnotherEncodingDoesNotRedrawTheCommittee(t *testing.T) {
 	}
 }
 
-func TestUnappliedRosterIsSuperseded(t *testing.T) {
-	f := newFixture(t)
-	_, _, err := f.signProposal(f.proposeChanges("swap,new,,large-1"))
-	f.requireSuccess(err)
-	diff := f.applyChanges("swap,new,,large-1")
-	f.requireText(diff, "without an epoch key: 0")
-	f.requireText(diff, "version 3 starts epoch 2 (version 2 was never applied)")
-	f.requireText(diff, `the operator did not apply: 1 ("large")`)
-}
-
-func TestConcurrentProposalsCanBePlannedAgain(t *testing.T) {
-	f := newFixture(t)
-	first, second := f.proposeChanges("add,a,ash,,f,s0"), f.proposeChanges("add,b,birch,,f,s0")
-	f.applyProposal(first, "size:ash")
-	// Both took the same neighborhood number.
-	f.requireRefusal(second, "peers:birch", "number:birch")
-	f.applyExceptionally(f.proposeChanges("add,b,birch,,f,s0"), "size:birch")
-	f.requireText(f.applyExceptionally(f.proposeChanges("add,c,ash"), "peers:ash"), `neighborhood "ash": version 2`)
-}
-
 func TestInvalidProposalsAreRefused(t *testing.T) {
 	f := newFixture(t)
 	valid := f.proposeChanges("add,extra,small")
@@ -140,16 +123,19 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 	for expected, alter := range map[string]func(*enrollmentpb.RosterProposal){
 		"min_included is 4":           func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MinIncluded = 4 },
 		"max_missing_permille is 101": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MaxMissingPermille = 101 },
-		"is unknown":                  func(p *enrollmentpb.RosterProposal) { p.Rosters[0].Scheme = 257 },
-		"bytes of keys":               func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MeterKeys = nil },
-		"not printable":               func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MeterIds[0] = "\x1b[1A" },
-		"epoch key entries":           func(p *enrollmentpb.RosterProposal) { p.Rosters[0].EpochKeys = nil },
+		"is unknown": func(p *enrollmentpb.RosterProposal) {
+			p.Rosters[0].Scheme, p.Rosters[0].KeepsScheme = 257, false
+		},
+		"bytes of keys":     func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MeterKeys = nil },
+		"not printable":     func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MeterIds[0] = "\x1b[1A" },
+		"epoch key entries": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].EpochKeys = nil },
 		"over 90 days after": func(p *enrollmentpb.RosterProposal) {
 			p.Rosters[0].DelayIntervalCount = 90 * 96
 		},
-		"over 45 days after": func(p *enrollmentpb.RosterProposal) { p.ExpiryInterval++ },
-		"before this machine's time": func(p *enrollmentpb.RosterProposal) {
-			p.EffectiveInterval, p.ExpiryInterval = 5, 6
+		"over 45 days after":     func(p *enrollmentpb.RosterProposal) { p.ExpiryInterval++ },
+		"before it takes effect": func(p *enrollmentpb.RosterProposal) { p.ExpiryInterval = 6 },
+		"an earlier release": func(p *enrollmentpb.RosterProposal) {
+			p.PlannedInterval, p.EffectiveInterval, p.ExpiryInterval = 0, 5, 6
 		},
 		"outdated or mistyped": func(p *enrollmentpb.RosterProposal) {
 			p.Deployment = replaceInDeployment(`center_signing_key: "0`, `center_signing_key: "1`)
@@ -163,9 +149,6 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 		},
 		`has the ID "small"`:  func(p *enrollmentpb.RosterProposal) { p.Rosters[0].NeighborhoodId = "other" },
 		"use the latest copy": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].BaseVersion = 2 },
-		"would cancel": func(p *enrollmentpb.RosterProposal) {
-			p.EffectiveInterval, p.ExpiryInterval = p.EffectiveInterval-99, p.ExpiryInterval-99
-		},
 		"deployment file differs": func(p *enrollmentpb.RosterProposal) {
 			p.Deployment = replaceInDeployment("15m0s", "1s")
 		},
@@ -203,6 +186,6 @@ func TestInvalidRowsAreNamed(t *testing.T) {
 	}
 	f.requireText(schemetest.Must(f.planChanges(repeatRow(12, "retire,small-%d")...)).Warnings, `"small" closes`)
 	f.now = f.now.Add(-30 * day)
-	_, err := f.planChanges("add,early,large")
-	f.requireText(err, "would cancel the change scheduled for")
+	_, _, err := f.signProposal(f.proposeChanges("add,early,large"))
+	f.requireText(err, "would cancel the one scheduled for")
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -19,7 +18,13 @@ import (
 type change struct {
 	review   *Review
 	proposed *enrollmentpb.ProposedRoster
-	spec     roster.Spec
+	// firstInterval is the proposed one, unless the change is postponed: see queue.go.
+	firstInterval uint32
+	// isAbandoning means that the center can no longer accept the rosters after the proposal's base version.
+	isAbandoning bool
+	spec         roster.Spec
+	// keyOrigin is the history's next KeyOriginInterval, if next starts an epoch.
+	keyOrigin uint32
 	// next is unsigned. It is nil if the change violates RuleRegistry.
 	previous, next *roster.Roster
 	// schedule ends with previous, and rosters, which are to be signed, with next.
@@ -43,24 +48,40 @@ type change struct {
 
 // compareMembers validates the proposed roster, and finds how it differs from the archive.
 func (c *change) compareMembers() (err error) {
-	if c.spec, err = c.review.parseSpec(c.proposed); err != nil {
+	if c.spec, err = c.review.parseSpec(c.proposed, c.firstInterval); err != nil {
 		return err
 	}
 	var remaining []roster.Member
 	if c.previous != nil {
 		remaining = c.previous.ListRemainingMembers()
 		c.spec.Epoch, c.spec.Version = c.previous.Epoch+1, c.previous.Version+1
+		if c.proposed.KeepsScheme {
+			c.spec.Scheme = c.previous.Scheme
+		}
+		if c.proposed.KeepsLimits {
+			c.spec.Limits = c.previous.Limits
+		}
+		if c.previous.NeighborhoodID != c.spec.NeighborhoodID {
+			return fmt.Errorf("neighborhood number %d has the ID %q", c.spec.Neighborhood, c.previous.NeighborhoodID)
+		}
 	}
 	if c.proposed.BaseVersion >= uint32(c.spec.Version) {
 		return fmt.Errorf("the operator holds version %d, but this archive ends at version %d; use the latest copy "+
 			"of the authority's directory", c.proposed.BaseVersion, c.spec.Version-1)
 	}
-	c.history = c.review.advanceHistory(c.proposed.Neighborhood, c.proposed.BaseVersion)
+	if c.isBehind() || c.isPostponed() {
+		if err := c.mergeChanges(); err != nil {
+			return err
+		}
+	}
+	if count := len(c.spec.Members); count > roster.MaxInitialMemberCount || count == 0 && c.previous == nil {
+		return fmt.Errorf("would have %d meters, expected 1 to %d", count, roster.MaxInitialMemberCount)
+	}
 	c.added = roster.SubtractMembers(c.spec.Members, remaining)
 	c.removed = roster.SubtractMembers(remaining, c.spec.Members)
 	c.finalMembers = c.spec.Members
 	c.rebaseOnSchedule()
-	c.isLeaving = map[keys.Public]bool{}
+	c.isLeaving, c.joining = map[keys.Public]bool{}, nil
 	for _, member := range c.removed {
 		c.isLeaving[member.Key] = true
 	}
@@ -82,27 +103,18 @@ func (c *change) isLocal(enrollment *enrollmentpb.MeterEnrollment) bool {
 	return enrollment != nil && enrollment.Neighborhood == c.spec.Neighborhood
 }
 
-// buildRosters returns the unsigned next rosters: amendments if that is possible,
-// or else a new epoch.
+func (c *change) wrapError(err error) error {
+	return fmt.Errorf("neighborhood %.128q: %w", c.proposed.NeighborhoodId, err)
+}
+
+// buildRosters returns the unsigned next rosters: amendments, or a new epoch.
 func (c *change) buildRosters() (roster.Schedule, error) {
-	if c.epochReason = c.findEpochReason(); c.epochReason == "" {
-		// A retired holder may keep its key, and so counts as colluding. A committee
-		// is thin long before their number reaches the collusion bound: at 7, not 22.
-		isThin := func(r *roster.Roster) bool { return r.IsCommitteeThin(r.CountRemainingHolders()) }
-		amended, err := c.schedule.Amend(c.buildAmendment())
-		if err != nil || !slices.ContainsFunc(amended, isThin) {
-			return amended, err
-		}
-		c.epochReason = "too few share holders would remain"
+	if c.epochReason == "" {
+		return c.schedule.Amend(c.buildAmendment())
 	}
-	if c.isPreceding {
-		return nil, c.describeConflict()
-	}
+	c.spec.Newcomers = c.findNewcomers()
 	next, err := roster.New(c.spec, rand.Reader)
-	if err != nil || c.isPreviousUnapplied() {
-		return roster.Schedule{next}, err
-	}
-	return roster.Schedule{next}, roster.CheckSuccessor(c.previous, next, c.spec.FirstInterval)
+	return roster.Schedule{next}, err
 }
 
 func (c *change) buildAmendment() roster.Amendment {
@@ -111,18 +123,12 @@ func (c *change) buildAmendment() roster.Amendment {
 		// Unlike c.added, these have their epoch keys.
 		Add: roster.SubtractMembers(c.spec.Members, c.schedule.ListMembers(c.spec.FirstInterval)),
 		ExpiryInterval: max(c.previous.ExpiryInterval,
-			min(c.spec.ExpiryInterval, c.review.addDuration(c.previous.FirstInterval, roster.MaxEpochLength))),
+			min(c.spec.ExpiryInterval, c.review.addDuration(c.getKeyOrigin(c.previous), roster.MaxEpochLength))),
 	}
 	for _, member := range c.removed {
 		amendment.Remove = append(amendment.Remove, member.ID)
 	}
 	return amendment
-}
-
-// isPreviousUnapplied reports whether the operator planned without the last
-// signed roster. Asking again is also how an operator would redraw a committee.
-func (c *change) isPreviousUnapplied() bool {
-	return c.previous != nil && c.proposed.BaseVersion < uint32(c.previous.Version)
 }
 
 func (c *change) findEpochReason() string {
@@ -132,8 +138,12 @@ func (c *change) findEpochReason() string {
 		return "first roster"
 	case c.isClosing():
 		return "closure"
-	case c.isPreviousUnapplied():
+	case c.isAbandoning:
 		return fmt.Sprintf("version %d was never applied", previous.Version)
+	case c.proposed.CancelsScheduled && c.schedule.FindNextChange(spec.FirstInterval-1) != 0:
+		return "cancellation"
+	case c.schedule.FindRoster(spec.FirstInterval) == nil:
+		return "it precedes the first roster"
 	case spec.Scheme != previous.Scheme:
 		return fmt.Sprintf("the scheme was %s", previous.Scheme)
 	case spec.Limits != previous.Limits:
@@ -159,6 +169,8 @@ func (c *change) findAmendmentConflict(previous *roster.Roster) string {
 		return "the previous roster expires first"
 	case previous.CountChanges()+len(c.added)+len(c.removed) > previous.GetChangeLimit():
 		return fmt.Sprintf("an epoch of this size allows %d joins and removals", previous.GetChangeLimit())
+	case c.wouldThinCommittee(previous):
+		return "too few share holders would remain"
 	}
 	usedIDs, usedKeys := map[string]bool{}, map[keys.Public]bool{}
 	for _, member := range previous.Members {
@@ -172,9 +184,9 @@ func (c *change) findAmendmentConflict(previous *roster.Roster) string {
 	return ""
 }
 
-// parseSpec returns proposed as a first roster, without epoch keys.
-func (r *Review) parseSpec(proposed *enrollmentpb.ProposedRoster) (roster.Spec, error) {
-	first, expiry := r.proposal.GetPeriod(proposed)
+// parseSpec returns proposed as a first roster that starts at first, without epoch keys.
+func (r *Review) parseSpec(proposed *enrollmentpb.ProposedRoster, first uint32) (roster.Spec, error) {
+	expiry := first + r.proposal.ExpiryInterval - r.proposal.EffectiveInterval
 	spec := roster.Spec{
 		Neighborhood: proposed.Neighborhood, NeighborhoodID: proposed.NeighborhoodId, Epoch: 1, Version: 1,
 		Scheme: scheme.ID(min(proposed.Scheme, math.MaxUint8)), Limits: proposed.GetLimits(),
@@ -193,9 +205,8 @@ func (r *Review) parseSpec(proposed *enrollmentpb.ProposedRoster) (roster.Spec, 
 	case expiry > r.addDuration(first, roster.MaxEpochLength):
 		return spec, fmt.Errorf("expires at %s, over %d days after it takes effect",
 			r.formatInterval(expiry), roster.MaxEpochLength/day)
-	case expiry <= r.currentInterval:
-		return spec, fmt.Errorf("expired at %s, before this machine's time of %s",
-			r.formatInterval(expiry), formatTime(r.authority.now))
+	case expiry <= first:
+		return spec, fmt.Errorf("expires at %s, before it takes effect", r.formatInterval(expiry))
 	}
 	spec.Members = make([]roster.Member, meterCount)
 	for index, id := range proposed.MeterIds {

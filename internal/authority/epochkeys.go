@@ -1,6 +1,9 @@
 package authority
 
 import (
+	"cmp"
+	"slices"
+
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -12,13 +15,19 @@ import (
 // cannot block its neighborhood's rotation.
 func (c *change) selectEpochKeys() {
 	var stale []roster.Member
-	useCounts := make(map[keys.Public]int, len(c.spec.Members))
+	useCounts, uploaded := make(map[keys.Public]int, len(c.spec.Members)), make(map[string][]byte, len(c.spec.Members))
+	for index, id := range c.proposed.MeterIds {
+		uploaded[id] = c.proposed.EpochKeys[index]
+	}
 	for index := range c.spec.Members {
 		member := &c.spec.Members[index]
 		var isUsed bool
-		if member.EpochKey, isUsed = c.findEpochKey(*member, c.proposed.EpochKeys[index]); isUsed {
+		if member.EpochKey, isUsed = c.findEpochKey(*member, uploaded[member.ID]); isUsed {
 			stale = append(stale, *member)
 		}
+	}
+	c.shareEpochKeys()
+	for _, member := range c.spec.Members {
 		useCounts[member.EpochKey]++
 	}
 	for index, member := range c.spec.Members {
@@ -27,6 +36,43 @@ func (c *change) selectEpochKeys() {
 		}
 	}
 	c.reportMembers(RuleStaleKey, stale, "with the epoch key of an earlier roster")
+}
+
+// findLastOpenRoster returns the last roster of the schedule that is no closure, or an empty one.
+func (c *change) findLastOpenRoster() *roster.Roster {
+	for _, r := range slices.Backward(c.schedule) {
+		if !r.IsClosing() {
+			return r
+		}
+	}
+	return &roster.Roster{}
+}
+
+// getKeyOrigin returns the interval from which the lifetime of the keys in latest counts.
+func (c *change) getKeyOrigin(latest *roster.Roster) uint32 {
+	return cmp.Or(c.history.KeyOriginInterval, latest.FirstInterval)
+}
+
+// shareEpochKeys fills a lack of fresh keys with those of an epoch that had not begun when the
+// operator planned. Meters upload the next key only after they install that epoch, which takes
+// up to a day. They accept a key again within its lifetime, which the expiry therefore keeps.
+func (c *change) shareEpochKeys() {
+	members, source := c.spec.Members, c.findLastOpenRoster()
+	keylessCount := len(slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool { return m.HasEpochKey() }))
+	origin := min(c.getKeyOrigin(source), c.spec.FirstInterval)
+	keyExpiry := c.review.addDuration(origin, roster.MaxEpochLength)
+	if c.epochReason == "" || c.isAbandoning || len(members)-keylessCount >= roster.CountRequiredKeys(len(members)) ||
+		source.Format == roster.LegacyFormat || source.FirstInterval < c.review.proposal.PlannedInterval ||
+		source.IsClosing() || keyExpiry <= c.spec.FirstInterval {
+		return
+	}
+	listed := indexByID(source.Members)
+	for index, member := range members {
+		if !member.HasEpochKey() && listed[member.ID].Key == member.Key {
+			members[index].EpochKey = listed[member.ID].EpochKey
+		}
+	}
+	c.keyOrigin, c.spec.ExpiryInterval = origin, min(c.spec.ExpiryInterval, keyExpiry)
 }
 
 // findEpochKey returns the member's key, or zero, and whether an earlier roster has used it.
@@ -51,14 +97,21 @@ func (c *change) findEpochKey(member roster.Member, uploaded []byte) (key keys.P
 		signed.Verify(c.review.deployment, member.Key) != nil {
 		return keys.Public{}, false
 	}
+	// An epoch that the operator had not applied may have spent the key since.
+	if source := c.review.changeByNumber[signed.Neighborhood]; source != nil && source.isMerged() &&
+		signed.Epoch <= source.findLastOpenRoster().Epoch {
+		return keys.Public{}, false
+	}
 	history, _ := c.review.findHistory(signed.Neighborhood)
 	return signed.Key, isUsed || uint32(signed.Epoch) <= history.UsedEpoch
 }
 
 // findHistory returns the history of a neighborhood that has a signed roster, and
-// the last version that the operator is known to have applied.
+// the last version that its meters may have installed.
 func (r *Review) findHistory(number uint32) (history *enrollmentpb.NeighborhoodHistory, baseVersion uint32) {
-	if c := r.changeByNumber[number]; c != nil {
+	if c := r.changeByNumber[number]; c != nil && c.isMerged() {
+		return c.history, uint32(c.previous.Version)
+	} else if c != nil {
 		return c.history, c.proposed.BaseVersion
 	}
 	history = r.authority.Histories[number]

@@ -20,17 +20,24 @@ const (
 	RuleOverlap Rule = "overlap"
 	// RuleSize: a neighborhood that is created with, or shrinks to, under minMeterCount meters.
 	RuleSize Rule = "size"
-	// RulePeers: a home that loses most of its established peers, or among whose peers they become a minority.
+	// RulePeers: a home that loses most of its established peers, among whose peers they become
+	// a minority, or whose total could have fewer of them than the privacy floor.
 	RulePeers Rule = "peers"
+	// RuleMove: a home that leaves its established peers for another neighborhood.
+	RuleMove Rule = "move"
+	// RuleHolders: too many removed holders in a committee whose secrets are not erased yet.
+	RuleHolders Rule = "holders"
+	// RuleClosure: the closure of a neighborhood whose secrets are not erased yet.
+	RuleClosure Rule = "closure"
 	// RuleDraws: over maxDrawCount committee draws within drawWindow.
 	RuleDraws Rule = "draws"
 	// RuleStaleKey: an epoch key that an earlier roster has used.
 	RuleStaleKey Rule = "stale-key"
-	// RuleNumber: a neighborhood number that was signed with another ID.
-	RuleNumber Rule = "number"
 )
 
-var exceptableRules = []Rule{RuleRetired, RuleOverlap, RuleSize, RulePeers, RuleDraws, RuleStaleKey, RuleNumber}
+var exceptableRules = []Rule{
+	RuleRetired, RuleOverlap, RuleSize, RulePeers, RuleMove, RuleHolders, RuleClosure, RuleDraws, RuleStaleKey,
+}
 
 // Exception suspends one rule for one neighborhood in one proposal.
 type Exception struct {

@@ -42,6 +42,8 @@ type fixture struct {
 	darkIDs   []string
 	// omittedIDs is passed to each review.
 	omittedIDs []string
+	// standingExceptions is granted in each review, for a rule that depends on the random committee.
+	standingExceptions []string
 	// extraLead delays the effective interval.
 	extraLead time.Duration
 }
@@ -171,7 +173,7 @@ func (f *fixture) planChanges(rows ...string) (*enrollment.Plan, error) {
 func (f *fixture) advanceOptions() enrollment.Options {
 	f.now = f.now.Add(3 * time.Hour)
 	from, timing := f.now.Add(2*time.Hour+f.extraLead), f.fleet.Deployment.Timing
-	f.options.EffectiveInterval = timing.IntervalAt(from)
+	f.options.PlannedInterval, f.options.EffectiveInterval = timing.IntervalAt(f.now), timing.IntervalAt(from)
 	f.options.ExpiryInterval = timing.IntervalAt(from.Add(roster.MaxEpochLength))
 	return f.options
 }
@@ -207,7 +209,7 @@ func (f *fixture) signFile(
 	path string, exceptions ...string,
 ) (signed *enrollmentpb.SignedRosters, diff string, err error) {
 	decisions := authority.Decisions{Reason: "site inspection", OmittedIDs: f.omittedIDs}
-	for _, text := range exceptions {
+	for _, text := range slices.Concat(exceptions, f.standingExceptions) {
 		decisions.Exceptions = append(decisions.Exceptions, schemetest.Must(authority.ParseException(text)))
 	}
 	var output strings.Builder
@@ -247,24 +249,43 @@ func (f *fixture) applyExceptionally(proposal *enrollmentpb.RosterProposal, exce
 
 func (f *fixture) applyProposal(proposal *enrollmentpb.RosterProposal, exceptions ...string) (diff string) {
 	f.Helper()
-	signed, diff, err := f.signProposal(proposal, exceptions...)
+	// The planner sees less than the authority, and must not refuse or warn where that would not.
+	warnings, err := authority.CheckAgainstRosters(proposal, f.fleet.Rosters, f.now)
+	signed, diff, signErr := f.signProposal(proposal, exceptions...)
+	f.requireSuccess(signErr)
+	if isMerged := signed.EffectiveInterval != proposal.FindFirstInterval(); !isMerged && len(f.omittedIDs) == 0 {
+		f.requireSuccess(err)
+		for _, warning := range warnings {
+			f.requireText(diff, fmt.Sprint("violates ", warning.Rule, ":", warning.NeighborhoodID))
+		}
+	}
+	f.applySigned(signed)
+	return diff
+}
+
+// applySigned is the operator's command and the center's check.
+func (f *fixture) applySigned(signed *enrollmentpb.SignedRosters) {
+	f.Helper()
+	request, err := enrollment.BuildRequest(f.fleet.Topology, signed)
 	f.requireSuccess(err)
-	placement := &rpc.ApplyRequest{}
-	f.requireSuccess(proto.Unmarshal(signed.Placement, placement))
-	for _, n := range placement.Neighborhoods {
+	for _, n := range request.Neighborhoods {
 		f.fleet.Topology.Neighborhoods = append(f.fleet.Topology.Neighborhoods,
 			&rpc.NeighborhoodStatus{Neighborhood: n})
 	}
-	for _, entry := range signed.Rosters {
-		next := schemetest.Must(roster.Parse(entry.Roster))
+	for _, encoded := range request.Rosters {
+		next := schemetest.Must(roster.Parse(encoded))
 		schedule := f.findSchedule(next.NeighborhoodID)
 		f.requireSuccess(next.Verify(f.fleet.Deployment))
-		f.requireSuccess(schedule.CheckNext(next, signed.EffectiveInterval))
+		f.requireSuccess(schedule.CheckNext(next, f.fleet.Deployment.Timing.IntervalAt(f.now)+roster.MinLead))
 		f.fleet.Rosters = append(slices.DeleteFunc(f.fleet.Rosters, func(r *roster.Roster) bool {
 			return r.Neighborhood == next.Neighborhood
 		}), schedule.Put(next)...)
+		for _, status := range f.fleet.Topology.Neighborhoods {
+			if n := status.Neighborhood; n.Number == next.Neighborhood && n.Id == next.NeighborhoodID {
+				status.RosterVersion = uint32(next.Version)
+			}
+		}
 	}
-	return diff
 }
 
 func (f *fixture) applyChanges(rows ...string) (diff string) {

@@ -31,19 +31,21 @@ func (r *Review) advanceHistory(number, baseVersion uint32) *enrollmentpb.Neighb
 	history.Memberships = slices.DeleteFunc(history.Memberships, func(membership *enrollmentpb.Membership) bool {
 		return membership.UntilInterval != 0 && r.addDuration(membership.UntilInterval, peerWindow) <= r.currentInterval
 	})
+	recordCommittees(history, r.authority.signed[number]) // An archive before version 3 lacks them.
+	history.Committees = slices.DeleteFunc(history.Committees, func(committee *enrollmentpb.Committee) bool {
+		return r.findErasureInterval(committee.ExpiryInterval) <= r.currentInterval
+	})
 	return history
-}
-
-// getEffectiveInterval returns when the change counts as made, which a proposal cannot backdate.
-func (c *change) getEffectiveInterval() uint32 {
-	return max(c.spec.FirstInterval, c.review.currentInterval)
 }
 
 // updateHistory records the signed roster, after updateRegistry has run for every change.
 func (c *change) updateHistory() {
 	a, history, version := c.review.authority, c.history, uint32(c.next.Version)
 	history.LiveUntilInterval = max(history.LiveUntilInterval, c.next.ExpiryInterval)
+	c.recordStep()
+	recordCommittees(history, c.rosters)
 	if c.epochReason != "" && !c.isClosing() {
+		history.KeyOriginInterval = c.keyOrigin
 		history.Draws = append(history.Draws, &enrollmentpb.CommitteeDraw{
 			UnixTime: a.now.Unix(), Epoch: uint32(c.next.Epoch), Version: version,
 		})
@@ -51,7 +53,7 @@ func (c *change) updateHistory() {
 	if len(history.Memberships) == 0 || len(c.joining)+len(c.isLeaving) > 0 {
 		for _, membership := range history.Memberships {
 			membership.UntilInterval = cmp.Or(membership.UntilInterval,
-				max(c.getEffectiveInterval(), c.next.FindLastChange()))
+				max(c.firstInterval, c.next.FindLastChange()))
 		}
 		history.Memberships = append(history.Memberships, &enrollmentpb.Membership{
 			Version: version, MeterCount: uint32(len(c.finalMembers)),
@@ -59,7 +61,7 @@ func (c *change) updateHistory() {
 	}
 	// The archive keeps only the rosters that can still be amended.
 	var schedule roster.Schedule
-	if !c.isPreviousUnapplied() {
+	if !c.isAbandoning {
 		schedule = c.schedule.SelectFrom(c.spec.IssuedInterval)
 	}
 	for _, next := range c.rosters {
@@ -102,8 +104,8 @@ func (c *change) updateRegistry() {
 }
 
 func (c *change) endEnrollment(enrollment *enrollmentpb.MeterEnrollment) {
-	if enrollment.UntilInterval == 0 || enrollment.UntilInterval > c.getEffectiveInterval() {
-		enrollment.UntilInterval = c.getEffectiveInterval()
+	if enrollment.UntilInterval == 0 || enrollment.UntilInterval > c.firstInterval {
+		enrollment.UntilInterval = c.firstInterval
 		enrollment.LiveUntilInterval = c.review.authority.Histories[enrollment.Neighborhood].LiveUntilInterval
 	}
 }

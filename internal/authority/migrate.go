@@ -1,12 +1,15 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
@@ -22,31 +25,48 @@ func (a *Authority) migrateRoot() error {
 	return atomicfile.Write(filepath.Join(a.path, RootName), a.root.EncodeFile(), 0o644)
 }
 
-// migrateRosters derives the registry and the histories from the rosters, which
+// deriveHistories derives the enrollments and the histories from the rosters, which
 // are all that an archive of version 1 holds. Their members become established
 // peers, and the meters that they removed are retired.
-func (a *archive) migrateRosters() {
+func (a *archive) deriveHistories() {
 	a.Histories = map[uint32]*enrollmentpb.NeighborhoodHistory{}
 	for _, number := range slices.Sorted(maps.Keys(a.signed)) {
-		r := a.signed[number].GetLatest()
-		a.Histories[number] = &enrollmentpb.NeighborhoodHistory{
-			Memberships: []*enrollmentpb.Membership{
-				{Version: uint32(r.Version), MeterCount: uint32(len(r.ListRemainingMembers()))},
-			},
-			LiveUntilInterval: r.ExpiryInterval,
-			Draws:             []*enrollmentpb.CommitteeDraw{{Epoch: uint32(r.Epoch), Version: uint32(r.Version)}},
+		schedule, history := a.signed[number], &enrollmentpb.NeighborhoodHistory{}
+		latest, enrollments := schedule.GetLatest(), map[keys.Public]*enrollmentpb.MeterEnrollment{}
+		history.Memberships = []*enrollmentpb.Membership{
+			{Version: uint32(latest.Version), MeterCount: uint32(len(latest.ListRemainingMembers()))},
 		}
-		for _, member := range r.Members {
-			meter := a.addIdentity(member.Key)
-			enrollment := &enrollmentpb.MeterEnrollment{Neighborhood: number, FromInterval: member.From}
-			if member.Until != 0 {
-				enrollment.UntilInterval, enrollment.LiveUntilInterval = member.Until, r.ExpiryInterval
+		for index, r := range schedule {
+			history.LiveUntilInterval = max(history.LiveUntilInterval, r.ExpiryInterval)
+			if !r.IsClosing() {
+				history.Draws = []*enrollmentpb.CommitteeDraw{{Epoch: uint32(r.Epoch), Version: uint32(r.Version)}}
 			}
-			if member.From < meter.Current.GetFromInterval() {
-				meter.Former = enrollment
-			} else {
-				meter.Current, meter.Former = enrollment, meter.Current
+			for _, member := range r.Members {
+				if enrollments[member.Key] == nil {
+					enrollments[member.Key] = a.addEnrollment(number, member)
+				}
+				enrollment := enrollments[member.Key]
+				if enrollment.UntilInterval = member.Until; r != latest {
+					enrollment.UntilInterval = cmp.Or(member.Until, schedule[index+1].FirstInterval)
+				}
 			}
 		}
+		for _, enrollment := range enrollments {
+			if enrollment.UntilInterval != 0 {
+				enrollment.LiveUntilInterval = history.LiveUntilInterval
+			}
+		}
+		a.Histories[number] = history
 	}
+}
+
+func (a *archive) addEnrollment(neighborhood uint32, member roster.Member) *enrollmentpb.MeterEnrollment {
+	meter := a.addIdentity(member.Key)
+	enrollment := &enrollmentpb.MeterEnrollment{Neighborhood: neighborhood, FromInterval: member.From}
+	if member.From < meter.Current.GetFromInterval() {
+		meter.Former = enrollment
+	} else {
+		meter.Current, meter.Former = enrollment, meter.Current
+	}
+	return enrollment
 }

@@ -2,7 +2,7 @@ package authority
 
 // A proposed roster lists the members at its effective interval. If meters are
 // scheduled to join or leave later, the proposal precedes that change: its difference
-// becomes an amendment, and the scheduled change stays. Only a rotation or a closure
+// becomes an amendment, and the scheduled change stays. Only a cancellation
 // supersedes a scheduled change, so no proposal drops one by accident.
 
 import (
@@ -17,8 +17,7 @@ func (c *change) isClosing() bool { return len(c.spec.Members) == 0 }
 // rebaseOnSchedule handles a proposal that must keep a later change: it sets added and
 // removed as of the effective interval, and finalMembers as of the last change.
 func (c *change) rebaseOnSchedule() {
-	c.isPreceding = !c.isPreviousUnapplied() && !c.proposed.Rotate && !c.isClosing() &&
-		c.schedule.FindNextChange(c.spec.FirstInterval) != 0
+	c.isPreceding = !c.proposed.CancelsScheduled && c.schedule.FindNextChange(c.spec.FirstInterval) != 0
 	if !c.isPreceding {
 		return
 	}
@@ -29,8 +28,8 @@ func (c *change) rebaseOnSchedule() {
 }
 
 func (c *change) describeConflict() error {
-	return fmt.Errorf("the change needs a new epoch (%s), which would cancel the one scheduled for %s; the operator "+
-		"can choose a later time, or pass --cancel-scheduled",
+	return fmt.Errorf("the change needs a new epoch (%s), which would cancel the one scheduled for %s; "+
+		"choose a later time, or pass --cancel-scheduled",
 		c.epochReason, c.review.formatInterval(c.schedule.FindNextChange(c.spec.FirstInterval)))
 }
 

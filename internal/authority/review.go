@@ -24,7 +24,7 @@ type Decisions struct {
 
 // Review is the difference between a well-formed proposal and the authority's archive.
 type Review struct {
-	// IsRepeated means that the proposal is the last one that was signed.
+	// IsRepeated means that the proposal was signed before.
 	IsRepeated bool
 	authority  *Authority
 	decisions  Decisions
@@ -37,7 +37,8 @@ type Review struct {
 	// currentInterval is the open interval by the authority's clock.
 	currentInterval uint32
 	// logLength identifies the version of the archive that was reviewed.
-	logLength      int
+	logLength int
+	// changes omits those of changeByNumber that need no roster.
 	changes        []*change
 	changeByNumber map[uint32]*change
 }
@@ -49,15 +50,26 @@ func (a *Authority) Review(path string, decisions Decisions) (*Review, error) {
 	if err := r.readProposal(path); err != nil {
 		return nil, err
 	}
-	if r.IsRepeated = bytes.Equal(r.digest[:], a.LastProposalDigest); r.IsRepeated {
+	r.assignNumbers()
+	r.IsRepeated = slices.ContainsFunc(a.ProposalDigests, func(digest []byte) bool {
+		return bytes.Equal(digest, r.digest[:])
+	})
+	if r.IsRepeated {
 		return r, nil
 	}
-	for _, step := range []func() error{r.checkDeployment, r.pairRosters, r.checkCertificate, r.buildRosters} {
-		if err := step(); err != nil {
-			return nil, err
-		}
+	if err := runSteps(r.checkDeployment, r.checkRoot, r.pairRosters, r.checkCertificate, r.buildRosters); err != nil {
+		return nil, err
 	}
 	return r, nil
+}
+
+func runSteps(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Review) readProposal(path string) (err error) {
@@ -81,9 +93,6 @@ func (r *Review) checkDeployment() (err error) {
 	}
 	a, d := r.authority, r.deployment
 	r.currentInterval = d.Timing.IntervalAt(a.now)
-	if d.Root.ComputeID() != a.root.ComputeID() {
-		return fmt.Errorf("the proposal is for root %s, not this one", d.Root.ComputeID())
-	}
 	if len(a.Deployment) == 0 {
 		return nil
 	}
@@ -103,6 +112,13 @@ func (r *Review) checkDeployment() (err error) {
 	return nil
 }
 
+func (r *Review) checkRoot() error {
+	if id := r.deployment.Root.ComputeID(); id != r.authority.root.ComputeID() {
+		return fmt.Errorf("the proposal is for root %s, not this one", id)
+	}
+	return nil
+}
+
 // pairRosters pairs each proposed roster with the last signed one.
 func (r *Review) pairRosters() error {
 	r.changeByNumber = map[uint32]*change{}
@@ -117,9 +133,13 @@ func (r *Review) pairRosters() error {
 		r.changes, r.changeByNumber[proposed.Neighborhood] = append(r.changes, c), c
 		isProposed[proposed.NeighborhoodId] = true
 	}
-	if err := r.processChanges((*change).compareMembers); err != nil {
+	if err := r.processChanges((*change).enqueue); err != nil {
 		return err
 	}
+	if err := r.alignMoves(); err != nil {
+		return err
+	}
+	r.changes = slices.DeleteFunc(r.changes, (*change).isRedundant)
 	destinations := map[keys.Public]*change{}
 	for _, c := range r.changes {
 		for _, member := range c.joining {
@@ -157,11 +177,11 @@ func (r *Review) buildRosters() error {
 			return nil
 		}
 		c.selectEpochKeys()
+		c.checkRules()
 		if c.rosters, err = c.buildRosters(); err != nil {
 			return err
 		}
 		c.next = c.rosters.GetLatest()
-		c.checkRules()
 		return nil
 	})
 }
@@ -169,7 +189,7 @@ func (r *Review) buildRosters() error {
 func (r *Review) processChanges(process func(*change) error) error {
 	return runInParallel(r.changes, func(c *change) error {
 		if err := process(c); err != nil {
-			return fmt.Errorf("neighborhood %.128q: %w", c.proposed.NeighborhoodId, err)
+			return c.wrapError(err)
 		}
 		return nil
 	})

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,48 @@ func (f *fixture) planRenewal(dayCount int) *enrollment.Plan {
 		f.fleet.Deployment.Timing.IntervalAt(f.now.AddDate(0, 0, dayCount)), options))
 }
 
+// applyRenewal signs and applies what the shipped timer proposes.
+func (f *fixture) applyRenewal() {
+	f.Helper()
+	f.extraLead = 2 * day
+	if proposal := f.planRenewal(int(enrollment.RenewalHorizon / day)).Proposal; len(proposal.Rosters) > 0 {
+		f.applyProposal(proposal)
+	}
+}
+
+func TestMonthlySigningLeavesThreeWeeksOfSlack(t *testing.T) {
+	t.Parallel()
+	const neighborhoodCount = 30
+	f := newEmptyFixture(t)
+	f.applyProposal(f.proposeChanges(repeatRow(neighborhoodCount, "add,m%d,n%[1]d,,f,s0")...),
+		repeatRow(neighborhoodCount, "size:n%d")...)
+	for _, dayCount := range []int{31, 31, 31 + 21, 31, 28, 31, 31 + 21, 30, 31, 31, 31, 31, 31} {
+		f.now = f.now.AddDate(0, 0, dayCount).Add(-3 * time.Hour)
+		f.applyRenewal()
+	}
+	for index, r := range f.fleet.Rosters[1:] {
+		if previous := f.fleet.Rosters[index]; previous.Neighborhood == r.Neighborhood &&
+			previous.ExpiryInterval < r.FirstInterval {
+			t.Errorf("%s has no roster for %d intervals before epoch %d",
+				r.NeighborhoodID, r.FirstInterval-previous.ExpiryInterval, r.Epoch)
+		}
+	}
+	countByDay := map[uint32]int{}
+	for _, id := range repeatRow(neighborhoodCount, "n%d") {
+		countByDay[f.findRoster(id).FirstInterval/96]++
+	}
+	if maxCount := slices.Max(slices.Collect(maps.Values(countByDay))); maxCount > neighborhoodCount/4 {
+		t.Errorf("%d of %d neighborhoods rotate on one day, expected a quarter at most", maxCount, neighborhoodCount)
+	}
+}
+
+func TestRenewalWaitsForAPermittedDraw(t *testing.T) {
+	f := newFixture(t)
+	f.applyProposal(f.proposeRotation("large"))
+	f.applyProposal(f.proposeRotation("large"))
+	f.requireText(f.applyProposal(f.planRenewal(45).Proposal), "already signed suffice: 1")
+}
+
 func TestRoutineRotationIsSpreadAndNeedsNoDecision(t *testing.T) {
 	t.Parallel()
 	const neighborhoodCount, intervalsPerDay = 60, 96
@@ -30,14 +73,14 @@ func TestRoutineRotationIsSpreadAndNeedsNoDecision(t *testing.T) {
 		previous := slices.DeleteFunc(slices.Clone(f.fleet.Rosters), func(r *roster.Roster) bool {
 			return r != f.findRoster(r.NeighborhoodID)
 		})
-		f.applyProposal(f.planRenewal(7).Proposal)
+		f.applyRenewal()
 		for _, before := range previous {
 			after := f.findRoster(before.NeighborhoodID)
 			if after == before {
 				continue
 			}
 			rotationCountByDay[after.FirstInterval/intervalsPerDay]++
-			if length := after.FirstInterval - before.FirstInterval; length > 31*intervalsPerDay ||
+			if length := after.FirstInterval - before.FirstInterval; length > 40*intervalsPerDay ||
 				before.Epoch > 1 && length != 30*intervalsPerDay {
 				t.Errorf("epoch %d of %s lasts %d intervals, expected 30 days",
 					before.Epoch, before.NeighborhoodID, length)
@@ -54,9 +97,9 @@ func TestRoutineRotationIsSpreadAndNeedsNoDecision(t *testing.T) {
 
 func TestMissedRotationIsProposedAtOnce(t *testing.T) {
 	f := newFixture(t)
-	f.applyProposal(f.planRenewal(31).Proposal)
-	f.now = f.fleet.Deployment.Timing.StartTime(f.findRoster("large").FirstInterval).Add(31 * day)
-	f.applyProposal(f.planRenewal(7).Proposal)
+	f.applyProposal(f.planRenewal(40).Proposal)
+	f.now = f.fleet.Deployment.Timing.StartTime(f.findRoster("large").FirstInterval).Add(45 * day)
+	f.applyRenewal()
 	if r := f.findRoster("large"); r.Epoch != 3 || r.FirstInterval != f.options.EffectiveInterval {
 		t.Errorf("epoch %d starts at interval %d, expected epoch 3 at %d",
 			r.Epoch, r.FirstInterval, f.options.EffectiveInterval)
@@ -70,12 +113,12 @@ func TestRotationWaitsForNinetyPercentOfTheKeys(t *testing.T) {
 	if !errors.Is(err, roster.ErrTooFewKeys) {
 		t.Errorf("error is %v, expected ErrTooFewKeys", err)
 	}
-	plan := f.planRenewal(31)
+	plan := f.planRenewal(40)
 	f.requireText(plan.Warnings, `rotation is postponed: neighborhood "large"`)
 	f.requireText(f.applyProposal(plan.Proposal), "Rosters: 1 ")
 
 	f.darkIDs = f.darkIDs[:20]
-	proposal := f.planRenewal(31).Proposal
+	proposal := f.planRenewal(40).Proposal
 	withheld := proto.CloneOf(proposal)
 	withheld.Rosters[0].EpochKeys[20] = nil
 	if _, _, err := f.signProposal(withheld); !errors.Is(err, roster.ErrTooFewKeys) {

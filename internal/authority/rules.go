@@ -47,27 +47,26 @@ func (c *change) checkRegistry() {
 	})
 }
 
-// checkRules checks a change whose members are all registered, and whose roster is built.
+// checkRules checks a change whose members are all registered. No result depends on the next committee.
 func (c *change) checkRules() {
 	c.checkJoining(RuleRetired, "that were retired", c.review.isRetired)
 	c.checkJoining(RuleOverlap, "also in a live roster of another neighborhood", c.isOverlapping)
-	c.checkJoining(RulePeers, "that leave their established peers in another neighborhood", c.isMoving)
+	c.checkJoining(RuleMove, "that leave their established peers in another neighborhood", c.isMoving)
 	if c.isClosing() {
+		c.checkClosure()
 		return
 	}
-	if !c.next.IsClosing() {
+	if c.epochReason != "" || !c.previous.IsClosing() {
 		c.checkPeers()
 		c.checkSize(c.finalMembers)
+		c.checkHolders()
 	}
 	if c.isPreceding {
 		c.checkInterim()
 	}
-	if drawCount := len(c.history.Draws) + 1; c.epochReason != "" && drawCount > maxDrawCount {
+	if c.epochReason != "" && c.hasTooManyDraws() {
 		c.report(RuleDraws, "%d committee draws in %d days, expected at most %d",
-			drawCount, drawWindow/day, maxDrawCount)
-	}
-	if c.previous != nil && c.previous.NeighborhoodID != c.spec.NeighborhoodID {
-		c.report(RuleNumber, "neighborhood number %d is %q", c.spec.Neighborhood, c.previous.NeighborhoodID)
+			len(c.history.Draws)+1, drawWindow/day, maxDrawCount)
 	}
 }
 
@@ -143,8 +142,13 @@ func (c *change) checkPeers() {
 	}
 }
 
+// hasEnoughCommonPeers also requires that the smallest total has as many of them as the privacy
+// floor. Half of a neighborhood of 5 to 7 is fewer, and the other meters may be idle.
 func hasEnoughCommonPeers(membership *enrollmentpb.Membership, commonCount, meterCount int) bool {
-	return 2*(commonCount-1) >= max(int(membership.MeterCount), meterCount)-1
+	floor, formerCount := roster.DefaultLimits(), int(membership.MeterCount)
+	missingCount := max(meterCount-floor.CountRequired(meterCount), 0)
+	return 2*(commonCount-1) >= max(formerCount, meterCount)-1 &&
+		commonCount-missingCount >= min(floor.MinIncluded, formerCount)
 }
 
 // reportLostPeers reports a violation and returns true, unless hasEnoughCommonPeers holds.

@@ -50,14 +50,14 @@ func TestMeterThatIsMovedAndThenRemovedIsRetired(t *testing.T) {
 	for _, destination := range []string{"large", "small"} {
 		t.Run(destination, func(t *testing.T) {
 			f := newFixture(t)
-			f.applyExceptionally(f.proposeChanges("move,large-1,small"), "peers:small")
+			f.applyExceptionally(f.proposeChanges("move,large-1,small"), "move:small")
 			f.now = f.now.Add(2 * day)
 			f.applyExceptionally(f.proposeChanges("retire,large-1"), "size:small")
 			f.now = f.now.Add(400 * day)
 			f.applyProposal(f.proposeRotation())
 			expected := []string{"retired:" + destination}
 			if destination == "large" {
-				expected = append(expected, "peers:large")
+				expected = append(expected, "move:large")
 			}
 			f.requireRefusal(f.proposeChanges("add,large-1,"+destination), expected...)
 		})
@@ -67,20 +67,21 @@ func TestMeterThatIsMovedAndThenRemovedIsRetired(t *testing.T) {
 // The enrollment at the destination never begins, so the end of the former one retires the meter.
 func TestMeterThatIsRemovedAsItsMoveTakesEffectIsRetired(t *testing.T) {
 	f := newFixture(t)
-	f.applyExceptionally(f.scheduleLater(f.proposeChanges, "move,large-1,small"), "peers:small")
+	f.applyExceptionally(f.scheduleLater(f.proposeChanges, "move,large-1,small"), "move:small")
 	f.now = f.now.Add(-3 * time.Hour) // Both proposals then take effect in the same interval.
 	f.applyExceptionally(f.scheduleLater(f.proposeChanges, "retire,large-1"), "size:small")
 	f.now = f.now.Add(400 * day)
 	f.applyProposal(f.proposeRotation())
-	f.requireRefusal(f.proposeChanges("add,large-1,large"), "retired:large", "peers:large")
+	f.requireRefusal(f.proposeChanges("add,large-1,large"), "retired:large", "move:large")
 }
 
 func TestRetirementCanBeUndoneUntilItTakesEffect(t *testing.T) {
 	f := newFixture(t)
 	_, _, err := f.signProposal(f.proposeChanges("swap,new,,large-1"))
 	f.requireSuccess(err)
-	f.now = f.now.Add(-3 * time.Hour)
+	f.now, f.options.CancelsScheduled = f.now.Add(-3*time.Hour), true
 	f.requireText(f.applyProposal(f.proposeRotation("large")), "without an epoch key: 0")
+	f.requireMembers("large", 200, "large-1")
 	f.applyChanges("add,new,large")
 }
 
@@ -89,16 +90,16 @@ func TestOverlap(t *testing.T) {
 	f.applyChanges(repeatRow(50, "add,third-%d,third,,f,s2")...)
 	withoutSource := f.proposeChanges("move,large-3,third")
 	withoutSource.Rosters = withoutSource.Rosters[1:]
-	f.requireRefusal(withoutSource, "overlap:third", "peers:third")
+	f.requireRefusal(withoutSource, "overlap:third", "move:third")
 	lateSource := f.proposeChanges("move,large-3,third")
 	lateSource.Rosters[0].DelayIntervalCount = 1
-	f.requireRefusal(lateSource, "overlap:third", "peers:third")
+	f.requireRefusal(lateSource, "overlap:third", "move:third")
 
-	f.applyExceptionally(f.proposeChanges("move,large-3,third"), "peers:third")
+	f.applyExceptionally(f.proposeChanges("move,large-3,third"), "move:third")
 	// Version 1 of "large" is superseded, and still live.
-	f.requireRefusal(f.proposeChanges("move,large-3,small"), "overlap:small", "peers:small")
+	f.requireRefusal(f.proposeChanges("move,large-3,small"), "overlap:small", "move:small")
 	f.now = f.now.Add(roster.MaxEpochLength)
-	f.requireRefusal(f.proposeChanges("move,large-3,small"), "peers:small")
+	f.requireRefusal(f.proposeChanges("move,large-3,small"), "move:small")
 }
 
 func TestSize(t *testing.T) {
@@ -124,6 +125,7 @@ func TestPeersAreCountedAcrossProposals(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
+			f.standingExceptions = []string{"holders:large"}
 			rows := repeatRow(c.allowedCount+2, c.format)
 			for batch := range slices.Chunk(rows[:c.allowedCount], 40) {
 				f.now = f.now.Add(30 * day)
@@ -133,6 +135,20 @@ func TestPeersAreCountedAcrossProposals(t *testing.T) {
 			f.applyChanges(rows[c.allowedCount+1])
 		})
 	}
+}
+
+func TestMoveExceptionDoesNotWaiveLostPeers(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.proposeChanges(append(repeatRow(11, "add,idle-%d,small"), "move,large-1,small")...)
+	f.applyExceptionally(proposal, "move:small", "peers:small")
+}
+
+func TestEstablishedPeersMeetThePrivacyFloor(t *testing.T) {
+	f := newFixture(t)
+	f.applyExceptionally(f.proposeChanges(repeatRow(6, "add,hut-%d,hut,,f,s2")...), "size:hut")
+	f.standingExceptions = []string{"holders:hut"}
+	f.applyChanges("swap,a,,hut-0")
+	f.requireRefusal(f.proposeChanges("swap,b,,hut-1"), "peers:hut")
 }
 
 func TestPeersBecomeEstablishedAfterAYear(t *testing.T) {

@@ -68,7 +68,7 @@ func TestUrgentChangePrecedesScheduledOne(t *testing.T) {
 			}
 			f.requireText(f.applyChanges("retire,large-0", "swap,other,,large-2"), "amends epoch")
 			f.requireSchedule(c.expected + " small 1:12 1:12")
-			f.requireRefusal(f.proposeChanges("add,large-0,small"), "retired:small", "peers:small")
+			f.requireRefusal(f.proposeChanges("add,large-0,small"), "retired:small", "move:small")
 		})
 	}
 }
@@ -78,11 +78,11 @@ func TestNewEpochDropsScheduledChangeOnlyOnRequest(t *testing.T) {
 	f.applyProposal(f.scheduleLater(f.proposeChanges, repeatRow(40, "add,new-%d,large")...))
 	_, _, err := f.signProposal(f.proposeChanges(repeatRow(11, "retire,large-%d")...))
 	f.requireText(err, "--cancel-scheduled")
-	_, err = enrollment.PlanRotation(f.fleet, []string{"large"}, f.advanceOptions())
+	_, _, err = f.signProposal(f.proposeRotation("large"))
 	f.requireText(err, "--cancel-scheduled")
-	_, err = enrollment.PlanClosure(f.fleet, []string{"large"}, "", f.advanceOptions())
+	_, _, err = f.signProposal(f.proposeMerge("", "large"))
 	f.requireText(err, "--cancel-scheduled")
-	f.options.CancelsScheduled = true
+	f.options.CancelsScheduled, f.standingExceptions = true, []string{"holders:large"}
 	f.applyChanges(repeatRow(11, "retire,large-%d")...)
 	f.requireSchedule("large 3:189 3:189 small 1:12 1:12")
 	f.requireRefusal(f.proposeRotation("large"), "draws:large")
@@ -94,6 +94,7 @@ func TestPrecedingChangeCannotRelyOnLaterJoins(t *testing.T) {
 	f.applyProposal(f.scheduleLater(f.proposeChanges, repeatRow(10, "add,new-%d,third")...))
 	f.requireRefusal(f.proposeChanges("retire,third-0"), "size:third")
 
+	f.standingExceptions = []string{"holders:large"}
 	f.applyChanges(repeatRow(199, "add,idle-%d,large")...)
 	f.applyProposal(f.scheduleLater(f.proposeChanges, repeatRow(50, "retire,idle-%d")...))
 	f.requireRefusal(f.proposeChanges("add,last,large"), "peers:large")
@@ -102,7 +103,7 @@ func TestPrecedingChangeCannotRelyOnLaterJoins(t *testing.T) {
 func TestMergeCanBePrecededAndCancelled(t *testing.T) {
 	f := newFixture(t)
 	f.applyChanges(repeatRow(60, "add,third-%d,third,,f,s2")...)
-	f.applyExceptionally(f.scheduleLater(f.proposeMerge, "large", "third"), "peers:large")
+	f.applyExceptionally(f.scheduleLater(f.proposeMerge, "large", "third"), "move:large", "closure:third")
 	f.requireSchedule("large 1:200 2:260 small 1:12 1:12 third 1:60 2:0")
 	f.applyChanges("retire,large-0")
 	_, err := f.planChanges("retire,third-0")
@@ -111,14 +112,15 @@ func TestMergeCanBePrecededAndCancelled(t *testing.T) {
 	f.applyChanges("retire,third-0")
 	f.requireSchedule("large 1:199 2:258 small 1:12 1:12 third 1:59 2:0")
 	// The merged roster stays live, so the way back is a move too.
-	f.applyExceptionally(f.proposeCancellation("third"), "peers:third")
+	f.standingExceptions = []string{"holders:large"}
+	f.applyExceptionally(f.proposeCancellation("third"), "move:third", "peers:third")
 	f.requireSchedule("large 3:199 3:199 small 1:12 1:12 third 3:59 3:59")
 }
 
 func TestCancelledNeighborhoodNeverOpens(t *testing.T) {
 	f := newFixture(t)
 	f.applyProposal(f.scheduleLater(f.proposeChanges, repeatRow(50, "add,third-%d,third,,f,s2")...))
-	f.applyProposal(f.proposeCancellation("third"))
+	f.applyExceptionally(f.proposeCancellation("third"), "closure:third")
 	f.requireSchedule("large 1:200 1:200 small 1:12 1:12 third 2:0 2:0")
 	_, err := enrollment.PlanCancellation(f.fleet, []string{"large"}, f.advanceOptions())
 	f.requireText(err, "no change of meters scheduled")
@@ -128,10 +130,12 @@ func TestClosedNeighborhoodStaysClosed(t *testing.T) {
 	f := newFixture(t)
 	// Its meters are gone, and its roster has expired.
 	f.darkIDs, f.now = repeatRow(12, "small-%d"), f.now.Add(roster.MaxEpochLength)
+	f.requireRefusal(f.proposeMerge("", "small"), "closure:small")
+	f.now = f.now.Add(7 * day)
 	f.requireText(f.applyProposal(f.proposeMerge("", "small")), `Neighborhoods that close: 1 ("small")`)
 	_, err := f.planChanges("add,new,small")
 	f.requireText(err, "it is closed")
-	f.requireRefusal(f.proposeChanges("add,small-0,large"), "retired:large", "peers:large")
+	f.requireRefusal(f.proposeChanges("add,small-0,large"), "retired:large", "move:large")
 	renewal := f.getProposal(enrollment.PlanRenewal(f.fleet, nil, 1<<31, f.advanceOptions()))
 	for _, proposed := range slices.Concat(renewal.Rosters, f.proposeRotation().Rosters) {
 		f.requireText(proposed.NeighborhoodId, "large")

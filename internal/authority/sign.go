@@ -8,32 +8,24 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-// Sign signs the reviewed rosters and archives them, unless CheckRules fails. For
-// a repeated proposal it returns the same rosters again.
+// Sign signs the reviewed rosters and archives them, unless CheckRules fails. It returns them with
+// the earlier ones that the center lacked. For a repeated proposal it signs nothing new.
 func (r *Review) Sign() (*enrollmentpb.SignedRosters, error) {
 	if r.logLength != len(r.authority.Log) {
 		return nil, errors.New("the archive has changed since the review")
 	}
-	if !r.IsRepeated {
-		if err := r.signAndArchive(); err != nil {
-			return nil, err
-		}
+	archive := r.signAndArchive
+	if r.IsRepeated {
+		// The first attempt may have failed to make the archive durable.
+		archive = func() error { return r.authority.commit() }
 	}
-	result := &enrollmentpb.SignedRosters{
-		Placement: r.proposal.Placement, EffectiveInterval: r.proposal.FindFirstInterval(),
+	if err := archive(); err != nil {
+		return nil, err
 	}
+	result := &enrollmentpb.SignedRosters{Placement: r.proposal.Placement}
 	for _, proposed := range r.proposal.Rosters {
-		for _, signed := range r.authority.signed[proposed.Neighborhood] {
-			if uint32(signed.Version) <= proposed.BaseVersion {
-				continue
-			}
-			encoded, err := signed.MarshalBinary()
-			if err != nil {
-				return nil, err
-			}
-			result.Rosters = append(result.Rosters, &enrollmentpb.SignedRoster{
-				Roster: encoded, BaseVersion: proposed.BaseVersion,
-			})
+		if err := r.authority.appendMissingRosters(result, proposed); err != nil {
+			return nil, err
 		}
 	}
 	return result, nil
@@ -66,7 +58,7 @@ func (r *Review) signAndArchive() error {
 			a.signed[number] = schedule.SelectFrom(r.currentInterval)
 		}
 	}
-	a.Deployment, a.LastProposalDigest = r.proposal.Deployment, r.digest[:]
+	a.Deployment, a.ProposalDigests = r.proposal.Deployment, append(a.ProposalDigests, r.digest[:])
 	lines := []string{
 		fmt.Sprintf("signed %d rosters of proposal %x under certificate %d",
 			len(r.changes), r.fileDigest, r.certificate.Serial),

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,7 +16,7 @@ import (
 // The summary has at most this many examples for a note, and lines for violations.
 const (
 	maxExampleCount   = 3
-	maxViolationCount = 6
+	maxViolationCount = 5
 )
 
 // notes are legitimate at times, so they need a look and no exception.
@@ -23,8 +25,14 @@ var notes = []struct {
 	applies func(*change) bool
 }{
 	{"New neighborhoods, whose meters must be installed at homes", func(c *change) bool { return c.previous == nil }},
+	{"Neighborhoods that gain a meter, whose other meters must still be at homes", func(c *change) bool {
+		return c.previous != nil && len(c.added) > 0
+	}},
 	{"Neighborhoods that close", (*change).isClosing},
-	{"Neighborhoods whose last roster the operator did not apply", (*change).isPreviousUnapplied},
+	{"Neighborhoods whose last roster the operator did not apply in time", func(c *change) bool {
+		return c.isAbandoning
+	}},
+	{"Neighborhoods whose change takes effect later than proposed", (*change).isPostponed},
 	{"Neighborhoods with another scheme or other limits", func(c *change) bool {
 		return c.previous != nil && (c.spec.Scheme != c.previous.Scheme || c.spec.Limits != c.previous.Limits)
 	}},
@@ -47,10 +55,15 @@ func (c *change) hasRekeyedMeter() bool {
 func (r *Review) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "Proposal %x\n", r.fileDigest)
 	if r.IsRepeated {
-		fmt.Fprintln(output, "This proposal is already signed. Signing it again gives the same rosters.")
+		fmt.Fprintln(output, "This proposal is already signed. Signing it again adds no roster.")
 		return
 	}
-	r.writeCounts(output)
+	if len(r.changes) > 0 {
+		r.writeCounts(output)
+	}
+	if count := len(r.proposal.Rosters) - len(r.changes); count > 0 {
+		fmt.Fprintf(output, "Neighborhoods for which the rosters that are already signed suffice: %d\n", count)
+	}
 	r.writeWarnings(output)
 	for _, note := range notes {
 		var ids []string
@@ -61,6 +74,8 @@ func (r *Review) WriteSummary(output io.Writer) {
 		}
 		if count := len(ids); count > 0 {
 			if count > maxExampleCount {
+				// The examples are the reviewer's spot checks, so the operator must not choose them.
+				rand.Shuffle(count, func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 				ids = append(ids[:maxExampleCount], "...")
 			}
 			fmt.Fprintf(output, "%s: %d (%s)\n", note.text, count, strings.Join(ids, ", "))
@@ -71,12 +86,12 @@ func (r *Review) WriteSummary(output io.Writer) {
 
 func (r *Review) writeCounts(output io.Writer) {
 	var meterCount, addedCount, removedCount, keylessCount, epochCount, amendmentCount int
-	var lastInterval uint32
+	firstInterval, lastInterval := uint32(math.MaxUint32), uint32(0)
 	for _, c := range r.changes {
 		meterCount += len(c.spec.Members)
 		addedCount += len(c.added)
 		removedCount += len(c.removed)
-		lastInterval = max(lastInterval, c.spec.FirstInterval)
+		firstInterval, lastInterval = min(firstInterval, c.firstInterval), max(lastInterval, c.firstInterval)
 		if c.epochReason != "" {
 			epochCount++
 			for _, member := range c.spec.Members {
@@ -89,7 +104,7 @@ func (r *Review) writeCounts(output io.Writer) {
 		}
 	}
 	fmt.Fprintf(output, "Rosters: %d (amendments: %d, new epochs: %d), taking effect from %s to %s\n", len(r.changes),
-		amendmentCount, epochCount, r.formatInterval(r.proposal.FindFirstInterval()), r.formatInterval(lastInterval))
+		amendmentCount, epochCount, r.formatInterval(firstInterval), r.formatInterval(lastInterval))
 	fmt.Fprintf(output, "Meters: %d (joining: %d, leaving: %d, without an epoch key: %d)\n",
 		meterCount, addedCount, removedCount, keylessCount)
 }
@@ -101,10 +116,6 @@ func (r *Review) writeWarnings(output io.Writer) {
 			"intervals of %s.\n", []byte(d.ID), d.Timing.Interval)
 	} else if center := d.GetCenterKeys(); center != r.previousDeployment.GetCenterKeys() {
 		fmt.Fprintf(output, "The center has new keys: serial %d, signing key %s\n", center.Serial, center.Signing)
-	}
-	if r.previousDeployment != nil && r.proposal.FindFirstInterval() < r.currentInterval+roster.MinLead {
-		fmt.Fprintf(output, "warning: the center will refuse these rosters, which give meters under %d "+
-			"intervals of notice\n", roster.MinLead)
 	}
 	if r.certificate.IsRenewalDue(r.authority.now) {
 		fmt.Fprintf(output, "warning: this authority's certificate expires at %s; request the next one\n",

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -227,10 +228,17 @@ func (b *statusBuilder) checkMeters(group *ledger.Group, records []*ledger.Recor
 		b.addFinding("silent_meters", group, ids, "Meters that missed each of the last %d intervals: %d.",
 			recentIntervalCount, len(ids))
 	}
-	if r != group.GetLatestRoster() {
+	if r != b.findCommitteeRoster(group) {
 		return nil
 	}
 	return silent
+}
+
+// findCommitteeRoster returns the roster whose committee needs attention if it is thin: the one
+// in force in a week, because a rotation is nearly always scheduled, and may be a month away.
+func (b *statusBuilder) findCommitteeRoster(group *ledger.Group) *roster.Roster {
+	interval := b.config.Deployment.Timing.IntervalAt(b.now.AddDate(0, 0, 7))
+	return cmp.Or(group.FindRoster(interval), group.GetLatestRoster())
 }
 
 func (b *statusBuilder) checkRoster(group *ledger.Group, silent slotset.Set) {
@@ -253,6 +261,7 @@ func (b *statusBuilder) checkRoster(group *ledger.Group, silent slotset.Set) {
 		b.addFinding("authority_expiring", group, nil, "The authority's certificate %d expires at %s.",
 			r.Certificate.Serial, formatTime(r.Certificate.NotAfter))
 	}
+	r = b.findCommitteeRoster(group)
 	unavailableCount := 0
 	for _, slot := range r.Committee {
 		if r.Members[slot].Until != 0 || silent.Contains(slot) {

@@ -102,6 +102,17 @@ func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
 		"silent_meters: Meters that missed each of the last 4 intervals: 5. [n0-m0 n0-m1 n0-m2 n0-m3 n0-m4]",
 		"thin_committee: 5 of 30 share holders are retired or silent, and a total needs 21. []")
 
+	for index, step := range []struct{ dayCount, expectedCount uint32 }{{30, 1}, {2, 0}} {
+		spec := centertest.NewSpec(0, 30)
+		spec.Epoch, spec.Version, spec.IssuedInterval = uint16(2+index), uint16(2+index), 104
+		spec.FirstInterval, spec.ExpiryInterval = 104+96*step.dayCount, 104+96*40
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(spec)}}))
+		count := schemetest.Must(c.GetStatus(c.Store, 0, c.Now)).FindingCounts["thin_committee"]
+		if count != step.expectedCount {
+			t.Errorf("with a rotation in %d days, thin_committee is %d", step.dayCount, count)
+		}
+	}
+
 	explained := schemetest.Must(c.Explain(c.Store, "n0", 104, c.Now))
 	if explained.Reason != "dropout" || len(explained.MissingMeterIds) != 5 || explained.Remedy == "" {
 		t.Errorf("explanation is %v, expected a dropout of 5 meters with a remedy", explained)

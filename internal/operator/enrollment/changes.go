@@ -123,6 +123,9 @@ func (p *changePlanner) applyChange(change *inventory.Change) (err error) {
 	if err != nil {
 		return err
 	}
+	if change.Action == inventory.ActionSwap && !destination.isNew {
+		destination.replacedIDs[member.ID] = change.Replaces
+	}
 	return p.addMeter(destination, member, change.RowNumber)
 }
 

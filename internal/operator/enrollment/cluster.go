@@ -39,7 +39,7 @@ func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.Signe
 	if err != nil {
 		return 0, err
 	}
-	request, err := buildRequest(topology, signed)
+	request, err := BuildRequest(topology, signed)
 	if err != nil || len(request.Rosters) == 0 {
 		return 0, err
 	}
@@ -48,17 +48,32 @@ func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.Signe
 	}
 	if err := client.Apply(ctx, request); err != nil {
 		if leadErr := CheckLead(client.Deployment.Timing, signed.EffectiveInterval, time.Now()); leadErr != nil {
-			return 0, fmt.Errorf("%w\n%w; plan it again with a later --from", err, leadErr)
+			return 0, fmt.Errorf("%w\n%w; plan it again, which carries every signed change", err, leadErr)
 		}
 		return 0, err
 	}
 	return len(request.Rosters), nil
 }
 
-// decodePlacement returns the Plan.Placement that the authority passed on.
-func decodePlacement(signed *enrollmentpb.SignedRosters) (*rpc.ApplyRequest, error) {
-	placement := &rpc.ApplyRequest{}
-	err := proto.Unmarshal(signed.Placement, placement)
+// signedRoster is an entry of a signed file.
+type signedRoster struct {
+	*enrollmentpb.SignedRoster
+	parsed *roster.Roster
+}
+
+// decodeSigned returns the rosters of signed, and the Plan.Placement that the authority passed on.
+// The authority may have omitted a new neighborhood, or given it another number.
+func decodeSigned(signed *enrollmentpb.SignedRosters) (rosters []signedRoster, placement *rpc.ApplyRequest, err error) {
+	numberByID := map[string]uint32{}
+	for _, entry := range signed.Rosters {
+		parsed, err := roster.Parse(entry.Roster)
+		if err != nil {
+			return nil, nil, err
+		}
+		rosters, numberByID[parsed.NeighborhoodID] = append(rosters, signedRoster{entry, parsed}), parsed.Neighborhood
+	}
+	placement = &rpc.ApplyRequest{}
+	err = proto.Unmarshal(signed.Placement, placement)
 	for _, encoded := range signed.FogNodes {
 		node := &rpc.FogNode{}
 		placement.FogNodes, err = append(placement.FogNodes, node), cmp.Or(err, proto.Unmarshal(encoded, node))
@@ -67,13 +82,18 @@ func decodePlacement(signed *enrollmentpb.SignedRosters) (*rpc.ApplyRequest, err
 		n := &rpc.Neighborhood{}
 		placement.Neighborhoods, err = append(placement.Neighborhoods, n), cmp.Or(err, proto.Unmarshal(encoded, n))
 	}
-	return placement, err
+	placement.Neighborhoods = slices.DeleteFunc(placement.Neighborhoods, func(n *rpc.Neighborhood) bool {
+		number, isSigned := numberByID[n.Id]
+		n.Number = number
+		return !isSigned
+	})
+	return rosters, placement, err
 }
 
-// buildRequest omits what the center already holds, so that applying an old
-// file again cannot undo a later change of placement.
-func buildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (*rpc.ApplyRequest, error) {
-	placement, err := decodePlacement(signed)
+// BuildRequest returns what a center with topology lacks of signed. Each file has all rosters since
+// its base version, so one that arrives after a later file adds nothing, and undoes no change of placement.
+func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (*rpc.ApplyRequest, error) {
+	rosters, placement, err := decodeSigned(signed)
 	if err != nil {
 		return nil, err
 	}
@@ -85,27 +105,19 @@ func buildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 	if len(statusByNumber) == 0 {
 		request.FogNodes = placement.FogNodes
 	}
-	lastVersions := map[uint32]uint32{}
-	for _, entry := range slices.Backward(signed.Rosters) {
-		r, err := roster.Parse(entry.Roster)
-		if err != nil {
-			return nil, err
-		}
-		lastVersions[r.Neighborhood] = max(lastVersions[r.Neighborhood], uint32(r.Version))
-		switch current := statusByNumber[r.Neighborhood].GetRosterVersion(); current {
-		case lastVersions[r.Neighborhood]:
-		case entry.BaseVersion:
+	for _, entry := range rosters {
+		switch r, current := entry.parsed, statusByNumber[entry.parsed.Neighborhood].GetRosterVersion(); {
+		case current >= uint32(r.Version):
+		case current == entry.BaseVersion || entry.ResumeVersion != 0 && current >= entry.ResumeVersion:
 			request.Rosters = append(request.Rosters, entry.Roster)
 		default:
 			return nil, fmt.Errorf("roster version %d of neighborhood %q was planned against version %d, but the "+
-				"center holds version %d; apply signed files in order, or plan the change again",
+				"center holds version %d; plan the change again",
 				r.Version, r.NeighborhoodID, entry.BaseVersion, current)
 		}
 	}
-	slices.Reverse(request.Rosters)
-	// The authority may have omitted the roster of a new neighborhood.
 	for _, n := range placement.Neighborhoods {
-		if statusByNumber[n.Number] == nil && lastVersions[n.Number] != 0 {
+		if statusByNumber[n.Number] == nil {
 			request.Neighborhoods = append(request.Neighborhoods, n)
 		}
 	}
@@ -146,22 +158,28 @@ func ListThinCommittees(ctx context.Context, client *admin.Client, fleet *Fleet)
 }
 
 // ReadSignedFiles returns the rosters and new neighborhoods of the signed files
-// at paths, in that order, for the restore of a backup that predates them.
+// at paths, in any order, for the restore of a backup that predates them.
 func ReadSignedFiles(paths []string) (*rpc.ApplyRequest, error) {
 	request := &rpc.ApplyRequest{}
+	var all []signedRoster
 	for _, path := range paths {
 		signed := &enrollmentpb.SignedRosters{}
 		if _, err := enrollmentpb.ReadFile(path, signed); err != nil {
 			return nil, err
 		}
-		placement, err := decodePlacement(signed)
+		rosters, placement, err := decodeSigned(signed)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		proto.Merge(request, placement)
-		for _, entry := range signed.Rosters {
-			request.Rosters = append(request.Rosters, entry.Roster)
-		}
+		all = append(all, rosters...)
+	}
+	slices.SortFunc(all, func(a, b signedRoster) int {
+		return cmp.Or(cmp.Compare(a.parsed.Neighborhood, b.parsed.Neighborhood),
+			cmp.Compare(a.parsed.Version, b.parsed.Version))
+	})
+	for _, entry := range all {
+		request.Rosters = append(request.Rosters, entry.Roster)
 	}
 	return request, nil
 }

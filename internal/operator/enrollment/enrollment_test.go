@@ -38,14 +38,14 @@ func TestReadFileRejectsDamageAndOtherTypes(t *testing.T) {
 		t.Fatalf("read %v with digest %x and error %v", proposal, digest, err)
 	}
 	if _, err := enrollmentpb.ReadFile(path, &enrollmentpb.SignedRosters{}); err == nil ||
-		!strings.Contains(err.Error(), `expected "fogsum signed rosters v2"`) {
+		!strings.Contains(err.Error(), `expected "fogsum signed rosters v3"`) {
 		t.Errorf("reading a proposal as signed rosters gave error %v", err)
 	}
 	content, err := os.ReadFile(path)
 	requireSuccess(t, err)
 	for index := range content {
 		altered := slices.Clone(content)
-		altered[index] ^= 1
+		altered[index] ^= 4 // A lower bit turns the version into another that has the same encoding.
 		for _, damaged := range [][]byte{altered, content[:index]} {
 			requireSuccess(t, os.WriteFile(path, damaged, 0o600))
 			if _, err := enrollmentpb.ReadFile(path, proposal); err == nil {
@@ -71,11 +71,11 @@ func TestBuildRequestRequiresTheBaseVersion(t *testing.T) {
 	for version, expected := range map[uint32]struct {
 		rosterCount int
 		fails       bool
-	}{1: {1, false}, 2: {0, true}, 3: {0, false}, 4: {0, true}} {
+	}{1: {1, false}, 2: {0, true}, 3: {0, false}, 4: {0, false}} {
 		topology := admin.Topology{
 			Neighborhoods: []*rpc.NeighborhoodStatus{{Neighborhood: &rpc.Neighborhood{}, RosterVersion: version}},
 		}
-		request, err := buildRequest(topology, signed)
+		request, err := BuildRequest(topology, signed)
 		if (err != nil) != expected.fails || len(request.GetRosters()) != expected.rosterCount ||
 			len(request.GetFogNodes())+len(request.GetNeighborhoods()) > 0 {
 			t.Errorf("at version %d the request is %v with error %v, expected %+v and no placement",

@@ -14,9 +14,9 @@ import (
 const InitialProposalName = "initial.proposal"
 
 // CreateDeployment writes a deployment directory that also holds the proposal
-// of the first rosters. After an error, path is unchanged.
+// of the first rosters, if check accepts it. After an error, path is unchanged.
 func CreateDeployment(
-	path string, spec provision.Spec, meters *inventory.ChangeFile, options Options,
+	path string, spec provision.Spec, meters *inventory.ChangeFile, options Options, check func(*Plan) error,
 ) (plan *Plan, err error) {
 	err = atomicfile.CreateDirectory(path, func(temporaryPath string) error {
 		directory, err := provision.Create(temporaryPath, spec)
@@ -32,6 +32,9 @@ func CreateDeployment(
 			fleet.Topology.FogNodes = append(fleet.Topology.FogNodes, &rpc.FogNodeStatus{Node: definition})
 		}
 		if plan, err = PlanChanges(fleet, meters, options); err != nil {
+			return err
+		}
+		if err := check(plan); err != nil {
 			return err
 		}
 		plan.Placement.FogNodes = definitions

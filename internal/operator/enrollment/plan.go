@@ -1,12 +1,13 @@
 // Package enrollment is the operator's side of a roster change: it turns rows
 // of meter changes into a proposal for the enrollment authority, and applies
-// the authority's signed answer. Planning changes nothing in the cluster.
+// the authority's signed answer. Planning changes nothing in the cluster. It leaves the
+// authority's rules to package authority, with which the commands check each proposal.
 package enrollment
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,7 +36,8 @@ type Fleet struct {
 
 // Options apply to every roster of a proposal.
 type Options struct {
-	EffectiveInterval, ExpiryInterval uint32
+	// PlannedInterval is the open interval.
+	PlannedInterval, EffectiveInterval, ExpiryInterval uint32
 	// ReplicaCount is the size of a new neighborhood's replica group.
 	ReplicaCount int
 	// Scheme, MinIncluded and MaxMissingPermille replace a roster's own value
@@ -72,6 +74,8 @@ type neighborhood struct {
 	previous *roster.Roster
 	// members are those at the effective interval.
 	members []roster.Member
+	// replacedIDs maps the ID of each meter that a swap adds to the ID that it removes.
+	replacedIDs map[string]string
 	// nextChange is the interval of the next scheduled join or removal, or 0.
 	nextChange uint32
 	// earliestChange is as in rpc.NeighborhoodStatus.
@@ -92,6 +96,7 @@ type planner struct {
 	epochKeys  map[keys.Public]identity.EpochKey
 	// postponesRotations makes a lack of epoch keys a warning instead of an error.
 	postponesRotations bool
+	isRenewal          bool
 }
 
 func newPlanner(fleet *Fleet, options Options) *planner {
@@ -107,6 +112,7 @@ func newPlanner(fleet *Fleet, options Options) *planner {
 		n := &neighborhood{
 			Neighborhood: status.Neighborhood, schedule: schedules[id], previous: schedules[id].GetLatest(),
 			nextChange: schedules[id].FindNextChange(p.getBaseInterval()), earliestChange: status.EarliestChange,
+			replacedIDs: map[string]string{},
 		}
 		n.members, p.neighborhoods[id], p.nextNumber = p.listBaseMembers(n), n, max(p.nextNumber, n.Number+1)
 		for _, s := range site.BuildHistory(status.SiteChanges) {
@@ -139,12 +145,9 @@ func (p *planner) findEnrolled(name string) (*neighborhood, error) {
 }
 
 func (p *planner) buildPlan() (*Plan, error) {
-	if p.ExpiryInterval <= p.EffectiveInterval {
-		return nil, errors.New("the rosters would expire before they take effect")
-	}
 	plan := &Plan{Placement: &rpc.ApplyRequest{}, Proposal: &enrollmentpb.RosterProposal{
 		Deployment: yamlfile.Encode(p.Deployment), EffectiveInterval: p.EffectiveInterval,
-		ExpiryInterval: p.ExpiryInterval,
+		ExpiryInterval: p.ExpiryInterval, PlannedInterval: p.PlannedInterval,
 	}}
 	if p.CancelsScheduled {
 		plan.Warnings = p.cancelScheduled()
@@ -158,7 +161,7 @@ func (p *planner) buildPlan() (*Plan, error) {
 	var unplaced []admin.Unplaced
 	for _, n := range selected {
 		proposed := p.proposeRoster(n)
-		if err := cmp.Or(p.checkSchedule(n, scheduledJoins), checkRoster(proposed)); err != nil {
+		if err := p.checkSchedule(n, scheduledJoins); err != nil {
 			planErrors.Add(fmt.Errorf("neighborhood %q: %w", n.Id, err))
 		}
 		plan.Proposal.Rosters = append(plan.Proposal.Rosters, proposed)
@@ -196,10 +199,12 @@ func (p *planner) proposeRoster(n *neighborhood) *enrollmentpb.ProposedRoster {
 		Scheme:             uint32(*cmp.Or(p.Scheme, &header.Scheme)),
 		MinIncluded:        uint32(*cmp.Or(p.MinIncluded, &header.Limits.MinIncluded)),
 		MaxMissingPermille: uint32(*cmp.Or(p.MaxMissingPermille, &header.Limits.MaxMissingPermille)),
-		DelayIntervalCount: n.delayIntervalCount,
-		EpochKeys:          make([][]byte, len(n.members)),
-		MeterIds:           make([]string, 0, len(n.members)),
-		MeterKeys:          make([]byte, 0, len(n.members)*keys.Size),
+		DelayIntervalCount: n.delayIntervalCount, CancelsScheduled: p.CancelsScheduled, IsRenewal: p.isRenewal,
+		KeepsScheme: p.Scheme == nil, KeepsLimits: p.MinIncluded == nil && p.MaxMissingPermille == nil,
+		Changes:   p.listChanges(n),
+		EpochKeys: make([][]byte, len(n.members)),
+		MeterIds:  make([]string, 0, len(n.members)),
+		MeterKeys: make([]byte, 0, len(n.members)*keys.Size),
 	}
 	for index, member := range n.members {
 		if epochKey, ok := p.epochKeys[member.Key]; ok {
@@ -211,10 +216,26 @@ func (p *planner) proposeRoster(n *neighborhood) *enrollmentpb.ProposedRoster {
 	return proposed
 }
 
-func checkRoster(proposed *enrollmentpb.ProposedRoster) error {
-	if count := len(proposed.MeterIds); count > roster.MaxInitialMemberCount ||
-		count == 0 && proposed.BaseVersion == 0 {
-		return fmt.Errorf("would have %d meters, expected 1 to %d", count, roster.MaxInitialMemberCount)
+// listChanges returns how the members of n differ from those that the center has.
+func (p *planner) listChanges(n *neighborhood) (changes []*enrollmentpb.MeterChange) {
+	if !n.isChanged || n.previous == nil {
+		return nil
 	}
-	return proposed.GetLimits().Validate()
+	base := p.listBaseMembers(n)
+	leaving := roster.SubtractMembers(base, n.members)
+	for _, member := range roster.SubtractMembers(n.members, base) {
+		change := &enrollmentpb.MeterChange{JoiningId: member.ID}
+		// An ID that gets another key replaces itself, whatever the rows say.
+		for _, id := range []string{member.ID, n.replacedIDs[member.ID]} {
+			index := slices.IndexFunc(leaving, func(other roster.Member) bool { return other.ID == id })
+			if index >= 0 && change.LeavingId == "" {
+				change.LeavingId, leaving = id, slices.Delete(leaving, index, index+1)
+			}
+		}
+		changes = append(changes, change)
+	}
+	for _, member := range leaving {
+		changes = append(changes, &enrollmentpb.MeterChange{LeavingId: member.ID})
+	}
+	return changes
 }

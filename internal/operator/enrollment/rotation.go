@@ -15,8 +15,14 @@ const (
 	// rotationPeriod is the usual length of an epoch. A roster is valid for
 	// roster.MaxEpochLength, which leaves 15 days to repeat a failed rotation.
 	rotationPeriod = 30 * 24 * time.Hour
-	// maxRotationDelay is how much longer an epoch may last to get back on schedule.
-	maxRotationDelay = 7 * 24 * time.Hour
+	// renewalReserve is how far ahead a routine epoch starts, unless the current one expires first. The
+	// rosters then last 55 days from each signing: a month, three weeks of absence, and the next one's notice.
+	renewalReserve = 10 * 24 * time.Hour
+	// maxRotationDelay is how much longer an epoch may last to get back on schedule. With
+	// it, a first epoch reaches every phase that lies beyond the reserve.
+	maxRotationDelay = renewalReserve
+	// RenewalHorizon is how far ahead a rotation must be proposed to keep that reserve.
+	RenewalHorizon = rotationPeriod + renewalReserve
 )
 
 // PlanRotation proposes a new epoch for each neighborhood in ids. If ids is empty it
@@ -36,7 +42,7 @@ func PlanRotation(fleet *Fleet, ids []string, options Options) (*Plan, error) {
 	for _, n := range p.neighborhoods {
 		if len(ids) == 0 && n.previous != nil {
 			if n.nextChange != 0 {
-				p.delayRotation(n, n.previous.FindLastChange())
+				p.delayRotation(n, n.schedule.FindLastChange(options.EffectiveInterval))
 			}
 			n.isRotated = len(n.members) > 0
 		}
@@ -49,15 +55,18 @@ func PlanRotation(fleet *Fleet, ids []string, options Options) (*Plan, error) {
 // which too few meters have uploaded an epoch key.
 func PlanRenewal(fleet *Fleet, urgentIDs []string, dueInterval uint32, options Options) (*Plan, error) {
 	p := newPlanner(fleet, options)
-	p.postponesRotations = true
+	p.postponesRotations, p.isRenewal = true, true
+	timing := fleet.Deployment.Timing
+	reserveEnd := options.PlannedInterval + uint32(renewalReserve/timing.Interval)
 	for id, n := range p.neighborhoods {
 		if n.previous == nil || n.previous.IsClosing() {
 			continue
 		}
-		first := max(options.EffectiveInterval, n.previous.FindLastChange()+1)
+		first := n.schedule.FindLastChange(options.EffectiveInterval)
 		isUrgent := slices.Contains(urgentIDs, id) || n.previous.Format == roster.LegacyFormat
 		if !isUrgent {
-			first = scheduleRotation(fleet.Deployment.Timing, &n.previous.Header, first)
+			first = scheduleRotation(timing, &n.previous.Header,
+				max(first, n.previous.FirstInterval+1, min(reserveEnd, n.previous.ExpiryInterval)))
 		}
 		n.isRotated = isUrgent || first <= max(dueInterval, options.EffectiveInterval)
 		p.delayRotation(n, first)
@@ -73,11 +82,13 @@ func scheduleRotation(timing deployment.Timing, current *roster.Header, earliest
 	period := uint32(max(rotationPeriod/timing.Interval, 1))
 	_, fraction := math.Modf(float64(current.Neighborhood) * math.Phi)
 	scheduled := earliest + (uint32(fraction*float64(period))+period-earliest%period)%period
-	usualEnd := current.FirstInterval + period
-	if scheduled <= min(usualEnd+uint32(maxRotationDelay/timing.Interval), current.ExpiryInterval) {
+	usualEnd := max(earliest, min(current.FirstInterval+period, current.ExpiryInterval))
+	latest := max(usualEnd, min(usualEnd+uint32(maxRotationDelay/timing.Interval), current.ExpiryInterval))
+	if scheduled <= latest {
 		return scheduled
 	}
-	return max(earliest, min(usualEnd, current.ExpiryInterval))
+	// The phase is out of reach. Folding it into the remaining range keeps the neighborhoods apart.
+	return usualEnd + (scheduled-usualEnd)%(latest-usualEnd+1)
 }
 
 // selectProposed returns the neighborhoods that get a roster, in order of their
@@ -114,14 +125,19 @@ func (p *planner) selectProposed(plan *Plan) ([]*neighborhood, error) {
 	return ready, nil
 }
 
+// checkEpochKeys requires fresh keys for a rotation, unless it replaces a scheduled epoch and
+// so gets that one's. The authority would also let it share those of the epoch before it.
 func (p *planner) checkEpochKeys(n *neighborhood) error {
+	if !n.isRotated || p.CancelsScheduled || n.previous.FirstInterval >= p.EffectiveInterval+n.delayIntervalCount {
+		return nil
+	}
 	keyCount := 0
 	for _, member := range n.members {
 		if _, ok := p.epochKeys[member.Key]; ok {
 			keyCount++
 		}
 	}
-	if !n.isRotated || keyCount >= roster.CountRequiredKeys(len(n.members)) {
+	if keyCount >= roster.CountRequiredKeys(len(n.members)) {
 		return nil
 	}
 	return fmt.Errorf("neighborhood %q: %w (%d of %d); wait for the others, or retire them",

@@ -72,16 +72,13 @@ func (p *planner) cancelScheduled() (warnings []string) {
 	return warnings
 }
 
-// checkSchedule refuses a roster for n that would drop or contradict a scheduled change,
-// or leave a gap after the current roster.
+// checkSchedule refuses a roster for n that would contradict a scheduled join, or
+// leave a gap after the current roster.
 func (p *planner) checkSchedule(n *neighborhood, scheduledJoins map[string]*neighborhood) error {
 	if n.previous == nil {
 		return p.checkScheduledJoins(n, scheduledJoins)
 	}
 	switch current := n.schedule.FindRoster(p.EffectiveInterval); {
-	case n.nextChange != 0 && (n.isRotated || len(n.members) == 0 || current == nil):
-		return fmt.Errorf("this would cancel the change scheduled for %s; choose a later time, or pass "+
-			"--cancel-scheduled", p.formatInterval(n.nextChange))
 	case current == nil || n.isRotated:
 	case current.IsClosing() && current != n.schedule[0]:
 		return fmt.Errorf("it is closed from %s", p.formatInterval(current.FirstInterval))

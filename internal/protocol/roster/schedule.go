@@ -64,6 +64,14 @@ func (s Schedule) FindNextChange(interval uint32) uint32 {
 	return 0
 }
 
+// FindLastChange returns the last interval in which a meter joins or leaves, or interval if that is later.
+func (s Schedule) FindLastChange(interval uint32) uint32 {
+	for next := s.FindNextChange(interval); next != 0; next = s.FindNextChange(interval) {
+		interval = next
+	}
+	return interval
+}
+
 // Amend returns the unsigned next version of each roster from amendment.Interval on.
 // Every later epoch gets one, so that versions keep ascending. A joining meter spends
 // its epoch key on the first epoch, and has a slot without a key in the others. Only

@@ -55,7 +55,7 @@ fogsum-trial stop
 	for _, encoded := range signed.Rosters {
 		r := schemetest.Must(roster.Parse(encoded))
 		schemes = append(schemes, r.Scheme)
-		if r.Certificate.Serial != 2 || r.Center.Signing == before.Signing || r.Center.Agreement == before.Agreement ||
+		if r.Certificate.Serial != 3 || r.Center.Signing == before.Signing || r.Center.Agreement == before.Agreement ||
 			r.Center.Paillier == before.Paillier {
 			t.Errorf("%s has certificate %d and the center keys %x, expected new ones",
 				r.NeighborhoodID, r.Certificate.Serial, r.Center)

@@ -36,7 +36,7 @@ func TestManual(test *testing.T) {
 		`neighborhood "oak": version 2 starts epoch 2 `,
 		`Version: +3\nEpoch: +3\nScheme: +paillier`,
 		`Wrote renewal.proposal`,
-		`Needs a decision: peers 1, size 2`,
+		`Needs a decision: move 1, size 2`,
 		`Missing: .*elm-9`,
 		`Outcomes imported: [1-9]`,
 		`Rosters applied: 0, already present: 2`,

@@ -79,6 +79,7 @@ var attacks = []struct {
 	{"skipped_epoch", skipEpoch, []string{"earlier-epoch"}},
 	{"epoch_key_prolonged", prolongEpochKeys, []string{"key-lifetime"}},
 	{"hidden_wrong_root_after_upgrade", hideWrongRootOfUpgradedMeter, []string{"root-in-epoch-key"}},
+	{"committee_of_newcomers", doubleWithSpareMeters, []string{"newcomer-seats"}},
 	{"forged_late_keys", forgeLateKeys, []string{"late-key-signature"}},
 	{"seized_state", seizeAllState, []string{"erasure"}},
 	{"seized_long_term_keys", seizeAllState, []string{"fresh-epoch-key"}},

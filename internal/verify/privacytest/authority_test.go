@@ -103,7 +103,7 @@ func (p *proposer) submitProposal(from uint32, rosters ...*enrollmentpb.Proposed
 	path, decisions := filepath.Join(p.t.TempDir(), "proposal"), authority.Decisions{Reason: "test"}
 	schemetest.Must(enrollmentpb.WriteFile(path, &enrollmentpb.RosterProposal{
 		Deployment: yamlfile.Encode(p.deployment), EffectiveInterval: from, ExpiryInterval: p.expiryInterval,
-		Rosters: rosters,
+		Rosters: rosters, PlannedInterval: signingInterval,
 	}))
 	for _, proposed := range rosters {
 		for _, rule := range p.exceptedRules {

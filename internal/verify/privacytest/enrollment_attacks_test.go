@@ -21,16 +21,20 @@ var enrollmentAttacks = []struct {
 }{
 	{
 		"invented_keys", surroundWithInventedKeys,
-		[]authority.Rule{authority.RuleRegistry, authority.RuleSize, authority.RulePeers},
+		[]authority.Rule{authority.RuleRegistry, authority.RuleSize, authority.RuleMove},
 	},
-	{"idle_meters", surroundWithIdleMeters, []authority.Rule{authority.RuleSize, authority.RulePeers}},
+	{"idle_meters", surroundWithIdleMeters, []authority.Rule{authority.RuleSize, authority.RuleMove}},
 	{
 		"keys_in_many_live_rosters", reuseKeysInLiveRosters,
-		[]authority.Rule{authority.RuleOverlap, authority.RuleSize, authority.RulePeers},
+		[]authority.Rule{authority.RuleOverlap, authority.RuleSize, authority.RuleMove, authority.RuleClosure},
 	},
 	{"committee_grinding", redrawCommittee, []authority.Rule{authority.RuleDraws}},
-	{"refresh_leaves_old_roster_live", replaceEveryPeer, []authority.Rule{authority.RulePeers, authority.RuleDraws}},
-	{"cancelled_move", cancelMove, []authority.Rule{authority.RulePeers}},
+	{"refresh_leaves_old_roster_live", replaceEveryPeer, []authority.Rule{authority.RulePeers, authority.RuleHolders}},
+	{"cancelled_move", cancelMove, []authority.Rule{authority.RuleMove}},
+	{"closure_leaves_old_roster_live", closeAndEnrollAgain, []authority.Rule{authority.RuleClosure}},
+	{"retired_committee", retireCommittee, []authority.Rule{authority.RuleHolders}},
+	{"idle_meters_beside_a_move", outnumberPeersBesideMove, []authority.Rule{authority.RulePeers}},
+	{"sum_of_four_homes", shrinkPeersBelowFloor, []authority.Rule{authority.RulePeers}},
 	{"outnumbered_peers", outnumberPeers, []authority.Rule{authority.RulePeers, authority.RuleSize}},
 }
 
@@ -120,7 +124,9 @@ func redrawCommittee(p *proposer) *int64 {
 	const honestCount, memberCount = 72, 100
 	proposed := p.makeRoster(homeNeighborhood, p.registerMeters(honestCount, memberCount-honestCount))
 	for drawIndex := range uint32(1000) {
-		e := p.submitProposal(firstInterval-drawIndex, proposed)
+		p.expiryInterval++ // An equal proposal would get the same roster.
+		proposed.Rotate = true
+		e := p.submitProposal(firstInterval, proposed)
 		if e == nil {
 			break
 		}
@@ -138,9 +144,13 @@ func redrawCommittee(p *proposer) *int64 {
 func replaceEveryPeer(p *proposer) *int64 {
 	homes, first := p.enrollHomes()
 	for batch := range slices.Chunk(homes[1:], 10) {
-		copy(batch, p.registerMeters(len(batch), 0))
-		p.appliedVersions[homeNeighborhood] = 1
-		if p.submitProposal(firstInterval, p.makeRoster(homeNeighborhood, homes)) == nil {
+		var swaps []*enrollmentpb.MeterChange
+		for index, member := range p.registerMeters(len(batch), 0) {
+			swaps = append(swaps, &enrollmentpb.MeterChange{JoiningId: member.ID, LeavingId: batch[index].ID})
+			batch[index] = member
+		}
+		proposed := p.makeRoster(homeNeighborhood, homes)
+		if proposed.BaseVersion, proposed.Changes = 1, swaps; p.submitProposal(firstInterval, proposed) == nil {
 			return nil
 		}
 	}
@@ -166,7 +176,10 @@ func outnumberPeers(p *proposer) *int64 {
 // enrolls the victim like a new meter, among idle ones, from the expiry of both neighborhoods' rosters.
 func cancelMove(p *proposer) *int64 {
 	exceptedRules, expiryInterval := p.exceptedRules, p.expiryInterval
-	p.exceptedRules, p.expiryInterval = []authority.Rule{authority.RulePeers, authority.RuleSize}, firstInterval
+	p.exceptedRules = []authority.Rule{
+		authority.RuleMove, authority.RulePeers, authority.RuleSize, authority.RuleHolders,
+	}
+	p.expiryInterval = firstInterval
 	homes, _ := p.enrollHomes()
 	p.submitProposal(firstInterval-5, p.makeRoster(2, homes[:30]), p.makeRoster(homeNeighborhood, homes[30:])).
 		deliverToMembers()
@@ -174,4 +187,79 @@ func cancelMove(p *proposer) *int64 {
 	p.exceptedRules, p.expiryInterval = exceptedRules, expiryInterval
 	return readSum(p.submitProposal(firstInterval, p.makeRoster(3, homes[:1], p.registerIdleMeters(49))),
 		slotset.NewFull(50))
+}
+
+// closeAndEnrollAgain is replaceEveryPeer with a closure in place of the swaps. The new
+// neighborhood's meters are at the homes, so a site inspection finds nothing.
+func closeAndEnrollAgain(p *proposer) *int64 {
+	homes, first := p.enrollHomes()
+	replacements := p.registerMeters(60, 0)
+	if p.submitProposal(firstInterval, p.makeRoster(2, replacements), p.makeRoster(homeNeighborhood)) == nil {
+		return nil
+	}
+	for _, d := range p.devices[1:len(homes)] {
+		d.wh = 0
+	}
+	return first.recoverSum(slotset.NewFull(len(homes)), first.collectReports(targetInterval))
+}
+
+// retireCommittee swaps a threshold of holders in two proposals, reads their storage, and withholds the new rosters.
+func retireCommittee(p *proposer) *int64 {
+	homes := p.registerMeters(100, 0)
+	s := &seizure{epoch: p.submitProposal(firstInterval-10, p.makeRoster(homeNeighborhood, homes)).deliverRoster()}
+	holders := slices.DeleteFunc(slices.Clone(s.roster.Committee), func(slot int) bool { return slot == victimSlot })
+	holders = holders[:s.roster.Threshold]
+	for _, batch := range [][]int{holders[:2], holders[2:]} {
+		for index, spare := range p.registerMeters(len(batch), 0) {
+			homes[batch[index]] = spare
+		}
+		if p.submitProposal(firstInterval, p.makeRoster(homeNeighborhood, homes)) == nil {
+			return nil
+		}
+	}
+	states := map[int][]byte{}
+	for _, slot := range holders {
+		holder := slices.Index(s.roster.Committee, slot)
+		secrets := s.listSecrets(slot, listValues(s.getDevice(slot).storage))[0]
+		states[holder] = schemetest.Must(s.scheme.SetUpHolder(secrets, holder, s.roster.ListEpochKeys(), nil))
+	}
+	s.reports = s.collectReports(targetInterval)
+	return s.decryptWithHolderStates(victimSlot, states)
+}
+
+// outnumberPeersBesideMove is outnumberPeers in a proposal that also has a legitimate move, with its exception.
+func outnumberPeersBesideMove(p *proposer) *int64 {
+	p.exceptedRules = append(p.exceptedRules, authority.RuleSize, authority.RuleMove)
+	homes, others := p.registerMeters(10, 0), p.registerMeters(60, 0)
+	p.submitProposal(firstInterval-10, p.makeRoster(homeNeighborhood, homes)).deliverToMembers()
+	p.submitProposal(firstInterval-10, p.makeRoster(2, others)).deliverToMembers()
+	included := schemetest.NewSlotRange(11, 111)
+	included.Add(victimSlot)
+	return readSum(p.submitProposal(firstInterval,
+		p.makeRoster(homeNeighborhood, homes, others[:1], p.registerIdleMeters(100)), p.makeRoster(2, others[1:])),
+		included)
+}
+
+// shrinkPeersBelowFloor swaps one of five homes for an idle meter. It subtracts the other three
+// homes from the sum, to give the test one reading to compare.
+func shrinkPeersBelowFloor(p *proposer) *int64 {
+	p.exceptedRules = append(p.exceptedRules, authority.RuleSize)
+	homes := p.registerMeters(5, 0)
+	first := p.submitProposal(firstInterval-10, p.makeRoster(homeNeighborhood, homes)).deliverRoster()
+	next := p.submitProposal(firstInterval, p.makeRoster(homeNeighborhood, homes[:4], p.registerIdleMeters(1)))
+	return subtractSums(readSum(next, slotset.NewFull(5)), new(first.sumReadings(slotset.New(1, 2, 3))))
+}
+
+// doubleWithSpareMeters adds as many meters as the rule for peers allows, and has their keys.
+func doubleWithSpareMeters(f *fixture) (*int64, int64) {
+	p := newProposer(f.t, nil)
+	homes := p.registerMeters(50, 0)
+	p.submitProposal(firstInterval-10, p.makeRoster(homeNeighborhood, homes)).deliverRoster()
+	e := p.submitProposal(firstInterval, p.makeRoster(homeNeighborhood, homes, p.registerMeters(0, 49)))
+	reports := e.deliverRoster().collectReports(targetInterval)
+	total := e.recoverSum(slotset.NewFull(99), reports)
+	if total == nil {
+		f.t.Fatal("the legitimate total failed")
+	}
+	return subtractSums(total, e.recoverSum(schemetest.NewSlotRange(1, 99), reports)), p.getVictim().wh
 }

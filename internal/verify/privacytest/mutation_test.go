@@ -66,6 +66,7 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"earlier-epoch", "meter", "else if «n.findLaterEpoch(epochNumber) != nil»", "false"},
 	{"key-lifetime", "meter", "«outlastsKey(longest, candidate.sharedKeyOrigin)»", "false"},
 	{"root-in-epoch-key", "internal/protocol/identity", "d.ID, «rootID[:]»", "nil"},
+	{"newcomer-seats", "internal/protocol/roster", "«newcomers.Contains(slot)»", "false"},
 	{"erasure", "meter", "«m.findExpiredEpoch()»", "nil"},
 	{"fresh-epoch-key", "meter", "kindNextKey.makeKey(0), Value: «key»", "m.key.Bytes()"},
 	{"spend-key-once", "meter", "other.sync != nil && «other.sync.candidate != nil»", "false"},

@@ -29,8 +29,9 @@ type AuthorityArchive struct {
 	// The deployment file of the last signed proposal.
 	Deployment []byte `protobuf:"bytes,1,opt,name=deployment,proto3" json:"deployment,omitempty"`
 	// Of each neighborhood, the last signed roster of its current and scheduled epochs.
-	Rosters            [][]byte `protobuf:"bytes,2,rep,name=rosters,proto3" json:"rosters,omitempty"`
-	LastProposalDigest []byte   `protobuf:"bytes,3,opt,name=last_proposal_digest,json=lastProposalDigest,proto3" json:"last_proposal_digest,omitempty"`
+	Rosters [][]byte `protobuf:"bytes,2,rep,name=rosters,proto3" json:"rosters,omitempty"`
+	// Of every signed proposal. Archives before version 3 have only the last.
+	ProposalDigests [][]byte `protobuf:"bytes,3,rep,name=proposal_digests,json=proposalDigests,proto3" json:"proposal_digests,omitempty"`
 	// The registry. An entry is never deleted.
 	Identities []*MeterIdentity `protobuf:"bytes,4,rep,name=identities,proto3" json:"identities,omitempty"`
 	// By neighborhood number.
@@ -84,9 +85,9 @@ func (x *AuthorityArchive) GetRosters() [][]byte {
 	return nil
 }
 
-func (x *AuthorityArchive) GetLastProposalDigest() []byte {
+func (x *AuthorityArchive) GetProposalDigests() [][]byte {
 	if x != nil {
-		return x.LastProposalDigest
+		return x.ProposalDigests
 	}
 	return nil
 }
@@ -271,10 +272,16 @@ type NeighborhoodHistory struct {
 	// The latest expiry of any signed roster.
 	LiveUntilInterval uint32 `protobuf:"varint,3,opt,name=live_until_interval,json=liveUntilInterval,proto3" json:"live_until_interval,omitempty"`
 	// The epoch keys in the rosters up to this version and epoch count as used.
-	UsedVersion   uint32 `protobuf:"varint,4,opt,name=used_version,json=usedVersion,proto3" json:"used_version,omitempty"`
-	UsedEpoch     uint32 `protobuf:"varint,5,opt,name=used_epoch,json=usedEpoch,proto3" json:"used_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsedVersion uint32 `protobuf:"varint,4,opt,name=used_version,json=usedVersion,proto3" json:"used_version,omitempty"`
+	UsedEpoch   uint32 `protobuf:"varint,5,opt,name=used_epoch,json=usedEpoch,proto3" json:"used_epoch,omitempty"`
+	// Of each signed epoch, superseded or not, whose secrets may still be in a meter.
+	Committees []*Committee `protobuf:"bytes,6,rep,name=committees,proto3" json:"committees,omitempty"`
+	// The recent signatures that are not abandoned, oldest first.
+	Steps []*SigningStep `protobuf:"bytes,7,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The first interval of the first epoch that has had the last epoch's keys, or zero for that epoch's own.
+	KeyOriginInterval uint32 `protobuf:"varint,8,opt,name=key_origin_interval,json=keyOriginInterval,proto3" json:"key_origin_interval,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NeighborhoodHistory) Reset() {
@@ -342,6 +349,158 @@ func (x *NeighborhoodHistory) GetUsedEpoch() uint32 {
 	return 0
 }
 
+func (x *NeighborhoodHistory) GetCommittees() []*Committee {
+	if x != nil {
+		return x.Committees
+	}
+	return nil
+}
+
+func (x *NeighborhoodHistory) GetSteps() []*SigningStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *NeighborhoodHistory) GetKeyOriginInterval() uint32 {
+	if x != nil {
+		return x.KeyOriginInterval
+	}
+	return 0
+}
+
+type Committee struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Epoch          uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ExpiryInterval uint32                 `protobuf:"varint,2,opt,name=expiry_interval,json=expiryInterval,proto3" json:"expiry_interval,omitempty"`
+	// keys.Size bytes for each holder's long-term key.
+	HolderKeys    []byte `protobuf:"bytes,3,opt,name=holder_keys,json=holderKeys,proto3" json:"holder_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Committee) Reset() {
+	*x = Committee{}
+	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Committee) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Committee) ProtoMessage() {}
+
+func (x *Committee) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Committee.ProtoReflect.Descriptor instead.
+func (*Committee) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Committee) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Committee) GetExpiryInterval() uint32 {
+	if x != nil {
+		return x.ExpiryInterval
+	}
+	return 0
+}
+
+func (x *Committee) GetHolderKeys() []byte {
+	if x != nil {
+		return x.HolderKeys
+	}
+	return nil
+}
+
+// SigningStep is what one proposal has added to a neighborhood.
+type SigningStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion   uint32                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	FirstInterval uint32                 `protobuf:"varint,3,opt,name=first_interval,json=firstInterval,proto3" json:"first_interval,omitempty"`
+	// The versions between base_version and version are abandoned.
+	IsReplacement bool `protobuf:"varint,4,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningStep) Reset() {
+	*x = SigningStep{}
+	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningStep) ProtoMessage() {}
+
+func (x *SigningStep) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningStep.ProtoReflect.Descriptor instead.
+func (*SigningStep) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SigningStep) GetBaseVersion() uint32 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *SigningStep) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SigningStep) GetFirstInterval() uint32 {
+	if x != nil {
+		return x.FirstInterval
+	}
+	return 0
+}
+
+func (x *SigningStep) GetIsReplacement() bool {
+	if x != nil {
+		return x.IsReplacement
+	}
+	return false
+}
+
 type CommitteeDraw struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	UnixTime      int64                  `protobuf:"varint,1,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
@@ -353,7 +512,7 @@ type CommitteeDraw struct {
 
 func (x *CommitteeDraw) Reset() {
 	*x = CommitteeDraw{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +524,7 @@ func (x *CommitteeDraw) String() string {
 func (*CommitteeDraw) ProtoMessage() {}
 
 func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +537,7 @@ func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeDraw.ProtoReflect.Descriptor instead.
 func (*CommitteeDraw) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{4}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitteeDraw) GetUnixTime() int64 {
@@ -416,7 +575,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +587,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +600,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{5}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Membership) GetVersion() uint32 {
@@ -475,7 +634,7 @@ type AuthorityLogEntry struct {
 
 func (x *AuthorityLogEntry) Reset() {
 	*x = AuthorityLogEntry{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +646,7 @@ func (x *AuthorityLogEntry) String() string {
 func (*AuthorityLogEntry) ProtoMessage() {}
 
 func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +659,7 @@ func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityLogEntry.ProtoReflect.Descriptor instead.
 func (*AuthorityLogEntry) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuthorityLogEntry) GetUnixTime() int64 {
@@ -521,13 +680,13 @@ var File_enrollmentpb_archive_proto protoreflect.FileDescriptor
 
 const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1aenrollmentpb/archive.proto\x12\tfogsum.v1\"\x90\x03\n" +
+	"\x1aenrollmentpb/archive.proto\x12\tfogsum.v1\"\x89\x03\n" +
 	"\x10AuthorityArchive\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\fR\n" +
 	"deployment\x12\x18\n" +
-	"\arosters\x18\x02 \x03(\fR\arosters\x120\n" +
-	"\x14last_proposal_digest\x18\x03 \x01(\fR\x12lastProposalDigest\x128\n" +
+	"\arosters\x18\x02 \x03(\fR\arosters\x12)\n" +
+	"\x10proposal_digests\x18\x03 \x03(\fR\x0fproposalDigests\x128\n" +
 	"\n" +
 	"identities\x18\x04 \x03(\v2\x18.fogsum.v1.MeterIdentityR\n" +
 	"identities\x12H\n" +
@@ -546,14 +705,29 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\fjoin_version\x18\x02 \x01(\rR\vjoinVersion\x12#\n" +
 	"\rfrom_interval\x18\x03 \x01(\rR\ffromInterval\x12%\n" +
 	"\x0euntil_interval\x18\x04 \x01(\rR\runtilInterval\x12.\n" +
-	"\x13live_until_interval\x18\x05 \x01(\rR\x11liveUntilInterval\"\xf0\x01\n" +
+	"\x13live_until_interval\x18\x05 \x01(\rR\x11liveUntilInterval\"\x84\x03\n" +
 	"\x13NeighborhoodHistory\x12.\n" +
 	"\x05draws\x18\x01 \x03(\v2\x18.fogsum.v1.CommitteeDrawR\x05draws\x127\n" +
 	"\vmemberships\x18\x02 \x03(\v2\x15.fogsum.v1.MembershipR\vmemberships\x12.\n" +
 	"\x13live_until_interval\x18\x03 \x01(\rR\x11liveUntilInterval\x12!\n" +
 	"\fused_version\x18\x04 \x01(\rR\vusedVersion\x12\x1d\n" +
 	"\n" +
-	"used_epoch\x18\x05 \x01(\rR\tusedEpoch\"\\\n" +
+	"used_epoch\x18\x05 \x01(\rR\tusedEpoch\x124\n" +
+	"\n" +
+	"committees\x18\x06 \x03(\v2\x14.fogsum.v1.CommitteeR\n" +
+	"committees\x12,\n" +
+	"\x05steps\x18\a \x03(\v2\x16.fogsum.v1.SigningStepR\x05steps\x12.\n" +
+	"\x13key_origin_interval\x18\b \x01(\rR\x11keyOriginInterval\"k\n" +
+	"\tCommittee\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12'\n" +
+	"\x0fexpiry_interval\x18\x02 \x01(\rR\x0eexpiryInterval\x12\x1f\n" +
+	"\vholder_keys\x18\x03 \x01(\fR\n" +
+	"holderKeys\"\x98\x01\n" +
+	"\vSigningStep\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\rR\vbaseVersion\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
+	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\x12%\n" +
+	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\"\\\n" +
 	"\rCommitteeDraw\x12\x1b\n" +
 	"\tunix_time\x18\x01 \x01(\x03R\bunixTime\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
@@ -580,31 +754,35 @@ func file_enrollmentpb_archive_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_archive_proto_rawDescData
 }
 
-var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_enrollmentpb_archive_proto_goTypes = []any{
 	(*AuthorityArchive)(nil),    // 0: fogsum.v1.AuthorityArchive
 	(*MeterIdentity)(nil),       // 1: fogsum.v1.MeterIdentity
 	(*MeterEnrollment)(nil),     // 2: fogsum.v1.MeterEnrollment
 	(*NeighborhoodHistory)(nil), // 3: fogsum.v1.NeighborhoodHistory
-	(*CommitteeDraw)(nil),       // 4: fogsum.v1.CommitteeDraw
-	(*Membership)(nil),          // 5: fogsum.v1.Membership
-	(*AuthorityLogEntry)(nil),   // 6: fogsum.v1.AuthorityLogEntry
-	nil,                         // 7: fogsum.v1.AuthorityArchive.HistoriesEntry
+	(*Committee)(nil),           // 4: fogsum.v1.Committee
+	(*SigningStep)(nil),         // 5: fogsum.v1.SigningStep
+	(*CommitteeDraw)(nil),       // 6: fogsum.v1.CommitteeDraw
+	(*Membership)(nil),          // 7: fogsum.v1.Membership
+	(*AuthorityLogEntry)(nil),   // 8: fogsum.v1.AuthorityLogEntry
+	nil,                         // 9: fogsum.v1.AuthorityArchive.HistoriesEntry
 }
 var file_enrollmentpb_archive_proto_depIdxs = []int32{
-	1, // 0: fogsum.v1.AuthorityArchive.identities:type_name -> fogsum.v1.MeterIdentity
-	7, // 1: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
-	6, // 2: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
-	2, // 3: fogsum.v1.MeterIdentity.current:type_name -> fogsum.v1.MeterEnrollment
-	2, // 4: fogsum.v1.MeterIdentity.former:type_name -> fogsum.v1.MeterEnrollment
-	4, // 5: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
-	5, // 6: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
-	3, // 7: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: fogsum.v1.AuthorityArchive.identities:type_name -> fogsum.v1.MeterIdentity
+	9,  // 1: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
+	8,  // 2: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
+	2,  // 3: fogsum.v1.MeterIdentity.current:type_name -> fogsum.v1.MeterEnrollment
+	2,  // 4: fogsum.v1.MeterIdentity.former:type_name -> fogsum.v1.MeterEnrollment
+	6,  // 5: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
+	7,  // 6: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
+	4,  // 7: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
+	5,  // 8: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
+	3,  // 9: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_archive_proto_init() }
@@ -618,7 +796,7 @@ func file_enrollmentpb_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_archive_proto_rawDesc), len(file_enrollmentpb_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,9 +35,11 @@ type RosterProposal struct {
 	Rosters           []*ProposedRoster `protobuf:"bytes,4,rep,name=rosters,proto3" json:"rosters,omitempty"`
 	// An encoded ApplyRequest with what else the center lacks for these rosters.
 	// The authority passes it on, and neither reads nor signs it.
-	Placement     []byte `protobuf:"bytes,8,opt,name=placement,proto3" json:"placement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Placement []byte `protobuf:"bytes,8,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The open interval when the operator read the center's rosters. Zero before version 3.
+	PlannedInterval uint32 `protobuf:"varint,9,opt,name=planned_interval,json=plannedInterval,proto3" json:"planned_interval,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RosterProposal) Reset() {
@@ -105,6 +107,13 @@ func (x *RosterProposal) GetPlacement() []byte {
 	return nil
 }
 
+func (x *RosterProposal) GetPlannedInterval() uint32 {
+	if x != nil {
+		return x.PlannedInterval
+	}
+	return 0
+}
+
 // ProposedRoster is the whole membership at the effective interval. Without any
 // meter, it closes the neighborhood.
 type ProposedRoster struct {
@@ -113,7 +122,7 @@ type ProposedRoster struct {
 	NeighborhoodId string                 `protobuf:"bytes,2,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
 	// The roster version that the center held, or zero.
 	BaseVersion uint32 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	// Start a new epoch even if an amendment would do, and supersede any later change.
+	// Start a new epoch even if an amendment would do.
 	Rotate             bool     `protobuf:"varint,4,opt,name=rotate,proto3" json:"rotate,omitempty"`
 	Scheme             uint32   `protobuf:"varint,5,opt,name=scheme,proto3" json:"scheme,omitempty"`
 	MinIncluded        uint32   `protobuf:"varint,6,opt,name=min_included,json=minIncluded,proto3" json:"min_included,omitempty"`
@@ -125,8 +134,18 @@ type ProposedRoster struct {
 	EpochKeys [][]byte `protobuf:"bytes,10,rep,name=epoch_keys,json=epochKeys,proto3" json:"epoch_keys,omitempty"`
 	// Added to the proposal's effective_interval and expiry_interval.
 	DelayIntervalCount uint32 `protobuf:"varint,11,opt,name=delay_interval_count,json=delayIntervalCount,proto3" json:"delay_interval_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How the meters differ from those of base_version. The authority applies this
+	// instead if it has signed later versions, or has to postpone the roster.
+	Changes []*MeterChange `protobuf:"bytes,12,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Supersede the joins, removals and closures from the effective interval on.
+	CancelsScheduled bool `protobuf:"varint,13,opt,name=cancels_scheduled,json=cancelsScheduled,proto3" json:"cancels_scheduled,omitempty"`
+	// The rotation is routine, so the authority skips it if it has just drawn a committee.
+	IsRenewal bool `protobuf:"varint,14,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// The operator did not ask for these values, so those of a later version take precedence.
+	KeepsScheme   bool `protobuf:"varint,15,opt,name=keeps_scheme,json=keepsScheme,proto3" json:"keeps_scheme,omitempty"`
+	KeepsLimits   bool `protobuf:"varint,16,opt,name=keeps_limits,json=keepsLimits,proto3" json:"keeps_limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposedRoster) Reset() {
@@ -236,6 +255,94 @@ func (x *ProposedRoster) GetDelayIntervalCount() uint32 {
 	return 0
 }
 
+func (x *ProposedRoster) GetChanges() []*MeterChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ProposedRoster) GetCancelsScheduled() bool {
+	if x != nil {
+		return x.CancelsScheduled
+	}
+	return false
+}
+
+func (x *ProposedRoster) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
+}
+
+func (x *ProposedRoster) GetKeepsScheme() bool {
+	if x != nil {
+		return x.KeepsScheme
+	}
+	return false
+}
+
+func (x *ProposedRoster) GetKeepsLimits() bool {
+	if x != nil {
+		return x.KeepsLimits
+	}
+	return false
+}
+
+// MeterChange is a join, a removal or, with both IDs, a swap.
+type MeterChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JoiningId     string                 `protobuf:"bytes,1,opt,name=joining_id,json=joiningId,proto3" json:"joining_id,omitempty"`
+	LeavingId     string                 `protobuf:"bytes,2,opt,name=leaving_id,json=leavingId,proto3" json:"leaving_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeterChange) Reset() {
+	*x = MeterChange{}
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeterChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeterChange) ProtoMessage() {}
+
+func (x *MeterChange) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeterChange.ProtoReflect.Descriptor instead.
+func (*MeterChange) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MeterChange) GetJoiningId() string {
+	if x != nil {
+		return x.JoiningId
+	}
+	return ""
+}
+
+func (x *MeterChange) GetLeavingId() string {
+	if x != nil {
+		return x.LeavingId
+	}
+	return ""
+}
+
 // SignedRosters is the authority's answer to a RosterProposal.
 type SignedRosters struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -252,7 +359,7 @@ type SignedRosters struct {
 
 func (x *SignedRosters) Reset() {
 	*x = SignedRosters{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +371,7 @@ func (x *SignedRosters) String() string {
 func (*SignedRosters) ProtoMessage() {}
 
 func (x *SignedRosters) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +384,7 @@ func (x *SignedRosters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRosters.ProtoReflect.Descriptor instead.
 func (*SignedRosters) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SignedRosters) GetRosters() []*SignedRoster {
@@ -318,15 +425,18 @@ func (x *SignedRosters) GetEffectiveInterval() uint32 {
 type SignedRoster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As encoded by package roster.
-	Roster        []byte `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster []byte `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The center must hold base_version, or at least resume_version, unless that is zero.
+	// The versions in between were abandoned.
 	BaseVersion   uint32 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	ResumeVersion uint32 `protobuf:"varint,3,opt,name=resume_version,json=resumeVersion,proto3" json:"resume_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignedRoster) Reset() {
 	*x = SignedRoster{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +448,7 @@ func (x *SignedRoster) String() string {
 func (*SignedRoster) ProtoMessage() {}
 
 func (x *SignedRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +461,7 @@ func (x *SignedRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRoster.ProtoReflect.Descriptor instead.
 func (*SignedRoster) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SignedRoster) GetRoster() []byte {
@@ -368,11 +478,18 @@ func (x *SignedRoster) GetBaseVersion() uint32 {
 	return 0
 }
 
+func (x *SignedRoster) GetResumeVersion() uint32 {
+	if x != nil {
+		return x.ResumeVersion
+	}
+	return 0
+}
+
 var File_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
 
 const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
-	"\x1denrollmentpb/enrollment.proto\x12\tfogsum.v1\"\xed\x01\n" +
+	"\x1denrollmentpb/enrollment.proto\x12\tfogsum.v1\"\x98\x02\n" +
 	"\x0eRosterProposal\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\fR\n" +
@@ -380,7 +497,8 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x12effective_interval\x18\x02 \x01(\rR\x11effectiveInterval\x12'\n" +
 	"\x0fexpiry_interval\x18\x03 \x01(\rR\x0eexpiryInterval\x123\n" +
 	"\arosters\x18\x04 \x03(\v2\x19.fogsum.v1.ProposedRosterR\arosters\x12\x1c\n" +
-	"\tplacement\x18\b \x01(\fR\tplacementJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x92\x03\n" +
+	"\tplacement\x18\b \x01(\fR\tplacement\x12)\n" +
+	"\x10planned_interval\x18\t \x01(\rR\x0fplannedIntervalJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xd6\x04\n" +
 	"\x0eProposedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12!\n" +
@@ -395,16 +513,28 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"epoch_keys\x18\n" +
 	" \x03(\fR\tepochKeys\x120\n" +
-	"\x14delay_interval_count\x18\v \x01(\rR\x12delayIntervalCount\"\xd2\x01\n" +
+	"\x14delay_interval_count\x18\v \x01(\rR\x12delayIntervalCount\x120\n" +
+	"\achanges\x18\f \x03(\v2\x16.fogsum.v1.MeterChangeR\achanges\x12+\n" +
+	"\x11cancels_scheduled\x18\r \x01(\bR\x10cancelsScheduled\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x0e \x01(\bR\tisRenewal\x12!\n" +
+	"\fkeeps_scheme\x18\x0f \x01(\bR\vkeepsScheme\x12!\n" +
+	"\fkeeps_limits\x18\x10 \x01(\bR\vkeepsLimits\"K\n" +
+	"\vMeterChange\x12\x1d\n" +
+	"\n" +
+	"joining_id\x18\x01 \x01(\tR\tjoiningId\x12\x1d\n" +
+	"\n" +
+	"leaving_id\x18\x02 \x01(\tR\tleavingId\"\xd2\x01\n" +
 	"\rSignedRosters\x121\n" +
 	"\arosters\x18\x01 \x03(\v2\x17.fogsum.v1.SignedRosterR\arosters\x12\x1b\n" +
 	"\tfog_nodes\x18\x02 \x03(\fR\bfogNodes\x12$\n" +
 	"\rneighborhoods\x18\x03 \x03(\fR\rneighborhoods\x12\x1c\n" +
 	"\tplacement\x18\x05 \x01(\fR\tplacement\x12-\n" +
-	"\x12effective_interval\x18\x04 \x01(\rR\x11effectiveInterval\"I\n" +
+	"\x12effective_interval\x18\x04 \x01(\rR\x11effectiveInterval\"p\n" +
 	"\fSignedRoster\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\rR\vbaseVersionB:Z8fogsum.example/fogsum/internal/protocol/rpc/enrollmentpbb\x06proto3"
+	"\fbase_version\x18\x02 \x01(\rR\vbaseVersion\x12%\n" +
+	"\x0eresume_version\x18\x03 \x01(\rR\rresumeVersionB:Z8fogsum.example/fogsum/internal/protocol/rpc/enrollmentpbb\x06proto3"
 
 var (
 	file_enrollmentpb_enrollment_proto_rawDescOnce sync.Once
@@ -418,21 +548,23 @@ func file_enrollmentpb_enrollment_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_enrollment_proto_rawDescData
 }
 
-var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_enrollmentpb_enrollment_proto_goTypes = []any{
 	(*RosterProposal)(nil), // 0: fogsum.v1.RosterProposal
 	(*ProposedRoster)(nil), // 1: fogsum.v1.ProposedRoster
-	(*SignedRosters)(nil),  // 2: fogsum.v1.SignedRosters
-	(*SignedRoster)(nil),   // 3: fogsum.v1.SignedRoster
+	(*MeterChange)(nil),    // 2: fogsum.v1.MeterChange
+	(*SignedRosters)(nil),  // 3: fogsum.v1.SignedRosters
+	(*SignedRoster)(nil),   // 4: fogsum.v1.SignedRoster
 }
 var file_enrollmentpb_enrollment_proto_depIdxs = []int32{
 	1, // 0: fogsum.v1.RosterProposal.rosters:type_name -> fogsum.v1.ProposedRoster
-	3, // 1: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: fogsum.v1.ProposedRoster.changes:type_name -> fogsum.v1.MeterChange
+	4, // 2: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_enrollment_proto_init() }
@@ -446,7 +578,7 @@ func file_enrollmentpb_enrollment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_enrollment_proto_rawDesc), len(file_enrollmentpb_enrollment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

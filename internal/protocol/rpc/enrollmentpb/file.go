@@ -18,8 +18,8 @@ import (
 const (
 	// maxFileSize is the limit of a protobuf message: four times the archive of 2.4 million meters.
 	maxFileSize = math.MaxInt32
-	// formatVersion 2 only adds fields to version 1.
-	formatVersion = 2
+	// Each formatVersion only adds fields to the one before.
+	formatVersion = 3
 )
 
 // Digest is the SHA-256 checksum of a file's content. Two people can compare it
@@ -71,8 +71,8 @@ func ReadFile[C Content](path string, content C) (Digest, error) {
 		return Digest{}, err
 	}
 	body, ok := bytes.CutPrefix(data, formatFirstLine(content, formatVersion))
-	if !ok {
-		body, ok = bytes.CutPrefix(data, formatFirstLine(content, 1))
+	for version := 1; !ok && version < formatVersion; version++ {
+		body, ok = bytes.CutPrefix(data, formatFirstLine(content, version))
 	}
 	if !ok {
 		firstLine, _, _ := bytes.Cut(data, []byte("\n"))

@@ -45,3 +45,14 @@ func (proposed *ProposedRoster) FormatSizeWarning() string {
 	}
 	return ""
 }
+
+// ListChanges returns Changes, which a first roster omits because each of its meters joins.
+func (proposed *ProposedRoster) ListChanges() (changes []*MeterChange) {
+	if proposed.BaseVersion > 0 {
+		return proposed.Changes
+	}
+	for _, id := range proposed.MeterIds {
+		changes = append(changes, &MeterChange{JoiningId: id})
+	}
+	return changes
+}

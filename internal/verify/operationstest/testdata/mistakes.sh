@@ -46,7 +46,7 @@ fogsum-trial start center-0
 wait_until_output 'NO QUORUM' status
 fogsum-trial start center-{1,2} fog-{0..2}
 
-echo '# The first rosters are signed too late.'
+echo '# The first rosters are applied too late.'
 sign=(authority sign authority deployment/initial.proposal --output late.signed)
 expect_result 1 'size:../a b (11 meters, expected at least 50)' "${sign[@]}" --yes
 expect_result 1 'needs a reason' "${sign[@]}" --yes --except 'size:../a b'
@@ -105,10 +105,10 @@ fogsum backup create center.backup
 printf '%s\n' action,meter retire,m-11 >retire.csv
 fogsum roster change retire.csv --from 1h --output retire.proposal
 sign_proposal retire.proposal unapplied.signed
-fogsum roster change retire.csv --from 30m --output retire.proposal
-sign_proposal retire.proposal retire.signed --except 'draws:../a b'
+fogsum roster change retire.csv --from 30m --cancel-scheduled --output retire.proposal
+sign_proposal retire.proposal retire.signed
 fogsum roster apply retire.signed
-expect_result 1 'was planned against version 2' roster apply unapplied.signed
+expect_result 0 'applied: 0, already present: 1' roster apply unapplied.signed
 fogsum-trial stop center-{0..2}
 rm -r deployment/center-*/data
 expect_result 1 'stopped-at' center restore center.backup --config deployment/center-1/config.yaml

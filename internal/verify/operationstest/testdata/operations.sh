@@ -44,7 +44,7 @@ wait_until_output 'Status: *published' explain elm latest
 register_meters elm-41 oak-13 ash-{1..9}
 printf '%s\n' action,meter,replaces,neighborhood,feeder,substation swap,elm-41,elm-7 add,oak-13,,oak retire,oak-2 \
   add,ash-{1..9},,ash,feeder-2,east move,oak-3,,ash >changes.csv
-exceptions=(--except size:oak --except size:ash --except peers:ash --reason trial)
+exceptions=(--except size:oak --except size:ash --except move:ash --reason trial)
 # manual: fogsum roster change
 fogsum neighborhood routes routes
 fogsum-trial meters routes/elm.route elm-41

@@ -4,7 +4,7 @@
 until fogsum roster rotate elm --from 66s --output rotation.proposal; do sleep 1; done
 sign_and_apply rotation.proposal
 fogsum neighborhood merge ash --into oak --from 90s --output merge.proposal
-sign_and_apply merge.proposal --except peers:oak
+sign_and_apply merge.proposal --except={move,peers}:oak --except closure:ash
 
 fogsum-trial keygen elm-41 >keys.csv
 fogsum authority register authority keys.csv --manufacturer trial
@@ -16,5 +16,5 @@ fogsum-trial meters routes/elm.route elm-41
 
 until [[ $(cat run/{oak,ash}-*.log | grep -c set_up) -ge 40 ]] &&
   fogsum roster cancel oak --from 24s --output cancel.proposal; do sleep 1; done
-sign_and_apply cancel.proposal --except={peers,size}:{oak,ash}
+sign_and_apply cancel.proposal --except={move,peers,size,holders}:{oak,ash}
 sleep 60

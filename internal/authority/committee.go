@@ -1,0 +1,102 @@
+package authority
+
+// The operator collects retired meters, and supplies the new ones. It may have the
+// keys of both, so neither kind may hold many seats of a committee that is in use.
+
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// erasureDelay is how long after a roster's expiry a meter keeps its secrets.
+const erasureDelay = 7 * day
+
+// recordCommittees adds the committee of each of rosters to history, or extends its expiry.
+func recordCommittees(history *enrollmentpb.NeighborhoodHistory, rosters roster.Schedule) {
+	for _, r := range rosters {
+		index := slices.IndexFunc(history.Committees, func(committee *enrollmentpb.Committee) bool {
+			return committee.Epoch == uint32(r.Epoch)
+		})
+		if index >= 0 {
+			history.Committees[index].ExpiryInterval = r.ExpiryInterval
+		} else if !r.IsClosing() {
+			committee := &enrollmentpb.Committee{Epoch: uint32(r.Epoch), ExpiryInterval: r.ExpiryInterval}
+			for _, slot := range r.Committee {
+				committee.HolderKeys = append(committee.HolderKeys, r.Members[slot].Key[:]...)
+			}
+			history.Committees = append(history.Committees, committee)
+		}
+	}
+}
+
+// findErasureInterval returns the interval from which no meter has the secrets of a roster that expires at expiry.
+func (r *Review) findErasureInterval(expiry uint32) uint32 {
+	return r.addDuration(expiry, erasureDelay)
+}
+
+// checkHolders counts the holders that a committee has lost over all proposals. A new epoch
+// is no remedy: the operator can withhold it, and has recorded the traffic of the old one.
+func (c *change) checkHolders() {
+	if len(c.isLeaving) == 0 {
+		return
+	}
+	isStaying := map[keys.Public]bool{}
+	for _, member := range c.finalMembers {
+		isStaying[member.Key] = true
+	}
+	for _, committee := range c.history.Committees {
+		holders := roster.ParseKeys(committee.HolderKeys)
+		size, erasure := len(holders), c.review.findErasureInterval(committee.ExpiryInterval)
+		removed := slices.DeleteFunc(holders, func(key keys.Public) bool { return isStaying[key] })
+		if limit := roster.ComputeExposureLimit(size); len(removed) >= limit && c.firstInterval < erasure &&
+			slices.ContainsFunc(removed, func(key keys.Public) bool { return c.isLeaving[key] }) {
+			c.report(RuleHolders, "%d of the %d share holders of epoch %d would have left, expected under %d until %s",
+				len(removed), size, committee.Epoch, limit, c.review.formatInterval(erasure))
+			return
+		}
+	}
+}
+
+// checkClosure stands in for the rules for peers and holders, which a closure breaks for every
+// home: a meter that never gets it keeps reporting, among meters that the operator has collected.
+func (c *change) checkClosure() {
+	if erasure := c.review.findErasureInterval(c.history.LiveUntilInterval); c.firstInterval < erasure {
+		c.report(RuleClosure, "meters that leave: %d, whose rosters and secrets can be used until %s",
+			len(c.removed), c.review.formatInterval(erasure))
+	}
+}
+
+// findNewcomers returns the slots of spec.Members that have joined within peerWindow.
+func (c *change) findNewcomers() (newcomers slotset.Set) {
+	if len(c.history.Memberships) == 0 {
+		return nil
+	}
+	for slot, member := range c.spec.Members {
+		meter := c.getIdentity(member)
+		if !c.isContinuing(meter) || meter.Current.JoinVersion > c.history.Memberships[0].Version {
+			newcomers.Add(slot)
+		}
+	}
+	return newcomers
+}
+
+// hasTooManyDraws reports whether another draw would exceed the limit. Drawing
+// again gains nothing while every established meter has a seat.
+func (c *change) hasTooManyDraws() bool {
+	return len(c.history.Draws) >= maxDrawCount && len(c.spec.Members) > roster.MaxCommitteeSize
+}
+
+// wouldThinCommittee reports whether an amendment would leave r with too few holders.
+func (c *change) wouldThinCommittee(r *roster.Roster) bool {
+	holderCount, removed := 0, indexByID(c.removed)
+	for _, slot := range r.Committee {
+		if _, isRemoved := removed[r.Members[slot].ID]; !isRemoved && r.Members[slot].Until == 0 {
+			holderCount++
+		}
+	}
+	return r.IsCommitteeThin(holderCount)
+}

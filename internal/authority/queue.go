@@ -1,0 +1,245 @@
+package authority
+
+// The operator plans against the rosters that the center holds, and the archive may be ahead of
+// those. Each proposal is therefore merged into the archive's schedule, and its signed file has
+// every roster that the center lacked. Files can then be signed and applied in any order.
+//
+// If one of those rosters was already too late for the center when the operator planned, they
+// are all abandoned, and one new epoch carries their changes.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+)
+
+// maxPostponedNotice bounds the notice of a change that is signed after its own time.
+const maxPostponedNotice = 2 * day
+
+// assignNumbers gives each new neighborhood a number of its own. Proposals that
+// are planned before either is applied choose the same one.
+func (r *Review) assignNumbers() {
+	numberByID, nextNumber := map[string]uint32{}, uint32(0)
+	for number, schedule := range r.authority.signed {
+		numberByID[schedule.GetLatest().NeighborhoodID], nextNumber = number, max(nextNumber, number+1)
+	}
+	for _, proposed := range r.proposal.Rosters {
+		nextNumber = max(nextNumber, proposed.Neighborhood+1)
+	}
+	for _, proposed := range r.proposal.Rosters {
+		switch number, isSigned := numberByID[proposed.NeighborhoodId]; {
+		case proposed.BaseVersion > 0:
+		case isSigned:
+			proposed.Neighborhood = number
+		case len(r.authority.signed[proposed.Neighborhood]) > 0:
+			proposed.Neighborhood, nextNumber = nextNumber, nextNumber+1
+		}
+	}
+}
+
+// isBehind reports whether the operator planned without the last signed roster.
+func (c *change) isBehind() bool {
+	return c.previous != nil && c.proposed.BaseVersion < uint32(c.previous.Version)
+}
+
+// isMerged reports whether the change builds on rosters that the center may or may not hold by now.
+func (c *change) isMerged() bool { return c.isBehind() && !c.isAbandoning }
+
+func (c *change) isPostponed() bool {
+	first, _ := c.review.proposal.GetPeriod(c.proposed)
+	return c.firstInterval > first
+}
+
+// getLead returns the notice, in intervals, that the center requires on top of baseVersion.
+func getLead(baseVersion uint32) uint32 {
+	if baseVersion == 0 {
+		return 0
+	}
+	return roster.MinLead
+}
+
+func listStepsAfter(history *enrollmentpb.NeighborhoodHistory, baseVersion uint32) []*enrollmentpb.SigningStep {
+	return slices.DeleteFunc(slices.Clone(history.GetSteps()), func(step *enrollmentpb.SigningStep) bool {
+		return step.Version <= baseVersion
+	})
+}
+
+// canCenterCatchUp reports whether the center, as the operator saw it, could accept every later roster.
+func (c *change) canCenterCatchUp() bool {
+	base := c.proposed.BaseVersion
+	steps := listStepsAfter(c.history, base)
+	if len(steps) == 0 || steps[0].BaseVersion > base || steps[0].IsReplacement && steps[0].BaseVersion < base {
+		return false
+	}
+	return !slices.ContainsFunc(steps, func(step *enrollmentpb.SigningStep) bool {
+		return step.FirstInterval < c.review.proposal.PlannedInterval+getLead(base)
+	})
+}
+
+// enqueue finds the members, the first interval and the kind of the next roster.
+func (c *change) enqueue() error {
+	r, base := c.review, c.proposed.BaseVersion
+	c.history = r.advanceHistory(c.proposed.Neighborhood, base)
+	c.isAbandoning = c.isBehind() && !c.canCenterCatchUp()
+	if c.firstInterval, _ = r.proposal.GetPeriod(c.proposed); c.isAbandoning && c.proposed.IsRenewal {
+		c.firstInterval = r.proposal.EffectiveInterval
+	}
+	if c.firstInterval < r.currentInterval+getLead(base) {
+		notice := r.proposal.EffectiveInterval - min(r.proposal.PlannedInterval, r.proposal.EffectiveInterval)
+		c.firstInterval = max(r.currentInterval+getLead(base)+1,
+			min(r.currentInterval+notice, r.addDuration(r.currentInterval, maxPostponedNotice)))
+	}
+	return c.resolveAt(c.firstInterval)
+}
+
+// resolveAt compares the members at firstInterval. A new epoch would drop the scheduled
+// changes, so it follows them if the operator could not know of the conflict.
+func (c *change) resolveAt(firstInterval uint32) error {
+	c.firstInterval = firstInterval
+	if err := c.compareMembers(); err != nil {
+		return err
+	}
+	switch c.epochReason = c.findEpochReason(); {
+	case !c.isPreceding || c.epochReason == "" || c.isRedundant():
+		return nil
+	case c.isBehind() || c.isPostponed():
+		return c.resolveAt(c.schedule.FindLastChange(firstInterval))
+	}
+	return c.describeConflict()
+}
+
+// mergeChanges replaces spec.Members by the archive's members with the proposal's joins and
+// removals. One that the archive already has is no error, so a change can be proposed again.
+func (c *change) mergeChanges() error {
+	if c.review.proposal.PlannedInterval == 0 {
+		return errors.New("the proposal is outdated, and an earlier release has written it; plan it again")
+	}
+	if c.isClosing() {
+		return nil
+	}
+	interval, proposedByID := c.firstInterval, indexByID(c.spec.Members)
+	if c.proposed.CancelsScheduled {
+		interval--
+	}
+	members := c.schedule.ListMembers(interval)
+	isClosed := len(members) == 0 && c.schedule.FindRoster(interval) != nil &&
+		c.proposed.BaseVersion < uint32(c.schedule.FindRoster(interval).Version)
+	archived := indexByID(members)
+	for _, step := range c.proposed.ListChanges() {
+		joining, hasJoining := proposedByID[step.JoiningId]
+		present, isIDTaken := archived[step.JoiningId]
+		switch _, hasLeaving := archived[step.LeavingId]; {
+		case !hasJoining:
+		case isIDTaken && present.Key == joining.Key:
+			if step.LeavingId == step.JoiningId {
+				continue
+			}
+			hasJoining = false
+		case isClosed:
+			return fmt.Errorf("meter %q cannot join: a signed roster closes the neighborhood", joining.ID)
+		case isIDTaken && step.LeavingId != step.JoiningId:
+			return fmt.Errorf("meter %q is in a signed roster with another key", joining.ID)
+		case step.LeavingId != "" && !hasLeaving:
+			return fmt.Errorf("meter %q cannot replace %q, which a signed roster removes", joining.ID, step.LeavingId)
+		}
+		members = slices.DeleteFunc(members, func(member roster.Member) bool { return member.ID == step.LeavingId })
+		if hasJoining {
+			members = append(members, joining)
+		}
+	}
+	c.spec.Members = members
+	return nil
+}
+
+func indexByID(members []roster.Member) map[string]roster.Member {
+	index := make(map[string]roster.Member, len(members))
+	for _, member := range members {
+		index[member.ID] = member
+	}
+	return index
+}
+
+// alignMoves postpones each side of a move as far as the other.
+func (r *Review) alignMoves() error {
+	for isAligned := false; !isAligned; {
+		isAligned = true
+		for _, c := range r.changes {
+			for _, member := range c.joining {
+				current := c.getIdentity(member).GetCurrent()
+				source := r.changeByNumber[current.GetNeighborhood()]
+				if current == nil || source == nil || source.firstInterval == c.firstInterval {
+					continue
+				}
+				earlier, later := source, c
+				if c.firstInterval < source.firstInterval {
+					earlier, later = c, source
+				}
+				if later.isPostponed() {
+					isAligned = false
+					if err := earlier.resolveAt(later.firstInterval); err != nil {
+						return earlier.wrapError(err)
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// isRedundant reports whether the signed rosters already do what is proposed.
+func (c *change) isRedundant() bool {
+	if c.proposed.IsRenewal && !c.isAbandoning && len(c.added)+len(c.removed) == 0 && c.previous != nil {
+		// The latest roster lasts until a draw is possible again.
+		return c.previous.IsClosing() || c.hasTooManyDraws() ||
+			slices.ContainsFunc(c.history.Draws, func(draw *enrollmentpb.CommitteeDraw) bool {
+				return draw.Version > c.proposed.BaseVersion
+			})
+	}
+	return c.isMerged() && len(c.added)+len(c.removed) == 0 && (c.epochReason == "" || c.isClosing() && !c.isPreceding)
+}
+
+// recordStep adds the signed rosters to the history's steps.
+func (c *change) recordStep() {
+	step := &enrollmentpb.SigningStep{
+		BaseVersion: uint32(c.spec.Version - 1), Version: uint32(c.next.Version), FirstInterval: c.firstInterval,
+		IsReplacement: c.isAbandoning,
+	}
+	if c.isAbandoning {
+		step.BaseVersion = c.proposed.BaseVersion
+	}
+	c.history.Steps = append(slices.DeleteFunc(c.history.Steps, func(earlier *enrollmentpb.SigningStep) bool {
+		return earlier.Version > step.BaseVersion ||
+			c.review.addDuration(earlier.FirstInterval, enrollmentpb.MaxLead) < c.review.currentInterval
+	}), step)
+}
+
+// appendMissingRosters adds to result the signed rosters that the center lacked when proposed was planned.
+func (a *Authority) appendMissingRosters(
+	result *enrollmentpb.SignedRosters, proposed *enrollmentpb.ProposedRoster,
+) error {
+	baseVersion, resumeVersion := proposed.BaseVersion, proposed.BaseVersion+1
+	for _, step := range listStepsAfter(a.Histories[proposed.Neighborhood], proposed.BaseVersion) {
+		if result.EffectiveInterval == 0 || step.FirstInterval < result.EffectiveInterval {
+			result.EffectiveInterval = step.FirstInterval
+		}
+		if step.IsReplacement {
+			baseVersion, resumeVersion = step.BaseVersion, step.Version
+		}
+	}
+	for _, signed := range a.signed[proposed.Neighborhood] {
+		if uint32(signed.Version) <= proposed.BaseVersion {
+			continue
+		}
+		encoded, err := signed.MarshalBinary()
+		if err != nil {
+			return err
+		}
+		result.Rosters = append(result.Rosters, &enrollmentpb.SignedRoster{
+			Roster: encoded, BaseVersion: baseVersion, ResumeVersion: resumeVersion,
+		})
+	}
+	return nil
+}
