@@ -34,13 +34,20 @@ type medium struct {
 	channelCount  uint64
 	// broadcastPhase shifts the broadcast schedule against the clock.
 	broadcastPhase time.Duration
-	transmissions  []*transmission
+	signals        []signal
 }
 
-type transmission struct {
+// signal is a transmission as carrier sense sees it, until senseTail after its end.
+type signal struct {
 	sender     *node
 	channel    int
 	start, end time.Duration
+	// transmission is reused after end.
+	transmission *transmission
+}
+
+type transmission struct {
+	signal
 	// interferers have sent on the same channel at the same time.
 	interferers []*node
 }
@@ -90,23 +97,24 @@ func (m *Mesh) findChannel(receiver *node) int {
 
 func (m *Mesh) isChannelClear(n *node, channel int) bool {
 	now := m.clock.Now()
-	return n.busyUntil <= now && !slices.ContainsFunc(m.transmissions, func(t *transmission) bool {
-		return t.channel == channel && t.start+senseDelay <= now && now < t.end+senseTail &&
-			computeDistance(n, t.sender) <= senseRange
+	return n.busyUntil <= now && !slices.ContainsFunc(m.signals, func(s signal) bool {
+		return s.channel == channel && s.start+senseDelay <= now && now < s.end+senseTail &&
+			computeDistance(n, s.sender) <= senseRange
 	})
 }
 
-func (m *Mesh) startTransmission(sender *node, channel, frameSize int) *transmission {
+// startTransmission overwrites t.
+func (m *Mesh) startTransmission(t *transmission, sender *node, channel, frameSize int) {
 	now := m.clock.Now()
-	started := &transmission{sender: sender, channel: channel, start: now, end: now + m.computeAirtime(frameSize)}
-	m.transmissions = slices.DeleteFunc(m.transmissions, func(t *transmission) bool { return t.end+senseTail <= now })
-	for _, t := range m.transmissions {
-		if t.channel == channel && t.end > now {
-			t.interferers, started.interferers = append(t.interferers, sender), append(started.interferers, t.sender)
+	*t = transmission{signal{sender, channel, now, now + m.computeAirtime(frameSize), t}, t.interferers[:0]}
+	m.signals = slices.DeleteFunc(m.signals, func(s signal) bool { return s.end+senseTail <= now })
+	for _, s := range m.signals {
+		if s.channel == channel && s.end > now {
+			s.transmission.interferers = append(s.transmission.interferers, sender)
+			t.interferers = append(t.interferers, s.sender)
 		}
 	}
-	m.transmissions, sender.busyUntil = append(m.transmissions, started), max(sender.busyUntil, started.end)
-	return started
+	m.signals, sender.busyUntil = append(m.signals, t.signal), max(sender.busyUntil, t.end)
 }
 
 // startReception reports whether n is free to receive t, and then keeps it busy.

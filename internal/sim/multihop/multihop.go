@@ -104,41 +104,49 @@ func (m *Mesh) scheduleAfter(delay time.Duration, run func()) {
 // GetParent returns the next hop of a meter toward the root.
 func (m *Mesh) GetParent(meter int) int { return int(m.nodes[meter].parent.number) }
 
+// packet is a datagram on its way.
+type packet struct {
+	// size includes the headers of routing.
+	size int
+	// holder is the last node that has received the packet, and forward handles it there.
+	holder  *node
+	forward func()
+}
+
 // SendUp routes size bytes of UDP payload from a meter to a host behind the root.
 func (m *Mesh) SendUp(meter, size int, deliver func()) {
-	var forward func(*node)
-	forward = func(n *node) {
-		if n.number == Root {
+	p := &packet{size: size + routedOverhead, holder: m.nodes[meter]}
+	p.forward = func() {
+		if p.holder.number == Root {
 			deliver()
 		} else {
-			m.enqueueFrame(n, nil, size+routedOverhead, forward)
+			m.enqueueFrame(p, p.holder, nil)
 		}
 	}
-	forward(m.nodes[meter])
+	p.forward()
 }
 
 // SendDown routes size bytes of UDP payload from a host behind the root to a meter.
 func (m *Mesh) SendDown(meter, size int, deliver func()) {
-	route := m.findSourceRoute(m.nodes[meter])
-	if size += routedOverhead; len(route) > 1 {
-		size += sourceRouteHopSize * len(route)
+	route, p := m.findSourceRoute(m.nodes[meter]), &packet{size: size + routedOverhead, holder: m.nodes[Root]}
+	if len(route) > 1 {
+		p.size += sourceRouteHopSize * len(route)
 	}
-	var forward func(*node)
-	forward = func(n *node) {
+	p.forward = func() {
 		if len(route) == 0 {
 			deliver()
 			return
 		}
 		next := route[0]
 		route = route[1:]
-		m.enqueueFrame(n, next, size, forward)
+		m.enqueueFrame(p, p.holder, next)
 	}
-	forward(m.nodes[Root])
+	p.forward()
 }
 
 // SendToNeighbor sends a link-local datagram, which is not routed.
 func (m *Mesh) SendToNeighbor(meter, neighbor, size int, deliver func()) {
-	m.enqueueFrame(m.nodes[meter], m.nodes[neighbor], size, func(*node) { deliver() })
+	m.enqueueFrame(&packet{size: size, forward: deliver}, m.nodes[meter], m.nodes[neighbor])
 }
 
 // findSourceRoute returns the hops from the root, which it omits, to destination.
