@@ -22,8 +22,32 @@ func (m Model) commitProposal(s *state, index int) {
 		s.decision != undecided && (m.Weakening != AcceptSecondFreeze || s.decision == held) {
 		return
 	}
-	s.decision, s.hasOmittedReceipt = t.proposal, t.omitsReceipt
-	s.committed |= 1 << t.proposal
+	s.hasOmittedReceipt = t.omitsReceipt
+	s.commitDecision(t.proposal)
+}
+
+func (s *state) commitDecision(d decision) {
+	s.decision, s.isProvisional = d, false
+	s.committed |= 1 << d
+}
+
+// storeCount withholds the total provisionally. It accepts the count of any term at any time,
+// whichever reports its leader has, so the properties hold for every wrong or delayed count.
+func (m Model) storeCount(s *state, index int) {
+	if index >= int(s.termCount) || !s.isClosed || s.decision != undecided {
+		return
+	}
+	if s.isProvisional = true; m.Weakening == FinalizeCount {
+		s.commitDecision(withheld)
+	}
+}
+
+// expireInterval follows the meter's eviction of its report, of which later reports are the evidence.
+func (m Model) expireInterval(s *state) {
+	if s.isClosed && s.decision == undecided {
+		s.isEvicted = m.Weakening != ExpireByServerClock
+		s.commitDecision(withheld)
+	}
 }
 
 // restoreCenter restores a backup from before the first term. The replicas need not
@@ -32,7 +56,7 @@ func (m Model) restoreCenter(s *state) {
 	if !m.AllowsRestore || s.isRestored {
 		return
 	}
-	s.isRestored, s.firstValidTerm, s.decision = true, s.termCount, undecided
+	s.isRestored, s.firstValidTerm, s.decision, s.isProvisional = true, s.termCount, undecided, false
 	if s.fence++; m.Weakening == KeepFenceInRestore {
 		s.fence = 0
 	}
@@ -44,7 +68,7 @@ func (m Model) restoreCenter(s *state) {
 // sendAck may be done by any node, at any time after its read of the center.
 func (m Model) sendAck(s *state) {
 	switch {
-	case s.decision == held && m.Weakening == AckHeldAsWithheld:
+	case s.decision == held && m.Weakening == AckHeldAsWithheld, s.isProvisional && m.Weakening == AckProvisional:
 		s.acked |= 1 << withheld
 	case s.decision != held && s.decision != undecided:
 		s.acked |= 1 << s.decision

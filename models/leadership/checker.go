@@ -24,6 +24,7 @@ func (m Model) listActions() []action {
 	actions := []action{
 		{"the interval closes", func(s *state) { s.isClosed = true }},
 		{"the center is restored", m.restoreCenter},
+		{"the center expires the interval", m.expireInterval},
 	}
 	addEach := func(count int, format string, apply func(*state, int)) {
 		for index := range count {
@@ -41,7 +42,7 @@ func (m Model) listActions() []action {
 	addEach(m.ReplicaCount, "replica %d fsyncs", m.syncDisk)
 	addEach(m.TermCount, "term %d receives the report", m.receiveReport)
 	addEach(m.TermCount, "term %d proposes a freeze", m.proposeFreeze)
-	addEach(m.TermCount, "term %d proposes to withhold", m.proposeWithholding)
+	addEach(m.TermCount, "the center stores a count of term %d", m.storeCount)
 	addEach(m.TermCount, "the center commits the proposal of term %d", m.commitProposal)
 	for node := range m.ReplicaCount {
 		addMessage := func(text string, apply func(s *state, index, node int)) {

@@ -1,5 +1,5 @@
 // Package leadership is an explicit-state model of one interval of one mesh: fenced
-// leadership, receipts, the freeze and acks. README.md states what it covers.
+// leadership, receipts, counts, the freeze and acks. README.md states what it covers.
 package leadership
 
 import "math/bits"
@@ -25,24 +25,26 @@ type Weakening string
 
 // The weakenings.
 const (
-	KeepFenceForNewLeader   Weakening = "keep_fence_for_new_leader"
-	FreezeUnderOldFence     Weakening = "freeze_under_old_fence"
-	SyncUnderOldFence       Weakening = "sync_under_old_fence"
-	AppendFromOldLeader     Weakening = "append_from_old_leader"
-	KeepLeadingAfterSync    Weakening = "keep_leading_after_sync"
-	ForgetFenceInRestart    Weakening = "forget_fence_in_restart"
-	KeepFenceInRestore      Weakening = "keep_fence_in_restore"
-	SealBeforeMerge         Weakening = "seal_before_merge"
-	MergeOnlyMajority       Weakening = "merge_only_majority"
-	WithholdWithoutMajority Weakening = "withhold_without_majority"
-	ReceiptBeforeFsync      Weakening = "receipt_before_fsync"
-	ReceiptFromMinority     Weakening = "receipt_from_minority"
-	AckWithReceipt          Weakening = "ack_with_receipt"
-	AckOwnProposal          Weakening = "ack_own_proposal"
-	AckHeldAsWithheld       Weakening = "ack_held_as_withheld"
-	AcceptSecondFreeze      Weakening = "accept_second_freeze"
-	RestoreWithoutHold      Weakening = "restore_without_hold"
-	FreezeOnlyWithMajority  Weakening = "freeze_only_with_majority"
+	KeepFenceForNewLeader  Weakening = "keep_fence_for_new_leader"
+	FreezeUnderOldFence    Weakening = "freeze_under_old_fence"
+	SyncUnderOldFence      Weakening = "sync_under_old_fence"
+	AppendFromOldLeader    Weakening = "append_from_old_leader"
+	KeepLeadingAfterSync   Weakening = "keep_leading_after_sync"
+	ForgetFenceInRestart   Weakening = "forget_fence_in_restart"
+	KeepFenceInRestore     Weakening = "keep_fence_in_restore"
+	SealBeforeMerge        Weakening = "seal_before_merge"
+	MergeOnlyMajority      Weakening = "merge_only_majority"
+	FinalizeCount          Weakening = "finalize_count"
+	ExpireByServerClock    Weakening = "expire_by_server_clock"
+	AckProvisional         Weakening = "ack_provisional"
+	ReceiptBeforeFsync     Weakening = "receipt_before_fsync"
+	ReceiptFromMinority    Weakening = "receipt_from_minority"
+	AckWithReceipt         Weakening = "ack_with_receipt"
+	AckOwnProposal         Weakening = "ack_own_proposal"
+	AckHeldAsWithheld      Weakening = "ack_held_as_withheld"
+	AcceptSecondFreeze     Weakening = "accept_second_freeze"
+	RestoreWithoutHold     Weakening = "restore_without_hold"
+	FreezeOnlyWithMajority Weakening = "freeze_only_with_majority"
 )
 
 // Property is a statement of README.md.
@@ -50,12 +52,12 @@ type Property string
 
 // The properties.
 const (
-	Finality             Property = "finality"
-	TrueAcks             Property = "true_acks"
-	DurableReceipts      Property = "durable_receipts"
-	IncludedReceipts     Property = "included_receipts"
-	JustifiedWithholding Property = "justified_withholding"
-	Progress             Property = "progress"
+	Finality         Property = "finality"
+	TrueAcks         Property = "true_acks"
+	DurableReceipts  Property = "durable_receipts"
+	IncludedReceipts Property = "included_receipts"
+	NoLostTotal      Property = "no_lost_total"
+	Progress         Property = "progress"
 )
 
 // decision is what a proposal, the center or an ack says of the modelled report.
@@ -65,6 +67,7 @@ const (
 	undecided decision = iota
 	included
 	excluded
+	// withheld is an expired interval.
 	withheld
 	// held is an interval under restore_hold.
 	held
@@ -111,6 +114,10 @@ type state struct {
 	// The center. The leaders of terms below firstValidTerm have stale incarnations.
 	fence, firstValidTerm uint8
 	decision              decision
+	isProvisional         bool
+
+	// isEvicted is true once the meter no longer keeps its report.
+	isEvicted bool
 
 	// History, which only the properties and the bounds read.
 	isClosed, isReceipted, isRestored      bool

@@ -11,8 +11,8 @@ func (m Model) findViolation(s *state) Property {
 	case s.isReceipted && m.isMajority(m.listAllReplicas()&^s.damaged) &&
 		!slices.ContainsFunc(s.replicas[:], func(r replica) bool { return r.isOnDisk }):
 		return DurableReceipts
-	case s.hasOmittedReceipt && s.committed.contains(int(withheld)):
-		return JustifiedWithholding
+	case s.committed.contains(int(withheld)) && !s.isEvicted:
+		return NoLostTotal
 	case s.hasOmittedReceipt:
 		return IncludedReceipts
 	}
@@ -24,10 +24,10 @@ func (m Model) findViolation(s *state) Property {
 	return ""
 }
 
-// canDecideAlone reports whether the interval is decided, or else whether node can have
+// canDecideAlone reports whether the interval is decided or evicted, or else whether node can have
 // the report of a live meter included without a step of another replica.
 func (m Model) canDecideAlone(s state, node int) bool {
-	if s.decision != undecided {
+	if s.decision != undecided || s.isEvicted {
 		return true
 	}
 	// The new term takes the index of an old one, so that the bound does not apply.

@@ -38,7 +38,7 @@ func (m Model) loseDisk(s *state, node int) {
 func (m Model) syncDisk(s *state, node int) { s.replicas[node].isOnDisk = s.replicas[node].isInMemory }
 
 func (m Model) receiveReport(s *state, index int) {
-	if t := &s.terms[index]; t.isActive && s.isClosed {
+	if t := &s.terms[index]; t.isActive && s.isClosed && !s.isEvicted {
 		s.replicas[t.leader].isInMemory = true
 	}
 }
@@ -114,16 +114,6 @@ func (m Model) proposeFreeze(s *state, index int) {
 	}
 	if m.Weakening == AckOwnProposal {
 		s.acked |= 1 << t.proposal
-	}
-}
-
-// proposeWithholding is for an interval that needs the modelled report to meet the floor.
-func (m Model) proposeWithholding(s *state, index int) {
-	t := &s.terms[index]
-	if s.canPropose(t) && !s.replicas[t.leader].isInMemory &&
-		(m.isMajority(t.merged) || m.Weakening == WithholdWithoutMajority) {
-		t.proposal = withheld
-		t.omitsReceipt = s.isReceipted && (s.damaged == 0 || m.isMajority(t.merged&^s.damaged))
 	}
 }
 
