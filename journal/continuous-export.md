@@ -25,3 +25,17 @@ on a busy machine. One run each. The file has 43 MB per interval.
 
 I built the first row first. By extrapolation it would have taken 27 hours to pass a year of history after a restore, with
 new outcomes waiting behind it. The second takes about 2 hours, which remains the weak point.
+
+## A failed fsync
+
+The export reread its day file at a start, called fsync, and skipped the rows that it found. On ext4 a failed fsync marks its pages clean, so those
+rows were readable, the second fsync wrote nothing, and the cursor passed rows that became NUL bytes at the next mount.
+
+| Option | Why not |
+| --- | --- |
+| Truncate to the last synced size, and fetch the rest again | After a restore of the center, those rows may be the only copy. |
+| Copy the file and rename it, as the fog's log does | A day of the fleet is gigabytes, and the usual cause of the failure is a full disk. |
+| **Record each file's synced size in the cursor file, and write the rest again in place** | |
+
+A line with NUL bytes is removed, and the feed is read again from its start. Pebble needed no change: it flushes the log that it replays, and
+writes a new manifest, which a test now checks for a failed fsync of each kind of file.

@@ -42,3 +42,30 @@ a neighborhood that would keep neither one of its oldest replicas nor one that i
 A doubt is dropped, and its intervals are collected again from the meters. A reading that format 1 acked, that survives on
 no reachable replica, and whose meter is dark, is then missing from a published total. Holding those intervals for good would
 keep the old promise and lose the totals, so the upgrade step asks for a `status` without `in_doubt` instead.
+
+# Format 3: converting once
+
+## Problem
+
+The replay of format 1 was 330 lines, and had conditions in six other files. Format 3 changes expiry, routes and registration, so an
+exact replay of format 2 would have kept the old expiry rule, the contention window and the multicast keys alive as well.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Replay format 2 as format 1 was | Every rule change keeps its predecessor, and a missed one makes nodes diverge silently. |
+| Refuse every unapplied entry | Applying is not synced, so a killed node lacks its last entry. A node of format 1 logs its clock every 2 s, so stopping the nodes one by one leaves such an entry too. |
+| Apply old entries by the new rules, and then copy one node's state to all | It needs a snapshot that Raft did not ask for, and thus new cases in the restart gate's proof. |
+| **Drop the applied log, apply only entries whose effect is unchanged, and refuse the rest** | A crash right after an operator's change or a registration needs one more start of the old release. |
+
+The earlier table rejected a snapshot because the new leader may be the one that lags. That confused two kinds of lag. A node that lacks *entries* cannot
+be elected, and gets a snapshot once its peers have dropped theirs. A node that has the entries but has not *applied* them lacks only its last few,
+because each log write also syncs the earlier applies. Those are nearly always a clock report of format 1, or a fog node's write of format 2.
+
+## Evidence
+
+The source of each release generated random logs, and its records at several points. Each stretch between two points is either refused, or gives
+byte for byte the records that the release's own result converts to. A refusal changes nothing on the disk.
+
+UPGRADE

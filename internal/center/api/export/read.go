@@ -109,10 +109,10 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 	if row.Text("reported_count") != "" {
 		total.ReportedCount = new(int(parseInteger("reported_count", 0, math.MaxInt32)))
 	}
-	if text := row.Text("coverage_percent"); text != "" {
+	if text := strings.TrimRight(row.Text("coverage_percent"), "% "); text != "" {
 		var err error
 		if total.CoveragePercent, err = strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err != nil {
-			failures = append(failures, fmt.Errorf("coverage_percent is %.100q, expected a number", text))
+			failures = append(failures, row.Errorf("coverage_percent is %.100q, expected a number", text))
 		}
 	}
 	return total, errors.Join(failures...)

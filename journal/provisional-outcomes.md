@@ -1,0 +1,49 @@
+# Provisional outcomes at the center
+
+## Problem
+
+`withheld` was final, so a neighborhood that was dark for five minutes lost a total whose readings arrived later. The fog now only
+counts, and the center has to show that count by the deadline, publish the total whenever its meters return, and end the wait after
+672 intervals. Released clients verify the signature of every `withheld` row, and treat it as final.
+
+## Where a count is stored
+
+| Option | Why not |
+| --- | --- |
+| An outcome record that a later one replaces | Every reader relies on a record never changing: the feed, the import, the final acks. |
+| Only in the memory of the center node that received it | Nodes would give different answers, and a restart would turn `withheld` back into `pending`. |
+| The sets inside the group's record | 672 sets of 63 bytes are 42 KB for a neighborhood of 500, rewritten at each of its writes. |
+| **One record for each count, and a sorted list of their intervals in the group** | A query reads one more key for each provisional row. |
+
+Only the last was built. Pending rows, the overdue count and the usual request need the list alone. The reason is derived when a
+count is read, because a renewal can extend an expired roster over intervals that were counted without one.
+
+With all 4,800 neighborhoods below the floor for 680 intervals (3.2 million provisional totals, 5 meters each, a memory store, two cores of a shared machine), the ledger's
+state in memory grew from 11 to 24 MB. The last interval took 1,205 log entries of 95 KB together and 0.45 s, its 4,800 expiries included, and `status` took 104 ms.
+
+A new leader repeats up to 672 counts for each neighborhood. The proposer compares them with its own copy, and makes no log entry if
+nothing else is in the request. That copy may lag, but it has the caller's fence, and a stale count costs nothing.
+
+## What may expire a total
+
+Expiry is the only step that destroys a total, so it needs the center's time and the meters' word.
+
+| Rule for `PassedBefore` | Fails when |
+| --- | --- |
+| A freeze or a final withholding, as before | A lone neighborhood stays below the floor, and never expires. |
+| Any count | The servers' clocks step ahead by a week: the fog sends empty counts, and every live total expires. |
+| Any count with a report | One meter shares that wrong clock. |
+| A count of a majority of the meters | Three of twenty meters are left, and the state grows forever. |
+| **A majority sets it, and a minority advances it by two intervals for each count** | |
+
+The third was the first plan. With the last, such a meter has to appear in 336 counts before anything
+expires, and a lone survivor still catches up after an outage. The median that expires a silent neighborhood also counted closed
+ones, whose `PassedBefore` never moves. It now takes the open ones.
+
+## What a client sees
+
+A fourth status would break every client that switches on three, and `final: false` on an unsigned `withheld` row fails the released
+signature check. So the row is `pending` unless the request has `provisional=true`. An interval without a roster is provisional with the reason
+`no_roster`: the earlier `expired` would read as final.
+
+The finding `below_floor` lasts two intervals. Keeping it for as long as a total is provisional would alert for a week after every storm.
