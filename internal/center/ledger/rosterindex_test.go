@@ -106,7 +106,7 @@ func BenchmarkMeterLookup(b *testing.B) {
 				meterID := formatFleetMeterID(number, slot)
 				found := schemetest.Must(index.ReadMemberships(b.Context(), reader, state, meterID))
 				if len(found) != epochCount || found[0].Roster.Neighborhood != number || found[0].Slot != slot {
-					b.Fatalf("meter %s has %d memberships, expected %d in its own slot", meterID, len(found), epochCount)
+					b.Fatalf("meter %s has %d memberships, expected %d in its slot", meterID, len(found), epochCount)
 				}
 			}
 			b.ReportMetric(indexingDuration.Seconds(), "indexing-s")

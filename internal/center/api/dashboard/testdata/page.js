@@ -47,9 +47,15 @@ export function testPage(name, url, runSteps, device) {
 /** @type {(page: Page, selector: string, text: string | RegExp) => Promise<void>} */
 export const waitForText = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
 
-/** @type {(page: Page, name: string) => Promise<unknown>} */
+/**
+ * Saves the whole page, or on a phone the screen, because a whole page ends the emulation of touch.
+ * @type {(page: Page, name: string) => Promise<unknown>}
+ */
 export const saveScreenshot = (page, name) =>
-  page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/${name}.png`, fullPage: true });
+  page.screenshot({
+    path: `${SCREENSHOT_DIRECTORY}/${name}.png`,
+    fullPage: page.viewportSize()?.width !== PHONE.viewport.width,
+  });
 
 /** @type {(page: Page, name: string) => Promise<void>} */
 export async function searchName(page, name) {

@@ -105,6 +105,7 @@ describe("pilot", () => {
     async (page) => {
       await searchName(page, "n0");
       await waitForText(page, "#history-title", "neighborhood n0");
+      await waitForText(page, "#history-note", "Tap one to read it.");
       const url = page.url();
       await tapChart(page, "#load-chart", 8.5 / 24);
       const expectedText = /02:00\s–\s02:15 UTC\s43\.2 kW \(10,801 Wh\)/;
@@ -150,6 +151,8 @@ describe("pilot", () => {
       await page.locator("#meter .cell").first().tap();
       await waitForText(page, "#tooltip", /00:00\s–\s00:15 UTC\sIn the total\.\sn2: Published/);
       await saveScreenshot(page, "phone-meter");
+      await page.locator("#collectors-card").scrollIntoViewIfNeeded();
+      await saveScreenshot(page, "phone-collectors");
       assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
       await page.tap("#close-meter");
       await page.locator("#meter-card").waitFor({ state: "hidden" });
