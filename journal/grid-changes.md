@@ -51,7 +51,4 @@ keeps a short list of changes, and refuses one that precedes any outcome.
 
 ## Looking up a meter
 
-An index of every meter would take about 150 MB in memory, or a write for each meter in the apply loop. The lookup scans
-the stored rosters for the ID's bytes instead. `centerbench -neighborhoods 40 -history 96`, where it must parse all 40
-rosters, gave medians of 3, 19 and 4 ms on a shared machine. We did not measure the fleet. In proportion it is about
-0.5 s for each month of stored epochs, so after some years an index of departures will be worth its code.
+See [meter-lookup.md](meter-lookup.md).

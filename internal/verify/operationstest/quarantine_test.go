@@ -69,6 +69,11 @@ func (t *trial) checkQuarantineReports(api *client.Client, neighborhood, meterID
 		}
 	}
 
+	state := regexp.MustCompile(`State: +quarantined\nRemedy: +` + quarantineRemedy)
+	if output := t.runOperatorScript("fogsum meter show " + meterID); !state.MatchString(output) {
+		t.Errorf("meter show does not call %s quarantined:\n%s", meterID, output)
+	}
+
 	series := fmt.Sprintf("fogsum_center_quarantined_meter{meter=%q,neighborhood=%q} 1\n", meterID, neighborhood)
 	if !strings.Contains(t.fetchText("http://"+t.openDeployment().Centers[0].MetricsAddress+"/metrics"), series) {
 		t.Errorf("center-0 does not export %s", series)
