@@ -89,6 +89,19 @@ with 52 B of headers per segment. One run each.
 A fog node sends heartbeats or polls whenever it waits, so `TCP_USER_TIMEOUT` finds a broken connection without pings. An operator's
 call only waits, and keeps the 10 s.
 
+## Rejected certificates
+
+The reconnect delay of 750 ms suits a partition. A fog node with a certificate of another CA repeated its handshake with six center nodes
+at that pace. One run each, over 300 s after 150 s of warm-up, counted by a TCP proxy, so without IP and TCP headers:
+
+| | Connections | MB a day |
+| --- | --- | --- |
+| `511d4af` | 2,369 | 2,556 |
+| **A second backoff, for rejections only, up to a minute** | 30 | 32 |
+
+Raising gRPC's own limit would slow the recovery from every partition. The wrong guess was that a rejection is an error of the handshake: in
+TLS 1.3 the client's handshake succeeds, and the first read fails. So each handshake counts as rejected until the server has sent data.
+
 ## Generated codecs
 
 Microseconds with vtprotobuf and with the standard codec, one run on a busy machine:

@@ -11,17 +11,13 @@ import (
 
 const meshKeyLabel = "fogsum/v3/mesh-key"
 
-// routeVersionOffset ranks a route above the one of format 2 that an earlier release
-// signed for the same record, so that meters fetch it.
-const routeVersionOffset = 1
-
 // BuildRoute returns the unsigned route of group, and the private half of its mesh key.
 // centerKey is the agreement key with the serial group.GetCenterKeySerial.
 func (s *State) BuildRoute(group *Group, centerKey *keys.Private) (*roster.Route, *keys.Private, error) {
 	mesh := s.GetMesh(group.Mesh)
 	route := &roster.Route{
 		Neighborhood: group.Number, KeySerial: group.GetCenterKeySerial(),
-		Version: group.RouteVersion + routeVersionOffset, Link: buildLink(mesh),
+		Version: group.RouteVersion, Link: buildLink(mesh),
 	}
 	for _, node := range mesh.Definition.Replicas {
 		endpoint, err := ParseEndpoint(s.GetFogNode(node).Definition)

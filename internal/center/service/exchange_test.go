@@ -162,7 +162,7 @@ func TestPollCarriesEachNewAssignmentWithoutALogEntry(t *testing.T) {
 	checkPoll("[config 3 127.0.0.1:9 127.0.0.1:2]")
 	route := schemetest.Must(roster.ParseRoute(c.RunOperation(2, 0, &rpc.GetConfig{}).Config.Route))
 	err := route.Verify(c.Deployment.ID, c.Deployment.ListCenterSigningKeys(c.Now))
-	if err != nil || route.Version != 3 || route.Replicas[0].Address.Port() != 8 {
+	if err != nil || route.Version != 2 || route.Replicas[0].Address.Port() != 8 {
 		t.Errorf("route is %+v with error %v, expected version 2 with the new address", route, err)
 	}
 

@@ -63,6 +63,13 @@ func (b *rejectionBackoff) recordRejection(now time.Time, cause error) {
 	b.retryTime = now.Add(b.delay)
 }
 
+// addDetail appends the error with which a rejected connection ended, such as a TLS alert.
+func (b *rejectionBackoff) addDetail(err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.cause = fmt.Errorf("%w (%w)", errUnconfirmed, err)
+}
+
 func (b *rejectionBackoff) recordAcceptance() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -78,9 +85,13 @@ type confirmingConn struct {
 
 func (c *confirmingConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if count > 0 && !c.isConfirmed {
+	switch {
+	case c.isConfirmed:
+	case count > 0:
 		c.isConfirmed = true
 		c.backoff.recordAcceptance()
+	case err != nil:
+		c.backoff.addDetail(err)
 	}
 	return count, err
 }
