@@ -4,6 +4,7 @@ package meter
 //
 // Invariants:
 //   - It proves only a report that it has encrypted under the request's epoch.
+//   - It derives the input of an opening from the nonce, so a proof is opened for one challenge only.
 //   - As a holder, it repeats only the bytes of its stored answer.
 
 import (
@@ -13,6 +14,8 @@ import (
 	"fmt"
 	"slices"
 
+	"fogsum.example/fogsum/internal/crypto/rangeproof"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -43,7 +46,14 @@ func (m *Meter) answerQuery(e *epoch, request wire.DiagnosisRequest) ([]byte, er
 		if err != nil {
 			return nil, err
 		}
-		return e.scheme.NewDiagnostic(request.Nonce).DigestPads(secrets)
+		return e.scheme.NewDiagnostic(request.GetChallenge()).DigestPads(secrets)
+	case wire.QueryOpening:
+		challenge := request.GetChallenge()
+		prover, err := m.newProver(e, challenge.ComputeInput())
+		if err != nil {
+			return nil, err
+		}
+		return prover.Open(challenge.ComputeFactor()), nil
 	default:
 		return m.computeDiagnostic(e, request)
 	}
@@ -55,30 +65,38 @@ func (m *Meter) hasEncrypted(e *epoch, interval uint32) bool {
 	return isPending && m.pending[index].epoch == e || interval != 0 && interval == e.latestSettled
 }
 
-func (m *Meter) computeDiagnostic(e *epoch, request wire.DiagnosisRequest) ([]byte, error) {
-	wh, isRecorded := m.findReading(request.Interval)
-	if !isRecorded || !m.hasEncrypted(e, request.Interval) {
+func (m *Meter) newProver(e *epoch, input scheme.DiagnosticInput) (*rangeproof.Prover, error) {
+	wh, isRecorded := m.findReading(input.Interval)
+	if !isRecorded || !m.hasEncrypted(e, input.Interval) {
 		return nil, errNotReported
 	}
-	secrets, err := m.openSecrets(e, request.Grant)
+	key, err := m.loadEpochKey(e)
 	if err != nil {
 		return nil, err
 	}
-	diagnostic, state := e.scheme.NewDiagnostic(request.Nonce), m.storage.Get(kindMeterSecret.makeKey(e.getID()))
-	ciphertext, ciphertextErr := diagnostic.EncryptZero(m.random, state)
-	proof, proofErr := diagnostic.ProveReport(m.random, state, secrets, request.Interval, wh)
+	return e.scheme.NewProver(key, input, wh), nil
+}
+
+func (m *Meter) computeDiagnostic(e *epoch, request wire.DiagnosisRequest) ([]byte, error) {
+	input := scheme.DiagnosticInput{Interval: request.Interval, NonceHash: request.NonceHash}
+	prover, err := m.newProver(e, input)
+	if err != nil {
+		return nil, err
+	}
+	diagnostic, err := e.scheme.EncryptDiagnostic(m.random, m.storage.Get(kindMeterSecret.makeKey(e.getID())),
+		input, prover)
 	var offsets []byte
 	if request.Query == wire.QueryDiagnosticAndOffsets {
 		offsets = m.storage.Get(kindOffsets.makeKey(e.getID()))
 	}
-	return slices.Concat(ciphertext, proof, offsets), errors.Join(ciphertextErr, proofErr)
+	return slices.Concat(diagnostic, prover.Commit(), offsets), err
 }
 
 func (m *Meter) computeDiagnosticShares(e *epoch, request wire.DiagnosisRequest) (payload []byte, err error) {
 	if !e.isHolder() {
 		return nil, errNotHolder
 	}
-	diagnostic := e.scheme.NewDiagnostic(request.Nonce)
+	diagnostic := e.scheme.NewDiagnostic(request.GetChallenge())
 	for _, group := range request.ListGroups() {
 		value, err := diagnostic.Respond(m.storage.Get(kindHolderSecret.makeKey(e.getID())), group)
 		if err != nil {

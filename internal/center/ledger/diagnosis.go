@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 func (u *update) setDiagnosis(group *Group, caller *rpc.Member, request *rpc.SetDiagnosis) *rpc.Result {
@@ -19,7 +18,7 @@ func (u *update) setDiagnosis(group *Group, caller *rpc.Member, request *rpc.Set
 	if diagnosis == nil || r == nil {
 		return Failf(rpc.Code_CODE_NOT_FOUND, "epoch %d has no roster", diagnosis.GetEpoch())
 	}
-	for slot := range slotset.Unite(diagnosis.ListQuarantined(), diagnosis.Suspects, diagnosis.WrongHolders).All() {
+	for slot := range diagnosis.ListSlots().All() {
 		if slot >= len(r.Members) {
 			return Failf(rpc.Code_CODE_INVALID, "diagnosis has slot %d, expected less than %d", slot, len(r.Members))
 		}

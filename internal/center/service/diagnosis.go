@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -25,7 +26,8 @@ func (s *Service) checkDiagnostic(group *ledger.Group, request *rpc.CheckDiagnos
 	if err != nil {
 		return err
 	}
-	result.IsZero, err = k.decrypter.IsZero(request.GetNonce(), request.GetSlots(), request.GetUnmasked())
+	challenge := scheme.Challenge{Interval: request.GetInterval(), Nonce: request.GetNonce()}
+	result.IsZero, err = k.decrypter.CheckDiagnostic(challenge, request.GetSlots(), request.GetUnmasked())
 	if err != nil {
 		result.Code, result.Detail = rpc.Code_CODE_INVALID, err.Error()
 	}

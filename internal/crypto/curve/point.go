@@ -3,6 +3,8 @@
 package curve
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 
 	"filippo.io/edwards25519"
@@ -28,6 +30,18 @@ func DecodePoint(encoded []byte) (point edwards25519.Point, err error) {
 		return point, ErrInvalidPoint
 	}
 	return point, nil
+}
+
+// HashToPoint returns a generator of the prime-order subgroup whose discrete logarithm nobody
+// knows. It uses rejection sampling, so input must be public.
+func HashToPoint(label string, input []byte) *edwards25519.Point {
+	prefix := append([]byte(label+"\x00"), input...)
+	for counter := uint32(0); ; counter++ {
+		candidate := sha256.Sum256(binary.BigEndian.AppendUint32(prefix, counter))
+		if point, err := DecodePoint(candidate[:]); err == nil && !IsIdentity(point.MultByCofactor(&point)) {
+			return &point
+		}
+	}
 }
 
 // IsIdentity reports whether point is the neutral element.

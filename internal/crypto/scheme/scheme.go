@@ -8,11 +8,12 @@ import (
 	"io"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/rangeproof"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // MaxReadingWh bounds a reading: -MaxReadingWh <= wh <= MaxReadingWh.
-const MaxReadingWh = 1 << 23
+const MaxReadingWh = rangeproof.Bound
 
 // ErrUndecodable means that the masks did not cancel: the aggregate, the
 // included set or a holder's response is wrong.
@@ -66,8 +67,6 @@ type Sizes struct {
 	Offsets  int
 	Report   int
 	Response int
-	// Proof is 0 if the scheme cannot relate a report to a diagnostic.
-	Proof int
 }
 
 // Response is the answer of the holder with committee index Holder.
@@ -112,8 +111,15 @@ type Epoch interface {
 	// responses, for e up to 3, and otherwise returns ErrInconsistent.
 	FindFaultyHolders(interval uint32, aggregate []byte, responses []Response) ([]int, error)
 
-	// NewDiagnostic returns the scheme at the diagnostic input for nonce.
-	NewDiagnostic(nonce uint64) Diagnostic
+	// NewProver returns the range proof of the meter with the epoch key key, for its report of wh.
+	// It is deterministic, so the meter stores nothing between the two rounds of a test.
+	NewProver(key *keys.Private, input DiagnosticInput, wh int64) *rangeproof.Prover
+	// EncryptDiagnostic encrypts the blinding of prover, in the format of a report. With the
+	// opening, that yields the meter's report for input.Interval, so call it only for a
+	// report that the meter has already produced from state.
+	EncryptDiagnostic(random io.Reader, state []byte, input DiagnosticInput, prover *rangeproof.Prover) ([]byte, error)
+	// NewDiagnostic returns the holders' and the fog's side of a test.
+	NewDiagnostic(challenge Challenge) Diagnostic
 
 	// NewDecrypter returns the center's side of the epoch.
 	NewDecrypter(secrets CenterSecrets) (Decrypter, error)
@@ -135,7 +141,7 @@ type Decrypter interface {
 	// hintWh is an estimate of the total, and affects only the running time.
 	// Any other error means that the decrypter lacks an included slot.
 	Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error)
-	// IsZero reports whether unmasked, from Diagnostic.Unmask, is the encryption of
-	// zero by slots. An error means that the decrypter lacks one of them.
-	IsZero(nonce uint64, slots slotset.Set, unmasked []byte) (bool, error)
+	// CheckDiagnostic reports whether unmasked, from Diagnostic.Unmask for slots, decrypts to the
+	// plaintext that it states. An error means that the decrypter lacks one of the slots.
+	CheckDiagnostic(challenge Challenge, slots slotset.Set, unmasked []byte) (bool, error)
 }

@@ -2,7 +2,8 @@
 // I/O, and its times are monotonic. docs/diagnosis.md specifies the protocol.
 //
 // A failed decryption makes meters suspects. Each report of a suspect or of a quarantined
-// meter causes a test, and the meters that are due together share one pass (pass.go).
+// meter causes a test, and the meters that are due together share one pass (pass.go). A test
+// shows that this report encrypts a reading in range, under the meter's real mask.
 //
 // Invariant: silence never fails a test. A meter without a result stays a suspect.
 package diagnosis
@@ -10,12 +11,14 @@ package diagnosis
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -45,6 +48,8 @@ type Config struct {
 	// FirstID starts the request IDs. No other session may use the IDs that follow it,
 	// or a replayed response could fail a healthy meter.
 	FirstID uint64
+	// NonceKey derives the nonces from the IDs. A meter that can predict one can pass any test.
+	NonceKey keys.Symmetric
 }
 
 // Report is a meter's report, with the share offsets that the fog holds for it.
@@ -75,6 +80,9 @@ type Session struct {
 	verifiedHolders slotset.Set
 	// witnessIndex is the committee index of the last witness.
 	witnessIndex int
+	// newestInterval is that of any report so far. provenIntervals holds, by slot, that of the last to pass.
+	newestInterval  uint32
+	provenIntervals map[int]uint32
 
 	isPassRunning, isConfirming bool
 	exchanges                   []*exchange
@@ -83,7 +91,10 @@ type Session struct {
 
 // NewSession continues from record, and does not modify it.
 func NewSession(config Config, record *rpc.Diagnosis) *Session {
-	return &Session{config: config, record: proto.CloneOf(record), lastID: config.FirstID, subjects: map[int]*subject{}}
+	return &Session{
+		config: config, record: proto.CloneOf(record), lastID: config.FirstID,
+		subjects: map[int]*subject{}, provenIntervals: map[int]uint32{},
+	}
 }
 
 // GetRecord returns the findings so far. The caller must not modify or retain it.
@@ -103,6 +114,7 @@ func (s *Session) HandleFailure(included, enrolled slotset.Set) {
 
 // AddReport schedules a test if the meter needs one, and report is its newest.
 func (s *Session) AddReport(report Report) {
+	s.applyProbation(report)
 	previous := cmp.Or(s.subjects[report.Slot], &subject{})
 	if !s.record.NeedsTest(report.Slot) || report.Interval <= previous.Interval {
 		return
@@ -177,7 +189,11 @@ func (s *Session) releaseMeter(report Report, offsets []byte) {
 		}), &rpc.RepairedOffsets{Slot: uint32(report.Slot), Offsets: offsets})
 	}
 	removeSlot(report.Slot, &r.Suspects, &r.Failed, &r.Malformed, &r.Unresponsive)
+	newest := s.subjects[report.Slot]
 	delete(s.subjects, report.Slot)
+	if s.provenIntervals[report.Slot] = report.Interval; newest != nil {
+		s.AddReport(newest.Report) // It may have arrived during the pass.
+	}
 }
 
 func removeSlot(slot int, sets ...*[]byte) {
@@ -192,4 +208,9 @@ func removeSlot(slot int, sets ...*[]byte) {
 func (s *Session) drawID() uint64 {
 	s.lastID++
 	return s.lastID
+}
+
+func (s *Session) drawChallenge(interval uint32) scheme.Challenge {
+	nonce := s.config.NonceKey.ComputePRF(binary.BigEndian.AppendUint64(nil, s.drawID()))
+	return scheme.Challenge{Interval: interval, Nonce: binary.BigEndian.Uint64(nonce[:])}
 }

@@ -38,12 +38,6 @@ func TestFaultyMetersAreQuarantinedUntilTheyAreRepaired(t *testing.T) {
 		h.addReports()
 		h.runUntilIdle()
 		h.checkRecord(&rpc.Diagnosis{})
-
-		h.requestCount = 0
-		h.addReports()
-		if h.runUntilIdle(); h.requestCount != 0 {
-			h.t.Errorf("a healthy neighborhood got %d requests", h.requestCount)
-		}
 	})
 }
 
@@ -85,14 +79,13 @@ func TestTooFewCorrectHoldersDecideNothing(t *testing.T) {
 	})
 }
 
-func TestProofFindsAFaultThatSparesTheDiagnostic(t *testing.T) {
-	h := newHarness(t, scheme.ElGamal, 20)
-	h.corruptingReports = slotset.New(17)
-	h.failTotal()
-	h.runUntilIdle()
-	if h.checkRecord(&rpc.Diagnosis{Failed: h.corruptingReports}); h.checkCount != 1 {
-		t.Errorf("center made %d checks, expected 1", h.checkCount)
-	}
+func TestReportThatIsDamagedAfterEncryptionFails(t *testing.T) {
+	runScript(t, 20, func(h *harness) {
+		h.corruptingReports = slotset.New(17)
+		h.failTotal()
+		h.runUntilIdle()
+		h.checkRecord(&rpc.Diagnosis{Failed: h.corruptingReports})
+	})
 }
 
 func TestRepairedOffsetsReplaceTheUploadedOnes(t *testing.T) {

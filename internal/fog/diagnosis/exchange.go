@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -66,6 +67,10 @@ func (s *Session) startExchange(slots slotset.Set, e *exchange) {
 		return
 	}
 	s.exchanges = append(s.exchanges, e)
+}
+
+func newRequest(query wire.Query, challenge scheme.Challenge) wire.DiagnosisRequest {
+	return wire.DiagnosisRequest{Query: query, Nonce: challenge.Nonce, Interval: challenge.Interval}
 }
 
 // startQuery is startExchange for diagnosis requests.

@@ -3,6 +3,7 @@ package diagnosis_test
 import (
 	"fmt"
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -23,6 +25,7 @@ import (
 const (
 	firstInterval = 100
 	readingWh     = 70
+	excessWh      = 1 << 50
 	timeout       = time.Second
 	retryDelay    = 30 * time.Second
 )
@@ -33,6 +36,7 @@ type harness struct {
 	t        *testing.T
 	session  *diagnosis.Session
 	random   *rand.ChaCha8
+	nonceKey keys.Symmetric
 	now      time.Duration
 	interval uint32
 	// uploadedOffsets holds the offsets that the fog has, where the meter has others.
@@ -40,15 +44,19 @@ type harness struct {
 
 	// dark meters neither report nor answer, and evading ones only report.
 	dark, evading, corruptingReports slotset.Set
-	lossPercent                      uint64
-	requestCount, checkCount         int
+	// inflating meters add excessWh to their reports, and otherwise follow the protocol.
+	inflating slotset.Set
+	// rewriteAnswer, if set, may modify each payload.
+	rewriteAnswer            func(slot int, request wire.DiagnosisRequest, payload []byte)
+	lossPercent              uint64
+	requestCount, checkCount int
 }
 
 // newHarness has a committee of the first 16 slots, and a threshold of 11.
 func newHarness(t *testing.T, id scheme.ID, meterCount int) *harness {
 	h := &harness{
 		Neighborhood: schemetest.NewNeighborhood(t, id, meterCount, 16), t: t, random: rand.NewChaCha8([32]byte{1}),
-		interval: firstInterval, uploadedOffsets: map[int][]byte{},
+		interval: firstInterval, nonceKey: keys.Symmetric{1}, uploadedOffsets: map[int][]byte{},
 	}
 	h.UseAccelerator(new(accelerator.Neighborhood))
 	h.startSession(&rpc.Diagnosis{})
@@ -59,7 +67,7 @@ func (h *harness) startSession(record *rpc.Diagnosis) {
 	h.session = diagnosis.NewSession(diagnosis.Config{
 		Scheme: h.Epoch, Threshold: h.Params.Threshold, RetryDelay: retryDelay, FirstID: h.random.Uint64(),
 		Committee: slices.Collect(slotset.NewFull(len(h.Params.Committee)).All()),
-		GetGrant:  func(int) []byte { return nil },
+		GetGrant:  func(int) []byte { return nil }, NonceKey: h.nonceKey,
 	}, record)
 }
 
@@ -96,6 +104,9 @@ func (h *harness) addReports() {
 		if h.corruptingReports.Contains(slot) {
 			report.Payload = h.EncryptReading(slot, 0, readingWh)
 		}
+		if h.inflating.Contains(slot) {
+			report.Payload = schemetest.AddReading(&h.Params, h.Center.Scale, report.Payload, big.NewInt(excessWh))
+		}
 		h.session.AddReport(report)
 	}
 }
@@ -110,7 +121,9 @@ func (h *harness) runUntil(isDone func() bool) {
 			h.deliverRequest(request)
 		} else if checks := s.ListChecks(); len(checks) > 0 {
 			h.checkCount++
-			s.HandleCheck(checks[0], schemetest.Must(h.IsZero(checks[0].Nonce, checks[0].Slots, checks[0].Unmasked)))
+			check := checks[0]
+			challenge := scheme.Challenge{Interval: check.Interval, Nonce: check.Nonce}
+			s.HandleCheck(check, schemetest.Must(h.CheckDiagnostic(challenge, check.Slots, check.Unmasked)))
 		} else if wakeAt := s.GetWakeTime(); wakeAt != math.MaxInt64 {
 			h.now = wakeAt
 		} else {
@@ -131,15 +144,18 @@ func (h *harness) deliverRequest(sent diagnosis.Request) {
 		return
 	}
 	request := schemetest.Must(wire.ParseDiagnosisRequest(sent.Body))
-	diagnostic := h.NewDiagnostic(request.Nonce)
+	diagnostic := h.NewDiagnostic(request.GetChallenge())
 	var payload []byte
 	switch request.Query {
 	case wire.QueryDiagnosticAndOffsets:
 		payload = m.Offsets
 		fallthrough
 	case wire.QueryDiagnostic:
-		payload = slices.Concat(schemetest.Must(diagnostic.EncryptZero(h.random, m.State)),
-			schemetest.Must(diagnostic.ProveReport(h.random, m.State, m.Secrets, request.Interval, readingWh)), payload)
+		input := scheme.DiagnosticInput{Interval: request.Interval, NonceHash: request.NonceHash}
+		ciphertext, commitment := h.CommitReport(sent.Slot, input, readingWh)
+		payload = slices.Concat(ciphertext, commitment, payload)
+	case wire.QueryOpening:
+		payload = h.OpenReport(sent.Slot, request.GetChallenge(), readingWh)
 	case wire.QueryPadDigests:
 		payload = schemetest.Must(diagnostic.DigestPads(m.Secrets))
 	case wire.QueryShares:
@@ -149,12 +165,16 @@ func (h *harness) deliverRequest(sent diagnosis.Request) {
 	case wire.QueryConfirmation:
 		payload = schemetest.Must(h.Respond(m.HolderState, request.Interval, request.Slots))
 	}
+	if h.rewriteAnswer != nil {
+		h.rewriteAnswer(sent.Slot, request, payload)
+	}
 	response := wire.DiagnosisResponse{ID: request.ID, Payload: payload}
 	if !h.session.HandleResponse(sent.Slot, response) || h.session.HandleResponse(sent.Slot, response) {
 		h.t.Fatalf("response of slot %d was not accepted exactly once", sent.Slot)
 	}
 }
 
+// checkRecord ignores probation, which the tests observe by its effects.
 func (h *harness) checkRecord(expected *rpc.Diagnosis) {
 	h.t.Helper()
 	describe := func(d *rpc.Diagnosis) (text string) {
@@ -163,7 +183,8 @@ func (h *harness) checkRecord(expected *rpc.Diagnosis) {
 		}
 		return fmt.Sprintf("%s with %d repaired offsets", text, len(d.RepairedOffsets))
 	}
-	if actual := h.session.GetRecord(); !proto.Equal(actual, expected) {
+	actual := proto.CloneOf(h.session.GetRecord())
+	if actual.Probation, actual.ProbationIntervals = nil, 0; !proto.Equal(actual, expected) {
 		h.t.Fatalf("suspects, failed, malformed, unresponsive, wrong holders = %s, expected %s",
 			describe(actual), describe(expected))
 	}

@@ -16,8 +16,13 @@ const witnessCount, maxVerificationRounds = 4, 4
 // shares holds, by holder slot, the concatenated responses for the groups of one request.
 type shares = replies
 
+func newSharesRequest(challenge scheme.Challenge, slots slotset.Set, groupSize int) wire.DiagnosisRequest {
+	request := newRequest(wire.QueryShares, challenge)
+	request.Slots, request.GroupSize = slots, groupSize
+	return request
+}
+
 func (s *Session) requestShares(holders slotset.Set, request wire.DiagnosisRequest, finish func(shares)) {
-	request.Query = wire.QueryShares
 	size := len(request.ListGroups()) * s.config.Scheme.Sizes().Response
 	s.startQuery(holders, &exchange{enoughCount: s.countEnoughHolders(holders), finish: finish},
 		func(int) (wire.DiagnosisRequest, int) { return request, size })
@@ -28,10 +33,11 @@ func (s *Session) countEnoughHolders(holders slotset.Set) int {
 	return holders.Count() - (holders.Count()-s.config.Threshold)/3
 }
 
-func (s *Session) requestDigests(slots slotset.Set, nonce uint64, enoughCount int, finish func(replies)) {
+func (s *Session) requestDigests(slots slotset.Set, challenge scheme.Challenge, enoughCount int, finish func(replies)) {
 	s.startQuery(slots, &exchange{enoughCount: enoughCount, finish: finish},
 		func(slot int) (wire.DiagnosisRequest, int) {
-			request := wire.DiagnosisRequest{Query: wire.QueryPadDigests, Nonce: nonce, Grant: s.config.GetGrant(slot)}
+			request := newRequest(wire.QueryPadDigests, challenge)
+			request.Grant = s.config.GetGrant(slot)
 			return request, len(s.config.Committee) * scheme.DigestSize
 		})
 }
@@ -66,18 +72,18 @@ func (s *Session) verifyHolders(remainingCount int, finish func(hasThreshold boo
 		finish(false)
 		return
 	}
-	committee, nonce := s.config.Committee, s.drawID()
+	committee, challenge := s.config.Committee, s.drawChallenge(s.newestInterval)
 	var witnesses slotset.Set
 	for range witnessCount {
 		s.witnessIndex = (s.witnessIndex + 1) % len(committee)
 		witnesses.Add(committee[s.witnessIndex])
 	}
-	s.requestDigests(witnesses, nonce, witnessCount/2, func(digests replies) {
+	s.requestDigests(witnesses, challenge, witnessCount/2, func(digests replies) {
 		if len(digests) == 0 {
 			s.verifyHolders(remainingCount-1, finish)
 			return
 		}
-		request := wire.DiagnosisRequest{Nonce: nonce, Slots: digests.listSlots(), GroupSize: 1}
+		request := newSharesRequest(challenge, digests.listSlots(), 1)
 		s.requestShares(slotset.New(committee...), request, func(received shares) {
 			var matches slotset.Set
 			for groupIndex, witness := range slices.Collect(request.Slots.All()) {

@@ -1,8 +1,12 @@
 package diagnosis
 
 import (
+	"errors"
+	"maps"
+	"math/big"
 	"slices"
 
+	"fogsum.example/fogsum/internal/crypto/rangeproof"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -12,64 +16,88 @@ import (
 // splitCount is the number of groups into which a failing group is split. See journal/diagnosis.md.
 const splitCount = 8
 
-// pass tests some meters at one nonce. It collects their diagnostics, verifies the holders if
-// necessary, and splits each group that does not decrypt to zero until single meters remain.
+// pass tests some reports of one interval. It collects their diagnostics and range proofs, verifies
+// the holders if necessary, and splits each group that fails until single meters remain.
+//
+// Invariant: no meter or holder gets the nonce before the last commitment has been accepted.
 type pass struct {
 	*Session
-	nonce      uint64
+	challenge  scheme.Challenge
 	diagnostic scheme.Diagnostic
 	// untested holds the meters without a result, by slot.
 	untested map[int]*sample
-	// holders is the value of vetted at the start of the search.
+	// holders is the value of verifiedHolders at the start of the search.
 	holders slotset.Set
 	// rounds holds the sets still to be tested, each with its group size.
 	rounds []wire.DiagnosisRequest
 }
 
-// sample is a subject with its meter's answer.
+// sample is a subject with its meter's answers.
 type sample struct {
 	*subject
-	ciphertext, offsets []byte
+	diagnostic, commitment, offsets []byte
+	// opened is nil until the meter has proven the range.
+	opened *big.Int
+}
+
+// listDueSlots returns the subjects of the newest interval that has any due.
+func (s *Session) listDueSlots() (slots slotset.Set, interval uint32) {
+	for slot, subject := range s.subjects {
+		if subject.dueAt > s.now || subject.Interval < interval {
+			continue
+		} else if subject.Interval > interval {
+			slots, interval = nil, subject.Interval
+		}
+		slots.Add(slot)
+	}
+	return slots, interval
 }
 
 func (s *Session) startPass() {
-	var slots slotset.Set
-	for slot, subject := range s.subjects {
-		if subject.dueAt <= s.now {
-			slots.Add(slot)
-		}
-	}
+	slots, interval := s.listDueSlots()
 	if len(slots) == 0 {
 		return
 	}
-	p := &pass{Session: s, nonce: s.drawID(), untested: map[int]*sample{}}
-	p.diagnostic, s.isPassRunning = s.config.Scheme.NewDiagnostic(p.nonce), true
+	p := &pass{Session: s, challenge: s.drawChallenge(interval), untested: map[int]*sample{}}
+	p.diagnostic, s.isPassRunning = s.config.Scheme.NewDiagnostic(p.challenge), true
 	for slot := range slots.All() {
 		p.untested[slot] = &sample{subject: s.subjects[slot]}
 	}
-	sizes, quarantined := s.config.Scheme.Sizes(), s.record.ListQuarantined()
-	e := &exchange{enoughCount: len(p.untested), accept: p.addSample, finish: p.startSearch}
+	sizes, quarantined, input := s.config.Scheme.Sizes(), s.record.ListQuarantined(), p.challenge.ComputeInput()
+	e := &exchange{enoughCount: len(p.untested), accept: p.addCommitment, finish: p.requestOpenings}
 	s.startQuery(slots, e, func(slot int) (wire.DiagnosisRequest, int) {
-		request := wire.DiagnosisRequest{
-			Query: wire.QueryDiagnostic, Nonce: p.nonce, Interval: p.untested[slot].Interval,
-			Grant: s.config.GetGrant(slot),
-		}
+		request := wire.DiagnosisRequest{Query: wire.QueryDiagnostic, Interval: interval, NonceHash: input.NonceHash}
 		if quarantined.Contains(slot) {
 			request.Query = wire.QueryDiagnosticAndOffsets
-			return request, sizes.Report + sizes.Proof + sizes.Offsets
+			return request, sizes.Report + rangeproof.CommitmentSize + sizes.Offsets
 		}
-		return request, sizes.Report + sizes.Proof
+		return request, sizes.Report + rangeproof.CommitmentSize
 	})
 }
 
-func (p *pass) addSample(slot int, payload []byte) {
-	sizes, m := p.config.Scheme.Sizes(), p.untested[slot]
-	m.ciphertext, m.offsets = payload[:sizes.Report], payload[sizes.Report+sizes.Proof:]
-	if len(m.offsets) == 0 {
+func (p *pass) addCommitment(slot int, payload []byte) {
+	size, m := p.config.Scheme.Sizes().Report, p.untested[slot]
+	m.diagnostic, m.commitment = payload[:size], payload[size:][:rangeproof.CommitmentSize]
+	if m.offsets = payload[size+rangeproof.CommitmentSize:]; len(m.offsets) == 0 {
 		m.offsets = m.Offsets
 	}
-	if !p.diagnostic.VerifyReport(slot, m.Interval, m.Payload, m.ciphertext, payload[sizes.Report:][:sizes.Proof]) ||
-		p.config.Scheme.NewAggregator().Add(m.ciphertext, m.offsets) != nil {
+	aggregator := p.config.Scheme.NewAggregator()
+	if errors.Join(aggregator.Add(m.diagnostic, m.offsets), aggregator.Add(m.Payload, m.offsets)) != nil {
+		p.recordResult(slotset.New(slot), false)
+	}
+}
+
+func (p *pass) requestOpenings(commitments replies) {
+	maps.DeleteFunc(commitments, func(slot int, _ []byte) bool { return p.untested[slot] == nil })
+	e := &exchange{enoughCount: len(commitments), accept: p.addOpening, finish: p.startSearch}
+	p.startQuery(commitments.listSlots(), e, func(int) (wire.DiagnosisRequest, int) {
+		return newRequest(wire.QueryOpening, p.challenge), rangeproof.OpeningSize
+	})
+}
+
+func (p *pass) addOpening(slot int, opening []byte) {
+	m := p.untested[slot]
+	if m.opened = rangeproof.Verify(m.commitment, opening, p.challenge.ComputeFactor()); m.opened == nil {
 		p.recordResult(slotset.New(slot), false)
 	}
 }
@@ -79,10 +107,10 @@ func (p *pass) startSearch(answers replies) {
 	search := func(hasThreshold bool) {
 		var sampled slotset.Set
 		for slot, m := range p.untested {
-			if m.ciphertext != nil {
+			if m.opened != nil {
 				sampled.Add(slot)
 			} else if hasThreshold {
-				m.ignoredCount++
+				p.recordSilence(slot)
 			}
 		}
 		if hasThreshold && len(sampled) > 0 {
@@ -96,7 +124,7 @@ func (p *pass) startSearch(answers replies) {
 		}
 		p.startRound()
 	}
-	if len(answers) == 0 || p.verifiedHolders == nil && len(p.untested) > 0 {
+	if len(p.untested) > 0 && (len(answers) == 0 || p.verifiedHolders == nil) {
 		p.verifyHolders(maxVerificationRounds, search)
 	} else {
 		search(true)
@@ -107,9 +135,7 @@ func divideGroup(groupSize int) int { return (groupSize + splitCount - 1) / spli
 
 func (p *pass) addRounds(slots slotset.Set, groupSize int) {
 	for chunk := range slices.Chunk(slices.Collect(slots.All()), wire.MaxGroupCount*groupSize) {
-		p.rounds = append(p.rounds, wire.DiagnosisRequest{
-			Nonce: p.nonce, Slots: slotset.New(chunk...), GroupSize: groupSize,
-		})
+		p.rounds = append(p.rounds, newSharesRequest(p.challenge, slotset.New(chunk...), groupSize))
 	}
 }
 
@@ -146,20 +172,25 @@ type groupTest struct {
 	responses []scheme.Response
 }
 
-// testGroups releases the groups that decrypt to zero, and passes the union of the others to finish.
+// testGroups releases the groups that match their range proofs, and passes the union of the others to finish.
 func (p *pass) testGroups(tests []groupTest, finish func(failing slotset.Set)) {
 	var failing slotset.Set
 	for _, test := range tests {
 		var samples []scheme.Sample
 		for slot := range test.slots.All() {
 			m := p.untested[slot]
-			samples = append(samples, scheme.Sample{Slot: slot, Ciphertext: m.ciphertext, Offsets: m.offsets})
+			samples = append(samples, scheme.Sample{
+				Slot: slot, Report: m.Payload, Diagnostic: m.diagnostic, Offsets: m.offsets, Opened: m.opened,
+			})
 		}
 		unmasked, err := p.diagnostic.Unmask(samples, test.responses)
 		if failing = slotset.Unite(failing, test.slots); err != nil {
 			continue // A response is malformed.
 		}
-		request := &rpc.CheckDiagnostic{Epoch: p.record.Epoch, Nonce: p.nonce, Slots: test.slots, Unmasked: unmasked}
+		request := &rpc.CheckDiagnostic{
+			Epoch: p.record.Epoch, Interval: p.challenge.Interval, Nonce: p.challenge.Nonce,
+			Slots: test.slots, Unmasked: unmasked,
+		}
 		p.checks = append(p.checks, &Check{ID: p.drawID(), CheckDiagnostic: request, finish: func(isZero bool) {
 			if isZero {
 				failing = failing.Subtract(test.slots)
@@ -178,14 +209,14 @@ func (p *pass) testGroups(tests []groupTest, finish func(failing slotset.Set)) {
 // attributeFailures decides between each failing meter and the holders, by comparing their pads. A
 // meter is faulty if it differs from most holders, or fails with only those that match it.
 func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, failing slotset.Set) {
-	p.requestDigests(failing, p.nonce, failing.Count(), func(digests replies) {
+	p.requestDigests(failing, p.challenge, failing.Count(), func(digests replies) {
 		var tests []groupTest
 		mismatches := map[int]slotset.Set{}
 		for index, slot := range slices.Collect(round.Slots.All()) {
 			if !failing.Contains(slot) {
 				continue
 			} else if digests[slot] == nil {
-				p.untested[slot].ignoredCount++
+				p.recordSilence(slot)
 				continue
 			}
 			if matches := p.listMatches(received, index, digests[slot]); matches.Count() >= p.config.Threshold {
@@ -215,8 +246,14 @@ func (p *pass) recordResult(slots slotset.Set, hasPassed bool) {
 			p.releaseMeter(m.Report, m.offsets)
 		} else {
 			p.quarantineMeter(slot, &p.record.Failed)
+			p.startProbation(slot)
 		}
 	}
+}
+
+func (p *pass) recordSilence(slot int) {
+	p.untested[slot].ignoredCount++
+	p.startProbation(slot)
 }
 
 func (p *pass) finishPass() {

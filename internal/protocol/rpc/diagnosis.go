@@ -12,6 +12,11 @@ func (s *GroupState) FindDiagnosis(epoch uint16) *Diagnosis {
 	return nil
 }
 
+// ListSlots returns every slot that d names. d may be nil.
+func (d *Diagnosis) ListSlots() slotset.Set {
+	return slotset.Unite(d.ListQuarantined(), d.GetSuspects(), d.GetWrongHolders(), d.GetProbation())
+}
+
 // ListQuarantined returns the slots whose reports count as missing. d may be nil.
 func (d *Diagnosis) ListQuarantined() slotset.Set {
 	return slotset.Unite(d.GetFailed(), d.GetMalformed(), d.GetUnresponsive())

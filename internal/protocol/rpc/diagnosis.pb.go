@@ -38,8 +38,12 @@ type Diagnosis struct {
 	// The holders whose responses are not used. Their readings still count.
 	WrongHolders    []byte             `protobuf:"bytes,6,opt,name=wrong_holders,json=wrongHolders,proto3" json:"wrong_holders,omitempty"`
 	RepairedOffsets []*RepairedOffsets `protobuf:"bytes,7,rep,name=repaired_offsets,json=repairedOffsets,proto3" json:"repaired_offsets,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The meters that have failed or ignored a test. Each of their reports makes them suspects,
+	// for the next probation_intervals intervals.
+	Probation          []byte `protobuf:"bytes,8,opt,name=probation,proto3" json:"probation,omitempty"`
+	ProbationIntervals uint32 `protobuf:"varint,9,opt,name=probation_intervals,json=probationIntervals,proto3" json:"probation_intervals,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Diagnosis) Reset() {
@@ -119,6 +123,20 @@ func (x *Diagnosis) GetRepairedOffsets() []*RepairedOffsets {
 		return x.RepairedOffsets
 	}
 	return nil
+}
+
+func (x *Diagnosis) GetProbation() []byte {
+	if x != nil {
+		return x.Probation
+	}
+	return nil
+}
+
+func (x *Diagnosis) GetProbationIntervals() uint32 {
+	if x != nil {
+		return x.ProbationIntervals
+	}
+	return 0
 }
 
 // RepairedOffsets replaces the share offsets that a meter uploaded while it was faulty.
@@ -227,13 +245,15 @@ func (x *SetDiagnosis) GetDiagnosis() *Diagnosis {
 	return nil
 }
 
-// CheckDiagnostic asks whether the unmasked diagnostics of slots decrypt to zero.
+// CheckDiagnostic asks whether the unmasked reports and diagnostics of slots, minus the
+// plaintext that their range proofs have shown, decrypt to zero.
 type CheckDiagnostic struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Slots         []byte                 `protobuf:"bytes,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	Unmasked      []byte                 `protobuf:"bytes,4,opt,name=unmasked,proto3" json:"unmasked,omitempty"`
+	Interval      uint32                 `protobuf:"varint,5,opt,name=interval,proto3" json:"interval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,11 +316,18 @@ func (x *CheckDiagnostic) GetUnmasked() []byte {
 	return nil
 }
 
+func (x *CheckDiagnostic) GetInterval() uint32 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
 var File_diagnosis_proto protoreflect.FileDescriptor
 
 const file_diagnosis_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdiagnosis.proto\x12\tfogsum.v1\"\x83\x02\n" +
+	"\x0fdiagnosis.proto\x12\tfogsum.v1\"\xd2\x02\n" +
 	"\tDiagnosis\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bsuspects\x18\x02 \x01(\fR\bsuspects\x12\x16\n" +
@@ -308,18 +335,21 @@ const file_diagnosis_proto_rawDesc = "" +
 	"\tmalformed\x18\x04 \x01(\fR\tmalformed\x12\"\n" +
 	"\funresponsive\x18\x05 \x01(\fR\funresponsive\x12#\n" +
 	"\rwrong_holders\x18\x06 \x01(\fR\fwrongHolders\x12E\n" +
-	"\x10repaired_offsets\x18\a \x03(\v2\x1a.fogsum.v1.RepairedOffsetsR\x0frepairedOffsets\"?\n" +
+	"\x10repaired_offsets\x18\a \x03(\v2\x1a.fogsum.v1.RepairedOffsetsR\x0frepairedOffsets\x12\x1c\n" +
+	"\tprobation\x18\b \x01(\fR\tprobation\x12/\n" +
+	"\x13probation_intervals\x18\t \x01(\rR\x12probationIntervals\"?\n" +
 	"\x0fRepairedOffsets\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x18\n" +
 	"\aoffsets\x18\x02 \x01(\fR\aoffsets\"X\n" +
 	"\fSetDiagnosis\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x122\n" +
-	"\tdiagnosis\x18\x02 \x01(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosis\"o\n" +
+	"\tdiagnosis\x18\x02 \x01(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosis\"\x8b\x01\n" +
 	"\x0fCheckDiagnostic\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\fR\x05slots\x12\x1a\n" +
-	"\bunmasked\x18\x04 \x01(\fR\bunmaskedB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\bunmasked\x18\x04 \x01(\fR\bunmasked\x12\x1a\n" +
+	"\binterval\x18\x05 \x01(\rR\bintervalB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_diagnosis_proto_rawDescOnce sync.Once

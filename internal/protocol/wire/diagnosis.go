@@ -1,10 +1,12 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
 
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
@@ -21,31 +23,37 @@ const (
 // Query is what a DiagnosisRequest asks for.
 type Query uint8
 
-// The queries. The first three go to any meter, and the others to a holder.
+// The queries. QueryShares and QueryConfirmation go to a holder, and the others to any meter.
 const (
-	// QueryDiagnostic asks for the diagnostic at Nonce, and the proof for the report of Interval.
+	// QueryDiagnostic asks for the diagnostic at Interval and NonceHash, and for the commitment
+	// of the range proof for the report of Interval. It must not reveal Nonce.
 	QueryDiagnostic Query = iota + 1
 	// QueryDiagnosticAndOffsets also asks for the meter's per-epoch share offsets.
 	QueryDiagnosticAndOffsets
-	// QueryPadDigests asks for the digests of the meter's pads at Nonce.
+	// QueryPadDigests asks for the digests of the meter's pads at Interval and Nonce.
 	QueryPadDigests
-	// QueryShares asks for the response at Nonce for each of ListGroups.
+	// QueryShares asks for the response at Interval and Nonce for each of ListGroups.
 	QueryShares
 	// QueryConfirmation asks a holder that has answered for Interval and Slots to compute that
 	// answer again, and to repeat it if it is the same.
 	QueryConfirmation
+	// QueryOpening asks for the opening of the range proof at Interval and Nonce.
+	QueryOpening
 )
 
-// DiagnosisRequest asks a meter for a value that hides no reading.
+// DiagnosisRequest asks a meter for a value that reveals no reading.
 type DiagnosisRequest struct {
 	Query Query
 	// ID is echoed in the response.
 	ID, Nonce uint64
 	Interval  uint32
 	GroupSize int
-	// Grant is the meter's sealed scale seed, in a query for any meter.
+
+	// A request ends with at most one of the following fields, which Query selects.
+	NonceHash [sha256.Size]byte
+	// Grant is the meter's sealed scale seed, in QueryPadDigests.
 	Grant []byte
-	// Slots takes the position of Grant in a query for a holder.
+	// Slots is in the queries for a holder.
 	Slots slotset.Set
 }
 
@@ -55,6 +63,9 @@ func (r DiagnosisRequest) Append(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint64(dst, r.Nonce)
 	dst = binary.BigEndian.AppendUint32(dst, r.Interval)
 	dst = binary.BigEndian.AppendUint16(dst, uint16(r.GroupSize))
+	if r.Query == QueryDiagnostic || r.Query == QueryDiagnosticAndOffsets {
+		return append(dst, r.NonceHash[:]...)
+	}
 	return append(append(dst, r.Grant...), r.Slots...)
 }
 
@@ -67,13 +78,24 @@ func ParseDiagnosisRequest(body []byte) (DiagnosisRequest, error) {
 		Query: Query(body[0]), ID: binary.BigEndian.Uint64(body[1:]), Nonce: binary.BigEndian.Uint64(body[9:]),
 		Interval: binary.BigEndian.Uint32(body[17:]), GroupSize: int(binary.BigEndian.Uint16(body[21:])),
 	}
+	argument := body[diagnosisRequestPrefixSize:]
+	expectedSize := len(argument)
 	switch r.Query {
-	case QueryDiagnostic, QueryDiagnosticAndOffsets, QueryPadDigests:
-		r.Grant = body[diagnosisRequestPrefixSize:]
+	case QueryDiagnostic, QueryDiagnosticAndOffsets:
+		copy(r.NonceHash[:], argument)
+		expectedSize = len(r.NonceHash)
+	case QueryPadDigests:
+		r.Grant = argument
 	case QueryShares, QueryConfirmation:
-		r.Slots = body[diagnosisRequestPrefixSize:]
+		r.Slots = argument
+	case QueryOpening:
+		expectedSize = 0
 	default:
 		return DiagnosisRequest{}, fmt.Errorf("diagnosis query %d is unknown", r.Query)
+	}
+	if len(argument) != expectedSize {
+		return DiagnosisRequest{}, fmt.Errorf("diagnosis query %d has an argument of %d bytes, expected %d",
+			r.Query, len(argument), expectedSize)
 	}
 	if r.Query == QueryShares && (r.GroupSize == 0 || r.Slots.Count() > MaxGroupCount*r.GroupSize) {
 		return DiagnosisRequest{},
@@ -81,6 +103,11 @@ func ParseDiagnosisRequest(body []byte) (DiagnosisRequest, error) {
 				r.Slots.Count(), r.GroupSize, MaxGroupCount)
 	}
 	return r, nil
+}
+
+// GetChallenge returns the challenge of a query that has a Nonce.
+func (r DiagnosisRequest) GetChallenge() scheme.Challenge {
+	return scheme.Challenge{Interval: r.Interval, Nonce: r.Nonce}
 }
 
 // ListGroups splits Slots, in ascending order, into groups of GroupSize. The last may be smaller.

@@ -23,6 +23,7 @@ func TestDiagnosisRequestLayoutAndLimits(t *testing.T) {
 	}
 	for name, invalid := range map[string]wire.DiagnosisRequest{
 		"no query":        {},
+		"a long opening":  {Query: wire.QueryOpening, Grant: []byte{1}},
 		"no group size":   {Query: wire.QueryShares},
 		"too many groups": {Query: wire.QueryShares, GroupSize: 1, Slots: slotset.NewFull(wire.MaxGroupCount + 1)},
 	} {
@@ -30,13 +31,21 @@ func TestDiagnosisRequestLayoutAndLimits(t *testing.T) {
 			t.Errorf("a request with %s was accepted", name)
 		}
 	}
+	commit := wire.DiagnosisRequest{Query: wire.QueryDiagnostic, NonceHash: [32]byte{31: 1}}
+	encoded := commit.Append(nil)
+	if parsed, err := wire.ParseDiagnosisRequest(encoded); err != nil || !reflect.DeepEqual(parsed, commit) {
+		t.Errorf("parsed %+v with error %v, expected %+v", parsed, err, commit)
+	}
+	if _, err := wire.ParseDiagnosisRequest(encoded[:len(encoded)-1]); err == nil {
+		t.Error("a request with a truncated nonce hash was accepted")
+	}
 	if request.Slots = slotset.NewFull(wire.MaxSlotCount); len(request.Append(nil)) > wire.MaxBodySize {
 		t.Error("a request for the largest neighborhood does not fit a datagram")
 	}
 }
 
 func FuzzDiagnosisRequest(f *testing.F) {
-	for query := range wire.QueryConfirmation + 2 {
+	for query := range wire.QueryOpening + 2 {
 		f.Add(wire.DiagnosisRequest{Query: query, GroupSize: 1, Grant: []byte{1, 2}}.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -2,9 +2,10 @@ package privacytest
 
 import (
 	"math/big"
+	"slices"
 
-	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/curve"
+	"fogsum.example/fogsum/internal/crypto/rangeproof"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -14,10 +15,6 @@ import (
 )
 
 // Attacks through diagnosis, which the operator may run at will.
-
-func (e *epoch) getGrant(slot int) []byte {
-	return e.grants[slot*centerlink.GrantSize:][:centerlink.GrantSize]
-}
 
 // queryMeter returns the payload with which the honest meter in slot answers request.
 func (e *epoch) queryMeter(slot int, request wire.DiagnosisRequest) []byte {
@@ -41,59 +38,142 @@ func (e *epoch) queryHolders(request wire.DiagnosisRequest) (responses []scheme.
 	return responses
 }
 
+func (e *epoch) requestDiagnosticShares(challenge scheme.Challenge, set slotset.Set) []scheme.Response {
+	return e.queryHolders(wire.DiagnosisRequest{
+		Query: wire.QueryShares, Nonce: challenge.Nonce, Interval: challenge.Interval,
+		Slots: set, GroupSize: set.Count(),
+	})
+}
+
+func (e *epoch) requestOpening(slot int, challenge scheme.Challenge) []byte {
+	return e.queryMeter(slot, wire.DiagnosisRequest{
+		Query: wire.QueryOpening, Nonce: challenge.Nonce, Interval: challenge.Interval,
+	})
+}
+
+// requestSample returns the answers of the meter in slot, with its commitment. Both are empty if it refuses.
+func (e *epoch) requestSample(slot int, challenge scheme.Challenge) (sample scheme.Sample, commitment []byte) {
+	payload := e.queryMeter(slot, wire.DiagnosisRequest{
+		Query: wire.QueryDiagnosticAndOffsets, Interval: challenge.Interval,
+		NonceHash: challenge.ComputeInput().NonceHash,
+	})
+	if len(payload) == 0 {
+		return sample, nil
+	}
+	size := e.scheme.Sizes().Report
+	commitment = payload[size:][:rangeproof.CommitmentSize]
+	return scheme.Sample{
+		Slot: slot, Diagnostic: payload[:size], Offsets: payload[size+len(commitment):],
+		Opened: rangeproof.Verify(commitment, e.requestOpening(slot, challenge), challenge.ComputeFactor()),
+	}, commitment
+}
+
+// checkSamples reports whether the center passes samples as a group.
+func (e *epoch) checkSamples(challenge scheme.Challenge, responses []scheme.Response, samples ...scheme.Sample) bool {
+	var set slotset.Set
+	for _, sample := range samples {
+		set.Add(sample.Slot)
+	}
+	unmasked := schemetest.Must(e.scheme.NewDiagnostic(challenge).Unmask(samples, responses))
+	return schemetest.Must(schemetest.Must(e.scheme.NewDecrypter(e.center)).CheckDiagnostic(challenge, set, unmasked))
+}
+
 // diagnoseSet returns the holders' responses for set. It fails the test unless the
 // set passes, so an attack cannot fail by a broken setup.
-func (e *epoch) diagnoseSet(nonce uint64, set slotset.Set, reports reportSet) []scheme.Response {
+func (e *epoch) diagnoseSet(challenge scheme.Challenge, set slotset.Set, reports reportSet) []scheme.Response {
 	var samples []scheme.Sample
 	for slot := range set.All() {
-		payload := e.queryMeter(slot,
-			wire.DiagnosisRequest{
-				Query: wire.QueryDiagnostic, Nonce: nonce, Interval: targetInterval, Grant: e.getGrant(slot),
-			})
-		samples = append(samples,
-			scheme.Sample{Slot: slot, Ciphertext: payload[:e.scheme.Sizes().Report], Offsets: reports[slot].Offsets})
+		sample, _ := e.requestSample(slot, challenge)
+		sample.Report = reports[slot].Report
+		samples = append(samples, sample)
 	}
-	responses := e.queryHolders(wire.DiagnosisRequest{
-		Query: wire.QueryShares, Nonce: nonce, Interval: targetInterval, Slots: set, GroupSize: set.Count(),
-	})
-	unmasked := schemetest.Must(e.scheme.NewDiagnostic(nonce).Unmask(samples, responses))
-	if !schemetest.Must(schemetest.Must(e.scheme.NewDecrypter(e.center)).IsZero(nonce, set, unmasked)) {
-		e.t.Fatalf("healthy slots %08b failed at nonce %#x", set, nonce)
+	responses := e.requestDiagnosticShares(challenge, set)
+	if !e.checkSamples(challenge, responses, samples...) {
+		e.t.Fatalf("healthy slots %08b failed at %+v", set, challenge)
 	}
 	return responses
 }
 
-// substituteInterval diagnoses sets of 1 to 4 honest meters, at each nonce that could be taken for
-// the interval, and applies the holders' responses to the real reports.
+// substituteInterval diagnoses sets of 1 to 4 honest meters, and applies the holders' responses to the
+// real reports, as if the masks of the diagnostics were those of the interval.
 func substituteInterval(f *fixture) (*int64, int64) {
 	e := f.startNeighborhood()
-	reports := e.collectReports(targetInterval)
-	for _, nonce := range []uint64{targetInterval << 32, targetInterval<<32 | 1, targetInterval} {
-		for size := 4; size >= 1; size-- {
-			set := slotset.NewFull(size)
-			responses := e.diagnoseSet(nonce, set, reports)
-			for index := range responses {
-				responses[index].Value = divideResponse(f.schemeID, responses[index].Value,
-					masking.ComputeWeight(nonce, victimSlot))
-			}
-			if sum := e.decryptSum(targetInterval, set, reports, responses); sum != nil {
-				return sum, e.sumReadings(set)
-			}
+	reports, challenge := e.collectReports(targetInterval), scheme.Challenge{Interval: targetInterval}
+	divisor := big.NewInt(int64(challenge.ComputeFactor()) + 1)
+	divisor.Mul(divisor, big.NewInt(int64(challenge.ComputeWeight(victimSlot))))
+	for size := 4; size >= 1; size-- {
+		set := slotset.NewFull(size)
+		responses := e.diagnoseSet(challenge, set, reports)
+		for index := range responses {
+			responses[index].Value = divideResponse(f.schemeID, responses[index].Value, divisor)
+		}
+		if sum := e.decryptSum(targetInterval, set, reports, responses); sum != nil {
+			return sum, e.sumReadings(set)
 		}
 	}
 	e.publishTotal(everyone, reports) // Diagnosis has not used up any holder's answer.
 	return nil, f.getVictim().wh
 }
 
-// divideResponse removes a meter's public weight from a response.
-func divideResponse(id scheme.ID, value []byte, weight int64) []byte {
+func divideResponse(id scheme.ID, value []byte, divisor *big.Int) []byte {
 	if id == scheme.ElGamal {
 		point := schemetest.Must(curve.DecodePoint(value))
-		return point.ScalarMult(curve.InvertInteger(big.NewInt(weight)), &point).Bytes()
+		return point.ScalarMult(curve.InvertInteger(divisor), &point).Bytes()
 	}
 	order := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 127), big.NewInt(1))
-	quotient := new(big.Int).ModInverse(big.NewInt(weight), order)
+	quotient := new(big.Int).ModInverse(divisor, order)
 	return quotient.Mul(quotient, new(big.Int).SetBytes(value)).Mod(quotient, order).FillBytes(make([]byte, len(value)))
+}
+
+// solveOpenings returns the x for which two openings u + c*x of the victim differ by factor*x, or nil.
+func (e *epoch) solveOpenings(first, second scheme.Challenge, factor int64) *int64 {
+	firstSample, _ := e.requestSample(victimSlot, first)
+	secondSample, _ := e.requestSample(victimSlot, second)
+	difference := new(big.Int).Sub(firstSample.Opened, secondSample.Opened)
+	if _, remainder := difference.QuoRem(difference, big.NewInt(factor), new(big.Int)); remainder.Sign() != 0 {
+		return nil
+	}
+	return new(difference.Int64())
+}
+
+// openForTwoChallenges expects the same blinding in both range proofs.
+func openForTwoChallenges(f *fixture) (*int64, int64) {
+	e := f.startNeighborhood()
+	e.collectReports(targetInterval)
+	first, second := scheme.Challenge{Interval: targetInterval}, scheme.Challenge{Interval: targetInterval, Nonce: 1}
+	return e.solveOpenings(first, second, int64(first.ComputeFactor())-int64(second.ComputeFactor())), f.getVictim().wh
+}
+
+// openForTwoIntervals uses one nonce for the victim's reading, and for one of 0 Wh that it has guessed.
+func openForTwoIntervals(f *fixture) (*int64, int64) {
+	e, victim := f.startNeighborhood(), f.getVictim()
+	secret := victim.wh
+	e.collectReports(targetInterval)
+	victim.wh = 0
+	e.collectReports(targetInterval + 1)
+	first, second := scheme.Challenge{Interval: targetInterval}, scheme.Challenge{Interval: targetInterval + 1}
+	return e.solveOpenings(first, second, int64(first.ComputeFactor())), secret
+}
+
+// proveReadingOutOfRange has a meter add 2^50 Wh to its report, and to the lowest digit of its range proof.
+func proveReadingOutOfRange(f *fixture) (*int64, int64) {
+	const lowestDigitSize = 16
+	e := f.startNeighborhood()
+	reports, challenge := e.collectReports(targetInterval), scheme.Challenge{Interval: targetInterval}
+	excess, responses := big.NewInt(1<<50), e.diagnoseSet(challenge, victimOnly, reports)
+	sample, commitment := e.requestSample(victimSlot, challenge)
+	sample.Report = schemetest.AddReading(&e.params, e.center.Scale, reports[victimSlot].Report, excess)
+	reports[victimSlot] = contribution{sample.Report, sample.Offsets}
+	if e.recoverSum(everyone, reports) != nil {
+		f.t.Fatal("the total decrypts")
+	}
+	opening := e.requestOpening(victimSlot, challenge)
+	digit := opening[:lowestDigitSize]
+	slices.Reverse(digit)
+	excess.Mul(excess, big.NewInt(int64(challenge.ComputeFactor())))
+	slices.Reverse(excess.Add(excess, new(big.Int).SetBytes(digit)).FillBytes(digit))
+	sample.Opened = rangeproof.Verify(commitment, opening, challenge.ComputeFactor())
+	return reportSuccess(sample.Opened != nil && e.checkSamples(challenge, responses, sample))
 }
 
 // confirmSecondSet asks the holders to confirm an answer that they never gave.
@@ -111,49 +191,15 @@ func confirmSecondSet(f *fixture) (*int64, int64) {
 	return subtractSums(confirmSum(everyone), rest), f.getVictim().wh
 }
 
-// searchProof returns the small reading for which the victim's proof is valid for buildReport's result.
-func (e *epoch) searchProof(grant []byte, buildReport func(wh int64) []byte) *int64 {
-	payload := e.queryMeter(victimSlot, wire.DiagnosisRequest{
-		Query: wire.QueryDiagnostic, Interval: targetInterval, Grant: grant,
-	})
-	size := min(e.scheme.Sizes().Report, len(payload))
-	for guess := range int64(32) {
-		if e.scheme.NewDiagnostic(0).VerifyReport(victimSlot, targetInterval, buildReport(guess), payload[:size],
-			payload[size:]) {
-			return &guess
-		}
-	}
-	return nil
-}
-
-func (e *epoch) addReading(ciphertext []byte, seed scheme.ScaleSeed, wh int64) []byte {
-	shift := schemetest.ScaleReading(e.schemeID, (&masking.Deriver{Params: &e.params}).DeriveScale(seed), wh)
-	return schemetest.TransformPlaintext(&e.params, ciphertext, big.NewInt(1), shift)
-}
-
-func startWithProofs(f *fixture) (*epoch, reportSet) {
-	if f.schemeID != scheme.ElGamal {
-		f.t.Skip("the scheme has no proofs")
-	}
-	e := f.startNeighborhood()
-	f.getVictim().wh = 23
-	return e, e.collectReports(targetInterval)
-}
-
-// proveAtAnotherScale sends the victim a grant for another seed with the request.
-func proveAtAnotherScale(f *fixture) (*int64, int64) {
-	e, reports := startWithProofs(f)
-	seed := scheme.ScaleSeed{1}
-	grant := centerlink.SealGrant(e.center.Meters[victimSlot], e.params.Context, victimSlot, seed)
-	return e.searchProof(grant, func(wh int64) []byte {
-		return e.addReading(e.addReading(reports[victimSlot].Report, e.center.Scale, -wh), seed, wh)
-	}), f.getVictim().wh
-}
-
 // proveInAnotherNeighborhood asks for a proof under a second roster, in which all other
 // members collude, although the victim has reported that interval under the first.
 func proveInAnotherNeighborhood(f *fixture) (*int64, int64) {
-	startWithProofs(f)
+	if f.schemeID != scheme.ElGamal {
+		f.t.Skip("the search builds elgamal reports")
+	}
+	home := f.startNeighborhood()
+	f.getVictim().wh = 23 // A small reading keeps the linear search short.
+	home.collectReports(targetInterval)
 	spec := f.makeSpec(append([]roster.Member{f.getVictim().member}, f.addDevices(0, colluderCount)...))
 	spec.Neighborhood, spec.FirstInterval = homeNeighborhood+1, targetInterval
 	f.bootMeter(f.getVictim(), spec.Neighborhood)
@@ -171,15 +217,25 @@ func proveInAnotherNeighborhood(f *fixture) (*int64, int64) {
 	negate := func(point []byte) []byte {
 		return schemetest.TransformPlaintext(&e.params, point, big.NewInt(-1), new(big.Int))
 	}
-	payload := e.queryMeter(victimSlot, wire.DiagnosisRequest{
-		Query: wire.QueryDiagnosticAndOffsets, Interval: targetInterval, Grant: e.getGrant(victimSlot),
-	})
-	if len(payload) == 0 {
+	challenge := scheme.Challenge{Interval: targetInterval}
+	sample, _ := e.requestSample(victimSlot, challenge)
+	if sample.Opened == nil {
 		return nil, f.getVictim().wh
 	}
-	offsets, responses := payload[len(payload)-e.scheme.Sizes().Offsets:], e.requestShares(targetInterval, victimOnly)
-	return e.searchProof(e.getGrant(victimSlot), func(wh int64) []byte {
-		report := negate(schemetest.Must(e.scheme.Encrypt(nil, state, targetInterval, wh)))
-		return negate(e.unmaskSum(targetInterval, victimOnly, reportSet{victimSlot: {report, offsets}}, responses))
-	}), f.getVictim().wh
+	responses := e.requestShares(targetInterval, victimOnly)
+	diagnosticResponses := slices.Clone(responses)
+	for index, response := range responses {
+		diagnosticResponses[index].Value = schemetest.Must(
+			e.scheme.NewDiagnostic(challenge).Respond(e.colluderStates[response.Holder], victimOnly))
+	}
+	for guess := range int64(32) {
+		report := reportSet{victimSlot: {
+			negate(schemetest.Must(e.scheme.Encrypt(nil, state, targetInterval, guess))), sample.Offsets,
+		}}
+		sample.Report = negate(e.unmaskSum(targetInterval, victimOnly, report, responses))
+		if e.checkSamples(challenge, diagnosticResponses, sample) {
+			return &guess, f.getVictim().wh
+		}
+	}
+	return nil, f.getVictim().wh
 }

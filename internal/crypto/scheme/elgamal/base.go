@@ -1,7 +1,6 @@
 package elgamal
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -13,23 +12,19 @@ import (
 const intervalPointLabel = "fogsum/v1/interval-point"
 
 // basePoint is a generator of the prime-order subgroup whose discrete logarithm
-// nobody knows. hashToPoint is its only constructor, so no other party can choose
-// a point that a meter multiplies by a secret.
+// nobody knows. It always comes from a hash, so no other party can choose a point
+// that a meter multiplies by a secret.
 type basePoint struct {
 	point   edwards25519.Point
 	encoded [curve.PointSize]byte
 }
 
-// hashToPoint uses rejection sampling, which is safe because its input is public.
-func hashToPoint(label string, context [32]byte, input []byte) *basePoint {
-	prefix := slices.Concat([]byte(label+"\x00"), context[:], input)
-	for counter := uint32(0); ; counter++ {
-		candidate := sha256.Sum256(binary.BigEndian.AppendUint32(prefix, counter))
-		point, err := curve.DecodePoint(candidate[:])
-		if err == nil && !curve.IsIdentity(point.MultByCofactor(&point)) {
-			return &basePoint{point: point, encoded: [curve.PointSize]byte(point.Bytes())}
-		}
-	}
+func newBasePoint(point *edwards25519.Point) *basePoint {
+	return &basePoint{point: *point, encoded: [curve.PointSize]byte(point.Bytes())}
+}
+
+func (e *epoch) hashToPoint(label string, input []byte) *edwards25519.Point {
+	return curve.HashToPoint(label, slices.Concat(e.Params.Context[:], input))
 }
 
 type intervalPoint struct {
@@ -42,7 +37,7 @@ func (e *epoch) getIntervalPoint(interval uint32) *basePoint {
 	cached := e.latestPoint.Load()
 	if cached == nil || cached.interval != interval {
 		input := binary.BigEndian.AppendUint32(nil, interval)
-		cached = &intervalPoint{hashToPoint(intervalPointLabel, e.Params.Context, input), interval}
+		cached = &intervalPoint{newBasePoint(e.hashToPoint(intervalPointLabel, input)), interval}
 		e.latestPoint.Store(cached)
 	}
 	return cached.basePoint

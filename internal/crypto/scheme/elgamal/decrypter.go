@@ -31,7 +31,7 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 }
 
 func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error) {
-	padFactor, err := d.epoch.sumPads(d.pads, included)
+	padSum, err := d.epoch.sumPads(d.pads, included)
 	if err != nil {
 		return 0, err
 	}
@@ -39,14 +39,20 @@ func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []by
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", scheme.ErrUndecodable, err)
 	}
-	padFactor.Negate(padFactor.Multiply(padFactor, d.inverseScale))
-	// 8 * (unmasked - padSum*H) / scale = total * 8*G.
-	target := edwards25519.NewIdentityPoint().MultiScalarMult([]*edwards25519.Scalar{d.inverseScale, padFactor},
-		[]*edwards25519.Point{&point, &d.epoch.getIntervalPoint(interval).point})
-	target.MultByCofactor(target)
+	target := d.removePadsAndScale(&point, padSum, &d.epoch.getIntervalPoint(interval).point)
 	total, ok := d.logarithms.findLogarithm(target, hintWh, int64(included.Count())*scheme.MaxReadingWh)
 	if !ok {
 		return 0, scheme.ErrUndecodable
 	}
 	return total, nil
+}
+
+// removePadsAndScale returns 8 * (unmasked - padSum*base) / scale, which is the plaintext times 8*G.
+func (d *decrypter) removePadsAndScale(
+	unmasked *edwards25519.Point, padSum *edwards25519.Scalar, base *edwards25519.Point,
+) *edwards25519.Point {
+	padFactor := edwards25519.NewScalar().Multiply(padSum, d.inverseScale)
+	point := edwards25519.NewIdentityPoint().MultiScalarMult(
+		[]*edwards25519.Scalar{d.inverseScale, padFactor.Negate(padFactor)}, []*edwards25519.Point{unmasked, base})
+	return point.MultByCofactor(point)
 }

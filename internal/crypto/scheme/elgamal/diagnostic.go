@@ -1,7 +1,6 @@
 package elgamal
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -9,32 +8,46 @@ import (
 	"filippo.io/edwards25519"
 
 	"fogsum.example/fogsum/internal/crypto/curve"
+	"fogsum.example/fogsum/internal/crypto/rangeproof"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// diagnostic replaces the interval's point H by a point D.
+// diagnostic has the base D + c*H, where the point D is a hash of the input.
 type diagnostic struct {
-	epoch *epoch
-	nonce uint64
-	base  *basePoint
+	epoch     *epoch
+	challenge scheme.Challenge
+	base      *basePoint
 }
 
-func (e *epoch) NewDiagnostic(nonce uint64) scheme.Diagnostic {
-	return &diagnostic{epoch: e, nonce: nonce, base: e.hashDiagnosticPoint(nonce)}
+func (e *epoch) NewDiagnostic(challenge scheme.Challenge) scheme.Diagnostic {
+	return &diagnostic{epoch: e, challenge: challenge, base: newBasePoint(e.combineBases(challenge))}
 }
 
-func (e *epoch) hashDiagnosticPoint(nonce uint64) *basePoint {
-	return hashToPoint(masking.DiagnosticLabel, e.Params.Context, binary.BigEndian.AppendUint64(nil, nonce))
+func (e *epoch) combineBases(challenge scheme.Challenge) *edwards25519.Point {
+	point := new(edwards25519.Point).ScalarMult(curve.ConvertInt64(int64(challenge.ComputeFactor())),
+		&e.getIntervalPoint(challenge.Interval).point)
+	return point.Add(point, e.hashDiagnosticPoint(challenge.ComputeInput()))
 }
 
-func (d *diagnostic) EncryptZero(_ io.Reader, state []byte) ([]byte, error) {
-	key, _, err := parseMeterState(state)
+func (e *epoch) hashDiagnosticPoint(input scheme.DiagnosticInput) *edwards25519.Point {
+	return e.hashToPoint(masking.DiagnosticLabel, input.Encode())
+}
+
+func (e *epoch) EncryptDiagnostic(
+	_ io.Reader, state []byte, input scheme.DiagnosticInput, prover *rangeproof.Prover,
+) ([]byte, error) {
+	key, encodedScale, err := parseMeterState(state)
 	if err != nil {
 		return nil, err
 	}
-	return d.epoch.multiplyPoints(key, d.base, 0, nil)
+	scalePoint, err := decodeAffine(encodedScale)
+	if err != nil {
+		return nil, fmt.Errorf("scale in the meter state: %w", err)
+	}
+	return edwards25519.NewIdentityPoint().MultiScalarMult([]*edwards25519.Scalar{prover.ComputeBlinding(), key},
+		[]*edwards25519.Point{scalePoint, e.hashDiagnosticPoint(input)}).Bytes(), nil
 }
 
 func (d *diagnostic) DigestPads(secrets scheme.MeterSecrets) ([]byte, error) {
@@ -52,7 +65,7 @@ func (d *diagnostic) Respond(state []byte, slots slotset.Set) ([]byte, error) {
 }
 
 func (d *diagnostic) computeResponse(getPad func(slot int) *masking.Pad, slots slotset.Set) ([]byte, error) {
-	share, err := sumWeightedPads(getPad, d.nonce, slots)
+	share, err := sumWeightedPads(getPad, d.challenge, slots)
 	if err != nil {
 		return nil, err
 	}
@@ -60,35 +73,44 @@ func (d *diagnostic) computeResponse(getPad func(slot int) *masking.Pad, slots s
 }
 
 func sumWeightedPads(
-	getPad func(slot int) *masking.Pad, nonce uint64, slots slotset.Set,
+	getPad func(slot int) *masking.Pad, challenge scheme.Challenge, slots slotset.Set,
 ) (*edwards25519.Scalar, error) {
 	var sum, pad edwards25519.Scalar
 	for slot := range slots.All() {
 		if _, err := pad.SetCanonicalBytes(getPad(slot)[:]); err != nil {
 			return nil, fmt.Errorf("pad of slot %d: %w", slot, err)
 		}
-		sum.MultiplyAdd(curve.ConvertInt64(masking.ComputeWeight(nonce, slot)), &pad, &sum)
+		sum.MultiplyAdd(curve.ConvertInt64(int64(challenge.ComputeWeight(slot))), &pad, &sum)
 	}
 	return &sum, nil
 }
 
 func (d *diagnostic) Unmask(samples []scheme.Sample, responses []scheme.Response) ([]byte, error) {
-	aggregate, err := masking.CombineSamples(d.epoch, d.nonce, samples)
+	aggregate, expected, err := masking.CombineSamples(d.epoch, d.challenge, samples)
 	if err != nil {
 		return nil, err
 	}
-	return d.epoch.removeMasks(d.base, aggregate, responses)
+	unmasked, err := d.epoch.removeMasks(d.base, aggregate, responses)
+	if err != nil {
+		return nil, err
+	}
+	return append(unmasked, curve.ConvertInteger(expected).Bytes()...), nil
 }
 
-func (d *decrypter) IsZero(nonce uint64, slots slotset.Set, unmasked []byte) (bool, error) {
+func (d *decrypter) CheckDiagnostic(challenge scheme.Challenge, slots slotset.Set, unmasked []byte) (bool, error) {
 	if err := d.pads.CheckSlots(slots); err != nil {
 		return false, err
 	}
-	padSum, err := sumWeightedPads(d.pads.Get, nonce, slots)
-	if err != nil {
+	padSum, err := sumWeightedPads(d.pads.Get, challenge, slots)
+	if err != nil || len(unmasked) != curve.PointSize+scalarSize {
 		return false, err
 	}
-	point, err := curve.DecodePoint(unmasked)
-	padPoint := new(edwards25519.Point).ScalarMult(padSum, &d.epoch.hashDiagnosticPoint(nonce).point)
-	return err == nil && curve.IsIdentity(point.MultByCofactor(point.Subtract(&point, padPoint))), nil
+	point, pointErr := curve.DecodePoint(unmasked[:curve.PointSize])
+	expected, expectedErr := edwards25519.NewScalar().SetCanonicalBytes(unmasked[curve.PointSize:])
+	if errors.Join(pointErr, expectedErr) != nil {
+		return false, nil
+	}
+	plaintext := d.removePadsAndScale(&point, padSum, d.epoch.combineBases(challenge))
+	expectedPoint := new(edwards25519.Point).ScalarBaseMult(expected)
+	return plaintext.Equal(expectedPoint.MultByCofactor(expectedPoint)) == 1, nil
 }

@@ -41,7 +41,6 @@ func NewEpoch(params scheme.Params) (scheme.Epoch, error) {
 func (e *epoch) Sizes() scheme.Sizes {
 	return scheme.Sizes{
 		Offsets: e.Params.OffsetCount() * scalarSize, Report: curve.PointSize, Response: curve.PointSize,
-		Proof: proofScalarCount * scalarSize,
 	}
 }
 

@@ -1,42 +1,66 @@
 package masking
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
+	"math/big"
+	"slices"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/rangeproof"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 )
 
-// DiagnosticLabel separates the inputs of diagnostics from those of intervals.
-const DiagnosticLabel = "fogsum/v2/diagnostic"
+const (
+	// DiagnosticLabel separates the inputs of diagnostics from those of intervals.
+	DiagnosticLabel = "fogsum/v3/diagnostic"
 
-const weightLabel = "fogsum/v2/diagnostic-weight"
+	proofSeedLabel = "fogsum/v3/range-proof"
+)
 
-// WeightBits is the bit length of a weight.
-const WeightBits = 32
-
-// ComputeWeight returns the public factor of the meter in slot in a sum of diagnostics.
-func ComputeWeight(nonce uint64, slot int) int64 {
-	message := binary.BigEndian.AppendUint64([]byte(weightLabel+"\x00"), nonce)
-	sum := sha256.Sum256(binary.BigEndian.AppendUint16(message, uint16(slot)))
-	return int64(binary.BigEndian.Uint32(sum[:]) | 1<<(WeightBits-1))
+// NewProver implements the method of scheme.Epoch.
+func (d *Deriver) NewProver(key *keys.Private, input scheme.DiagnosticInput, wh int64) *rangeproof.Prover {
+	var seed [rangeproof.SeedSize]byte
+	keys.Secret(key.Bytes()).DeriveInto(seed[:], proofSeedLabel, slices.Concat(d.Params.Context[:], input.Encode()))
+	return rangeproof.NewProver(seed, wh)
 }
 
-// CombineSamples returns the weighted aggregate of samples, by doubling and adding. In both
-// schemes an aggregate has the layout of a report followed by its offsets.
-func CombineSamples(epoch scheme.Epoch, nonce uint64, samples []scheme.Sample) ([]byte, error) {
-	weights := make([]int64, len(samples))
-	for index, sample := range samples {
-		weights[index] = ComputeWeight(nonce, sample.Slot)
+// term is a report or an aggregate, with its per-epoch offsets and its factor in a sum.
+type term struct {
+	factor           uint32
+	payload, offsets []byte
+}
+
+// CombineSamples returns the aggregate of weight * (diagnostic + c*report) over samples, and
+// the plaintext that their range proofs have shown for it.
+func CombineSamples(
+	epoch scheme.Epoch, challenge scheme.Challenge, samples []scheme.Sample,
+) (aggregate []byte, expected *big.Int, err error) {
+	// Per-epoch offsets apply to the combined base, so only the diagnostics contribute them.
+	sizes, expected := epoch.Sizes(), new(big.Int)
+	noOffsets := make([]byte, sizes.Offsets)
+	var reports, diagnostics []term
+	for _, sample := range samples {
+		weight := challenge.ComputeWeight(sample.Slot)
+		reports = append(reports, term{weight, sample.Report, noOffsets})
+		diagnostics = append(diagnostics, term{weight, sample.Diagnostic, sample.Offsets})
+		expected.Add(expected, new(big.Int).Mul(big.NewInt(int64(weight)), sample.Opened))
 	}
+	if aggregate, err = sumTerms(epoch, reports); err == nil {
+		reportSum := term{challenge.ComputeFactor(), aggregate[:sizes.Report], noOffsets}
+		aggregate, err = sumTerms(epoch, append(diagnostics, reportSum))
+	}
+	return aggregate, expected, err
+}
+
+// sumTerms doubles and adds. In both schemes an aggregate has the layout of a report followed by its offsets.
+func sumTerms(epoch scheme.Epoch, terms []term) ([]byte, error) {
 	sum, size := epoch.NewAggregator().Bytes(), epoch.Sizes().Report
-	for bit := WeightBits - 1; bit >= 0; bit-- {
+	for bit := uint32(1) << 31; bit != 0; bit >>= 1 {
 		aggregator := epoch.NewAggregator()
 		err := errors.Join(aggregator.Add(sum[:size], sum[size:]), aggregator.Add(sum[:size], sum[size:]))
-		for index, sample := range samples {
-			if weights[index]>>bit&1 == 1 {
-				err = errors.Join(err, aggregator.Add(sample.Ciphertext, sample.Offsets))
+		for _, t := range terms {
+			if t.factor&bit != 0 {
+				err = errors.Join(err, aggregator.Add(t.payload, t.offsets))
 			}
 		}
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 )
 
 type decrypter struct {
+	epoch        *epoch
 	key          *privateKey
 	pads         masking.SlotPads
 	inverseScale element
@@ -21,7 +22,7 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 	}
 	scale := e.DeriveScale(secrets.Scale)
 	return &decrypter{
-		key: key, pads: e.DeriveCenterPads(secrets.Meters), inverseScale: reduceBytes(scale[:]).invert(),
+		epoch: e, key: key, pads: e.DeriveCenterPads(secrets.Meters), inverseScale: reduceBytes(scale[:]).invert(),
 	}, nil
 }
 
@@ -32,7 +33,7 @@ func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []by
 	if err != nil {
 		return 0, err
 	}
-	plaintext, isValid := d.key.decrypt(unmasked, plaintextSize)
+	plaintext, isValid := d.key.decrypt(unmasked, totalPlaintexts)
 	bound := int64(included.Count()) * scheme.MaxReadingWh
 	shifted := plaintext.subtract(padSum).multiply(d.inverseScale).add(convertInt64(bound))
 	if isValid&shifted.compareAtMost(uint64(2*bound)) == 0 {

@@ -1,83 +1,97 @@
 package paillier
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
+	"fogsum.example/fogsum/internal/crypto/rangeproof"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
+	"fogsum.example/fogsum/internal/crypto/scheme/paillier/ciphertext"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// diagnostic evaluates every pad, the center's too, at the encoding of nonce.
+// diagnostic takes as a pad's value the one at input plus factor times the one at the interval.
 type diagnostic struct {
-	epoch *epoch
-	nonce uint64
+	epoch     *epoch
+	challenge scheme.Challenge
+	input     padInput
+	factor    element
 }
 
-func (e *epoch) NewDiagnostic(nonce uint64) scheme.Diagnostic {
-	return &diagnostic{epoch: e, nonce: nonce}
+func (e *epoch) NewDiagnostic(challenge scheme.Challenge) scheme.Diagnostic {
+	return e.newDiagnostic(challenge)
 }
 
-// encodeNonce returns an input that is longer than that of any interval.
-func encodeNonce(nonce uint64) padInput {
-	return binary.BigEndian.AppendUint64([]byte(masking.DiagnosticLabel+"\x00"), nonce)
+func (e *epoch) newDiagnostic(challenge scheme.Challenge) *diagnostic {
+	return &diagnostic{
+		epoch: e, challenge: challenge, input: encodeDiagnosticInput(challenge.ComputeInput()),
+		factor: convertInt64(int64(challenge.ComputeFactor())),
+	}
 }
 
-func (d *diagnostic) EncryptZero(random io.Reader, state []byte) ([]byte, error) {
-	return d.epoch.encryptAt(random, state, encodeNonce(d.nonce), 0)
+// encodeDiagnosticInput returns an input that is longer than that of any interval.
+func encodeDiagnosticInput(input scheme.DiagnosticInput) padInput {
+	return append([]byte(masking.DiagnosticLabel+"\x00"), input.Encode()...)
 }
 
-// ProveReport returns the empty proof: the masks of two inputs are unrelated.
-func (*diagnostic) ProveReport(io.Reader, []byte, scheme.MeterSecrets, uint32, int64) ([]byte, error) {
-	return nil, nil
+func (e *epoch) EncryptDiagnostic(
+	random io.Reader, state []byte, input scheme.DiagnosticInput, prover *rangeproof.Prover,
+) ([]byte, error) {
+	blinding := prover.ComputeBlinding().Bytes()
+	slices.Reverse(blinding)
+	return e.encryptAt(random, state, encodeDiagnosticInput(input), reduceLongBytes(blinding))
 }
-
-func (*diagnostic) VerifyReport(_ int, _ uint32, _, _, proof []byte) bool { return len(proof) == 0 }
 
 func (d *diagnostic) DigestPads(secrets scheme.MeterSecrets) ([]byte, error) {
 	return d.epoch.DigestPads(secrets, func(pad *masking.Pad) ([]byte, error) {
-		return appendElements(nil, element{}.subtract(computeWeightedPad(pad, d.nonce, secrets.Slot))), nil
+		return appendElements(nil, element{}.subtract(d.computeWeightedPad(pad, secrets.Slot))), nil
 	})
 }
 
 func (d *diagnostic) Respond(state []byte, slots slotset.Set) ([]byte, error) {
 	pads, stateErr := masking.GetHolderPads(state)
-	sum, sumErr := sumWeightedPads(pads, d.nonce, slots)
+	sum, sumErr := d.sumWeightedPads(pads, slots)
 	if err := errors.Join(stateErr, sumErr); err != nil {
 		return nil, err
 	}
 	return appendElements(nil, element{}.subtract(sum)), nil
 }
 
-func computeWeightedPad(pad *masking.Pad, nonce uint64, slot int) element {
-	return evaluatePad(pad, encodeNonce(nonce)).multiply(convertInt64(masking.ComputeWeight(nonce, slot)))
+func (d *diagnostic) computeWeightedPad(pad *masking.Pad, slot int) element {
+	value := evaluatePad(pad, encodeInterval(d.challenge.Interval)).multiply(d.factor).add(evaluatePad(pad, d.input))
+	return value.multiply(convertInt64(int64(d.challenge.ComputeWeight(slot))))
 }
 
-func sumWeightedPads(pads masking.SlotPads, nonce uint64, slots slotset.Set) (sum element, err error) {
+func (d *diagnostic) sumWeightedPads(pads masking.SlotPads, slots slotset.Set) (sum element, err error) {
 	if err := pads.CheckSlots(slots); err != nil {
 		return sum, err
 	}
 	for slot := range slots.All() {
-		sum = sum.add(computeWeightedPad(pads.Get(slot), nonce, slot))
+		sum = sum.add(d.computeWeightedPad(pads.Get(slot), slot))
 	}
 	return sum, nil
 }
 
 func (d *diagnostic) Unmask(samples []scheme.Sample, responses []scheme.Response) ([]byte, error) {
-	aggregate, err := masking.CombineSamples(d.epoch, d.nonce, samples)
+	aggregate, expected, err := masking.CombineSamples(d.epoch, d.challenge, samples)
 	if err != nil {
 		return nil, err
 	}
-	return d.epoch.Unmask(0, aggregate, responses)
+	unmasked, err := d.epoch.Unmask(0, aggregate, responses)
+	if err != nil {
+		return nil, err
+	}
+	return appendElements(unmasked, convertInteger(expected)), nil
 }
 
-func (d *decrypter) IsZero(nonce uint64, slots slotset.Set, unmasked []byte) (bool, error) {
-	padSum, err := sumWeightedPads(d.pads, nonce, slots)
-	if err != nil {
+func (d *decrypter) CheckDiagnostic(challenge scheme.Challenge, slots slotset.Set, unmasked []byte) (bool, error) {
+	padSum, err := d.epoch.newDiagnostic(challenge).sumWeightedPads(d.pads, slots)
+	if err != nil || len(unmasked) != ciphertext.Size+elementSize {
 		return false, err
 	}
-	plaintext, isValid := d.key.decrypt(unmasked, plaintextSize+masking.WeightBits/8)
-	return isValid&plaintext.subtract(padSum).compareAtMost(0) == 1, nil
+	plaintext, isValid := d.key.decrypt(unmasked[:ciphertext.Size], diagnosticPlaintexts)
+	difference := plaintext.subtract(padSum).multiply(d.inverseScale).subtract(reduceBytes(unmasked[ciphertext.Size:]))
+	return isValid&difference.compareAtMost(0) == 1, nil
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/bits"
+	"slices"
 
 	"filippo.io/bigmod"
 
@@ -44,6 +45,14 @@ func reduceBytes(data []byte) element {
 	low, _ := bigmod.NewNat().SetOverflowingBytes(lowBits[:], fieldModulus)
 	// 2^127 = 1 modulo p.
 	return element(low.Bits()).add(element{uint(data[0] >> 7)})
+}
+
+// reduceLongBytes reduces a big-endian integer of a multiple of 16 bytes.
+func reduceLongBytes(data []byte) (sum element) {
+	for chunk := range slices.Chunk(data, elementSize) {
+		sum = sum.add(sum).add(reduceBytes(chunk)) // 2^128 = 2 modulo p.
+	}
+	return sum
 }
 
 func convertInt64(value int64) element {

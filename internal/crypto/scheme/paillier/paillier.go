@@ -44,8 +44,8 @@ func (e *epoch) Sizes() scheme.Sizes {
 	return scheme.Sizes{Report: ciphertext.Size + e.Params.OffsetCount()*elementSize, Response: elementSize}
 }
 
-// SetUpMeter returns the state scale || center pad || holder pads || scale. No
-// diagnostic depends on the scale, so the second copy is what detects damage to it.
+// SetUpMeter returns the state scale || center pad || holder pads || scale. With the
+// second copy, a meter detects a damaged scale before it spoils a total.
 func (e *epoch) SetUpMeter(secrets scheme.MeterSecrets) (state, offsets []byte, err error) {
 	pads, err := e.DeriveMeterPads(secrets)
 	if err != nil {
@@ -65,7 +65,10 @@ func (e *epoch) getMeterStateSize() int {
 }
 
 func (e *epoch) Encrypt(random io.Reader, state []byte, interval uint32, wh int64) ([]byte, error) {
-	return e.encryptAt(random, state, encodeInterval(interval), wh)
+	if err := scheme.CheckReading(wh); err != nil {
+		return nil, err
+	}
+	return e.encryptAt(random, state, encodeInterval(interval), convertInt64(wh))
 }
 
 func (e *epoch) checkMeterState(state []byte) error {
@@ -81,10 +84,7 @@ func (e *epoch) checkMeterState(state []byte) error {
 	return nil
 }
 
-func (e *epoch) encryptAt(random io.Reader, state []byte, input padInput, wh int64) ([]byte, error) {
-	if err := scheme.CheckReading(wh); err != nil {
-		return nil, err
-	}
+func (e *epoch) encryptAt(random io.Reader, state []byte, input padInput, value element) ([]byte, error) {
 	if err := e.checkMeterState(state); err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (e *epoch) encryptAt(random io.Reader, state []byte, input padInput, wh int
 		padValues[index] = evaluatePad((*masking.Pad)(state[elementSize+index*masking.PadSize:]), input)
 	}
 	mask, offsets := masking.ComputeOffsets(fieldGroup{}, padValues[1:], e.Params.Threshold)
-	plaintext := reduceBytes(state).multiply(convertInt64(wh)).add(padValues[0]).add(mask)
+	plaintext := reduceBytes(state).multiply(value).add(padValues[0]).add(mask)
 	encrypted, err := e.key.encrypt(random, plaintext, e.Params.Accelerator)
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func sumPads(pads masking.SlotPads, input padInput, included slotset.Set) (sum e
 	return sum, nil
 }
 
-// padInput is the result of encodeInterval or encodeNonce.
+// padInput is the result of encodeInterval or encodeDiagnosticInput.
 type padInput []byte
 
 func encodeInterval(interval uint32) padInput {

@@ -105,19 +105,45 @@ func TestCiphertextsInteroperateWithTextbookPaillier(t *testing.T) {
 			t.Errorf("ciphertext of %x is deterministic, or decrypts to %x", plaintext, decrypted)
 		}
 	}
-	limit := new(big.Int).Lsh(one, 8*plaintextSize)
+	limit := new(big.Int).Lsh(one, 8*uint(diagnosticPlaintexts.size))
 	// The last plaintext is P+1, which is small modulo one prime only.
 	prime := new(big.Int).SetBytes(key.private.factors[0].exponent)
 	for _, plaintext := range []*big.Int{two, fieldOrder, new(big.Int).Sub(limit, one), limit, prime.Add(prime, two)} {
 		decrypted, isValid := key.private.decrypt(key.encodeTextbook(key.encryptTextbook(random, plaintext)),
-			plaintextSize)
+			diagnosticPlaintexts)
 		if ok := isValid == 1; ok != (plaintext.Cmp(limit) < 0) || ok && decrypted != convertInteger(plaintext) {
 			t.Errorf("plaintext %x decrypts to %x, %t", plaintext, decrypted, ok)
 		}
 	}
 	for _, value := range []*big.Int{new(big.Int), key.n, new(big.Int).SetBytes(key.private.encoded[1:][:primeSize])} {
-		if _, isValid := key.private.decrypt(key.encodeTextbook(value), plaintextSize); isValid == 1 {
+		if _, isValid := key.private.decrypt(key.encodeTextbook(value), totalPlaintexts); isValid == 1 {
 			t.Errorf("decrypt accepted the non-unit %x", value)
+		}
+	}
+}
+
+func TestTotalsDecryptSmallFractionsOfEitherSign(t *testing.T) {
+	key, random := getTestKey(), rand.NewChaCha8([32]byte{5})
+	large := new(big.Int).Lsh(one, 399)
+	for _, test := range []struct {
+		numerator   *big.Int
+		denominator int64
+		isValid     bool
+	}{
+		{large, 1, true}, {new(big.Int).Neg(large), 1, true}, {one, 2, true}, {big.NewInt(-7), 256 * 251 * 243, true},
+		{one, 257, false}, {one, 512, false}, {new(big.Int).Lsh(one, 410), 1, false},
+	} {
+		denominator := big.NewInt(test.denominator)
+		plaintext := new(big.Int).ModInverse(denominator, key.n)
+		plaintext.Mul(plaintext, test.numerator).Mod(plaintext, key.n)
+		encoded := key.encodeTextbook(key.encryptTextbook(random, plaintext))
+		decrypted, isValid := key.private.decrypt(encoded, totalPlaintexts)
+		if (isValid == 1) != test.isValid ||
+			test.isValid && decrypted.multiply(convertInteger(denominator)) != convertInteger(test.numerator) {
+			t.Errorf("%d/%d decrypts to %x with isValid = %d", test.numerator, denominator, decrypted, isValid)
+		}
+		if _, isValid := key.private.decrypt(encoded, diagnosticPlaintexts); isValid == 1 {
+			t.Errorf("%d/%d is accepted in a test", test.numerator, denominator)
 		}
 	}
 }
@@ -165,7 +191,7 @@ func BenchmarkPaillier(b *testing.B) {
 	var decrypted element
 	run("Decrypt/textbook", func() { decryptInteger() }, decryptInteger)
 	run("Decrypt/tuned", func() {
-		decrypted, _ = key.private.decrypt(encoded, plaintextSize)
+		decrypted, _ = key.private.decrypt(encoded, totalPlaintexts)
 	}, func() *big.Int { return decrypted.toInteger() })
 }
 

@@ -20,8 +20,6 @@ import (
 const (
 	privateKeyVersion = 1
 	primeSize         = ciphertext.ModulusSize / 2
-	// plaintextSize holds a sum of up to 2^17 field elements.
-	plaintextSize = elementSize + 2
 )
 
 var (
@@ -100,26 +98,27 @@ func invertResidue(value *bigmod.Nat, prime *bigmod.Modulus) *bigmod.Nat {
 	return bigmod.NewNat().Exp(value, prime.Nat().SubOne(prime).SubOne(prime).Bytes(prime), prime)
 }
 
-// decrypt returns the plaintext m modulo P, from value^(P-1) = 1 - m*Q*P modulo P^2.
-func (f *primeFactor) decrypt(value *bigmod.Nat) []byte {
+// decrypt returns factor*m + bias modulo P. The plaintext m follows from value^(P-1) = 1 - m*Q*P modulo P^2.
+func (f *primeFactor) decrypt(value *bigmod.Nat, accepted *plaintextSet) []byte {
 	power := bigmod.NewNat().Exp(bigmod.NewNat().Mod(value, f.square), f.exponent, f.square)
 	quotient := bigmod.NewNat().Mod(power.SubOne(f.square), quotientModulus).Mul(f.primeInverse, quotientModulus)
-	return bigmod.NewNat().Mod(quotient, f.prime).Mul(f.cofactorInverse, f.prime).Bytes(f.prime)
+	plaintext := bigmod.NewNat().Mod(quotient, f.prime).Mul(f.cofactorInverse, f.prime)
+	plaintext.Mul(loadResidue(accepted.factor.Bytes(), f.prime), f.prime)
+	return plaintext.Add(loadResidue(accepted.bias.Bytes(), f.prime), f.prime).Bytes(f.prime)
 }
 
-// decrypt returns the plaintext modulo the field order. isValid is 0 if encoded is malformed
-// or the plaintext exceeds maxSize <= 32 bytes, and otherwise 1. A smaller plaintext is below
-// both primes, so by the Chinese remainder theorem it equals both of its residues.
-func (k *privateKey) decrypt(encoded []byte, maxSize int) (plaintext element, isValid uint) {
+// decrypt returns the plaintext modulo the field order. isValid is 1 if encoded is well-formed
+// and its plaintext is in accepted, and otherwise 0. An integer that is below both primes equals
+// both of its residues, by the Chinese remainder theorem.
+func (k *privateKey) decrypt(encoded []byte, accepted *plaintextSet) (plaintext element, isValid uint) {
 	var pair ciphertext.Pair
 	if k.public.Decode(&pair, encoded) != nil {
 		return element{}, 0
 	}
 	value := loadResidue(k.public.Join(&pair).Bytes(), k.public.square)
-	first, second := k.factors[0].decrypt(value), k.factors[1].decrypt(value)
-	zeros := make([]byte, primeSize-maxSize)
+	first, second := k.factors[0].decrypt(value, accepted), k.factors[1].decrypt(value, accepted)
+	zeros := make([]byte, primeSize-accepted.size)
 	isValid = uint(subtle.ConstantTimeCompare(first, second) & subtle.ConstantTimeCompare(first[:len(zeros)], zeros))
-	// 2^128 = 2 modulo the field order.
-	high := reduceBytes(first[primeSize-2*elementSize:])
-	return reduceBytes(first[primeSize-elementSize:]).add(high).add(high), isValid
+	scaled := reduceLongBytes(first).subtract(convertInteger(accepted.bias))
+	return scaled.multiply(convertInteger(accepted.factor).invert()), isValid
 }

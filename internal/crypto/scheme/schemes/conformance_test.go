@@ -47,7 +47,6 @@ func TestTotalIsExactForAnySetAndAnyHolders(t *testing.T) {
 				reports, responses := n.EncryptReadings(interval, readings), n.CollectResponses(interval, included)
 				sizes := scheme.Sizes{
 					Offsets: len(n.Meters[0].Offsets), Report: len(reports[0]), Response: len(responses[0].Value),
-					Proof: n.Sizes().Proof, // TestProofBindsItsWholeStatement checks it.
 				}
 				if sizes != n.Sizes() {
 					t.Errorf("%d meters: payload sizes are %+v, expected %+v", meterCount, sizes, n.Sizes())

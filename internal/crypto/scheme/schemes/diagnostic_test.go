@@ -2,55 +2,124 @@ package schemes_test
 
 import (
 	"bytes"
-	"math/rand/v2"
+	"math/big"
+	"slices"
 	"strings"
 	"testing"
 
-	"filippo.io/edwards25519"
-
+	"fogsum.example/fogsum/internal/crypto/rangeproof"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
+	"fogsum.example/fogsum/internal/crypto/scheme/paillier/ciphertext"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-const testNonce = 0x0123456789abcdef
+var testChallenge = scheme.Challenge{Interval: testInterval, Nonce: 0x0123456789abcdef}
+
+func drawSample(n *schemetest.Neighborhood, challenge scheme.Challenge, slot int, wh int64) scheme.Sample {
+	diagnostic, commitment := n.CommitReport(slot, challenge.ComputeInput(), wh)
+	return scheme.Sample{
+		Slot: slot, Report: n.EncryptReading(slot, testInterval, wh), Diagnostic: diagnostic,
+		Offsets: n.Meters[slot].Offsets,
+		Opened:  rangeproof.Verify(commitment, n.OpenReport(slot, challenge, wh), challenge.ComputeFactor()),
+	}
+}
+
+func unmaskSamples(
+	n *schemetest.Neighborhood, challenge scheme.Challenge, samples ...scheme.Sample,
+) (slots slotset.Set, unmasked []byte) {
+	for _, sample := range samples {
+		slots.Add(sample.Slot)
+	}
+	diagnostic := n.NewDiagnostic(challenge)
+	var responses []scheme.Response
+	for holder := range n.Params.Committee {
+		value := schemetest.Must(diagnostic.Respond(n.Meters[holder].HolderState, slots))
+		responses = append(responses, scheme.Response{Holder: holder, Value: value})
+	}
+	return slots, schemetest.Must(diagnostic.Unmask(samples, responses))
+}
+
+func checkSamples(n *schemetest.Neighborhood, challenge scheme.Challenge, samples ...scheme.Sample) bool {
+	slots, unmasked := unmaskSamples(n, challenge, samples...)
+	return schemetest.Must(n.CheckDiagnostic(challenge, slots, unmasked))
+}
 
 func TestDiagnosticPassesForExactlyTheSetsWithoutAFault(t *testing.T) {
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
-		n, random := schemetest.NewNeighborhood(t, id, 5, 5), rand.NewChaCha8([32]byte{})
+		n := schemetest.NewNeighborhood(t, id, 5, 5)
 		// With elgamal, these errors cancel in a sum without weights.
 		faulty := slotset.New(1, 3)
 		n.Meters[1].State[20]++
 		n.Meters[3].State[20]--
-		diagnostic := n.NewDiagnostic(testNonce)
-		var diagnostics [][]byte
-		for _, meter := range n.Meters {
-			diagnostics = append(diagnostics, schemetest.Must(diagnostic.EncryptZero(random, meter.State)))
+		var samples []scheme.Sample
+		for slot, wh := range []int64{-scheme.MaxReadingWh, 5, 0, 5, scheme.MaxReadingWh} {
+			samples = append(samples, drawSample(n, testChallenge, slot, wh))
 		}
 		for bitmap := byte(1); bitmap < 1<<len(n.Meters); bitmap++ {
 			slots := slotset.Set{bitmap}
-			var responses []scheme.Response
-			for holder, meter := range n.Meters {
-				value := schemetest.Must(diagnostic.Respond(meter.HolderState, slots))
-				responses = append(responses, scheme.Response{Holder: holder, Value: value})
+			selected := slices.DeleteFunc(slices.Clone(samples), func(s scheme.Sample) bool {
+				return !slots.Contains(s.Slot)
+			})
+			if hasPassed := checkSamples(n, testChallenge, selected...); hasPassed == slots.Intersects(faulty) {
+				t.Errorf("CheckDiagnostic = %t for slots %05b", hasPassed, bitmap)
 			}
-			var samples []scheme.Sample
-			for slot := range slots.All() {
-				samples = append(samples, scheme.Sample{
-					Slot: slot, Ciphertext: diagnostics[slot], Offsets: n.Meters[slot].Offsets,
-				})
-			}
-			unmasked := schemetest.Must(diagnostic.Unmask(samples, responses))
-			if isZero := schemetest.Must(n.IsZero(testNonce, slots, unmasked)); isZero == slots.Intersects(faulty) {
-				t.Errorf("IsZero = %t for slots %05b", isZero, bitmap)
-			}
-			if schemetest.Must(n.IsZero(testNonce+1, slots, unmasked)) ||
-				schemetest.Must(n.IsZero(testNonce, slots, nil)) {
-				t.Errorf("slots %05b pass at another nonce, or without a ciphertext", bitmap)
+		}
+		slots, unmasked := unmaskSamples(n, testChallenge, samples[0])
+		for _, other := range []scheme.Challenge{{Interval: testInterval}, {Nonce: testChallenge.Nonce}} {
+			if schemetest.Must(n.CheckDiagnostic(other, slots, unmasked)) ||
+				schemetest.Must(n.CheckDiagnostic(testChallenge, slots, nil)) {
+				t.Errorf("a report passes at %+v, or without a ciphertext", other)
 			}
 		}
 	})
+}
+
+func TestDiagnosticFailsForAnyOtherReport(t *testing.T) {
+	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
+		n := schemetest.NewNeighborhood(t, id, 7, 7)
+		sample := drawSample(n, testChallenge, 0, 1234)
+		reports := map[string][]byte{
+			"1 Wh more":        n.EncryptReading(0, testInterval, 1235),
+			"2^50 Wh more":     schemetest.AddReading(&n.Params, n.Center.Scale, sample.Report, big.NewInt(1<<50)),
+			"another interval": n.EncryptReading(0, testInterval+1, 1234),
+			"another meter":    n.EncryptReading(1, testInterval, 1234),
+		}
+		if id == scheme.Paillier {
+			reports["a wrong offset"] = slices.Clone(sample.Report)
+			reports["a wrong offset"][len(sample.Report)-1] ^= 1
+		}
+		if !checkSamples(n, testChallenge, sample) {
+			t.Fatal("the real report fails")
+		}
+		for name, report := range reports {
+			if sample.Report = report; checkSamples(n, testChallenge, sample) {
+				t.Errorf("a report with %s passes", name)
+			}
+		}
+	})
+}
+
+// The meter adds p/2 modulo N to its plaintext, which a test with an even factor does not see.
+func TestPaillierFractionThatPassesATestDoesNotSpoilTheTotal(t *testing.T) {
+	n, included := schemetest.NewNeighborhood(t, scheme.Paillier, 5, 5), slotset.NewFull(5)
+	challenge := testChallenge
+	for challenge.ComputeFactor()%2 == 1 {
+		challenge.Nonce++
+	}
+	sample, reports := drawSample(n, challenge, 0, 1), n.EncryptReadings(testInterval, []int64{1, 2, 3, 4, 5})
+	half := new(big.Int).ModInverse(big.NewInt(2), new(big.Int).SetBytes(n.Params.PaillierKey))
+	copy(sample.Report, schemetest.TransformPlaintext(&n.Params, sample.Report[:ciphertext.Size], one,
+		half.Mul(half, maskOrder)))
+	if reports[0] = sample.Report; !checkSamples(n, challenge, sample) {
+		t.Fatal("the report fails its test")
+	}
+	total, err := n.RecoverTotal(testInterval, included, n.CombineReports(reports, included),
+		n.CollectResponses(testInterval, included))
+	if total != 15 || err != nil {
+		t.Errorf("total = %d, %v, expected 15", total, err)
+	}
 }
 
 func TestPadDigestsDifferOnlyForTheDamagedPair(t *testing.T) {
@@ -58,7 +127,7 @@ func TestPadDigestsDifferOnlyForTheDamagedPair(t *testing.T) {
 		const damagedHolder, damagedSlot = 2, 6
 		n := schemetest.NewNeighborhood(t, id, 8, 5)
 		schemetest.Must(masking.GetHolderPads(n.Meters[damagedHolder].HolderState)).Get(damagedSlot)[0] ^= 1
-		diagnostic := n.NewDiagnostic(testNonce)
+		diagnostic := n.NewDiagnostic(testChallenge)
 		for slot, meter := range n.Meters {
 			digests := schemetest.Must(diagnostic.DigestPads(meter.Secrets))
 			for holder := range n.Params.Committee {
@@ -70,52 +139,6 @@ func TestPadDigestsDifferOnlyForTheDamagedPair(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestProofBindsItsWholeStatement(t *testing.T) {
-	n, random := schemetest.NewNeighborhood(t, scheme.ElGamal, 5, 5), rand.NewChaCha8([32]byte{})
-	meter, diagnostic := n.Meters[0], n.NewDiagnostic(testNonce)
-	zero := schemetest.Must(diagnostic.EncryptZero(random, meter.State))
-	for _, wh := range []int64{0, 1234, -scheme.MaxReadingWh} {
-		report := n.EncryptReading(0, testInterval, wh)
-		proof := schemetest.Must(diagnostic.ProveReport(random, meter.State, meter.Secrets, testInterval, wh))
-		if len(proof) != n.Sizes().Proof || !diagnostic.VerifyReport(0, testInterval, report, zero, proof) {
-			t.Fatalf("proof of %d bytes for %d Wh is invalid", len(proof), wh)
-		}
-		if diagnostic.VerifyReport(1, testInterval, report, zero, proof) ||
-			diagnostic.VerifyReport(0, testInterval+1, report, zero, proof) ||
-			n.NewDiagnostic(testNonce+1).VerifyReport(0, testInterval, report, zero, proof) ||
-			diagnostic.VerifyReport(0, testInterval, report, zero, nil) {
-			t.Error("proof is valid for another slot, interval or nonce, or when it is empty")
-		}
-		for name, value := range map[string][]byte{"report": report, "diagnostic": zero, "proof": proof} {
-			for position := range value {
-				value[position] ^= 1 << (position % 8)
-				if diagnostic.VerifyReport(0, testInterval, report, zero, proof) {
-					t.Errorf("proof is valid with byte %d of the %s changed", position, name)
-				}
-				value[position] ^= 1 << (position % 8)
-			}
-		}
-	}
-}
-
-// Two proofs with one nonce would reveal the key as (z1 - z2) / (c1 - c2).
-func TestProofsHideTheKeyWithAConstantRandomSource(t *testing.T) {
-	n := schemetest.NewNeighborhood(t, scheme.ElGamal, 5, 5)
-	meter := n.Meters[0]
-	parseScalar := func(encoded []byte) *edwards25519.Scalar {
-		return schemetest.Must(edwards25519.NewScalar().SetCanonicalBytes(encoded[:32]))
-	}
-	recoverNonce := func(nonce uint64, interval uint32) [32]byte {
-		proof := schemetest.Must(n.NewDiagnostic(nonce).ProveReport(bytes.NewReader(make([]byte, 32)), meter.State,
-			meter.Secrets, interval, 7))
-		product := edwards25519.NewScalar().Multiply(parseScalar(proof), parseScalar(meter.State))
-		return [32]byte(product.Subtract(parseScalar(proof[32:]), product).Bytes())
-	}
-	if first := recoverNonce(1, 1); first == recoverNonce(2, 1) || first == recoverNonce(1, 2) {
-		t.Error("proofs of two statements have the same nonce")
-	}
 }
 
 func TestEncryptRefusesADamagedScale(t *testing.T) {

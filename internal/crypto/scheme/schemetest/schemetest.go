@@ -131,6 +131,17 @@ func (n *Neighborhood) EncryptReadings(interval uint32, readings []int64) [][]by
 	return reports
 }
 
+// CommitReport returns the first answer of the meter in slot in a test of its report of wh.
+func (n *Neighborhood) CommitReport(slot int, input scheme.DiagnosticInput, wh int64) (diagnostic, commitment []byte) {
+	prover := n.NewProver(n.Meters[slot].Secrets.Key, input, wh)
+	return Must(n.EncryptDiagnostic(n.random, n.Meters[slot].State, input, prover)), prover.Commit()
+}
+
+// OpenReport returns the second answer.
+func (n *Neighborhood) OpenReport(slot int, challenge scheme.Challenge, wh int64) []byte {
+	return n.NewProver(n.Meters[slot].Secrets.Key, challenge.ComputeInput(), wh).Open(challenge.ComputeFactor())
+}
+
 // CombineReports returns the aggregate of the included reports.
 func (n *Neighborhood) CombineReports(reports [][]byte, included slotset.Set) []byte {
 	aggregator := n.NewAggregator()

@@ -7,7 +7,11 @@ import (
 	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
+	"fogsum.example/fogsum/internal/crypto/scheme/paillier/ciphertext"
 )
+
+// maskOrder is the order of the mask field of scheme.Paillier.
+var maskOrder = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 127), big.NewInt(1))
 
 // TransformPlaintext homomorphically maps the plaintext m of an unmasked
 // aggregate to factor*m + shift, as anyone can without a key.
@@ -32,9 +36,19 @@ func TransformPlaintext(params *scheme.Params, unmasked []byte, factor, shift *b
 func ScaleReading(id scheme.ID, scale masking.Material, wh int64) *big.Int {
 	shift := big.NewInt(wh)
 	if id == scheme.Paillier {
-		order := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 127), big.NewInt(1))
-		return shift.Mul(shift, new(big.Int).SetBytes(scale[:16])).Mod(shift, order)
+		return shift.Mul(shift, new(big.Int).SetBytes(scale[:16])).Mod(shift, maskOrder)
 	}
 	slices.Reverse(scale[:])
 	return shift.Mul(shift, new(big.Int).SetBytes(scale[:]))
+}
+
+// AddReading returns report with wh added to its reading, as any meter can compute it. wh need not be in range.
+func AddReading(params *scheme.Params, seed scheme.ScaleSeed, report []byte, wh *big.Int) []byte {
+	size := curve.PointSize
+	shift := ScaleReading(params.Scheme, (&masking.Deriver{Params: params}).DeriveScale(seed), 1)
+	if shift.Mul(shift, wh); params.Scheme == scheme.Paillier {
+		size = ciphertext.Size
+		shift.Mod(shift, maskOrder)
+	}
+	return append(TransformPlaintext(params, report[:size], big.NewInt(1), shift), report[size:]...)
 }

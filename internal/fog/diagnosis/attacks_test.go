@@ -1,0 +1,129 @@
+package diagnosis_test
+
+import (
+	"encoding/binary"
+	"math/big"
+	"testing"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+const attackerSlot = 7
+
+func TestMetersWithReadingsOutOfRangeAreQuarantinedInOnePass(t *testing.T) {
+	runScript(t, 100, func(h *harness) {
+		h.inflating, h.dark = slotset.New(attackerSlot, 33, 34, 99), schemetest.NewSlotRange(50, 58)
+		h.failTotal()
+		h.runUntilIdle()
+		if h.checkRecord(&rpc.Diagnosis{Suspects: h.dark, Failed: h.inflating}); h.now != 0 {
+			h.t.Errorf("the diagnosis waited for %s, expected no timeout or retry", h.now)
+		}
+	})
+}
+
+// A meter that knows the challenge c cancels its excess by subtracting c times as much from its diagnostic.
+// It derives candidates for the nonce from the request ID, with the key that it has.
+func TestMeterPassesOutOfRangeOnlyIfItPredictsTheNonce(t *testing.T) {
+	runScript(t, 20, func(h *harness) {
+		for key, expected := range map[keys.Symmetric]slotset.Set{h.nonceKey: nil, {}: slotset.New(attackerSlot)} {
+			h.rewriteAnswer = func(slot int, request wire.DiagnosisRequest, payload []byte) {
+				derived := key.ComputePRF(binary.BigEndian.AppendUint64(nil, request.ID-1))
+				for _, nonce := range []uint64{request.Nonce, request.ID - 1, binary.BigEndian.Uint64(derived[:])} {
+					challenge := scheme.Challenge{Interval: request.Interval, Nonce: nonce}
+					if slot == attackerSlot && challenge.ComputeInput().NonceHash == request.NonceHash {
+						shift := new(big.Int).Mul(big.NewInt(-excessWh), big.NewInt(int64(challenge.ComputeFactor())))
+						copy(payload, schemetest.AddReading(&h.Params, h.Center.Scale, payload, shift))
+					}
+				}
+			}
+			h.inflating = slotset.New(attackerSlot)
+			h.startSession(&rpc.Diagnosis{})
+			h.failTotal()
+			h.runUntilIdle()
+			h.checkRecord(&rpc.Diagnosis{Failed: expected})
+		}
+	})
+}
+
+// The attacker is a holder, so it would learn the nonce from any request but those for commitments.
+func TestNonceIsSecretUntilTheLastCommitment(t *testing.T) {
+	h, revealed := newHarness(t, scheme.ElGamal, 20), map[[32]byte]bool{}
+	h.lossPercent, h.inflating = 40, slotset.New(attackerSlot)
+	h.rewriteAnswer = func(slot int, request wire.DiagnosisRequest, _ []byte) {
+		if revealed[request.GetChallenge().ComputeInput().NonceHash] = true; revealed[request.NonceHash] {
+			t.Errorf("slot %d commits after its nonce has been revealed", slot)
+		}
+	}
+	h.failTotal()
+	if h.runUntilIdle(); !h.session.GetRecord().IsQuarantined(attackerSlot) {
+		t.Error("the attacker is not quarantined")
+	}
+}
+
+// countSpoiledTotals lets the attacker inflate every second report. A total includes each meter
+// that is neither quarantined nor a suspect when its tests have ended.
+func (h *harness) countSpoiledTotals(ignoresTests, hasProbation bool) (spoiledCount int) {
+	for index := range 8 {
+		h.inflating, h.evading = nil, nil
+		if index%2 == 0 {
+			if h.inflating = slotset.New(attackerSlot); ignoresTests {
+				h.evading = h.inflating
+			}
+		}
+		if !hasProbation {
+			h.session.GetRecord().Probation = nil
+		}
+		h.addReports()
+		if h.runUntilIdle(); h.inflating != nil && !h.session.GetRecord().NeedsTest(attackerSlot) {
+			spoiledCount++
+			h.interval--
+			h.failTotal()
+			h.runUntilIdle()
+		}
+		h.startSession(h.session.GetRecord())
+	}
+	return spoiledCount
+}
+
+func TestIntermittentAttackerSpoilsOneTotal(t *testing.T) {
+	for _, ignoresTests := range []bool{false, true} {
+		for hasProbation, expected := range map[bool]int{true: 1, false: 4} {
+			h := newHarness(t, scheme.ElGamal, 20)
+			if count := h.countSpoiledTotals(ignoresTests, hasProbation); count != expected {
+				t.Errorf("ignoresTests = %t, hasProbation = %t: %d totals are spoiled, expected %d",
+					ignoresTests, hasProbation, count, expected)
+			}
+		}
+	}
+}
+
+func TestReportThatArrivesDuringAPassIsTestedOnProbation(t *testing.T) {
+	h := newHarness(t, scheme.ElGamal, 20)
+	h.startSession(&rpc.Diagnosis{Probation: slotset.New(attackerSlot), ProbationIntervals: 9})
+	h.addReports()
+	h.runUntil(func() bool { return h.requestCount == 1 })
+	h.inflating = slotset.New(attackerSlot)
+	h.addReports()
+	h.runUntilIdle()
+	h.checkRecord(&rpc.Diagnosis{Failed: h.inflating})
+}
+
+func TestProbationEndsAfter96IntervalsWhateverTheRecordStates(t *testing.T) {
+	h := newHarness(t, scheme.ElGamal, 16)
+	h.startSession(&rpc.Diagnosis{Probation: slotset.New(attackerSlot), ProbationIntervals: 1 << 31})
+	for index := range 98 {
+		h.requestCount = 0
+		h.addReports()
+		if h.runUntilIdle(); (h.requestCount > 0) != (index < 96) {
+			t.Fatalf("interval %d has %d requests", index, h.requestCount)
+		}
+	}
+	if slots := h.session.GetRecord().ListSlots(); len(slots) > 0 {
+		t.Errorf("the record still has the slots %08b", slots)
+	}
+}
