@@ -35,3 +35,15 @@ the figure. The device column includes the first week of each of its two starts,
 
 A wrong guess: I first took `write_bytes` of `/proc/self/io` for the device's load. It gave 2,210 MB, four times the
 loop device's count.
+
+## After a failed sync
+
+The storage used to sync its file at open, to make the previous process's last write durable. That fails on ext4, which marks a page clean when its writeback
+fails. On a loop device whose backing store refused one block, a commit failed, the next process read it from the page cache, and it was gone after a remount.
+A holder could so send a response, forget it, and answer for a second set.
+
+| Option | Verdict |
+| --- | --- |
+| Write the last sector again | One block, but it does not cover a rename whose directory sync failed. |
+| Read with `O_DIRECT` | Not on every file system, and it does not cover the rename either. |
+| **Replace the file at open** | Chosen. The commit survived the remount. A start costs as much as one of the three daily erasures. |
