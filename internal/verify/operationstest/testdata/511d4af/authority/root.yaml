@@ -1,0 +1,6 @@
+format_version: 1
+threshold: 2
+keys:
+  - 1e27c3a1014ee7e62b907cd4af1699cf63ca62b2fb5a74ecf69cc5a7fc92ddc2
+  - 7e7568a16e2b9b4bfad24bb32454b4bff0ee729c7340c0499acbfec92794b45b
+  - 8a313505dfb4325dcb0bc09b6bbe24385aa163a1b9c8500c95f1e92d9b178887
