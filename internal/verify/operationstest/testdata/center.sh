@@ -42,7 +42,8 @@ fogsum node add --center 127.0.74.15
 fogsum-trial start center-5
 until fogsum node list | grep 'center-5 *ready'; do sleep 0.2; done
 fogsum backup create center.backup
-wait_for_new_total
+fogsum neighborhood update 0042 --feeder after-backup --yes
+until grep -rsq '"after-backup".*"published"' outcomes; do sleep 0.1; done
 wait_for_new_total
 
 echo '# After a power cut, one node is absent and two have empty disks.'
@@ -71,14 +72,19 @@ grep 'Remedy: *the data on center-4 is not from the same restore .* move its dat
 fogsum-trial stop center-4
 mv deployment/center-4/data stale-data
 fogsum-trial start center-4
+
+echo '# A dismissed hold is no finding, and an import still fills it.'
+until fogsum status | grep restore_hold; do sleep 0.5; done
+fogsum backup dismiss 0042
+while fogsum status | grep restore_hold; do sleep 0.5; done
 fogsum backup import outcomes/*.jsonl | grep 'Outcomes imported: [1-9]'
 if wait "$export_pid"; then exit 1; fi # The restore has revoked its token.
 FOGSUM_TOKEN=$(fogsum token create export-2 --scopes totals,meters)
 start_export
 wait_for_new_total
 
-echo '# The export has each outcome of the center, once.'
-list_signatures() { grep -ohE '"signature":"[0-9a-f]+"' "$@" | sort; }
+echo '# The export has each outcome of the center, once and with the same feeder.'
+list_signatures() { sed -nE 's/.*("feeder":"[^"]*").*("signature":"[0-9a-f]+").*/\1 \2/p' "$@" | sort; }
 until fogsum totals --from "$start_time" --output all.jsonl &&
   [[ $(list_signatures all.jsonl) == "$(list_signatures outcomes/*.jsonl)" ]]; do sleep 0.5; done
 kill "$export_pid"
