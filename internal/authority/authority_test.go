@@ -185,7 +185,4 @@ func TestInvalidRowsAreNamed(t *testing.T) {
 		f.requireText(err, expected)
 	}
 	f.requireText(schemetest.Must(f.planChanges(repeatRow(12, "retire,small-%d")...)).Warnings, `"small" closes`)
-	f.now = f.now.Add(-30 * day)
-	_, _, err := f.signProposal(f.proposeChanges("add,early,large"))
-	f.requireText(err, "would cancel the one scheduled for")
 }

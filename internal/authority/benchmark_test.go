@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/enrollment"
@@ -43,6 +44,9 @@ func BenchmarkFleet(b *testing.B) {
 		f.requireSuccess(err)
 	}
 	signPlan := func(name string, plan *enrollment.Plan) {
+		start := time.Now()
+		schemetest.Must(authority.CheckAgainstRosters(plan.Proposal, f.fleet.Rosters, start))
+		fmt.Printf("planner's check of %s: %.1f s\n", name, time.Since(start).Seconds())
 		schemetest.Must(plan.WriteFile("proposal"))
 		runStep(name, "sign", "authority", "proposal", "--output", "signed", "--yes")
 		signed := &enrollmentpb.SignedRosters{}

@@ -67,7 +67,8 @@ func (c *change) compareMembers() (err error) {
 	}
 	if c.proposed.BaseVersion >= uint32(c.spec.Version) {
 		return fmt.Errorf("the operator holds version %d, but this archive ends at version %d; use the latest copy "+
-			"of the authority's directory", c.proposed.BaseVersion, c.spec.Version-1)
+			"of the authority's directory or, if a stolen key signed that version, restore the center",
+			c.proposed.BaseVersion, c.spec.Version-1)
 	}
 	if c.isBehind() || c.isPostponed() {
 		if err := c.mergeChanges(); err != nil {

@@ -263,29 +263,38 @@ func (f *fixture) applyProposal(proposal *enrollmentpb.RosterProposal, exception
 	return diff
 }
 
-// applySigned is the operator's command and the center's check.
 func (f *fixture) applySigned(signed *enrollmentpb.SignedRosters) {
 	f.Helper()
+	f.requireSuccess(f.tryApply(signed))
+}
+
+// tryApply is the operator's command and the center's check. After an error the fleet is unchanged.
+func (f *fixture) tryApply(signed *enrollmentpb.SignedRosters) error {
 	request, err := enrollment.BuildRequest(f.fleet.Topology, signed)
-	f.requireSuccess(err)
-	for _, n := range request.Neighborhoods {
-		f.fleet.Topology.Neighborhoods = append(f.fleet.Topology.Neighborhoods,
-			&rpc.NeighborhoodStatus{Neighborhood: n})
+	if err != nil {
+		return err
 	}
+	before := f.fleet.Rosters
 	for _, encoded := range request.Rosters {
 		next := schemetest.Must(roster.Parse(encoded))
 		schedule := f.findSchedule(next.NeighborhoodID)
 		f.requireSuccess(next.Verify(f.fleet.Deployment))
-		f.requireSuccess(schedule.CheckNext(next, f.fleet.Deployment.Timing.IntervalAt(f.now)+roster.MinLead))
-		f.fleet.Rosters = append(slices.DeleteFunc(f.fleet.Rosters, func(r *roster.Roster) bool {
+		if err := schedule.CheckNext(next, f.fleet.Deployment.Timing.IntervalAt(f.now)+roster.MinLead); err != nil {
+			f.fleet.Rosters = before
+			return err
+		}
+		f.fleet.Rosters = append(slices.DeleteFunc(slices.Clone(f.fleet.Rosters), func(r *roster.Roster) bool {
 			return r.Neighborhood == next.Neighborhood
 		}), schedule.Put(next)...)
-		for _, status := range f.fleet.Topology.Neighborhoods {
-			if n := status.Neighborhood; n.Number == next.Neighborhood && n.Id == next.NeighborhoodID {
-				status.RosterVersion = uint32(next.Version)
-			}
-		}
 	}
+	for _, n := range request.Neighborhoods {
+		f.fleet.Topology.Neighborhoods = append(f.fleet.Topology.Neighborhoods,
+			&rpc.NeighborhoodStatus{Neighborhood: n})
+	}
+	for _, status := range f.fleet.Topology.Neighborhoods {
+		status.RosterVersion = uint32(f.findRoster(status.Neighborhood.Id).Version)
+	}
+	return nil
 }
 
 func (f *fixture) applyChanges(rows ...string) (diff string) {

@@ -105,6 +105,8 @@ func (c *change) resolveAt(firstInterval uint32) error {
 	switch c.epochReason = c.findEpochReason(); {
 	case !c.isPreceding || c.epochReason == "" || c.isRedundant():
 		return nil
+	case c.schedule.FindRoster(firstInterval) == nil:
+		return c.resolveAt(c.schedule[0].FirstInterval)
 	case c.isBehind() || c.isPostponed():
 		return c.resolveAt(c.schedule.FindLastChange(firstInterval))
 	}

@@ -108,6 +108,13 @@ func TestProposalsWaitForAnAbsentSigner(t *testing.T) {
 	f.requireMembers("small", 13, "b")
 }
 
+func TestChangeWaitsForTheFirstRoster(t *testing.T) {
+	f := newFixture(t)
+	f.applyProposal(f.scheduleLater(f.proposeChanges, repeatRow(50, "add,third-%d,third,,f,s2")...))
+	f.requireText(f.applyChanges("add,early,third"), "takes effect later than proposed")
+	f.requireMembers("third", 51, "early")
+}
+
 func TestBothSidesOfAMoveArePostponed(t *testing.T) {
 	f := newFixture(t)
 	later, move := f.scheduleLater(f.proposeChanges, "add,a,small"), f.proposeChanges("move,large-1,small")

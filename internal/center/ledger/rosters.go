@@ -76,7 +76,7 @@ func (g *Group) addRoster(next *roster.Roster, earliestChange uint32) {
 	})
 }
 
-// putRosters stores rosters. Meters fetch epochs in order and accept only rising versions,
+// putRosters stores rosters. Fog nodes serve epochs in ascending order of version,
 // so an amendment must come with a higher version of each later epoch.
 func (u *update) putRosters(rosters [][]byte, findEarliestChange func(*Group) uint32) error {
 	err := applyEach(rosters, func(data []byte) error { return u.putRoster(data, findEarliestChange) })
