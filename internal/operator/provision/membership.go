@@ -77,8 +77,11 @@ func (d *Directory) FindUnusedNumber(role pki.Role) (number uint32, err error) {
 // RetireIdentity moves the subdirectory of a removed node out of use.
 func (d *Directory) RetireIdentity(identity pki.Identity) error {
 	retiredPath := filepath.Join(d.Path, retiredName, identity.String())
+	syncDirectories := func() error {
+		return errors.Join(atomicfile.SyncDirectory(filepath.Dir(retiredPath)), atomicfile.SyncDirectory(d.Path))
+	}
 	if _, err := os.Stat(retiredPath); err == nil {
-		return nil
+		return syncDirectories() // The attempt that moved it may have failed there.
 	}
 	if _, err := os.Stat(d.GetIdentityPath(identity)); err != nil {
 		return fmt.Errorf("there is no node %s: %w", identity, err)
@@ -89,7 +92,7 @@ func (d *Directory) RetireIdentity(identity pki.Identity) error {
 	if err := os.Rename(d.GetIdentityPath(identity), retiredPath); err != nil {
 		return err
 	}
-	return errors.Join(atomicfile.SyncDirectory(filepath.Dir(retiredPath)), atomicfile.SyncDirectory(d.Path))
+	return syncDirectories()
 }
 
 // AddCenter creates a center node at address, unless there is one, and adds it
