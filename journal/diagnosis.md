@@ -4,6 +4,7 @@
 
 One meter that damaged its reports made all four totals of its neighborhood `undecodable` in a run on real processes, and nothing named
 it. Four wrong holders did the same with `paillier`, and ten with `elgamal`. [docs/diagnosis.md](../docs/diagnosis.md) specifies the result.
+The test was first an encryption of zero with a Schnorr proof, and the figures here are for that. A [range proof](range-proof.md) has replaced it.
 
 ## How many groups per round
 

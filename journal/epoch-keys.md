@@ -12,6 +12,11 @@ Pads came from the meters' long-term keys. A demonstration swapped out 43 holder
 | A separate Ed25519 key beside the X25519 link key | 32 B more per slot, or 77 MB per fleet roster. An enrolled meter must prove its new key to an offline authority with the only key that the authority knows, which needs the next row's construction anyway. |
 | **The X25519 key signs in its Edwards form (XEdDSA)** | A signing function of 12 lines on `edwards25519`, because `crypto/ed25519` takes only seeds. Verification is the standard library's, and new firmware can use any Ed25519 library. Enrollments carry over unchanged. |
 
+The nonce was first a hash of the key and the message, as in RFC 8032. XEdDSA adds 64 random bytes, and here that matters: a fog node can have a meter sign
+the same epoch key any number of times, and one bit flip after the nonce's hash then gives the long-term key, which a test in `internal/crypto/keys` recovers.
+Verifying each signature before it leaves would miss a flip in the message that persists. So epoch keys are signed with fresh randomness. The enrollment record stays deterministic,
+because it is printed repeatedly, and only for a caller that can read the key anyway.
+
 ## When keys are uploaded
 
 | Option | Verdict |

@@ -36,12 +36,27 @@ precomputed powers of two. The gain is 2.4 times or more in each of four runs. W
 | Fixed base, constant-time comb with 5 teeth, our Montgomery code | 1.9-2.4 |
 | **Fixed base, comb with 8 teeth, entries as `(unit, exponent)`** | **0.82-0.93** |
 
-That is 21 times. The exponent keeps its full 1,024 bits: 256 would be four times faster again, under a stronger assumption. The comb runs
-in variable time, which is safe only because its input is already masked ([masking.md](masking.md)). The base is a hash of `N`, so the
-public key is the modulus alone.
+That is 21 times. The exponent keeps its full 1,024 bits: 256 would be four times faster again, under a stronger assumption. The base is a hash of `N`,
+so the public key is the modulus alone.
+
+The comb runs in variable time. Its input is already masked ([masking.md](masking.md)), but an auditor had to follow that argument, and a meter
+encrypts once in 15 minutes. So meters now use `bigmod.Exp`, and the comb computes the same bytes in the simulator's accelerator. Three alternating runs of
+`go test -bench Scheme/paillier ./internal/crypto/scheme/schemes`:
+
+| ms | Comb in the meter | `bigmod` in the meter |
+| --- | --- | --- |
+| `Encrypt` | 1.00-1.08 | 13.4-24.5 |
+| `Encrypt` with the accelerator | 0.99-1.07 | 0.72-1.10 |
+| `Decrypt` | 5.6-6.2 | 3.5-5.5, the same within the noise |
+
+A meter no longer builds 1 MiB of tables. The tests that encrypt thousands of reports took twice as long, until they too used the accelerator.
 
 ## Decryption
 
 The private key does need constant time, because fog nodes choose the ciphertexts. `bigmod` with both primes takes 4.2-6.2 ms, against
 16-17 ms for the textbook formula. One prime would do for a plaintext this small, at half the cost, but that is the setting of the known
 chosen-ciphertext attack on Okamoto-Uchiyama, so both residues are computed and must agree.
+
+Loading the key multiplied and inverted the primes with `math/big`. `bigmod` has no constant-time inversion, so both inverses now come from Fermat's little
+theorem: one modulo the prime itself, and one modulo 2^1279-1, which replaced `P+2` as the modulus of the exact division because it is prime. That takes 7-8 ms,
+once in a process. The range check of a decrypted total went through `math/big` too, and is now a subtraction with borrow.
