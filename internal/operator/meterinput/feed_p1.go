@@ -62,7 +62,7 @@ func (f *feeder) feedPort(ctx context.Context, path string) error {
 		if ctx.Err() != nil || isStopped(err) {
 			return err
 		}
-		p.reportFault(fmt.Errorf("read %s: %w", path, err))
+		p.reportFault(p.readClocks(), fmt.Errorf("read %s: %w", path, err))
 		time.Sleep(reopenDelay)
 	}
 	return ctx.Err()
@@ -95,10 +95,10 @@ func (p *p1Feeder) feedStream(ctx context.Context, input io.Reader) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(maxTelegramGap):
-			p.reportFault(fmt.Errorf("no telegram for %s; check the cable and the supply", maxTelegramGap))
+			p.reportFault(p.readClocks(), fmt.Errorf("no telegram for %s; check the cable", maxTelegramGap))
 		case result := <-results:
 			if errors.Is(result.err, dsmr.ErrInvalid) {
-				p.reportFault(result.err)
+				p.reportFault(result.clocks, result.err)
 			} else if result.err != nil {
 				return result.err
 			} else if err := p.addTelegram(&result.arrival); err != nil {
@@ -124,7 +124,8 @@ func (p *p1Feeder) readTelegrams(ctx context.Context, input io.Reader, results c
 
 func (p *p1Feeder) addTelegram(next *arrival) error {
 	if offset := next.Time.Sub(next.clocks.Wall); offset.Abs() > maxClockOffset {
-		p.reportFault(fmt.Errorf("the telegram's time differs from the system clock by %s, expected at most %s",
+		p.reportFault(next.clocks, fmt.Errorf(
+			"the telegram's time differs from the system clock by %s, expected at most %s",
 			offset.Round(time.Second), maxClockOffset))
 		return nil
 	}
@@ -139,9 +140,9 @@ func (p *p1Feeder) addTelegram(next *arrival) error {
 	return p.reportError("interval "+p.timing.StartTime(s.Interval).UTC().Format(time.RFC3339), err)
 }
 
-func (p *p1Feeder) reportFault(err error) {
-	if now := p.readClocks().Monotonic; now >= p.quietUntil {
-		p.quietUntil = now + p.timing.Interval
+func (p *p1Feeder) reportFault(now meter.Time, err error) {
+	if now.Monotonic >= p.quietUntil {
+		p.quietUntil = now.Monotonic + p.timing.Interval
 		p.handleRefusal(fmt.Errorf("P1: %w", err))
 	}
 }

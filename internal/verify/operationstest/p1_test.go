@@ -13,10 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/dsmr"
 	"fogsum.example/fogsum/internal/operator/dsmr/dsmrtest"
 )
@@ -51,21 +48,6 @@ func computeNetRegister(home int, instant time.Time) int64 {
 	return telegram.ImportWh[0] + telegram.ImportWh[1] - telegram.ExportWh[0] - telegram.ExportWh[1]
 }
 
-// createPort returns the meter's end of a new pseudoterminal or named pipe at path.
-func (t *trial) createPort(path string, isSerial bool) (port *os.File) {
-	if isSerial {
-		port = schemetest.Must(os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0))
-		schemetest.Must(0, unix.IoctlSetPointerInt(int(port.Fd()), unix.TIOCSPTLCK, 0))
-		number := schemetest.Must(unix.IoctlGetUint32(int(port.Fd()), unix.TIOCGPTN))
-		schemetest.Must(0, os.Symlink(fmt.Sprint("/dev/pts/", number), path))
-	} else {
-		schemetest.Must(0, unix.Mkfifo(path, 0o600))
-		port = schemetest.Must(os.OpenFile(path, os.O_RDWR, 0))
-	}
-	t.Cleanup(func() { _ = port.Close() })
-	return port
-}
-
 // sendTelegrams writes one telegram a second, and corrupts one in each interval.
 func sendTelegrams(ctx context.Context, port *os.File, home int) {
 	for instant := time.Now().Truncate(time.Second); ctx.Err() == nil; instant = instant.Add(time.Second) {
@@ -82,7 +64,7 @@ func TestP1TelegramsGiveExactTotals(test *testing.T) {
 	t := newTrial(test)
 	ports := map[int]*os.File{}
 	for home := 1; home <= 6; home++ {
-		ports[home] = t.createPort(filepath.Join(t.directory, fmt.Sprintf("m-%d.p1", home)), home <= 2)
+		ports[home] = dsmrtest.CreatePort(test, filepath.Join(t.directory, fmt.Sprintf("m-%d.p1", home)), home <= 2)
 	}
 	t.runScript(string(t.readFile("testdata/p1.sh")))
 	ctx, cancel := context.WithCancel(t.Context())
