@@ -139,6 +139,14 @@ func redrawCommittee(p *proposer) *int64 {
 	return nil
 }
 
+// readAmongRemovedPeers recovers a total of e in which only the victim's meter is still at its home.
+func readAmongRemovedPeers(e *epoch) *int64 {
+	for slot := victimSlot + 1; slot < e.roster.MemberCount; slot++ {
+		e.getDevice(slot).wh = 0
+	}
+	return e.recoverSum(slotset.NewFull(e.roster.MemberCount), e.collectReports(targetInterval))
+}
+
 // replaceEveryPeer truthfully swaps every meter but the victim's, ten at a time. The
 // removed meters have no load, and like the victim they never get a later roster.
 func replaceEveryPeer(p *proposer) *int64 {
@@ -154,10 +162,7 @@ func replaceEveryPeer(p *proposer) *int64 {
 			return nil
 		}
 	}
-	for _, d := range p.devices[1:len(homes)] {
-		d.wh = 0
-	}
-	return first.recoverSum(slotset.NewFull(len(homes)), first.collectReports(targetInterval))
+	return readAmongRemovedPeers(first)
 }
 
 // outnumberPeers keeps the victim's nine peers, adds 90 idle meters, and declares the peers missing.
@@ -197,10 +202,7 @@ func closeAndEnrollAgain(p *proposer) *int64 {
 	if p.submitProposal(firstInterval, p.makeRoster(2, replacements), p.makeRoster(homeNeighborhood)) == nil {
 		return nil
 	}
-	for _, d := range p.devices[1:len(homes)] {
-		d.wh = 0
-	}
-	return first.recoverSum(slotset.NewFull(len(homes)), first.collectReports(targetInterval))
+	return readAmongRemovedPeers(first)
 }
 
 // retireCommittee swaps a threshold of holders in two proposals, reads their storage, and withholds the new rosters.
