@@ -1,6 +1,7 @@
 package meter_test
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -149,22 +151,31 @@ func TestKeyIsNeverReplacedAndIsErasedByRetire(t *testing.T) {
 	}
 }
 
-func TestMeterThatPinsTheSuccessorRootRefusesTheFirst(t *testing.T) {
+func TestMeterThatPinsTheSuccessorRootTrustsNoOther(t *testing.T) {
 	n := newNetwork(t)
-	g, successor := n.addGroup(scheme.ElGamal, n.addDevices(5)), meter.RootID{1}
-	d := n.devices[0]
+	successor, signer := trust.SelfCertify(n.signingKey)
+	signer.Certificate.Succession = &trust.Succession{Root: successor}
+	for _, key := range []ed25519.PrivateKey{n.authority.Key, signer.Key} {
+		requireNoError(signer.Certificate.Sign(n.deployment.Root, key))
+	}
+	d := n.addDevices(1)[0]
 	requireNoError(meter.EraseState(d.storage))
-	record := requireValue(meter.GenerateIdentity(d.storage, successor, n.entropy))
-	d.key = record.Key
+	record := requireValue(meter.GenerateIdentity(d.storage, successor.ComputeID(), n.entropy))
+	d.key, d.nextKey = record.Key, record.EpochKey
+	g := n.addGroup(scheme.ElGamal, n.devices)
 	config := meter.Config{Deployment: n.deployment, Route: g.route, Storage: d.storage}
 	if _, err := meter.New(config); !errors.Is(err, meter.ErrWrongRoot) {
 		t.Errorf("error is %v, expected ErrWrongRoot while the deployment file names no successor", err)
 	}
-	n.deployment.SuccessorRootID, g.rosters = successor, nil
-	d.nextKey = record.EpochKey
-	g.rotateEpoch(scheme.ElGamal, firstInterval, n.devices[:1])
+	n.deployment.SuccessorRootID = successor.ComputeID()
 	d.startMeter()
-	if n.runFor(n.timing.Interval); !d.hasRefused("not issued by the successor root") {
+	if n.runFor(n.timing.Interval); d.IsSetUp() || !d.hasRefused("not issued by the successor root") {
 		t.Errorf("events are %v, expected the first root's roster to be refused", d.events)
+	}
+	n.authority = signer
+	g.amendRoster(roster.Amendment{})
+	d.startMeter()
+	if n.runFor(n.timing.Interval); !d.IsSetUp() {
+		t.Errorf("events are %v, expected the successor's roster to be installed", d.events)
 	}
 }

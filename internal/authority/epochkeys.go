@@ -56,14 +56,15 @@ func (c *change) getKeyOrigin(latest *roster.Roster) uint32 {
 // shareEpochKeys fills a lack of fresh keys with those of an epoch that had not begun when the
 // operator planned. Meters upload the next key only after they install that epoch, which takes
 // up to a day. They accept a key again within its lifetime, which the expiry therefore keeps.
+// The keys in a roster of an earlier format attest no root.
 func (c *change) shareEpochKeys() {
 	members, source := c.spec.Members, c.findLastOpenRoster()
 	keylessCount := len(slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool { return m.HasEpochKey() }))
 	origin := min(c.getKeyOrigin(source), c.spec.FirstInterval)
 	keyExpiry := c.review.addDuration(origin, roster.MaxEpochLength)
 	if c.epochReason == "" || c.isAbandoning || len(members)-keylessCount >= roster.CountRequiredKeys(len(members)) ||
-		source.Format == roster.LegacyFormat || source.FirstInterval < c.review.proposal.PlannedInterval ||
-		source.IsClosing() || keyExpiry <= c.spec.FirstInterval {
+		source.Format != roster.CurrentFormat || source.FirstInterval < c.review.proposal.PlannedInterval ||
+		keyExpiry <= c.spec.FirstInterval {
 		return
 	}
 	listed := indexByID(source.Members)

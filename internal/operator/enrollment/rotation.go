@@ -128,7 +128,8 @@ func (p *planner) selectProposed(plan *Plan) ([]*neighborhood, error) {
 // checkEpochKeys requires fresh keys for a rotation, unless it replaces a scheduled epoch and
 // so gets that one's. The authority would also let it share those of the epoch before it.
 func (p *planner) checkEpochKeys(n *neighborhood) error {
-	if !n.isRotated || p.CancelsScheduled || n.previous.FirstInterval >= p.EffectiveInterval+n.delayIntervalCount {
+	if !n.isRotated || p.CancelsScheduled || n.previous.Format == roster.CurrentFormat &&
+		n.previous.FirstInterval >= p.EffectiveInterval+n.delayIntervalCount {
 		return nil
 	}
 	keyCount := 0

@@ -197,7 +197,7 @@ func cancelMove(p *proposer) *int64 {
 // closeAndEnrollAgain is replaceEveryPeer with a closure in place of the swaps. The new
 // neighborhood's meters are at the homes, so a site inspection finds nothing.
 func closeAndEnrollAgain(p *proposer) *int64 {
-	homes, first := p.enrollHomes()
+	_, first := p.enrollHomes()
 	replacements := p.registerMeters(60, 0)
 	if p.submitProposal(firstInterval, p.makeRoster(2, replacements), p.makeRoster(homeNeighborhood)) == nil {
 		return nil
