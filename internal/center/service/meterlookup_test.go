@@ -107,3 +107,17 @@ func TestLookupsCoverNewEpochsAndThoseThatLeftTheState(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusDoesNotCallAQuarantinedMeterSilent(t *testing.T) {
+	c := newServingCenter(40)
+	centertest.RequireOK(c.RunOperation(0, 0, &rpc.SetDiagnosis{
+		Fence: c.GetMesh(0).Fence, Diagnosis: &rpc.Diagnosis{Epoch: 1, Failed: slotset.New(1)},
+	}))
+	for interval := uint32(100); interval < 104; interval++ {
+		publishSlots(c, interval, schemetest.NewSlotRange(2, 40))
+	}
+	checkFindings(t, c,
+		"quarantined_meters: Quarantined meters: "+
+			"1 failed a test, 0 sent a malformed report, 0 ignored diagnosis. [n0-m1]",
+		"silent_meters: Meters that missed each of the last 4 intervals: 1. [n0-m0]")
+}

@@ -223,7 +223,11 @@ func (b *statusBuilder) checkMeters(group *ledger.Group, records []*ledger.Recor
 	if len(records) == recentIntervalCount {
 		silent = findMissingSlots(r, records...)
 	}
-	if ids := ledger.ListMeterIDs(r, silent); len(ids) > 0 {
+	// A quarantined meter is missing from the totals too, but has its own finding and remedy.
+	quarantinedIDs := diagnosis.describeQuarantine(group.Id).GetMeterIds()
+	if ids := slices.DeleteFunc(ledger.ListMeterIDs(r, silent), func(id string) bool {
+		return slices.Contains(quarantinedIDs, id)
+	}); len(ids) > 0 {
 		b.response.SilentMeterCount += uint32(len(ids))
 		b.addFinding("silent_meters", group, ids, "Meters that missed each of the last %d intervals: %d.",
 			recentIntervalCount, len(ids))
