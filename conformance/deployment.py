@@ -35,7 +35,7 @@ class Root(NamedTuple):
 
 def build_enrollment_record(identity: KeyPair, root_id: bytes, epoch_key: bytes) -> bytes:
     fields = b"\1" + identity.public + root_id + epoch_key
-    return fields + sign_message(identity, "v2/enrollment-record", fields)
+    return fields + sign_message(identity, "v2/enrollment-record", fields, bytes(64))
 
 
 class CenterKeys(NamedTuple):

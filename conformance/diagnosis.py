@@ -4,8 +4,9 @@ import struct
 from enum import IntEnum
 
 from epoch import Epoch
-from primitives import compute_hash, compute_sha256, encode_u16, require
-from schemes import ElGamal
+from primitives import compute_hash, compute_sha256, derive_key, encode_u16, encode_u32, require
+from range_proof import SEED_SIZE, RangeProof
+from schemes import WeightedInputs
 
 REQUEST = struct.Struct(">B8x8sIH")
 MAX_GROUP_COUNT = 32
@@ -17,34 +18,46 @@ class Query(IntEnum):
     PAD_DIGESTS = 3
     GROUP_RESPONSES = 4
     REPEATED_ANSWER = 5
+    OPENING = 6
 
 
 def compute_weight(nonce: bytes, slot: int) -> int:
-    return int.from_bytes(compute_hash("v2/diagnostic-weight", nonce + encode_u16(slot))[:4], "big") | 1 << 31
+    return int.from_bytes(compute_hash("v3/diagnostic-weight", nonce + encode_u16(slot))[:4], "big") | 1 << 31
+
+
+def create_proof(epoch: Epoch, interval: int, diagnostic_input: bytes) -> RangeProof:
+    require(interval in epoch.reports, f"interval {interval} has no report in this epoch")
+    seed = derive_key(epoch.key.private, "v3/range-proof", epoch.roster.header.context + diagnostic_input, SEED_SIZE)
+    return RangeProof(seed, epoch.reports[interval].reading_wh)
 
 
 def compute_diagnosis_payload(epoch: Epoch, answered_set_hashes: dict[int, bytes], body: bytes) -> bytes:
     """Answers the body of a diagnosis_request, or raises ProtocolError if the meter cannot."""
     query, nonce, interval, group_size = REQUEST.unpack_from(body)
     roster, scheme, argument = epoch.roster, epoch.scheme, body[REQUEST.size :]
-    if query <= Query.PAD_DIGESTS:
-        require(query > 0 and argument == roster.grant, f"query {query} lacks the meter's grant")
-        if query == Query.PAD_DIGESTS:
-            weight = compute_weight(nonce, roster.slot)
-            responses = (scheme.compute_response(nonce, [(weight, pad)]) for pad in scheme.material.meter_pads)
-            return b"".join(compute_sha256(response)[:8] for response in responses)
-        require(interval in epoch.reports, f"interval {interval} has no report in this epoch")
-        payload = scheme.encrypt_reading(nonce, 0)
-        if isinstance(scheme, ElGamal):
-            payload += scheme.prove_report(nonce, interval, epoch.reports[interval].reading_wh)
+    if query in (Query.DIAGNOSTIC, Query.DIAGNOSTIC_WITH_OFFSETS):
+        require(len(argument) == 32, f"query {query} lacks a nonce_hash")
+        diagnostic_input = encode_u32(interval) + argument
+        proof = create_proof(epoch, interval, diagnostic_input)
+        payload = scheme.encrypt_reading(diagnostic_input, proof.blinding) + proof.compute_commitment()
         return payload + (scheme.offsets_payload if query == Query.DIAGNOSTIC_WITH_OFFSETS else b"")
+    diagnostic_input = encode_u32(interval) + compute_hash("v3/diagnostic-nonce", nonce)
+    c = int.from_bytes(compute_hash("v3/diagnostic-challenge", nonce)[:4], "big")
+    if query == Query.OPENING:
+        return create_proof(epoch, interval, diagnostic_input).compute_opening(c)
+    inputs: WeightedInputs = [(1, diagnostic_input), (c, interval)]
+    if query == Query.PAD_DIGESTS:
+        require(argument == roster.grant, f"query {query} lacks the meter's grant")
+        weight = compute_weight(nonce, roster.slot)
+        responses = (scheme.compute_response([(weight, pad)], inputs) for pad in scheme.material.meter_pads)
+        return b"".join(compute_sha256(response)[:8] for response in responses)
     slots = [slot for slot in range(8 * len(argument)) if argument[slot // 8] >> slot % 8 & 1]
     require(len(slots) > 0 and roster.epoch_keys.keys() >= set(slots), "the holder lacks a pad of the bitmap")
     if query == Query.GROUP_RESPONSES:
         require(len(slots) <= MAX_GROUP_COUNT * group_size, f"group_size {group_size} yields too many groups")
         pads = [(compute_weight(nonce, slot), scheme.material.holder_pads[slot]) for slot in slots]
         groups = (pads[index : index + group_size] for index in range(0, len(pads), group_size))
-        return b"".join(scheme.compute_response(nonce, group) for group in groups)
+        return b"".join(scheme.compute_response(group, inputs) for group in groups)
     require(query == Query.REPEATED_ANSWER, f"query {query} is unknown")
     is_answered = answered_set_hashes.get(interval) == roster.hash_included_set(interval, slots)
     require(is_answered, f"interval {interval} was not answered for this set")

@@ -55,4 +55,5 @@ class Epoch:
         return self.build_message(Type.REPORT, encode_u32(interval) + self.reports[interval].payload)
 
     def compute_answer(self, interval: int, slots: list[int]) -> bytes:
-        return self.scheme.compute_response(interval, [(1, self.scheme.material.holder_pads[slot]) for slot in slots])
+        pads = [(1, self.scheme.material.holder_pads[slot]) for slot in slots]
+        return self.scheme.compute_response(pads, [(1, interval)])

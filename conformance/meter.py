@@ -162,7 +162,8 @@ class Meter:
 
     def upload_key(self, epoch_number: int, epoch_key: bytes) -> None:
         fields = encode_key_fields(self.link.route.neighborhood, epoch_number, epoch_key)
-        signature = sign_message(self.state.identity, "v2/epoch-key", self.deployment.id + fields)
+        randomness = secrets.token_bytes(64)
+        signature = sign_message(self.state.identity, "v2/epoch-key", self.deployment.id + fields, randomness)
         is_stored = self.fetch_section(Section.KEY_UPLOAD, epoch_number, fields + signature) == b"\1"
         self.log_event(f"{'key_stored' if is_stored else 'key_refused'} {epoch_number}")
 

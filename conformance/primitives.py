@@ -169,11 +169,11 @@ def is_prime_order_key(public_key: bytes) -> bool:
     )
 
 
-def sign_message(identity: KeyPair, label: str, data: bytes) -> bytes:
+def sign_message(identity: KeyPair, label: str, data: bytes, randomness: bytes) -> bytes:
     scalar, message = clamp_scalar(identity.private), prepend_label(label, data)
     if encode_point(multiply_point(scalar, BASE_POINT))[31] >= 128:
         scalar = -scalar
-    nonce = hash_to_scalar(prepend_label("v2/signature-nonce", encode_scalar(scalar) + message))
+    nonce = hash_to_scalar(prepend_label("v3/signature-nonce", encode_scalar(scalar) + message + randomness))
     commitment = encode_point(multiply_point(nonce, BASE_POINT))
     challenge = hash_to_scalar(commitment + convert_to_ed25519(identity.public) + message)
     return commitment + encode_scalar(nonce + challenge * scalar)

@@ -1,5 +1,6 @@
 """Key setup, and the payloads of docs/cryptography.md and docs/diagnosis.md."""
 
+import functools
 import itertools
 import secrets
 from typing import NamedTuple
@@ -23,7 +24,6 @@ from primitives import (
     encode_scalar,
     encode_u16,
     encode_u32,
-    hash_to_scalar,
     multiply_point,
     prepend_label,
     require,
@@ -31,10 +31,12 @@ from primitives import (
 
 MASK_MODULUS = (1 << 127) - 1
 
-# An interval, or the 8-byte nonce of a diagnostic.
+# An interval, or the 36-byte input of a diagnostic.
 MaskInput = int | bytes
 # Pairs of a weight and pad material. Every weight of a real answer is 1.
 WeightedPads = list[tuple[int, bytes]]
+# Pairs of a factor and an input. A real answer has only its interval, with the factor 1.
+WeightedInputs = list[tuple[int, MaskInput]]
 
 
 class EpochInputs(NamedTuple):
@@ -106,33 +108,20 @@ class ElGamal:
     def derive_point(self, mask_input: MaskInput) -> Point:
         if isinstance(mask_input, int):
             return hash_to_point("v1/interval-point", self.material.context + encode_u32(mask_input))
-        return hash_to_point("v2/diagnostic", self.material.context + mask_input)
-
-    def compute_commitment(self, mask_input: MaskInput, message: int, key: int) -> bytes:
-        """Returns message * G + key * (the point of mask_input)."""
-        blinding = multiply_point(key % L, self.derive_point(mask_input))
-        return encode_point(add_points(multiply_point(message % L, BASE_POINT), blinding))
+        return hash_to_point("v3/diagnostic", self.material.context + mask_input)
 
     def encrypt_reading(self, mask_input: MaskInput, reading_wh: int) -> bytes:
-        return self.compute_commitment(mask_input, self.scale * reading_wh, self.key)
+        mask = multiply_point(self.key, self.derive_point(mask_input))
+        return encode_point(add_points(multiply_point(self.scale * reading_wh % L, BASE_POINT), mask))
 
-    def compute_response(self, mask_input: MaskInput, pads: WeightedPads) -> bytes:
-        return self.compute_commitment(mask_input, 0, -sum(weight * decode_scalar(pad) for weight, pad in pads))
-
-    def prove_report(self, nonce: bytes, interval: int, reading_wh: int) -> bytes:
-        k, y = self.key, self.scale * reading_wh
-        statement = self.material.context + encode_u16(self.material.slot)
-        statement += encode_point(self.derive_point(nonce)) + encode_point(self.derive_point(interval))
-        statement += self.encrypt_reading(nonce, 0) + self.encrypt_reading(interval, reading_wh)
-        seed = encode_scalar(k) + encode_scalar(y) + secrets.token_bytes(32) + statement
-        r_k, r_y = (hash_to_scalar(prepend_label("v2/proof-nonce", prefix + seed)) for prefix in (b"\0", b"\1"))
-        commitments = self.compute_commitment(nonce, 0, r_k) + self.compute_commitment(interval, r_y, r_k)
-        c = hash_to_scalar(prepend_label("v2/proof-challenge", statement + commitments))
-        return b"".join(map(encode_scalar, (c, r_k + c * k, r_y + c * y)))
+    def compute_response(self, pads: WeightedPads, inputs: WeightedInputs) -> bytes:
+        pad_sum = sum(weight * decode_scalar(pad) for weight, pad in pads)
+        points = (multiply_point(-factor * pad_sum % L, self.derive_point(mask_input)) for factor, mask_input in inputs)
+        return encode_point(functools.reduce(add_points, points))
 
 
 def derive_value(material: bytes, mask_input: MaskInput) -> int:
-    data = encode_u32(mask_input) if isinstance(mask_input, int) else prepend_label("v2/diagnostic", mask_input)
+    data = encode_u32(mask_input) if isinstance(mask_input, int) else prepend_label("v3/diagnostic", mask_input)
     return int.from_bytes(compute_prf(material[:32], data)[:16], "big") % MASK_MODULUS
 
 
@@ -157,6 +146,8 @@ class Paillier:
         encoded_offsets = b"".join(offset.to_bytes(16, "big") for offset in offsets)
         return unit.to_bytes(256, "big") + exponent.to_bytes(256, "big") + encoded_offsets
 
-    def compute_response(self, mask_input: MaskInput, pads: WeightedPads) -> bytes:
-        pad_sum = sum(weight * derive_value(pad, mask_input) for weight, pad in pads)
+    def compute_response(self, pads: WeightedPads, inputs: WeightedInputs) -> bytes:
+        pad_sum = sum(
+            weight * factor * derive_value(pad, mask_input) for weight, pad in pads for factor, mask_input in inputs
+        )
         return (-pad_sum % MASK_MODULUS).to_bytes(16, "big")

@@ -52,7 +52,7 @@ def replay_transcript(vectors: Any, vector: Any, datagrams: list[bytes]) -> tupl
     interval, length_s = vectors["interval"]["number"], meter.deployment.interval_s
     with (
         mock.patch("time.time", return_value=vectors["interval"]["probe_unix_ms"] / 1000),
-        mock.patch("secrets.token_bytes", return_value=bytes.fromhex(vector["proof_randomness"])),
+        mock.patch("secrets.token_bytes", return_value=bytes.fromhex(vector["signature_randomness"])),
         mock.patch("secrets.randbits", return_value=get_manifest_id(datagrams)),
         mock.patch("state.generate_key_pair", return_value=KeyPair(b"", bytes.fromhex(vector["next_epoch_key"]))),
     ):
@@ -84,7 +84,7 @@ class VectorTest(unittest.TestCase):
             with self.subTest(name), mock.patch("secrets.randbits", return_value=int(vector.get("r", "0"), 16)):
                 report = scheme.encrypt_reading(vector["interval"], vector["reading_wh"])
                 pads = [(1, material.holder_pads[slot]) for slot in vector["included_slots"]]
-                response = scheme.compute_response(vector["interval"], pads)
+                response = scheme.compute_response(pads, [(1, vector["interval"])])
                 self.assertEqual(scheme.offsets_payload.hex(), vector["offsets_payload"])
                 self.assertEqual(report.hex(), vector["report_payload"])
                 self.assertEqual(response.hex(), vector["response_payload"])

@@ -13,7 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// maxTickPeriod bounds the time for which a step of the wall clock is unnoticed.
+// maxTickPeriod bounds the time for which a step of the wall clock, or a new parent, is unnoticed.
 const maxTickPeriod = time.Second
 
 // Client runs a Meter on a UDP socket and the system's clocks. It is safe for
@@ -26,10 +26,6 @@ type Client struct {
 	mutex  sync.Mutex
 	meter  *Meter
 	output Output
-
-	// groupSocket receives the multicast datagrams of group. Only Run uses both.
-	group       netip.AddrPort
-	groupSocket *net.UDPConn
 }
 
 // NewClient starts a meter that uses socket, which must not be connected. The
@@ -50,61 +46,21 @@ func (c *Client) Run(ctx context.Context) error {
 	// An error here means a closed socket, which the read reports too.
 	stop := context.AfterFunc(ctx, func() { _ = c.socket.SetReadDeadline(time.Now()) })
 	defer stop()
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	defer c.leaveGroup()
 	buffer := make([]byte, wire.MaxDatagramSize+1) // the extra byte exposes an oversized datagram
 	input := c.meter.Tick
 	for {
 		if err := c.applyInput(input); err != nil || ctx.Err() != nil {
 			return err
 		}
-		c.joinGroup(&readers)
-		switch size, _, err := c.socket.ReadFromUDPAddrPort(buffer); {
+		switch size, source, err := c.socket.ReadFromUDPAddrPort(buffer); {
 		case err == nil:
-			input = func(now Time, out *Output) error { return c.meter.Receive(now, buffer[:size], out) }
+			source = netip.AddrPortFrom(source.Addr().Unmap(), source.Port())
+			input = func(now Time, out *Output) error { return c.meter.ReceiveFrom(now, source, buffer[:size], out) }
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			input = c.meter.Tick
 		default:
 			return fmt.Errorf("receive datagram: %w", err)
 		}
-	}
-}
-
-// joinGroup follows the route's multicast group. If joining fails, the meter is still
-// asked by unicast, and the next call tries again.
-func (c *Client) joinGroup(readers *sync.WaitGroup) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	group := c.meter.MulticastGroup()
-	isNew := group != c.group
-	if isNew {
-		c.leaveGroup()
-	}
-	if c.group = group; c.groupSocket != nil || !group.Addr().IsMulticast() {
-		return
-	}
-	socket, err := net.ListenMulticastUDP("udp", nil, net.UDPAddrFromAddrPort(group))
-	if err != nil {
-		if isNew {
-			c.handleEvent(Event{Kind: EventRefused, Err: fmt.Errorf("join the route's multicast group: %w", err)})
-		}
-		return
-	}
-	c.groupSocket = socket
-	readers.Go(func() {
-		buffer := make([]byte, wire.MaxDatagramSize+1)
-		for size, err := socket.Read(buffer); err == nil; size, err = socket.Read(buffer) {
-			// An error stops the meter, so Run gets it too.
-			_ = c.applyInput(func(now Time, out *Output) error { return c.meter.Receive(now, buffer[:size], out) })
-		}
-	})
-}
-
-func (c *Client) leaveGroup() {
-	if c.groupSocket != nil {
-		_ = c.groupSocket.Close() // nothing was written to it
-		c.groupSocket = nil
 	}
 }
 

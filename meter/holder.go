@@ -42,14 +42,11 @@ type shareRequest struct {
 }
 
 func (n *neighborhood) needsSyncToAnswer(request *shareRequest) bool {
-	return request.RosterVersion > n.rosterVersion ||
-		n.findEpochByNumber(request.epoch).isLateKeyMissing(request.Included)
+	return n.lacksRoster(request) || n.findEpochByNumber(request.epoch).isLateKeyMissing(request.Included)
 }
 
 func (m *Meter) handleShareRequest(now Time, n *neighborhood, request shareRequest, out *Output) error {
-	m.markServed(now) // a sync that the request needs must not wait for the idle period
 	if n.needsSyncToAnswer(&request) {
-		m.markServed(now) // a total waits for this sync
 		m.deferShareRequest(n, request)
 		return nil
 	}
@@ -66,7 +63,7 @@ func (m *Meter) handleShareRequest(now Time, n *neighborhood, request shareReque
 		}
 		out.addEvent(EventAnswered, request.Interval, nil)
 	}
-	response := wire.ShareResponse{Interval: request.Interval, Value: record[sha256.Size:]}
+	response := wire.ShareResponse{Sequence: request.Sequence, Interval: request.Interval, Value: record[sha256.Size:]}
 	untagged := response.Append(startDatagram(e.makeHeader(wire.TypeShareResponse), len(response.Value)))
 	out.Datagrams = append(out.Datagrams, m.finishDatagram(n, request.replica, untagged))
 	return nil

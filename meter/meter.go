@@ -60,10 +60,8 @@ type Config struct {
 	// Random is the source for encryption and jitter. The default is
 	// crypto/rand. A predictable source is for tests only.
 	Random io.Reader
-	// ReportSpread delays each report's first attempt to a random time within
-	// this period after the close, so that meters that share a radio channel do
-	// not transmit at once. With 0, the caller chooses the time by calling Record.
-	// It has no effect on a mesh whose fog nodes schedule the reports.
+	// ReportSpread is the period after the close over which the meters of a mesh spread their
+	// first attempts, until a fog node has assigned one. With 0, Record sends at once until then.
 	ReportSpread time.Duration
 	// MaxReadingWh bounds the magnitude of a reading, so that a cumulative register or
 	// a wrong unit cannot enter a total. Zero selects DefaultMaxReadingWh.
@@ -84,7 +82,6 @@ type Meter struct {
 	random       io.Reader
 	jitter       rand.PCG
 	cache        *Cache
-	reportSpread time.Duration
 	maxReadingWh int64
 	hook         simhook.Hook
 
@@ -100,11 +97,10 @@ type Meter struct {
 	readingCount int
 	evicted      []intervalRange // ascending
 	pending      []pendingReport // ascending by interval
-	backlogDue   time.Duration
 
-	holder     holderState
-	poll       pollState
-	contention contention
+	holder holderState
+	link   linkState
+	relay  *relay
 
 	// clockOrigin is the wall time of monotonic time 0, as of the last Tick.
 	clockOrigin time.Time
@@ -131,16 +127,20 @@ func New(config Config) (*Meter, error) {
 	m := &Meter{
 		maxReadingWh: cmp.Or(config.MaxReadingWh, DefaultMaxReadingWh),
 		deployment:   config.Deployment, storage: config.Storage, random: selectRandom(config.Random),
-		cache: config.Cache, reportSpread: config.ReportSpread, hook: config.Hook,
+		cache: config.Cache, hook: config.Hook,
 	}
 	var seed [16]byte
 	if _, err := io.ReadFull(m.random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read jitter seed: %w", err)
 	}
 	m.jitter.Seed(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))
+	m.link.sendDelay = m.drawJitter(config.ReportSpread)
+	if config.Topology != nil {
+		m.relay = &relay{topology: config.Topology, sendDelay: 1 + m.drawJitter(m.deployment.Timing.Burst())}
+	}
 	for _, load := range []func() error{
 		m.loadKey, m.upgradeState, m.checkDeployment, m.loadUptime, m.loadNeighborhoods, m.loadEpochs, m.loadHistory,
-		m.loadPendingReports, m.loadAnswers,
+		m.loadPendingReports, m.loadAnswers, m.loadSchedule,
 	} {
 		if err := load(); err != nil {
 			return nil, err
@@ -201,7 +201,7 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 	if err := m.eraseExpired(now, out); err != nil {
 		return err
 	}
-	if err := m.encryptWaitingReadings(out); err != nil {
+	if err := m.encryptWaitingReadings(now, out); err != nil {
 		return err
 	}
 	for _, n := range m.neighborhoods {
@@ -209,10 +209,10 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 		for _, e := range n.epochs {
 			m.sendOffsets(now, e, out)
 		}
-		m.answerRequests(now, n, out)
+		m.sendPolls(now, n, out)
 	}
 	m.sendReports(now, out)
-	m.sendPolls(now, out)
+	m.relay.send(m, now, out)
 	m.reportConnection(now, out)
 
 	if !m.hasEmittedSetUp && m.IsSetUp() {
@@ -248,9 +248,6 @@ func (m *Meter) Receive(now Time, datagram []byte, out *Output) error {
 	header, body, err := wire.Split(datagram)
 	n := m.findNeighborhood(header.Neighborhood)
 	if err == nil && n != nil {
-		if header.Slot == wire.MulticastSlot && header.Type != wire.TypeSyncReply {
-			return m.receiveMulticast(now, n, header, datagram, out)
-		}
 		if replica, isAuthentic := m.authenticateDatagram(n, datagram); isAuthentic {
 			if err := m.dispatchMessage(now, n, replica, header, body, out); err != nil {
 				return err
@@ -280,19 +277,14 @@ func (m *Meter) dispatchMessage(
 		}
 	case wire.TypeReportRequest:
 		if request, err := wire.ParseReportRequest(body); err == nil {
-			m.handleReportRequest(now, n, replica, header, request, 0)
+			return m.handleReportRequest(now, n, replica, header, request, out)
 		}
 	case wire.TypeSyncReply:
-		m.markServed(now)
 		return m.handleSyncReply(now, n, replica, body, out)
 	case wire.TypeDiagnosisRequest:
 		e := n.findEpochByNumber(header.Epoch)
 		if request, err := wire.ParseDiagnosisRequest(body); err == nil && e != nil && e.slot == int(header.Slot) {
 			m.handleDiagnosisRequest(e, replica, request, out)
-		}
-	case wire.TypeProbe:
-		if probe, err := wire.ParseProbe(body); err == nil {
-			m.answerProbe(now, n, replica, header, probe, out)
 		}
 	default: // a meter's own datagram, reflected
 	}

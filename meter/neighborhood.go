@@ -14,9 +14,9 @@ type neighborhood struct {
 	route *verifiedRoute
 	// linkKeys is indexed like the route. A key is zero until its first use.
 	linkKeys []keys.Symmetric
-	// lastMulticasts is nil or indexed like the route. It is how replays are detected.
-	lastMulticasts []wire.MulticastSender
-	requests       [2]reportRequest
+	// relayKey is nil until its first use.
+	relayKey *keys.Symmetric
+	poll     pollState
 	// epochs is in ascending order.
 	epochs []*epoch
 	// sync is nil unless a sync is scheduled or in progress.
@@ -32,9 +32,6 @@ type neighborhood struct {
 	generation uint8
 	// leader is the route index for first attempts.
 	leader uint8
-	// pollCount counts the polls since the last datagram received, and rotates
-	// them through the replicas.
-	pollCount uint8
 }
 
 func (n *neighborhood) getID() uint64 { return uint64(n.route.Neighborhood) }
@@ -45,7 +42,7 @@ func (n *neighborhood) makeContactRecord() Entry {
 
 func (n *neighborhood) setRoute(route *verifiedRoute) {
 	n.route, n.linkKeys, n.leader = route, make([]keys.Symmetric, len(route.Replicas)), 0
-	n.lastMulticasts = nil
+	n.relayKey = nil
 }
 
 func (m *Meter) findNeighborhood(number uint32) *neighborhood {
@@ -160,7 +157,7 @@ func (m *Meter) authenticateDatagram(n *neighborhood, datagram []byte) (replica 
 	for distance := range n.route.Replicas {
 		replica = (int(n.leader) + distance) % len(n.route.Replicas)
 		if wire.Verify(datagram, m.getLinkKey(n, replica)) {
-			n.pollCount, m.connection.unansweredCount = 0, 0
+			m.connection.unansweredCount, m.link.isAnswered = 0, true
 			return replica, true
 		}
 	}

@@ -24,7 +24,7 @@ func (o *Output) addEvent(kind EventKind, interval uint32, err error) {
 	o.Events = append(o.Events, Event{Kind: kind, Interval: interval, Err: err})
 }
 
-// Datagram is one UDP payload for a fog node.
+// Datagram is one UDP payload for a fog node or a neighbor.
 type Datagram struct {
 	Node    uint32
 	Address netip.AddrPort

@@ -1,6 +1,6 @@
 package meter
 
-// A poll tells the fog nodes where to reach a share holder.
+// A holder's polls show the fog nodes where to reach it, and keep a NAT's binding open.
 
 import (
 	"time"
@@ -9,82 +9,66 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
+// maxPollCount bounds the attempts of one poll.
+const maxPollCount = 8
+
+// pollState belongs to one neighborhood.
 type pollState struct {
-	due time.Duration
-	// hasPolled is false until the first poll after a start.
-	hasPolled bool
-	// ackedInterval is that of the last final ack.
-	ackedInterval uint32
+	timer retryTimer
+	// isActive means that a poll is sent at timer.due.
+	isActive bool
+	// checkedThrough is the last interval for which the meter has decided whether to poll. It is 0 after a start.
+	checkedThrough uint32
 }
 
-// sendPolls polls once after a start, and once per interval where no report of the meter
-// shows its address. Behind a NAT it keeps a binding open to every replica until the outcome,
-// because any of them may come to lead the recovery.
-func (m *Meter) sendPolls(now Time, out *Output) {
-	timing, p := m.getTiming(), &m.poll
-	if !m.isHolder() {
+// handleAck sets the next poll as the fog node asks.
+func (p *pollState) handleAck(now Time, delay time.Duration) {
+	p.timer, p.isActive = retryTimer{due: now.Monotonic + delay}, delay > 0
+}
+
+// sendPolls polls when an ack has asked for it, after a start, and in an interval in which no
+// report of the holder reaches n.
+func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
+	timing, p := m.getTiming(), &n.poll
+	// Readings are due within the burst, so an interval counts as closed only after it.
+	closed := max(timing.IntervalAt(now.Wall.Add(-timing.Burst())), 2) - 1
+	e, isFormer := n.findHolderEpoch(closed)
+	if e == nil {
 		return
 	}
-	if p.due == 0 {
-		p.due = now.Monotonic + 1 + m.drawJitter(timing.RadioTimeout()+m.getLink().ContentionWindow/4)
-	}
-	if !m.expireOrArmTimer(now, p.due) {
-		return
-	}
-	closed := max(timing.IntervalAt(now.Wall), 2) - 1
-	e := m.findEpoch(closed)
-	isKeepalive := m.getLink().HasNAT && (p.ackedInterval < closed || len(m.pending) > 0)
-	// With multicast, the next report shows a new address before any share request needs it.
-	needsAddress := !p.hasPolled && (len(m.pending) > 0 || !m.getLink().MulticastGroup.IsValid())
-	if e != nil && (isKeepalive || needsAddress && e.isHolder()) {
-		m.emitPolls(e, closed, out)
-	}
-	for _, n := range m.neighborhoods {
-		if former := n.findFormerHolderEpoch(closed); former != nil {
-			m.emitPolls(former, closed, out)
+	if p.checkedThrough != closed {
+		_, hasReading := m.findReading(closed)
+		if !p.isActive && (p.checkedThrough == 0 || isFormer || n.route.Link.HasNAT && !hasReading) {
+			p.timer, p.isActive = retryTimer{due: now.Monotonic + m.drawJitter(timing.RadioTimeout()+m.link.roundTime/2)}, true
 		}
+		p.checkedThrough = closed
 	}
-	delay := timing.KeepalivePeriod() - m.drawJitter(timing.KeepalivePeriod()/4)
-	if !isKeepalive || e == nil {
-		delay += min(max(timing.CloseTime(closed+1).Sub(now.Wall), 0), timing.Interval)
+	if isFormer || n.route.Link.HasNAT {
+		nextAt := now.convertToMonotonic(timing.CloseTime(closed + 1).Add(timing.Burst()))
+		m.scheduleWakeup(min(max(nextAt, now.Monotonic+1), now.Monotonic+timing.Interval))
 	}
-	p.due, p.hasPolled = now.Monotonic+delay, true
-	m.scheduleWakeup(p.due)
-}
-
-func (m *Meter) emitPolls(e *epoch, interval uint32, out *Output) {
-	n, count := e.neighborhood, 1
-	if n.route.Link.HasNAT {
-		count = len(n.route.Replicas)
-	}
-	for range count {
-		untagged := wire.Poll{Interval: interval}.Append(startDatagram(e.makeHeader(wire.TypePoll), 0))
-		replica := (int(n.leader) + int(n.pollCount)) % len(n.route.Replicas)
-		out.Datagrams = append(out.Datagrams, m.finishDatagram(n, replica, untagged))
-		n.pollCount = (n.pollCount + 1) % uint8(len(n.route.Replicas))
+	if p.isActive && m.expireOrArmTimer(now, p.timer.due) {
+		m.emitPoll(e, m.startAttempt(now, &p.timer, n), max(m.getOpenInterval(now), 2)-1, out)
+		p.isActive = p.timer.attemptCount < maxPollCount
 	}
 }
 
-// findFormerHolderEpoch returns nil unless the meter has left n by interval, and
-// a pending total of n may still need its share. No report of the meter would
-// then tell n's fog nodes its address.
-func (n *neighborhood) findFormerHolderEpoch(interval uint32) (found *epoch) {
+func (m *Meter) emitPoll(e *epoch, replica int, interval uint32, out *Output) {
+	untagged := wire.Poll{Interval: interval}.Append(startDatagram(e.makeHeader(wire.TypePoll), 0))
+	out.Datagrams = append(out.Datagrams, m.finishDatagram(e.neighborhood, replica, untagged))
+}
+
+// findHolderEpoch returns the latest epoch of n whose totals, up to the one after interval, may need
+// the meter's share. isFormer means that the meter has left n, so that no report shows its address.
+func (n *neighborhood) findHolderEpoch(interval uint32) (found *epoch, isFormer bool) {
+	isFormer = true
 	for _, e := range n.epochs {
-		switch end := e.getEnd(); {
-		case interval < end:
-			return nil
-		case e.isHolder() && interval-end < deployment.RetainedIntervals:
+		end := e.getEnd()
+		isFormer = isFormer && interval >= end
+		if e.isHolder() && e.header.FirstInterval <= interval+1 &&
+			(interval < end || interval-end < deployment.RetainedIntervals) {
 			found = e
 		}
 	}
-	return found
-}
-
-func (m *Meter) isHolder() bool {
-	for e := range m.iterateEpochs {
-		if e.isHolder() {
-			return true
-		}
-	}
-	return false
+	return found, isFormer
 }

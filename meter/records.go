@@ -55,6 +55,7 @@ const (
 
 	kindNextKeyExpiry // ID 0: see makeNextKeyExpiryRecord
 	kindKeyOrigin     // ID neighborhood<<16 | epoch: epoch.sharedKeyOrigin
+	kindSchedule      // ID 0: linkState.stored, in milliseconds
 )
 
 // epochKinds lists the records that are erased with their epoch.

@@ -31,11 +31,13 @@ var (
 // pendingReport is a reading that is neither acked nor given up.
 type pendingReport struct {
 	interval uint32
+	stage    stage
 	// needsOffsets is true if the reply to the last attempt was need_offsets.
 	needsOffsets bool
 	// epoch is nil until the reading is encrypted.
 	epoch *epoch
-	timer retryTimer
+	// due is the time from which the meter sends it unasked.
+	due time.Duration
 }
 
 // PendingCount returns the number of recorded readings whose final event has
@@ -62,9 +64,8 @@ func (m *Meter) addPendingReport(now Time, reading Reading, history ...Entry) er
 	if err := m.commitChanges(append(history, record)...); err != nil {
 		return err
 	}
-	if m.reportSpread > 0 {
-		closeTime := now.convertToMonotonic(m.deployment.Timing.CloseTime(reading.Interval))
-		report.timer.due = min(closeTime, now.Monotonic) + m.drawJitter(m.reportSpread)
+	if report.epoch != nil {
+		m.scheduleFirstAttempt(now, &report)
 	}
 	index, _ := m.findPendingReport(reading.Interval)
 	m.pending = slices.Insert(m.pending, index, report)
@@ -95,7 +96,7 @@ func (m *Meter) makeReportRecord(e *epoch, interval uint32, wh int64) (Entry, er
 
 // encryptWaitingReadings encrypts each reading whose epoch has been confirmed,
 // and drops those that precede the meter's enrollment.
-func (m *Meter) encryptWaitingReadings(out *Output) error {
+func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 	for index := len(m.pending) - 1; index >= 0; index-- {
 		report := &m.pending[index]
 		if report.epoch != nil {
@@ -104,7 +105,7 @@ func (m *Meter) encryptWaitingReadings(out *Output) error {
 		var err error
 		switch e := m.findEpoch(report.interval); {
 		case e != nil && e.isConfirmed(report.interval):
-			err = m.encryptReading(report, e)
+			err = m.encryptReading(now, report, e)
 		case e != nil:
 			m.confirmRoster(e.neighborhood)
 		case m.isBeforeEnrollment(report.interval):
@@ -117,14 +118,18 @@ func (m *Meter) encryptWaitingReadings(out *Output) error {
 	return nil
 }
 
-func (m *Meter) encryptReading(report *pendingReport, e *epoch) error {
+func (m *Meter) encryptReading(now Time, report *pendingReport, e *epoch) error {
 	wh, _ := m.findReading(report.interval) // loadPendingReports has checked that it exists
 	record, err := m.makeReportRecord(e, report.interval, wh)
 	if err != nil {
 		return err
 	}
+	if err := m.commitChanges(record); err != nil {
+		return err
+	}
 	report.epoch = e
-	return m.commitChanges(record)
+	m.scheduleFirstAttempt(now, report)
+	return nil
 }
 
 // settleReport removes m.pending[index] and its record.
@@ -144,47 +149,9 @@ func (m *Meter) settleReport(index int, kind EventKind, reason error, out *Outpu
 	return nil
 }
 
-// sendReports transmits the reports that no fog node has requested: a current one as its
-// link prescribes, and the overdue ones one at a time, newest first.
-func (m *Meter) sendReports(now Time, out *Output) {
-	timing := m.getTiming()
-	var overdue *pendingReport
-	var age time.Duration
-	for index := len(m.pending) - 1; index >= 0 && overdue == nil; index-- {
-		report := &m.pending[index]
-		switch age = now.Wall.Sub(timing.CloseTime(report.interval)); {
-		case report.epoch == nil || !m.expireOrArmTimer(now, report.timer.due):
-		case age >= timing.Deadline || age >= m.getSelfRetryDelay() && !m.getLink().HasNAT:
-			overdue = report
-		default:
-			link := report.epoch.neighborhood.route.Link
-			if link.HasNAT || link.ContentionWindow == 0 || report.needsOffsets {
-				m.emitReport(report, m.startAttempt(now, &report.timer, report.epoch.neighborhood), out)
-			}
-			// Behind a NAT the fog takes a short silence for absence, so the delay must not grow.
-			report.timer.attemptCount = min(report.timer.attemptCount, 1)
-			if !link.HasNAT {
-				report.timer.due = m.drawRetryTime(now, report.interval, m.getSelfRetryDelay())
-				m.scheduleWakeup(report.timer.due)
-			}
-		}
-	}
-	if overdue != nil && m.expireOrArmTimer(now, m.backlogDue) && m.tryAcquireChannel(now) {
-		m.emitReport(overdue, m.startAttempt(now, &overdue.timer, overdue.epoch.neighborhood), out)
-		m.backlogDue = overdue.timer.due
-	}
-}
-
-func (m *Meter) emitReport(report *pendingReport, replica int, out *Output) {
-	e := report.epoch
-	payload := m.storage.Get(kindReport.makeKey(uint64(report.interval)))[reportPrefixSize:]
-	untagged := wire.Report{
-		Interval: report.interval, Payload: payload,
-	}.Append(startDatagram(e.makeHeader(wire.TypeReport), len(payload)))
-	datagram := m.finishDatagram(e.neighborhood, replica, untagged)
-	datagram.IsReport, datagram.Interval = true, report.interval
-	out.Datagrams = append(out.Datagrams, datagram)
-	report.needsOffsets = false
+func (m *Meter) loadReport(report *pendingReport) wire.Report {
+	record := m.storage.Get(kindReport.makeKey(uint64(report.interval)))
+	return wire.Report{Interval: report.interval, Payload: record[reportPrefixSize:]}
 }
 
 // sendOffsets transmits the share offsets of e, if they are unsent and due.
@@ -197,8 +164,7 @@ func (m *Meter) sendOffsets(now Time, e *epoch, out *Output) {
 		e.offsetsUnsent = false // a later need_offsets reply sets it again
 		return
 	}
-	if !m.expireOrArmSetupTimer(now, &e.offsetsTimer, blocksReport || m.countEnrolledEpochs() == 1) ||
-		!m.tryAcquireChannel(now) {
+	if !m.expireOrArmSetupTimer(now, &e.offsetsTimer, blocksReport || m.countEnrolledEpochs() == 1) {
 		return
 	}
 	payload := m.storage.Get(kindOffsets.makeKey(e.getID()))
@@ -212,73 +178,75 @@ var finalEvents = map[wire.Status]EventKind{
 }
 
 func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Output) error {
-	n, timing := e.neighborhood, m.getTiming()
-	n.leader = uint8(replica)
+	n, tick := e.neighborhood, m.getTiming().Tick()
+	if n.leader = uint8(replica); int(ack.Leader) < len(n.route.Replicas) && ack.Generation == n.generation {
+		n.leader = ack.Leader
+	}
+	index, found := m.findPendingReport(ack.Interval)
+	found = found && m.pending[index].epoch == e
+	// Any other ack is a duplicate or a replay.
+	isCurrent := found || ack.Interval+1 >= m.getOpenInterval(now) && n.poll.isActive
+	if isCurrent || ack.Status == wire.StatusOffsetsStored && e.offsetsUnsent {
+		assigned := schedule{time.Duration(ack.RoundTime) * tick, time.Duration(ack.SendDelay) * tick}
+		if err := m.setSchedule(assigned); err != nil {
+			return err
+		}
+	}
+	if isCurrent {
+		n.poll.handleAck(now, time.Duration(ack.PollDelay)*tick)
+	}
 	if ack.Status == wire.StatusOffsetsStored {
 		return m.handleOffsetsStored(e)
 	}
-	if _, isFinal := finalEvents[ack.Status]; isFinal && ack.Interval <= timing.IntervalAt(now.Wall) {
-		m.poll.ackedInterval = max(min(m.poll.ackedInterval, timing.IntervalAt(now.Wall)), ack.Interval)
+	if found {
+		m.observeGeneration(now, n, ack.Generation)
 	}
-	index, found := m.findPendingReport(ack.Interval)
-	if !found || m.pending[index].epoch != e {
-		return nil // a duplicate or a replay
-	}
-	m.observeGeneration(now, n, ack.Generation)
-	m.backlogDue, m.contention.unansweredCount = now.Monotonic+m.drawJitter(timing.RadioTimeout()/2), 0
-	switch report := &m.pending[index]; ack.Status {
-	case wire.StatusIncluded:
-		if err := m.handleOffsetsStored(e); err != nil {
-			return err
-		}
-		fallthrough
-	case wire.StatusExcluded, wire.StatusWithheld:
-		return m.settleReport(index, finalEvents[ack.Status], nil, out)
-	case wire.StatusWrongEpoch:
+	var err error
+	switch {
+	case ack.Status.IsFinal():
+		err = m.settleReports(e, ack, out)
+	case !found:
+	case ack.Status == wire.StatusWrongEpoch:
 		n.confirmedThrough = 0
 		m.ensureSync(n)
-		return m.settleReport(index, EventDropped, errWrongEpoch, out)
-	case wire.StatusNeedOffsets:
+		err = m.settleReport(index, EventDropped, errWrongEpoch, out)
+	case ack.Status == wire.StatusNeedOffsets:
 		// Offsets sent along with this attempt may still be in flight.
-		isInFlight := e.offsetsUnsent && e.offsetsTimer.attemptCount <= fastAttemptCount
-		if !report.needsOffsets && !isInFlight {
+		if isInFlight := e.offsetsUnsent && e.offsetsTimer.attemptCount <= fastAttemptCount; !isInFlight {
 			e.offsetsUnsent, e.offsetsTimer = true, setupTimer{}
 		}
-		report.needsOffsets = true
 		// Until the offsets are stored, each retry of the report would only take their airtime.
-		m.markServed(now)
-		m.backlogDue = m.contention.servedUntil
-	case wire.StatusReceipt:
-		out.addEvent(EventReceipted, ack.Interval, nil)
-		fallthrough
-	case wire.StatusPending:
-		report.timer = retryTimer{due: m.drawPauseEnd(now, e, ack.Interval)}
+		report := &m.pending[index]
+		report.needsOffsets, m.link.retries.due = true, now.Monotonic+m.getTiming().MaxBackoff()
+		return nil
+	default:
+		if ack.Status == wire.StatusReceipt {
+			out.addEvent(EventReceipted, ack.Interval, nil)
+		}
+		m.awaitOutcome(now, e, ack)
+	}
+	if found {
+		m.postponeRetries(now)
+	}
+	return err
+}
+
+// settleReports applies a final ack to each interval that it covers.
+func (m *Meter) settleReports(e *epoch, ack wire.Ack, out *Output) error {
+	for index := len(m.pending) - 1; index >= 0; index-- {
+		if report := &m.pending[index]; report.epoch != e || ack.Interval-report.interval > uint32(ack.EarlierCount) {
+			continue
+		}
+		if ack.Status == wire.StatusIncluded {
+			if err := m.handleOffsetsStored(e); err != nil {
+				return err
+			}
+		}
+		if err := m.settleReport(index, finalEvents[ack.Status], nil, out); err != nil {
+			return err
+		}
 	}
 	return nil
-}
-
-// getSelfRetryDelay returns the age from which a report without a request is sent again. On a
-// busy mesh that is the deadline, because until then the meter's turn may still come.
-func (m *Meter) getSelfRetryDelay() time.Duration {
-	timing := m.getTiming()
-	if m.getLink().ContentionWindow >= timing.Cutoff {
-		return timing.Deadline
-	}
-	return timing.SelfRetryDelay()
-}
-
-// drawPauseEnd returns the time at which a receipt or a pending ack expires. The pause doubles
-// with the report's age, so a long outage causes few retries. The later readings bound that age,
-// because the wall clock may be far ahead.
-func (m *Meter) drawPauseEnd(now Time, e *epoch, interval uint32) time.Duration {
-	timing := m.getTiming()
-	latest := max(e.latestSettled, m.pending[len(m.pending)-1].interval)
-	maxAge := time.Duration(min(latest+1-interval, maxPacingIntervals)) * timing.Interval
-	age := now.Wall.Sub(timing.CloseTime(interval))
-	if age < m.getSelfRetryDelay() {
-		return m.drawRetryTime(now, interval, m.getSelfRetryDelay())
-	}
-	return m.drawRetryTime(now, interval, timing.Deadline) + max(min(age, maxAge)-timing.Deadline/2, 0)
 }
 
 func (m *Meter) handleOffsetsStored(e *epoch) error {
@@ -288,7 +256,8 @@ func (m *Meter) handleOffsetsStored(e *epoch) error {
 	e.offsetsUnsent = false
 	for index := range m.pending {
 		if report := &m.pending[index]; report.epoch == e && report.needsOffsets {
-			report.timer, m.backlogDue = retryTimer{}, 0
+			report.needsOffsets, report.stage, report.due = false, min(report.stage, stageSent), 0
+			m.link.retries = retryTimer{}
 		}
 	}
 	return m.commitChanges(Entry{Key: kindOffsetsUnsent.makeKey(e.getID())})

@@ -1,13 +1,12 @@
 package meter
 
 // This file is tuning: when a meter transmits. No promise but freshness depends
-// on it. See journal/radio-scheduling.md and journal/roster-delivery.md.
+// on it. See journal/closed-loop-collection.md and journal/roster-delivery.md.
 
 import (
 	"math"
 	"time"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -30,8 +29,78 @@ func (t Time) convertToMonotonic(instant time.Time) time.Duration {
 const never = time.Duration(math.MaxInt64)
 
 // fastAttemptCount is the number of attempts that are followed by a delay near
-// RadioTimeout: two rounds of three replicas.
-const fastAttemptCount = 6
+// RadioTimeout: one round of three replicas.
+const fastAttemptCount = 3
+
+// maxDoublingCount keeps a backoff from overflowing.
+const maxDoublingCount = 16
+
+// schedule is what the fog has assigned from its measurement of the link.
+type schedule struct {
+	// roundTime is the time that the link needs for one report of each meter.
+	roundTime time.Duration
+	// sendDelay is the time after a close at which the meter sends unasked.
+	sendDelay time.Duration
+}
+
+// linkState is what the meter has learned of its link.
+type linkState struct {
+	schedule
+	stored schedule
+	// isAnswered means that the fog has reached the meter since its start and its last retry.
+	isAnswered bool
+	// requestedInterval is the last that the fog has asked for.
+	requestedInterval uint32
+	retries           retryTimer
+}
+
+// setSchedule stores a schedule that has changed much, because a blackout restarts a whole mesh at once.
+func (m *Meter) setSchedule(assigned schedule) error {
+	m.link.schedule = assigned
+	stored, burst := m.link.stored, m.getTiming().Burst()
+	if (assigned.sendDelay >= burst) == (stored.sendDelay >= burst) &&
+		(assigned.roundTime-stored.roundTime).Abs() < max(min(assigned.roundTime, stored.roundTime), burst) {
+		return nil
+	}
+	m.link.stored = assigned
+	return m.commitChanges(makeIntegerRecord(kindSchedule, 0,
+		uint32(assigned.roundTime.Milliseconds()), uint32(assigned.sendDelay.Milliseconds())))
+}
+
+func (m *Meter) loadSchedule() error {
+	var roundMs, delayMs uint32
+	err := loadIntegerRecord(m.storage, kindSchedule, 0, &roundMs, &delayMs)
+	if roundMs > 0 {
+		m.link.stored = schedule{time.Duration(roundMs) * time.Millisecond, time.Duration(delayMs) * time.Millisecond}
+		m.link.schedule = m.link.stored
+	}
+	return err
+}
+
+// isOnUnmeasuredMesh reports whether the meter knows that it is on a mesh, and the fog has not yet found
+// the limit of that. It then assumes a full one.
+func (m *Meter) isOnUnmeasuredMesh() bool {
+	return m.relay != nil && !m.getLink().HasNAT && m.link.sendDelay < m.getTiming().Burst()
+}
+
+func (m *Meter) getSendDelay() time.Duration {
+	if m.isOnUnmeasuredMesh() {
+		return m.getTiming().Burst() + m.relay.sendDelay
+	}
+	return m.link.sendDelay
+}
+
+func (m *Meter) getRoundTime() time.Duration {
+	if m.isOnUnmeasuredMesh() {
+		return m.getTiming().Deadline / 2
+	}
+	return m.link.roundTime
+}
+
+// getCongestedTime returns the part of the round time that only a link near its capacity has.
+func (m *Meter) getCongestedTime() time.Duration {
+	return max(m.getRoundTime()-m.getTiming().Burst()/3, 0)
+}
 
 // retryTimer schedules the transmissions of one message. The zero value is due.
 type retryTimer struct {
@@ -53,13 +122,14 @@ func (m *Meter) getLink() (link roster.Link) {
 
 func (m *Meter) getTiming() Timing { return m.getLink().ApplyTiming(m.deployment.Timing) }
 
-// drawRetryTime returns a time for a report's own retry, a little over delay after the close of interval.
-func (m *Meter) drawRetryTime(now Time, interval uint32, delay time.Duration) time.Duration {
+func (m *Meter) getOpenInterval(now Time) uint32 { return m.deployment.Timing.IntervalAt(now.Wall) }
+
+// drawRetryTime returns a time after the deadline of interval by which its acks have been sent.
+func (m *Meter) drawRetryTime(now Time, interval uint32) time.Duration {
 	timing := m.getTiming()
-	remaining := min(max(timing.CloseTime(interval).Add(delay).Sub(now.Wall), 0), 2*timing.Deadline)
-	// An overloaded mesh needs a part of the contention window more.
-	margin := 2*timing.RadioTimeout() + m.getLink().ContentionWindow/2
-	return now.Monotonic + remaining + margin + m.drawJitter(timing.MaxBackoff()/2)
+	remaining := min(max(timing.CloseTime(interval).Add(timing.Deadline).Sub(now.Wall), 0), 2*timing.Deadline)
+	return now.Monotonic + remaining + 2*timing.RadioTimeout() + m.getRoundTime() +
+		m.drawJitter(timing.MaxBackoff()+3*m.getRoundTime())
 }
 
 // drawJitter returns a uniform duration in [0, limit].
@@ -67,13 +137,21 @@ func (m *Meter) drawJitter(limit time.Duration) time.Duration {
 	return time.Duration(m.jitter.Uint64() % uint64(max(limit, 0)+1))
 }
 
-// drawBackoff returns the delay after attemptCount unanswered attempts.
+// drawBackoff returns the delay after attemptCount unanswered attempts. It doubles until it is about an
+// interval, because a congested mesh delivers only a tenth of its capacity until the load is below that.
 func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
-	timeout, limit := m.getTiming().RadioTimeout(), m.getTiming().MaxBackoff()
-	if attemptCount <= fastAttemptCount {
-		return timeout + m.drawJitter(timeout/8)
+	timing := m.getTiming()
+	delay := timing.RadioTimeout() + m.getCongestedTime()/4
+	if attemptCount < fastAttemptCount {
+		return delay + m.drawJitter(delay/4)
 	}
-	delay := min(timeout<<min(attemptCount-fastAttemptCount, 16), limit)
+	delay = min(delay<<min(attemptCount+1-fastAttemptCount, maxDoublingCount), max(timing.Interval/2, timing.MaxBackoff()))
+	return delay - m.drawJitter(delay/3)
+}
+
+// drawUrgentBackoff returns the longest delay of a report that can still meet its deadline.
+func (m *Meter) drawUrgentBackoff() time.Duration {
+	delay := 4*m.getTiming().RadioTimeout() + m.getCongestedTime()/4
 	return delay - m.drawJitter(delay/3)
 }
 
@@ -132,39 +210,4 @@ func (m *Meter) expireOrArmIdleTimer(now Time, due *time.Duration) bool {
 	*due = now.Monotonic + delay + m.drawJitter((end-start)*3/4)
 	m.scheduleWakeup(*due)
 	return false
-}
-
-// contention spreads the datagrams that no fog node has requested over the route's
-// contention window. All meters of a mesh together then cannot congest it.
-type contention struct {
-	// due is the end of the random delay, or 0 if none has been drawn.
-	due time.Duration
-	// servedUntil is the time until which the meter may answer the fog without a delay.
-	servedUntil time.Duration
-	// unansweredCount is the number of datagrams since the last reply. Each doubles the window.
-	unansweredCount uint8
-}
-
-// markServed records a reply in an exchange that the fog has admitted.
-func (m *Meter) markServed(now Time) {
-	m.contention = contention{servedUntil: now.Monotonic + m.getTiming().SessionTimeout()}
-}
-
-// tryAcquireChannel reports whether a datagram that is otherwise due may be sent now. If not, it
-// schedules a wake-up. On a slow mesh, only a meter without a roster sends while reports are collected.
-func (m *Meter) tryAcquireChannel(now Time) bool {
-	c, window := &m.contention, m.getLink().ContentionWindow
-	if window == 0 || now.Monotonic < c.servedUntil {
-		return true
-	}
-	hasRoster := m.countEnrolledEpochs() > 0
-	if c.due == 0 || c.due < now.Monotonic-m.getTiming().RadioTimeout() {
-		c.due = now.Monotonic + 1 + m.drawJitter(window<<c.unansweredCount)
-	}
-	if !m.expireOrArmTimer(now, c.due) ||
-		hasRoster && window > m.getTiming().Cutoff && !m.expireOrArmIdleTimer(now, &c.due) {
-		return false
-	}
-	c.due, c.unansweredCount = 0, min(c.unansweredCount+1, deployment.MaxContentionDoublings)
-	return true
 }

@@ -105,7 +105,7 @@ func (s *syncSession) expedite() {
 func (m *Meter) retrySync(now Time, n *neighborhood) {
 	m.restartSync(n)
 	n.leader = uint8((int(n.leader) + 1) % len(n.route.Replicas))
-	n.sync.failureCount = min(n.sync.failureCount+1, 4*fastAttemptCount)
+	n.sync.failureCount = min(n.sync.failureCount+1, 2*fastAttemptCount)
 	n.sync.delayStart(now, m.drawBackoff(n.sync.failureCount))
 }
 
@@ -189,7 +189,7 @@ func (s *syncSession) isShortExchangeInProgress() bool {
 	section := s.download.Section()
 	return (section == rostersync.SectionManifest || section == rostersync.SectionRoute ||
 		section == rostersync.SectionEpochKey) &&
-		(s.hasProgress || s.timer.attemptCount > 0) && s.timer.attemptCount < fastAttemptCount
+		(s.hasProgress || s.timer.attemptCount > 0) && s.timer.attemptCount < 2*fastAttemptCount
 }
 
 func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
@@ -199,10 +199,10 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
 	isDue := s.isShortExchangeInProgress() && s.timer.due <= now.Monotonic
-	if !isDue && !m.expireOrArmSetupTimer(now, &s.timer, isUrgent) || !m.tryAcquireChannel(now) {
+	if !isDue && !m.expireOrArmSetupTimer(now, &s.timer, isUrgent) {
 		return
 	}
-	if s.timer.attemptCount > 2*fastAttemptCount && len(n.epochs) > 0 && !n.hasOpenEnrollment() &&
+	if s.timer.attemptCount > 4*fastAttemptCount && len(n.epochs) > 0 && !n.hasOpenEnrollment() &&
 		m.hasOpenEnrollment() && !isUrgent {
 		n.sync = nil // the meter has moved, and these fog nodes may no longer know it
 		return

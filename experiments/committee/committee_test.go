@@ -9,7 +9,6 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/fog/recovery"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -48,9 +47,7 @@ func BenchmarkCommitteeSizes(b *testing.B) {
 				Value: responses[0].Value,
 			}.Append(wire.ShareRequest{SlotCount: meterCount, Included: included}.Append(nil))
 			threshold := n.Params.Threshold
-			b.ReportMetric(float64(min(size, threshold+1+recovery.CountSpares(threshold+1, 0.08))*(2*wire.Overhead+
-				len(bodies))),
-				"recovery_bytes")
+			b.ReportMetric(float64(size*(2*wire.Overhead+len(bodies))), "recovery_bytes")
 			b.ReportMetric(float64(keys.Size*size*(2*meterCount-size)+meterCount*n.Sizes().Offsets), "setup_bytes")
 			b.Logf("threshold %d: too few holders at 10%% dark %.1e, at 15%% %.1e; collusion bound reached at 10%% "+
 				"colluding %.1e, at 20%% %.1e", threshold,

@@ -82,7 +82,7 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 		return err
 	}
 	defer s.centers.close()
-	s.socket.dropDatagram = h.DropDatagram
+	s.socket.host = h
 	if s.socket.Socket, err = udp.Listen("udp", c.MeterListen); err != nil {
 		return fmt.Errorf("meter_listen: %w", err)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"fogsum.example/fogsum/internal/fog/node"
-	"fogsum.example/fogsum/internal/fog/scheduler"
 )
 
 // getStats returns the zero Stats if the node has stopped.
@@ -49,12 +48,17 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	stats := c.server.getStats()
-	datagrams := prometheus.NewDesc("fogsum_fog_datagrams_total",
-		"Datagrams from the meter link, by what became of them.", []string{"disposition"}, nil)
-	for disposition, count := range stats.Datagrams {
-		metrics <- prometheus.MustNewConstMetric(datagrams, prometheus.CounterValue, float64(count),
-			node.Disposition(disposition).String())
+	emitDispositions := func(name, help string, counts []uint64) {
+		description := prometheus.NewDesc(name, help, []string{"disposition"}, nil)
+		for disposition, count := range counts {
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(count),
+				node.Disposition(disposition).String())
+		}
 	}
+	emitDispositions("fogsum_fog_datagrams_total", "Datagrams from the meter link, by what became of them.",
+		stats.Datagrams[:])
+	emitDispositions("fogsum_fog_relayed_reports_total", "Reports that heads have carried, by what became of them.",
+		stats.RelayedReports[:])
 	emitCounter := func(name, help string, value uint64) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue,
 			float64(value))
@@ -66,7 +70,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitFlag := func(name, help string, value bool) { emitGauge(name, help, map[bool]int{true: 1}[value]) }
 
 	emitCounter("fogsum_fog_acks_total", "Acks sent for reports.", stats.Acks)
-	emitCounter("fogsum_fog_report_requests_total", "Requests for reports, unicast or multicast.", stats.ReportRequests)
+	emitCounter("fogsum_fog_report_requests_total", "Requests for reports, and echoes.", stats.ReportRequests)
 	emitCounter("fogsum_fog_share_requests_total", "Requests sent to share holders.", stats.ShareRequests)
 	emitCounter("fogsum_fog_failed_decryptions_total", "Unmasked aggregates that the center could not decrypt.",
 		stats.FailedDecryptions)
@@ -87,30 +91,21 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("fogsum_fog_store_bytes", "Size of the live records.", stats.StoreSize)
 	emitFlag("fogsum_fog_center_unreachable", "1 if the center does not answer.", stats.CenterUnreachable)
 	emitFlag("fogsum_fog_disk_stalled", "1 if a write is overdue.", stats.DiskStalled)
-	emitFlag("fogsum_fog_meter_link_down", "1 if no meter answers probes.", stats.MeterLinkDown)
-	for _, mesh := range stats.Meshes {
-		collectMesh(metrics, mesh)
+	emitFlag("fogsum_fog_meter_link_down", "1 if no meter answers echoes.", stats.MeterLinkDown)
+	for _, stats := range stats.Collectors {
+		emitCollector(metrics, stats)
 	}
 }
 
-var (
-	airtimeDescription = prometheus.NewDesc("fogsum_fog_airtime_seconds_total",
-		"Airtime booked on a mesh with a nominal rate, by class of traffic.", []string{"mesh", "class"}, nil)
-	rateDescription = prometheus.NewDesc("fogsum_fog_mesh_bits_per_second",
-		"Estimated rate of a mesh with a nominal rate.", []string{"mesh"}, nil)
-	lossDescription = prometheus.NewDesc("fogsum_fog_mesh_loss_ratio",
-		"Estimated probability that a live meter does not answer a request.", []string{"mesh"}, nil)
-)
-
-func collectMesh(metrics chan<- prometheus.Metric, mesh node.MeshStats) {
-	metrics <- prometheus.MustNewConstMetric(lossDescription, prometheus.GaugeValue, mesh.Loss, mesh.Name)
-	if mesh.BitsPerSecond == 0 {
-		return
+func emitCollector(metrics chan<- prometheus.Metric, stats node.CollectorStats) {
+	emit := func(name, help string, value float64) {
+		description := prometheus.NewDesc("fogsum_fog_collector_"+name, help, []string{"mesh", "collector"}, nil)
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, stats.Mesh, stats.Prefix)
 	}
-	metrics <- prometheus.MustNewConstMetric(rateDescription, prometheus.GaugeValue, float64(mesh.BitsPerSecond),
-		mesh.Name)
-	for class, airtime := range mesh.Airtime {
-		metrics <- prometheus.MustNewConstMetric(airtimeDescription, prometheus.CounterValue, airtime.Seconds(),
-			mesh.Name, scheduler.Class(class).String())
-	}
+	emit("meters", "Meters behind a collector.", float64(stats.MeterCount))
+	emit("reports_per_second", "Rate that a collector has carried, in requested reports.",
+		float64(stats.ReportsPerSecond))
+	emit("round_trip_seconds", "Smoothed round trip to a collector's meters.", float64(stats.RoundTripMs)/1000)
+	emit("window", "Congestion window of a collector, in requests.", stats.Window)
+	emit("round_seconds", "Time that a collector needs for one report of each meter.", stats.RoundTime.Seconds())
 }

@@ -5,21 +5,28 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/udp"
 )
 
 // meterSocket is the meter link. It belongs to the event loop.
 type meterSocket struct {
 	*udp.Socket
-	// dropDatagram is host.Host.DropDatagram.
-	dropDatagram func(outbound bool) bool
+	host host.Host
 	// pollDelay follows a rising rate at once, and a falling rate gradually.
 	pollDelay   time.Duration
 	lastReceive time.Time
 }
 
 func (s *meterSocket) isDropped(outbound bool) bool {
-	return s.dropDatagram != nil && s.dropDatagram(outbound)
+	return s.host.DropDatagram != nil && s.host.DropDatagram(outbound)
+}
+
+func (s *meterSocket) mapAddress(address netip.AddrPort, outbound bool) netip.AddrPort {
+	if s.host.MapAddress == nil {
+		return address
+	}
+	return s.host.MapAddress(address, outbound)
 }
 
 // deliverDatagrams passes the waiting datagrams to node. maxDelay is the time in
@@ -27,7 +34,7 @@ func (s *meterSocket) isDropped(outbound bool) bool {
 func (s *meterSocket) deliverDatagrams(machine *node.Node) (receivedCount int, maxDelay time.Duration) {
 	receivedCount, drained := s.Receive(func(source netip.AddrPort, datagram []byte) {
 		if !s.isDropped(false) {
-			machine.HandleDatagram(source, datagram)
+			machine.HandleDatagram(s.mapAddress(source, false), datagram)
 		}
 	})
 	elapsed, limit := min(time.Since(s.lastReceive), time.Second), s.Capacity()/4
@@ -47,7 +54,7 @@ func (s *meterSocket) deliverDatagrams(machine *node.Node) (receivedCount int, m
 func (s *meterSocket) sendDatagrams(datagrams []node.Datagram) {
 	for _, datagram := range datagrams {
 		if !s.isDropped(true) {
-			s.Send(datagram.Address, datagram.Data)
+			s.Send(s.mapAddress(datagram.Address, true), datagram.Data)
 		}
 	}
 	s.Flush()

@@ -1,39 +1,149 @@
 package collection
 
-import "fogsum.example/fogsum/internal/protocol/slotset"
+// A leader's heartbeats carry what it has learned, so that its successor neither measures the link
+// again nor repeats the requests to silent meters.
 
-// Absence is the evidence that a leader passes to its successor. It suffices for a seal
-// before the deadline, which leaves out meters that the first leader would have left out.
-// Withholding and overdue totals need one request of the successor too.
-type Absence struct {
-	Slots slotset.Set
-	// IsConfirmed means that none of Slots needs another request before a seal.
-	IsConfirmed bool
-}
+import (
+	"net/netip"
+	"slices"
+	"time"
 
-// GetAbsence confirms nothing below the floor, where the absent meters are still awaited.
-func (c *Collection) GetAbsence(conditions *Conditions) Absence {
-	absence := Absence{IsConfirmed: c.MeetsFloor()}
-	for index := range c.missing {
-		m := &c.missing[index]
-		if m.isAbsent() && (c.MeetsFloor() || m.hasIgnoredUnicast) && !c.reported.Contains(int(m.slot)) {
-			absence.Slots.Add(int(m.slot))
-			absence.IsConfirmed = absence.IsConfirmed && m.checkedAt >= c.getConfirmationTime(conditions)
+	"fogsum.example/fogsum/internal/fog/congestion"
+	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+const headEntrySize = 3
+
+// AddStatus fills the fields of status that belong to the collection.
+func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
+	for _, c := range m.collectors {
+		prefix, _ := c.Prefix.MarshalBinary() // it never fails
+		w := c.window
+		status.Collectors = append(status.Collectors, &rpc.CollectorState{
+			Prefix: prefix, Window: float32(w.Size), Rate: float32(w.Rate.Get()), IsRateLimit: w.Rate.IsLimit(),
+			BaseUs: uint32(w.Base.Microseconds()), SmoothedUs: uint32(w.Smoothed.Microseconds()),
+			DeviationUs: uint32(w.Deviation.Microseconds()),
+		})
+	}
+	for _, e := range m.epochs {
+		e.addHeads(status)
+		for _, t := range e.Totals {
+			if t.isOverdue {
+				break
+			}
+			t.addAbsence(status)
 		}
 	}
-	return absence
+	if stated, found := m.Clock.GetTime(m.now); found && len(status.Absences) > 0 {
+		status.MeterTimeUnixMs = stated.UnixMilli()
+	}
 }
 
-// InheritAbsence records the last GetAbsence of the previous leader.
-func (c *Collection) InheritAbsence(absence Absence) { c.inherited = absence }
-
-// hasInheritedAbsence reports whether m was absent for the previous leader, and has ignored
-// a request of either leader since the confirmation time.
-func (c *Collection) hasInheritedAbsence(conditions *Conditions, m *meter) bool {
-	checkedAt := m.checkedAt
-	if c.inherited.IsConfirmed {
-		checkedAt = max(checkedAt, conditions.getLastRequestTime())
+func decodeWindowState(state *rpc.CollectorState) congestion.State {
+	return congestion.State{
+		Size: float64(state.GetWindow()),
+		RoundTrip: congestion.RoundTrip{
+			Base:      time.Duration(state.GetBaseUs()) * time.Microsecond,
+			Smoothed:  time.Duration(state.GetSmoothedUs()) * time.Microsecond,
+			Deviation: time.Duration(state.GetDeviationUs()) * time.Microsecond,
+		},
+		Rate: congestion.Rate{Previous: float64(state.GetRate()), WasCongested: state.GetIsRateLimit()},
 	}
-	return !conditions.IsOverdue() && c.inherited.Slots.Contains(int(m.slot)) &&
-		checkedAt >= c.getConfirmationTime(conditions)
+}
+
+func (e *Epoch) addHeads(status *rpc.LeaderStatus) {
+	var entries []uint32
+	for _, meter := range e.mesh.heads {
+		if h := meter.head; meter.Epoch == e && max(h.heldCount, h.expectedCount) > 1 {
+			entries = append(entries, uint32(meter.Slot), uint32(h.cursor), uint32(max(h.heldCount, h.expectedCount)))
+		}
+	}
+	if entries != nil {
+		status.Heads = append(status.Heads, &rpc.Heads{
+			Neighborhood: e.Neighborhood, Epoch: uint32(e.Number), Interval: e.mesh.closedInterval, Entries: entries,
+		})
+	}
+}
+
+func (t *Total) addAbsence(status *rpc.LeaderStatus) {
+	if !t.MeetsFloor() || t.state == Frozen {
+		return
+	}
+	var slots slotset.Set
+	for meter := range t.iterateMissing {
+		if t.isSilent(meter, t.GetCloseTime()) {
+			slots.Add(int(meter.Slot))
+		}
+	}
+	status.Absences = append(status.Absences, &rpc.Absence{
+		Neighborhood: t.epoch.Neighborhood, Epoch: uint32(t.epoch.Number), Interval: t.Interval, Slots: slots,
+		IsLastRound: t.lastRoundAt != never && !t.epoch.mesh.IsLinkDown(),
+		ArrivalMs:   uint32(max(t.arrivedAt-t.GetCloseTime(), 0).Milliseconds()),
+	})
+}
+
+// Inherit continues from the last status of the previous leader, which arrived at receivedAt and may
+// be nil. Call it after the first SetTime, and InheritTotals once the totals are known.
+func (m *Mesh) Inherit(status *rpc.LeaderStatus, receivedAt time.Duration) {
+	for _, state := range status.GetCollectors() {
+		var prefix netip.Prefix
+		if prefix.UnmarshalBinary(state.Prefix) == nil && prefix.IsValid() != m.HasNAT {
+			m.addCollector(prefix, state)
+		}
+	}
+	if status != nil && m.now-receivedAt < 2*m.Timing.RadioTimeout() {
+		m.upSince = longAgo
+	}
+	// A delayed envelope states an earlier time, so it cannot confirm a clock that is ahead.
+	if stated := time.UnixMilli(status.GetMeterTimeUnixMs()); stated.Sub(m.origin.Add(receivedAt)).Abs() <=
+		m.Timing.RadioTimeout() {
+		m.Clock.AddSample(link.Meter{}, receivedAt, stated)
+	}
+}
+
+// InheritTotals is the part of Inherit that needs the epochs and their totals.
+func (m *Mesh) InheritTotals(status *rpc.LeaderStatus, receivedAt time.Duration) {
+	for _, e := range m.epochs {
+		for _, heads := range status.GetHeads() {
+			if heads.Neighborhood == e.Neighborhood && heads.Epoch == uint32(e.Number) {
+				e.inheritHeads(heads)
+			}
+		}
+		for _, absence := range status.GetAbsences() {
+			t := e.FindTotal(absence.Interval)
+			if t != nil && absence.Neighborhood == e.Neighborhood && absence.Epoch == uint32(e.Number) &&
+				m.upSince == longAgo {
+				t.inheritAbsence(absence, receivedAt)
+			}
+		}
+	}
+}
+
+func (e *Epoch) inheritHeads(heads *rpc.Heads) {
+	for entry := range slices.Chunk(heads.Entries, headEntrySize) {
+		meter := e.GetMeter(int(entry[0]))
+		if meter == nil || len(entry) < headEntrySize {
+			continue
+		}
+		h, heldCount := meter.ensureHead(), uint16(min(entry[2], wire.MaxHeldCount))
+		if heads.Interval == h.interval {
+			h.cursor, h.heldCount = min(uint16(entry[1]), heldCount), heldCount
+		}
+		h.expectedCount = heldCount - h.cursor
+	}
+}
+
+func (t *Total) inheritAbsence(absence *rpc.Absence, receivedAt time.Duration) {
+	t.arrivedAt = t.GetCloseTime() + time.Duration(absence.ArrivalMs)*time.Millisecond
+	if absence.IsLastRound {
+		t.lastRoundAt, t.isRoundInherited = receivedAt, true
+	}
+	for slot := range slotset.Set(absence.Slots).All() {
+		if meter := t.epoch.GetMeter(slot); meter != nil {
+			meter.missCount, meter.checkedAt = silentMissCount, receivedAt
+		}
+	}
 }

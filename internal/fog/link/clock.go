@@ -1,3 +1,5 @@
+// Package link holds what a leader knows of its meter link as a whole: whether it works, and
+// the time on the meters' clocks. It does no I/O, and its times are monotonic.
 package link
 
 import (
@@ -5,44 +7,57 @@ import (
 	"time"
 )
 
-// ClockSampleCount is the number of probe replies whose median is the meters' time.
+// ClockSampleCount is the number of meters whose median is the meters' time.
 const ClockSampleCount = 5
 
 // MeterClock follows the meters' time on the node's monotonic clock, so that no step of a
 // server's wall clock moves it. An origin is the time on some wall clock at monotonic
 // time 0. The zero MeterClock has no samples.
 type MeterClock struct {
-	origins   []time.Time
+	samples   []clockSample
 	median    time.Time
 	sampledAt time.Duration
 }
 
-// AddSample records that a meter's clock showed stated at the monotonic time at.
-func (c *MeterClock) AddSample(at time.Duration, stated time.Time) {
-	c.origins = append(c.origins[max(len(c.origins)+1-ClockSampleCount, 0):], stated.Add(-at))
-	c.median = slices.SortedFunc(slices.Values(c.origins), time.Time.Compare)[(len(c.origins)-1)/2]
-	c.sampledAt = at
+type clockSample struct {
+	meter  Meter
+	origin time.Time
+}
+
+// Meter names a meter of the mesh.
+type Meter struct {
+	Neighborhood uint32
+	Epoch, Slot  uint16
+}
+
+// AddSample records that the clock of meter showed stated at the monotonic time at. It replaces
+// that meter's earlier sample, so that one wrong clock cannot become the median.
+func (c *MeterClock) AddSample(meter Meter, at time.Duration, stated time.Time) {
+	c.samples = slices.DeleteFunc(c.samples, func(sample clockSample) bool { return sample.meter == meter })
+	c.samples = append(c.samples[max(len(c.samples)+1-ClockSampleCount, 0):], clockSample{meter, stated.Add(-at)})
+	sorted := slices.SortedFunc(slices.Values(c.samples), func(a, b clockSample) int { return a.origin.Compare(b.origin) })
+	c.median, c.sampledAt = sorted[(len(sorted)-1)/2].origin, at
 }
 
 // GetSampleTime returns the time of the last sample.
 func (c *MeterClock) GetSampleTime() (at time.Duration, found bool) {
-	return c.sampledAt, len(c.origins) > 0
+	return c.sampledAt, len(c.samples) > 0
 }
 
 // GetTime returns the meters' time at the monotonic time now.
 func (c *MeterClock) GetTime(now time.Duration) (stated time.Time, found bool) {
 	stated = c.median.Add(now)
-	return stated, len(c.origins) > 0
+	return stated, len(c.samples) > 0
 }
 
 // IsAheadOf reports whether the meters are more than tolerance ahead of origin.
 func (c *MeterClock) IsAheadOf(origin time.Time, tolerance time.Duration) bool {
-	return len(c.origins) > 0 && c.median.Sub(origin) > tolerance
+	return len(c.samples) > 0 && c.median.Sub(origin) > tolerance
 }
 
 // LimitOrigin returns origin or, if that is more than tolerance ahead of the meters, theirs.
 func (c *MeterClock) LimitOrigin(origin time.Time, tolerance time.Duration) time.Time {
-	if len(c.origins) > 0 && origin.Sub(c.median) > tolerance {
+	if len(c.samples) > 0 && origin.Sub(c.median) > tolerance {
 		return c.median
 	}
 	return origin

@@ -4,111 +4,168 @@ package node
 // depends on no fog disk. A receipt is sent only once a majority has fsynced the report.
 
 import (
+	"math"
 	"slices"
+	"time"
 
-	"fogsum.example/fogsum/internal/fog/scheduler"
+	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-const (
-	// multicastAckCopies makes it rare for a meter to miss its ack and send its report again.
-	multicastAckCopies = 2
-	// maxWaitingReplies bounds each list of replies that wait for the center or for disks.
-	maxWaitingReplies = 1 << 15
-)
+// maxWaitingReplies bounds each list of replies that wait for the center or for disks.
+const maxWaitingReplies = 1 << 15
 
 // acks holds what a leader has yet to tell meters about their reports.
 type acks struct {
-	outcomes      map[totalID]outcome
-	announcements []*announcement
-	// replies answers the meters that have asked. lookups holds those whose outcome is being read.
-	replies  scheduler.Queue[ackKey]
-	lookups  []waitingReply
-	receipts []waitingReply
+	outcomes map[totalID]outcome
+	// unresolved and lookups wait for an outcome to be read from the center.
+	unresolved        []*announcement
+	lookups, receipts []waitingReply
 	// isHandoverPending means that the previous leader may not have sent its last acks.
 	isHandoverPending bool
 }
-
-func (a *acks) hasWork() bool { return len(a.announcements) > 0 || !a.replies.IsEmpty() }
 
 // outcome is the center's decision on one total.
 type outcome struct {
 	// included is empty if the total was withheld without a freeze.
 	included slotset.Set
 	// isHeld means that a restored center does not know the outcome.
-	isHeld bool
-}
-
-type ackKey struct {
-	meter    meter
-	interval uint32
+	isHeld    bool
+	expiresAt time.Duration
 }
 
 type waitingReply struct {
-	ackKey
-	to path
+	meter    meter
+	to       path
+	interval uint32
 	// batch holds the report of a receipt.
 	batch uint64
 }
 
 // announcement is the acks of one total that no meter has asked for.
 type announcement struct {
-	group    *group
+	epoch    *servedEpoch
 	interval uint32
-	// slots lists the meters that have reported. Those of the frozen set are added.
-	slots     slotset.Set
-	nextSlot  int
-	copyCount int
+	// slots lists the meters that are owed one.
+	slots slotset.Set
 }
 
-// announce queues an ack for every meter that reported interval.
-func (l *leader) announce(g *group, interval uint32, reported slotset.Set) {
+// announce queues an ack for the meters in reported, and for those of the frozen set.
+func (s *servedEpoch) announce(interval uint32, reported slotset.Set) {
+	a := &s.leader.acks
+	a.unresolved = append(a.unresolved, &announcement{epoch: s, interval: interval, slots: slices.Clone(reported)})
+}
+
+// advanceAcks queues the announcements whose outcome is known, and sends the receipts that have become true.
+func (l *leader) advanceAcks() {
 	a := &l.acks
-	a.announcements = slices.DeleteFunc(a.announcements, func(other *announcement) bool {
-		return other.group == g && other.interval == interval
-	})
-	a.announcements = append(a.announcements, &announcement{
-		group: g, interval: interval, slots: slices.Clone(reported),
-	})
-}
-
-// announceHandover repeats the acks of the last interval, once the states of all groups are known.
-func (l *leader) announceHandover() {
-	if !l.acks.isHandoverPending || slices.ContainsFunc(l.mesh.groups, l.hasOldState) {
-		return
-	}
-	l.acks.isHandoverPending = false
-	for _, g := range l.mesh.groups {
-		if g.config != nil && g.state.IsSettled(l.openInterval-1) && !l.isOverdue(l.openInterval-1) {
-			l.announce(g, l.openInterval-1, nil)
+	if a.isHandoverPending && !slices.ContainsFunc(l.mesh.groups, l.hasOldState) {
+		a.isHandoverPending = false
+		for _, s := range l.epochs {
+			if closed := l.openInterval - 1; s.group.state.IsSettled(closed) && s.IsInForce(closed) &&
+				!l.collection.IsOverdue(closed) {
+				s.announce(closed, nil)
+			}
 		}
 	}
+	a.unresolved = slices.DeleteFunc(a.unresolved, l.resolveAnnouncement)
+	a.lookups = slices.DeleteFunc(a.lookups, l.tryReplyWithStatus)
+	for ; len(a.receipts) > 0; a.receipts = a.receipts[1:] {
+		reply := a.receipts[0]
+		if !reply.meter.group.IsDurable(reply.batch) {
+			if reply.meter.group.HasMergedMajority() {
+				break
+			}
+			continue // the meter retries
+		}
+		l.reply(reply.meter, reply.to, reply.interval, wire.StatusReceipt)
+	}
 }
 
-func (l *leader) storeOutcome(id totalID, result outcome) {
-	a := &l.acks
-	if len(a.outcomes) >= maxCachedOutcomes*len(l.mesh.groups) {
-		clear(a.outcomes)
+// resolveAnnouncement queues the meters of a, unless its outcome has yet to be read.
+func (l *leader) resolveAnnouncement(a *announcement) (isResolved bool) {
+	s := a.epoch
+	_, included, isKnown := l.findStatus(s.group, s.epoch, a.interval)
+	if !isKnown {
+		l.requestOutcome(s.group, a.interval)
+		return false
 	}
-	a.outcomes[id] = result
-	for _, reply := range a.lookups {
-		l.queueAck(reply.ackKey, reply.to)
+	owed := slotset.Unite(a.slots, included)
+	a.slots = nil
+	for slot := range owed.All() {
+		if state := s.GetMeter(slot); state != nil && state.IsReachable() {
+			a.slots.Add(slot)
+			state.QueueAck()
+		}
 	}
-	a.lookups = nil
+	s.announcements = slices.DeleteFunc(s.announcements, func(other *announcement) bool {
+		return other.interval == a.interval || other.slots.Count() == 0
+	})
+	index, _ := slices.BinarySearchFunc(s.announcements, a, func(a, b *announcement) int {
+		return int(int64(b.interval) - int64(a.interval))
+	})
+	s.announcements = slices.Insert(s.announcements, index, a)
+	return true
 }
 
-// findStatus returns the status of the meters of e in included. isKnown is false while the
-// outcome is being read from the center.
+// SendAck implements collection.Source. One ack covers consecutive intervals with the same final status.
+func (s *servedEpoch) SendAck(state *collection.Meter) {
+	l, m := s.leader, s.getMeter(int(state.Slot))
+	var ack wire.Ack
+	for _, a := range s.announcements {
+		if !a.slots.Contains(m.slot) {
+			continue
+		}
+		if status, _ := l.findMeterStatus(m, a.interval); ack.Status == 0 {
+			ack.Interval, ack.Status = a.interval, status
+		} else if status == ack.Status && status.IsFinal() && a.interval+uint32(ack.EarlierCount)+1 == ack.Interval {
+			ack.EarlierCount++
+		} else {
+			state.QueueAck()
+			break
+		}
+		a.slots.Remove(m.slot)
+	}
+	if ack.Status != 0 && state.IsReachable() {
+		l.sendAck(m, l.selectPath(m), ack)
+		state.AddOneWay(wire.Overhead + wire.AckSize)
+	}
+}
+
+func (l *leader) requestOutcome(g *group, interval uint32) {
+	g.requestFrozen(interval, func(result *rpc.Result) {
+		// Acks cannot come from the frozen set of an unsettled total, which may still be withheld.
+		if !result.State.IsSettled(interval) || result.Frozen == nil && result.Code != rpc.Code_CODE_NOT_FOUND {
+			return
+		}
+		l.acks.outcomes[totalID{g.neighborhood, interval}] = outcome{
+			included: result.Frozen.GetIncluded(), isHeld: result.Frozen == nil,
+			expiresAt: l.node.now + outcomeCacheIntervals*l.timing.Interval,
+		}
+	})
+}
+
+// findStatus returns the status of the meters of e in included. isKnown is false, and the status
+// pending, until the outcome has been read from the center.
 func (l *leader) findStatus(g *group, e *epoch, interval uint32) (_ wire.Status, included slotset.Set, isKnown bool) {
 	result, found := l.acks.outcomes[totalID{g.neighborhood, interval}]
 	switch {
 	case !g.state.IsSettled(interval) || result.isHeld || !g.isKnownInForce(e, interval):
 		return wire.StatusPending, nil, true
+	case !found:
+		return wire.StatusPending, nil, false
 	case len(result.included) == 0:
-		return wire.StatusWithheld, nil, found
+		return wire.StatusWithheld, nil, true
 	}
 	return wire.StatusIncluded, result.included, true
+}
+
+func (l *leader) findMeterStatus(m meter, interval uint32) (_ wire.Status, isKnown bool) {
+	status, included, isKnown := l.findStatus(m.group, m.epoch, interval)
+	return status.ForSlot(included, m.slot), isKnown
 }
 
 // isKnownInForce reports whether the slots of the outcome of interval are those of e. A node that
@@ -118,95 +175,58 @@ func (g *group) isKnownInForce(e *epoch, interval uint32) bool {
 	return g.hasCurrentConfig() && inForce != nil && inForce.roster.Epoch == e.roster.Epoch
 }
 
-// queueAck answers a meter's own retry with the state of its total.
-func (l *leader) queueAck(key ackKey, to path) {
-	l.acks.replies.Add(key, func() {
-		if status, included, isKnown := l.findStatus(key.meter.group, key.meter.epoch, key.interval); isKnown {
-			l.sendAck(scheduler.ClassAcks, key.meter, to, key.interval, status.ForSlot(included, key.meter.slot))
-		} else if len(l.acks.lookups) < maxWaitingReplies {
-			l.acks.lookups = append(l.acks.lookups, waitingReply{ackKey: key, to: to})
-			l.requestFrozen(key.meter.group, key.interval)
-		}
-	})
-}
-
-func (l *leader) queueReceipt(key ackKey, to path) {
-	if key.meter.group.HasMergedMajority() && len(l.acks.receipts) < maxWaitingReplies {
-		l.acks.receipts = append(l.acks.receipts, waitingReply{ackKey: key, to: to, batch: l.node.log.GetBatch() + 1})
-		l.node.scheduleFlush(0)
+// replyWithStatus answers a meter's own retry or poll with the state of its total.
+func (l *leader) replyWithStatus(m meter, to path, interval uint32) {
+	reply := waitingReply{meter: m, to: to, interval: interval}
+	if !l.tryReplyWithStatus(reply) && len(l.acks.lookups) < maxWaitingReplies {
+		l.acks.lookups = append(l.acks.lookups, reply)
 	}
 }
 
-// releaseReceipts queues the receipts whose reports have become durable.
-func (l *leader) releaseReceipts() {
-	a := &l.acks
-	for len(a.receipts) > 0 && a.receipts[0].meter.group.IsDurable(a.receipts[0].batch) {
-		reply := a.receipts[0]
-		a.receipts = a.receipts[1:]
-		a.replies.Add(reply.ackKey, func() {
-			l.sendAck(scheduler.ClassAcks, reply.meter, reply.to, reply.interval, wire.StatusReceipt)
-		})
+func (l *leader) tryReplyWithStatus(reply waitingReply) (isSent bool) {
+	status, isKnown := l.findMeterStatus(reply.meter, reply.interval)
+	if !reply.meter.isInForce(reply.interval) && reply.meter.group.hasCurrentConfig() {
+		status, isKnown = wire.StatusWrongEpoch, true
+	}
+	if isKnown {
+		l.reply(reply.meter, reply.to, reply.interval, status)
+	} else {
+		l.requestOutcome(reply.meter.group, reply.interval)
+	}
+	return isKnown
+}
+
+// queueReceipt lets receipts share an fsync, for a small part of the time after which a meter retries.
+func (l *leader) queueReceipt(reply waitingReply) {
+	if len(l.acks.receipts) < maxWaitingReplies {
+		reply.batch = l.node.log.GetBatch() + 1
+		l.acks.receipts = append(l.acks.receipts, reply)
+		l.node.scheduleFlush(l.node.tuning.heartbeat)
 	}
 }
 
-// sendNextAck sends one ack, and reports whether there may be another.
-func (l *leader) sendNextAck() bool {
-	a := &l.acks
-	if a.replies.SendNext() {
-		return true
-	}
-	isRecovering := func(t *total) bool { return t.recovery != nil && t.recovery.HasRequestsInFlight() }
-	if len(a.announcements) == 0 {
-		return false
-	}
-	next := a.announcements[0]
-	if next.nextSlot == 0 && !l.isOverdue(next.interval) &&
-		slices.ContainsFunc(l.totals[:l.currentCount], isRecovering) {
-		return false
-	}
-	e := next.group.config.findEpochInForce(next.interval)
-	status, included, isKnown := l.findStatus(next.group, e, next.interval)
-	if e != nil && !isKnown {
-		l.requestFrozen(next.group, next.interval)
-		return false
-	}
-	if e == nil || !l.continueAnnouncement(next, e, status, included) {
-		a.announcements = a.announcements[1:]
-	}
-	return true
+// reply sends an ack at once, to the source of the meter's datagram.
+func (l *leader) reply(m meter, to path, interval uint32, status wire.Status) {
+	l.sendAck(m, to, wire.Ack{Interval: interval, Status: status})
+	m.getState().AddReply(wire.Overhead + wire.AckSize)
 }
 
-// continueAnnouncement sends the next datagram of a, and reports whether there was one.
-func (l *leader) continueAnnouncement(a *announcement, e *epoch, status wire.Status, included slotset.Set) bool {
-	const multicastSize = wire.MulticastOverhead + wire.AckSize + typicalSetSize
-	if a.nextSlot == 0 && l.scheduler.PrefersMulticast(multicastSize, wire.Overhead+wire.AckSize,
-		max(a.slots.Count(), included.Count())/multicastAckCopies) {
-		if l.scheduler.BookGuard(l.node.now, multicastSize) {
-			return true
-		}
-		ack := wire.Ack{Interval: a.interval, Status: status, Generation: a.group.config.syncServer.Generation()}
-		ack.Included = included
-		l.transmitMulticast(scheduler.ClassAcks, a.group, e, wire.TypeAck, ack.Append(nil))
-		l.node.stats.Acks++
-		a.copyCount++
-		return a.copyCount < multicastAckCopies
+// sendAck adds to ack when and where the meter should send next.
+func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
+	config, tick := m.group.config, l.timing.Tick()
+	if ack.Status == wire.StatusPending || ack.Status == wire.StatusReceipt {
+		ack.EarlierCount = uint16(min(m.group.state.CountUnsettledBefore(ack.Interval), math.MaxUint16))
 	}
-	for a.nextSlot < len(e.roster.Members) {
-		m := meter{a.group, e, a.nextSlot}
-		if a.nextSlot++; !a.slots.Contains(m.slot) && !included.Contains(m.slot) {
-			continue
-		}
-		if to, found := l.selectPath(m); found {
-			l.sendAck(scheduler.ClassAcks, m, to, a.interval, status.ForSlot(included, m.slot))
-			return true
-		}
+	ack.Generation = config.syncServer.Generation()
+	ack.Leader = uint8(max(slices.IndexFunc(config.route.Replicas, func(e roster.Endpoint) bool {
+		return e.Node == l.gateway
+	}), 0))
+	roundTime, sendDelay := m.getState().GetSchedule()
+	ack.RoundTime, ack.SendDelay = uint16(min(roundTime/tick, math.MaxUint16)), uint16(min(sendDelay/tick, math.MaxUint16))
+	if l.collection.HasNAT && !l.node.isCenterUnreachable() && l.needsHolder(m) {
+		ack.PollDelay = uint8(max(l.timing.KeepalivePeriod()/tick, 1))
 	}
-	return false
-}
-
-func (l *leader) sendAck(class scheduler.Class, m meter, to path, interval uint32, status wire.Status) {
 	var buffer [wire.AckSize]byte
-	ack := wire.Ack{Interval: interval, Status: status, Generation: m.group.config.syncServer.Generation()}
-	l.transmit(class, m, to, m.makeHeader(wire.TypeAck), ack.Append(buffer[:0]))
+	m.send(to, m.makeHeader(wire.TypeAck), ack.Append(buffer[:0]))
 	l.node.stats.Acks++
 }

@@ -5,9 +5,11 @@ package node
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 type contact struct {
@@ -55,43 +57,80 @@ func (m meter) iterateAliases(yield func(meter) bool) {
 	}
 }
 
-// recordPath records the source of u. isFresh means that u cannot be a replay.
-func (l *leader) recordPath(u uplink, isFresh bool) {
-	now, stored := l.node.now, u.getStoredAddress()
-	l.monitor.AddCandidate(now, u.getID())
-	if stored.IsValid() && stored.AddrPort != u.from.address {
-		l.addressesSettleAt = now + l.timing.Interval
+// iterateActiveAliases is iterateAliases without the other epochs of which a leader has no total.
+func (m meter) iterateActiveAliases(yield func(meter) bool) {
+	if !slices.ContainsFunc(m.group.config.epochs, func(e *epoch) bool { return e != m.epoch && len(e.served.Totals) > 0 }) {
+		yield(m)
+		return
 	}
-	if !stored.IsValid() || isFresh && !l.hasNAT && stored.AddrPort != u.from.address {
-		u.storeAddress(u.from.address)
-		stored.AddrPort = u.from.address
+	m.iterateAliases(yield)
+}
+
+// recordContact records the source of u, before any reply to it.
+func (l *leader) recordContact(u uplink) {
+	if !u.getStoredAddress().IsValid() {
+		l.moveAddress(u)
 	}
-	if !l.hasNAT && stored.AddrPort == u.from.address {
-		if isFresh {
-			delete(l.contacts, u.getID())
+	if l.collection.HasNAT {
+		for alias := range u.iterateActiveAliases {
+			l.contacts[alias.getID()] = contact{path: u.from}
 		}
-		return
-	}
-	previous, found := l.contacts[u.getID()]
-	if !l.hasNAT && (!found || now-previous.heardAt > l.timing.RadioTimeout()) && l.scheduler.HasAirtime(now) {
-		// The reply moves the stored address, which the next leader inherits.
-		l.sendProbe(u.meter, u.from, l.monitor.StartProbeOf(now, u.getID()))
-	}
-	// A holder behind a NAT polls every replica, and the direct path is the quickest.
-	if found && l.hasNAT && previous.gateway == l.gateway && u.from.gateway != l.gateway &&
-		now-previous.heardAt < l.timing.KeepalivePeriod() {
-		return
-	}
-	for alias := range u.iterateAliases {
-		l.contacts[alias.getID()] = contact{path: u.from, heardAt: now, isNext: true}
 	}
 }
 
-// selectPath returns the path for the next request to m.
-func (l *leader) selectPath(m meter) (to path, found bool) {
+func (l *leader) moveAddress(u uplink) {
+	u.storeAddress(u.from.address)
+	for alias := range u.iterateAliases {
+		alias.getState().Locate()
+	}
+}
+
+// confirmAddress follows a datagram that cannot be a replay.
+func (l *leader) confirmAddress(u uplink) {
+	if l.collection.HasNAT {
+		return
+	}
+	if delete(l.contacts, u.getID()); u.getStoredAddress().AddrPort != u.from.address {
+		l.moveAddress(u)
+	}
+}
+
+// verifyAddress sends an echo to a new source. Its answer moves the stored address, which the
+// next leader inherits.
+func (l *leader) verifyAddress(u uplink) {
+	if l.collection.HasNAT || u.getStoredAddress().AddrPort == u.from.address {
+		return
+	}
+	now := l.node.now
+	if previous, found := l.contacts[u.getID()]; !found || now-previous.heardAt > l.timing.RadioTimeout() {
+		for alias := range u.iterateActiveAliases {
+			l.contacts[alias.getID()] = contact{path: u.from, heardAt: now, isNext: true}
+		}
+		u.getState().SendEcho()
+	}
+}
+
+// wakeMeter tells the collection and the recoveries that the sender of u can be asked.
+func (l *leader) wakeMeter(u uplink, isFresh bool) {
+	for alias := range u.iterateActiveAliases {
+		state := alias.getState()
+		wasReachable := state.IsAnswering()
+		if alias.epoch == u.epoch {
+			state.HandleDatagram(wire.Overhead+len(u.body), isFresh)
+		} else {
+			state.Wake()
+		}
+		if !wasReachable {
+			l.expediteHolder(alias)
+		}
+	}
+}
+
+// selectPath returns the path for the next datagram to m, whose address is known.
+func (l *leader) selectPath(m meter) path {
 	c, hasContact := l.contacts[m.getID()]
-	if hasContact && l.hasNAT {
-		return c.path, true
+	if hasContact && l.collection.HasNAT {
+		return c.path
 	}
 	address := m.getStoredAddress().AddrPort
 	if hasContact {
@@ -101,5 +140,10 @@ func (l *leader) selectPath(m meter) (to path, found bool) {
 		c.isNext = !c.isNext
 		l.contacts[m.getID()] = c
 	}
-	return path{address, l.gateway}, address.IsValid()
+	return path{address, l.gateway}
+}
+
+// send sends a datagram to a reachable meter.
+func (l *leader) send(m meter, datagramType wire.Type, body []byte) {
+	m.send(l.selectPath(m), m.makeHeader(datagramType), body)
 }

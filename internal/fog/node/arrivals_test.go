@@ -1,3 +1,5 @@
+//go:build version2
+
 package node_test
 
 import (

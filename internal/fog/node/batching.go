@@ -10,12 +10,12 @@ const (
 	minReadDelay    = 2 * time.Millisecond
 )
 
-// getReadDelay follows the fastest radio on which this node is collecting.
+// getReadDelay follows the fastest radio of which this node is the leader.
 func (n *Node) getReadDelay() time.Duration {
 	timeout := never
 	for _, m := range n.meshes {
-		if m.isCollecting() {
-			timeout = min(timeout, m.leader.monitor.GetTimeout())
+		if m.leader != nil {
+			timeout = min(timeout, m.leader.collection.GetTimeout())
 		}
 	}
 	if timeout == never {
@@ -29,11 +29,11 @@ func (n *Node) getReadDelay() time.Duration {
 // soon: a successor would then still have time to request what this node had not replicated.
 func (l *leader) getBatchPeriod() time.Duration {
 	n, period := l.node, l.timing.RadioTimeout()
-	if l.isScheduled || l.hasNAT || l.awaitsDisks() || l.awaitsDatagram() {
+	if l.collection.HasNAT || l.awaitsDisks() || l.awaitsDatagram() {
 		return n.tuning.heartbeat
 	}
 	for _, t := range l.totals {
-		elapsed := n.now - l.getCloseTime(t.interval)
+		elapsed := n.now - t.GetCloseTime()
 		remaining := time.Duration(0)
 		if reportedCount := t.GetReported().Count(); reportedCount > 0 {
 			remaining = elapsed * time.Duration(t.CountMissing()) / time.Duration(reportedCount)

@@ -17,6 +17,8 @@ import (
 type neighborhoodConfig struct {
 	version uint64
 	route   *roster.Route
+	// meshKey is nil unless the route has one.
+	meshKey *keys.Private
 	// epochs is in ascending order, and is not empty.
 	epochs     []*epoch
 	syncServer *rostersync.Server
@@ -33,6 +35,10 @@ type epoch struct {
 	// keys below derivedCount have been.
 	linkKeys     []keys.Symmetric
 	derivedCount int
+	// relayKeys is like linkKeys, under the mesh key. It is nil until a report has been relayed.
+	relayKeys []keys.Symmetric
+	// served is nil or belongs to the last leadership of this node.
+	served *servedEpoch
 }
 
 func (c *neighborhoodConfig) getLatestEpoch() *epoch { return c.epochs[len(c.epochs)-1] }
@@ -108,6 +114,9 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 			if previous := g.config.findEpoch(e.roster.Epoch); previous != nil &&
 				previous.roster.Seed == e.roster.Seed {
 				e.derivedCount = min(previous.derivedCount, copy(e.linkKeys, previous.linkKeys))
+				if e.served = previous.served; config.route.MeshKey == g.config.route.MeshKey {
+					e.relayKeys = previous.relayKeys
+				}
 			}
 		}
 	}
@@ -124,6 +133,11 @@ func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig
 	}
 	config := &neighborhoodConfig{
 		version: encoded.Version, route: route, located: map[keys.Public]bool{},
+	}
+	if len(encoded.MeshPrivateKey) > 0 {
+		if config.meshKey, err = keys.NewPrivate(encoded.MeshPrivateKey); err != nil {
+			return nil, fmt.Errorf("mesh key: %w", err)
+		}
 	}
 	var served []rostersync.Epoch
 	for _, encodedEpoch := range encoded.Epochs {
@@ -163,6 +177,24 @@ func (n *Node) getLinkKey(e *epoch, slot int) *keys.Symmetric {
 		e.linkKeys[slot] = wire.DeriveLinkKey(secret, n.Deployment.ID, meterKey, n.Key.Public())
 	}
 	return &e.linkKeys[slot]
+}
+
+// getRelayKey returns the key that the mesh shares with m, or nil.
+func (m meter) getRelayKey() *keys.Symmetric {
+	e, meshKey := m.epoch, m.group.config.meshKey
+	if meshKey == nil {
+		return nil
+	}
+	e.relayKeys = append(e.relayKeys, make([]keys.Symmetric, max(len(e.linkKeys)-len(e.relayKeys), 0))...)
+	if e.relayKeys[m.slot] == (keys.Symmetric{}) {
+		meterKey := e.roster.Members[m.slot].Key
+		secret, err := meshKey.Agree(meterKey)
+		if err != nil {
+			return nil
+		}
+		e.relayKeys[m.slot] = wire.DeriveRelayKey(secret, m.group.node.Deployment.ID, meterKey, meshKey.Public())
+	}
+	return &e.relayKeys[m.slot]
 }
 
 // deriveLinkKeys derives one batch of link keys ahead of their first use, and

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
-	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -26,6 +26,8 @@ type activeDiagnosis struct {
 	quarantined slotset.Set
 	// retainedCount is the number of reports of a settled interval that were last submitted.
 	retainedCount int
+	// collector is that of the last request, or nil.
+	collector *collection.Collector
 }
 
 // getRecord returns nil if d is nil.
@@ -109,14 +111,20 @@ func (l *leader) ensureDiagnosis(t *total) *activeDiagnosis {
 	return l.startDiagnosis(t.group, t.epoch, &rpc.Diagnosis{Epoch: uint32(t.epoch.roster.Epoch)})
 }
 
-func (l *leader) startDiagnosis(g *group, e *epoch, record *rpc.Diagnosis) *activeDiagnosis {
-	n, d, seed := l.node, &activeDiagnosis{group: g, epoch: e}, fnv.New64a()
+// drawSeed returns a number that no other call or leader gets.
+func (l *leader) drawSeed() uint64 {
+	n, seed := l.node, fnv.New64a()
 	for _, value := range []uint64{uint64(n.Node), n.incarnation, l.fence, uint64(n.now)} {
 		seed.Write(binary.BigEndian.AppendUint64(nil, value))
 	}
+	return seed.Sum64()
+}
+
+func (l *leader) startDiagnosis(g *group, e *epoch, record *rpc.Diagnosis) *activeDiagnosis {
+	d := &activeDiagnosis{group: g, epoch: e}
 	d.Session = diagnosis.NewSession(diagnosis.Config{
 		Scheme: e.scheme, Threshold: e.roster.Threshold, Committee: e.roster.Committee,
-		RetryDelay: l.timing.MaxBackoff(), FirstID: seed.Sum64(),
+		RetryDelay: l.timing.MaxBackoff(), FirstID: l.drawSeed(),
 		GetGrant: func(slot int) []byte { return d.epoch.grants[slot*centerlink.GrantSize:][:centerlink.GrantSize] },
 	}, record)
 	l.diagnoses = append(l.diagnoses, d)
@@ -147,7 +155,7 @@ func (l *leader) submitStoredReports(d *activeDiagnosis) {
 // supply their reports at any time.
 func (l *leader) submitRetainedReports(d *activeDiagnosis) {
 	t := &total{group: d.group, epoch: d.epoch, interval: d.group.getFirstRetained()}
-	if count := d.group.Records.Table(t.getReportKey()).Count(); count != d.retainedCount &&
+	if count := t.getReports().Count(); count != d.retainedCount &&
 		d.group.state.IsSettled(t.interval) {
 		d.retainedCount = count
 		for report := range l.iterateStoredReports(t) {
@@ -181,19 +189,27 @@ func (l *leader) recordDiagnosis(d *activeDiagnosis) {
 	}
 }
 
-// sendDiagnosisRequest sends the next request of d, and reports whether one was due.
-func (l *leader) sendDiagnosisRequest(d *activeDiagnosis) bool {
-	return d.SendNext(func(request diagnosis.Request) time.Duration {
-		m, answerAt := meter{d.group, d.epoch, request.Slot}, l.node.now
-		if to, found := l.selectPath(m); found {
-			l.transmit(scheduler.ClassDiagnosis, m, to, m.makeHeader(request.Type), request.Body)
-			answerAt = l.book(scheduler.ClassDiagnosis, l.scheduler.GetCost(request.ResponseSize))
+// sendDiagnosisRequests sends the due requests of d until one fills a window.
+func (l *leader) sendDiagnosisRequests(d *activeDiagnosis) {
+	send := func(request diagnosis.Request) (expiresAt time.Duration) {
+		m := meter{d.group, d.epoch, request.Slot}
+		state := m.getState()
+		if state == nil {
+			return l.node.now
 		}
-		return answerAt + l.monitor.GetTimeout()
-	})
+		if d.collector = state.GetCollector(); state.IsReachable() {
+			l.send(m, request.Type, request.Body)
+			state.AddOneWay(wire.Overhead + len(request.Body))
+			state.AddOneWay(request.ResponseSize)
+		}
+		return state.GetExpiry()
+	}
+	for isSent := true; isSent && !l.collection.IsLinkDown() && (d.collector == nil || d.collector.IsOpen()); {
+		isSent = d.SendNext(send)
+	}
 }
 
-func (l *leader) handleDiagnosisResponse(u uplink, response wire.DiagnosisResponse) (_ Disposition, isRequested bool) {
+func (l *leader) handleDiagnosisResponse(u uplink, response wire.DiagnosisResponse) (_ Disposition, isFresh bool) {
 	if d := l.findDiagnosis(u.group, u.epoch); d != nil && d.HandleResponse(u.slot, response) {
 		return Accepted, true
 	}

@@ -54,6 +54,7 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 		}
 		if message.GetSyncReply() != nil {
 			n.scheduleFlush(0)
+			g.handleChange()
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/ed25519"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -15,7 +14,8 @@ const (
 	operationGetFrozen
 	operationLocateMeter
 	operationLead
-	operationDecide
+	operationCount
+	operationFreeze
 	operationPublish
 	operationSetDiagnosis
 	operationCheckDiagnostic
@@ -106,10 +106,12 @@ type pendingExchange struct {
 // centerClient batches the operations of all groups and meshes.
 type centerClient struct {
 	queue, configQueue []queuedOperation
-	inFlight           map[uint64]pendingExchange
-	inFlightCounts     [exchangeKindCount]int
-	lastID             uint64
-	pollAt, retryAt    time.Duration
+	// measurements travel with the next exchange, and are lost if it fails.
+	measurements    []*rpc.LinkMeasurement
+	inFlight        map[uint64]pendingExchange
+	inFlightCounts  [exchangeKindCount]int
+	lastID          uint64
+	pollAt, retryAt time.Duration
 	// failureCount is the number of consecutive failed exchanges.
 	failureCount int
 	roundTrip    time.Duration
@@ -178,8 +180,9 @@ func (n *Node) sendExchange(kind exchangeKind, queue []queuedOperation, limit in
 		NowUnixMs: n.clock.wallOrigin.Add(n.now).UnixMilli(),
 	}
 	if n.incarnation == 0 {
-		request.SigningKey, request.Version = n.signingKey[ed25519.SeedSize:], n.Version
+		request.Version = n.Version
 	}
+	request.Measurements, c.measurements = c.measurements, nil
 	count := min(len(queue), limit)
 	for _, queued := range queue[:count] {
 		request.Operations = append(request.Operations, queued.operation)

@@ -18,7 +18,7 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 		d.HandleFailure(r.included, t.epoch.roster.Enrolled(t.interval))
 		l.submitStoredReports(d)
 	}
-	closeAt := l.getCloseTime(t.interval)
+	closeAt := t.GetCloseTime()
 	if r.IsExhausted() && !d.IsConfirming() {
 		if r.confirmAt > 0 && (r.included.Intersects(d.GetRecord().ListQuarantined()) || r.isAggregateWrong) {
 			attempt = &recovery.Attempt{Conclusive: true}

@@ -52,8 +52,7 @@ func (n *Node) HandleDatagram(source netip.AddrPort, datagram []byte) {
 	n.stats.Datagrams[n.routeDatagram(source, datagram)]++
 }
 
-// HandleOverload records that datagrams arrive faster than the node reads them. The socket
-// then drops the answers of control meters as it drops reports, so no rule depends on this.
+// HandleOverload records that datagrams arrive faster than the node reads them. No rule depends on this.
 func (n *Node) HandleOverload() { n.stats.Overloads++ }
 
 func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition {
@@ -142,9 +141,7 @@ func (g *group) handleRelayedDownlink(relay *rpc.Relay) {
 		return
 	}
 	n.relaysUntil = n.now + 3*g.mesh.timing.RadioTimeout()
-	if header.Slot == wire.MulticastSlot {
-		g.multicast(n.Node, header, body)
-	} else if receiver, found := g.findSlot(uint16(relay.Epoch), int(uint16(relay.Slot))); found {
+	if receiver, found := g.findSlot(uint16(relay.Epoch), int(uint16(relay.Slot))); found {
 		receiver.send(path{address, n.Node}, header, body)
 	}
 }
@@ -163,18 +160,5 @@ func (m meter) send(to path, header wire.Header, body []byte) {
 		data := wire.AppendTag(append(wire.AppendHeader(n.datagramBuffer, header), body...), linkKey)
 		n.datagramBuffer = data[len(data):]
 		n.output.Datagrams = append(n.output.Datagrams, Datagram{Address: to.address, Data: slices.Clip(data)})
-	}
-}
-
-// multicast is send for all meters of the neighborhood.
-func (g *group) multicast(gateway uint32, header wire.Header, body []byte) {
-	n, address := g.node, g.mesh.multicastGroup
-	if p := n.findPeer(gateway); p.IsReachable() {
-		g.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Downlink{Downlink: newRelay(address, header, body)}})
-	} else if address.IsValid() {
-		n.multicastCount++
-		sender := wire.MulticastSender{Node: n.Node, Incarnation: n.incarnation, Counter: n.multicastCount}
-		data := wire.SignMulticast(header, body, sender, n.Deployment.ID, n.signingKey)
-		n.output.Datagrams = append(n.output.Datagrams, Datagram{Address: address, Data: data})
 	}
 }

@@ -2,52 +2,51 @@ package node
 
 import (
 	"fogsum.example/fogsum/internal/fog/collection"
-	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // handleUplink processes a meter's datagram, from this node's socket or from another gateway.
 func (l *leader) handleUplink(u uplink) Disposition {
-	if l.node.now >= l.getCloseTime(l.openInterval) || l.areTotalsStale {
+	if l.node.now != l.collection.GetTime() {
 		l.updateTime()
+	}
+	if l.areTotalsStale {
 		l.updateTotals()
-		l.updateConditions()
 	}
-	cost := l.scheduler.GetCost(wire.Overhead + len(u.body))
-	l.scheduler.CountTraffic(cost)
-	disposition, isRequested := l.dispatchUplink(u)
-	if isRequested {
-		l.monitor.AddAnswer(l.node.now)
-	} else if u.header.Type == wire.TypeSyncRequest || u.header.Type == wire.TypeOffsets {
-		l.scheduler.BookUnrequested(l.node.now, scheduler.ClassSetup, cost)
+	l.recordContact(u)
+	disposition, isFresh := l.dispatchUplink(u)
+	if isFresh {
+		l.confirmAddress(u)
 	} else {
-		l.scheduler.BookUnrequested(l.node.now, scheduler.ClassReports, cost)
+		l.verifyAddress(u)
 	}
-	isReplayable := u.header.Type == wire.TypeSyncRequest || u.header.Type == wire.TypePoll ||
-		u.header.Type == wire.TypeNoReport
-	l.recordPath(u, disposition == Accepted && !isReplayable)
+	l.wakeMeter(u, isFresh)
 	return disposition
 }
 
-// dispatchUplink also reports whether u is the first answer to a request in flight.
-func (l *leader) dispatchUplink(u uplink) (_ Disposition, isRequested bool) {
+// dispatchUplink also reports whether u cannot be a replay.
+func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 	switch sizes := u.epoch.sizes; u.header.Type {
 	case wire.TypeReport:
 		if report, err := wire.ParseReport(u.body); err == nil && len(report.Payload) == sizes.Report {
-			return l.handleReport(u, report)
+			disposition := l.acceptReport(u.meter, report, true)
+			l.replyToReport(u, report.Interval, disposition, l.collection.HasNAT || l.collection.IsOverdue(report.Interval))
+			return disposition, disposition == Accepted
 		}
-	case wire.TypeNoReport:
-		if noReport, err := wire.ParseNoReport(u.body); err == nil {
-			return l.handleNoReport(u, noReport)
+	case wire.TypeAnswer:
+		if answer, err := wire.ParseAnswer(u.body, sizes.Report); err == nil {
+			return l.handleAnswer(u, &answer)
 		}
 	case wire.TypeOffsets:
 		if offsets, err := wire.ParseOffsets(u.body); err == nil && len(offsets.Payload) == sizes.Offsets {
-			return l.handleOffsets(u, offsets), false
+			disposition := l.handleOffsets(u, offsets)
+			return disposition, disposition == Accepted
 		}
 	case wire.TypeShareResponse:
 		if response, err := wire.ParseShareResponse(u.body); err == nil {
-			return l.handleShareResponse(u, response)
+			return l.handleShareResponse(u, response), u.getState().HandleShareResponse(response.Sequence)
 		}
 	case wire.TypeDiagnosisResponse:
 		if response, err := wire.ParseDiagnosisResponse(u.body); err == nil {
@@ -55,11 +54,8 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isRequested bool) {
 		}
 	case wire.TypePoll:
 		if poll, err := wire.ParsePoll(u.body); err == nil {
-			return l.handlePoll(u, poll), false
-		}
-	case wire.TypeProbeReply:
-		if reply, err := wire.ParseProbeReply(u.body); err == nil {
-			return l.handleProbeReply(u, reply)
+			l.replyWithStatus(u.meter, u.from, poll.Interval)
+			return Accepted, false
 		}
 	case wire.TypeSyncRequest:
 		return l.queueSyncReply(u), false
@@ -68,122 +64,137 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isRequested bool) {
 	return Malformed, false
 }
 
+// handleAnswer returns the disposition of the meter's newest report, unless something else was new.
+func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Disposition, isFresh bool) {
+	disposition = Replayed
+	for index, report := range answer.Reports {
+		result := l.acceptReport(u.meter, report, false)
+		if isFresh = isFresh || result == Accepted; index == 0 {
+			disposition = result
+			needsReply := answer.NeedsReply || l.collection.HasNAT && !l.collection.IsOverdue(report.Interval)
+			l.replyToReport(u, report.Interval, result, needsReply)
+		}
+	}
+	for datagram := range answer.Relayed.All() {
+		l.node.stats.RelayedReports[l.acceptRelayedReport(datagram)]++
+	}
+	if isFresh = u.getState().HandleAnswer(answer) || isFresh; isFresh && disposition == Replayed {
+		disposition = Accepted
+	}
+	return disposition, isFresh
+}
+
+// acceptRelayedReport takes a report that others have carried. It shows no address, and gets no reply.
+func (l *leader) acceptRelayedReport(datagram []byte) Disposition {
+	header, body, err := wire.Split(datagram)
+	report, reportErr := wire.ParseReport(body)
+	if err != nil || reportErr != nil || header.Type != wire.TypeReport {
+		return Malformed
+	}
+	g := l.node.groups[header.Neighborhood]
+	m, found := g.findSender(header, body)
+	if !found || g.mesh != l.mesh || len(report.Payload) != m.epoch.sizes.Report {
+		return UnknownMeter
+	}
+	if t := l.findTotal(m, report.Interval); t != nil && t.GetReported().Contains(m.slot) {
+		return Replayed
+	}
+	if key := m.getRelayKey(); key == nil || !wire.Verify(datagram, key) {
+		return Forged
+	}
+	return l.acceptReport(m, report, false)
+}
+
 // findTotal returns the open total of interval in which m is enrolled, or nil.
 func (l *leader) findTotal(m meter, interval uint32) *total {
-	t := l.totalsByID[totalID{m.group.neighborhood, interval}]
-	if t == nil || t.epoch != m.epoch || !m.epoch.roster.IsEnrolled(m.slot, interval) {
+	if !m.epoch.roster.IsEnrolled(m.slot, interval) {
 		return nil
 	}
-	return t
+	return m.epoch.served.totals[interval]
 }
 
 func (m meter) isInForce(interval uint32) bool {
-	return m.group.config.findEpochInForce(interval) == m.epoch && m.epoch.roster.IsEnrolled(m.slot, interval)
+	e := m.group.config.findEpochInForce(interval)
+	return e != nil && e.served == m.epoch.served && e.roster.IsEnrolled(m.slot, interval)
 }
 
-func (l *leader) handleReport(u uplink, report wire.Report) (_ Disposition, isRequested bool) {
-	n, g, interval := l.node, u.group, report.Interval
-	offsets := l.getOffsets(u.meter)
-	// A meter that sends by itself retries until it gets a reply.
-	needsReply := l.hasNAT || l.isOverdue(interval) ||
-		!l.isScheduled && n.now >= l.getCloseTime(interval)+l.timing.SelfRetryDelay()
+// acceptReport combines and stores an authentic report. A repeated one changes nothing.
+func (l *leader) acceptReport(m meter, report wire.Report, isFirstAttempt bool) Disposition {
+	s, offsets, t := m.epoch.served, l.getOffsets(m), l.findTotal(m, report.Interval)
 	switch {
-	case interval > l.openInterval+1:
-		return OutOfRange, false
-	case !u.isInForce(interval):
-		if g.hasCurrentConfig() {
-			l.sendImmediateAck(scheduler.ClassControl, u, interval, wire.StatusWrongEpoch, false)
-		}
-		return OutOfRange, false
-	case g.state.IsDecided(interval):
-		if needsReply || g.state.IsSettled(interval) {
-			l.queueAck(ackKey{u.meter, interval}, u.from)
-		}
-		return Late, false
-	case len(offsets) != u.epoch.sizes.Offsets || !u.epoch.roster.CanReport(u.slot):
-		_, isRequested = l.handleNoReport(u, wire.NoReport{Interval: interval, AwaitsRoster: true})
-		if len(offsets) != u.epoch.sizes.Offsets && g.GetMergeTime() <= n.now {
-			l.sendImmediateAck(scheduler.ClassControl, u, interval, wire.StatusNeedOffsets, isRequested)
-		}
-		return Unavailable, isRequested
+	case report.Interval > l.openInterval+1 || !m.isInForce(report.Interval):
+		return OutOfRange
+	case m.group.state.IsDecided(report.Interval):
+		return Late
+	case len(offsets) != m.epoch.sizes.Offsets || !m.epoch.roster.CanReport(m.slot):
+		return Unavailable
+	case t != nil && t.GetReported().Contains(m.slot):
+		return Replayed
+	case (t == nil || t.volatile == nil) && !s.CanStore(report.Interval):
+		return Unavailable
 	}
-	disposition, answer := l.acceptReport(u, report, offsets)
-	if answer.IsReturn {
-		l.conditions.AddReturn(n.now, l.isOverdue(interval))
+	record := store.Record{TableKey: s.getReportKey(report.Interval), Slot: m.slot, Value: report.Payload}
+	if t == nil {
+		return selectDisposition(m.group.storeRecord(record))
 	}
-	if answer.Delay > 0 && u.from.gateway == l.gateway {
-		if l.ownsChannel() {
-			l.scheduler.AddDelay(n.now, answer.Delay)
-		}
-	} else if needsReply && !answer.IsAwaited && (disposition == Accepted || disposition == Replayed) {
-		l.queueReceipt(ackKey{u.meter, interval}, u.from)
-	}
-	return disposition, answer.IsAwaited
-}
-
-// acceptReport combines and stores a report. A repeated one changes nothing.
-func (l *leader) acceptReport(u uplink, report wire.Report, offsets []byte) (Disposition, collection.Answer) {
-	key := store.TableKey{Kind: store.KindReport, Epoch: u.epoch.roster.Epoch, Interval: report.Interval}
-	record := store.Record{TableKey: key, Slot: u.slot, Value: report.Payload}
-	t := l.findTotal(u.meter, report.Interval)
-	switch {
-	case t == nil && l.node.log.State.ReportSize() >= maxReportSize:
-		return Unavailable, collection.Answer{}
-	case t == nil && u.group.storeRecord(record):
-		return Accepted, collection.Answer{IsReturn: l.isOverdue(report.Interval)}
-	case t == nil:
-		return Replayed, collection.Answer{}
-	case t.GetReported().Contains(u.slot):
-		return Replayed, t.AddReport(l.getConditions(t), u.slot)
-	}
-	isIncluded, err := l.aggregateReport(t, u.slot, report.Payload, offsets)
+	isIncluded, err := l.aggregateReport(t, m.slot, report.Payload, offsets)
 	if err != nil {
-		return Malformed, t.AddRefusal(l.node.now, u.slot, collection.RefusalNoReading)
+		t.RemoveReports(slotset.New(m.slot))
+		return Malformed
 	}
-	disposition := Replayed
-	if u.group.storeRecord(record) {
-		disposition = Accepted
+	isNew := t.storeReport(record)
+	if !isIncluded {
+		t.RemoveReports(slotset.New(m.slot))
+		return selectDisposition(isNew)
+	}
+	l.areTotalsStale = l.areTotalsStale || t.GetState() == collection.Suspended
+	t.AddReport(m.slot, isFirstAttempt)
+	return Accepted
+}
+
+func (t *total) storeReport(record store.Record) (isNew bool) {
+	if t.volatile != nil {
+		isNew, _ = t.volatile.Put(record) // its length has been checked
+	} else {
+		isNew = t.group.storeRecord(record)
+	}
+	if isNew {
 		t.examinedCount++
 	}
-	if !isIncluded {
-		return disposition, t.AddRefusal(l.node.now, u.slot, collection.RefusalNoReading)
-	}
-	return Accepted, t.AddReport(l.getConditions(t), u.slot)
+	return isNew
 }
 
-func (l *leader) handleNoReport(u uplink, noReport wire.NoReport) (_ Disposition, isRequested bool) {
-	t := l.findTotal(u.meter, noReport.Interval)
-	if t == nil || t.GetReported().Contains(u.slot) {
-		return Late, false
+func selectDisposition(isNew bool) Disposition {
+	if isNew {
+		return Accepted
 	}
-	refusal := collection.RefusalNoRoster
-	if !noReport.AwaitsRoster {
-		// Outside a request it may be a replay, from before the meter had its reading.
-		if refusal = collection.RefusalNoReading; !t.IsAwaited(u.slot) {
-			return Replayed, false
+	return Replayed
+}
+
+// replyToReport tells a meter what it must do next. needsReply means that it retries until then.
+func (l *leader) replyToReport(u uplink, interval uint32, disposition Disposition, needsReply bool) {
+	g := u.group
+	switch t := l.findTotal(u.meter, interval); {
+	case disposition == OutOfRange:
+		if interval <= l.openInterval+1 && g.hasCurrentConfig() {
+			l.replyWithStatus(u.meter, u.from, interval)
 		}
+	case disposition == Unavailable && len(l.getOffsets(u.meter)) != u.epoch.sizes.Offsets:
+		if g.GetMergeTime() <= l.node.now {
+			l.reply(u.meter, u.from, interval, wire.StatusNeedOffsets)
+		}
+	case !needsReply && !g.state.IsSettled(interval):
+	case disposition != Accepted && disposition != Replayed || t != nil && t.volatile != nil || !g.HasMergedMajority():
+		l.replyWithStatus(u.meter, u.from, interval)
+	default:
+		l.queueReceipt(waitingReply{meter: u.meter, to: u.from, interval: interval})
 	}
-	return Accepted, t.AddRefusal(l.node.now, u.slot, refusal).IsAwaited
 }
 
 // handleOffsets replies without waiting for an fsync: a leader that lacks them asks again.
 func (l *leader) handleOffsets(u uplink, offsets wire.Offsets) Disposition {
 	key := store.TableKey{Kind: store.KindOffsets, Epoch: u.epoch.roster.Epoch}
 	isNew := u.group.storeRecord(store.Record{TableKey: key, Slot: u.slot, Value: offsets.Payload})
-	if l.sendImmediateAck(scheduler.ClassSetup, u, 0, wire.StatusOffsetsStored, isNew); !isNew {
-		return Replayed
-	}
-	return Accepted
-}
-
-// sendImmediateAck answers u without waiting for airtime. Unless isFresh, u may be a replay, and
-// is answered only within the scheduler's allowance.
-func (l *leader) sendImmediateAck(class scheduler.Class, u uplink, interval uint32, status wire.Status, isFresh bool) {
-	if !isFresh {
-		if !l.scheduler.CanReply(l.node.now) {
-			return
-		}
-		l.scheduler.CountReply(l.node.now, l.scheduler.GetCost(wire.Overhead+wire.AckSize))
-	}
-	l.sendAck(class, u.meter, u.from, interval, status)
+	l.reply(u.meter, u.from, 0, wire.StatusOffsetsStored)
+	return selectDisposition(isNew)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -33,13 +32,15 @@ func (l *leader) announceLateKeys(m meter) {
 	l.setup.announcedSlots = append(announced, m.getID())
 	for _, slot := range r.Committee {
 		holder := meter{m.group, m.epoch, slot}
-		l.setup.waiting.Add(fmt.Sprint(holder.getID()), func() {
-			current := m.group.config.findEpoch(r.Epoch)
-			if to, found := l.selectPath(holder); found && current != nil {
-				header := wire.Header{
-					Type: wire.TypeSyncReply, Neighborhood: r.Neighborhood, Epoch: r.Epoch, Slot: uint16(slot),
-				}
-				l.transmit(scheduler.ClassSetup, holder, to, header, rostersync.MakeLateKeyNotice(current.roster))
+		state := holder.getState()
+		if !state.IsReachable() {
+			continue
+		}
+		state.GetCollector().Setup.Add(fmt.Sprint(holder.getID()), func() {
+			if current := m.group.config.findEpoch(r.Epoch); current != nil {
+				notice := rostersync.MakeLateKeyNotice(current.roster)
+				l.send(holder, wire.TypeSyncReply, notice)
+				state.AddOneWay(wire.Overhead + len(notice))
 			}
 		})
 	}

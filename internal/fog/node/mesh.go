@@ -2,7 +2,6 @@ package node
 
 import (
 	"log/slog"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -21,8 +20,6 @@ type mesh struct {
 	operations operations
 	state      *rpc.MeshState
 	timing     deployment.Timing
-	// multicastGroup is not valid if the mesh has no multicast.
-	multicastGroup netip.AddrPort
 	// groups is in ascending order, and peers in the order of the replicas.
 	groups []*group
 	peers  []*peer.Peer
@@ -35,8 +32,6 @@ type mesh struct {
 	// leaderStatus is the last that a leader sent, at leaderStatusAt. The next leader starts from it.
 	leaderStatus   *rpc.LeaderStatus
 	leaderStatusAt time.Duration
-	// followedSince is the time of the first status under the fence of leaderStatus.
-	followedSince time.Duration
 }
 
 func newMesh(n *Node, number uint32) *mesh {
@@ -44,8 +39,6 @@ func newMesh(n *Node, number uint32) *mesh {
 }
 
 func (m *mesh) getNumber() uint32 { return m.state.Mesh.GetNumber() }
-
-func (m *mesh) getRadio() *rpc.Radio { return m.state.Mesh.GetRadio() }
 
 func (m *mesh) hasReplica(node uint32) bool { return slices.Contains(m.state.Mesh.GetReplicas(), node) }
 
@@ -74,7 +67,6 @@ func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
 	m.elector.HandleNewLeader()
 	m.resign()
 	m.timing = state.Mesh.ApplyTiming(n.Deployment.Timing)
-	m.multicastGroup, _ = netip.ParseAddrPort(m.getRadio().GetMulticastGroup()) // the center has validated it
 	m.groups, m.peers = groups, nil
 	for _, g := range groups {
 		g.RaiseFence(state.Fence)
@@ -107,21 +99,8 @@ func (m *mesh) handleStatus(status *rpc.LeaderStatus) {
 		m.node.center.requestPoll()
 	}
 	if status.Fence >= m.state.Fence {
-		if status.Fence != m.leaderStatus.GetFence() {
-			m.followedSince = m.node.now
-		}
 		m.leaderStatus, m.leaderStatusAt = status, m.node.now
 	}
-}
-
-// getFollowedTime returns for how long this node has followed the last leader, or 0 unless it
-// had all of that leader's records a moment ago.
-func (m *mesh) getFollowedTime() time.Duration {
-	if m.node.now-m.leaderStatusAt > 4*m.timing.RadioTimeout() ||
-		!slices.ContainsFunc(m.leaderStatus.GetMembers(), m.node.isSelf) {
-		return 0
-	}
-	return m.node.now - m.followedSince
 }
 
 // advance does whatever the mesh's state calls for.

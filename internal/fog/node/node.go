@@ -4,11 +4,10 @@
 //
 // For each of its meshes the node authenticates meter datagrams, and is either the leader
 // or a follower. This package encodes messages and connects the packages that hold the
-// rules: scheduler, collection, recovery, replication, link, peer and leadership.
+// rules: collection, recovery, diagnosis, replication, peer and leadership.
 package node
 
 import (
-	"crypto/ed25519"
 	"log/slog"
 	"net/netip"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // Config identifies a fog node.
@@ -32,7 +30,7 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-// Datagram is a message to a meter, or to a multicast group.
+// Datagram is a message to a meter.
 type Datagram struct {
 	Address netip.AddrPort
 	Data    []byte
@@ -71,14 +69,13 @@ type Output struct {
 // Node is the state of one fog node. It is not safe for concurrent use.
 type Node struct {
 	Config
-	tuning     tuning
-	signingKey ed25519.PrivateKey
-	log        *replication.Log
-	center     centerClient
-	clock      centerClock
-	output     Output
-	stats      Stats
-	now        time.Duration
+	tuning tuning
+	log    *replication.Log
+	center centerClient
+	clock  centerClock
+	output Output
+	stats  Stats
+	now    time.Duration
 
 	// incarnation is 0 until the center has registered the node.
 	incarnation       uint64
@@ -97,8 +94,7 @@ type Node struct {
 	// costs far more than a report, so it reads, replicates and sends heartbeats in one.
 	flushAt time.Duration
 	// relaysUntil is the time until which a leader awaits answers to datagrams relayed here.
-	relaysUntil    time.Duration
-	multicastCount uint32
+	relaysUntil time.Duration
 	// hasUnderivedLinkKeys means that some link key may not have been derived yet.
 	hasUnderivedLinkKeys bool
 	// datagramBuffer is the unused end of the array behind output.Datagrams.
@@ -111,7 +107,7 @@ func New(config Config, state *store.State) *Node {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	return &Node{
-		Config: config, tuning: newTuning(config.Deployment.Timing), signingKey: wire.DeriveSigningKey(config.Key),
+		Config: config, tuning: newTuning(config.Deployment.Timing),
 		log: replication.NewLog(config.Node, state), center: newCenterClient(), flushAt: never,
 		unassignedSenders: map[uint32]bool{},
 	}
@@ -124,11 +120,6 @@ func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
 		// The process did not run, so the silence of others means nothing.
 		for _, p := range n.peers {
 			p.ExtendExpiry(monotonic - n.now)
-		}
-		for _, m := range n.meshes {
-			if m.leader != nil {
-				m.leader.conditions.InterruptedAt = monotonic
-			}
 		}
 		n.center.restartWait(monotonic)
 	}

@@ -27,7 +27,9 @@ func (l *leader) getOffsets(m meter) []byte {
 // submits it for a test if the meter needs one. An error means that it is malformed.
 func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (isIncluded bool, err error) {
 	d := l.findDiagnosis(t.group, t.epoch)
-	if isIncluded = !d.getRecord().IsQuarantined(slot); isIncluded {
+	if isIncluded = !d.getRecord().IsQuarantined(slot); t.aggregator == nil {
+		return isIncluded, nil
+	} else if isIncluded {
 		err = t.aggregator.Add(payload, offsets)
 	} else {
 		// The stored offsets may be what is malformed, and the test asks for them again.
@@ -55,20 +57,28 @@ func (l *leader) applyQuarantine(d *activeDiagnosis) {
 	}
 	d.quarantined = quarantined
 	d.group.logger.Warn("quarantine changed", "epoch", d.epoch.roster.Epoch, "slots", slices.Collect(quarantined.All()))
-	for t := range l.iterateTotals(d) {
+	for _, state := range d.epoch.served.Totals {
+		t := d.epoch.served.totals[state.Interval]
 		l.removeReports(t, quarantined)
-		t.examinedCount = 0
+		t.examinedCount, l.areTotalsStale = 0, true
+	}
+	l.node.wakeBy(l.node.now)
+}
+
+// removeReports leaves out the reports of slots.
+func (l *leader) removeReports(t *total, slots slotset.Set) {
+	if removed := t.GetReported().Subtract(t.GetReported().Subtract(slots)); len(removed) > 0 {
+		if t.RemoveReports(removed); t.aggregator != nil {
+			l.aggregateAgain(t)
+		}
 	}
 }
 
-// removeReports makes slots count as missing, and aggregates the stored reports of the others.
-func (l *leader) removeReports(t *total, slots slotset.Set) {
-	if !t.GetReported().Intersects(slots) {
-		return
-	}
+// aggregateAgain computes the aggregate of t from its stored reports, and leaves out the malformed ones.
+func (l *leader) aggregateAgain(t *total) {
 	var aggregated slotset.Set
-	t.aggregator, aggregated = l.combineStoredReports(t, t.GetReported().Subtract(slots))
-	t.RemoveReports(l.node.now, t.GetReported().Subtract(aggregated))
+	t.aggregator, aggregated = l.combineStoredReports(t, t.GetReported())
+	t.RemoveReports(t.GetReported().Subtract(aggregated))
 }
 
 // combineStoredReports returns the aggregate of those of slots that have a valid stored report for t.
@@ -85,13 +95,19 @@ func (l *leader) combineStoredReports(t *total, slots slotset.Set) (_ scheme.Agg
 // awaitsTests reports whether the seal of t waits for the results of suspects, which it does for
 // as long as the deadline permits. Before the cutoff, no meter may be left out.
 func (l *leader) awaitsTests(t *total) bool {
-	d, conditions := l.findDiagnosis(t.group, t.epoch), l.getConditions(t)
+	d, now := l.findDiagnosis(t.group, t.epoch), l.node.now
 	suspects := slotset.Set(d.getRecord().GetSuspects())
-	if !t.GetReported().Intersects(suspects) || !t.MeetsFloor() {
+	if !t.GetReported().Intersects(suspects) {
 		return false
 	}
-	hasTime := conditions.IsOverdue() || conditions.Now < conditions.GetLastSealTime()
-	return conditions.Now < conditions.CloseAt+l.timing.Cutoff || hasTime && d.IsTesting(suspects)
+	endAt := t.GetCloseTime() + l.timing.Cutoff
+	if d.IsTesting(suspects) {
+		endAt = t.GetLastSealTime()
+	}
+	if now < endAt {
+		l.node.wakeBy(endAt)
+	}
+	return now < endAt
 }
 
 // removeSuspects leaves out the meters that have not passed, unless t needs them.

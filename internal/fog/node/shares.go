@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/recovery"
-	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -42,7 +42,7 @@ func (l *leader) newRecovery(t *total, frozen *rpc.Frozen) *activeRecovery {
 	}
 	config := recovery.Config{
 		Epoch: t.epoch.scheme, Timing: l.timing, Threshold: r.Threshold, Interval: t.interval,
-		Aggregate: frozen.Aggregate, SpareFactor: l.getSpareFactor(),
+		Aggregate: frozen.Aggregate,
 	}
 	for index, slot := range r.Committee {
 		if r.IsEnrolled(slot, t.interval) {
@@ -59,36 +59,14 @@ func (l *leader) newRecovery(t *total, frozen *rpc.Frozen) *activeRecovery {
 	}
 }
 
-// getSpareFactor scales the spare share requests by the time that they save. On a slow mesh
-// they also delay other totals.
-func (l *leader) getSpareFactor() float64 {
-	const maxFactor = 2
-	if l.isScheduled {
-		return 1
-	}
-	return maxFactor * min(2*float64(l.monitor.GetTimeout())/float64(l.timing.RadioTimeout()), 1)
-}
-
-// estimateRecoveryCost returns the cost of asking every holder of e once.
-func (l *leader) estimateRecoveryCost(e *epoch) int {
-	requestSize := wire.GetShareRequestSize(len(e.roster.Members))
-	return len(e.roster.Committee) * (l.scheduler.GetCost(requestSize) + l.getResponseCost(e))
-}
-
-func (l *leader) getResponseCost(e *epoch) int {
-	return l.scheduler.GetCost(wire.GetReportSize(e.sizes.Response))
-}
-
 // advanceRecovery fetches the frozen set of t, and submits a result once there is one.
 func (l *leader) advanceRecovery(t *total) {
 	r := t.recovery
 	if r == nil {
-		l.requestFrozen(t.group, t.interval)
+		t.group.requestFrozen(t.interval, func(result *rpc.Result) { l.applyFrozen(t, result.Frozen) })
 		return
 	}
-	for range r.ExpireRequests(l.node.now) {
-		l.monitor.AddLossSample(true)
-	}
+	r.ExpireRequests(l.node.now)
 	if d := l.findDiagnosis(t.group, t.epoch); d != nil {
 		wrongHolders := slotset.Set(d.GetRecord().WrongHolders)
 		r.SetWrongHolders(func(holder int) bool { return wrongHolders.Contains(t.epoch.roster.Committee[holder]) })
@@ -101,7 +79,9 @@ func (l *leader) advanceRecovery(t *total) {
 		return
 	}
 	t.group.request(operationKey{kind: operationPublish, subject: t.interval}, func() *rpc.Operation {
-		publish := &rpc.Publish{Interval: t.interval, Unmasked: attempt.Unmasked, Conclusive: attempt.Conclusive}
+		publish := &rpc.Publish{
+			Fence: l.fence, Interval: t.interval, Unmasked: attempt.Unmasked, Conclusive: attempt.Conclusive,
+		}
 		for _, holder := range attempt.FaultyHolders {
 			publish.FaultyHolders = append(publish.FaultyHolders, uint32(holder))
 		}
@@ -116,26 +96,29 @@ func (l *leader) advanceRecovery(t *total) {
 	})
 }
 
-// requestShare asks one holder of t, and reports whether one was due.
-func (l *leader) requestShare(class scheduler.Class, t *total) bool {
-	r := t.recovery
-	if r == nil {
-		return false
+// requestShares asks the due holders of totals whose windows are open.
+func (l *leader) requestShares(totals []*total) {
+	now := l.node.now
+	for _, t := range totals {
+		r := t.recovery
+		if r == nil {
+			continue
+		}
+		for holder := range r.IterateDue(now) {
+			m := t.getMeter(t.epoch.roster.Committee[holder])
+			if state := m.getState(); !state.IsReachable() {
+				r.AddRequest(holder, state.GetExpiry())
+			} else if state.GetCollector().IsOpen() {
+				body := r.buildRequest(holder)
+				sequence := state.StartShareRequest(wire.Overhead+len(body), wire.GetShareResponseSize(t.epoch.sizes.Response))
+				wire.SetSequence(body, sequence)
+				l.send(m, wire.TypeShareRequest, body)
+				r.AddRequest(holder, state.GetExpiry())
+				l.node.stats.ShareRequests++
+			}
+		}
+		l.node.wakeBy(r.GetWakeTime(now))
 	}
-	holder, found := r.FindDueHolder(l.node.now, l.monitor.GetLoss())
-	if !found {
-		return false
-	}
-	m := t.getMeter(t.epoch.roster.Committee[holder])
-	sentAt := l.node.now
-	if to, found := l.selectPath(m); found {
-		sentAt = l.transmit(class, m, to, m.makeHeader(wire.TypeShareRequest), r.buildRequest(holder))
-		l.book(class, l.getResponseCost(t.epoch))
-		l.monitor.AddRequest(sentAt)
-		l.node.stats.ShareRequests++
-	}
-	r.AddRequest(holder, l.node.now, sentAt+l.monitor.GetTimeout())
-	return true
 }
 
 // findRecovery returns the recovery of interval and the committee index of m in it.
@@ -146,36 +129,34 @@ func (l *leader) findRecovery(m meter, interval uint32) (r *activeRecovery, hold
 	return nil, 0
 }
 
-func (l *leader) handleShareResponse(u uplink, response wire.ShareResponse) (_ Disposition, isRequested bool) {
-	r, holder := l.findRecovery(u.meter, response.Interval)
-	if r == nil {
-		if d := l.findDiagnosis(u.group, u.epoch); d != nil && d.HandleShareResponse(u.slot, response) {
-			return Accepted, true
-		}
-		return Late, false
+func (l *leader) handleShareResponse(u uplink, response wire.ShareResponse) Disposition {
+	if r, holder := l.findRecovery(u.meter, response.Interval); r != nil {
+		return selectDisposition(r.AddResponse(holder, response.Value))
 	}
-	delay, isNew := r.AddResponse(l.node.now, holder, response.Value)
-	if !isNew {
-		return Replayed, false
+	if d := l.findDiagnosis(u.group, u.epoch); d != nil && d.HandleShareResponse(u.slot, response) {
+		return Accepted
 	}
-	if delay >= 0 {
-		l.monitor.AddLossSample(false)
-		l.monitor.AddRoundTrip(delay)
-		l.scheduler.AddDelay(l.node.now, delay)
-	}
-	return Accepted, true
+	return Late
 }
 
-// handlePoll lets a waiting recovery ask the meter at once. Behind a NAT, an ack ends its polls.
-func (l *leader) handlePoll(u uplink, poll wire.Poll) Disposition {
-	for _, t := range l.totals {
-		if t.group == u.group && t.recovery != nil {
-			t.recovery.Expedite(slices.Index(t.epoch.roster.Committee,
-				t.epoch.findSlot(u.epoch.roster.Members[u.slot].Key)))
+// expediteHolder lets the waiting recoveries ask a meter that has just been heard again.
+func (l *leader) expediteHolder(m meter) {
+	if holder := slices.Index(m.epoch.roster.Committee, m.slot); holder >= 0 {
+		for _, t := range l.totals {
+			if t.recovery != nil && t.epoch == m.epoch {
+				t.recovery.Expedite(holder)
+			}
 		}
 	}
-	if l.hasNAT && u.isInForce(poll.Interval) && u.group.state.IsSettled(poll.Interval) {
-		l.queueAck(ackKey{u.meter, poll.Interval}, u.from)
+}
+
+// needsHolder reports whether m is a holder that a total may soon need.
+func (l *leader) needsHolder(m meter) bool {
+	for alias := range m.iterateActiveAliases {
+		if slices.Contains(alias.epoch.roster.Committee, alias.slot) &&
+			slices.ContainsFunc(alias.epoch.served.Totals, (*collection.Total).NeedsHolders) {
+			return true
+		}
 	}
-	return Accepted
+	return false
 }

@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/scheduler"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // Disposition is what became of a datagram from the meter link.
@@ -40,13 +40,13 @@ func (d Disposition) String() string {
 
 // Stats are a node's counters since its start, and its present condition.
 type Stats struct {
-	// Datagrams is indexed by Disposition.
-	Datagrams         [dispositionCount]uint64
-	Acks              uint64
-	ReportRequests    uint64
-	ShareRequests     uint64
-	FailedDecryptions uint64
-	Leaderships       uint64
+	// Datagrams, and the RelayedReports in them, are indexed by Disposition.
+	Datagrams, RelayedReports [dispositionCount]uint64
+	Acks                      uint64
+	ReportRequests            uint64
+	ShareRequests             uint64
+	FailedDecryptions         uint64
+	Leaderships               uint64
 	// RefusedMessages came from a fog node outside their neighborhood's mesh.
 	RefusedMessages uint64
 	Syncs           uint64
@@ -62,21 +62,20 @@ type Stats struct {
 	JoinedGroupCount     int
 	UnreachablePeerCount int
 	// UnsettledCount is the number of closed intervals without an outcome on which
-	// this node works as a leader.
+	// this node works as a leader. It leaves out the suspended ones.
 	UnsettledCount int
 	StoreSize      int
-	// Meshes lists the meshes that this node leads.
-	Meshes []MeshStats
+	// Collectors lists those of the meshes that this node leads.
+	Collectors []CollectorStats
 }
 
-// MeshStats describes the radio of a mesh, since this node began to lead it.
-type MeshStats struct {
-	Name string
-	// BitsPerSecond is the estimated rate, or 0 if the mesh has no nominal one.
-	BitsPerSecond int
-	// Loss is the estimated loss of a round trip.
-	Loss    float64
-	Airtime [scheduler.ClassCount]time.Duration
+// CollectorStats is the state of one feedback loop.
+type CollectorStats struct {
+	Mesh string
+	*rpc.CollectorMeasurement
+	// Window is in requests for one report.
+	Window    float64
+	RoundTime time.Duration
 }
 
 // GetStats returns the node's counters and condition.
@@ -92,12 +91,13 @@ func (n *Node) GetStats() Stats {
 		if l := m.leader; l != nil {
 			stats.LedGroupCount += len(m.groups)
 			stats.UnsettledCount += len(l.totals)
-			stats.MeterLinkDown = stats.MeterLinkDown || l.monitor.IsDown(n.now)
-			stats.Meshes = append(stats.Meshes, MeshStats{
-				Name:          m.state.Mesh.Name,
-				BitsPerSecond: min(l.scheduler.GetRate(), int(m.getRadio().GetBitsPerSecond())),
-				Loss:          l.monitor.GetLoss(), Airtime: l.scheduler.GetBookedAirtime(),
-			})
+			stats.MeterLinkDown = stats.MeterLinkDown || l.collection.IsLinkDown()
+			for _, c := range l.collection.ListCollectors() {
+				stats.Collectors = append(stats.Collectors, CollectorStats{
+					Mesh: m.state.Mesh.Name, CollectorMeasurement: describeCollector(c), Window: c.GetWindow(),
+					RoundTime: c.GetRoundTime(),
+				})
+			}
 		}
 	}
 	for _, p := range n.peers {

@@ -12,22 +12,19 @@ import (
 const never = time.Duration(math.MaxInt64)
 
 const (
-	// maxReportSize bounds the memory for unsettled reports, past which meters keep
-	// the reports of older intervals until they are requested.
-	maxReportSize = 256 << 20
+	// maxReportSize bounds the memory for unsettled reports. Past it, meters keep them until they are
+	// requested. A neighborhood with fewer than shortBacklogCount intervals may use its second half.
+	maxReportSize, shortBacklogCount = 256 << 20, 8
 
 	maxExchangesInFlight     = 4
 	maxOperationsPerExchange = 256
 	maxConfigsPerExchange    = 6
 
-	// Per neighborhood: overdue totals that are collected at once, and as many that are recovered.
-	maxBacklogTotals = 4
-	// Per neighborhood: requests for old frozen sets, and the sets kept for acks.
-	maxFrozenLookups  = 16
-	maxCachedOutcomes = 32
+	// maxBacklogTotals is the number of overdue totals of a neighborhood that are frozen and recovered at once.
+	maxBacklogTotals = 32
+	// outcomeCacheIntervals is the time for which an outcome is kept for acks.
+	outcomeCacheIntervals = 4
 
-	// maxUnicastBatchSize bounds the requests that share their controls.
-	maxUnicastBatchSize = 64
 	// unbatchedReportCount is the number of last reports of an interval that are
 	// handled as they arrive, so that batching does not delay the seal.
 	unbatchedReportCount = 8

@@ -3,7 +3,6 @@
 package recovery
 
 import (
-	"cmp"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -24,8 +23,6 @@ type Config struct {
 	Interval  uint32
 	Aggregate []byte
 	Holders   []Holder
-	// SpareFactor scales the spare requests of the first round, and 0 means 1.
-	SpareFactor float64
 }
 
 // Attempt is an unmasked aggregate for the center to decrypt.
@@ -53,13 +50,11 @@ type Session struct {
 	isSearched bool
 	// isUnanimous means that attempt contradicts no holder that is still trusted.
 	isUnanimous bool
-	// spareFactor is config.SpareFactor until a request expires.
-	spareFactor float64
 }
 
 // NewSession returns a session whose first requests are due.
 func NewSession(config Config) *Session {
-	s := &Session{config: config, spareFactor: cmp.Or(config.SpareFactor, 1)}
+	s := &Session{config: config}
 	s.requiredCount = s.countRequired(len(config.Holders))
 	for _, h := range config.Holders {
 		s.holders = append(s.holders, holder{Holder: h})

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ const (
 	never = time.Duration(math.MaxInt64)
 	// undelayedAttemptCount is the number of requests to a holder that follow each other at once.
 	undelayedAttemptCount = 3
+	rankCount             = 2*undelayedAttemptCount + 4
 )
 
 type holder struct {
@@ -19,7 +21,6 @@ type holder struct {
 	attemptCount           int
 	isAwaited, hasAnswered bool
 	isWrong                bool
-	askedAt                time.Duration
 	// dueAt is the expiry of the request if isAwaited, and else the time of the next one.
 	dueAt time.Duration
 }
@@ -27,38 +28,44 @@ type holder struct {
 // getRank orders the holders to ask. One without a report is probably dark.
 func (h *holder) getRank() int {
 	if h.HasReported {
-		return 2 * h.attemptCount
+		return min(2*h.attemptCount, rankCount-1)
 	}
-	return 2*h.attemptCount + 3
+	return min(2*h.attemptCount+3, rankCount-1)
 }
 
-// CountSpares returns how many requests to add to missingCount, so that fewer than one
-// recovery in a thousand needs another round trip.
-func CountSpares(missingCount int, loss float64) int {
-	mean := float64(missingCount) * loss / (1 - min(loss, 0.9))
-	return int(math.Ceil(mean + 3.5*math.Sqrt(mean)))
-}
-
-// FindDueHolder returns the committee index of the holder to ask now. loss is that of a round trip.
-func (s *Session) FindDueHolder(now time.Duration, loss float64) (index int, found bool) {
-	var best *holder
-	awaitedCount, needsWrongHolders := 0, s.needsWrongHolders()
-	for position := range s.holders {
-		if h := &s.holders[position]; h.isAwaited {
-			awaitedCount++
-		} else if !h.hasAnswered && h.dueAt <= now && (!h.isWrong || needsWrongHolders) &&
-			(best == nil || h.getRank() < best.getRank()) {
-			best = h
+// IterateDue yields the committee indexes of the holders to ask now, best first. All that have
+// reported are due at once: the caller's window bounds the spare requests on a slow link, and on
+// a fast one they save a timeout.
+func (s *Session) IterateDue(now time.Duration) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if s.attempt != nil {
+			return
+		}
+		var due [rankCount][]int
+		needsWrongHolders, hopefulCount := s.needsWrongHolders(), 0
+		for position := range s.holders {
+			h := &s.holders[position]
+			if h.hasAnswered || h.HasReported && !h.isWrong && (h.attemptCount == 0 || h.attemptCount == 1 && h.isAwaited) {
+				hopefulCount++
+			}
+			if !h.isAwaited && !h.hasAnswered && h.dueAt <= now && (!h.isWrong || needsWrongHolders) {
+				due[h.getRank()] = append(due[h.getRank()], h.Index)
+			}
+		}
+		rankEnd := rankCount
+		if hopefulCount >= s.requiredCount+minSpareCount && !s.isRejected {
+			rankEnd = 1
+		}
+		for _, index := range slices.Concat(due[:rankEnd]...) {
+			if !yield(index) {
+				return
+			}
 		}
 	}
-	missingCount := max(s.requiredCount-len(s.responses), 0)
-	spareCount := int(s.spareFactor * float64(CountSpares(missingCount, loss)))
-	if best == nil || s.attempt != nil ||
-		!s.isRejected && !needsWrongHolders && awaitedCount >= missingCount+spareCount {
-		return 0, false
-	}
-	return best.Index, true
 }
+
+// minSpareCount is the number of spare first requests below which the unlikely holders are asked too.
+const minSpareCount = 8
 
 func (s *Session) findHolder(index int) *holder {
 	if position := slices.IndexFunc(s.holders, func(h holder) bool { return h.Index == index }); position >= 0 {
@@ -67,56 +74,41 @@ func (s *Session) findHolder(index int) *holder {
 	return nil
 }
 
-// AddRequest records a request to a result of FindDueHolder.
-func (s *Session) AddRequest(index int, now, expiresAt time.Duration) {
+// AddRequest records a request to a result of IterateDue. For a holder that cannot be reached,
+// expiresAt is the time at which to try again.
+func (s *Session) AddRequest(index int, expiresAt time.Duration) {
 	h := s.findHolder(index)
 	h.attemptCount++
-	h.isAwaited, h.askedAt, h.dueAt = true, now, expiresAt
+	h.isAwaited, h.dueAt = true, expiresAt
 }
 
-// ExpireRequests ends the requests whose time has passed. It returns the number of those that
-// show the link's loss: first requests to holders that have reported, while others answered.
-func (s *Session) ExpireRequests(now time.Duration) (lostCount int) {
+// ExpireRequests ends the requests whose time has passed.
+func (s *Session) ExpireRequests(now time.Duration) {
 	for position := range s.holders {
-		h := &s.holders[position]
-		if !h.isAwaited || now < h.dueAt {
-			continue
-		}
-		s.spareFactor = max(s.spareFactor, 1)
-		if h.isAwaited = false; h.attemptCount == 1 && h.HasReported && len(s.responses) > 0 {
-			lostCount++
-		} else if delayedCount := h.attemptCount - undelayedAttemptCount; delayedCount >= 0 {
-			h.dueAt += min(time.Duration(delayedCount)*s.config.Timing.RadioTimeout()/4, s.config.Timing.Deadline)
+		if h := &s.holders[position]; h.isAwaited && now >= h.dueAt {
+			delayedCount := max(h.attemptCount-undelayedAttemptCount, 0)
+			h.isAwaited = false
+			h.dueAt += min(time.Duration(delayedCount*delayedCount)*s.config.Timing.Tick()/4, s.config.Timing.Deadline)
 		}
 	}
-	return lostCount
 }
 
-// Expedite ends the backoff of a holder that has just been heard from. index may be invalid.
+// Expedite makes a holder due that has just become reachable. index may be invalid.
 func (s *Session) Expedite(index int) {
-	if h := s.findHolder(index); h != nil && !h.isAwaited {
-		h.dueAt = 0
+	if h := s.findHolder(index); h != nil {
+		h.isAwaited, h.dueAt = false, 0
 	}
 }
 
-// AddResponse stores a copy of a holder's response. delay is the time since the request, or
-// -1 if there was more than one.
-func (s *Session) AddResponse(now time.Duration, index int, value []byte) (delay time.Duration, isNew bool) {
+// AddResponse stores a copy of a holder's response, and reports whether it is the first.
+func (s *Session) AddResponse(index int, value []byte) (isNew bool) {
 	h := s.findHolder(index)
 	if h == nil || h.hasAnswered {
-		return -1, false
+		return false
 	}
 	h.isAwaited, h.hasAnswered, s.isSearched = false, true, false
 	s.responses = append(s.responses, scheme.Response{Holder: index, Value: slices.Clone(value)})
-	if h.attemptCount != 1 {
-		return -1, true
-	}
-	return now - h.askedAt, true
-}
-
-// HasRequestsInFlight reports whether some request has been neither answered nor expired.
-func (s *Session) HasRequestsInFlight() bool {
-	return slices.ContainsFunc(s.holders, func(h holder) bool { return h.isAwaited })
+	return true
 }
 
 // hasAsked reports whether every holder with that value of isWrong has answered or is probably dark.

@@ -17,7 +17,8 @@ type State struct {
 	groups  map[uint32]*Group
 	changes []byte
 	// sizes is the encoded size of the live records of each kind.
-	sizes [kindMarkers]int
+	sizes      [kindMarkers]int
+	reportSize int
 }
 
 // NewState returns the State of an empty disk.
@@ -55,8 +56,8 @@ func (s *State) DeleteGroups(isObsolete func(neighborhood uint32) bool) {
 // Size returns the approximate length in bytes of a snapshot.
 func (s *State) Size() int { return s.sizes[KindOffsets] + s.sizes[KindAddress] + s.sizes[KindReport] }
 
-// ReportSize returns the part of Size that reports take.
-func (s *State) ReportSize() int { return s.sizes[KindReport] }
+// ReportSize returns the memory that the tables of reports take, however few slots they have.
+func (s *State) ReportSize() int { return s.reportSize }
 
 // ChangeSize returns the length in bytes of what TakeChanges would return.
 func (s *State) ChangeSize() int { return len(s.changes) }
@@ -125,6 +126,16 @@ func (g *Group) Reserve(slotCount int) { g.slotCount = slotCount }
 // Table returns the table with key, or nil.
 func (g *Group) Table(key TableKey) *Table { return g.tables[key] }
 
+// CountReportTables returns the number of intervals that have a report.
+func (g *Group) CountReportTables() (count int) {
+	for key := range g.tables {
+		if key.Kind == KindReport {
+			count++
+		}
+	}
+	return count
+}
+
 // ListTableKeys returns the keys of all tables, in ascending order.
 func (g *Group) ListTableKeys() []TableKey {
 	return slices.SortedFunc(maps.Keys(g.tables), compareTableKeys)
@@ -133,11 +144,16 @@ func (g *Group) ListTableKeys() []TableKey {
 func (g *Group) insert(record Record) (changed bool, err error) {
 	table := g.tables[record.TableKey]
 	if table == nil {
-		table = &Table{valueSize: len(record.Value), values: make([]byte, 0, g.slotCount*len(record.Value))}
+		table = &Table{valueSize: len(record.Value)}
 		g.tables[record.TableKey] = table
 	}
-	previousCount := table.count
-	changed, err = table.put(record)
+	previousCount, previousCapacity := table.count, cap(table.values)
+	if table.values == nil {
+		table.values = make([]byte, 0, g.slotCount*len(record.Value))
+	}
+	if changed, err = table.put(record); record.Kind == KindReport {
+		g.state.reportSize += cap(table.values) - previousCapacity
+	}
 	g.state.sizes[record.Kind] += (table.count - previousCount) * computeEntrySize(table.valueSize)
 	return changed, err
 }
@@ -158,7 +174,9 @@ func (g *Group) DeleteTables(isObsolete func(TableKey) bool) {
 	for key, table := range g.tables {
 		if isObsolete(key) {
 			g.state.sizes[key.Kind] -= table.count * computeEntrySize(table.valueSize)
-			delete(g.tables, key)
+			if delete(g.tables, key); key.Kind == KindReport {
+				g.state.reportSize -= cap(table.values)
+			}
 		}
 	}
 }

@@ -10,9 +10,6 @@ import (
 // reports and responses: 7 days of 15 minutes. An older pending total expires.
 const RetainedIntervals = 672
 
-// MaxContentionDoublings bounds how often a meter without a reply doubles its contention window.
-const MaxContentionDoublings = 3
-
 // RouteDelayIntervals is the number of intervals in which meters learn a route: one to be
 // told of it, one to fetch it, and one to spare.
 const RouteDelayIntervals = 3
@@ -60,16 +57,15 @@ func (t Timing) StartTime(interval uint32) time.Time {
 // CloseTime returns the first instant after interval, in UTC.
 func (t Timing) CloseTime(interval uint32) time.Time { return t.StartTime(interval).Add(t.Interval) }
 
-// RadioTimeout is the time after which an unanswered datagram counts as lost:
-// 3 s by default.
-func (t Timing) RadioTimeout() time.Duration { return t.Cutoff / 15 }
+// Tick is the unit of the times in an ack, and of the link's constants: 1 s by default.
+func (t Timing) Tick() time.Duration { return t.Deadline / 120 }
+
+// RadioTimeout is the time after which an unanswered datagram counts as lost, where no
+// round trip has been measured: 3 s by default.
+func (t Timing) RadioTimeout() time.Duration { return min(t.Cutoff/15, 3*t.Tick()) }
 
 // Burst is the time after the close by which a healthy meter has its reading: 30 s by default.
-func (t Timing) Burst() time.Duration { return t.Cutoff * 2 / 3 }
-
-// SelfRetryDelay is the time after the close from which a meter that has had no request
-// sends its report again, because the fog may be unable to reach it: 63.75 s by default.
-func (t Timing) SelfRetryDelay() time.Duration { return t.Cutoff + (t.Deadline-t.Cutoff)/4 }
+func (t Timing) Burst() time.Duration { return min(t.Cutoff*2/3, 30*t.Tick()) }
 
 // IdlePeriod returns the part of each interval, as offsets from its start, in which no total is
 // collected: from the deadline to just before the close, or the last eighth if that is longer.
@@ -78,16 +74,11 @@ func (t Timing) IdlePeriod() (start, end time.Duration) {
 	return start, t.Interval - min(t.RadioTimeout(), (t.Interval-start)/4)
 }
 
-// KeepalivePeriod is the longest time between two polls of a share holder behind a NAT:
-// 12 s by default.
-func (t Timing) KeepalivePeriod() time.Duration { return 4 * t.RadioTimeout() }
+// KeepalivePeriod is the time for which a NAT is assumed to keep a binding: 20 s by default.
+func (t Timing) KeepalivePeriod() time.Duration { return t.Burst() * 2 / 3 }
 
-// SessionTimeout is the time after a sync reply for which the meter's next requests go
-// ahead of other meters' first ones: 18 s by default.
-func (t Timing) SessionTimeout() time.Duration { return 6 * t.RadioTimeout() }
-
-// MaxBackoff is a meter's longest delay between two attempts, jitter included:
-// 30 s by default.
+// MaxBackoff is a meter's longest delay between two attempts on an uncongested link,
+// jitter included: 30 s by default.
 func (t Timing) MaxBackoff() time.Duration { return t.Deadline / 4 }
 
 // WithholdDelay is the time after the close at which a total below the privacy

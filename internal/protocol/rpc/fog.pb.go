@@ -228,15 +228,13 @@ type LeaderStatus struct {
 	Fence uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The followers that have all records.
 	Members []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	// The estimated rate of the radio, in thousandths of the nominal rate.
-	RatePermille uint32 `protobuf:"varint,4,opt,name=rate_permille,json=ratePermille,proto3" json:"rate_permille,omitempty"`
-	// The time since the meter link was last down, up to two deadlines.
-	UptimeMs uint32 `protobuf:"varint,5,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// True if no total, ack or key setup is in progress.
 	Idle     bool       `protobuf:"varint,6,opt,name=idle,proto3" json:"idle,omitempty"`
 	Absences []*Absence `protobuf:"bytes,7,rep,name=absences,proto3" json:"absences,omitempty"`
 	// The median of the meters' clocks, or zero. Sent only with absences.
-	MeterTimeUnixMs int64 `protobuf:"varint,8,opt,name=meter_time_unix_ms,json=meterTimeUnixMs,proto3" json:"meter_time_unix_ms,omitempty"`
+	MeterTimeUnixMs int64             `protobuf:"varint,8,opt,name=meter_time_unix_ms,json=meterTimeUnixMs,proto3" json:"meter_time_unix_ms,omitempty"`
+	Collectors      []*CollectorState `protobuf:"bytes,9,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	Heads           []*Heads          `protobuf:"bytes,10,rep,name=heads,proto3" json:"heads,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -292,20 +290,6 @@ func (x *LeaderStatus) GetMembers() []*Member {
 	return nil
 }
 
-func (x *LeaderStatus) GetRatePermille() uint32 {
-	if x != nil {
-		return x.RatePermille
-	}
-	return 0
-}
-
-func (x *LeaderStatus) GetUptimeMs() uint32 {
-	if x != nil {
-		return x.UptimeMs
-	}
-	return 0
-}
-
 func (x *LeaderStatus) GetIdle() bool {
 	if x != nil {
 		return x.Idle
@@ -327,22 +311,202 @@ func (x *LeaderStatus) GetMeterTimeUnixMs() int64 {
 	return 0
 }
 
-// Absence lists the absent meters of a total that meets its floor and is not frozen.
+func (x *LeaderStatus) GetCollectors() []*CollectorState {
+	if x != nil {
+		return x.Collectors
+	}
+	return nil
+}
+
+func (x *LeaderStatus) GetHeads() []*Heads {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
+// CollectorState is what the feedback loop of one collector has learned.
+type CollectorState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded netip.Prefix.
+	Prefix        []byte  `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Window        float32 `protobuf:"fixed32,2,opt,name=window,proto3" json:"window,omitempty"`
+	BaseUs        uint32  `protobuf:"varint,3,opt,name=base_us,json=baseUs,proto3" json:"base_us,omitempty"`
+	SmoothedUs    uint32  `protobuf:"varint,4,opt,name=smoothed_us,json=smoothedUs,proto3" json:"smoothed_us,omitempty"`
+	DeviationUs   uint32  `protobuf:"varint,5,opt,name=deviation_us,json=deviationUs,proto3" json:"deviation_us,omitempty"`
+	Rate          float32 `protobuf:"fixed32,6,opt,name=rate,proto3" json:"rate,omitempty"`
+	IsRateLimit   bool    `protobuf:"varint,7,opt,name=is_rate_limit,json=isRateLimit,proto3" json:"is_rate_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectorState) Reset() {
+	*x = CollectorState{}
+	mi := &file_fog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectorState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectorState) ProtoMessage() {}
+
+func (x *CollectorState) ProtoReflect() protoreflect.Message {
+	mi := &file_fog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectorState.ProtoReflect.Descriptor instead.
+func (*CollectorState) Descriptor() ([]byte, []int) {
+	return file_fog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CollectorState) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *CollectorState) GetWindow() float32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *CollectorState) GetBaseUs() uint32 {
+	if x != nil {
+		return x.BaseUs
+	}
+	return 0
+}
+
+func (x *CollectorState) GetSmoothedUs() uint32 {
+	if x != nil {
+		return x.SmoothedUs
+	}
+	return 0
+}
+
+func (x *CollectorState) GetDeviationUs() uint32 {
+	if x != nil {
+		return x.DeviationUs
+	}
+	return 0
+}
+
+func (x *CollectorState) GetRate() float32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *CollectorState) GetIsRateLimit() bool {
+	if x != nil {
+		return x.IsRateLimit
+	}
+	return false
+}
+
+// Heads lists the meters of one epoch that hold relayed reports of an interval.
+type Heads struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	Epoch        uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Interval     uint32                 `protobuf:"varint,3,opt,name=interval,proto3" json:"interval,omitempty"`
+	// For each head: its slot, the number of reports fetched from it, and the number that it holds.
+	Entries       []uint32 `protobuf:"varint,4,rep,packed,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heads) Reset() {
+	*x = Heads{}
+	mi := &file_fog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heads) ProtoMessage() {}
+
+func (x *Heads) ProtoReflect() protoreflect.Message {
+	mi := &file_fog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heads.ProtoReflect.Descriptor instead.
+func (*Heads) Descriptor() ([]byte, []int) {
+	return file_fog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Heads) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *Heads) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Heads) GetInterval() uint32 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
+func (x *Heads) GetEntries() []uint32 {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// Absence lists the silent meters of a total that meets its floor and is not frozen.
 type Absence struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	Interval     uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	Epoch        uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Slots        []byte                 `protobuf:"bytes,4,opt,name=slots,proto3" json:"slots,omitempty"`
-	// True if all have also ignored or refused the last request before the seal.
-	Confirmed     bool `protobuf:"varint,5,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// True if the last round of requests before the seal has begun.
+	IsLastRound bool `protobuf:"varint,5,opt,name=is_last_round,json=isLastRound,proto3" json:"is_last_round,omitempty"`
+	// The time from the close to the last delayed report.
+	ArrivalMs     uint32 `protobuf:"varint,6,opt,name=arrival_ms,json=arrivalMs,proto3" json:"arrival_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_fog_proto_msgTypes[3]
+	mi := &file_fog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +518,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[3]
+	mi := &file_fog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +531,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{3}
+	return file_fog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Absence) GetNeighborhood() uint32 {
@@ -398,11 +562,18 @@ func (x *Absence) GetSlots() []byte {
 	return nil
 }
 
-func (x *Absence) GetConfirmed() bool {
+func (x *Absence) GetIsLastRound() bool {
 	if x != nil {
-		return x.Confirmed
+		return x.IsLastRound
 	}
 	return false
+}
+
+func (x *Absence) GetArrivalMs() uint32 {
+	if x != nil {
+		return x.ArrivalMs
+	}
+	return 0
 }
 
 type GroupMessage struct {
@@ -422,7 +593,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_fog_proto_msgTypes[4]
+	mi := &file_fog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +605,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[4]
+	mi := &file_fog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +618,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{4}
+	return file_fog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupMessage) GetNeighborhood() uint32 {
@@ -555,7 +726,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_fog_proto_msgTypes[5]
+	mi := &file_fog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +738,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[5]
+	mi := &file_fog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +751,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{5}
+	return file_fog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sync) GetFence() uint64 {
@@ -611,7 +782,7 @@ type SyncReply struct {
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_fog_proto_msgTypes[6]
+	mi := &file_fog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +794,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[6]
+	mi := &file_fog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +807,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{6}
+	return file_fog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SyncReply) GetFence() uint64 {
@@ -682,7 +853,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_fog_proto_msgTypes[7]
+	mi := &file_fog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +865,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[7]
+	mi := &file_fog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +878,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{7}
+	return file_fog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Inventory) GetKind() uint32 {
@@ -756,7 +927,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_fog_proto_msgTypes[8]
+	mi := &file_fog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +939,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[8]
+	mi := &file_fog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +952,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{8}
+	return file_fog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Append) GetRecords() []byte {
@@ -798,7 +969,7 @@ func (x *Append) GetSettledBefore() uint32 {
 	return 0
 }
 
-// Relay carries a meter datagram, without its tag or signature, between the leader and
+// Relay carries a meter datagram, without its tag, between the leader and
 // the replica that exchanges it with the meter.
 type Relay struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -813,7 +984,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_fog_proto_msgTypes[9]
+	mi := &file_fog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +996,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[9]
+	mi := &file_fog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1009,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{9}
+	return file_fog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Relay) GetAddress() []byte {
@@ -873,7 +1044,7 @@ var File_fog_proto protoreflect.FileDescriptor
 
 const file_fog_proto_rawDesc = "" +
 	"\n" +
-	"\tfog.proto\x12\rfogsum.fog.v2\x1a\fcenter.proto\"\x11\n" +
+	"\tfog.proto\x12\rfogsum.fog.v3\x1a\fcenter.proto\"\x11\n" +
 	"\x0fDeliverResponse\"\x8b\x04\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
@@ -891,38 +1062,57 @@ const file_fog_proto_rawDesc = "" +
 	"\vawaits_disk\x18\v \x01(\bR\n" +
 	"awaitsDisk\x12#\n" +
 	"\rdurable_batch\x18\f \x01(\x04R\fdurableBatch\x123\n" +
-	"\x06meshes\x18\r \x03(\v2\x1b.fogsum.fog.v2.LeaderStatusR\x06meshes\x127\n" +
-	"\bmessages\x18\x0e \x03(\v2\x1b.fogsum.fog.v2.GroupMessageR\bmessages\"\x9c\x02\n" +
+	"\x06meshes\x18\r \x03(\v2\x1b.fogsum.fog.v3.LeaderStatusR\x06meshes\x127\n" +
+	"\bmessages\x18\x0e \x03(\v2\x1b.fogsum.fog.v3.GroupMessageR\bmessages\"\xd1\x02\n" +
 	"\fLeaderStatus\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
-	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12#\n" +
-	"\rrate_permille\x18\x04 \x01(\rR\fratePermille\x12\x1b\n" +
-	"\tuptime_ms\x18\x05 \x01(\rR\buptimeMs\x12\x12\n" +
+	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12\x12\n" +
 	"\x04idle\x18\x06 \x01(\bR\x04idle\x122\n" +
-	"\babsences\x18\a \x03(\v2\x16.fogsum.fog.v2.AbsenceR\babsences\x12+\n" +
-	"\x12meter_time_unix_ms\x18\b \x01(\x03R\x0fmeterTimeUnixMs\"\x93\x01\n" +
+	"\babsences\x18\a \x03(\v2\x16.fogsum.fog.v3.AbsenceR\babsences\x12+\n" +
+	"\x12meter_time_unix_ms\x18\b \x01(\x03R\x0fmeterTimeUnixMs\x12=\n" +
+	"\n" +
+	"collectors\x18\t \x03(\v2\x1d.fogsum.fog.v3.CollectorStateR\n" +
+	"collectors\x12*\n" +
+	"\x05heads\x18\n" +
+	" \x03(\v2\x14.fogsum.fog.v3.HeadsR\x05headsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd5\x01\n" +
+	"\x0eCollectorState\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
+	"\x06window\x18\x02 \x01(\x02R\x06window\x12\x17\n" +
+	"\abase_us\x18\x03 \x01(\rR\x06baseUs\x12\x1f\n" +
+	"\vsmoothed_us\x18\x04 \x01(\rR\n" +
+	"smoothedUs\x12!\n" +
+	"\fdeviation_us\x18\x05 \x01(\rR\vdeviationUs\x12\x12\n" +
+	"\x04rate\x18\x06 \x01(\x02R\x04rate\x12\"\n" +
+	"\ris_rate_limit\x18\a \x01(\bR\visRateLimit\"w\n" +
+	"\x05Heads\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
+	"\binterval\x18\x03 \x01(\rR\binterval\x12\x18\n" +
+	"\aentries\x18\x04 \x03(\rR\aentries\"\xb8\x01\n" +
 	"\aAbsence\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05slots\x18\x04 \x01(\fR\x05slots\x12\x1c\n" +
-	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"\xb5\x02\n" +
+	"\x05slots\x18\x04 \x01(\fR\x05slots\x12\"\n" +
+	"\ris_last_round\x18\x05 \x01(\bR\visLastRound\x12\x1d\n" +
+	"\n" +
+	"arrival_ms\x18\x06 \x01(\rR\tarrivalMs\"\xb5\x02\n" +
 	"\fGroupMessage\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12)\n" +
-	"\x04sync\x18\x02 \x01(\v2\x13.fogsum.fog.v2.SyncH\x00R\x04sync\x129\n" +
+	"\x04sync\x18\x02 \x01(\v2\x13.fogsum.fog.v3.SyncH\x00R\x04sync\x129\n" +
 	"\n" +
-	"sync_reply\x18\x03 \x01(\v2\x18.fogsum.fog.v2.SyncReplyH\x00R\tsyncReply\x12/\n" +
-	"\x06append\x18\x04 \x01(\v2\x15.fogsum.fog.v2.AppendH\x00R\x06append\x12.\n" +
-	"\x06uplink\x18\x05 \x01(\v2\x14.fogsum.fog.v2.RelayH\x00R\x06uplink\x122\n" +
-	"\bdownlink\x18\x06 \x01(\v2\x14.fogsum.fog.v2.RelayH\x00R\bdownlinkB\x06\n" +
+	"sync_reply\x18\x03 \x01(\v2\x18.fogsum.fog.v3.SyncReplyH\x00R\tsyncReply\x12/\n" +
+	"\x06append\x18\x04 \x01(\v2\x15.fogsum.fog.v3.AppendH\x00R\x06append\x12.\n" +
+	"\x06uplink\x18\x05 \x01(\v2\x14.fogsum.fog.v3.RelayH\x00R\x06uplink\x122\n" +
+	"\bdownlink\x18\x06 \x01(\v2\x14.fogsum.fog.v3.RelayH\x00R\bdownlinkB\x06\n" +
 	"\x04kind\"T\n" +
 	"\x04Sync\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x126\n" +
-	"\tinventory\x18\x02 \x03(\v2\x18.fogsum.fog.v2.InventoryR\tinventory\"\x91\x01\n" +
+	"\tinventory\x18\x02 \x03(\v2\x18.fogsum.fog.v3.InventoryR\tinventory\"\x91\x01\n" +
 	"\tSyncReply\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x126\n" +
-	"\tinventory\x18\x02 \x03(\v2\x18.fogsum.fog.v2.InventoryR\tinventory\x12\x18\n" +
+	"\tinventory\x18\x02 \x03(\v2\x18.fogsum.fog.v3.InventoryR\tinventory\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x1c\n" +
 	"\ttruncated\x18\x04 \x01(\bR\ttruncated\"\x83\x01\n" +
 	"\tInventory\x12\x12\n" +
@@ -952,37 +1142,41 @@ func file_fog_proto_rawDescGZIP() []byte {
 	return file_fog_proto_rawDescData
 }
 
-var file_fog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fog_proto_goTypes = []any{
-	(*DeliverResponse)(nil), // 0: fogsum.fog.v2.DeliverResponse
-	(*Envelope)(nil),        // 1: fogsum.fog.v2.Envelope
-	(*LeaderStatus)(nil),    // 2: fogsum.fog.v2.LeaderStatus
-	(*Absence)(nil),         // 3: fogsum.fog.v2.Absence
-	(*GroupMessage)(nil),    // 4: fogsum.fog.v2.GroupMessage
-	(*Sync)(nil),            // 5: fogsum.fog.v2.Sync
-	(*SyncReply)(nil),       // 6: fogsum.fog.v2.SyncReply
-	(*Inventory)(nil),       // 7: fogsum.fog.v2.Inventory
-	(*Append)(nil),          // 8: fogsum.fog.v2.Append
-	(*Relay)(nil),           // 9: fogsum.fog.v2.Relay
-	(*Member)(nil),          // 10: fogsum.v1.Member
+	(*DeliverResponse)(nil), // 0: fogsum.fog.v3.DeliverResponse
+	(*Envelope)(nil),        // 1: fogsum.fog.v3.Envelope
+	(*LeaderStatus)(nil),    // 2: fogsum.fog.v3.LeaderStatus
+	(*CollectorState)(nil),  // 3: fogsum.fog.v3.CollectorState
+	(*Heads)(nil),           // 4: fogsum.fog.v3.Heads
+	(*Absence)(nil),         // 5: fogsum.fog.v3.Absence
+	(*GroupMessage)(nil),    // 6: fogsum.fog.v3.GroupMessage
+	(*Sync)(nil),            // 7: fogsum.fog.v3.Sync
+	(*SyncReply)(nil),       // 8: fogsum.fog.v3.SyncReply
+	(*Inventory)(nil),       // 9: fogsum.fog.v3.Inventory
+	(*Append)(nil),          // 10: fogsum.fog.v3.Append
+	(*Relay)(nil),           // 11: fogsum.fog.v3.Relay
+	(*Member)(nil),          // 12: fogsum.v1.Member
 }
 var file_fog_proto_depIdxs = []int32{
-	2,  // 0: fogsum.fog.v2.Envelope.meshes:type_name -> fogsum.fog.v2.LeaderStatus
-	4,  // 1: fogsum.fog.v2.Envelope.messages:type_name -> fogsum.fog.v2.GroupMessage
-	10, // 2: fogsum.fog.v2.LeaderStatus.members:type_name -> fogsum.v1.Member
-	3,  // 3: fogsum.fog.v2.LeaderStatus.absences:type_name -> fogsum.fog.v2.Absence
-	5,  // 4: fogsum.fog.v2.GroupMessage.sync:type_name -> fogsum.fog.v2.Sync
-	6,  // 5: fogsum.fog.v2.GroupMessage.sync_reply:type_name -> fogsum.fog.v2.SyncReply
-	8,  // 6: fogsum.fog.v2.GroupMessage.append:type_name -> fogsum.fog.v2.Append
-	9,  // 7: fogsum.fog.v2.GroupMessage.uplink:type_name -> fogsum.fog.v2.Relay
-	9,  // 8: fogsum.fog.v2.GroupMessage.downlink:type_name -> fogsum.fog.v2.Relay
-	7,  // 9: fogsum.fog.v2.Sync.inventory:type_name -> fogsum.fog.v2.Inventory
-	7,  // 10: fogsum.fog.v2.SyncReply.inventory:type_name -> fogsum.fog.v2.Inventory
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 0: fogsum.fog.v3.Envelope.meshes:type_name -> fogsum.fog.v3.LeaderStatus
+	6,  // 1: fogsum.fog.v3.Envelope.messages:type_name -> fogsum.fog.v3.GroupMessage
+	12, // 2: fogsum.fog.v3.LeaderStatus.members:type_name -> fogsum.v1.Member
+	5,  // 3: fogsum.fog.v3.LeaderStatus.absences:type_name -> fogsum.fog.v3.Absence
+	3,  // 4: fogsum.fog.v3.LeaderStatus.collectors:type_name -> fogsum.fog.v3.CollectorState
+	4,  // 5: fogsum.fog.v3.LeaderStatus.heads:type_name -> fogsum.fog.v3.Heads
+	7,  // 6: fogsum.fog.v3.GroupMessage.sync:type_name -> fogsum.fog.v3.Sync
+	8,  // 7: fogsum.fog.v3.GroupMessage.sync_reply:type_name -> fogsum.fog.v3.SyncReply
+	10, // 8: fogsum.fog.v3.GroupMessage.append:type_name -> fogsum.fog.v3.Append
+	11, // 9: fogsum.fog.v3.GroupMessage.uplink:type_name -> fogsum.fog.v3.Relay
+	11, // 10: fogsum.fog.v3.GroupMessage.downlink:type_name -> fogsum.fog.v3.Relay
+	9,  // 11: fogsum.fog.v3.Sync.inventory:type_name -> fogsum.fog.v3.Inventory
+	9,  // 12: fogsum.fog.v3.SyncReply.inventory:type_name -> fogsum.fog.v3.Inventory
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fog_proto_init() }
@@ -991,7 +1185,7 @@ func file_fog_proto_init() {
 		return
 	}
 	file_center_proto_init()
-	file_fog_proto_msgTypes[4].OneofWrappers = []any{
+	file_fog_proto_msgTypes[6].OneofWrappers = []any{
 		(*GroupMessage_Sync)(nil),
 		(*GroupMessage_SyncReply)(nil),
 		(*GroupMessage_Append)(nil),
@@ -1004,7 +1198,7 @@ func file_fog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fog_proto_rawDesc), len(file_fog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

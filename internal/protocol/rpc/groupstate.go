@@ -19,3 +19,12 @@ func (s *GroupState) IsFrozen(interval uint32) bool {
 func (s *GroupState) IsDecided(interval uint32) bool {
 	return s.IsSettled(interval) || s.IsFrozen(interval)
 }
+
+// CountUnsettledBefore returns the number of consecutive unsettled intervals just before interval.
+func (s *GroupState) CountUnsettledBefore(interval uint32) uint32 {
+	first := s.GetSettledBefore()
+	if index, _ := slices.BinarySearch(s.GetSettled(), interval); index > 0 {
+		first = s.Settled[index-1] + 1
+	}
+	return interval - min(first, interval)
+}

@@ -7,8 +7,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// AckSize is the length in bytes of an Ack without a set.
-const AckSize = intervalSize + 2
+// AckSize is the length in bytes of an Ack.
+const AckSize = intervalSize + 10
 
 // Status is what a fog node says of a Report or of Offsets.
 type Status uint8
@@ -22,7 +22,7 @@ const (
 	StatusExcluded Status = 2
 	// StatusWithheld means that the interval has no total.
 	StatusWithheld Status = 3
-	// StatusPending promises nothing. The outcome is late, and the meter pauses its retries.
+	// StatusPending promises nothing. The interval has no outcome, and the fog asks for what it lacks.
 	StatusPending Status = 4
 	// StatusReceipt is StatusPending, and means that a majority of the replicas has
 	// fsynced the report.
@@ -59,37 +59,50 @@ func (s Status) ForSlot(included slotset.Set, slot int) Status {
 	return s
 }
 
-// Ack tells a meter what has become of its Report or Offsets.
+// IsFinal reports whether s comes from an outcome.
+func (s Status) IsFinal() bool { return s >= StatusIncluded && s <= StatusWithheld }
+
+// Ack tells a meter what has become of its Report or Offsets, and when to send next.
 type Ack struct {
 	Interval uint32
 	Status   Status
+	// EarlierCount is the number of intervals just before Interval that have the same final
+	// Status or, if Status is not final, that have no outcome either.
+	EarlierCount uint16
 	// Generation is the latest roster version plus the route version, modulo
 	// 256. A meter that computes another value synchronizes its roster.
 	Generation uint8
-	// Included is present only in a multicast Ack with StatusIncluded.
-	Included slotset.Set
+	// Leader is the index in the route of the replica to which the meter sends first.
+	Leader uint8
+	// The remaining fields are in units of Timing.Tick. RoundTime is the time that the collector
+	// needs for one report of each meter. Backoffs grow with it.
+	RoundTime uint16
+	// SendDelay is the time after a close at which the meter sends its report unasked.
+	SendDelay uint16
+	// PollDelay is the time after which the meter sends a Poll, or 0 for never.
+	PollDelay uint8
 }
 
 // Append appends the encoded body to dst.
 func (a Ack) Append(dst []byte) []byte {
-	dst = append(binary.BigEndian.AppendUint32(dst, a.Interval), byte(a.Status), a.Generation)
-	if len(a.Included) > 0 {
-		dst = appendSlots(dst, a.Included)
-	}
-	return dst
+	dst = append(binary.BigEndian.AppendUint32(dst, a.Interval), byte(a.Status))
+	dst = append(binary.BigEndian.AppendUint16(dst, a.EarlierCount), a.Generation, a.Leader)
+	dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, a.RoundTime), a.SendDelay)
+	return append(dst, a.PollDelay)
 }
 
 // ParseAck decodes a body of TypeAck.
-func ParseAck(body []byte) (ack Ack, err error) {
-	if err := checkMinimumSize(TypeAck, body, AckSize); err != nil {
+func ParseAck(body []byte) (Ack, error) {
+	if err := checkExactSize(TypeAck, body, AckSize); err != nil {
 		return Ack{}, err
 	}
-	ack = Ack{Interval: binary.BigEndian.Uint32(body), Status: Status(body[4]), Generation: body[5]}
+	ack := Ack{
+		Interval: binary.BigEndian.Uint32(body), Status: Status(body[4]), EarlierCount: binary.BigEndian.Uint16(body[5:]),
+		Generation: body[7], Leader: body[8], RoundTime: binary.BigEndian.Uint16(body[9:]),
+		SendDelay: binary.BigEndian.Uint16(body[11:]), PollDelay: body[13],
+	}
 	if !ack.Status.isValid() {
 		return Ack{}, fmt.Errorf("ack status %d is unknown", ack.Status)
 	}
-	if len(body) > AckSize {
-		ack.Included, err = parseSlots(body[AckSize:])
-	}
-	return ack, err
+	return ack, nil
 }

@@ -3,12 +3,11 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 )
 
 const (
 	intervalSize = 4
-	nonceSize    = 8
+	sequenceSize = 4
 )
 
 // Report carries a meter's masked, encrypted reading for one interval.
@@ -22,7 +21,7 @@ func (r Report) Append(dst []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(dst, r.Interval), r.Payload...)
 }
 
-// GetReportSize returns the length of a datagram with a Report or a ShareResponse.
+// GetReportSize returns the length of a datagram with a Report.
 func GetReportSize(payloadSize int) int { return Overhead + intervalSize + payloadSize }
 
 // ParseReport decodes a body of TypeReport. The scheme fixes the payload length.
@@ -48,26 +47,32 @@ func ParseOffsets(body []byte) (Offsets, error) {
 
 // ShareResponse is a holder's answer to a ShareRequest.
 type ShareResponse struct {
-	Interval uint32
-	Value    []byte
+	Sequence, Interval uint32
+	Value              []byte
 }
 
 // Append appends the encoded body to dst.
 func (r ShareResponse) Append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint32(dst, r.Sequence)
 	return append(binary.BigEndian.AppendUint32(dst, r.Interval), r.Value...)
 }
+
+// GetShareResponseSize returns the length of a datagram with a ShareResponse.
+func GetShareResponseSize(valueSize int) int { return sequenceSize + GetReportSize(valueSize) }
 
 // ParseShareResponse decodes a body of TypeShareResponse. The scheme fixes the
 // value length.
 func ParseShareResponse(body []byte) (ShareResponse, error) {
-	if err := checkMinimumSize(TypeShareResponse, body, intervalSize+1); err != nil {
+	if err := checkMinimumSize(TypeShareResponse, body, sequenceSize+intervalSize+1); err != nil {
 		return ShareResponse{}, err
 	}
-	return ShareResponse{Interval: binary.BigEndian.Uint32(body), Value: body[intervalSize:]}, nil
+	return ShareResponse{
+		Sequence: binary.BigEndian.Uint32(body), Interval: binary.BigEndian.Uint32(body[sequenceSize:]),
+		Value: body[sequenceSize+intervalSize:],
+	}, nil
 }
 
-// Poll tells a fog node the address of a holder. The reply is a ShareRequest if a recovery
-// needs one, or behind a NAT an Ack if Interval has its outcome.
+// Poll asks for an Ack of Interval, and shows the fog node where to reach the meter.
 type Poll struct {
 	Interval uint32
 }
@@ -81,46 +86,6 @@ func ParsePoll(body []byte) (Poll, error) {
 		return Poll{}, err
 	}
 	return Poll{Interval: binary.BigEndian.Uint32(body)}, nil
-}
-
-// Probe tests a fog node's meter link. A meter answers it at once with a ProbeReply.
-type Probe struct {
-	Nonce uint64
-}
-
-// Append appends the encoded body to dst.
-func (p Probe) Append(dst []byte) []byte { return binary.BigEndian.AppendUint64(dst, p.Nonce) }
-
-// ParseProbe decodes a body of TypeProbe.
-func ParseProbe(body []byte) (Probe, error) {
-	if err := checkExactSize(TypeProbe, body, nonceSize); err != nil {
-		return Probe{}, err
-	}
-	return Probe{Nonce: binary.BigEndian.Uint64(body)}, nil
-}
-
-// ProbeReplySize is the length in bytes of an encoded ProbeReply.
-const ProbeReplySize = nonceSize + 8
-
-// ProbeReply answers a Probe.
-type ProbeReply struct {
-	Nonce uint64
-	// Time is the meter's wall clock, in whole milliseconds.
-	Time time.Time
-}
-
-// Append appends the encoded body to dst.
-func (r ProbeReply) Append(dst []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, r.Nonce), uint64(r.Time.UnixMilli()))
-}
-
-// ParseProbeReply decodes a body of TypeProbeReply.
-func ParseProbeReply(body []byte) (ProbeReply, error) {
-	if err := checkExactSize(TypeProbeReply, body, ProbeReplySize); err != nil {
-		return ProbeReply{}, err
-	}
-	unixMs := int64(binary.BigEndian.Uint64(body[nonceSize:]))
-	return ProbeReply{Nonce: binary.BigEndian.Uint64(body), Time: time.UnixMilli(unixMs)}, nil
 }
 
 func checkExactSize(bodyType Type, body []byte, expectedSize int) error {

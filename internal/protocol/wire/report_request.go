@@ -1,90 +1,41 @@
 package wire
 
-import (
-	"encoding/binary"
-	"errors"
-	"math"
-	"time"
+import "encoding/binary"
 
-	"fogsum.example/fogsum/internal/protocol/slotset"
-)
+// ReportRequestSize is the length in bytes of a ReportRequest.
+const ReportRequestSize = sequenceSize + intervalSize + 5
 
-const (
-	// ReportRequestSize is the length in bytes of a unicast ReportRequest.
-	ReportRequestSize = intervalSize + 2
-	spacingSize       = 4
-)
-
-// ReportRequest asks meters to send their Report for Interval to the sender.
+// ReportRequest asks a meter for an Answer at once. One that asks for no report is an echo.
 type ReportRequest struct {
-	Interval uint32
+	// Sequence is repeated in the Answer. With 0 the request is a notice: it has no answer, and only
+	// says that the fog will ask for Interval.
+	Sequence, Interval uint32
 	// Generation is that of an Ack.
 	Generation uint8
-	// ExpectsReading asks a meter without a report to send NoReport. In any case it sends
-	// the report once it has one.
-	ExpectsReading bool
-	// Slots and Spacing are present only in a multicast request. The meter with the
-	// nth slot, from 0, answers n times Spacing after the request.
-	Slots   slotset.Set
-	Spacing time.Duration
+	// OwnCount asks for the meter's reports of that many intervals, from Interval backward.
+	OwnCount uint8
+	// RelayedCount asks a head for up to that many of the reports that it holds for
+	// Interval, from index Cursor on.
+	RelayedCount uint8
+	Cursor       uint16
 }
+
+// IsEcho reports whether r only measures the link and reads the meter's clock.
+func (r ReportRequest) IsEcho() bool { return r.OwnCount == 0 && r.RelayedCount == 0 }
 
 // Append appends the encoded body to dst.
 func (r ReportRequest) Append(dst []byte) []byte {
-	dst = appendFlag(append(binary.BigEndian.AppendUint32(dst, r.Interval), r.Generation), r.ExpectsReading)
-	if len(r.Slots) > 0 {
-		dst = appendSlots(binary.BigEndian.AppendUint32(dst, uint32(min(r.Spacing.Microseconds(), math.MaxUint32))),
-			r.Slots)
-	}
-	return dst
-}
-
-// FindDelay returns the time from a multicast request until slot answers it.
-func (r ReportRequest) FindDelay(slot int) (delay time.Duration, found bool) {
-	for listed := range r.Slots.All() {
-		if listed >= slot {
-			return delay, listed == slot
-		}
-		delay += r.Spacing
-	}
-	return 0, false
+	dst = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(dst, r.Sequence), r.Interval)
+	return binary.BigEndian.AppendUint16(append(dst, r.Generation, r.OwnCount, r.RelayedCount), r.Cursor)
 }
 
 // ParseReportRequest decodes a body of TypeReportRequest.
-func ParseReportRequest(body []byte) (request ReportRequest, err error) {
-	if err := checkMinimumSize(TypeReportRequest, body, ReportRequestSize); err != nil {
+func ParseReportRequest(body []byte) (ReportRequest, error) {
+	if err := checkExactSize(TypeReportRequest, body, ReportRequestSize); err != nil {
 		return ReportRequest{}, err
 	}
-	request = ReportRequest{Interval: binary.BigEndian.Uint32(body), Generation: body[4], ExpectsReading: body[5] != 0}
-	if len(body) == ReportRequestSize {
-		return request, nil
-	}
-	if err := checkMinimumSize(TypeReportRequest, body, ReportRequestSize+spacingSize); err != nil {
-		return ReportRequest{}, err
-	}
-	request.Spacing = time.Duration(binary.BigEndian.Uint32(body[ReportRequestSize:])) * time.Microsecond
-	if request.Slots, err = parseSlots(body[ReportRequestSize+spacingSize:]); err == nil && len(request.Slots) == 0 {
-		err = errors.New("report_request lists no slot")
-	}
-	return request, err
-}
-
-// NoReport answers a ReportRequest for which the meter has no report.
-type NoReport struct {
-	Interval uint32
-	// AwaitsRoster means that the meter has the reading, and encrypts it after its sync.
-	AwaitsRoster bool
-}
-
-// Append appends the encoded body to dst.
-func (n NoReport) Append(dst []byte) []byte {
-	return appendFlag(binary.BigEndian.AppendUint32(dst, n.Interval), n.AwaitsRoster)
-}
-
-// ParseNoReport decodes a body of TypeNoReport.
-func ParseNoReport(body []byte) (NoReport, error) {
-	if err := checkExactSize(TypeNoReport, body, intervalSize+1); err != nil {
-		return NoReport{}, err
-	}
-	return NoReport{Interval: binary.BigEndian.Uint32(body), AwaitsRoster: body[4] != 0}, nil
+	return ReportRequest{
+		Sequence: binary.BigEndian.Uint32(body), Interval: binary.BigEndian.Uint32(body[4:]),
+		Generation: body[8], OwnCount: body[9], RelayedCount: body[10], Cursor: binary.BigEndian.Uint16(body[11:]),
+	}, nil
 }

@@ -13,12 +13,13 @@ import (
 const MaxSlotCount = 8400
 
 // shareRequestPrefixSize is the length of the fields before the included set.
-const shareRequestPrefixSize = intervalSize + 2 + keys.TagSize + 2
+const shareRequestPrefixSize = sequenceSize + intervalSize + 2 + keys.TagSize + 2
 
 // ShareRequest asks a holder for its share for the frozen set of an interval.
 type ShareRequest struct {
-	Interval      uint32
-	RosterVersion uint16
+	// Sequence is repeated in the ShareResponse.
+	Sequence, Interval uint32
+	RosterVersion      uint16
 	// Authorization is the center's tag on the set, for this holder.
 	Authorization keys.Tag
 	// SlotCount exceeds every slot of Included, and is at most MaxSlotCount.
@@ -29,6 +30,7 @@ type ShareRequest struct {
 
 // Append appends the encoded body to dst.
 func (r ShareRequest) Append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint32(dst, r.Sequence)
 	dst = binary.BigEndian.AppendUint32(dst, r.Interval)
 	dst = binary.BigEndian.AppendUint16(dst, r.RosterVersion)
 	dst = append(dst, r.Authorization[:]...)
@@ -36,16 +38,13 @@ func (r ShareRequest) Append(dst []byte) []byte {
 	return appendRiceSet(dst, r.Included, r.SlotCount)
 }
 
-// GetShareRequestSize returns the approximate length of a datagram with a ShareRequest
-// from which a tenth of slotCount slots is absent.
-func GetShareRequestSize(slotCount int) int {
-	return Overhead + shareRequestPrefixSize + 1 + slotCount/16
-}
+// SetSequence overwrites the Sequence of an encoded ShareRequest.
+func SetSequence(body []byte, sequence uint32) { binary.BigEndian.PutUint32(body, sequence) }
 
 // SetAuthorization overwrites the Authorization of an encoded ShareRequest, so
 // that one encoding of the included set serves every holder.
 func SetAuthorization(body []byte, authorization keys.Tag) {
-	copy(body[6:18], authorization[:])
+	copy(body[10:22], authorization[:])
 }
 
 // ParseShareRequest decodes a body of TypeShareRequest.
@@ -53,7 +52,7 @@ func ParseShareRequest(body []byte) (ShareRequest, error) {
 	if err := checkMinimumSize(TypeShareRequest, body, shareRequestPrefixSize+1); err != nil {
 		return ShareRequest{}, err
 	}
-	slotCount := int(binary.BigEndian.Uint16(body[18:]))
+	slotCount := int(binary.BigEndian.Uint16(body[22:]))
 	if slotCount > MaxSlotCount {
 		return ShareRequest{}, fmt.Errorf("share_request slot count is %d, expected at most %d",
 			slotCount, MaxSlotCount)
@@ -63,9 +62,10 @@ func ParseShareRequest(body []byte) (ShareRequest, error) {
 		return ShareRequest{}, fmt.Errorf("share_request included set: %w", err)
 	}
 	return ShareRequest{
-		Interval:      binary.BigEndian.Uint32(body),
-		RosterVersion: binary.BigEndian.Uint16(body[4:]),
-		Authorization: keys.Tag(body[6:18]),
+		Sequence:      binary.BigEndian.Uint32(body),
+		Interval:      binary.BigEndian.Uint32(body[4:]),
+		RosterVersion: binary.BigEndian.Uint16(body[8:]),
+		Authorization: keys.Tag(body[10:22]),
 		SlotCount:     slotCount,
 		Included:      included,
 	}, nil

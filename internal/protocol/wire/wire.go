@@ -1,6 +1,6 @@
 // Package wire encodes the UDP datagrams between meters and fog nodes.
 //
-// Every unicast datagram, in both directions, is header || body || tag. The tag covers
+// Every routed datagram, in both directions, is header || body || tag. The tag covers
 // header and body under the link key of the meter and the fog node. Each Type
 // travels in one direction only, so a reflected datagram is never accepted.
 // Integers are big-endian. Parsed byte slices alias their input.
@@ -17,7 +17,7 @@ import (
 
 const (
 	// Version is the protocol version, in the high four bits of byte 0.
-	Version = 2
+	Version = 3
 	// HeaderSize is the length in bytes of an encoded Header.
 	HeaderSize = 9
 	// Overhead is the length in bytes of a datagram with an empty body.
@@ -49,12 +49,12 @@ const (
 	TypeShareRequest  Type = 4  // fog node to meter: ShareRequest
 	TypeShareResponse Type = 5  // meter to fog node: ShareResponse
 	TypePoll          Type = 6  // meter to fog node: Poll
-	TypeProbe         Type = 7  // fog node to meter: Probe
-	TypeProbeReply    Type = 8  // meter to fog node: ProbeReply
+	TypeHandoff       Type = 7  // meter to its parent: Handoff
+	TypeHandoffAck    Type = 8  // meter to its child: Handoff without reports
 	TypeSyncRequest   Type = 9  // meter to fog node: see package rostersync
 	TypeSyncReply     Type = 10 // fog node to meter: see package rostersync
 	TypeReportRequest Type = 11 // fog node to meter: ReportRequest
-	TypeNoReport      Type = 12 // meter to fog node: NoReport
+	TypeAnswer        Type = 12 // meter to fog node: Answer
 
 	TypeDiagnosisRequest  Type = 14 // fog node to meter
 	TypeDiagnosisResponse Type = 15 // meter to fog node
@@ -63,9 +63,9 @@ const (
 var typeNames = [...]string{
 	TypeReport: "report", TypeAck: "ack", TypeOffsets: "offsets",
 	TypeShareRequest: "share_request", TypeShareResponse: "share_response",
-	TypePoll: "poll", TypeProbe: "probe", TypeProbeReply: "probe_reply",
+	TypePoll: "poll", TypeHandoff: "handoff", TypeHandoffAck: "handoff_ack",
 	TypeSyncRequest: "sync_request", TypeSyncReply: "sync_reply",
-	TypeReportRequest: "report_request", TypeNoReport: "no_report",
+	TypeReportRequest: "report_request", TypeAnswer: "answer",
 	TypeDiagnosisRequest: "diagnosis_request", TypeDiagnosisResponse: "diagnosis_response",
 }
 
@@ -74,8 +74,7 @@ func (t Type) isValid() bool { return int(t) < len(typeNames) && typeNames[t] !=
 // IsFromMeter reports whether datagrams of this type travel from a meter to a fog node.
 func (t Type) IsFromMeter() bool {
 	switch t {
-	case TypeReport, TypeOffsets, TypeShareResponse, TypePoll, TypeProbeReply, TypeSyncRequest, TypeNoReport,
-		TypeDiagnosisResponse:
+	case TypeReport, TypeOffsets, TypeShareResponse, TypePoll, TypeSyncRequest, TypeAnswer, TypeDiagnosisResponse:
 		return true
 	default:
 		return false
@@ -88,9 +87,6 @@ func (t Type) String() string {
 	}
 	return typeNames[t]
 }
-
-// MulticastSlot is the Header.Slot of a datagram for all meters of a neighborhood.
-const MulticastSlot = 0xffff
 
 // Header names the meter that sends or receives a datagram. A datagram about an
 // interval carries the epoch in force for that interval.

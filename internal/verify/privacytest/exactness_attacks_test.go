@@ -57,7 +57,7 @@ func shiftTotalAsHolder(f *fixture) (*int64, int64) {
 	}
 	session := recovery.NewSession(config)
 	for _, response := range responses {
-		session.AddResponse(0, response.Holder, response.Value)
+		session.AddResponse(response.Holder, response.Value)
 		for attempt := session.SelectAttempt(); attempt != nil; attempt = session.SelectAttempt() {
 			if total := e.decryptUnmasked(targetInterval, everyone, attempt.Unmasked); total != nil {
 				return reportSuccess(*total != e.sumReadings(everyone))

@@ -15,16 +15,20 @@ var finalStatuses = map[meter.EventKind]wire.Status{
 	meter.EventWithheld: wire.StatusWithheld,
 }
 
-func (s *simulation) observeAck(sender *process, m *meterNode, id totalID, status wire.Status) {
-	switch status {
+func (s *simulation) observeAck(sender *process, m *meterNode, neighborhood uint32, ack wire.Ack) {
+	switch id := (totalID{neighborhood, ack.Interval}); ack.Status {
 	case wire.StatusIncluded, wire.StatusExcluded, wire.StatusWithheld:
-		s.checkFinalAck(m, id, status)
+		for age := range uint32(ack.EarlierCount) + 1 {
+			s.checkFinalAck(m, totalID{neighborhood, ack.Interval - age}, ack.Status)
+		}
 		s.fireTrigger(triggerAck, sender)
 	case wire.StatusReceipt:
 		s.observeReceipt(m, id)
 		s.fireTrigger(triggerAck, sender)
 	case wire.StatusWrongEpoch:
-		m.readings[id.interval].isWrongEpoch = true
+		if r := m.readings[id.interval]; r != nil { // a poll can get this status too
+			r.isWrongEpoch = true
+		}
 	default:
 	}
 }

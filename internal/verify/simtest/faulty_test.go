@@ -50,13 +50,21 @@ func expectUndecodable(t *testing.T, record *ledger.Record) {
 	}
 }
 
-// rewriteBodies lets rewrite modify each body that a meter sends, under a valid tag.
+// rewriteBodies lets rewrite modify each body that a meter sends, under a valid tag. It
+// gets each of the meter's own reports in an answer as a body of TypeReport.
 func rewriteBodies(s *simulation, rewrite func(header wire.Header, body []byte)) {
 	s.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
 		untagged := slices.Clone(wire.StripTag(datagram.Data))
 		header, body, err := wire.ParseHeader(untagged)
 		requireNoError(err)
-		rewrite(header, body)
+		if rewrite(header, body); header.Type == wire.TypeAnswer {
+			header.Type = wire.TypeReport
+			for _, report := range s.parseAnswer(header, body).Reports {
+				rewritten := report.Append(nil)
+				rewrite(header, rewritten)
+				copy(report.Payload, requireValue(wire.ParseReport(rewritten)).Payload)
+			}
+		}
 		fogKey := s.fogs[datagram.Node].key.Public()
 		linkKey := wire.DeriveLinkKey(requireValue(m.key.Agree(fogKey)), s.deployment.ID, m.key.Public(), fogKey)
 		datagram.Data = wire.AppendTag(untagged, &linkKey)

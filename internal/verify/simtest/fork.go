@@ -29,7 +29,9 @@ func (s *simulation) runKeySetup() time.Duration {
 				s.counts["meter/set_up"], len(s.meters))
 		}
 	}
-	return s.now - start
+	duration := s.now - start
+	s.runUntil(s.now + 3*time.Second) // the last offsets reach the disks
+	return duration
 }
 
 // restoreCluster replaces provisionCluster. It restarts every process of template from

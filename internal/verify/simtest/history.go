@@ -11,6 +11,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -32,6 +33,8 @@ type history struct {
 	totals       map[totalID]*total
 	withholdings map[totalID]*withholding
 	linkUsage    map[*meterNode]linkUsage
+	// payloadSizes caches the size of a report.
+	payloadSizes map[scheme.ID]int
 }
 
 // linkUsage counts the UDP payload that a meter has sent to fog nodes, and they to it.
@@ -60,7 +63,7 @@ func newHistory() history {
 		committedRosters: map[uint32][]*roster.Roster{},
 		entries:          map[uint64][]byte{}, proposals: map[totalID][]proposal{},
 		totals: map[totalID]*total{}, withholdings: map[totalID]*withholding{},
-		linkUsage: map[*meterNode]linkUsage{},
+		linkUsage: map[*meterNode]linkUsage{}, payloadSizes: map[scheme.ID]int{},
 	}
 }
 
@@ -195,9 +198,12 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 	var summary any = len(body)
 	switch header.Type {
 	case wire.TypeReport:
-		interval := requireValue(wire.ParseReport(body)).Interval
-		summary = interval
-		s.checkReport(m, totalID{header.Neighborhood, interval}, wire.StripTag(datagram))
+		summary = requireValue(wire.ParseReport(body)).Interval
+		s.observeOwnReports(m, datagram)
+	case wire.TypeAnswer:
+		if s.observeOwnReports(m, datagram); s.isTracing() {
+			summary = describeAnswer(s.parseAnswer(header, body))
+		}
 	case wire.TypeShareResponse:
 		response := requireValue(wire.ParseShareResponse(body))
 		summary = response.Interval
@@ -205,7 +211,7 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 	case wire.TypeAck:
 		ack := requireValue(wire.ParseAck(body))
 		summary = ack
-		s.observeAck(sender, m, totalID{header.Neighborhood, ack.Interval}, ack.Status)
+		s.observeAck(sender, m, header.Neighborhood, ack)
 	case wire.TypeReportRequest:
 		summary = requireValue(wire.ParseReportRequest(body))
 		s.fireTrigger(triggerRequest, sender)
@@ -215,6 +221,12 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 		s.tracef("%s -> %s: %v %+v", sender.name, receiver.name, header, summary)
 	}
 	return header
+}
+
+func describeAnswer(a wire.Answer) string {
+	return fmt.Sprintf("sequence %d, interval %d, %d own and %d relayed reports, previous %d, needs reply %t, "+
+		"awaits roster %t", a.Sequence, a.Interval, len(a.Reports), a.Relayed.Count(), a.Previous, a.NeedsReply,
+		a.AwaitsRoster)
 }
 
 // findMesh returns the committed record of a neighborhood's mesh.

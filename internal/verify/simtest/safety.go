@@ -7,6 +7,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // meetsPrivacyFloor restates the promise, independently of roster.Limits.
@@ -14,8 +15,10 @@ func meetsPrivacyFloor(includedCount, enrolledCount int) bool {
 	return includedCount >= 5 && 10*(enrolledCount-includedCount) <= enrolledCount
 }
 
-func (s *simulation) checkReport(m *meterNode, id totalID, report []byte) {
-	r := m.readings[id.interval]
+func (s *simulation) checkReport(m *meterNode, carried carriedReport) {
+	id, r := totalID{carried.Neighborhood, carried.Interval}, m.readings[carried.Interval]
+	carried.Type = wire.TypeReport
+	report := carried.Append(wire.AppendHeader(nil, carried.Header))
 	if r.report != nil && !bytes.Equal(r.report, report) {
 		s.failf(PrivacyFloor, "%s: %s sent two different reports", id, m.name)
 	}

@@ -25,17 +25,17 @@ var File_rpcgrpc_fog_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_fog_proto_rawDesc = "" +
 	"\n" +
-	"\x11rpcgrpc/fog.proto\x12\rfogsum.fog.v2\x1a\tfog.proto2K\n" +
+	"\x11rpcgrpc/fog.proto\x12\rfogsum.fog.v3\x1a\tfog.proto2K\n" +
 	"\x03Fog\x12D\n" +
-	"\aDeliver\x12\x17.fogsum.fog.v2.Envelope\x1a\x1e.fogsum.fog.v2.DeliverResponse(\x01B5Z3fogsum.example/fogsum/internal/protocol/rpc/rpcgrpcb\x06proto3"
+	"\aDeliver\x12\x17.fogsum.fog.v3.Envelope\x1a\x1e.fogsum.fog.v3.DeliverResponse(\x01B5Z3fogsum.example/fogsum/internal/protocol/rpc/rpcgrpcb\x06proto3"
 
 var file_rpcgrpc_fog_proto_goTypes = []any{
-	(*rpc.Envelope)(nil),        // 0: fogsum.fog.v2.Envelope
-	(*rpc.DeliverResponse)(nil), // 1: fogsum.fog.v2.DeliverResponse
+	(*rpc.Envelope)(nil),        // 0: fogsum.fog.v3.Envelope
+	(*rpc.DeliverResponse)(nil), // 1: fogsum.fog.v3.DeliverResponse
 }
 var file_rpcgrpc_fog_proto_depIdxs = []int32{
-	0, // 0: fogsum.fog.v2.Fog.Deliver:input_type -> fogsum.fog.v2.Envelope
-	1, // 1: fogsum.fog.v2.Fog.Deliver:output_type -> fogsum.fog.v2.DeliverResponse
+	0, // 0: fogsum.fog.v3.Fog.Deliver:input_type -> fogsum.fog.v3.Envelope
+	1, // 1: fogsum.fog.v3.Fog.Deliver:output_type -> fogsum.fog.v3.DeliverResponse
 	1, // [1:2] is the sub-list for method output_type
 	0, // [0:1] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name

@@ -20,7 +20,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Fog_Deliver_FullMethodName = "/fogsum.fog.v2.Fog/Deliver"
+	Fog_Deliver_FullMethodName = "/fogsum.fog.v3.Fog/Deliver"
 )
 
 // FogClient is the client API for Fog service.
@@ -103,7 +103,7 @@ type Fog_DeliverServer = grpc.ClientStreamingServer[rpc.Envelope, rpc.DeliverRes
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Fog_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "fogsum.fog.v2.Fog",
+	ServiceName: "fogsum.fog.v3.Fog",
 	HandlerType: (*FogServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{

@@ -1,10 +1,10 @@
-package scheduler
+package collection
 
 // maxQueueLength bounds the memory that replayed datagrams can claim. A meter whose
 // reply does not fit asks again.
 const maxQueueLength = 1 << 15
 
-// Queue holds replies that wait for airtime, in order of arrival. The zero Queue is empty.
+// Queue holds replies that wait for the window, in order of arrival. The zero Queue is empty.
 type Queue[Key comparable] struct {
 	keys  []Key
 	sends map[Key]func()

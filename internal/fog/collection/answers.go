@@ -1,0 +1,110 @@
+package collection
+
+// What follows from an answer, or from its absence.
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/congestion"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+func (m *Mesh) handleTimeout(r request) {
+	meter := r.meter
+	if meter.isHeard && m.now-meter.heardAt < m.Timing.Cutoff && meter.collector != nil {
+		meter.collector.window.HandleLoss()
+	}
+	if meter.isHeard = false; r.kind == requestReports {
+		meter.isAsked = false
+		meter.addMiss(false)
+	}
+}
+
+// finishRequest returns the request that sequence answers, and when it was sent. found is false for a replay.
+func (meter *Meter) finishRequest(sequence uint32) (r request, sentAt time.Duration, found bool) {
+	m := meter.Epoch.mesh
+	for _, c := range m.collectors { // the meter may have changed its collector since
+		sent := c.window.FindRequest(sequence)
+		if sequence == 0 || sent == nil || sent.Owner.meter != meter {
+			continue
+		}
+		r, sentAt = sent.Owner, sent.SentAt
+		if c.window.HandleAnswer(m.now, sent) && r.kind == requestReports {
+			meter.isAsked = false
+		}
+		c.window.CountTraffic(m.now, congestion.GetCost(wire.Overhead+wire.ReportRequestSize))
+		if m.echoes.AddAnswer(m.now) {
+			m.recoverFromOutage()
+		}
+		return r, sentAt, true
+	}
+	return request{}, 0, false
+}
+
+// recoverFromOutage discards what was concluded from the silence of a failed link.
+func (m *Mesh) recoverFromOutage() {
+	m.upSince = m.now
+	for _, e := range m.epochs {
+		for _, t := range e.Totals {
+			t.lastRoundAt = never
+		}
+		e.forgetSilence()
+	}
+}
+
+// HandleShareResponse reports whether sequence is that of an unanswered request to the meter.
+func (meter *Meter) HandleShareResponse(sequence uint32) (isFresh bool) {
+	_, _, isFresh = meter.finishRequest(sequence)
+	return isFresh
+}
+
+// HandleAnswer reports whether answer is the first to some request. Call it after the answer's
+// reports have been added.
+func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
+	m := meter.Epoch.mesh
+	r, sentAt, isFresh := meter.finishRequest(answer.Sequence)
+	if isFresh && r.kind == requestEcho {
+		if !answer.Time.IsZero() {
+			m.Clock.AddSample(meter.GetID(), sentAt+(m.now-sentAt)/2, answer.Time)
+		}
+		return true
+	}
+	meter.updateHead(answer, isFresh)
+	if isFresh && r.kind == requestReports {
+		meter.isHeard = true
+		meter.noteMissingReports(r, answer)
+	}
+	return isFresh
+}
+
+// noteMissingReports records for which totals the meter has no report, so that a meter without a
+// backlog is asked only once.
+func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
+	e, slot, isMiss := meter.Epoch, int(meter.Slot), false
+	for _, t := range e.Totals {
+		isRequested := r.interval-t.Interval < uint32(r.ownCount)
+		if t.Interval > r.interval || !t.isMissing(slot) || r.ownCount == 0 {
+			continue
+		} else if !isRequested && t.Interval <= answer.Previous {
+			break
+		}
+		// A report that the fog could not use yet, as before the meter's offsets, is asked for again.
+		hasReading := answer.AwaitsRoster ||
+			slices.ContainsFunc(answer.Reports, func(report wire.Report) bool { return report.Interval == t.Interval })
+		if !hasReading {
+			t.lacking.Add(slot)
+		}
+		isMiss = isMiss || isRequested && (hasReading || !t.isOverdue)
+	}
+	if next, _ := meter.findMissingTotal(); isMiss && meter.countExpected() == 0 &&
+		(answer.AwaitsRoster || next == nil || next.Interval == r.interval) {
+		meter.addMiss(true)
+		if next != nil && !next.MeetsFloor() {
+			meter.deferUntilBurstEnd(next)
+		}
+	} else {
+		meter.missCount, meter.checkedAt = 0, e.mesh.now
+		meter.schedule(e.mesh.now)
+	}
+}

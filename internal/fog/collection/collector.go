@@ -1,0 +1,151 @@
+package collection
+
+import (
+	"container/heap"
+	"net/netip"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/congestion"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// Class is a kind of traffic that waits for a window. Share requests precede them all.
+type Class uint8
+
+// The classes, in order of priority.
+const (
+	// ClassHeads asks meters that hold others' reports.
+	ClassHeads Class = iota
+	// ClassReports is a first request for a current report.
+	ClassReports
+	// ClassUrgentSetup continues a sync that has begun, or that a total waits for.
+	ClassUrgentSetup
+	// ClassRetries asks for a current report again.
+	ClassRetries
+	ClassBacklog
+	ClassAcks
+	ClassSetup
+)
+
+// Collector is the meters behind one border router, which share a congestion window.
+type Collector struct {
+	// Prefix is that of the meters' addresses. It is not valid behind a NAT.
+	Prefix     netip.Prefix
+	MeterCount int
+	// Completion is the time from the last close until the last total with these meters was settled.
+	Completion time.Duration
+	// UrgentSetup and Setup hold sync replies.
+	UrgentSetup, Setup Queue[string]
+
+	mesh   *Mesh
+	window *congestion.Window[request]
+	// due holds the meters to ask, by class.
+	due  [ClassBacklog + 1]meterHeap
+	acks []*Meter
+	// replyCount is the number of replies since the last echo that they caused.
+	replyCount int
+	// noticeCount is the number of meters that get a notice in place of their first request.
+	noticeCount int
+}
+
+// request is what the fog has asked of a meter.
+type request struct {
+	meter *Meter
+	kind  requestKind
+	// ownCount is the number of intervals whose report was requested, from interval backward.
+	ownCount uint8
+	interval uint32
+}
+
+type requestKind uint8
+
+const (
+	requestReports requestKind = iota
+	requestShare
+	requestEcho
+)
+
+// addCollector appends a collector that continues from inherited, which may be nil.
+func (m *Mesh) addCollector(prefix netip.Prefix, inherited *rpc.CollectorState) {
+	window := congestion.NewWindow[request](m.Timing, decodeWindowState(inherited), m.Seed)
+	m.collectors = append(m.collectors, &Collector{Prefix: prefix, mesh: m, window: window})
+}
+
+// IsOpen reports whether the window has room.
+func (c *Collector) IsOpen() bool { return c.window.IsOpen(c.mesh.now) }
+
+// GetRate returns the reports per second that the link has carried if each is requested, or 0.
+func (c *Collector) GetRate() float64 { return c.window.Rate.Get() }
+
+// GetRoundTrip returns the smoothed round trip, or 0.
+func (c *Collector) GetRoundTrip() time.Duration { return c.window.Smoothed }
+
+// GetWindow returns the window, in requests for one report.
+func (c *Collector) GetWindow() float64 { return c.window.Size }
+
+// sendNext sends the next datagram of class, and reports whether one was due.
+func (c *Collector) sendNext(class Class) bool {
+	switch class {
+	case ClassUrgentSetup:
+		return c.UrgentSetup.SendNext()
+	case ClassSetup:
+		return c.Setup.SendNext()
+	case ClassAcks:
+		if len(c.acks) == 0 {
+			return false
+		}
+		meter := c.acks[0]
+		c.acks, meter.isAckQueued = c.acks[1:], false
+		meter.Epoch.source.SendAck(meter)
+	default:
+		due := &c.due[class]
+		if len(*due) == 0 || (*due)[0].dueAt > c.mesh.now {
+			return false
+		}
+		meter := (*due)[0]
+		meter.unschedule()
+		meter.ask()
+	}
+	return true
+}
+
+func (c *Collector) getWakeTime() time.Duration {
+	wakeAt := c.window.GetWakeTime(c.mesh.now)
+	if c.IsOpen() {
+		for _, due := range c.due {
+			if len(due) > 0 {
+				wakeAt = min(wakeAt, due[0].dueAt)
+			}
+		}
+	}
+	return wakeAt
+}
+
+// meterHeap orders meters by their due time. It implements heap.Interface.
+type meterHeap []*Meter
+
+func (h *meterHeap) Len() int { return len(*h) }
+
+func (h *meterHeap) Less(i, j int) bool { return (*h)[i].dueAt < (*h)[j].dueAt }
+
+func (h *meterHeap) Swap(i, j int) {
+	(*h)[i], (*h)[j] = (*h)[j], (*h)[i]
+	(*h)[i].heapIndex, (*h)[j].heapIndex = int32(i), int32(j)
+}
+
+func (h *meterHeap) Push(element any) {
+	meter, _ := element.(*Meter)
+	meter.heap, meter.heapIndex, *h = h, int32(len(*h)), append(*h, meter)
+}
+
+func (h *meterHeap) Pop() any {
+	meter := (*h)[len(*h)-1]
+	meter.heap, *h = nil, (*h)[:len(*h)-1]
+	return meter
+}
+
+func (meter *Meter) unschedule() {
+	if meter.heap != nil {
+		heap.Remove(meter.heap, int(meter.heapIndex))
+	}
+}

@@ -1,0 +1,119 @@
+package collection
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// Source connects an Epoch to its roster, its records and the meter link.
+type Source interface {
+	// IsInForce reports whether the epoch is the one of interval.
+	IsInForce(interval uint32) bool
+	// GetAddress returns the zero value if the meter's address is unknown.
+	GetAddress(slot int) netip.AddrPort
+	// CanStore reports whether there is memory for the backlog reports of interval.
+	CanStore(interval uint32) bool
+	SendRequest(meter *Meter, request wire.ReportRequest)
+	// SendAck sends the next ack that the meter is owed, if any.
+	SendAck(meter *Meter)
+}
+
+// EpochConfig is the part of a roster that does not change within its epoch.
+type EpochConfig struct {
+	Neighborhood uint32
+	Number       uint16
+	// Committee lists the holders' slots.
+	Committee []int
+	Threshold int
+	// ReportSize is that of a report's payload.
+	ReportSize int
+}
+
+// Epoch is the meters of one epoch of a neighborhood, and their unsettled totals.
+type Epoch struct {
+	EpochConfig
+	// Totals is in descending order of interval. The caller sets it.
+	Totals []*Total
+
+	mesh      *Mesh
+	source    Source
+	meters    []*Meter
+	isInForce bool
+	// collectors lists those of the meters.
+	collectors []*Collector
+	// resumedUntil is the time until which silent meters are asked for overdue reports.
+	resumedUntil time.Duration
+}
+
+// NewEpoch returns an epoch without meters.
+func (m *Mesh) NewEpoch(config EpochConfig, source Source) *Epoch {
+	return &Epoch{EpochConfig: config, mesh: m, source: source, resumedUntil: longAgo}
+}
+
+// Grow adds meters until there are slotCount.
+func (e *Epoch) Grow(slotCount int) {
+	added := make([]Meter, max(slotCount-len(e.meters), 0))
+	for index := range added {
+		added[index] = Meter{Epoch: e, Slot: uint16(len(e.meters)), heardAt: longAgo, checkedAt: longAgo}
+		e.meters = append(e.meters, &added[index])
+	}
+}
+
+// GetMeter returns the meter in slot, or nil.
+func (e *Epoch) GetMeter(slot int) *Meter {
+	if slot >= len(e.meters) {
+		return nil
+	}
+	return e.meters[slot]
+}
+
+// FindTotal returns the total of interval, or nil.
+func (e *Epoch) FindTotal(interval uint32) *Total {
+	index, found := slices.BinarySearchFunc(e.Totals, interval, func(t *Total, interval uint32) int {
+		return int(int64(interval) - int64(t.Interval))
+	})
+	if !found {
+		return nil
+	}
+	return e.Totals[index]
+}
+
+// resume follows a new overdue report. One meter that has returned suggests that others have.
+func (e *Epoch) resume() {
+	wasSuspended := e.mesh.now >= e.resumedUntil
+	if e.resumedUntil = e.mesh.now + e.mesh.Timing.Cutoff; wasSuspended {
+		e.forgetSilence()
+	}
+}
+
+// forgetSilence makes every meter that lacks a report due, as if it had never been asked.
+func (e *Epoch) forgetSilence() {
+	for _, meter := range e.meters {
+		meter.missCount = 0
+		meter.schedule(e.mesh.now)
+	}
+}
+
+// Reschedule follows a change of what the Source can store or reach.
+func (e *Epoch) Reschedule() {
+	for _, meter := range e.meters {
+		if meter.heap == nil {
+			meter.schedule(e.mesh.now)
+		}
+	}
+}
+
+// RecordCompletion notes that the total of interval has just been settled.
+func (e *Epoch) RecordCompletion(interval uint32) {
+	if interval == e.mesh.closedInterval {
+		for _, c := range e.collectors {
+			c.Completion = e.mesh.now - e.mesh.GetCloseTime(interval)
+		}
+	}
+}
+
+// IsIn reports whether the epoch has a meter behind c.
+func (e *Epoch) IsIn(c *Collector) bool { return slices.Contains(e.collectors, c) }

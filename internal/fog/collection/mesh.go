@@ -1,0 +1,230 @@
+// Package collection gathers the reports of one mesh. It decides which meter to ask for what, and
+// when a total is sealed. It does no I/O, and its times are monotonic.
+//
+// No guess here is final. A wrong one leaves a meter out of a total, or delays the total.
+package collection
+
+import (
+	"fmt"
+	"fogsum.example/fogsum/internal/fog/tune"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// longAgo precedes every time, with room for arithmetic.
+	longAgo = -never / 4
+)
+
+// Config describes the mesh of one leader.
+type Config struct {
+	Timing deployment.Timing
+	// HasNAT means that a meter can be reached only soon after it has sent.
+	HasNAT bool
+	// Seed makes the sequence numbers differ from those of other leaders.
+	Seed uint32
+	// RotateGateway makes the next replica send the requests.
+	RotateGateway func()
+}
+
+// Mesh is the collection state of one leader. Its successor needs none of it.
+type Mesh struct {
+	Config
+	// Clock holds the meters' time.
+	Clock link.MeterClock
+
+	now time.Duration
+	// origin is the time at monotonic time 0. closedInterval is the last that has closed by it.
+	origin         time.Time
+	closedInterval uint32
+	// centerTimeout is the longest time that an operation at the center should take.
+	centerTimeout time.Duration
+
+	epochs     []*Epoch
+	collectors []*Collector
+	heads      []*Meter
+	echoes     echoes
+	// upSince is the end of the last time in which no leader could hear the meters.
+	upSince time.Duration
+	// reportedAt is the time of the last new report.
+	reportedAt time.Duration
+	// recoveryTime is the time that the current totals need from their seals on.
+	recoveryTime time.Duration
+	dbgAt        time.Duration
+}
+
+// NewMesh returns a mesh without epochs, whose leader starts at now.
+func NewMesh(config Config, now time.Duration) *Mesh {
+	return &Mesh{Config: config, now: now, upSince: now, reportedAt: longAgo, echoes: newEchoes()}
+}
+
+// SetTime sets the time for the calls that follow.
+func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.Duration) {
+	m.now, m.origin, m.centerTimeout = now, origin, centerTimeout
+	closed := m.Timing.IntervalAt(origin.Add(now)) - 1
+	if closed == m.closedInterval {
+		return
+	}
+	isFirst := m.closedInterval == 0
+	if m.closedInterval = closed; isFirst {
+		return
+	}
+	for _, c := range m.collectors {
+		c.window.Rate.StartInterval()
+		c.Completion, c.noticeCount = 0, 0
+	}
+	m.locateMeters()
+	m.expectHeads()
+}
+
+// GetTime returns the time of the last SetTime.
+func (m *Mesh) GetTime() time.Duration { return m.now }
+
+// GetCloseTime returns the monotonic time at which interval closes.
+func (m *Mesh) GetCloseTime(interval uint32) time.Duration {
+	return m.Timing.CloseTime(interval).Sub(m.origin)
+}
+
+// IsOverdue reports whether the deadline of interval has passed.
+func (m *Mesh) IsOverdue(interval uint32) bool {
+	return m.now-m.Timing.Deadline >= m.GetCloseTime(interval)
+}
+
+// IsBacklog reports whether interval is overdue, and a later one has closed.
+func (m *Mesh) IsBacklog(interval uint32) bool {
+	return interval < m.closedInterval && m.IsOverdue(interval)
+}
+
+// SetEpochs replaces the epochs of all neighborhoods.
+func (m *Mesh) SetEpochs(epochs []*Epoch) {
+	if len(epochs) == len(m.epochs) &&
+		!slices.ContainsFunc(epochs, func(e *Epoch) bool { return !slices.Contains(m.epochs, e) }) {
+		return
+	}
+	for _, e := range m.epochs {
+		if !slices.Contains(epochs, e) {
+			e.Totals = nil
+		}
+	}
+	m.epochs = epochs
+	m.locateMeters()
+}
+
+// GetTimeout returns the request timeout of the slowest collector.
+func (m *Mesh) GetTimeout() (timeout time.Duration) {
+	for _, c := range m.collectors {
+		timeout = max(timeout, c.window.GetTimeout())
+	}
+	if timeout == 0 {
+		return m.Timing.RadioTimeout()
+	}
+	return timeout
+}
+
+// Advance handles the timeouts. currentCount is the number of unsettled totals that are not backlog.
+func (m *Mesh) Advance(currentCount int) {
+	for _, c := range m.collectors {
+		c.window.Expire(m.now, m.handleTimeout)
+	}
+	m.recoveryTime = m.estimateRecoveryTime(currentCount)
+	if dbg > 0 && currentCount > 0 && m.now/(5*time.Second) != m.dbgAt && len(m.collectors) > 0 {
+		m.dbgAt = m.now / (5 * time.Second)
+		c := m.collectors[0]
+		fmt.Printf("     W %.1f base %.2f srtt %.2f timeout %.2f rate %.1f lim %v spread %.0f rec %.0f heads %d q %d/%d/%d/%d\n", c.window.Size, c.window.Base.Seconds(), c.window.Smoothed.Seconds(), c.window.GetTimeout().Seconds(), c.GetRate(), c.window.Rate.IsLimit(), c.GetRoundTime().Seconds(), m.recoveryTime.Seconds(), len(m.heads), len(c.due[0]), len(c.due[1]), len(c.due[3]), len(c.due[4]))
+	}
+}
+
+// estimateRecoveryTime returns the time from the seal of totalCount totals until all are readable.
+func (m *Mesh) estimateRecoveryTime(totalCount int) time.Duration {
+	// A recovery needs 44 answers. The rest allows for loss, and for dark holders, which
+	// occupy the window for a whole timeout.
+	const exchangeCount = 80
+	meterCount, seconds := 0, 0.0
+	for _, c := range m.collectors {
+		meterCount += c.MeterCount
+	}
+	for _, c := range m.collectors {
+		if rate := c.GetRate(); rate > 0 && c.window.Rate.IsLimit() && c.MeterCount > 0 {
+			seconds = max(seconds, float64(totalCount*exchangeCount*c.MeterCount)/float64(meterCount)/rate)
+		}
+	}
+	return time.Duration(seconds*float64(time.Second)) + 3*m.GetTimeout() + 2*m.centerTimeout
+}
+
+// Send uses the open windows for the classes from first to last.
+func (m *Mesh) Send(first, last Class) {
+	for _, c := range m.collectors {
+		for class := first; class <= last && c.IsOpen(); {
+			if !c.sendNext(class) {
+				class++
+			}
+		}
+	}
+}
+
+// HasWork reports whether an ack or a sync reply waits for a window.
+func (m *Mesh) HasWork() bool {
+	return slices.ContainsFunc(m.collectors, func(c *Collector) bool {
+		return len(c.acks) > 0 || !c.UrgentSetup.IsEmpty() || !c.Setup.IsEmpty()
+	})
+}
+
+// AwaitsAnswer reports whether a request is in flight.
+func (m *Mesh) AwaitsAnswer() bool {
+	return slices.ContainsFunc(m.collectors, func(c *Collector) bool { return !c.window.IsIdle() })
+}
+
+// GetWakeTime returns the next time at which Advance or Send has new work without any input.
+func (m *Mesh) GetWakeTime() time.Duration {
+	wakeAt := never
+	for _, c := range m.collectors {
+		wakeAt = min(wakeAt, c.getWakeTime())
+	}
+	return wakeAt
+}
+
+// ListCollectors returns the collectors, which the caller must not modify.
+func (m *Mesh) ListCollectors() []*Collector { return m.collectors }
+
+// locateMeters assigns every meter to its collector, and counts the meters in force.
+func (m *Mesh) locateMeters() {
+	for _, c := range m.collectors {
+		c.MeterCount = 0
+	}
+	for _, e := range m.epochs {
+		e.isInForce, e.collectors = e.source.IsInForce(m.closedInterval+1), nil
+		for _, meter := range e.meters {
+			meter.collector = nil
+			meter.Locate()
+		}
+	}
+}
+
+// findCollector returns the collector of address. Meters beyond maxCollectorCount prefixes, as on a
+// cellular network that gives each its own, share the last one.
+func (m *Mesh) findCollector(address netip.Addr) *Collector {
+	const maxCollectorCount, ipv4PrefixBits, ipv6PrefixBits = 32, 16, 64
+	var prefix netip.Prefix
+	if !m.HasNAT && address.Is4() {
+		prefix, _ = address.Prefix(ipv4PrefixBits) // the length is valid
+	} else if !m.HasNAT {
+		prefix, _ = address.Prefix(ipv6PrefixBits)
+	}
+	for _, c := range m.collectors {
+		if c.Prefix == prefix {
+			return c
+		}
+	}
+	if len(m.collectors) < maxCollectorCount {
+		m.addCollector(prefix, nil)
+	}
+	return m.collectors[len(m.collectors)-1]
+}
+
+var dbg = tune.F("DBG", 0)

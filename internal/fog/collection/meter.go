@@ -1,0 +1,241 @@
+package collection
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/congestion"
+	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/tune"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+const (
+	// silentMissCount is the number of consecutive misses that make a meter silent.
+	silentMissCount = 3
+	// From then on its backoff doubles from minBackoffTicks to maxBackoffTicks.
+	minBackoffTicks, maxBackoffTicks = 2, 16
+	// After darkMissCount misses, about two minutes, the backoff is about darkBackoffTicks. After
+	// deadMissCount, a quarter of an hour, the meter is asked only for totals that are not overdue.
+	darkMissCount, deadMissCount, darkBackoffTicks = 10, 27, 60
+)
+
+// Meter is what the leader knows of the meter in one slot of an Epoch.
+type Meter struct {
+	Epoch *Epoch
+	Slot  uint16
+	// rank is the meter's position among those of its collector.
+	rank uint32
+	// noticedInterval is the last for which the meter was sent a notice or a request.
+	noticedInterval uint32
+
+	// missCount is the number of consecutive requests that brought no report.
+	missCount uint8
+	// isHeard means that a datagram has arrived since the last timeout. It may be a replay.
+	isHeard     bool
+	isAsked     bool
+	isAckQueued bool
+	// heapIndex is the meter's position in heap, which is nil unless a request is due at dueAt.
+	heapIndex int32
+	heap      *meterHeap
+	dueAt     time.Duration
+	// heardAt is the time of the last datagram, and checkedAt that of the last miss.
+	heardAt, checkedAt time.Duration
+	// collector is nil while the address is unknown.
+	collector *Collector
+	head      *head
+}
+
+// GetID returns the name of the meter in a datagram's header.
+func (meter *Meter) GetID() link.Meter {
+	return link.Meter{Neighborhood: meter.Epoch.Neighborhood, Epoch: meter.Epoch.Number, Slot: meter.Slot}
+}
+
+// GetCollector returns nil if the meter's address is unknown.
+func (meter *Meter) GetCollector() *Collector { return meter.collector }
+
+// Locate follows a change of the meter's stored address.
+func (meter *Meter) Locate() {
+	e := meter.Epoch
+	address := e.source.GetAddress(int(meter.Slot))
+	if !address.IsValid() {
+		return
+	}
+	previous := meter.collector
+	if meter.collector = e.mesh.findCollector(address.Addr()); previous == nil && e.isInForce {
+		meter.rank = uint32(meter.collector.MeterCount)
+		meter.collector.MeterCount++
+	}
+	if !slices.Contains(e.collectors, meter.collector) {
+		e.collectors = append(e.collectors, meter.collector)
+	}
+}
+
+// IsReachable reports whether a datagram sent now can reach the meter, if it is alive.
+func (meter *Meter) IsReachable() bool {
+	m := meter.Epoch.mesh
+	if meter.collector == nil {
+		meter.Locate() // another replica may have supplied the address
+	}
+	// A poll is due after one keepalive period, and may be delayed.
+	return meter.collector != nil && (!m.HasNAT || m.now-meter.heardAt < m.Timing.KeepalivePeriod()*5/4)
+}
+
+// IsAnswering reports whether the meter is reachable, and has been heard since its last timeout.
+func (meter *Meter) IsAnswering() bool { return meter.isHeard && meter.IsReachable() }
+
+func (meter *Meter) isSilent() bool { return meter.missCount >= silentMissCount }
+
+// HandleDatagram records an authentic datagram of size bytes. Call it after the datagram's
+// reports have been added. isFresh means that it cannot be a replay.
+func (meter *Meter) HandleDatagram(size int, isFresh bool) {
+	m := meter.Epoch.mesh
+	if meter.collector != nil {
+		meter.collector.window.CountTraffic(m.now, congestion.GetCost(size))
+	}
+	if isFresh {
+		m.echoes.addCandidate(meter)
+	}
+	meter.Wake()
+}
+
+// Wake makes the meter due, if it has been heard since its last timeout for the first time.
+func (meter *Meter) Wake() {
+	now := meter.Epoch.mesh.now
+	wasHeard := meter.isHeard
+	if meter.heardAt, meter.isHeard = now, true; !wasHeard || meter.heap == nil {
+		meter.schedule(now)
+	}
+}
+
+// findMissingTotal returns the newest total for which to ask the meter, and its position. One
+// for which the meter has said that it has no report yet comes last.
+func (meter *Meter) findMissingTotal() (found *Total, position int) {
+	e, slot := meter.Epoch, int(meter.Slot)
+	isAnswering := meter.isHeard || meter.missCount < deadMissCount || e.mesh.now < e.resumedUntil
+	for index, t := range e.Totals {
+		switch {
+		case !t.isAsking || !t.isMissing(slot) || !isAnswering && !t.awaitsSilent(meter):
+		case !t.lacking.Contains(slot) && (!e.mesh.IsBacklog(t.Interval) || e.source.CanStore(t.Interval)):
+			return t, index
+		case found == nil && !t.isOverdue && t.state == Collecting:
+			found, position = t, index
+		}
+	}
+	return found, position
+}
+
+// schedule makes the meter due at dueAt, if there is anything to ask of it.
+func (meter *Meter) schedule(dueAt time.Duration) {
+	meter.unschedule()
+	if meter.isAsked {
+		return
+	}
+	t, _ := meter.findMissingTotal()
+	class := ClassRetries
+	switch isHead := meter.countExpected() > 0; {
+	case t == nil && (!isHead || meter.missCount >= darkMissCount) || !meter.IsReachable():
+		return
+	case isHead && meter.missCount == 0:
+		class = ClassHeads
+	case !isHead && meter.Epoch.mesh.IsBacklog(t.Interval):
+		class = ClassBacklog
+	case meter.missCount == 0:
+		class = ClassReports
+	}
+	meter.dueAt = dueAt
+	heap.Push(&meter.collector.due[class], meter)
+}
+
+// ask requests the newest run of reports that the fog lacks, and those that the meter holds as a head.
+func (meter *Meter) ask() {
+	e, m := meter.Epoch, meter.Epoch.mesh
+	t, position := meter.findMissingTotal()
+	relayedCount := meter.countExpected()
+	if t == nil && relayedCount == 0 || !meter.IsReachable() || relayedCount == 0 && meter.tryNotice(t) {
+		return
+	}
+	body := wire.ReportRequest{Interval: m.closedInterval}
+	if t != nil && (relayedCount == 0 || t.Interval == body.Interval) {
+		body.Interval, body.OwnCount = t.Interval, uint8(meter.countMissingRun(e.Totals[position:]))
+	} else if current := e.FindTotal(body.Interval); current != nil && current.isMissing(int(meter.Slot)) {
+		body.OwnCount = 1
+	}
+	if body.Interval == m.closedInterval {
+		body.RelayedCount, body.Cursor = wire.MaxBundleCount, meter.getCursor()
+	}
+	// A bundle counts as its reports, because long frames collide far more often than short ones.
+	cost := max(getExchangeCost(wire.Overhead+wire.ReportRequestSize, wire.GetAnswerSize(1, e.ReportSize)),
+		float64(int(body.OwnCount)+relayedCount-1)*bundleCost)
+	meter.isAsked, meter.noticedInterval = true, body.Interval
+	meter.sendRequest(request{kind: requestReports, interval: body.Interval, ownCount: body.OwnCount}, body, cost)
+}
+
+var bundleCost = tune.F("BC", 1)
+
+func getExchangeCost(requestSize, answerSize int) float64 {
+	return congestion.GetCost(requestSize) + congestion.GetCost(answerSize)
+}
+
+// countMissingRun returns for how many consecutive intervals, from that of totals[0] backward, one
+// answer should bring reports. A report that is not overdue travels alone, so that no backlog delays it.
+func (meter *Meter) countMissingRun(totals []*Total) int {
+	count, limit := 1, min(len(totals), wire.GetMaxOwnCount(meter.Epoch.ReportSize))
+	for totals[0].isOverdue && count < limit && totals[count].Interval+uint32(count) == totals[0].Interval &&
+		totals[count].isMissing(int(meter.Slot)) && meter.Epoch.source.CanStore(totals[count].Interval) {
+		count++
+	}
+	return count
+}
+
+func (meter *Meter) sendRequest(r request, body wire.ReportRequest, cost float64) {
+	body.Sequence = meter.startRequest(r, cost)
+	meter.Epoch.source.SendRequest(meter, body)
+}
+
+func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
+	m := meter.Epoch.mesh
+	r.meter = meter
+	m.echoes.AddRequest(m.now)
+	return meter.collector.window.SendRequest(m.now, r, cost)
+}
+
+// StartShareRequest records a share request to a reachable meter, and returns its sequence number.
+func (meter *Meter) StartShareRequest(requestSize, answerSize int) (sequence uint32) {
+	return meter.startRequest(request{kind: requestShare}, getExchangeCost(requestSize, answerSize))
+}
+
+// GetExpiry returns the time at which a request sent now counts as lost.
+func (meter *Meter) GetExpiry() time.Duration {
+	if meter.collector == nil {
+		return meter.Epoch.mesh.now + meter.Epoch.mesh.GetTimeout()
+	}
+	return meter.Epoch.mesh.now + meter.collector.window.GetTimeout()
+}
+
+// QueueAck makes the Source's SendAck be called for the meter when the link is idle.
+func (meter *Meter) QueueAck() {
+	if !meter.isAckQueued && meter.IsReachable() {
+		meter.isAckQueued, meter.collector.acks = true, append(meter.collector.acks, meter)
+	}
+}
+
+// addMiss records a request that brought no report, and schedules the next. hasAnswered means that
+// the meter is alive, so that asking again at once would gain nothing.
+func (meter *Meter) addMiss(hasAnswered bool) {
+	m := meter.Epoch.mesh
+	meter.missCount, meter.checkedAt = min(meter.missCount+1, deadMissCount), m.now
+	doublingCount := int(meter.missCount) - silentMissCount
+	if hasAnswered {
+		doublingCount = int(meter.missCount) - 1
+	}
+	backoff := time.Duration(0)
+	if meter.missCount >= darkMissCount {
+		// The slot varies it, so that the first of many meters that return is noticed early.
+		backoff = time.Duration(darkBackoffTicks/2+int(meter.Slot)%(darkBackoffTicks/2)) * m.Timing.Tick()
+	} else if doublingCount >= 0 {
+		backoff = time.Duration(min(minBackoffTicks<<doublingCount, maxBackoffTicks)) * m.Timing.Tick()
+	}
+	meter.schedule(m.now + backoff)
+}

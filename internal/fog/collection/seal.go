@@ -1,0 +1,126 @@
+package collection
+
+// A total that meets its floor is sealed when every meter has reported. From the cutoff on it is
+// also sealed when delayed reports have stopped arriving and the rest are silent, or at the last
+// moment that meets the deadline.
+
+import "time"
+
+// maxQuietTicks exceeds a silent meter's backoff, so that one that has returned is asked within it.
+const maxQuietTicks = maxBackoffTicks + 4
+
+// isLate reports whether the total has missed its deadline, or was withheld at it. It then has no last moment.
+func (t *Total) isLate() bool { return t.isOverdue || t.floorMetAt >= t.getCountTime() }
+
+// GetLastSealTime returns the last moment at which a seal meets the deadline, or never if there is none.
+func (t *Total) GetLastSealTime() time.Duration {
+	m := t.epoch.mesh
+	if t.isLate() {
+		return never
+	}
+	delay := max(m.Timing.Deadline-m.recoveryTime, (m.Timing.Cutoff+m.Timing.Deadline)/2)
+	return min(max(t.GetCloseTime()+delay, t.floorMetAt+m.GetTimeout()), t.getCountTime())
+}
+
+// getQuietTime returns the time at which delayed reports count as having stopped. The later they
+// have come, the longer is the wait: on a mesh, they are the meters whose routes heal one by one.
+func (t *Total) getQuietTime() time.Duration {
+	m, closeAt := t.epoch.mesh, t.GetCloseTime()
+	quiet := max(min((t.arrivedAt-closeAt-m.Timing.Burst())/3, maxQuietTicks*m.Timing.Tick()), m.GetTimeout())
+	quietAt := max(t.arrivedAt+quiet, closeAt+m.Timing.Cutoff)
+	if t.MeetsFloor() && t.isLate() {
+		return min(quietAt, t.floorMetAt+m.Timing.Cutoff)
+	}
+	return quietAt
+}
+
+// getRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
+func (t *Total) getRetryEnd() time.Duration {
+	m := t.epoch.mesh
+	if t.isLate() {
+		return max(t.floorMetAt, m.upSince) + m.Timing.Cutoff
+	}
+	return max(t.GetCloseTime()+m.getSpreadEnd(), m.upSince) + 3*m.Timing.RadioTimeout()
+}
+
+// advanceSeal seals a total that meets its floor if that is due, and otherwise returns the time of the next call.
+func (t *Total) advanceSeal() (wakeAt time.Duration) {
+	m := t.epoch.mesh
+	if t.isLate() && !t.hasEnoughHolders() {
+		return never
+	}
+	if t.CountMissing() == 0 {
+		t.state = Sealed
+		return never
+	}
+	lastAt := t.GetLastSealTime()
+	sealAt := min(t.getQuietTime(), lastAt)
+	if t.lastRoundAt == never {
+		if roundAt := sealAt - m.GetTimeout()*5/4; m.now < roundAt {
+			return roundAt
+		}
+		t.startLastRound()
+	}
+	if m.now < sealAt {
+		return sealAt
+	}
+	// Without the meters' time, the cutoff may have passed only on wrong server clocks.
+	if _, hasMeterTime := m.Clock.GetSampleTime(); hasMeterTime && (m.now >= lastAt || t.areMissingSilent()) {
+		t.state = Sealed
+		return never
+	}
+	if retryEnd := t.getRetryEnd(); m.now < retryEnd {
+		return min(retryEnd, lastAt)
+	} else if m.now < lastAt {
+		return lastAt
+	}
+	return never
+}
+
+// startLastRound asks every missing meter once more, and calls for evidence that the link works.
+func (t *Total) startLastRound() {
+	m := t.epoch.mesh
+	t.lastRoundAt, t.isRoundInherited = m.now, false
+	m.echoes.AddRequest(m.now)
+	for meter := range t.iterateMissing {
+		meter.schedule(m.now)
+	}
+}
+
+func (t *Total) areMissingSilent() bool {
+	if t.epoch.mesh.echoes.AnsweredAt < t.lastRoundAt && !t.isRoundInherited {
+		return false
+	}
+	for meter := range t.iterateMissing {
+		if !t.isSilent(meter, t.lastRoundAt) {
+			return false
+		}
+	}
+	return true
+}
+
+// isSilent reports whether waiting for meter is useless, by evidence no older than since.
+func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
+	m := t.epoch.mesh
+	switch {
+	case t.lacking.Contains(int(meter.Slot)) && meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst():
+		return true
+	case meter.isSilent() && meter.checkedAt >= since:
+		return true
+	}
+	return !meter.IsReachable() && m.now >= t.getRetryEnd()
+}
+
+// hasEnoughHolders reports whether a recovery would probably finish. A late total stays withheld
+// until then, instead of becoming overdue.
+func (t *Total) hasEnoughHolders() bool {
+	enrolledCount, liveCount := 0, 0
+	for _, slot := range t.epoch.Committee {
+		if meter := t.epoch.meters[slot]; t.enrolled.Contains(slot) {
+			if enrolledCount++; meter.IsReachable() && (meter.isHeard || !meter.isSilent()) {
+				liveCount++
+			}
+		}
+	}
+	return liveCount >= min(enrolledCount, t.epoch.Threshold+1)
+}

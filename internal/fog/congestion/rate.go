@@ -1,0 +1,57 @@
+package congestion
+
+import "time"
+
+// A datagram occupies a radio for its payload and about frameSize more bytes. The unit of
+// cost is a request and an answer with one small report.
+const (
+	frameSize    = 200
+	exchangeSize = 2*frameSize + 100
+)
+
+// GetCost returns the cost of a datagram with size bytes of UDP payload.
+func GetCost(size int) float64 { return float64(frameSize+size) / exchangeSize }
+
+// Rate estimates the cost per second that a link can carry, as the most that it has carried.
+// That is only a lower bound until the link has been congested.
+type Rate struct {
+	// Previous is the estimate from earlier intervals, and Peak the highest sample of this one.
+	Previous, Peak float64
+	// IsCongested means that the link has queued in this interval, and WasCongested in any earlier one.
+	IsCongested, WasCongested bool
+
+	sampleCost  float64
+	sampleStart time.Duration
+}
+
+// add counts carried traffic. A sample lasts samplePeriod.
+func (r *Rate) add(now time.Duration, cost float64, samplePeriod time.Duration) {
+	if now-r.sampleStart >= samplePeriod {
+		r.sampleCost, r.sampleStart = 0, now
+	}
+	r.sampleCost += cost
+	r.Peak = max(r.Peak, r.sampleCost/samplePeriod.Seconds())
+}
+
+// Get returns the estimate, or 0 before any traffic. Congestion at a lower rate halves it at most,
+// because an interval may have had too little traffic to show the link's capacity.
+func (r *Rate) Get() float64 {
+	if r.IsCongested {
+		return max(r.Peak, r.Previous/2)
+	}
+	return max(r.Peak, r.Previous)
+}
+
+// IsLimit reports whether Get is the link's capacity, and not just the demand.
+func (r *Rate) IsLimit() bool { return r.IsCongested || r.WasCongested }
+
+// StartInterval begins the samples of the next interval. Without congestion the estimate rises,
+// because traffic that is spread by it cannot show a higher capacity.
+func (r *Rate) StartInterval() {
+	const growth, maxRate = 1.25, 1e6
+	estimate := r.Get()
+	if !r.IsCongested {
+		estimate = min(growth*estimate, maxRate)
+	}
+	*r = Rate{Previous: estimate, WasCongested: r.IsLimit()}
+}

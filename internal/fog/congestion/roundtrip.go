@@ -1,0 +1,51 @@
+// Package congestion is the feedback loop of one collector: its round trip, its window and
+// its rate. It has no settings, does no I/O, and its times are monotonic.
+package congestion
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// minSlack is the scheduling noise of a busy host, which no shorter timing removes.
+const minSlack = 25 * time.Millisecond
+
+// RoundTrip holds the statistics of the time from a request until its answer.
+type RoundTrip struct {
+	// Base is the round trip without queues. All three are 0 before the first sample.
+	Base, Smoothed, Deviation time.Duration
+}
+
+func (r *RoundTrip) addSample(sample time.Duration, timing deployment.Timing) {
+	if sample = max(sample, 1); r.Smoothed == 0 {
+		*r = RoundTrip{Base: sample, Smoothed: sample, Deviation: sample / 2}
+	}
+	r.Base = min(r.Base, sample)
+	sample = min(sample, 3*r.getTarget(timing)) // the backlog of a collapsed mesh says nothing of the next request
+	r.Deviation += ((sample - r.Smoothed).Abs() - r.Deviation) / 8
+	r.Smoothed += (sample - r.Smoothed) / 8
+}
+
+func getSlack(timing deployment.Timing) time.Duration {
+	return max(time.Duration(float64(timing.Tick())*slackT), minSlack)
+}
+
+// getTarget returns the round trip at which the window holds the link. The factor allows for
+// jitter, and for meters that are more hops away than the nearest.
+func (r *RoundTrip) getTarget(timing deployment.Timing) time.Duration {
+	return 3*r.Base + getSlack(timing)
+}
+
+// isQueueing reports whether the round trip is near or above its target.
+func (r *RoundTrip) isQueueing(timing deployment.Timing) bool {
+	return r.Smoothed > r.getTarget(timing)*3/4
+}
+
+// getTimeout returns the time after which a request counts as unanswered.
+func (r *RoundTrip) getTimeout(timing deployment.Timing) time.Duration {
+	if r.Smoothed == 0 {
+		return timing.RadioTimeout()
+	}
+	return min(r.Smoothed+4*r.Deviation, time.Duration(toF*float64(r.getTarget(timing)))) + getSlack(timing)
+}

@@ -1,0 +1,198 @@
+package congestion
+
+import (
+	"math"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/tune"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+
+	minSize, initialSize = 1, 4
+	// maxSize keeps the answers within a socket's buffer.
+	maxSize = 2048
+	// step is the change of the size for an answer near the target.
+	step = 1.0 / 8
+)
+
+// State is what a Window has learned. It is carried to the next interval and the next leader.
+type State struct {
+	// Size is the cost that may be in flight, or 0 in a State that has learned nothing.
+	Size float64
+	RoundTrip
+	Rate Rate
+}
+
+// Request is a datagram that awaits an answer from its Owner.
+type Request[Owner any] struct {
+	Owner  Owner
+	SentAt time.Duration
+	cost   float64
+	// isExpired and isAnswered may both be set, by a late answer.
+	isExpired, isAnswered, isBundle bool
+}
+
+// Window limits the cost in flight on one link so that its round trip stays at the target.
+// A timeout says nothing of the link, because the meter may be dark, so it only frees its cost.
+type Window[Owner any] struct {
+	State
+	timing deployment.Timing
+
+	// requests has consecutive sequence numbers, of which the last is lastSequence. Those
+	// before openIndex are expired or answered, and are kept so that a late answer is a sample too.
+	requests     []Request[Owner]
+	openIndex    int
+	lastSequence uint32
+	inFlight     float64
+	// unconfirmed is the cost of the datagrams without an answer of their own, which the next
+	// request takes over. It is part of inFlight until a timeout after unconfirmedAt.
+	unconfirmed   float64
+	unconfirmedAt time.Duration
+	// pacedAt is the time by which the cost sent so far is due at the window's rate.
+	pacedAt time.Duration
+	// limitedAt is the last time at which the window was full.
+	limitedAt time.Duration
+	// raisedAt is the last time at which the base round trip was raised.
+	raisedAt time.Duration
+}
+
+// NewWindow returns a window that continues from state. lastSequence should differ from that
+// of any earlier window, so that no old answer matches a request.
+func NewWindow[Owner any](timing deployment.Timing, state State, lastSequence uint32) *Window[Owner] {
+	if state.Size == 0 {
+		state.Size = initialSize
+	}
+	state.Size = min(max(state.Size, minSize), maxSize)
+	return &Window[Owner]{State: state, timing: timing, lastSequence: lastSequence>>1 + 1, limitedAt: -never}
+}
+
+// GetTimeout returns the time after which a request counts as unanswered.
+func (w *Window[Owner]) GetTimeout() time.Duration { return w.getTimeout(w.timing) }
+
+// IsOpen reports whether a datagram may be sent now.
+func (w *Window[Owner]) IsOpen(now time.Duration) bool {
+	return w.inFlight < w.Size && now >= w.getSendTime()
+}
+
+// getSendTime spreads a window over the base round trip, in bursts of a quarter, because the
+// link's queue may be much shorter than its delay.
+func (w *Window[Owner]) getSendTime() time.Duration { return w.pacedAt - w.Base/4 }
+
+// IsIdle reports whether nothing is in flight.
+func (w *Window[Owner]) IsIdle() bool { return w.openIndex == len(w.requests) }
+
+func (w *Window[Owner]) charge(now time.Duration, cost float64) {
+	w.pacedAt = max(w.pacedAt, now) + time.Duration(cost/w.Size*float64(w.Base))
+	if w.inFlight += cost; w.inFlight >= w.Size {
+		w.limitedAt = now
+	}
+}
+
+// SendRequest records a request, and returns its sequence number. cost includes the answer.
+func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64) (sequence uint32) {
+	w.charge(now, cost)
+	w.requests = append(w.requests, Request[Owner]{Owner: owner, SentAt: now, cost: cost + w.unconfirmed, isBundle: cost >= 2})
+	w.unconfirmed = 0
+	w.lastSequence++
+	return w.lastSequence
+}
+
+// SendOneWay records a datagram without an answer. It reports whether a request should follow,
+// so that the window learns the delay.
+func (w *Window[Owner]) SendOneWay(now time.Duration, cost float64) (needsRequest bool) {
+	w.charge(now, cost)
+	w.unconfirmed, w.unconfirmedAt = w.unconfirmed+cost, now
+	return w.unconfirmed >= w.Size/2
+}
+
+// CountTraffic adds the cost of a datagram in either direction to the rate.
+func (w *Window[Owner]) CountTraffic(now time.Duration, cost float64) {
+	w.Rate.add(now, cost, max(8*w.timing.Tick(), 4*w.Base))
+}
+
+// FindRequest returns the unanswered request with sequence, or nil. It is valid until the next call to w.
+func (w *Window[Owner]) FindRequest(sequence uint32) *Request[Owner] {
+	if age := w.lastSequence - sequence; age < uint32(len(w.requests)) {
+		if request := &w.requests[len(w.requests)-1-int(age)]; !request.isAnswered {
+			return request
+		}
+	}
+	return nil
+}
+
+// HandleAnswer adapts the window to the delay of the answer to request. It reports whether
+// the answer came before the timeout.
+func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner]) (isInTime bool) {
+	sample := now - request.SentAt
+	w.addSample(sample, w.timing)
+	isQueueing := w.isQueueing(w.timing)
+	switch {
+	case sample > w.getTarget(w.timing) && w.Size <= minSize:
+		// This delay is not the window's, so the path may have changed. The next short sample undoes a mistake.
+		if request.SentAt >= w.raisedAt {
+			w.Base, w.raisedAt = min(2*w.Base+getSlack(w.timing)/2, sample/2), now
+		}
+	case sample > w.getTarget(w.timing) && request.isExpired:
+		w.Size -= max(w.Size*lateCut, step)
+	case sample > w.getTarget(w.timing):
+		w.Size -= step * down
+	case w.limitedAt < request.SentAt || request.isBundle: // An unused window proves nothing.
+	case isQueueing:
+		w.Size += step
+	default:
+		w.Size += min(request.cost, max(w.Size*ss, step))
+	}
+	w.Size = min(max(w.Size, minSize), maxSize)
+	w.Rate.IsCongested = w.Rate.IsCongested || w.Smoothed > w.getTarget(w.timing)
+	if request.isAnswered = true; !request.isExpired {
+		w.inFlight -= request.cost
+	}
+	return !request.isExpired
+}
+
+// HandleLoss records that a meter that is known to be alive has not answered. A queue that is
+// too short to delay anything shows only in this way.
+func (w *Window[Owner]) HandleLoss() { w.Size = max(w.Size-step*lossStep, minSize) }
+
+// Expire passes each request whose timeout has passed to handleTimeout, which must not call SendRequest.
+func (w *Window[Owner]) Expire(now time.Duration, handleTimeout func(Owner)) {
+	timeout := w.GetTimeout()
+	for ; w.openIndex < len(w.requests); w.openIndex++ {
+		if request := &w.requests[w.openIndex]; request.isAnswered {
+			continue
+		} else if now < request.SentAt+timeout {
+			break
+		} else {
+			request.isExpired, w.inFlight = true, w.inFlight-request.cost
+			handleTimeout(request.Owner)
+		}
+	}
+	for w.openIndex > 0 && (w.requests[0].isAnswered || now-w.requests[0].SentAt > w.timing.Cutoff) {
+		w.requests, w.openIndex = w.requests[1:], w.openIndex-1
+	}
+	if now >= w.unconfirmedAt+timeout {
+		w.inFlight, w.unconfirmed = w.inFlight-w.unconfirmed, 0
+	}
+	if w.IsIdle() {
+		w.inFlight = w.unconfirmed // drops the rounding errors
+	}
+}
+
+// GetWakeTime returns the next time after now at which Expire or IsOpen has a new result.
+func (w *Window[Owner]) GetWakeTime(now time.Duration) time.Duration {
+	wakeAt := never
+	if !w.IsIdle() {
+		wakeAt = w.requests[w.openIndex].SentAt + w.GetTimeout()
+	} else if w.inFlight >= w.Size {
+		wakeAt = w.unconfirmedAt + w.GetTimeout()
+	}
+	if w.getSendTime() > now {
+		wakeAt = min(wakeAt, w.getSendTime())
+	}
+	return wakeAt
+}
+
+var lateCut, down, ss, lossStep, slackT, toF = tune.F("LC", 0.125), tune.F("DN", 1), tune.F("SS", 0.1), tune.F("LS", 1), tune.F("SL", 0.25), tune.F("TO", 2)

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"net/netip"
+
+	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// servedEpoch connects a leader's collection of one epoch to its roster, its records and the
+// meter link. It implements collection.Source.
+type servedEpoch struct {
+	*collection.Epoch
+	leader *leader
+	group  *group
+	// epoch is the latest version.
+	epoch  *epoch
+	totals map[uint32]*total
+	// announcements is in descending order of interval.
+	announcements []*announcement
+	// hasRefusedStore means that CanStore has returned false since the last update of the totals.
+	hasRefusedStore bool
+}
+
+// serveEpoch returns the collection of e, which continues that of an earlier version.
+func (l *leader) serveEpoch(g *group, e *epoch) *servedEpoch {
+	r := e.roster
+	if e.served == nil || e.served.leader != l {
+		e.served = &servedEpoch{leader: l, group: g}
+		e.served.Epoch = l.collection.NewEpoch(collection.EpochConfig{
+			Neighborhood: g.neighborhood, Number: r.Epoch, Committee: r.Committee, Threshold: r.Threshold,
+			ReportSize: e.sizes.Report,
+		}, e.served)
+	}
+	e.served.epoch = e
+	e.served.Grow(len(r.Members))
+	return e.served
+}
+
+// getState requires that this node leads, and that its totals are not stale.
+func (m meter) getState() *collection.Meter { return m.epoch.served.GetMeter(m.slot) }
+
+func (s *servedEpoch) getMeter(slot int) meter { return meter{s.group, s.epoch, slot} }
+
+// IsInForce implements collection.Source.
+func (s *servedEpoch) IsInForce(interval uint32) bool {
+	inForce := s.group.config.findEpochInForce(interval)
+	return inForce == s.epoch || inForce == nil && s.epoch == s.group.config.epochs[0]
+}
+
+// GetAddress implements collection.Source.
+func (s *servedEpoch) GetAddress(slot int) netip.AddrPort {
+	return s.getMeter(slot).getStoredAddress().AddrPort
+}
+
+func (s *servedEpoch) getReportKey(interval uint32) store.TableKey {
+	return store.TableKey{Kind: store.KindReport, Epoch: s.Number, Interval: interval}
+}
+
+// CanStore implements collection.Source. Half of the memory is kept for the neighborhoods with a
+// short backlog, so that one that stays below its floor takes none of theirs.
+func (s *servedEpoch) CanStore(interval uint32) bool {
+	records, size := s.group.Records, s.leader.node.log.State.ReportSize()
+	canStore := size < maxReportSize/2 || records.Table(s.getReportKey(interval)) != nil ||
+		size < maxReportSize && records.CountReportTables() < shortBacklogCount
+	s.hasRefusedStore = s.hasRefusedStore || !canStore
+	return canStore
+}
+
+// SendRequest implements collection.Source.
+func (s *servedEpoch) SendRequest(state *collection.Meter, request wire.ReportRequest) {
+	var buffer [wire.ReportRequestSize]byte
+	request.Generation = s.group.config.syncServer.Generation()
+	s.leader.send(s.getMeter(int(state.Slot)), wire.TypeReportRequest, request.Append(buffer[:0]))
+	s.leader.node.stats.ReportRequests++
+}

@@ -1,0 +1,53 @@
+package node
+
+// A leader sends through its own link, unless meters do not know it yet or do not answer it.
+
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// selectDefaultGateway returns this node, unless it has only just become a replica. Meters drop
+// the datagrams of a node that is not in their route, and would seem absent.
+func (l *leader) selectDefaultGateway() uint32 {
+	// On a slow mesh, about 1% of the meters need more than RouteDelayIntervals.
+	const sufficientAge = 4 * deployment.RouteDelayIntervals
+	gateway := l.node.Node
+	for _, p := range l.mesh.peers {
+		if p.IsReachable() && l.getRouteAge(gateway) < min(l.getRouteAge(p.Node), sufficientAge) {
+			gateway = p.Node
+		}
+	}
+	return gateway
+}
+
+// getRouteAge returns the number of intervals for which replica has been in every route of the mesh.
+func (l *leader) getRouteAge(replica uint32) uint32 {
+	index, since := slices.Index(l.mesh.state.Mesh.Replicas, replica), uint32(0)
+	for _, g := range l.mesh.groups {
+		// An interval in the future comes from a wrong clock.
+		if index < len(g.replicaSince) && g.replicaSince[index] <= l.openInterval+1 {
+			since = max(since, g.replicaSince[index])
+		}
+	}
+	return l.openInterval - min(since, l.openInterval)
+}
+
+func (l *leader) rotateGateway() {
+	replicas := l.mesh.state.Mesh.Replicas
+	for offset := range replicas {
+		node := replicas[(slices.Index(replicas, l.gateway)+1+offset)%len(replicas)]
+		if node == l.node.Node || l.node.findPeer(node).IsReachable() {
+			l.setGateway(node)
+			return
+		}
+	}
+}
+
+func (l *leader) setGateway(node uint32) {
+	if node != l.gateway {
+		l.node.center.requestPoll() // the same fault may have cut this node off from the center
+	}
+	l.gateway = node
+}

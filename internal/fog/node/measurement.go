@@ -1,0 +1,49 @@
+package node
+
+// A leader tells the center once per interval what it has measured, for commissioning.
+
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// reportMeasurement queues the measurement of the last interval, once its totals are settled or overdue.
+func (l *leader) reportMeasurement() {
+	closed := l.openInterval - 1
+	isOpen := func(t *total) bool { return t.interval == closed }
+	if l.measuredInterval == closed || len(l.epochs) == 0 ||
+		slices.ContainsFunc(l.totals[:l.currentCount], isOpen) && !l.collection.IsOverdue(closed) {
+		return
+	}
+	l.measuredInterval = closed
+	measurement := &rpc.LinkMeasurement{Mesh: l.mesh.getNumber(), Interval: closed}
+	for _, c := range l.collection.ListCollectors() {
+		entry := describeCollector(c)
+		entry.IsIncomplete = slices.ContainsFunc(l.totals, func(t *total) bool {
+			return isOpen(t) && t.IsBehind() && t.epoch.served.IsIn(c)
+		})
+		if entry.IsIncomplete {
+			entry.CompletionMs = uint32((l.node.now - l.collection.GetCloseTime(closed)).Milliseconds())
+		}
+		if entry.MeterCount > 0 && entry.CompletionMs > 0 {
+			measurement.Collectors = append(measurement.Collectors, entry)
+		}
+	}
+	if len(measurement.Collectors) > 0 {
+		l.node.center.measurements = append(l.node.center.measurements, measurement)
+		l.node.center.requestPoll()
+	}
+}
+
+func describeCollector(c *collection.Collector) *rpc.CollectorMeasurement {
+	prefix := "nat"
+	if c.Prefix.IsValid() {
+		prefix = c.Prefix.String()
+	}
+	return &rpc.CollectorMeasurement{
+		Prefix: prefix, MeterCount: uint32(c.MeterCount), ReportsPerSecond: float32(c.GetRate()),
+		RoundTripMs: uint32(c.GetRoundTrip().Milliseconds()), CompletionMs: uint32(c.Completion.Milliseconds()),
+	}
+}

@@ -1,0 +1,257 @@
+package meter
+
+// A relay hands its own report and its children's to its parent, in bundles. A meter whose parent
+// takes none is a head: it keeps them until the fog asks.
+//
+// Invariants:
+//   - Relayed bytes are never changed, decrypted or stored, and take at most 16 KB.
+//   - Nothing that a neighbor sends settles a report. Only the fog's ack does.
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// Topology is what a mesh network stack must offer for a meter to relay reports.
+type Topology interface {
+	// GetParent returns the link-local address and fogsum port of the next hop toward the
+	// border router. It returns false if there is none, or if it is the border router.
+	// Call Meter.Tick when the result changes.
+	GetParent() (parent netip.AddrPort, ok bool)
+}
+
+const (
+	// headAttemptCount is the number of handoffs without an ack from which a meter is a head.
+	headAttemptCount = 2
+	// routedCount is the number of those after which it also sends its report routed. Only a
+	// routed datagram makes the network stack replace a dead parent soon.
+	routedCount = 2
+
+	// The least delays, in ticks, before a handoff, its retry, and a head's notice to the fog.
+	holdTicks, handoffRetryTicks, noticeTicks = 0.5, 2, 4
+)
+
+// relay is the volatile state of one interval. It is nil in a meter without a Topology.
+type relay struct {
+	topology Topology
+	// sendDelay is the meter's own choice, for as long as the fog has made none.
+	sendDelay time.Duration
+	interval  uint32
+	// held only grows. The parent has acked ackedCount reports, and the fog knows of announcedCount.
+	held                       wire.Bundle
+	ackedCount, announcedCount int
+	// parent is not valid if the meter has none. parentName is set by its ack, and names the
+	// highest ancestor that it knows of.
+	parent     netip.AddrPort
+	parentName wire.Header
+	// handoffAt and noticeAt are 0 while not scheduled. The counts are of unanswered attempts.
+	handoffAt, noticeAt       time.Duration
+	handoffCount, noticeCount int
+	// routedSentCount rotates the routed datagrams through the replicas.
+	routedSentCount int
+}
+
+func (r *relay) isHead() bool { return !r.parent.IsValid() || r.handoffCount >= headAttemptCount }
+
+// selectInterval reports whether reports of interval are relayed now. A neighbor's clock may be a little ahead.
+func (r *relay) selectInterval(m *Meter, now Time, interval uint32) bool {
+	timing := m.getTiming()
+	if r == nil || m.isOverdue(now, interval) || m.getLink().HasNAT ||
+		interval != timing.IntervalAt(now.Wall.Add(timing.SkewTolerance()))-1 {
+		return false
+	}
+	if interval != r.interval {
+		*r = relay{topology: r.topology, sendDelay: r.sendDelay, interval: interval}
+		r.followParent()
+	}
+	return true
+}
+
+// followParent hands everything over again after a change, because the old parent may be dead.
+func (r *relay) followParent() {
+	parent, ok := r.topology.GetParent()
+	if !ok {
+		parent = netip.AddrPort{}
+	}
+	if parent != r.parent {
+		r.parent, r.parentName, r.ackedCount, r.handoffAt, r.handoffCount = parent, wire.Header{}, 0, 0, 0
+	}
+}
+
+// hold adds the reports that are new, and reports whether there was room.
+func (r *relay) hold(reports wire.Bundle) bool {
+	if r.held.Count()+reports.Count() > wire.MaxHeldCount {
+		return false
+	}
+	for report := range reports.All() {
+		if !r.isHeld(report) {
+			r.held = append(r.held, report...)
+		}
+	}
+	return true
+}
+
+func (r *relay) isHeld(report wire.Bundle) bool {
+	for other := range r.held.All() {
+		if bytes.Equal(other, report) {
+			return true
+		}
+	}
+	return false
+}
+
+// addOwnReport reports whether a handoff replaces the report's first attempt.
+func (r *relay) addOwnReport(m *Meter, now Time, report *pendingReport) bool {
+	if r == nil {
+		return false
+	}
+	e, body := report.epoch, m.loadReport(report)
+	key := m.getRelayKey(e.neighborhood)
+	if !e.canRelay() || key == nil || !r.selectInterval(m, now, report.interval) {
+		return false
+	}
+	datagram := wire.AppendTag(body.Append(startDatagram(e.makeHeader(wire.TypeReport), len(body.Payload))), key)
+	return r.hold(datagram) && r.parent.IsValid()
+}
+
+// canRelay reports whether the epoch's reports are small enough for a bundle. e may be nil.
+func (e *epoch) canRelay() bool {
+	return e != nil && wire.GetReportSize(e.scheme.Sizes().Report) == wire.RelayedReportSize
+}
+
+// getRelayKey returns nil if the route has no mesh key.
+func (m *Meter) getRelayKey(n *neighborhood) *keys.Symmetric {
+	if n.relayKey == nil {
+		if secret, err := m.key.Agree(n.route.MeshKey); err == nil {
+			n.relayKey = new(wire.DeriveRelayKey(secret, m.deployment.ID, m.publicKey, n.route.MeshKey))
+		}
+	}
+	return n.relayKey
+}
+
+// ReceiveFrom is Receive for a meter with a Topology, which answers its neighbors at source.
+func (m *Meter) ReceiveFrom(now Time, source netip.AddrPort, datagram []byte, out *Output) error {
+	if m.stopErr != nil || !wire.IsLinkLocal(datagram) {
+		return m.Receive(now, datagram, out)
+	}
+	header, body, err := wire.ParseHeader(datagram)
+	handoff, handoffErr := wire.ParseHandoff(body)
+	r, e := m.relay, m.findEpoch(handoff.Interval)
+	if err != nil || handoffErr != nil || !e.canRelay() || !r.selectInterval(m, now, handoff.Interval) {
+		m.droppedCount++
+		return nil
+	}
+	switch end := int(handoff.End); {
+	case header.Type == wire.TypeHandoff && r.hold(handoff.Reports):
+		handoff.Reports = nil
+		name := e.makeHeader(wire.TypeHandoffAck)
+		if !r.isHead() && r.parentName.Type != 0 {
+			name = r.parentName
+		}
+		out.addLinkLocal(source, name, handoff)
+	case header.Type == wire.TypeHandoffAck && source == r.parent && end > r.ackedCount && end <= r.held.Count():
+		r.parentName, r.ackedCount, r.handoffAt, r.handoffCount = header, end, 0, 0
+		if r.held.Count()-end >= wire.MaxBundleCount {
+			r.handoffAt = now.Monotonic
+		}
+	}
+	return m.performDueWork(now, out)
+}
+
+func (o *Output) addLinkLocal(neighbor netip.AddrPort, header wire.Header, handoff wire.Handoff) {
+	o.Datagrams = append(o.Datagrams, Datagram{
+		Address: neighbor, IsLinkLocal: true, Data: handoff.Append(wire.AppendHeader(nil, header)),
+	})
+}
+
+// drawTicks returns one to two times ticks, doubled doublingCount times.
+func (m *Meter) drawTicks(ticks float64, doublingCount int) time.Duration {
+	delay := time.Duration(ticks*float64(m.getTiming().Tick())) << min(doublingCount, 8)
+	return delay + m.drawJitter(delay)
+}
+
+// send sends the handoff and the notice that are due.
+func (r *relay) send(m *Meter, now Time, out *Output) {
+	if r == nil || r.held == nil {
+		return
+	}
+	e := m.findEpoch(r.interval)
+	if e == nil || m.isOverdue(now, r.interval) {
+		r.held = nil
+		return
+	}
+	if r.followParent(); r.parent.IsValid() && r.ackedCount < r.held.Count() {
+		if r.handoffAt == 0 {
+			r.handoffAt = now.Monotonic + m.drawTicks(holdTicks, 0)
+		}
+		if m.expireOrArmTimer(now, r.handoffAt) {
+			r.sendHandoff(m, now, e, out)
+		}
+	}
+	if !r.isHead() || r.held.Count() <= max(r.announcedCount, r.ackedCount, 1) {
+		r.noticeAt = 0
+		return
+	}
+	if r.noticeAt != 0 && now.Monotonic >= r.noticeAt {
+		r.sendRouted(m, e, out)
+		r.noticeAt, r.noticeCount = 0, r.noticeCount+1
+	}
+	if r.noticeAt == 0 {
+		r.noticeAt = now.Monotonic + m.drawTicks(noticeTicks, r.noticeCount)
+		if r.announcedCount == 0 { // The fog has yet to ask.
+			closeAt := now.convertToMonotonic(m.getTiming().CloseTime(r.interval))
+			r.noticeAt = max(r.noticeAt, closeAt+m.getSendDelay()) + m.drawTicks(noticeTicks*float64(2*r.noticeCount), 0)
+		}
+	}
+	m.scheduleWakeup(r.noticeAt)
+}
+
+// sendHandoff is stop-and-wait with exponential backoff.
+func (r *relay) sendHandoff(m *Meter, now Time, e *epoch, out *Output) {
+	reports := r.held.Slice(r.ackedCount, wire.MaxBundleCount)
+	out.addLinkLocal(r.parent, e.makeHeader(wire.TypeHandoff),
+		wire.Handoff{Interval: r.interval, End: uint16(r.ackedCount + reports.Count()), Reports: reports})
+	if _, hasReport := m.findPendingReport(r.interval); hasReport {
+		datagram := &out.Datagrams[len(out.Datagrams)-1]
+		datagram.IsReport, datagram.Interval = true, r.interval
+	}
+	r.handoffAt = now.Monotonic + m.drawTicks(handoffRetryTicks, r.handoffCount)
+	m.scheduleWakeup(r.handoffAt)
+	if r.handoffCount++; r.isHead() && r.handoffCount < headAttemptCount+routedCount {
+		r.sendRouted(m, e, out)
+	}
+}
+
+// sendRouted sends the meter's own report, if it has one, and the number that it holds.
+func (r *relay) sendRouted(m *Meter, e *epoch, out *Output) {
+	n, answer := e.neighborhood, wire.Answer{Interval: r.interval}
+	if r.held.Count() > 1 {
+		answer.HeldCount = uint16(r.held.Count())
+	}
+	replica := (int(n.leader) + r.routedSentCount) % len(n.route.Replicas)
+	r.routedSentCount++
+	if index, found := m.findPendingReport(r.interval); found && m.pending[index].epoch == e {
+		m.emitOwnAnswer(&m.pending[index], replica, answer, out)
+	} else {
+		m.emitAnswer(n, replica, e.makeHeader(wire.TypeAnswer), &answer, out)
+	}
+}
+
+// addToAnswer adds a head's next reports, or any other meter's parent.
+func (r *relay) addToAnswer(m *Meter, now Time, request wire.ReportRequest, answer *wire.Answer) {
+	if request.RelayedCount == 0 || !r.selectInterval(m, now, request.Interval) {
+		return
+	}
+	r.noticeCount, r.routedSentCount = 0, 0
+	if !r.isHead() {
+		answer.Parent = r.parentName
+	} else if r.announcedCount = r.held.Count(); r.held.Count() > len(answer.Reports) {
+		cursor := max(int(request.Cursor), r.ackedCount)
+		answer.HeldCount, answer.Cursor = uint16(r.held.Count()), uint16(cursor)
+		answer.Relayed = r.held.Slice(cursor, min(int(request.RelayedCount), wire.MaxBundleCount))
+	}
+}

@@ -1,0 +1,142 @@
+package meter
+
+// What a meter sends unasked. A report goes once, at the meter's time in the spread, and the fog
+// asks if it is lost. A meter that the fog may be unable to reach retries until it has a reply.
+// Any report without an ack is retried after its deadline, one at a time, newest first.
+
+import (
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// stage is how far a report is known to have come.
+type stage uint8
+
+const (
+	stageUnsent stage = iota
+	stageSent
+	// stageKnown means that the fog has the report, or will ask for it. A poll then replaces a retry.
+	stageKnown
+)
+
+// scheduleFirstAttempt follows the encryption of report.
+func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
+	timing := m.getTiming()
+	closeAt := min(now.convertToMonotonic(timing.CloseTime(report.interval)), now.Monotonic)
+	report.due = closeAt + m.getSendDelay()
+	if m.getSendDelay() > 0 {
+		report.due += m.drawJitter(timing.Tick())
+	}
+	isHandedOver := !m.isOverdue(now, report.interval) && m.relay.addOwnReport(m, now, report)
+	if isHandedOver && !m.needsReply() || report.interval == m.link.requestedInterval && m.isRequestOnly() {
+		report.stage, report.due = stageSent, m.drawRetryTime(now, report.interval)
+	}
+}
+
+// isRequestOnly reports whether the meter sends unasked only if the fog has not reached it.
+func (m *Meter) isRequestOnly() bool {
+	return m.getSendDelay() >= m.getTiming().Burst() && !m.getLink().HasNAT
+}
+
+// awaitRequest records that the fog has reached the meter about interval, and asks until it has the report.
+func (m *Meter) awaitRequest(now Time, interval uint32) {
+	m.link.requestedInterval = max(interval, min(m.link.requestedInterval, m.getOpenInterval(now)))
+	if index, found := m.findPendingReport(interval); found && m.isRequestOnly() && !m.isOverdue(now, interval) {
+		if report := &m.pending[index]; report.epoch != nil && report.stage == stageUnsent {
+			report.stage, report.due = stageSent, m.drawRetryTime(now, interval)
+		}
+	}
+}
+
+func (m *Meter) isOverdue(now Time, interval uint32) bool {
+	timing := m.getTiming()
+	return now.Wall.Sub(timing.CloseTime(interval)) >= timing.Deadline
+}
+
+// needsReply reports whether the fog may be unable to ask for a lost report.
+func (m *Meter) needsReply() bool { return m.getLink().HasNAT || !m.link.isAnswered }
+
+func (m *Meter) sendReports(now Time, out *Output) {
+	var retried *pendingReport
+	for index := len(m.pending) - 1; index >= 0 && retried == nil; index-- {
+		report := &m.pending[index]
+		switch {
+		case report.epoch == nil || !m.expireOrArmTimer(now, report.due):
+		case report.stage == stageUnsent && !m.isOverdue(now, report.interval):
+			m.sendFirstAttempt(now, report, out)
+			return
+		default:
+			retried = report
+		}
+	}
+	if retried == nil || !m.expireOrArmTimer(now, m.link.retries.due) {
+		return
+	}
+	e, timer := retried.epoch, &m.link.retries
+	m.link.isAnswered = false
+	replica := m.startAttempt(now, timer, e.neighborhood)
+	if m.isOverdue(now, retried.interval) { // No deadline justifies a quick retry.
+		timer.due = now.Monotonic + m.drawBackoff(min(timer.attemptCount, maxDoublingCount)+fastAttemptCount)
+	}
+	if retried.stage == stageKnown {
+		m.emitPoll(e, replica, retried.interval, out)
+		return
+	}
+	if !m.isOverdue(now, retried.interval) && m.getLink().HasNAT {
+		timer.due = min(timer.due, now.Monotonic+m.drawUrgentBackoff())
+		m.scheduleWakeup(timer.due)
+	}
+	m.emitOwnAnswer(retried, replica, wire.Answer{NeedsReply: true}, out)
+}
+
+func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
+	e, replica := report.epoch, int(report.epoch.neighborhood.leader)
+	if report.stage = stageSent; m.needsReply() {
+		m.link.retries = retryTimer{}
+		m.startAttempt(now, &m.link.retries, e.neighborhood)
+	} else {
+		report.due = m.drawRetryTime(now, report.interval)
+	}
+	m.scheduleWakeup(max(report.due, now.Monotonic+1))
+	if m.needsReply() && !m.getLink().HasNAT {
+		m.emitOwnAnswer(report, replica, wire.Answer{NeedsReply: true}, out)
+		return
+	}
+	body := m.loadReport(report)
+	datagram := m.finishDatagram(e.neighborhood, replica,
+		body.Append(startDatagram(e.makeHeader(wire.TypeReport), len(body.Payload))))
+	datagram.IsReport, datagram.Interval = true, report.interval
+	out.Datagrams = append(out.Datagrams, datagram)
+}
+
+// emitOwnAnswer sends report unasked, with the other fields of answer.
+func (m *Meter) emitOwnAnswer(report *pendingReport, replica int, answer wire.Answer, out *Output) {
+	answer.Interval, answer.Reports = report.interval, []wire.Report{m.loadReport(report)}
+	m.emitAnswer(report.epoch.neighborhood, replica, report.epoch.makeHeader(wire.TypeAnswer), &answer, out)
+}
+
+// postponeRetries follows a datagram from the fog, which is therefore working, and asks for what it lacks.
+func (m *Meter) postponeRetries(now Time) {
+	if m.getLink().HasNAT && len(m.pending) > 0 && m.pending[len(m.pending)-1].stage == stageSent &&
+		!m.isOverdue(now, m.pending[len(m.pending)-1].interval) {
+		return
+	}
+	delay := m.getTiming().RadioTimeout()/4 + m.getCongestedTime()
+	m.link.retries = retryTimer{due: now.Monotonic + delay + m.drawJitter(2*delay)}
+}
+
+// awaitOutcome follows an ack without an outcome. It covers the earlier intervals that have none
+// either, so a neighborhood that stays below its floor causes no polls.
+func (m *Meter) awaitOutcome(now Time, e *epoch, ack wire.Ack) {
+	timing := m.getTiming()
+	nextContactAt := now.Monotonic + timing.Interval*3/2 + m.drawJitter(timing.Interval/4)
+	for index := range m.pending {
+		report := &m.pending[index]
+		isCovered := ack.Interval-report.interval <= uint32(ack.EarlierCount) && report.stage != stageUnsent
+		if report.epoch != e || report.interval != ack.Interval && !isCovered {
+			continue
+		}
+		if report.stage, report.due = stageKnown, nextContactAt; !m.isOverdue(now, report.interval) {
+			report.due = m.drawRetryTime(now, report.interval)
+		}
+	}
+}
