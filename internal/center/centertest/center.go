@@ -87,6 +87,12 @@ func (c *Center) ProposeCommand(_ context.Context, command *ledgerpb.Command) (*
 	return ledger.UnwrapResult(c.CommitEntry(ledger.EncodeCommand(command, c.Now)))
 }
 
+// ExpireIntervals commits one Expire command, and returns the number of intervals that it withheld.
+func (c *Center) ExpireIntervals() int {
+	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
+	return schemetest.Must(c.ProposeCommand(context.Background(), command)).Count
+}
+
 // CommitChange applies an operator's change, and returns the number of new rosters.
 func (c *Center) CommitChange(change *rpc.ApplyRequest) (int, error) {
 	return c.ApplyChange(context.Background(), c.ProposeCommand, change, uint64(c.Now.UnixNano()))

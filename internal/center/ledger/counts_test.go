@@ -8,7 +8,6 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 func TestStateOfANeighborhoodThatStaysBelowTheFloorIsBounded(t *testing.T) {
@@ -25,8 +24,7 @@ func TestStateOfANeighborhoodThatStaysBelowTheFloorIsBounded(t *testing.T) {
 				}))
 			}
 			if c.Ledger().GetState().NeedsExpiry(c.Deployment.Timing, c.Now) {
-				expire := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
-				schemetest.Must(c.ProposeCommand(t.Context(), expire))
+				c.ExpireIntervals()
 			}
 		}
 		var recordCount int

@@ -64,6 +64,9 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 	}
 	// Each handler stores the clone if it changes it.
 	group = group.clone()
+	if u.Metadata.FormatVersion == 2 && u.applyFormat2Withholding(group, caller, operation) {
+		return &rpc.Result{}
+	}
 	var result *rpc.Result
 	switch kind := operation.Kind.(type) {
 	case *ledgerpb.Write_Freeze:
@@ -74,16 +77,12 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Count.Fence); result == nil {
 			result = u.storeCount(group, kind.Count)
 		}
-	case *ledgerpb.Write_Withhold:
-		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Withhold.Fence); result == nil {
-			result = u.withholdInterval(group, kind.Withhold)
-		}
 	case *ledgerpb.Write_SetDiagnosis:
 		result = u.setDiagnosis(group, caller, kind.SetDiagnosis)
 	case *ledgerpb.Write_StoreEpochKey:
 		result = u.storeEpochKey(group, kind.StoreEpochKey)
 	case *ledgerpb.Write_Settle:
-		result = u.settleFrozen(group, kind.Settle)
+		result = u.settleFrozen(group, caller, kind.Settle)
 	default:
 		result = Failf(rpc.Code_CODE_INVALID, "operation has no known kind")
 	}

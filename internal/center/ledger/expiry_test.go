@@ -6,7 +6,6 @@ import (
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 func TestSilentNeighborhoodExpiresOnlyWithHalfOfTheFleet(t *testing.T) {
@@ -15,8 +14,7 @@ func TestSilentNeighborhoodExpiresOnlyWithHalfOfTheFleet(t *testing.T) {
 	for neighborhood := range uint32(2) {
 		c.LeadMesh(neighborhood, neighborhood, neighborhood+1)
 		c.PublishInterval(neighborhood, neighborhood, 772, schemetest.NewSlotRange(0, 5))
-		command := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
-		schemetest.Must(c.ProposeCommand(t.Context(), command))
+		c.ExpireIntervals()
 		if actual := c.GetGroup(2).State.IsSettled(100); actual != (neighborhood == 1) {
 			t.Errorf("with %d of 3 neighborhoods at interval 772, the expiry of interval 100 is %t",
 				neighborhood+1, actual)

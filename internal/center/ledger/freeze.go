@@ -54,9 +54,6 @@ func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
 	if failure != nil {
 		return failure
 	}
-	if !current.Covers(interval) && u.Metadata.FormatVersion == 2 {
-		return u.withholdInterval(group, &rpc.Withhold{Interval: interval})
-	}
 	if failure := checkEnrolled(group, current, interval, request.Epoch, included); failure != nil {
 		return failure
 	}
@@ -89,35 +86,6 @@ func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
 	return nil
 }
 
-func (u *update) withholdInterval(group *Group, request *rpc.Withhold) *rpc.Result {
-	interval, reported, reason := request.Interval, slotset.Set(request.Reported), outcome.ReasonDropout
-	if group.State.IsDecided(interval) {
-		return nil
-	}
-	current, failure := u.findClosedRoster(group, interval)
-	if failure != nil {
-		return failure
-	}
-	failure = checkEnrolled(group, current, interval, request.Epoch, reported)
-	switch reportedCount, enrolledCount := reported.Count(), group.FindEnrolled(current, interval).Count(); {
-	case !current.Covers(interval):
-		reason, reported = outcome.ReasonExpired, nil
-	case failure != nil:
-		return failure
-	case current.Limits.Permit(reportedCount, enrolledCount):
-		return Failf(rpc.Code_CODE_INVALID, "reported has %d of %d enrolled meters, which meets the limits",
-			reportedCount, enrolledCount)
-	case !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).WithholdDelay()):
-		return u.failTooEarly(interval, "withhold delay")
-	case reportedCount < current.Limits.MinIncluded:
-		reason = outcome.ReasonTooFewMeters
-	}
-	u.storeWithheld(group, interval, reason, reported, false)
-	group.PassedBefore = max(group.PassedBefore, interval+1)
-	u.storeGroup(group)
-	return nil
-}
-
 // hasElapsed reports whether delay may have passed since the close of interval on
 // a fog node's clock.
 func (u *update) hasElapsed(interval uint32, delay time.Duration) bool {
@@ -129,7 +97,7 @@ func (u *update) failTooEarly(interval uint32, event string) *rpc.Result {
 		event, interval, u.now.UTC().Format(time.RFC3339))
 }
 
-func (u *update) settleFrozen(group *Group, request *ledgerpb.Settle) *rpc.Result {
+func (u *update) settleFrozen(group *Group, caller *rpc.Member, request *ledgerpb.Settle) *rpc.Result {
 	switch {
 	case group.State.IsSettled(request.Interval):
 		return nil
@@ -141,8 +109,14 @@ func (u *update) settleFrozen(group *Group, request *ledgerpb.Settle) *rpc.Resul
 	case len(request.Record) == 0:
 		return Failf(rpc.Code_CODE_TOO_EARLY, "interval %d was not decrypted: repeat the operation", request.Interval)
 	}
-	if _, err := parseRecord(group.Number, request.Interval, request.Record); err != nil {
+	record, err := parseRecord(group.Number, request.Interval, request.Record)
+	if err != nil {
 		return Failf(rpc.Code_CODE_INVALID, "%v", err)
+	}
+	// A total proves itself by decrypting, but any replica can send bytes that do not.
+	if record.Status != outcome.Published && checkFence(u.GetMesh(group.Mesh), caller, request.Fence) != nil {
+		return Failf(rpc.Code_CODE_UNDECODABLE, "unmasked does not decrypt, and only the leader under the current "+
+			"fence may withhold interval %d", request.Interval)
 	}
 	u.storeOutcome(group, request.Interval, request.Record)
 	u.storeGroup(group)

@@ -46,7 +46,8 @@ func checkTransition(t *testing.T, before, after *centertest.Center) {
 		a, b := previous.State, after.GetGroup(number).State
 		if b.SettledBefore < a.SettledBefore ||
 			b.Revision <= a.Revision && !proto.Equal(a, b) ||
-			slices.ContainsFunc(b.Frozen, after.GetGroup(number).State.IsSettled) {
+			slices.ContainsFunc(b.Frozen, b.IsSettled) ||
+			slices.ContainsFunc(after.GetGroup(number).Provisional, b.IsDecided) {
 			t.Fatalf("the state changed from %v to %v", a, b)
 		}
 		for _, interval := range a.Frozen {
@@ -64,7 +65,7 @@ func checkTransition(t *testing.T, before, after *centertest.Center) {
 // drawRequest returns a request for neighborhood 0 that is often, but not always, valid.
 func drawRequest(random *rand.Rand, c *centertest.Center) (node uint32, request *rpc.ExchangeRequest) {
 	state := c.GetGroup(0).State
-	mesh, interval := c.GetMesh(0), state.SettledBefore+random.Uint32N(5)
+	mesh, interval := c.GetMesh(0), state.SettledBefore+random.Uint32N(5+uint32(len(state.Settled)))
 	fence, slots := mesh.Fence-random.Uint64N(8)/7, schemetest.NewSlotRange(0, 7+random.IntN(5))
 	if node = random.Uint32N(4); len(mesh.Members) > 0 && random.IntN(4) > 0 {
 		node = mesh.Members[0].Node
@@ -76,8 +77,11 @@ func drawRequest(random *rand.Rand, c *centertest.Center) (node uint32, request 
 		&rpc.Freeze{
 			Fence: fence, Interval: interval, Epoch: 1, Included: slots, Aggregate: []byte{byte(random.Uint32())},
 		},
-		&rpc.Withhold{Fence: fence, Interval: interval, Epoch: 1, Reported: slots},
-		&rpc.Publish{Interval: interval, Conclusive: random.IntN(2) == 0, FaultyHolders: []uint32{random.Uint32N(99)}},
+		&rpc.Count{Fence: fence, Interval: interval, Epoch: 1, Reported: slots},
+		&rpc.Publish{
+			Fence: fence, Interval: interval, Conclusive: random.IntN(2) == 0,
+			FaultyHolders: []uint32{random.Uint32N(99)},
+		},
 		&rpc.GetFrozen{Interval: interval}, &rpc.GetConfig{}, &rpc.LocateMeter{MeterKey: make([]byte, 32)},
 	}
 	request = &rpc.ExchangeRequest{Incarnation: c.Incarnations[node]}
@@ -109,6 +113,13 @@ func TestRandomHistoriesAreConsistentAndReplay(t *testing.T) {
 			runRandomStep(random, c)
 			checkTransition(t, before, c)
 		}
+		// The expiry makes the counts final.
+		c.LeadMesh(0, c.GetMesh(0).Definition.Replicas[0])
+		c.SetClock(1000, time.Minute)
+		c.PublishInterval(c.GetMesh(0).Members[0].Node, 0, 1000, schemetest.NewSlotRange(0, 10))
+		before := centertest.NewCenter(c.Store.Clone())
+		c.ExpireIntervals()
+		checkTransition(t, before, c)
 		follower := centertest.NewCenter(keyvaluetest.NewMemoryStore())
 		for _, entry := range c.Log {
 			if follower.CommitEntry(entry); random.IntN(10) == 0 {

@@ -4,7 +4,7 @@ package ledger
 //   - The fence of a mesh never decreases, and at most one process leads under each
 //     value. That process is a replica.
 //   - The fence of a neighborhood's mesh also rises when it moves to another mesh.
-//   - Only the leader under the current fence freezes or withholds.
+//   - Only the leader under the current fence freezes, counts or withholds.
 //
 // The handlers in this file and in freeze.go return nil on success.
 

@@ -32,7 +32,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 const scriptMeterCount = 20
@@ -188,8 +187,7 @@ func (s *script) runCommand(name string) string {
 		return fmt.Sprint(count)
 	case "expire":
 		isNeeded := s.Ledger().GetState().NeedsExpiry(s.Deployment.Timing, s.Now)
-		command := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
-		count := schemetest.Must(s.ProposeCommand(context.Background(), command)).Count
+		count := s.ExpireIntervals()
 		if isNeeded != (count > 0) {
 			return fmt.Sprintf("NeedsExpiry is %t, but %d intervals expired", isNeeded, count)
 		}
@@ -288,13 +286,11 @@ func (s *script) buildOperation(name string, leader uint32, fence uint64) proto.
 		return &rpc.Freeze{Fence: fence, Interval: interval, Epoch: epoch, Included: slots, Aggregate: []byte("opaque")}
 	case "count":
 		return &rpc.Count{Fence: fence, Interval: interval, Epoch: epoch, Reported: slots}
-	case "withhold":
-		return &rpc.Withhold{Fence: fence, Interval: interval, Epoch: epoch, Reported: slots}
 	case "get-frozen":
 		return &rpc.GetFrozen{Interval: interval}
 	case "publish":
 		_, publish := s.BuildInterval(leader, 0, interval, slots)
-		publish.Conclusive = s.takeText("conclusive", "") == "true"
+		publish.Conclusive, publish.Fence = s.takeText("conclusive", "") == "true", fence
 		return publish
 	default:
 		panic("unknown script command " + name)

@@ -13,7 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // IsOutdated implements consensus.Upgrader.
@@ -39,13 +42,48 @@ func (l *Ledger) CheckOutdated(entry []byte) error {
 	return nil
 }
 
-// hasChangedRules reports whether write may have had another effect in format 2.
+// hasChangedRules reports whether this release cannot give write the effect that it had in format 2.
 func hasChangedRules(write *ledgerpb.Write) bool {
 	switch write.Kind.(type) {
 	case *ledgerpb.Write_Lead, *ledgerpb.Write_Freeze, *ledgerpb.Write_Withhold, *ledgerpb.Write_Settle,
 		*ledgerpb.Write_StoreEpochKey:
 		return false
 	}
+	return true
+}
+
+// applyFormat2Withholding gives write its effect if format 2 has a rule of its own for it, and
+// reports whether it has. There, a dropout and a lapsed roster were final, and a Settle had no fence.
+func (u *update) applyFormat2Withholding(group *Group, caller *rpc.Member, write *ledgerpb.Write) bool {
+	mesh, request := u.GetMesh(group.Mesh), write.GetWithhold()
+	if settle := write.GetSettle(); settle != nil && group.State.IsFrozen(settle.Interval) && len(settle.Record) > 0 {
+		u.storeOutcome(group, settle.Interval, settle.Record)
+		u.storeGroup(group)
+		return true
+	}
+	if freeze := write.GetFreeze(); freeze != nil {
+		request = &ledgerpb.Format2Withhold{Interval: freeze.Interval, Fence: freeze.Fence}
+	}
+	if request == nil || checkFence(mesh, caller, request.Fence) != nil || group.State.IsDecided(request.Interval) {
+		return false
+	}
+	interval, reported, reason := request.Interval, slotset.Set(request.Reported), outcome.ReasonDropout
+	timing := u.ApplyMeshTiming(group, u.timing)
+	switch r, failure := u.findClosedRoster(group, interval); {
+	case failure != nil:
+		return false
+	case !r.Covers(interval):
+		reason, reported = outcome.ReasonExpired, nil
+	case write.GetWithhold() == nil || checkEnrolled(group, r, interval, request.Epoch, reported) != nil ||
+		r.Limits.Permit(reported.Count(), group.FindEnrolled(r, interval).Count()) ||
+		!u.hasElapsed(interval, timing.Deadline-(timing.Deadline-timing.Cutoff)/10):
+		return false
+	case reported.Count() < r.Limits.MinIncluded:
+		reason = outcome.ReasonTooFewMeters
+	}
+	u.storeWithheld(group, interval, reason, reported, false)
+	group.PassedBefore = max(group.PassedBefore, interval+1)
+	u.storeGroup(group)
 	return true
 }
 

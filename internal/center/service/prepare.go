@@ -152,15 +152,14 @@ func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
 		write.Kind = &ledgerpb.Write_Freeze{Freeze: kind.Freeze}
 	case *rpc.Operation_Count:
 		write.Kind = &ledgerpb.Write_Count{Count: kind.Count}
-	case *rpc.Operation_Withhold:
-		write.Kind = &ledgerpb.Write_Withhold{Withhold: kind.Withhold}
 	case *rpc.Operation_SetDiagnosis:
 		write.Kind = &ledgerpb.Write_SetDiagnosis{SetDiagnosis: kind.SetDiagnosis}
 	case *rpc.Operation_StoreEpochKey:
 		unverified := &rpc.StoreEpochKey{MeterKey: kind.StoreEpochKey.GetMeterKey()}
 		write.Kind = &ledgerpb.Write_StoreEpochKey{StoreEpochKey: unverified}
 	case *rpc.Operation_Publish:
-		write.Kind = &ledgerpb.Write_Settle{Settle: &ledgerpb.Settle{Interval: kind.Publish.GetInterval()}}
+		settle := &ledgerpb.Settle{Interval: kind.Publish.GetInterval(), Fence: kind.Publish.GetFence()}
+		write.Kind = &ledgerpb.Write_Settle{Settle: settle}
 	}
 	return write
 }

@@ -129,8 +129,8 @@ func authorizeRead(state *ledger.State, node uint32, operation *rpc.Operation, c
 
 func hasPayload(operation *rpc.Operation) bool {
 	switch operation.Kind.(type) {
-	case *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_Freeze, *rpc.Operation_Withhold,
-		*rpc.Operation_LocateMeter, *rpc.Operation_CheckDiagnostic:
+	case *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_Freeze, *rpc.Operation_LocateMeter,
+		*rpc.Operation_CheckDiagnostic:
 		return true
 	}
 	return false
@@ -151,8 +151,6 @@ func (s *Service) addPayload(
 		}
 	case *rpc.Operation_Freeze:
 		err = s.addFrozen(reader, group, kind.Freeze.GetInterval(), result)
-	case *rpc.Operation_Withhold:
-		err = s.addFrozen(reader, group, kind.Withhold.GetInterval(), result)
 	case *rpc.Operation_CheckDiagnostic:
 		err = s.checkDiagnostic(group, kind.CheckDiagnostic, result)
 	case *rpc.Operation_LocateMeter:

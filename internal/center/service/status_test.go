@@ -82,22 +82,23 @@ func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
 
 	withholdInterval := func(interval uint32) {
 		c.SetClock(interval, 2*time.Minute)
-		centertest.RequireOK(c.RunOperation(0, 0, &rpc.Withhold{
+		centertest.RequireOK(c.RunOperation(0, 0, &rpc.Count{
 			Fence: 1, Interval: interval, Epoch: 1, Reported: schemetest.NewSlotRange(5, 30),
 		}))
 	}
 	withholdInterval(101)
 	withholdInterval(102)
-	const withheld = "withheld: The total of %s was withheld, with the reason dropout. []"
 	const counts = "25 of 30 enrolled meters reported, and a total needs 27."
-	checkFindings(t, c, fmt.Sprintf(withheld, "1970-01-02T01:30:00Z"),
+	const withheld = "below_floor: Totals withheld provisionally: %d. At %s, " + counts +
+		" [n0-m0 n0-m1 n0-m2 n0-m3 n0-m4]"
+	checkFindings(t, c, fmt.Sprintf(withheld, 2, "1970-01-02T01:30:00Z"),
 		"near_dropout_limit: At 1970-01-02T01:30:00Z, "+counts+" []", faulty)
 	withholdInterval(103)
-	checkFindings(t, c, fmt.Sprintf(withheld, "1970-01-02T01:45:00Z"),
+	checkFindings(t, c, fmt.Sprintf(withheld, 3, "1970-01-02T01:45:00Z"),
 		"near_dropout_limit: At 1970-01-02T01:45:00Z, "+counts+" []", faulty,
 		"silent_meters: Meters that missed each of the last 4 intervals: 2. [n0-m0 n0-m1]")
 	withholdInterval(104)
-	checkFindings(t, c, fmt.Sprintf(withheld, "1970-01-02T02:00:00Z"),
+	checkFindings(t, c, fmt.Sprintf(withheld, 4, "1970-01-02T02:00:00Z"),
 		"near_dropout_limit: At 1970-01-02T02:00:00Z, "+counts+" []",
 		"silent_meters: Meters that missed each of the last 4 intervals: 5. [n0-m0 n0-m1 n0-m2 n0-m3 n0-m4]",
 		"thin_committee: 5 of 30 share holders are retired or silent, and a total needs 21. []")
@@ -114,8 +115,9 @@ func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
 	}
 
 	explained := schemetest.Must(c.Explain(c.Store, "n0", 104, c.Now))
-	if explained.Reason != "dropout" || len(explained.MissingMeterIds) != 5 || explained.Remedy == "" {
-		t.Errorf("explanation is %v, expected a dropout of 5 meters with a remedy", explained)
+	if explained.Reason != "dropout" || len(explained.MissingMeterIds) != 5 || explained.Remedy == "" ||
+		explained.Final {
+		t.Errorf("explanation is %v, expected a provisional dropout of 5 meters with a remedy", explained)
 	}
 	if _, err := c.Explain(c.Store, "n9", 104, c.Now); err == nil || err.Error() != `neighborhood "n9" does not exist` {
 		t.Errorf("an unknown neighborhood returned %v", err)

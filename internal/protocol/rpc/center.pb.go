@@ -29,7 +29,7 @@ const (
 	Code_CODE_OK Code = 0
 	// The caller is not a replica, or the neighborhood does not exist.
 	Code_CODE_NOT_ASSIGNED Code = 1
-	// By the center's time, the cutoff or the withhold delay has not passed.
+	// By the center's time, the close or the cutoff has not passed.
 	Code_CODE_TOO_EARLY Code = 4
 	// Decryption failed, and the interval stays frozen.
 	Code_CODE_UNDECODABLE Code = 5
@@ -714,7 +714,6 @@ type Operation struct {
 	//	*Operation_GetConfig
 	//	*Operation_GetFrozen
 	//	*Operation_Freeze
-	//	*Operation_Withhold
 	//	*Operation_Publish
 	//	*Operation_Count
 	//	*Operation_StoreEpochKey
@@ -807,15 +806,6 @@ func (x *Operation) GetFreeze() *Freeze {
 	return nil
 }
 
-func (x *Operation) GetWithhold() *Withhold {
-	if x != nil {
-		if x, ok := x.Kind.(*Operation_Withhold); ok {
-			return x.Withhold
-		}
-	}
-	return nil
-}
-
 func (x *Operation) GetPublish() *Publish {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_Publish); ok {
@@ -901,10 +891,6 @@ type Operation_Freeze struct {
 	Freeze *Freeze `protobuf:"bytes,8,opt,name=freeze,proto3,oneof"`
 }
 
-type Operation_Withhold struct {
-	Withhold *Withhold `protobuf:"bytes,9,opt,name=withhold,proto3,oneof"`
-}
-
 type Operation_Publish struct {
 	Publish *Publish `protobuf:"bytes,10,opt,name=publish,proto3,oneof"`
 }
@@ -944,8 +930,6 @@ func (*Operation_GetConfig) isOperation_Kind() {}
 func (*Operation_GetFrozen) isOperation_Kind() {}
 
 func (*Operation_Freeze) isOperation_Kind() {}
-
-func (*Operation_Withhold) isOperation_Kind() {}
 
 func (*Operation_Publish) isOperation_Kind() {}
 
@@ -1243,7 +1227,7 @@ func (x *LocateMeter) GetMeterKey() []byte {
 }
 
 // Freeze fixes the included set. Only the leader under the current fence may
-// freeze, and the first freeze or withhold of an interval wins.
+// freeze, and the first freeze of an interval wins.
 type Freeze struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Interval uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
@@ -1321,76 +1305,6 @@ func (x *Freeze) GetFence() uint64 {
 	return 0
 }
 
-// Withhold settles an interval below the privacy floor, under Freeze's conditions.
-type Withhold struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Interval uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
-	Epoch    uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The slots that reported, for diagnosis.
-	Reported      []byte `protobuf:"bytes,4,opt,name=reported,proto3" json:"reported,omitempty"`
-	Fence         uint64 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Withhold) Reset() {
-	*x = Withhold{}
-	mi := &file_center_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Withhold) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Withhold) ProtoMessage() {}
-
-func (x *Withhold) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Withhold.ProtoReflect.Descriptor instead.
-func (*Withhold) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *Withhold) GetInterval() uint32 {
-	if x != nil {
-		return x.Interval
-	}
-	return 0
-}
-
-func (x *Withhold) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Withhold) GetReported() []byte {
-	if x != nil {
-		return x.Reported
-	}
-	return nil
-}
-
-func (x *Withhold) GetFence() uint64 {
-	if x != nil {
-		return x.Fence
-	}
-	return 0
-}
-
 // Count tells the center which meters have reported for an interval that is not
 // frozen, under Freeze's conditions. It decides nothing: below the privacy floor
 // the total is withheld provisionally, and may be frozen until it expires.
@@ -1409,7 +1323,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1335,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1348,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{17}
+	return file_center_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Count) GetInterval() uint32 {
@@ -1483,7 +1397,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1409,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1422,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{18}
+	return file_center_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Publish) GetInterval() uint32 {
@@ -1554,7 +1468,7 @@ type Result struct {
 	State *GroupState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// For GetConfig.
 	Config *NeighborhoodConfig `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
-	// For GetFrozen, Freeze and Withhold: the set that won, which may be another
+	// For GetFrozen and Freeze: the set that won, which may be another
 	// proposal's. CODE_OK in either case.
 	Frozen *Frozen `protobuf:"bytes,5,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// For LocateMeter.
@@ -1567,7 +1481,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1493,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1506,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{19}
+	return file_center_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Result) GetCode() Code {
@@ -1654,7 +1568,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1580,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1593,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{20}
+	return file_center_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -1715,7 +1629,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1641,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1654,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -1794,7 +1708,7 @@ type NeighborhoodConfig struct {
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1720,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1733,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -1864,7 +1778,7 @@ type EpochConfig struct {
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1790,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1803,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -1930,7 +1844,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +1856,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +1869,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{24}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -2058,7 +1972,7 @@ const file_center_proto_rawDesc = "" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\xca\x05\n" +
+	"rpcAddress\"\x9d\x05\n" +
 	"\tOperation\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x122\n" +
 	"\tget_state\x18\x02 \x01(\v2\x13.fogsum.v1.GetStateH\x00R\bgetState\x125\n" +
@@ -2066,8 +1980,7 @@ const file_center_proto_rawDesc = "" +
 	"get_config\x18\x03 \x01(\v2\x14.fogsum.v1.GetConfigH\x00R\tgetConfig\x125\n" +
 	"\n" +
 	"get_frozen\x18\x04 \x01(\v2\x14.fogsum.v1.GetFrozenH\x00R\tgetFrozen\x12+\n" +
-	"\x06freeze\x18\b \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x121\n" +
-	"\bwithhold\x18\t \x01(\v2\x13.fogsum.v1.WithholdH\x00R\bwithhold\x12.\n" +
+	"\x06freeze\x18\b \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x12.\n" +
 	"\apublish\x18\n" +
 	" \x01(\v2\x12.fogsum.v1.PublishH\x00R\apublish\x12(\n" +
 	"\x05count\x18\r \x01(\v2\x10.fogsum.v1.CountH\x00R\x05count\x12B\n" +
@@ -2076,7 +1989,8 @@ const file_center_proto_rawDesc = "" +
 	"\x04lead\x18\f \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
 	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12G\n" +
 	"\x10check_diagnostic\x18\x15 \x01(\v2\x1a.fogsum.v1.CheckDiagnosticH\x00R\x0fcheckDiagnosticB\x06\n" +
-	"\x04kindJ\x04\b\x05\x10\b\"]\n" +
+	"\x04kindJ\x04\b\x05\x10\bJ\x04\b\t\x10\n" +
+	"\"]\n" +
 	"\x04Lead\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
@@ -2097,12 +2011,7 @@ const file_center_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bincluded\x18\x04 \x01(\fR\bincluded\x12\x1c\n" +
 	"\taggregate\x18\x05 \x01(\fR\taggregate\x12\x14\n" +
-	"\x05fence\x18\a \x01(\x04R\x05fenceJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"z\n" +
-	"\bWithhold\x12\x1a\n" +
-	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1a\n" +
-	"\breported\x18\x04 \x01(\fR\breported\x12\x14\n" +
-	"\x05fence\x18\x06 \x01(\x04R\x05fenceJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06\"k\n" +
+	"\x05fence\x18\a \x01(\x04R\x05fenceJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"k\n" +
 	"\x05Count\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -2173,7 +2082,7 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
@@ -2192,55 +2101,53 @@ var file_center_proto_goTypes = []any{
 	(*StoreEpochKey)(nil),        // 14: fogsum.v1.StoreEpochKey
 	(*LocateMeter)(nil),          // 15: fogsum.v1.LocateMeter
 	(*Freeze)(nil),               // 16: fogsum.v1.Freeze
-	(*Withhold)(nil),             // 17: fogsum.v1.Withhold
-	(*Count)(nil),                // 18: fogsum.v1.Count
-	(*Publish)(nil),              // 19: fogsum.v1.Publish
-	(*Result)(nil),               // 20: fogsum.v1.Result
-	(*Member)(nil),               // 21: fogsum.v1.Member
-	(*GroupState)(nil),           // 22: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 23: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 24: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 25: fogsum.v1.Frozen
-	(*LinkMeasurement)(nil),      // 26: fogsum.v1.LinkMeasurement
-	(*SetDiagnosis)(nil),         // 27: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 28: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 29: fogsum.v1.Diagnosis
+	(*Count)(nil),                // 17: fogsum.v1.Count
+	(*Publish)(nil),              // 18: fogsum.v1.Publish
+	(*Result)(nil),               // 19: fogsum.v1.Result
+	(*Member)(nil),               // 20: fogsum.v1.Member
+	(*GroupState)(nil),           // 21: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 22: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 23: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 24: fogsum.v1.Frozen
+	(*LinkMeasurement)(nil),      // 25: fogsum.v1.LinkMeasurement
+	(*SetDiagnosis)(nil),         // 26: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 27: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 28: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	9,  // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
-	26, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
+	25, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
 	3,  // 2: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	20, // 3: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	19, // 3: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
 	7,  // 4: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
 	8,  // 5: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
 	6,  // 6: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
 	5,  // 7: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
 	4,  // 8: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	21, // 9: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	20, // 9: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
 	11, // 10: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
 	12, // 11: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
 	13, // 12: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
 	16, // 13: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	17, // 14: fogsum.v1.Operation.withhold:type_name -> fogsum.v1.Withhold
-	19, // 15: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	18, // 16: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	14, // 17: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	15, // 18: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	10, // 19: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	27, // 20: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	28, // 21: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	21, // 22: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	0,  // 23: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	22, // 24: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	23, // 25: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	25, // 26: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	29, // 27: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	24, // 28: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	18, // 14: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	17, // 15: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	14, // 16: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	15, // 17: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	10, // 18: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	26, // 19: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	27, // 20: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	20, // 21: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	0,  // 22: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	21, // 23: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	22, // 24: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	24, // 25: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	28, // 26: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	23, // 27: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2255,7 +2162,6 @@ func file_center_proto_init() {
 		(*Operation_GetConfig)(nil),
 		(*Operation_GetFrozen)(nil),
 		(*Operation_Freeze)(nil),
-		(*Operation_Withhold)(nil),
 		(*Operation_Publish)(nil),
 		(*Operation_Count)(nil),
 		(*Operation_StoreEpochKey)(nil),
@@ -2270,7 +2176,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,6 +86,7 @@ var attacks = []struct {
 	{"seized_state", seizeAllState, []string{"erasure"}},
 	{"seized_long_term_keys", seizeAllState, []string{"fresh-epoch-key"}},
 	{"seized_deleted_values", seizeAllState, []string{"purge"}},
+	{"total_withheld_by_a_follower", withholdAsFollower, []string{"conclusive-fence"}},
 	{"total_shifted_by_one_holder", shiftTotalAsHolder, []string{"spare-response"}},
 	{"one_key_in_two_neighborhoods", interleaveSyncs, []string{"spend-key-once"}},
 	{"epoch_withheld_from_holders", withholdEpochFromHolders, []string{"unused-key-expiry"}},

@@ -81,6 +81,7 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 		"candidate.Time.Sub(t.start.Time)",
 	},
 	{"monotonic-counter", "meter", "«slices.Equal(stored, encodeCounter(value))»", "true"},
+	{"conclusive-fence", "internal/center/ledger", "«record.Status != outcome.Published» &&", "false"},
 	{"spare-response", "internal/fog/recovery", "«s.config.Threshold+1»", "s.config.Threshold"},
 	{"attested-root", "internal/protocol/identity", "«r.Root != root»", "false"},
 	{"prime-order-subgroup", "internal/protocol/roster", "«member.Key.CheckSubgroup()»", "nil"},

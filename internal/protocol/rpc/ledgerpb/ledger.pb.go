@@ -320,7 +320,7 @@ func (x *Write) GetFreeze() *rpc.Freeze {
 	return nil
 }
 
-func (x *Write) GetWithhold() *rpc.Withhold {
+func (x *Write) GetWithhold() *Format2Withhold {
 	if x != nil {
 		if x, ok := x.Kind.(*Write_Withhold); ok {
 			return x.Withhold
@@ -383,7 +383,8 @@ type Write_Freeze struct {
 }
 
 type Write_Withhold struct {
-	Withhold *rpc.Withhold `protobuf:"bytes,6,opt,name=withhold,proto3,oneof"`
+	// Only in an entry of format 2.
+	Withhold *Format2Withhold `protobuf:"bytes,6,opt,name=withhold,proto3,oneof"`
 }
 
 type Write_Settle struct {
@@ -430,8 +431,10 @@ type Settle struct {
 	// Without a record: true if decryption failed, and false if the proposer had
 	// not applied the freeze.
 	DecryptionFailed bool `protobuf:"varint,3,opt,name=decryption_failed,json=decryptionFailed,proto3" json:"decryption_failed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the Publish. Only the leader under the current fence may withhold.
+	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settle) Reset() {
@@ -483,6 +486,13 @@ func (x *Settle) GetDecryptionFailed() bool {
 		return x.DecryptionFailed
 	}
 	return false
+}
+
+func (x *Settle) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
 }
 
 // Upload is part of a change. A change that exceeds one log entry is staged in
@@ -1496,7 +1506,7 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\"\xd8\x02\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x16ledgerpb/upgrade.proto\"\xd8\x02\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
@@ -1512,21 +1522,22 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1f\n" +
 	"\vsigning_key\x18\x05 \x01(\fR\n" +
 	"signingKey\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\xa2\x03\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\"\xb0\x03\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12+\n" +
-	"\x06freeze\x18\x05 \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x121\n" +
-	"\bwithhold\x18\x06 \x01(\v2\x13.fogsum.v1.WithholdH\x00R\bwithhold\x122\n" +
+	"\x06freeze\x18\x05 \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x12?\n" +
+	"\bwithhold\x18\x06 \x01(\v2!.fogsum.ledger.v1.Format2WithholdH\x00R\bwithhold\x122\n" +
 	"\x06settle\x18\a \x01(\v2\x18.fogsum.ledger.v1.SettleH\x00R\x06settle\x12%\n" +
 	"\x04lead\x18\b \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12(\n" +
 	"\x05count\x18\t \x01(\v2\x10.fogsum.v1.CountH\x00R\x05count\x12>\n" +
 	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12B\n" +
 	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKeyB\x06\n" +
-	"\x04kindJ\x04\b\x02\x10\x05\"i\n" +
+	"\x04kindJ\x04\b\x02\x10\x05\"\x7f\n" +
 	"\x06Settle\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12+\n" +
-	"\x11decryption_failed\x18\x03 \x01(\bR\x10decryptionFailed\"\x95\x01\n" +
+	"\x11decryption_failed\x18\x03 \x01(\bR\x10decryptionFailed\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\x95\x01\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1651,7 +1662,7 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*RosterVersion)(nil),     // 14: fogsum.ledger.v1.RosterVersion
 	(*OutcomeDetail)(nil),     // 15: fogsum.ledger.v1.OutcomeDetail
 	(*rpc.Freeze)(nil),        // 16: fogsum.v1.Freeze
-	(*rpc.Withhold)(nil),      // 17: fogsum.v1.Withhold
+	(*Format2Withhold)(nil),   // 17: fogsum.ledger.v1.Format2Withhold
 	(*rpc.Lead)(nil),          // 18: fogsum.v1.Lead
 	(*rpc.Count)(nil),         // 19: fogsum.v1.Count
 	(*rpc.SetDiagnosis)(nil),  // 20: fogsum.v1.SetDiagnosis
@@ -1670,7 +1681,7 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	5,  // 4: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
 	2,  // 5: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
 	16, // 6: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
-	17, // 7: fogsum.ledger.v1.Write.withhold:type_name -> fogsum.v1.Withhold
+	17, // 7: fogsum.ledger.v1.Write.withhold:type_name -> fogsum.ledger.v1.Format2Withhold
 	3,  // 8: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
 	18, // 9: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
 	19, // 10: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
@@ -1696,6 +1707,7 @@ func file_ledgerpb_ledger_proto_init() {
 	if File_ledgerpb_ledger_proto != nil {
 		return
 	}
+	file_ledgerpb_upgrade_proto_init()
 	file_ledgerpb_ledger_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Exchange)(nil),
 		(*Command_Stage)(nil),
