@@ -11,7 +11,6 @@ import (
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -34,7 +33,7 @@ type history struct {
 	withholdings map[totalID]*withholding
 	linkUsage    map[*meterNode]linkUsage
 	// payloadSizes caches the size of a report.
-	payloadSizes map[scheme.ID]int
+	payloadSizes map[*roster.Roster]int
 }
 
 // linkUsage counts the UDP payload that a meter has sent to fog nodes, and they to it.
@@ -63,7 +62,7 @@ func newHistory() history {
 		committedRosters: map[uint32][]*roster.Roster{},
 		entries:          map[uint64][]byte{}, proposals: map[totalID][]proposal{},
 		totals: map[totalID]*total{}, withholdings: map[totalID]*withholding{},
-		linkUsage: map[*meterNode]linkUsage{}, payloadSizes: map[scheme.ID]int{},
+		linkUsage: map[*meterNode]linkUsage{}, payloadSizes: map[*roster.Roster]int{},
 	}
 }
 

@@ -30,10 +30,10 @@ func (s *simulation) findHeaderRoster(header wire.Header) *roster.Roster {
 func (s *simulation) parseAnswer(header wire.Header, body []byte) wire.Answer {
 	payloadSize, sizes := 0, s.history.payloadSizes
 	if r := s.findHeaderRoster(header); r != nil {
-		if sizes[r.Scheme] == 0 {
-			sizes[r.Scheme] = requireValue(schemes.NewEpoch(r.SchemeParams(s.deployment))).Sizes().Report
+		if sizes[r] == 0 {
+			sizes[r] = requireValue(schemes.NewEpoch(r.SchemeParams(s.deployment))).Sizes().Report
 		}
-		payloadSize = sizes[r.Scheme]
+		payloadSize = sizes[r]
 	}
 	answer, _ := wire.ParseAnswer(body, payloadSize)
 	return answer

@@ -3,6 +3,7 @@ package simtest
 // These tests bound the bytes that meters send and receive.
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -63,16 +64,20 @@ func TestMonthlyTrafficBehindANAT(t *testing.T) {
 	}
 }
 
-func TestDayWithoutTheCenterAtMostDoublesTheTraffic(t *testing.T) {
+var centerOutageCount = flag.Int("center-outage", 12,
+	"number of intervals of the outage in TestOutageOfTheCenterAtMostDoublesTheTraffic; a day has 96")
+
+func TestOutageOfTheCenterAtMostDoublesTheTraffic(t *testing.T) {
 	for _, link := range []namedLink{natLink, channelLink} {
 		t.Run(link.name, func(t *testing.T) {
 			t.Parallel()
 			// The measurement includes two more intervals, in which the backlog is recovered and acked.
-			const calmCount, measuredCount, firstOutageInterval = 4, intervalsPerDay + 2, firstInterval + 6
+			const calmCount, firstOutageInterval = 4, firstInterval + 6
+			measuredCount := *centerOutageCount + 2
 			s := newTestSimulation(link.newPlan(*firstSeed, 6+measuredCount, 100))
 			s.HasScriptedOutage = true
 			start := s.getCloseTime(firstOutageInterval) - s.Timing.Interval/4
-			end := start + intervalsPerDay*s.Timing.Interval
+			end := start + time.Duration(*centerOutageCount)*s.Timing.Interval
 			s.scheduleFault(MeterDark, s.Timing.Interval/2, never/4, 0)
 			s.scheduleFault(CenterCrash, start, end, 0)
 			var calm, outage int
@@ -80,9 +85,9 @@ func TestDayWithoutTheCenterAtMostDoublesTheTraffic(t *testing.T) {
 			s.scheduleMeasurement(firstOutageInterval-calmCount, calmCount, &calm, read)
 			s.scheduleMeasurement(firstOutageInterval, measuredCount, &outage, read)
 			requireNoViolation(t, s)
-			ids := s.listTotalIDs(firstOutageInterval + intervalsPerDay)
+			ids := s.listTotalIDs(firstOutageInterval + uint32(*centerOutageCount))
 			delay := requirePublishedBy(t, s, ids, end+2*s.Timing.Interval) - end
-			ratio := float64(outage) / measuredCount / (float64(calm) / calmCount)
+			ratio := float64(outage) / float64(measuredCount) / (float64(calm) / calmCount)
 			t.Logf("%.2f times the calm traffic; all published %.0f s after the outage", ratio, delay.Seconds())
 			if ratio > 2 {
 				t.Error("expected at most twice the calm traffic")

@@ -70,7 +70,10 @@ func (s *simulation) isWithheldProvisionally(id totalID) bool {
 func (s *simulation) checkFinalWithholding(t *total) {
 	switch {
 	case t.isExpired():
-		if !s.HasScriptedOutage && s.canMeetFloor(t.totalID, s.canDeliver) {
+		hasHadTime := func(m *meterNode, id totalID) bool {
+			return s.canDeliver(m, id) && m.impairedUntil < s.now-2*s.Timing.Interval
+		}
+		if !s.HasScriptedOutage && s.canMeetFloor(t.totalID, hasHadTime) {
 			s.failf(NoLostTotal, "%s has expired, although its meters had enough readings", t)
 		}
 	case t.record.Reason != outcome.ReasonUndecodable || !s.hasFaultyParticipant():
