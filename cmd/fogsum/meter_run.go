@@ -113,7 +113,8 @@ Events are printed as JSON lines.`,
 	flags.IPSliceVar(&network.borderRouters, "border-router", nil,
 		"with --relay, next-hop `addresses` that run no meter and so are not a parent")
 	flags.DurationVar(&process.Config.ReportSpread, "spread", 0,
-		"send each report at a random time within this period after the close (default: 2/3 of the cutoff)")
+		"until a fog node assigns a time, send each report within this period after the close "+
+			"(default: 2/3 of the cutoff)")
 	flags.BoolVar(&process.ExitWhenDone, "exit-when-done", false,
 		"exit once every reading is settled; the meter then answers no more share requests")
 	cobra.CheckErr(command.MarkFlagRequired("deployment"))
