@@ -19,7 +19,8 @@ Writing the attacks found two more effects. A forged epoch spends the key that t
 its intervals as used, up to its expiry. They now mark only up to their last reading.
 
 The center is not covered. It stores rosters by epoch, and outcomes refer to them. Letting the authority continue above a forged version would still fail if that roster lists no real meter, because none would upload a key. The remedy
-there is a restore.
+there is a restore. In a trial with two forged epochs it worked, but the first total of each genuine epoch with the same number was `undecodable`. With empty fog nodes both were published, which points at
+the share offsets that the fog stores by epoch number.
 
 ## Attesting the root
 
