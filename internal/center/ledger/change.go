@@ -41,7 +41,6 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := applyEach(change.RemovedFogNodes, u.removeFogNode); err != nil {
 		return err
 	}
-	u.refreshMeshes()
 	return u.updateTokens(change.Tokens, change.RevokedTokenNames)
 }
 

@@ -62,15 +62,13 @@ func TestInvalidChangeNamesItsCauseAndChangesNothing(t *testing.T) {
 		"is not above the current version": func(r *rpc.ApplyRequest) {
 			r.Rosters[0] = c.SignRoster(centertest.NewSpec(0, 6))
 		},
-		"node 6 still serves":          func(r *rpc.ApplyRequest) { r.RemovedFogNodes[0] = 6 },
-		"number is 0":                  func(r *rpc.ApplyRequest) { r.Meshes[0].Number = 0 },
-		`the same name "fog0"`:         func(r *rpc.ApplyRequest) { r.Meshes[0].Name = "fog0" },
-		"node 5 is still a replica":    func(r *rpc.ApplyRequest) { r.Meshes[0].Replicas[0] = 5 },
-		"the rate is 60 bit/s":         func(r *rpc.ApplyRequest) { r.Meshes[0].Radio.BitsPerSecond = 60 },
-		`multicast_group is "ff05::1"`: func(r *rpc.ApplyRequest) { r.Meshes[0].Radio.MulticastGroup = "ff05::1" },
-		"deadline is 45s":              func(r *rpc.ApplyRequest) { r.Meshes[0].DeadlineMs = 45_000 },
-		"mesh 9 does not exist":        func(r *rpc.ApplyRequest) { r.Neighborhoods[0].Mesh = 9 },
-		"hash has 0 bytes":             func(r *rpc.ApplyRequest) { r.Tokens[0].Hash = nil },
+		"node 6 still serves":       func(r *rpc.ApplyRequest) { r.RemovedFogNodes[0] = 6 },
+		"number is 0":               func(r *rpc.ApplyRequest) { r.Meshes[0].Number = 0 },
+		`the same name "fog0"`:      func(r *rpc.ApplyRequest) { r.Meshes[0].Name = "fog0" },
+		"node 5 is still a replica": func(r *rpc.ApplyRequest) { r.Meshes[0].Replicas[0] = 5 },
+		"deadline is 45s":           func(r *rpc.ApplyRequest) { r.Meshes[0].DeadlineMs = 45_000 },
+		"mesh 9 does not exist":     func(r *rpc.ApplyRequest) { r.Neighborhoods[0].Mesh = 9 },
+		"hash has 0 bytes":          func(r *rpc.ApplyRequest) { r.Tokens[0].Hash = nil },
 		"the hash of another token": func(r *rpc.ApplyRequest) {
 			r.Tokens = append(r.Tokens, &rpc.Token{Name: "copy", Hash: r.Tokens[0].Hash})
 		},

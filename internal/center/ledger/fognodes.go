@@ -16,23 +16,16 @@ import (
 
 // ParseEndpoint returns the route entry of a fog node.
 func ParseEndpoint(definition *rpc.FogNode) (roster.Endpoint, error) {
-	address, err := parseUDPAddress("meter_address", definition.MeterAddress)
-	if err != nil {
-		return roster.Endpoint{}, err
+	address, err := netip.ParseAddrPort(definition.MeterAddress)
+	if err != nil || address.Port() == 0 || address.Addr().IsUnspecified() || address.Addr().Zone() != "" {
+		return roster.Endpoint{}, fmt.Errorf(
+			"meter_address is %q, expected an IP address and port such as 192.0.2.1:4059", definition.MeterAddress)
 	}
 	if len(definition.Key) != keys.Size {
 		return roster.Endpoint{}, fmt.Errorf("key has %d bytes, expected %d", len(definition.Key), keys.Size)
 	}
 	endpoint := roster.Endpoint{Node: definition.Node, Address: address, Key: keys.Public(definition.Key)}
 	return endpoint, endpoint.Key.Validate()
-}
-
-func parseUDPAddress(name, text string) (netip.AddrPort, error) {
-	address, err := netip.ParseAddrPort(text)
-	if err != nil || address.Port() == 0 || address.Addr().IsUnspecified() || address.Addr().Zone() != "" {
-		return address, fmt.Errorf("%s is %q, expected an IP address and port such as 192.0.2.1:4059", name, text)
-	}
-	return address, nil
 }
 
 // hostPortPattern is the syntax of net.SplitHostPort. The ledger imports no package that opens sockets.
@@ -89,11 +82,8 @@ func (u *update) registerFogNode(registration *ledgerpb.Exchange) {
 	record := proto.CloneOf(previous)
 	record.Incarnation, record.RegisteredUnixMs = u.issueNodeCounter(), u.now.UnixMilli()
 	record.RegistrationNonce = registration.RegistrationNonce
-	record.SigningKey, record.Version = registration.SigningKey, registration.Version
+	record.Version = registration.Version
 	u.storeFogNode(record)
-	if !bytes.Equal(previous.SigningKey, record.SigningKey) {
-		u.raiseRouteVersions(u.ListAssignedGroups(registration.Node))
-	}
 }
 
 func (u *update) removeFogNode(node uint32) error {

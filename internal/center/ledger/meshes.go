@@ -12,7 +12,6 @@ import (
 	"github.com/RaduBerinde/btreemap"
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/protocol/airtime"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -62,22 +61,6 @@ func buildLink(mesh *ledgerpb.Mesh) roster.Link {
 	}
 }
 
-func validateRadio(radio *rpc.Radio) error {
-	switch rate := radio.GetBitsPerSecond(); {
-	case rate != 0 && rate < rpc.MinBitsPerSecond:
-		return fmt.Errorf("the rate is %d bit/s, expected at least %d, or 0 for no limit", rate, rpc.MinBitsPerSecond)
-	case radio.GetFrameOverheadBytes() > rpc.MaxFrameOverheadBytes:
-		return fmt.Errorf("frame_overhead_bytes is %d, expected at most %d",
-			radio.FrameOverheadBytes, rpc.MaxFrameOverheadBytes)
-	case radio.GetMulticastCost() > rpc.MaxMulticastCost:
-		return fmt.Errorf("multicast_cost is %d, expected at most %d", radio.MulticastCost, rpc.MaxMulticastCost)
-	case radio.GetMulticastGroup() == "":
-		return nil
-	}
-	_, err := parseUDPAddress("multicast_group", radio.MulticastGroup)
-	return err
-}
-
 func (s *State) validateReplicas(replicas []uint32) error {
 	if count := len(replicas); count == 0 || count > roster.MaxRouteLength {
 		return fmt.Errorf("it has %d replicas, expected 1 to %d", count, roster.MaxRouteLength)
@@ -101,9 +84,6 @@ func (u *update) validateMesh(definition *rpc.Mesh) error {
 		return fmt.Errorf("name: %w", err)
 	}
 	if err := u.validateReplicas(definition.Replicas); err != nil {
-		return err
-	}
-	if err := validateRadio(definition.Radio); err != nil {
 		return err
 	}
 	return definition.ApplyTiming(u.timing).Validate()
@@ -165,27 +145,9 @@ func (u *update) addPrimaryMesh(replicas []uint32) (number uint32, err error) {
 	return definition.Number, u.putMesh(definition)
 }
 
-// refreshMeshes updates what derives from the number of meters in each mesh.
-func (u *update) refreshMeshes() {
-	for _, mesh := range u.clone().Meshes() {
-		if u.computeContentionWindowMs(mesh.Definition) != mesh.ContentionWindowMs {
-			u.storeMesh(proto.CloneOf(mesh))
-		}
-	}
-}
-
-func (s *State) computeContentionWindowMs(definition *rpc.Mesh) uint32 {
-	if definition.Radio.GetNat() {
-		return 0
-	}
-	window := airtime.ComputeContentionWindow(definition.Radio, s.CountMeshMeters(definition.Number))
-	return uint32(window.Milliseconds())
-}
-
 // storeMesh replaces a mesh with a modified clone, and updates what derives from it.
 func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	number, replicas := mesh.Definition.Number, mesh.Definition.Replicas
-	mesh.ContentionWindowMs = u.computeContentionWindowMs(mesh.Definition)
 	previous := u.GetMesh(number)
 	if proto.Equal(previous, mesh) {
 		return

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"regexp"
 	"slices"
@@ -59,7 +58,7 @@ func (s *Service) Prepare(
 		if err := validateRegistration(request); err != nil {
 			return nil, err
 		}
-		exchange.SigningKey, exchange.Version = request.SigningKey, request.Version
+		exchange.Version = request.Version
 	}
 	state := s.ledger.GetState()
 	var computations []func() error
@@ -111,9 +110,6 @@ func isExchangeRedundant(reader keyvalue.Reader, state *ledger.State, exchange *
 }
 
 func validateRegistration(request *rpc.ExchangeRequest) error {
-	if size := len(request.SigningKey); size != 0 && size != ed25519.PublicKeySize {
-		return ledger.Rejectf("signing_key has %d bytes, expected %d", size, ed25519.PublicKeySize)
-	}
 	if !versionPattern.MatchString(request.Version) {
 		return ledger.Rejectf("version is %.100q, expected a match of %s", request.Version, versionPattern)
 	}

@@ -61,17 +61,12 @@ type Route struct {
 // IsLegacy reports whether the route has format 1 or 2, which names no KeySerial.
 func (r *Route) IsLegacy() bool { return r.legacyFields != nil }
 
-// Link tells the meters of a mesh when they may transmit.
+// Link holds the operator's settings of a mesh.
 type Link struct {
 	// Cutoff and Deadline replace those of the deployment file, unless they are 0.
 	Cutoff, Deadline time.Duration
-	// ContentionWindow is the period over which meters spread the datagrams that no
-	// fog node has requested. If it is not 0, they send reports only on request.
-	ContentionWindow time.Duration
 	// HasNAT means that a fog node cannot reach a meter first.
 	HasNAT bool
-	// MulticastGroup is not valid if the mesh has no multicast.
-	MulticastGroup netip.AddrPort
 }
 
 // ApplyTiming returns timing with the link's cutoff and deadline.
@@ -85,8 +80,6 @@ type Endpoint struct {
 	Node    uint32
 	Address netip.AddrPort
 	Key     keys.Public
-	// SigningKey verifies multicast datagrams. It is zero until the node has registered.
-	SigningKey [ed25519.PublicKeySize]byte
 }
 
 // Sign validates the route and sets Signature.

@@ -99,8 +99,6 @@ type ExchangeRequest struct {
 	// If not zero, copies of a registration with this random value get one
 	// incarnation between them.
 	RegistrationNonce uint64 `protobuf:"fixed64,4,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
-	// In a registration: the Ed25519 key that verifies the node's multicast datagrams.
-	SigningKey []byte `protobuf:"bytes,5,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
 	// The node's wall clock, only so that the center can report a wrong one.
 	NowUnixMs int64 `protobuf:"varint,6,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	// In a registration: the node's software version.
@@ -167,13 +165,6 @@ func (x *ExchangeRequest) GetRegistrationNonce() uint64 {
 		return x.RegistrationNonce
 	}
 	return 0
-}
-
-func (x *ExchangeRequest) GetSigningKey() []byte {
-	if x != nil {
-		return x.SigningKey
-	}
-	return nil
 }
 
 func (x *ExchangeRequest) GetNowUnixMs() int64 {
@@ -350,7 +341,7 @@ func (x *Assignment) GetMeshes() []*MeshState {
 	return nil
 }
 
-// Mesh is the meters of one substation. They share a radio channel and fog replicas.
+// Mesh is the meters of one substation. They share fog replicas and a leader.
 type Mesh struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1.
@@ -441,14 +432,6 @@ func (x *Mesh) GetDeadlineMs() uint32 {
 // Radio is what the operator knows of a mesh's meter link.
 type Radio struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The nominal rate, for both directions together. Zero: not a bottleneck.
-	BitsPerSecond uint32 `protobuf:"varint,1,opt,name=bits_per_second,json=bitsPerSecond,proto3" json:"bits_per_second,omitempty"`
-	// What the link adds to each UDP payload.
-	FrameOverheadBytes uint32 `protobuf:"varint,2,opt,name=frame_overhead_bytes,json=frameOverheadBytes,proto3" json:"frame_overhead_bytes,omitempty"`
-	// The IP address and UDP port that reach all meters. Empty without multicast.
-	MulticastGroup string `protobuf:"bytes,3,opt,name=multicast_group,json=multicastGroup,proto3" json:"multicast_group,omitempty"`
-	// The airtime of a multicast datagram, as a multiple of a unicast one's.
-	MulticastCost uint32 `protobuf:"varint,4,opt,name=multicast_cost,json=multicastCost,proto3" json:"multicast_cost,omitempty"`
 	// True if a datagram reaches a meter only soon after that meter has sent one.
 	Nat           bool `protobuf:"varint,5,opt,name=nat,proto3" json:"nat,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -483,34 +466,6 @@ func (x *Radio) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Radio.ProtoReflect.Descriptor instead.
 func (*Radio) Descriptor() ([]byte, []int) {
 	return file_center_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Radio) GetBitsPerSecond() uint32 {
-	if x != nil {
-		return x.BitsPerSecond
-	}
-	return 0
-}
-
-func (x *Radio) GetFrameOverheadBytes() uint32 {
-	if x != nil {
-		return x.FrameOverheadBytes
-	}
-	return 0
-}
-
-func (x *Radio) GetMulticastGroup() string {
-	if x != nil {
-		return x.MulticastGroup
-	}
-	return ""
-}
-
-func (x *Radio) GetMulticastCost() uint32 {
-	if x != nil {
-		return x.MulticastCost
-	}
-	return 0
 }
 
 func (x *Radio) GetNat() bool {
@@ -1919,19 +1874,17 @@ var File_center_proto protoreflect.FileDescriptor
 const file_center_proto_rawDesc = "" +
 	"\n" +
 	"\fcenter.proto\x12\tfogsum.v1\x1a\x0fdiagnosis.proto\x1a\n" +
-	"link.proto\"\xe2\x02\n" +
+	"link.proto\"\xc7\x02\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x14.fogsum.v1.OperationR\n" +
 	"operations\x12-\n" +
-	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1f\n" +
-	"\vsigning_key\x18\x05 \x01(\fR\n" +
-	"signingKey\x12\x1e\n" +
+	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x06 \x01(\x03R\tnowUnixMs\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12>\n" +
-	"\fmeasurements\x18\b \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurements\"\xe5\x01\n" +
+	"\fmeasurements\x18\b \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurementsJ\x04\b\x05\x10\x06\"\xe5\x01\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -1953,13 +1906,9 @@ const file_center_proto_rawDesc = "" +
 	"\x05radio\x18\x04 \x01(\v2\x10.fogsum.v1.RadioR\x05radio\x12\x1b\n" +
 	"\tcutoff_ms\x18\x05 \x01(\rR\bcutoffMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x06 \x01(\rR\n" +
-	"deadlineMs\"\xc3\x01\n" +
-	"\x05Radio\x12&\n" +
-	"\x0fbits_per_second\x18\x01 \x01(\rR\rbitsPerSecond\x120\n" +
-	"\x14frame_overhead_bytes\x18\x02 \x01(\rR\x12frameOverheadBytes\x12'\n" +
-	"\x0fmulticast_group\x18\x03 \x01(\tR\x0emulticastGroup\x12%\n" +
-	"\x0emulticast_cost\x18\x04 \x01(\rR\rmulticastCost\x12\x10\n" +
-	"\x03nat\x18\x05 \x01(\bR\x03nat\"s\n" +
+	"deadlineMs\"\x1f\n" +
+	"\x05Radio\x12\x10\n" +
+	"\x03nat\x18\x05 \x01(\bR\x03natJ\x04\b\x01\x10\x05\"s\n" +
 	"\tMeshState\x12#\n" +
 	"\x04mesh\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +

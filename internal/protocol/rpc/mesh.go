@@ -7,13 +7,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
-// The limits of a Radio.
-const (
-	MinBitsPerSecond      = 1000
-	MaxFrameOverheadBytes = 2000
-	MaxMulticastCost      = 1000
-)
-
 // GetCutoff returns CutoffMs as a duration.
 func (m *Mesh) GetCutoff() time.Duration { return time.Duration(m.GetCutoffMs()) * time.Millisecond }
 

@@ -172,7 +172,6 @@ type Exchange struct {
 	Incarnation       uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Writes            []*Write               `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
 	RegistrationNonce uint64                 `protobuf:"fixed64,4,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
-	SigningKey        []byte                 `protobuf:"bytes,5,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
 	Version           string                 `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -234,13 +233,6 @@ func (x *Exchange) GetRegistrationNonce() uint64 {
 		return x.RegistrationNonce
 	}
 	return 0
-}
-
-func (x *Exchange) GetSigningKey() []byte {
-	if x != nil {
-		return x.SigningKey
-	}
-	return nil
 }
 
 func (x *Exchange) GetVersion() string {
@@ -867,7 +859,6 @@ type FogNode struct {
 	// That of the registration which issued incarnation.
 	RegistrationNonce uint64 `protobuf:"fixed64,6,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
 	// From the latest registration.
-	SigningKey    []byte `protobuf:"bytes,7,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
 	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -938,13 +929,6 @@ func (x *FogNode) GetRegistrationNonce() uint64 {
 	return 0
 }
 
-func (x *FogNode) GetSigningKey() []byte {
-	if x != nil {
-		return x.SigningKey
-	}
-	return nil
-}
-
 func (x *FogNode) GetVersion() string {
 	if x != nil {
 		return x.Version
@@ -956,12 +940,10 @@ type Mesh struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Definition *rpc.Mesh              `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
 	// As in MeshState.
-	Fence   uint64        `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
-	Members []*rpc.Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	// As in the routes of its neighborhoods.
-	ContentionWindowMs uint32 `protobuf:"varint,4,opt,name=contention_window_ms,json=contentionWindowMs,proto3" json:"contention_window_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Fence         uint64        `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	Members       []*rpc.Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mesh) Reset() {
@@ -1013,13 +995,6 @@ func (x *Mesh) GetMembers() []*rpc.Member {
 		return x.Members
 	}
 	return nil
-}
-
-func (x *Mesh) GetContentionWindowMs() uint32 {
-	if x != nil {
-		return x.ContentionWindowMs
-	}
-	return 0
 }
 
 type Group struct {
@@ -1514,15 +1489,13 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\v2\x18.fogsum.ledger.v1.UploadH\x00R\x06change\x12K\n" +
 	"\x0fimport_outcomes\x18\x06 \x01(\v2 .fogsum.ledger.v1.ImportOutcomesH\x00R\x0eimportOutcomes\x122\n" +
 	"\x06expire\x18\a \x01(\v2\x18.fogsum.ledger.v1.ExpireH\x00R\x06expireB\x06\n" +
-	"\x04kindJ\x04\b\x05\x10\x06\"\xdb\x01\n" +
+	"\x04kindJ\x04\b\x05\x10\x06\"\xc0\x01\n" +
 	"\bExchange\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +
 	"\x06writes\x18\x03 \x03(\v2\x17.fogsum.ledger.v1.WriteR\x06writes\x12-\n" +
-	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1f\n" +
-	"\vsigning_key\x18\x05 \x01(\fR\n" +
-	"signingKey\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\xb0\x03\n" +
+	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\tR\aversionJ\x04\b\x05\x10\x06\"\xb0\x03\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12+\n" +
 	"\x06freeze\x18\x05 \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x12?\n" +
@@ -1567,7 +1540,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rdeployment_id\x18\t \x01(\fR\fdeploymentId\x12!\n" +
 	"\fchange_count\x18\n" +
 	" \x01(\x04R\vchangeCount\x12(\n" +
-	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHashJ\x04\b\a\x10\b\"\xac\x02\n" +
+	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHashJ\x04\b\a\x10\b\"\x91\x02\n" +
 	"\aFogNode\x122\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\n" +
@@ -1575,17 +1548,14 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12,\n" +
 	"\x12registered_unix_ms\x18\x03 \x01(\x03R\x10registeredUnixMs\x12-\n" +
 	"\x12assignment_version\x18\x05 \x01(\x04R\x11assignmentVersion\x12-\n" +
-	"\x12registration_nonce\x18\x06 \x01(\x06R\x11registrationNonce\x12\x1f\n" +
-	"\vsigning_key\x18\a \x01(\fR\n" +
-	"signingKey\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversionJ\x04\b\x04\x10\x05\"\xac\x01\n" +
+	"\x12registration_nonce\x18\x06 \x01(\x06R\x11registrationNonce\x12\x18\n" +
+	"\aversion\x18\b \x01(\tR\aversionJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"\x80\x01\n" +
 	"\x04Mesh\x12/\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\n" +
 	"definition\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
-	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x120\n" +
-	"\x14contention_window_ms\x18\x04 \x01(\rR\x12contentionWindowMs\"\xe4\x05\n" +
+	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembersJ\x04\b\x04\x10\x05\"\xe4\x05\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
