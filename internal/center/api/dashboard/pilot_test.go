@@ -3,11 +3,13 @@ package dashboard_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -28,6 +30,12 @@ func TestBrowserShowsEachNeighborhoodsOwnState(t *testing.T) {
 	})
 	control.HandleFunc("POST /advance", func(http.ResponseWriter, *http.Request) {
 		changing.Stores[0].Update(func(state *apitest.State) { state.Now = state.Now.Add(apitest.Timing.Interval) })
+	})
+	control.HandleFunc("POST /rename", func(http.ResponseWriter, *http.Request) {
+		changing.Stores[0].Update(func(state *apitest.State) {
+			state.Neighborhoods = slices.Clone(state.Neighborhoods)
+			state.Neighborhoods[5].Sites = site.History{{Name: "Mill Lane", Feeder: "f2", Substation: "s1"}}
+		})
 	})
 	controlServer := httptest.NewServer(control)
 	defer controlServer.Close()

@@ -111,9 +111,9 @@ export function renderLatency(info, totals) {
         paths: uPlot.paths.stepped?.({ align: 1 }),
       },
     ],
-    scales: { x: { time: false, range: [0, end] }, y: { range: [0, 114] } },
+    scales: { x: { time: false, range: [0, end] }, y: { range: [0, 128] } },
     xAxis: createAxis(formatDuration),
-    yAxis: { ...createAxis(formatPercent), size: 46 },
+    yAxis: { ...createAxis(formatPercent), size: 46, splits: [0, 25, 50, 75, 100] },
     thresholds: [
       ...markExtremes(cutoffs, "cutoff", formatDuration, "muted"),
       ...markExtremes(deadlines, "deadline", formatDuration, "withheld"),

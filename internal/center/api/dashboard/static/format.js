@@ -102,7 +102,7 @@ export function formatDuration(seconds) {
   return formatMeasurement(seconds, [
     [2 * 86_400, 86_400, "days"],
     [2 * 3600, 3600, "h"],
-    [600, 60, "min"],
+    [300, 60, "min"],
     [0, 1, "s"],
   ]);
 }

@@ -162,6 +162,12 @@ async function selectGroup(group, meterID = "") {
   getElement(meterID ? "meter-card" : "history-card").scrollIntoView({ block: "nearest" });
 }
 
+/** @returns {Promise<void>} settles when the snapshot has the current names, or its request has failed */
+function refreshDirectory() {
+  if (snapshot) snapshot.directoryKey = "";
+  return startRefreshing();
+}
+
 async function downloadCurrentHistory() {
   showText("download-error", "");
   try {
@@ -222,7 +228,7 @@ timeInput.addEventListener("change", () => {
   const time = Date.parse(timeInput.value);
   if (time > 0) updateView({ time }, timeEditID);
 });
-setUpSearch(() => snapshot, selectGroup);
+setUpSearch(() => snapshot, refreshDirectory, selectGroup);
 setUpTooltip();
 addEventListener("resize", redrawPage);
 matchMedia("(prefers-color-scheme: dark)").addEventListener("change", redrawPage);

@@ -35,8 +35,12 @@ let searchCount = 0;
 /** @type {(text: string) => string} */
 const normalizeText = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase().trim();
 
-/** @type {(snapshot: Snapshot) => Entry[]} */
-function listEntries({ info, directory }) {
+/** @type {(snapshot: Snapshot | undefined) => Entry[]} */
+function listEntries(snapshot) {
+  if (!snapshot) return [];
+  const { info, directory } = snapshot;
+  const cached = entriesByDirectory.get(directory);
+  if (cached) return cached;
   const neighborhoods = [...directory.values()];
   /** @type {Entry[]} */
   const entries = neighborhoods.map((neighborhood) => {
@@ -84,29 +88,25 @@ function createMeterEntry(directory, { id, neighborhood, state }) {
 }
 
 /**
- * Shows the matching names at once, and adds a meter when its lookup ends.
- * @param {Snapshot} snapshot
- * @param {number} lookupDelayMs
+ * Shows the matching names at once, and again with any new names and a meter once the center has answered.
+ * @param {() => Snapshot | undefined} getSnapshot
+ * @param {Promise<unknown>} readiness the meter's lookup waits for it
  * @returns {Promise<boolean>} false if the lookup failed, or a later search has replaced this one
  */
-async function runSearch(snapshot, lookupDelayMs) {
-  const { info, directory } = snapshot;
+async function runSearch(getSnapshot, readiness) {
   const [searchNumber, text, query] = [++searchCount, input.value.trim(), normalizeText(input.value)];
-  const entries = entriesByDirectory.get(directory) ?? listEntries(snapshot);
-  [matches, activeIndex] = [findMatches(entries, query), 0];
-  const describeAbsence = (/** @type {string} */ detail) =>
-    matches.length ? "" : `No name contains “${text}”. ${detail}`;
-  if (!text || !info.scopes.includes("meters")) {
-    renderResults(describeAbsence(MISSING_SCOPE_MESSAGE));
-    return true;
-  }
-  renderResults(matches.length ? "" : "Looking for a meter…");
-  await new Promise((resolve) => setTimeout(resolve, lookupDelayMs));
+  [matches, activeIndex] = [findMatches(listEntries(getSnapshot()), query), 0];
+  renderResults(matches.length ? "" : "Searching…");
+  await readiness;
+  const snapshot = getSnapshot();
+  if (!snapshot || searchNumber !== searchCount) return false;
   try {
-    const meter = searchNumber === searchCount ? await fetchMeter(info, text) : null;
+    const meter = await fetchMeter(snapshot.info, text);
     if (searchNumber !== searchCount) return false;
-    if (meter) matches = findMatches([...matches, createMeterEntry(directory, meter)], query);
-    renderResults(describeAbsence("No meter has exactly this ID."));
+    const meterEntries = meter ? [createMeterEntry(snapshot.directory, meter)] : [];
+    matches = findMatches([...listEntries(snapshot), ...meterEntries], query);
+    const detail = snapshot.info.scopes.includes("meters") ? "No meter has exactly this ID." : MISSING_SCOPE_MESSAGE;
+    renderResults(matches.length ? "" : `No name contains “${text}”. ${detail}`);
     return true;
   } catch (error) {
     if (searchNumber === searchCount)
@@ -142,13 +142,13 @@ function toggleResults(isOpen) {
 
 /**
  * @param {() => Snapshot | undefined} getSnapshot
+ * @param {() => Promise<void>} refreshDirectory
  * @param {(group: Group, meterID?: string) => void} selectGroup
  */
-export function setUpSearch(getSnapshot, selectGroup) {
-  const startSearch = (/** @type {number} */ lookupDelayMs) => {
-    const snapshot = getSnapshot();
-    return snapshot && runSearch(snapshot, lookupDelayMs);
-  };
+export function setUpSearch(getSnapshot, refreshDirectory, selectGroup) {
+  let directoryRefresh = Promise.resolve();
+  const startSearch = (/** @type {number} */ delayMs) =>
+    runSearch(getSnapshot, Promise.all([directoryRefresh, new Promise((resolve) => setTimeout(resolve, delayMs))]));
   const chooseEntry = (/** @type {Entry | undefined} */ entry) => {
     if (!entry) return;
     searchCount++;
@@ -157,7 +157,11 @@ export function setUpSearch(getSnapshot, selectGroup) {
     selectGroup(entry.group, entry.meterID);
   };
   input.addEventListener("blur", () => toggleResults(false));
-  for (const type of ["focus", "input"]) input.addEventListener(type, () => startSearch(LOOKUP_DELAY_MS));
+  input.addEventListener("focus", () => {
+    directoryRefresh = refreshDirectory();
+    startSearch(0);
+  });
+  input.addEventListener("input", () => startSearch(LOOKUP_DELAY_MS));
   input.addEventListener("keydown", async (event) => {
     if (event.key === "ArrowDown" || event.key === "ArrowUp") {
       event.preventDefault();

@@ -18,7 +18,7 @@ import {
 const { PILOT_URL = "", CHANGING_URL = "", CONTROL_URL = "" } = process.env;
 const METER_ID = "E0042/<b>&1";
 
-/** @type {(action: "publish" | "advance") => Promise<unknown>} */
+/** @type {(action: "publish" | "advance" | "rename") => Promise<unknown>} */
 const changeState = (action) => fetch(`${CONTROL_URL}/${action}`, { method: "POST" });
 
 /** @type {(page: Page, path: string) => Promise<unknown>} */
@@ -183,6 +183,13 @@ describe("pilot", () => {
     await page.unrouteAll();
     await page.keyboard.press("Enter");
     await waitForText(page, "#meter-title", METER_ID);
+  });
+
+  testPage("finds a name that was given after the page loaded", CHANGING_URL, async (page) => {
+    await waitForText(page, "#summary", "Net load");
+    await changeState("rename");
+    await searchName(page, "mill");
+    await waitForText(page, "#history-title", "neighborhood Mill Lane");
   });
 
   testPage("says that a failed download is not retried", PILOT_URL, async (page) => {
