@@ -49,8 +49,7 @@ table bridge radio {
   }
   chain uplink {
     type filter hook postrouting priority 0
-    oifname "wan-*" meta l4proto udp meta pkttype != multicast numgen random mod 100 < $1 drop
-    oifname "uplink" meta l4proto udp meta pkttype multicast counter
+    oifname "wan-*" meta l4proto udp numgen random mod 100 < $1 drop
   }
 }
 END

@@ -1,4 +1,4 @@
-# The simulator's version of `run.sh mesh`. A bridge charges a multicast datagram once.
+# The simulator's version of `run.sh channel`.
 seed: 41
 neighborhoods: [{count: 1, meters: 200}]
 fog_nodes: 3
@@ -6,7 +6,7 @@ center_nodes: 1
 intervals: 2
 timing: {interval: 60s, cutoff: 9s, deadline: 24s}
 arrivals: {burst: 0s}
-radio: {loss: 0.05, bandwidth_kbps: 40, frame_overhead_bytes: 160, multicast_cost: 1}
+radio: {loss: 0.05, bandwidth_kbps: 50, frame_overhead_bytes: 160}
 faults:
   - {interval: 1, at: -2s, action: meters_dark, count: 16}
   - {interval: 1, at: 4s, action: kill, fog: [0]}
