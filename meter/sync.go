@@ -148,7 +148,7 @@ func (m *Meter) observeGeneration(now Time, n *neighborhood, generation uint8) {
 // by now. It relies on the center installing a change at least two whole
 // intervals before it takes effect.
 func (m *Meter) getContactHorizon(now Time) uint32 {
-	horizon := max(m.deployment.Timing.IntervalAt(now.Wall)+1, m.hook.FirstInterval)
+	horizon := m.getOpenInterval(now) + 1
 	if len(m.pending) > 0 {
 		horizon = max(horizon, m.pending[len(m.pending)-1].interval)
 	}

@@ -4,12 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
-	"fogsum.example/fogsum/meter"
 )
 
 // activeFault is one fault on one meter.
@@ -62,6 +58,7 @@ func (f *Fleet) StartFault(faultIndex int) (effects []record.MeterFault, heal fu
 	}
 	enqueueForMeters(allTargets, func(m *simulatedMeter) {
 		m.faults = append(m.faults, &activeFault{fault, fault.AfterAck})
+		m.shard.hasDelayedFaults = m.shard.hasDelayedFaults || fault.AfterAck
 		m.applyDarkState()
 	})
 	return effects, func() {
@@ -106,47 +103,19 @@ func (m *simulatedMeter) startDelayedFaults() {
 }
 
 // applyTransmitFaults returns the bytes that the meter sends, and how many times.
-func (m *simulatedMeter) applyTransmitFaults(datagram meter.Datagram) (data []byte, copyCount int) {
-	data, copyCount = datagram.Data, 1
+func (m *simulatedMeter) applyTransmitFaults(datagram []byte) (data []byte, copyCount int) {
+	copyCount = 1
 	for _, fault := range m.faults {
 		copyCount = max(copyCount, fault.Copies)
-		header, _, _ := wire.Split(data) // the meter has just encoded it
-		if fault.Action == scenario.CorruptReports && header.Type == wire.TypeReport ||
-			fault.Action == scenario.WrongHolders && header.Type == wire.TypeShareResponse {
-			damaged, err := m.damagePayload(datagram.Data)
-			if err != nil {
-				m.shard.fleet.Fail(fmt.Errorf("%s on meter %s: %w", fault.Action, m.id, err))
-				return nil, 0
-			}
-			data = damaged
+	}
+	for _, action := range []scenario.Action{scenario.CorruptReports, scenario.WrongHolders} {
+		if !slices.ContainsFunc(m.faults, func(fault *activeFault) bool { return fault.Action == action }) {
+			continue
+		}
+		if err := m.damageDatagram(datagram, action); err != nil {
+			m.shard.fleet.Fail(fmt.Errorf("%s on meter %s: %w", action, m.id, err))
+			return nil, 0
 		}
 	}
-	return data, copyCount
-}
-
-// damagePayload alters a ciphertext or a share before the datagram is
-// authenticated, as a fault in the meter's memory would.
-func (m *simulatedMeter) damagePayload(datagram []byte) ([]byte, error) {
-	key, err := keys.NewPrivate(m.keySeed[:])
-	if err != nil {
-		return nil, err
-	}
-	route, err := roster.ParseRoute(m.route)
-	if err != nil {
-		return nil, err
-	}
-	for _, replica := range route.Replicas {
-		secret, err := key.Agree(replica.Key)
-		if err != nil {
-			return nil, err
-		}
-		linkKey := wire.DeriveLinkKey(secret, m.shard.fleet.Deployment.ID, key.Public(), replica.Key)
-		if wire.Verify(datagram, &linkKey) {
-			const intervalSize = 4
-			untagged := slices.Clone(wire.StripTag(datagram))
-			damageValue(untagged[wire.HeaderSize+intervalSize:])
-			return wire.AppendTag(untagged, &linkKey), nil
-		}
-	}
-	return nil, fmt.Errorf("the destination is not among the %d initial replicas", len(route.Replicas))
+	return datagram, copyCount
 }

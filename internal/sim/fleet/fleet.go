@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"maps"
 	"net/netip"
@@ -20,9 +21,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/platform/simhook"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/accelerator"
 	"fogsum.example/fogsum/internal/sim/events"
 	"fogsum.example/fogsum/internal/sim/record"
@@ -92,6 +95,8 @@ type neighborhood struct {
 	// slots maps an epoch to its meters by slot, and epoch 0 to all meters by
 	// sync ID. It is replaced and never modified.
 	slots atomic.Pointer[map[uint16][]*simulatedMeter]
+	// payloadSizes maps an epoch to the size of its ciphertexts.
+	payloadSizes sync.Map
 
 	mutex  sync.Mutex
 	meters []*simulatedMeter
@@ -99,6 +104,13 @@ type neighborhood struct {
 	// lists its meters that are not leaving.
 	rosterSlots, current []*simulatedMeter
 	committee            []int
+}
+
+// getPayloadSize returns the size of a ciphertext in the epoch of header, or 0.
+func (n *neighborhood) getPayloadSize(header wire.Header) int {
+	stored, _ := n.payloadSizes.Load(header.Epoch)
+	size, _ := stored.(int)
+	return size
 }
 
 // New opens the sockets and starts the event loops of a fleet without meters.
@@ -183,6 +195,12 @@ func (f *Fleet) addMeter(n *neighborhood, id string) *simulatedMeter {
 // accepted. New members get route and begin their key setup over the network.
 func (f *Fleet) Enroll(r *roster.Roster, route []byte) {
 	n := f.neighborhoods[r.Neighborhood]
+	epoch, err := schemes.NewEpoch(r.SchemeParams(f.Deployment))
+	if err != nil {
+		f.Fail(fmt.Errorf("roster of neighborhood %s: %w", n.ID, err))
+		return
+	}
+	n.payloadSizes.Store(r.Epoch, epoch.Sizes().Report)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	metersByID := make(map[string]*simulatedMeter, len(n.meters))
@@ -263,7 +281,7 @@ func (f *Fleet) getCloseTime(interval int) time.Duration {
 func (f *Fleet) StartReadings(clockOffset time.Duration) {
 	f.clockStep.Store(int64(clockOffset - f.ClockOffset))
 	for _, s := range f.shards {
-		s.enqueueCommand(func() { s.scheduleInterval(0) })
+		s.enqueueCommand(s.startReadings)
 	}
 }
 

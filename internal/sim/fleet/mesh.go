@@ -117,8 +117,7 @@ func (f *Fleet) visitCollectors(visit func(*collector)) {
 	})
 }
 
-// FinishKeySetup applies the limits of the links from now on. It returns the airtime of
-// the first key setup on the mesh that needed most.
+// FinishKeySetup returns the airtime of the first key setup on the mesh that needed most.
 func (f *Fleet) FinishKeySetup() (busiest record.KeySetup) {
 	setups := map[int]record.KeySetup{}
 	f.visitCollectors(func(c *collector) {
@@ -126,7 +125,6 @@ func (f *Fleet) FinishKeySetup() (busiest record.KeySetup) {
 		setup.Airtime.Merge(c.airtime.buildRecord(c.TakeStats()))
 		setup.MinAirtimeS += c.airtime.minSetup.Seconds()
 		setups[c.meshNumber], c.airtime = setup, airtimeCounter{}
-		c.SetLimited()
 	})
 	for _, setup := range setups {
 		busiest.Merge(setup)

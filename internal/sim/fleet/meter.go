@@ -25,6 +25,8 @@ type simulatedMeter struct {
 	syncID    uint16
 	keySetup  keySetupState
 	isSetUp   bool
+	// needsRestart means that the meter must confirm its roster after the clock step, as it does after a start.
+	needsRestart bool
 	// keySeed lets a faulty meter authenticate the datagrams that it damages.
 	keySeed [keys.Size]byte
 	route   []byte
@@ -48,7 +50,7 @@ type meterInput func(*meter.Meter, meter.Time, *meter.Output) error
 
 func (m *simulatedMeter) bootMeter() {
 	hook := m.neighborhood.hook
-	hook.SyncSlot, hook.FirstInterval = m.syncID, m.shard.fleet.FirstInterval
+	hook.SyncSlot = m.syncID
 	config := meter.Config{
 		Deployment: m.shard.fleet.Deployment, Route: m.route, Storage: &m.storage,
 		Cache: m.neighborhood.cache, Hook: hook, MaxReadingWh: m.shard.fleet.Scenario.GetMaxReadingWh(),

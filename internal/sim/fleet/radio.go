@@ -22,22 +22,29 @@ func (s *shard) scheduleNow(run func()) { s.events.Push(s.radio.Now(), run) }
 // routeInbound sends a fog node's datagram to the meter that its header names.
 func (s *shard) routeInbound(source netip.AddrPort, datagram []byte) {
 	header, _, err := wire.Split(datagram)
-	n := s.fleet.neighborhoods[header.Neighborhood]
-	if err != nil || n == nil {
+	m := s.findMeter(header)
+	if err != nil || m == nil {
 		return
 	}
-	slots := (*n.slots.Load())[header.Epoch]
-	if int(header.Slot) >= len(slots) || slots[header.Slot].shard != s || slots[header.Slot].linkNumber < 0 {
-		return
-	}
-	m := slots[header.Slot]
 	m.transmitDatagram(datagram, func(arrive func()) radio.Transmission {
 		return m.collector.SendDown(int(m.linkNumber), source, len(datagram), arrive)
 	}, func() bool {
 		return m.scheduleInput(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
-			return machine.Receive(now, datagram, output)
+			return machine.Receive(m.adjustSetupTime(now, header.Type), datagram, output)
 		})
 	})
+}
+
+// findMeter returns the meter that header names, or nil if it is not running in s.
+func (s *shard) findMeter(header wire.Header) *simulatedMeter {
+	if n := s.fleet.neighborhoods[header.Neighborhood]; n != nil {
+		if slots := (*n.slots.Load())[header.Epoch]; int(header.Slot) < len(slots) {
+			if m := slots[header.Slot]; m.shard == s && m.linkNumber >= 0 {
+				return m
+			}
+		}
+	}
+	return nil
 }
 
 // scheduleInput returns false if m is dark.
@@ -54,7 +61,7 @@ func (m *simulatedMeter) sendDatagram(datagram meter.Datagram) {
 		m.readings[index].firstSentMs == 0 {
 		m.readings[index].firstSentMs = time.Now().UnixMilli()
 	}
-	data, copyCount := m.applyTransmitFaults(datagram)
+	data, copyCount := m.applyTransmitFaults(datagram.Data)
 	for range copyCount {
 		if datagram.IsLinkLocal {
 			m.sendToNeighbor(datagram.Address, data)
@@ -73,8 +80,10 @@ func (m *simulatedMeter) sendToFog(datagram meter.Datagram, data []byte) {
 		if !s.fleet.isNodeReachable(datagram.Node) {
 			return false
 		}
-		if datagram.IsReport {
-			m.startDelayedFaults()
+		if s.hasDelayedFaults {
+			for reporter := range m.listReporters(data) {
+				reporter.startDelayedFaults()
+			}
 		}
 		return true
 	})
@@ -102,7 +111,7 @@ func (m *simulatedMeter) transmitDatagram(
 	datagram []byte, send func(arrive func()) radio.Transmission, deliver func() bool,
 ) {
 	m.shard.advanceRadio()
-	class := m.shard.countTraffic(datagram)
+	class := m.countTraffic(datagram)
 	var sent radio.Transmission
 	sent = send(func() {
 		if deliver() && sent.Airtime > 0 {

@@ -41,6 +41,8 @@ type shard struct {
 	collectors []*collector
 	// rateFactor is the part of the links' rate that radio_degraded faults leave.
 	rateFactor float64
+	// hasDelayedFaults is set by the first after_ack fault.
+	hasDelayedFaults bool
 
 	setupQueue
 }

@@ -4,6 +4,7 @@ package fleet
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/sim/multihop"
 	"fogsum.example/fogsum/internal/sim/radio"
 	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/sim/reports"
 )
 
 // maxCountedMessages bounds the deliveries that each meter remembers in order to recognize repeats.
@@ -66,29 +68,66 @@ func (a *airtimeCounter) buildRecord(hops multihop.Stats) record.Airtime {
 	return result
 }
 
-// countTraffic adds a valid datagram to the byte counts, and returns the class that
-// it has unless it is a repeat.
-func (s *shard) countTraffic(datagram []byte) record.TrafficClass {
+// listReporters iterates over the reports in a datagram from m, with the meters that made them.
+func (m *simulatedMeter) listReporters(datagram []byte) iter.Seq2[*simulatedMeter, reports.Carried] {
+	return func(yield func(*simulatedMeter, reports.Carried) bool) {
+		for _, report := range reports.List(datagram, m.neighborhood.getPayloadSize) {
+			if reporter := m.shard.findMeter(report.Header); reporter != nil && !yield(reporter, report) {
+				return
+			}
+		}
+	}
+}
+
+// countTraffic adds a valid datagram to or from m to the byte counts, and returns the class
+// that it has unless it is a repeat.
+func (m *simulatedMeter) countTraffic(datagram []byte) record.TrafficClass {
 	header, body, _ := wire.Split(datagram)
-	byteCount, class := &s.usage.ReportBytes, record.ClassRequests
+	usage := &m.shard.usage
+	byteCount, class := &usage.ReportBytes, record.ClassRequests
 	switch header.Type {
 	case wire.TypeReport:
 		class = record.ClassFirstDeliveries
+	case wire.TypeAnswer:
+		if len(reports.List(datagram, m.neighborhood.getPayloadSize)) > 0 {
+			class = record.ClassFirstDeliveries
+		}
 	case wire.TypeAck:
 		class = record.ClassAcks
 		if ack, _ := wire.ParseAck(body); ack.Status == wire.StatusOffsetsStored {
-			byteCount, class = &s.usage.SetupBytes, record.ClassSetup
+			byteCount, class = &usage.SetupBytes, record.ClassSetup
 		}
 	case wire.TypeShareRequest, wire.TypeShareResponse:
-		byteCount, class = &s.usage.RecoveryBytes, record.ClassShareExchanges
+		byteCount, class = &usage.RecoveryBytes, record.ClassShareExchanges
 	case wire.TypePoll, wire.TypeDiagnosisRequest, wire.TypeDiagnosisResponse:
-		byteCount = &s.usage.RecoveryBytes
+		byteCount = &usage.RecoveryBytes
 	case wire.TypeOffsets, wire.TypeSyncRequest, wire.TypeSyncReply:
-		byteCount, class = &s.usage.SetupBytes, record.ClassSetup
+		byteCount, class = &usage.SetupBytes, record.ClassSetup
 	default:
+		if wire.IsLinkLocal(datagram) {
+			class = record.ClassHandoffs
+		}
 	}
 	*byteCount += int64(len(datagram))
 	return class
+}
+
+// addFirstMessages reports whether a datagram has a report or a share message that has not been delivered before.
+func (m *simulatedMeter) addFirstMessages(datagram []byte) (isNew bool) {
+	switch header, body, _ := wire.Split(datagram); header.Type {
+	case wire.TypeShareRequest:
+		request, _ := wire.ParseShareRequest(body)
+		return m.addCountedMessage(messageKey{datagramType: header.Type, position: request.Interval})
+	case wire.TypeShareResponse:
+		response, _ := wire.ParseShareResponse(body)
+		return m.addCountedMessage(messageKey{datagramType: header.Type, position: response.Interval})
+	default:
+		for reporter, report := range m.listReporters(datagram) {
+			key := messageKey{datagramType: wire.TypeReport, position: report.Interval}
+			isNew = reporter.addCountedMessage(key) || isNew
+		}
+		return isNew
+	}
 }
 
 // countDelivery is called for a datagram to or from m that has reached a running receiver over a limited link.
@@ -97,7 +136,7 @@ func (m *simulatedMeter) countDelivery(class record.TrafficClass, datagram []byt
 	c, key := m.collector, messageKey{datagramType: header.Type}
 	switch {
 	case countsOnlyFirstDeliveries(class):
-		if key.position = binary.BigEndian.Uint32(body); m.addCountedMessage(key) {
+		if m.addFirstMessages(datagram) {
 			c.airtime.addCarried(record.ClassRepeats, -airtime)
 			c.airtime.addCarried(class, airtime)
 		}

@@ -7,13 +7,15 @@ type TrafficClass string
 
 // The values of TrafficClass.
 const (
-	// ClassFirstDeliveries is the first copy of each report to reach a running fog node.
+	// ClassFirstDeliveries is the datagrams that are the first to bring a report to a running fog node.
 	ClassFirstDeliveries TrafficClass = "first_deliveries"
 	// ClassShareExchanges is the first delivered copy of each share request and response.
 	ClassShareExchanges TrafficClass = "share_exchanges"
 	// ClassRepeats is every other copy of those messages, lost ones included.
 	ClassRepeats TrafficClass = "repeats"
-	// ClassRequests is report requests, polls and diagnosis.
+	// ClassHandoffs is the link-local datagrams between relays.
+	ClassHandoffs TrafficClass = "handoffs"
+	// ClassRequests is report requests, answers without a report, polls and diagnosis.
 	ClassRequests TrafficClass = "requests"
 	// ClassAcks is acks and receipts.
 	ClassAcks TrafficClass = "acks"

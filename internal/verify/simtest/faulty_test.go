@@ -65,10 +65,15 @@ func rewriteBodies(s *simulation, rewrite func(header wire.Header, body []byte))
 				copy(report.Payload, requireValue(wire.ParseReport(rewritten)).Payload)
 			}
 		}
-		fogKey := s.fogs[datagram.Node].key.Public()
-		linkKey := wire.DeriveLinkKey(requireValue(m.key.Agree(fogKey)), s.deployment.ID, m.key.Public(), fogKey)
-		datagram.Data = wire.AppendTag(untagged, &linkKey)
+		datagram.Data = s.appendLinkTag(untagged, m, datagram.Node)
 	}
+}
+
+// appendLinkTag authenticates a datagram from m to a fog node.
+func (s *simulation) appendLinkTag(untagged []byte, m *meterNode, node uint32) []byte {
+	fogKey := s.fogs[node].key.Public()
+	linkKey := wire.DeriveLinkKey(requireValue(m.key.Agree(fogKey)), s.deployment.ID, m.key.Public(), fogKey)
+	return wire.AppendTag(untagged, &linkKey)
 }
 
 // faultyFog has what the leading fog node has for firstInterval.

@@ -8,13 +8,8 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/sim/reports"
 )
-
-// carriedReport is a report, with the header that names its meter.
-type carriedReport struct {
-	wire.Header
-	wire.Report
-}
 
 // findHeaderRoster returns the latest roster of the epoch that header names, or nil.
 func (s *simulation) findHeaderRoster(header wire.Header) *roster.Roster {
@@ -26,50 +21,26 @@ func (s *simulation) findHeaderRoster(header wire.Header) *roster.Roster {
 	return nil
 }
 
+// getPayloadSize returns 0 if header names no meter.
+func (s *simulation) getPayloadSize(header wire.Header) int {
+	r, sizes := s.findHeaderRoster(header), s.history.payloadSizes
+	if r == nil {
+		return 0
+	}
+	if sizes[r] == 0 {
+		sizes[r] = requireValue(schemes.NewEpoch(r.SchemeParams(s.deployment))).Sizes().Report
+	}
+	return sizes[r]
+}
+
 // parseAnswer returns an empty answer if body is malformed.
 func (s *simulation) parseAnswer(header wire.Header, body []byte) wire.Answer {
-	payloadSize, sizes := 0, s.history.payloadSizes
-	if r := s.findHeaderRoster(header); r != nil {
-		if sizes[r] == 0 {
-			sizes[r] = requireValue(schemes.NewEpoch(r.SchemeParams(s.deployment))).Sizes().Report
-		}
-		payloadSize = sizes[r]
-	}
-	answer, _ := wire.ParseAnswer(body, payloadSize)
+	answer, _ := wire.ParseAnswer(body, s.getPayloadSize(header))
 	return answer
 }
 
-// listReports returns the reports in a datagram from a meter: its own, and those that it relays.
-func (s *simulation) listReports(datagram []byte) (reports []carriedReport) {
-	header, body, _ := wire.ParseHeader(datagram)
-	if !wire.IsLinkLocal(datagram) {
-		header, body, _ = wire.Split(datagram)
-	}
-	var relayed wire.Bundle
-	switch header.Type {
-	case wire.TypeReport:
-		if report, err := wire.ParseReport(body); err == nil {
-			reports = append(reports, carriedReport{header, report})
-		}
-	case wire.TypeAnswer:
-		answer := s.parseAnswer(header, body)
-		for _, report := range answer.Reports {
-			reports = append(reports, carriedReport{header, report})
-		}
-		relayed = answer.Relayed
-	case wire.TypeHandoff:
-		handoff, _ := wire.ParseHandoff(body)
-		relayed = handoff.Reports
-	default:
-	}
-	for report := range relayed.All() {
-		reports = append(reports, s.listReports(report)...)
-	}
-	return reports
-}
-
 // findReporter returns the meter that report names, or nil.
-func (s *simulation) findReporter(report carriedReport) *meterNode {
+func (s *simulation) findReporter(report reports.Carried) *meterNode {
 	if r := s.findHeaderRoster(report.Header); r != nil {
 		return s.history.metersByID[r.Members[report.Slot].ID]
 	}
@@ -78,16 +49,26 @@ func (s *simulation) findReporter(report carriedReport) *meterNode {
 
 // observeOwnReports checks the reports of m itself in a datagram that it sends.
 func (s *simulation) observeOwnReports(m *meterNode, datagram []byte) {
-	for _, report := range s.listReports(datagram) {
-		if s.findReporter(report) == m {
+	for _, report := range reports.List(datagram, s.getPayloadSize) {
+		if s.findReporter(report) == m && !s.isForged(m, report) {
 			s.checkReport(m, report)
 		}
 	}
 }
 
+// isForged reports whether a faulty relay has made a report in the name of m, which m may then pass on.
+func (s *simulation) isForged(m *meterNode, report reports.Carried) bool {
+	if report.Relayed == nil || !s.hasFaultyParticipant() {
+		return false
+	}
+	meshKey := requireValue(roster.ParseRoute(m.config.Route)).MeshKey
+	key := wire.DeriveRelayKey(requireValue(m.key.Agree(meshKey)), s.deployment.ID, m.key.Public(), meshKey)
+	return !wire.Verify(report.Relayed, &key)
+}
+
 // recordArrivals notes the reports in a datagram that has reached a running fog node.
 func (s *simulation) recordArrivals(datagram []byte) {
-	for _, report := range s.listReports(datagram) {
+	for _, report := range reports.List(datagram, s.getPayloadSize) {
 		if m := s.findReporter(report); m != nil {
 			if r := m.readings[report.Interval]; r != nil && r.arrivedAt == 0 {
 				r.arrivedAt = s.now

@@ -13,8 +13,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // defaultCases has one quick case for each kind of link.
@@ -35,9 +33,6 @@ var (
 )
 
 func TestRadio(t *testing.T) {
-	if wire.Version < 3 && *casePattern == defaultCases {
-		t.Skip("the cases need closed-loop collection")
-	}
 	if *isTraceEnabled || *hasTimeline {
 		*radioSeedCount = 1
 	}

@@ -8,6 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/sim/reports"
 )
 
 // meetsPrivacyFloor restates the promise, independently of roster.Limits.
@@ -15,7 +16,7 @@ func meetsPrivacyFloor(includedCount, enrolledCount int) bool {
 	return includedCount >= 5 && 10*(enrolledCount-includedCount) <= enrolledCount
 }
 
-func (s *simulation) checkReport(m *meterNode, carried carriedReport) {
+func (s *simulation) checkReport(m *meterNode, carried reports.Carried) {
 	id, r := totalID{carried.Neighborhood, carried.Interval}, m.readings[carried.Interval]
 	carried.Type = wire.TypeReport
 	report := carried.Append(wire.AppendHeader(nil, carried.Header))
