@@ -1,6 +1,15 @@
 package client
 
-import "time"
+import (
+	"context"
+	"time"
+)
+
+// ListCollectors returns the collectors that have a recent measurement. It needs the scope "health".
+func (c *Client) ListCollectors(ctx context.Context) ([]Collector, error) {
+	result, err := getJSON[page[Collector]](ctx, c, request{path: "/v1/collectors"}, retryTimeout)
+	return result.Rows, err
+}
 
 // Collector is what the leader of a mesh has measured for the meters behind one address prefix.
 type Collector struct {

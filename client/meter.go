@@ -1,6 +1,16 @@
 package client
 
-import "time"
+import (
+	"context"
+	"net/url"
+	"time"
+)
+
+// FindMeter returns the meter with exactly this ID. It needs the scope "meters". The error
+// is an *Error with the code not_found if the meter has never been enrolled.
+func (c *Client) FindMeter(ctx context.Context, id string) (Meter, error) {
+	return getJSON[Meter](ctx, c, request{path: "/v1/meter", parameters: url.Values{"id": {id}}}, retryTimeout)
+}
 
 // Meter is the state and the recent history of one meter.
 type Meter struct {

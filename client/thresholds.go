@@ -1,6 +1,17 @@
 package client
 
-import "time"
+import (
+	"context"
+	"time"
+)
+
+// ListThresholds returns those of every neighborhood, with the limits of at least the
+// intervals from the time from on. The zero time stands for the latest closed interval.
+func (c *Client) ListThresholds(ctx context.Context, from time.Time) ([]Thresholds, error) {
+	r := request{path: "/v1/thresholds", parameters: Query{From: from}.encode()}
+	result, err := getJSON[page[Thresholds]](ctx, c, r, retryTimeout)
+	return result.Rows, err
+}
 
 // Thresholds are the times and limits that apply to the totals of one neighborhood.
 type Thresholds struct {

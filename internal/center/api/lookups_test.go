@@ -34,6 +34,9 @@ func TestMeterLookupNeedsItsScopeAndAnExactID(t *testing.T) {
 	checkResponse(t, cluster, "totals", "/v1/meter?id=a", http.StatusForbidden, "missing_scope")
 	checkResponse(t, cluster, apitest.Token, "/v1/meter?id=a", http.StatusNotFound, "has never been enrolled")
 	checkResponse(t, cluster, apitest.Token, "/v1/meter", http.StatusBadRequest, "id is empty")
+	meter, err := cluster.Client.FindMeter(t.Context(), "a/b &c")
+	apitest.RequireNoError(t, err)
+	checkEqual(t, "participation", "missing", meter.RecentTotals[0].Participation)
 }
 
 func TestThresholdsAreThoseOfEachNeighborhood(t *testing.T) {
@@ -51,6 +54,9 @@ func TestThresholdsAreThoseOfEachNeighborhood(t *testing.T) {
 		checkResponse(t, cluster, apitest.Token, "/v1/thresholds?from=2027-01-04T00:00:00Z", http.StatusOK,
 			expectedText)
 	}
+	thresholds, err := cluster.Client.ListThresholds(t.Context(), firstStart)
+	apitest.RequireNoError(t, err)
+	checkEqual(t, "max_missing_permille", 20, thresholds[1].Limits[1].MaxMissingPermille)
 }
 
 func TestCollectorsCarryTheirMeasurements(t *testing.T) {
@@ -59,7 +65,11 @@ func TestCollectorsCarryTheirMeasurements(t *testing.T) {
 		Mesh: "north", Prefix: "nat", MeterCount: 400, ReportsPerSecond: 7.1, RoundTripMs: 900, Interval: firstInterval,
 		IntervalCount: 4, LateCount: 1, CompletionMs: 130000, DeadlineMs: 120000, State: "late",
 	}}
-	checkResponse(t, apitest.StartCluster(t, 1, state), apitest.Token, "/v1/collectors", http.StatusOK,
+	cluster := apitest.StartCluster(t, 1, state)
+	collectors, err := cluster.Client.ListCollectors(t.Context())
+	apitest.RequireNoError(t, err)
+	checkEqual(t, "state", "late", collectors[0].State)
+	checkResponse(t, cluster, apitest.Token, "/v1/collectors", http.StatusOK,
 		`{"mesh":"north","prefix":"nat","state":"late","interval_start":"2027-01-04T00:00:00Z","meter_count":400,`+
 			`"reports_per_second":7.1,"round_trip_ms":900,"interval_count":4,"late_count":1,"completion_ms":130000,`+
 			`"deadline_ms":120000}`)
