@@ -42,7 +42,7 @@ func TestMeterWithANewAddressIsNotLeftOut(t *testing.T) {
 	} {
 		for _, link := range allLinks {
 			runForSeeds(t, name+"/"+link.name, 1, func(t *testing.T, seeded Plan) {
-				s := newTestSimulation(link.newPlan(seeded.Seed, 4, meterCount))
+				s := newLinkSimulation(link.newPlan(seeded.Seed, 4, meterCount))
 				scheduleFaults(s, s.getCloseTime(changedInterval))
 				requireNoViolation(t, s)
 				requirePublishedBy(t, s, s.listTotalIDs(changedInterval+2), s.getHealTime())

@@ -45,6 +45,14 @@ func (l namedLink) newPlan(seed uint64, intervalCount int, meterCounts ...int) P
 	return p
 }
 
+// newLinkSimulation restarts the fog nodes when the rate limit of plan begins, so that they start
+// the first interval without what they have measured during key setup.
+func newLinkSimulation(plan Plan) *simulation {
+	s := newTestSimulation(plan)
+	s.scheduleFault(FogCrash, plan.LinkLimitTime, plan.LinkLimitTime+time.Second, 0, 1, 2)
+	return s
+}
+
 func listIndexes(count int) []int {
 	indexes := make([]int, count)
 	for index := range indexes {
@@ -89,7 +97,7 @@ func TestLateTotalIsPublishedSoonAfterItsMetersReturn(t *testing.T) {
 	for _, link := range allLinks {
 		for _, maxOutage := range []time.Duration{maxShortOutage, 2 * time.Hour} {
 			runForSeeds(t, fmt.Sprint(link.name, "/up to ", maxOutage), 4, func(t *testing.T, seeded Plan) {
-				s := newTestSimulation(link.newPlan(seeded.Seed, 0, meterCount))
+				s := newLinkSimulation(link.newPlan(seeded.Seed, 0, meterCount))
 				darkCount := meterCount * []int{15, 50, 99, 100}[s.Seed%4] / 100
 				start := s.getCloseTime(firstInterval+1) - time.Second
 				returnTime := start + s.Timing.Deadline + drawDuration(s.random, maxOutage-s.Timing.Deadline)
@@ -113,7 +121,7 @@ func TestMetersThatReturnOneByOneAreAllIncluded(t *testing.T) {
 	const meterCount, darkCount, gap = 100, 30, 2 * time.Second
 	for _, link := range []namedLink{fastLink, natLink} {
 		runForSeeds(t, link.name, 4, func(t *testing.T, seeded Plan) {
-			s := newTestSimulation(link.newPlan(seeded.Seed, 2, meterCount))
+			s := newLinkSimulation(link.newPlan(seeded.Seed, 2, meterCount))
 			closeTime := s.getCloseTime(firstInterval + 1)
 			// The floor is met 40 s after the first return, which may be before or after the deadline.
 			returnTime := closeTime + 90*time.Second + drawDuration(s.random, time.Minute)
@@ -133,7 +141,7 @@ func TestDeadMetersDoNotSlowTheDrainOfABacklog(t *testing.T) {
 	for _, link := range allLinks {
 		runForSeeds(t, link.name, 1, func(t *testing.T, seeded Plan) {
 			measureDrain := func(deadIndexes ...int) time.Duration {
-				s := newTestSimulation(link.newPlan(seeded.Seed, outageIntervalCount+3, meterCount, meterCount))
+				s := newLinkSimulation(link.newPlan(seeded.Seed, outageIntervalCount+3, meterCount, meterCount))
 				s.HasScriptedOutage = true
 				end := s.getCloseTime(firstInterval+outageIntervalCount) + s.Timing.Interval/3
 				s.scheduleFault(MeterDark, s.getCloseTime(firstInterval)-time.Minute, never/4, deadIndexes...)

@@ -56,7 +56,7 @@ func TestEightDaysBelowTheFloor(t *testing.T) {
 						plan.Timing.Interval /= 5
 						plan.LinkLimitTime /= 5
 					}
-					(&longDropout{simulation: newTestSimulation(plan), t: t}).runAndCheck()
+					(&longDropout{simulation: newLinkSimulation(plan), t: t}).runAndCheck()
 				})
 			}
 		}

@@ -42,7 +42,7 @@ func computeMean(values []int) float64 {
 func TestMonthlyTrafficBehindANAT(t *testing.T) {
 	t.Parallel()
 	const meterCount, measuredCount, intervalsPerMonth = 200, 12, 31 * intervalsPerDay
-	s := newTestSimulation(natLink.newPlan(*firstSeed, measuredCount+2, meterCount))
+	s := newLinkSimulation(natLink.newPlan(*firstSeed, measuredCount+2, meterCount))
 	// As in most real intervals, a meter is missing, so that holders wait for the cutoff.
 	s.scheduleFault(MeterDark, s.Timing.Interval/2, never/4, 0)
 	byteCounts := make([]int, meterCount)
@@ -74,7 +74,7 @@ func TestOutageOfTheCenterAtMostDoublesTheTraffic(t *testing.T) {
 			// The measurement includes two more intervals, in which the backlog is recovered and acked.
 			const calmCount, firstOutageInterval = 4, firstInterval + 6
 			measuredCount := *centerOutageCount + 2
-			s := newTestSimulation(link.newPlan(*firstSeed, 6+measuredCount, 100))
+			s := newLinkSimulation(link.newPlan(*firstSeed, 6+measuredCount, 100))
 			s.HasScriptedOutage = true
 			start := s.getCloseTime(firstOutageInterval) - s.Timing.Interval/4
 			end := start + time.Duration(*centerOutageCount)*s.Timing.Interval
