@@ -34,8 +34,8 @@ var mutations = []mutation{
 	},
 	{
 		"ack_an_excluded_report", "fog/node/acks.go",
-		"status.ForSlot(included, key.meter.slot)",
-		"status.ForSlot(slices.Repeat(slotset.Set{0xff}, len(included)), key.meter.slot)",
+		"status.ForSlot(included, m.slot)",
+		"status.ForSlot(slices.Repeat(slotset.Set{0xff}, len(included)), m.slot)",
 		DurableAcks,
 	},
 	{
@@ -70,8 +70,8 @@ var mutations = []mutation{
 	},
 	{
 		"expire_by_server_clocks", "center/ledger/expiry.go",
-		"min(overdueBefore, max(group.PassedBefore, passed[len(passed)/2]))",
-		"overdueBefore",
+		"min(overdueBefore, max(group.PassedBefore, medianPassed))",
+		"overdueBefore+0*medianPassed",
 		NoEarlyDecision,
 	},
 	{
@@ -93,10 +93,28 @@ var mutations = []mutation{
 		Finality,
 	},
 	{
-		"withhold_without_evidence", "fog/collection/decision.go",
-		"return c.isDropout(conditions, m)",
-		"return true",
+		"count_an_unsent_report", "fog/node/totals.go",
+		"reported := slices.Clone(t.GetReported())",
+		"reported := slices.Clone(t.GetReported()); reported.Add(0)",
 		JustifiedWithholding,
+	},
+	{
+		"never_withhold", "fog/collection/total.go",
+		"func (t *Total) NeedsCount() bool {",
+		"func (t *Total) NeedsCount() bool { if t != nil { return false }",
+		Freshness,
+	},
+	{
+		"never_resume_a_total", "fog/collection/total.go",
+		"if t.state == Suspended {",
+		"if false {",
+		NoLostTotal,
+	},
+	{
+		"ignore_one_meter", "fog/node/ingest.go",
+		"case report.Interval > l.openInterval+1 ||",
+		"case m.slot == 9 || report.Interval > l.openInterval+1 ||",
+		Inclusion,
 	},
 	{
 		"never_replace_a_leader", "fog/node/mesh.go",
@@ -127,7 +145,11 @@ var mutations = []mutation{
 // writeOverlay returns the path of a file for the -overlay flag of go test.
 func (m mutation) writeOverlay(t *testing.T) string {
 	sourcePath := requireValue(filepath.Abs(filepath.Join("..", "..", m.path)))
-	source := string(requireValue(os.ReadFile(sourcePath)))
+	content, err := os.ReadFile(sourcePath)
+	if err != nil {
+		t.Fatalf("%v: update the mutation", err)
+	}
+	source := string(content)
 	if count := strings.Count(source, m.original); count != 1 {
 		t.Fatalf("%s contains %q %d times, expected once: update the mutation", m.path, m.original, count)
 	}
