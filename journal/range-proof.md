@@ -66,6 +66,10 @@ sees nothing if either is even, while the total's plaintext is out of range. Odd
 Decrypting each report alone would take the center 2 to 3 s and 256 KB for a neighborhood. Instead the center multiplies a total's plaintext by the least common multiple of 1 to 256,
 so that small fractions of either sign do no harm. A larger denominator survives a test about once in 100 times.
 
+**A faulty meter could select the holders that test it.** A meter that fails is tested again with only the holders that match its pad digests. If it is a holder, it can forge the
+digests so that exactly a threshold match, and shift its own response to cancel its excess. It was then cleared, and the other holders were named. With slightly fewer matches,
+it had no result for ever. The second test now needs one match more, and anything undecided counts as an ignored pass. Two colluding holders could still do it.
+
 **Request IDs were the nonces.** They count up, so a meter could predict its challenge and cancel any excess. Nonces now come from a PRF under a key of the fog node.
 
 ## Repaired offsets

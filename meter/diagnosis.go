@@ -30,7 +30,7 @@ func (m *Meter) handleDiagnosisRequest(e *epoch, replica int, request wire.Diagn
 		payload = nil
 		out.addEvent(EventRefused, request.Interval, fmt.Errorf("diagnosis request: %w", err))
 	}
-	response := wire.DiagnosisResponse{ID: request.ID, Payload: payload}
+	response := wire.DiagnosisResponse{ID: request.ID, Sequence: request.Sequence, Payload: payload}
 	untagged := response.Append(startDatagram(e.makeHeader(wire.TypeDiagnosisResponse), 4+len(payload)))
 	out.Datagrams = append(out.Datagrams, m.finishDatagram(e.neighborhood, replica, untagged))
 }

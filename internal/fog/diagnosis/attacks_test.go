@@ -2,9 +2,12 @@ package diagnosis_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/big"
+	"slices"
 	"testing"
 
+	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -32,8 +35,9 @@ func TestMeterPassesOutOfRangeOnlyIfItPredictsTheNonce(t *testing.T) {
 	runScript(t, 20, func(h *harness) {
 		for key, expected := range map[keys.Symmetric]slotset.Set{h.nonceKey: nil, {}: slotset.New(attackerSlot)} {
 			h.rewriteAnswer = func(slot int, request wire.DiagnosisRequest, payload []byte) {
-				derived := key.ComputePRF(binary.BigEndian.AppendUint64(nil, request.ID-1))
-				for _, nonce := range []uint64{request.Nonce, request.ID - 1, binary.BigEndian.Uint64(derived[:])} {
+				previousID := uint64(request.ID - 1)
+				derived := key.ComputePRF(binary.BigEndian.AppendUint64(nil, previousID))
+				for _, nonce := range []uint64{request.Nonce, previousID, binary.BigEndian.Uint64(derived[:])} {
 					challenge := scheme.Challenge{Interval: request.Interval, Nonce: nonce}
 					if slot == attackerSlot && challenge.ComputeInput().NonceHash == request.NonceHash {
 						shift := new(big.Int).Mul(big.NewInt(-excessWh), big.NewInt(int64(challenge.ComputeFactor())))
@@ -79,7 +83,8 @@ func (h *harness) countSpoiledTotals(ignoresTests, hasProbation bool) (spoiledCo
 			h.session.GetRecord().Probation = nil
 		}
 		h.addReports()
-		if h.runUntilIdle(); h.inflating != nil && !h.session.GetRecord().NeedsTest(attackerSlot) {
+		h.runUntilIdle()
+		if len(h.inflating.Subtract(slotset.Unite(h.session.ListExcluded(), h.session.GetRecord().Suspects))) > 0 {
 			spoiledCount++
 			h.interval--
 			h.failTotal()
@@ -125,5 +130,50 @@ func TestProbationEndsAfter96IntervalsWhateverTheRecordStates(t *testing.T) {
 	}
 	if slots := h.session.GetRecord().ListSlots(); len(slots) > 0 {
 		t.Errorf("the record still has the slots %08b", slots)
+	}
+}
+
+// forgeDigests makes the attacker's pad digests match only the first matchCount holders, of which it is one. As
+// a holder, it shifts its response for itself so that an interpolation of the first 11 cancels its excess.
+func (h *harness) forgeDigests(matchCount int) {
+	const coefficient = -165 // of coordinate 8 among 1 to 11: -(11 choose 8)
+	var shifted []byte
+	h.inflating = slotset.New(attackerSlot)
+	h.rewriteAnswer = func(slot int, request wire.DiagnosisRequest, payload []byte) {
+		challenge, size := request.GetChallenge(), h.Sizes().Response
+		switch {
+		case slot != attackerSlot:
+		case request.Query == wire.QueryShares && request.GroupSize == 1 && request.Slots.Contains(slot):
+			shift := big.NewInt(-excessWh)
+			shift.Mul(shift, big.NewInt(int64(challenge.ComputeFactor())))
+			factor := curve.ConvertInteger(shift.Mul(shift, big.NewInt(int64(challenge.ComputeWeight(slot)))))
+			encoded := factor.Multiply(factor, curve.InvertInteger(big.NewInt(coefficient))).Bytes()
+			slices.Reverse(encoded)
+			shifted = payload[slices.Index(slices.Collect(request.Slots.All()), slot)*size:][:size]
+			copy(shifted, schemetest.AddReading(&h.Params, h.Center.Scale, shifted, shift.SetBytes(encoded)))
+		case request.Query == wire.QueryPadDigests && shifted != nil:
+			clear(payload[matchCount*scheme.DigestSize:])
+			copy(payload[slot*scheme.DigestSize:], scheme.DigestResponse(shifted))
+		}
+	}
+}
+
+// With 8 matches or fewer the attacker differs from half of the holders, and with 12 or more its shift is
+// inconsistent. In between, the test has no result.
+func TestAttackerThatForgesItsDigestsIsQuarantined(t *testing.T) {
+	attacker := slotset.New(attackerSlot)
+	for matchCount, expected := range map[int]*rpc.Diagnosis{
+		8: {Failed: attacker}, 10: {Unresponsive: attacker}, 11: {Unresponsive: attacker}, 12: {Failed: attacker},
+	} {
+		t.Run(fmt.Sprint(matchCount), func(t *testing.T) {
+			h := newHarness(t, scheme.ElGamal, 20)
+			h.forgeDigests(matchCount)
+			h.failTotal()
+			for range 2 {
+				h.runUntilIdle()
+				h.addReports()
+			}
+			h.checkRecord(expected)
+		})
 	}
 }

@@ -16,8 +16,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -32,14 +30,13 @@ const (
 	// maxIgnoredCount is the number of passes that a meter may ignore while others answer.
 	// Its next report then quarantines it.
 	maxIgnoredCount = 2 * maxPassCount
-	// maxRepairedSize keeps the record within the size limit of a center operation.
-	maxRepairedSize = 10 << 10
 )
 
 // Config describes one epoch of one neighborhood.
 type Config struct {
 	Scheme    scheme.Epoch
 	Threshold int
+	SlotCount int
 	// Committee lists the holders' slots by committee index.
 	Committee []int
 	GetGrant  func(slot int) []byte
@@ -52,7 +49,7 @@ type Config struct {
 	NonceKey keys.Symmetric
 }
 
-// Report is a meter's report, with the share offsets that the fog holds for it.
+// Report is a meter's report, with the share offsets that the fog has stored for it.
 type Report struct {
 	Slot             int
 	Interval         uint32
@@ -83,6 +80,8 @@ type Session struct {
 	// newestInterval is that of any report so far. provenIntervals holds, by slot, that of the last to pass.
 	newestInterval  uint32
 	provenIntervals map[int]uint32
+	// testedOffsets holds, by slot, those that replace stale ones.
+	testedOffsets map[int][]byte
 
 	isPassRunning, isConfirming bool
 	exchanges                   []*exchange
@@ -92,8 +91,8 @@ type Session struct {
 // NewSession continues from record, and does not modify it.
 func NewSession(config Config, record *rpc.Diagnosis) *Session {
 	return &Session{
-		config: config, record: proto.CloneOf(record), lastID: config.FirstID,
-		subjects: map[int]*subject{}, provenIntervals: map[int]uint32{},
+		config: config, record: migrateRecord(record, config.SlotCount), lastID: config.FirstID,
+		subjects: map[int]*subject{}, provenIntervals: map[int]uint32{}, testedOffsets: map[int][]byte{},
 	}
 }
 
@@ -116,7 +115,8 @@ func (s *Session) HandleFailure(included, enrolled slotset.Set) {
 func (s *Session) AddReport(report Report) {
 	s.applyProbation(report)
 	previous := cmp.Or(s.subjects[report.Slot], &subject{})
-	if !s.record.NeedsTest(report.Slot) || report.Interval <= previous.Interval {
+	needsTest := s.IsExcluded(report.Slot) || slotset.Set(s.record.Suspects).Contains(report.Slot)
+	if !needsTest || report.Interval <= previous.Interval {
 		return
 	}
 	if previous.ignoredCount >= maxIgnoredCount {
@@ -180,14 +180,7 @@ func (s *Session) quarantineMeter(slot int, reason *[]byte) {
 // releaseMeter records that a meter has passed with offsets.
 func (s *Session) releaseMeter(report Report, offsets []byte) {
 	r := s.record
-	if !bytes.Equal(offsets, report.Offsets) {
-		if (len(r.RepairedOffsets)+1)*len(offsets) > maxRepairedSize {
-			return // It uploads new offsets in the next epoch.
-		}
-		r.RepairedOffsets = append(slices.DeleteFunc(r.RepairedOffsets, func(repaired *rpc.RepairedOffsets) bool {
-			return int(repaired.Slot) == report.Slot
-		}), &rpc.RepairedOffsets{Slot: uint32(report.Slot), Offsets: offsets})
-	}
+	s.recordOffsets(report, offsets)
 	removeSlot(report.Slot, &r.Suspects, &r.Failed, &r.Malformed, &r.Unresponsive)
 	newest := s.subjects[report.Slot]
 	delete(s.subjects, report.Slot)

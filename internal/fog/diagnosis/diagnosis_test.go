@@ -2,7 +2,6 @@ package diagnosis_test
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -86,21 +85,6 @@ func TestReportThatIsDamagedAfterEncryptionFails(t *testing.T) {
 		h.runUntilIdle()
 		h.checkRecord(&rpc.Diagnosis{Failed: h.corruptingReports})
 	})
-}
-
-func TestRepairedOffsetsReplaceTheUploadedOnes(t *testing.T) {
-	h := newHarness(t, scheme.ElGamal, 20)
-	offsets := h.Meters[18].Offsets
-	offsets[len(offsets)-5] ^= 1
-	h.uploadedOffsets[18] = slices.Clone(offsets)
-	h.failTotal()
-	h.runUntilIdle()
-	h.checkRecord(&rpc.Diagnosis{Failed: slotset.New(18)})
-
-	offsets[len(offsets)-5] ^= 1
-	h.addReports()
-	h.runUntilIdle()
-	h.checkRecord(&rpc.Diagnosis{RepairedOffsets: []*rpc.RepairedOffsets{{Slot: 18, Offsets: offsets}}})
 }
 
 func TestMalformedReportQuarantinesUntilTheNextPasses(t *testing.T) {

@@ -24,6 +24,15 @@ type Request struct {
 	ResponseSize int
 }
 
+// SetSequence writes the number by which the link matches the answer into Body.
+func (r Request) SetSequence(sequence uint32) {
+	if r.Type == wire.TypeShareRequest {
+		wire.SetSequence(r.Body, sequence)
+	} else {
+		wire.SetDiagnosisSequence(r.Body, sequence)
+	}
+}
+
 // replies holds well-formed payloads by slot.
 type replies map[int][]byte
 
@@ -37,7 +46,7 @@ func (r replies) listSlots() (slots slotset.Set) {
 // exchange puts one question to several meters, with retries.
 type exchange struct {
 	// id is that of a DiagnosisRequest, or the interval of a ShareRequest.
-	id          uint64
+	id          uint32
 	requestType wire.Type
 	// buildRequest also returns the length of a well-formed payload.
 	buildRequest func(slot int) (body []byte, payloadSize int)
@@ -77,7 +86,7 @@ func newRequest(query wire.Query, challenge scheme.Challenge) wire.DiagnosisRequ
 func (s *Session) startQuery(
 	slots slotset.Set, e *exchange, build func(slot int) (_ wire.DiagnosisRequest, payloadSize int),
 ) {
-	e.id, e.requestType = s.drawID(), wire.TypeDiagnosisRequest
+	e.id, e.requestType = uint32(s.drawID()), wire.TypeDiagnosisRequest
 	e.buildRequest = func(slot int) ([]byte, int) {
 		request, payloadSize := build(slot)
 		request.ID = e.id
@@ -112,7 +121,7 @@ func (s *Session) HandleResponse(slot int, response wire.DiagnosisResponse) bool
 	return s.addReply(wire.TypeDiagnosisRequest, response.ID, slot, response.Payload)
 }
 
-func (s *Session) addReply(requestType wire.Type, id uint64, slot int, payload []byte) bool {
+func (s *Session) addReply(requestType wire.Type, id uint32, slot int, payload []byte) bool {
 	for _, e := range s.exchanges {
 		asked, isAsked := e.unanswered[slot]
 		if !isAsked || e.requestType != requestType || e.id != id {

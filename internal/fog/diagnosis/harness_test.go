@@ -65,9 +65,9 @@ func newHarness(t *testing.T, id scheme.ID, meterCount int) *harness {
 
 func (h *harness) startSession(record *rpc.Diagnosis) {
 	h.session = diagnosis.NewSession(diagnosis.Config{
-		Scheme: h.Epoch, Threshold: h.Params.Threshold, RetryDelay: retryDelay, FirstID: h.random.Uint64(),
+		Scheme: h.Epoch, Threshold: h.Params.Threshold, RetryDelay: retryDelay, FirstID: h.random.Uint64() >> 33,
 		Committee: slices.Collect(slotset.NewFull(len(h.Params.Committee)).All()),
-		GetGrant:  func(int) []byte { return nil }, NonceKey: h.nonceKey,
+		GetGrant:  func(int) []byte { return nil }, NonceKey: h.nonceKey, SlotCount: len(h.Meters),
 	}, record)
 }
 
@@ -178,14 +178,16 @@ func (h *harness) deliverRequest(sent diagnosis.Request) {
 func (h *harness) checkRecord(expected *rpc.Diagnosis) {
 	h.t.Helper()
 	describe := func(d *rpc.Diagnosis) (text string) {
-		for _, set := range [][]byte{d.Suspects, d.Failed, d.Malformed, d.Unresponsive, d.WrongHolders} {
+		for _, set := range [][]byte{
+			d.Suspects, d.Failed, d.Malformed, d.Unresponsive, d.WrongHolders, d.StaleOffsets,
+		} {
 			text += fmt.Sprint(slices.Collect(slotset.Set(set).All()))
 		}
-		return fmt.Sprintf("%s with %d repaired offsets", text, len(d.RepairedOffsets))
+		return text
 	}
 	actual := proto.CloneOf(h.session.GetRecord())
 	if actual.Probation, actual.ProbationIntervals = nil, 0; !proto.Equal(actual, expected) {
-		h.t.Fatalf("suspects, failed, malformed, unresponsive, wrong holders = %s, expected %s",
+		h.t.Fatalf("suspects, failed, malformed, unresponsive, wrong holders, stale offsets = %s, expected %s",
 			describe(actual), describe(expected))
 	}
 }

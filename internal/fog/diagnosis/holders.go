@@ -136,7 +136,7 @@ func (s *Session) RetestHolders(
 ) {
 	committee := slotset.New(s.config.Committee...)
 	s.startExchange(committee.Subtract(committee.Subtract(s.record.WrongHolders)), &exchange{
-		id: uint64(interval), requestType: wire.TypeShareRequest,
+		id: interval, requestType: wire.TypeShareRequest,
 		buildRequest: func(slot int) ([]byte, int) {
 			return buildRequest(slices.Index(s.config.Committee, slot)), s.config.Scheme.Sizes().Response
 		},
@@ -151,7 +151,7 @@ func (s *Session) RetestHolders(
 
 // HandleShareResponse is HandleResponse for RetestHolders.
 func (s *Session) HandleShareResponse(slot int, response wire.ShareResponse) bool {
-	return s.addReply(wire.TypeShareRequest, uint64(response.Interval), slot, response.Value)
+	return s.addReply(wire.TypeShareRequest, response.Interval, slot, response.Value)
 }
 
 // ExcludeHolders records that the responses of the holders in slots are wrong.

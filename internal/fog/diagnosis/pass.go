@@ -63,11 +63,11 @@ func (s *Session) startPass() {
 	for slot := range slots.All() {
 		p.untested[slot] = &sample{subject: s.subjects[slot]}
 	}
-	sizes, quarantined, input := s.config.Scheme.Sizes(), s.record.ListQuarantined(), p.challenge.ComputeInput()
+	sizes, excluded, input := s.config.Scheme.Sizes(), s.ListExcluded(), p.challenge.ComputeInput()
 	e := &exchange{enoughCount: len(p.untested), accept: p.addCommitment, finish: p.requestOpenings}
 	s.startQuery(slots, e, func(slot int) (wire.DiagnosisRequest, int) {
 		request := wire.DiagnosisRequest{Query: wire.QueryDiagnostic, Interval: interval, NonceHash: input.NonceHash}
-		if quarantined.Contains(slot) {
+		if excluded.Contains(slot) {
 			request.Query = wire.QueryDiagnosticAndOffsets
 			return request, sizes.Report + rangeproof.CommitmentSize + sizes.Offsets
 		}
@@ -79,7 +79,7 @@ func (p *pass) addCommitment(slot int, payload []byte) {
 	size, m := p.config.Scheme.Sizes().Report, p.untested[slot]
 	m.diagnostic, m.commitment = payload[:size], payload[size:][:rangeproof.CommitmentSize]
 	if m.offsets = payload[size+rangeproof.CommitmentSize:]; len(m.offsets) == 0 {
-		m.offsets = m.Offsets
+		m.offsets = p.SelectOffsets(slot, m.Offsets)
 	}
 	aggregator := p.config.Scheme.NewAggregator()
 	if errors.Join(aggregator.Add(m.diagnostic, m.offsets), aggregator.Add(m.Payload, m.offsets)) != nil {
@@ -209,6 +209,12 @@ func (p *pass) testGroups(tests []groupTest, finish func(failing slotset.Set)) {
 // attributeFailures decides between each failing meter and the holders, by comparing their pads. A
 // meter is faulty if it differs from most holders, or fails with only those that match it.
 func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, failing slotset.Set) {
+	// The meter selects the matches, and may be one of them. Among exactly a threshold, it could
+	// shift its own response so that its report passes.
+	requiredCount := p.config.Threshold
+	if len(received) > requiredCount+1 {
+		requiredCount++
+	}
 	p.requestDigests(failing, p.challenge, failing.Count(), func(digests replies) {
 		var tests []groupTest
 		mismatches := map[int]slotset.Set{}
@@ -219,11 +225,13 @@ func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, f
 				p.recordSilence(slot)
 				continue
 			}
-			if matches := p.listMatches(received, index, digests[slot]); matches.Count() >= p.config.Threshold {
+			if matches := p.listMatches(received, index, digests[slot]); matches.Count() >= requiredCount {
 				mismatches[slot] = received.listSlots().Subtract(matches)
 				tests = append(tests, groupTest{slotset.New(slot), p.listResponses(received, index, matches)})
 			} else if 2*matches.Count() <= len(received) {
 				p.recordResult(slotset.New(slot), false)
+			} else {
+				p.recordSilence(slot)
 			}
 		}
 		p.testGroups(tests, func(faulty slotset.Set) {

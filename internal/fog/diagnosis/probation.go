@@ -22,6 +22,8 @@ func (s *Session) applyProbation(report Report) {
 			r.Probation = nil
 		} else {
 			r.ProbationIntervals = min(r.ProbationIntervals, probationIntervals) - 1
+			// All at once, so that the record does not change with each report.
+			r.Suspects = slotset.Unite(r.Suspects, slotset.Set(r.Probation).Subtract(r.ListQuarantined()))
 		}
 	}
 	if slotset.Set(r.Probation).Contains(report.Slot) && !r.IsQuarantined(report.Slot) &&

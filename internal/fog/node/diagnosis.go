@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -17,13 +18,15 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
+const nonceKeyLabel = "fogsum/v3/diagnosis-nonce-key"
+
 // activeDiagnosis connects the diagnosis of one epoch to the meter link and the center.
 type activeDiagnosis struct {
 	*diagnosis.Session
 	group *group
 	epoch *epoch
-	// quarantined is the set that the open totals reflect.
-	quarantined slotset.Set
+	// excluded is the set that the open totals reflect.
+	excluded slotset.Set
 	// retainedCount is the number of reports of a settled interval that were last submitted.
 	retainedCount int
 	// collector is that of the last request, or nil.
@@ -36,6 +39,14 @@ func (d *activeDiagnosis) getRecord() *rpc.Diagnosis {
 		return nil
 	}
 	return d.GetRecord()
+}
+
+// selectOffsets returns stored if d is nil.
+func (d *activeDiagnosis) selectOffsets(slot int, stored []byte) []byte {
+	if d == nil {
+		return stored
+	}
+	return d.SelectOffsets(slot, stored)
 }
 
 func (d *activeDiagnosis) isRecorded() bool {
@@ -82,24 +93,12 @@ func (l *leader) updateDiagnoses() {
 
 // buildNextEpochRecord returns the first record of the next epoch, or nil if d has no finding. d may be nil.
 func (d *activeDiagnosis) buildNextEpochRecord(next *epoch) *rpc.Diagnosis {
-	r := d.getRecord()
-	if len(slotset.Unite(r.ListQuarantined(), r.GetSuspects(), r.GetWrongHolders())) == 0 {
-		return nil
-	}
-	convert := func(slots slotset.Set) (converted slotset.Set) {
-		for slot := range slots.All() {
-			if slot >= len(d.epoch.roster.Members) {
-				break // The record is newer than this node's roster.
-			} else if slot = next.findSlot(d.epoch.roster.Members[slot].Key); slot >= 0 {
-				converted.Add(slot)
-			}
+	return diagnosis.BuildNextRecord(d.getRecord(), uint32(next.roster.Epoch), func(slot int) int {
+		if slot >= len(d.epoch.roster.Members) {
+			return -1 // The record is newer than this node's roster.
 		}
-		return converted
-	}
-	return &rpc.Diagnosis{
-		Epoch: uint32(next.roster.Epoch), Suspects: convert(r.Suspects), Failed: convert(r.Failed),
-		Malformed: convert(r.Malformed), Unresponsive: convert(r.Unresponsive),
-	}
+		return next.findSlot(d.epoch.roster.Members[slot].Key)
+	})
 }
 
 // ensureDiagnosis requires hasCurrentDiagnoses.
@@ -124,6 +123,7 @@ func (l *leader) startDiagnosis(g *group, e *epoch, record *rpc.Diagnosis) *acti
 	d := &activeDiagnosis{group: g, epoch: e}
 	d.Session = diagnosis.NewSession(diagnosis.Config{
 		Scheme: e.scheme, Threshold: e.roster.Threshold, Committee: e.roster.Committee,
+		SlotCount: len(e.roster.Members), NonceKey: keys.Secret(l.node.Key.Bytes()).DeriveKey(nonceKeyLabel, nil),
 		RetryDelay: l.timing.MaxBackoff(), FirstID: l.drawSeed(),
 		GetGrant: func(slot int) []byte { return d.epoch.grants[slot*centerlink.GrantSize:][:centerlink.GrantSize] },
 	}, record)
@@ -198,9 +198,8 @@ func (l *leader) sendDiagnosisRequests(d *activeDiagnosis) {
 			return l.node.now
 		}
 		if d.collector = state.GetCollector(); state.IsReachable() {
+			request.SetSequence(state.StartShareRequest(wire.Overhead+len(request.Body), request.ResponseSize))
 			l.send(m, request.Type, request.Body)
-			state.AddOneWay(wire.Overhead + len(request.Body))
-			state.AddOneWay(request.ResponseSize)
 		}
 		return state.GetExpiry()
 	}
@@ -210,8 +209,9 @@ func (l *leader) sendDiagnosisRequests(d *activeDiagnosis) {
 }
 
 func (l *leader) handleDiagnosisResponse(u uplink, response wire.DiagnosisResponse) (_ Disposition, isFresh bool) {
+	isFresh = u.getState().HandleShareResponse(response.Sequence)
 	if d := l.findDiagnosis(u.group, u.epoch); d != nil && d.HandleResponse(u.slot, response) {
-		return Accepted, true
+		return Accepted, isFresh
 	}
-	return Late, false
+	return Late, isFresh
 }

@@ -9,29 +9,24 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// A quarantined meter's report is stored and tested, but joins a total only if the meter
+// An excluded meter's report is stored and tested, but joins a total only if the meter
 // passes before the seal. A suspect's report joins at once, and may be removed before the seal.
 
-// getOffsets returns the share offsets of m, or nil.
-func (l *leader) getOffsets(m meter) []byte {
-	offsets := m.group.getOffsets(m.epoch).Get(m.slot)
-	for _, repaired := range l.findDiagnosis(m.group, m.epoch).getRecord().GetRepairedOffsets() {
-		if int(repaired.Slot) == m.slot {
-			offsets = repaired.Offsets
-		}
-	}
-	return offsets
-}
+// getOffsets returns the stored share offsets of m, or nil.
+func (l *leader) getOffsets(m meter) []byte { return m.group.getOffsets(m.epoch).Get(m.slot) }
 
-// aggregateReport adds a report to the aggregate of t unless its meter is quarantined, and
+// aggregateReport adds a report to the aggregate of t unless its meter is excluded, and
 // submits it for a test if the meter needs one. An error means that it is malformed.
 func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (isIncluded bool, err error) {
+	if stored := t.getReports().Get(slot); len(stored) > 0 {
+		payload = stored // A meter must not have one report tested and another aggregated.
+	}
 	d := l.findDiagnosis(t.group, t.epoch)
-	if isIncluded = !d.getRecord().IsQuarantined(slot); t.aggregator == nil {
-		return isIncluded, nil
-	} else if isIncluded {
-		err = t.aggregator.Add(payload, offsets)
-	} else {
+	switch isIncluded = d == nil || !d.IsExcluded(slot); {
+	case t.aggregator == nil:
+	case isIncluded:
+		err = t.aggregator.Add(payload, d.selectOffsets(slot, offsets))
+	default:
 		// The stored offsets may be what is malformed, and the test asks for them again.
 		err = t.epoch.scheme.NewAggregator().Add(payload, make([]byte, len(offsets)))
 	}
@@ -49,17 +44,17 @@ func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (i
 	return isIncluded, nil
 }
 
-// applyQuarantine updates the open totals after a change of the quarantined meters.
+// applyQuarantine updates the open totals after a change of the excluded meters.
 func (l *leader) applyQuarantine(d *activeDiagnosis) {
-	quarantined := d.GetRecord().ListQuarantined()
-	if bytes.Equal(quarantined, d.quarantined) {
+	excluded := d.ListExcluded()
+	if bytes.Equal(excluded, d.excluded) {
 		return
 	}
-	d.quarantined = quarantined
-	d.group.logger.Warn("quarantine changed", "epoch", d.epoch.roster.Epoch, "slots", slices.Collect(quarantined.All()))
+	d.excluded = excluded
+	d.group.logger.Warn("quarantine changed", "epoch", d.epoch.roster.Epoch, "slots", slices.Collect(excluded.All()))
 	for _, state := range d.epoch.served.Totals {
 		t := d.epoch.served.totals[state.Interval]
-		l.removeReports(t, quarantined)
+		l.removeReports(t, excluded)
 		t.examinedCount, l.areTotalsStale = 0, true
 	}
 	l.node.wakeBy(l.node.now)
@@ -81,11 +76,13 @@ func (l *leader) aggregateAgain(t *total) {
 	t.RemoveReports(t.GetReported().Subtract(aggregated))
 }
 
-// combineStoredReports returns the aggregate of those of slots that have a valid stored report for t.
+// combineStoredReports returns the aggregate of those of slots that are not excluded, and have
+// a valid stored report for t.
 func (l *leader) combineStoredReports(t *total, slots slotset.Set) (_ scheme.Aggregator, aggregated slotset.Set) {
-	aggregator := t.epoch.scheme.NewAggregator()
+	aggregator, d := t.epoch.scheme.NewAggregator(), l.findDiagnosis(t.group, t.epoch)
 	for report := range l.iterateStoredReports(t) {
-		if slots.Contains(report.Slot) && aggregator.Add(report.Payload, report.Offsets) == nil {
+		if slots.Contains(report.Slot) && (d == nil || !d.IsExcluded(report.Slot)) &&
+			aggregator.Add(report.Payload, d.selectOffsets(report.Slot, report.Offsets)) == nil {
 			aggregated.Add(report.Slot)
 		}
 	}

@@ -14,7 +14,7 @@ func (s *GroupState) FindDiagnosis(epoch uint16) *Diagnosis {
 
 // ListSlots returns every slot that d names. d may be nil.
 func (d *Diagnosis) ListSlots() slotset.Set {
-	return slotset.Unite(d.ListQuarantined(), d.GetSuspects(), d.GetWrongHolders(), d.GetProbation())
+	return slotset.Unite(d.ListQuarantined(), d.GetSuspects(), d.GetWrongHolders(), d.GetProbation(), d.GetStaleOffsets())
 }
 
 // ListQuarantined returns the slots whose reports count as missing. d may be nil.
@@ -26,9 +26,4 @@ func (d *Diagnosis) ListQuarantined() slotset.Set {
 func (d *Diagnosis) IsQuarantined(slot int) bool {
 	return slotset.Set(d.GetFailed()).Contains(slot) || slotset.Set(d.GetMalformed()).Contains(slot) ||
 		slotset.Set(d.GetUnresponsive()).Contains(slot)
-}
-
-// NeedsTest reports whether the meter in slot is a suspect or is quarantined.
-func (d *Diagnosis) NeedsTest(slot int) bool {
-	return slotset.Set(d.GetSuspects()).Contains(slot) || d.IsQuarantined(slot)
 }

@@ -36,14 +36,18 @@ type Diagnosis struct {
 	// These kept reporting, and did not answer diagnosis requests.
 	Unresponsive []byte `protobuf:"bytes,5,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
 	// The holders whose responses are not used. Their readings still count.
-	WrongHolders    []byte             `protobuf:"bytes,6,opt,name=wrong_holders,json=wrongHolders,proto3" json:"wrong_holders,omitempty"`
+	WrongHolders []byte `protobuf:"bytes,6,opt,name=wrong_holders,json=wrongHolders,proto3" json:"wrong_holders,omitempty"`
+	// Only in a record of release 511d4af. Its slots count as stale_offsets.
 	RepairedOffsets []*RepairedOffsets `protobuf:"bytes,7,rep,name=repaired_offsets,json=repairedOffsets,proto3" json:"repaired_offsets,omitempty"`
 	// The meters that have failed or ignored a test. Each of their reports makes them suspects,
 	// for the next probation_intervals intervals.
 	Probation          []byte `protobuf:"bytes,8,opt,name=probation,proto3" json:"probation,omitempty"`
 	ProbationIntervals uint32 `protobuf:"varint,9,opt,name=probation_intervals,json=probationIntervals,proto3" json:"probation_intervals,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The meters that have passed a test with other share offsets than the fog has stored. The
+	// offsets are not recorded, because the next leader could not tell whether they are right.
+	StaleOffsets  []byte `protobuf:"bytes,10,opt,name=stale_offsets,json=staleOffsets,proto3" json:"stale_offsets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Diagnosis) Reset() {
@@ -139,11 +143,17 @@ func (x *Diagnosis) GetProbationIntervals() uint32 {
 	return 0
 }
 
-// RepairedOffsets replaces the share offsets that a meter uploaded while it was faulty.
+func (x *Diagnosis) GetStaleOffsets() []byte {
+	if x != nil {
+		return x.StaleOffsets
+	}
+	return nil
+}
+
+// RepairedOffsets names a meter whose stored share offsets are stale.
 type RepairedOffsets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	Offsets       []byte                 `protobuf:"bytes,2,opt,name=offsets,proto3" json:"offsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,13 +193,6 @@ func (x *RepairedOffsets) GetSlot() uint32 {
 		return x.Slot
 	}
 	return 0
-}
-
-func (x *RepairedOffsets) GetOffsets() []byte {
-	if x != nil {
-		return x.Offsets
-	}
-	return nil
 }
 
 // SetDiagnosis replaces the record of one epoch. It needs the current fence and leader.
@@ -327,7 +330,7 @@ var File_diagnosis_proto protoreflect.FileDescriptor
 
 const file_diagnosis_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdiagnosis.proto\x12\tfogsum.v1\"\xd2\x02\n" +
+	"\x0fdiagnosis.proto\x12\tfogsum.v1\"\xf7\x02\n" +
 	"\tDiagnosis\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bsuspects\x18\x02 \x01(\fR\bsuspects\x12\x16\n" +
@@ -337,10 +340,11 @@ const file_diagnosis_proto_rawDesc = "" +
 	"\rwrong_holders\x18\x06 \x01(\fR\fwrongHolders\x12E\n" +
 	"\x10repaired_offsets\x18\a \x03(\v2\x1a.fogsum.v1.RepairedOffsetsR\x0frepairedOffsets\x12\x1c\n" +
 	"\tprobation\x18\b \x01(\fR\tprobation\x12/\n" +
-	"\x13probation_intervals\x18\t \x01(\rR\x12probationIntervals\"?\n" +
+	"\x13probation_intervals\x18\t \x01(\rR\x12probationIntervals\x12#\n" +
+	"\rstale_offsets\x18\n" +
+	" \x01(\fR\fstaleOffsets\"+\n" +
 	"\x0fRepairedOffsets\x12\x12\n" +
-	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x18\n" +
-	"\aoffsets\x18\x02 \x01(\fR\aoffsets\"X\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slotJ\x04\b\x02\x10\x03\"X\n" +
 	"\fSetDiagnosis\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x122\n" +
 	"\tdiagnosis\x18\x02 \x01(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosis\"\x8b\x01\n" +

@@ -44,10 +44,11 @@ const (
 // DiagnosisRequest asks a meter for a value that reveals no reading.
 type DiagnosisRequest struct {
 	Query Query
-	// ID is echoed in the response.
-	ID, Nonce uint64
-	Interval  uint32
-	GroupSize int
+	// The response echoes ID, which names the question, and Sequence, which names this attempt.
+	ID, Sequence uint32
+	Nonce        uint64
+	Interval     uint32
+	GroupSize    int
 
 	// A request ends with at most one of the following fields, which Query selects.
 	NonceHash [sha256.Size]byte
@@ -59,7 +60,7 @@ type DiagnosisRequest struct {
 
 // Append appends the encoded body to dst.
 func (r DiagnosisRequest) Append(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint64(append(dst, byte(r.Query)), r.ID)
+	dst = appendRequestID(append(dst, byte(r.Query)), r.ID, r.Sequence)
 	dst = binary.BigEndian.AppendUint64(dst, r.Nonce)
 	dst = binary.BigEndian.AppendUint32(dst, r.Interval)
 	dst = binary.BigEndian.AppendUint16(dst, uint16(r.GroupSize))
@@ -69,14 +70,24 @@ func (r DiagnosisRequest) Append(dst []byte) []byte {
 	return append(append(dst, r.Grant...), r.Slots...)
 }
 
+func appendRequestID(dst []byte, id, sequence uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(dst, id), sequence)
+}
+
+// SetDiagnosisSequence sets the Sequence of an encoded DiagnosisRequest.
+func SetDiagnosisSequence(body []byte, sequence uint32) {
+	binary.BigEndian.PutUint32(body[5:], sequence)
+}
+
 // ParseDiagnosisRequest decodes a body of TypeDiagnosisRequest.
 func ParseDiagnosisRequest(body []byte) (DiagnosisRequest, error) {
 	if err := checkMinimumSize(TypeDiagnosisRequest, body, diagnosisRequestPrefixSize); err != nil {
 		return DiagnosisRequest{}, err
 	}
 	r := DiagnosisRequest{
-		Query: Query(body[0]), ID: binary.BigEndian.Uint64(body[1:]), Nonce: binary.BigEndian.Uint64(body[9:]),
-		Interval: binary.BigEndian.Uint32(body[17:]), GroupSize: int(binary.BigEndian.Uint16(body[21:])),
+		Query: Query(body[0]), ID: binary.BigEndian.Uint32(body[1:]), Sequence: binary.BigEndian.Uint32(body[5:]),
+		Nonce: binary.BigEndian.Uint64(body[9:]), Interval: binary.BigEndian.Uint32(body[17:]),
+		GroupSize: int(binary.BigEndian.Uint16(body[21:])),
 	}
 	argument := body[diagnosisRequestPrefixSize:]
 	expectedSize := len(argument)
@@ -120,14 +131,14 @@ func (r DiagnosisRequest) ListGroups() (groups []slotset.Set) {
 
 // DiagnosisResponse answers a DiagnosisRequest.
 type DiagnosisResponse struct {
-	ID uint64
+	ID, Sequence uint32
 	// Payload is empty if the meter cannot answer.
 	Payload []byte
 }
 
 // Append appends the encoded body to dst.
 func (r DiagnosisResponse) Append(dst []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(dst, r.ID), r.Payload...)
+	return append(appendRequestID(dst, r.ID, r.Sequence), r.Payload...)
 }
 
 // ParseDiagnosisResponse decodes a body of TypeDiagnosisResponse.
@@ -135,5 +146,7 @@ func ParseDiagnosisResponse(body []byte) (DiagnosisResponse, error) {
 	if err := checkMinimumSize(TypeDiagnosisResponse, body, requestIDSize); err != nil {
 		return DiagnosisResponse{}, err
 	}
-	return DiagnosisResponse{ID: binary.BigEndian.Uint64(body), Payload: body[requestIDSize:]}, nil
+	return DiagnosisResponse{
+		ID: binary.BigEndian.Uint32(body), Sequence: binary.BigEndian.Uint32(body[4:]), Payload: body[requestIDSize:],
+	}, nil
 }

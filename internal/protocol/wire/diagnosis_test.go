@@ -12,9 +12,9 @@ import (
 
 func TestDiagnosisRequestLayoutAndLimits(t *testing.T) {
 	request := wire.DiagnosisRequest{
-		Query: wire.QueryShares, ID: 1, Nonce: 2, Interval: 3, GroupSize: 2, Slots: slotset.New(0, 3, 9),
+		Query: wire.QueryShares, ID: 1, Sequence: 5, Nonce: 2, Interval: 3, GroupSize: 2, Slots: slotset.New(0, 3, 9),
 	}
-	const expected = "04" + "0000000000000001" + "0000000000000002" + "00000003" + "0002" + "0902"
+	const expected = "04" + "00000001" + "00000005" + "0000000000000002" + "00000003" + "0002" + "0902"
 	if encoded := hex.EncodeToString(request.Append(nil)); encoded != expected {
 		t.Errorf("encoding is %s, expected %s", encoded, expected)
 	}

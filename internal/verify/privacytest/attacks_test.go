@@ -45,6 +45,7 @@ var attacks = []struct {
 	{"confirmation_of_second_set", confirmSecondSet, []string{"confirm-same-set", "confirm-same-value"}},
 	{"proof_for_two_challenges", openForTwoChallenges, []string{"input-binds-nonce"}},
 	{"proof_for_two_intervals", openForTwoIntervals, []string{"input-binds-interval"}},
+	{"wrong_repaired_offsets", recordWrongOffsets, []string{"tested-offsets"}},
 	{"reading_out_of_range", proveReadingOutOfRange, []string{"range-proof"}},
 	{"proof_in_another_neighborhood", proveInAnotherNeighborhood, []string{"prove-own-report"}},
 	{"forged_roster", forgeRoster, []string{"roster-signature"}},

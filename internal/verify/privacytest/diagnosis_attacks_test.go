@@ -4,12 +4,16 @@ import (
 	"math/big"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/rangeproof"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/fog/diagnosis"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -238,4 +242,23 @@ func proveInAnotherNeighborhood(f *fixture) (*int64, int64) {
 		}
 	}
 	return nil, f.getVictim().wh
+}
+
+// recordWrongOffsets has a faulty leader record another meter's share offsets as the victim's
+// repaired ones, in the format of release 511d4af. An honest leader then aggregates.
+func recordWrongOffsets(f *fixture) (*int64, int64) {
+	if f.schemeID != scheme.ElGamal {
+		f.t.Skip("the scheme has no per-epoch offsets")
+	}
+	e := f.startNeighborhood()
+	reports, repaired := e.collectReports(targetInterval), &rpc.RepairedOffsets{Slot: victimSlot}
+	field := protowire.AppendTag(nil, 2, protowire.BytesType)
+	repaired.ProtoReflect().SetUnknown(protowire.AppendBytes(field, reports[victimSlot+1].Offsets))
+	session := diagnosis.NewSession(diagnosis.Config{SlotCount: meterCount},
+		&rpc.Diagnosis{RepairedOffsets: []*rpc.RepairedOffsets{repaired}})
+	victim := reports[victimSlot]
+	reports[victimSlot] = contribution{victim.Report, session.SelectOffsets(victimSlot, victim.Offsets)}
+	set := everyone.Subtract(session.ListExcluded())
+	responses := e.requestShareCount(targetInterval, set, meterCount)
+	return reportSuccess(e.decryptSum(targetInterval, set, reports, responses) == nil)
 }

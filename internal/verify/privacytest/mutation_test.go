@@ -108,6 +108,10 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"prove-own-report", "meter", "«!m.hasEncrypted(e, input.Interval)»", "false"},
 	{"input-binds-nonce", "internal/crypto/scheme", "«c.hashNonce(nonceHashLabel)»", "make([]byte, sha256.Size)"},
 	{"input-binds-interval", "internal/crypto/scheme", "AppendUint32(nil, «i.Interval»)", "0"},
+	{
+		"tested-offsets", "internal/fog/diagnosis", "testedOffsets: «map[int][]byte{}»",
+		"map[int][]byte{0: record.RepairedOffsets[0].ProtoReflect().GetUnknown()[3:]}",
+	},
 	{"range-proof", "internal/crypto/rangeproof", "«sum.Subtract(sum, &constant)»", "edwards25519.NewIdentityPoint()"},
 	{
 		"diagnostic-input", "internal/crypto/scheme/elgamal",

@@ -22,7 +22,7 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-var diagnosisSeedCount = flag.Int("diagnosis-seeds", 1, "number of seeds of each case of TestDiagnosis")
+var diagnosisSeedCount = flag.Int("diagnosis-seeds", 1, "number of seeds of each test of diagnosis")
 
 // The kinds of a meter's stored records, from its state format.
 const (
@@ -81,18 +81,24 @@ type diagnosisRun struct {
 func TestDiagnosis(t *testing.T) {
 	for _, c := range diagnosisCases {
 		getTemplate := sync.OnceValue(c.buildTemplate)
-		for seed := *firstSeed; seed < *firstSeed+uint64(*diagnosisSeedCount); seed++ {
-			t.Run(fmt.Sprint(c.name, "/", seed), func(t *testing.T) {
-				t.Parallel()
-				plan := c.plan
-				plan.Seed, plan.HasScriptedOutage, plan.SkipsReceiptChecks = seed, true, true
-				plan.IntervalCount = faultyIntervalCount + repairedIntervalCount + 1
-				r := &diagnosisRun{simulation: newTestSimulation(plan), diagnosisCase: c, t: t}
-				if result := r.catchViolation(func() { r.runIntervals(getTemplate()) }); result.Violation != nil {
-					t.Error(result.Violation)
-				}
+		runDiagnosisSeeds(t, c.name, c.plan, faultyIntervalCount+repairedIntervalCount+1,
+			func(t *testing.T, s *simulation) {
+				(&diagnosisRun{simulation: s, diagnosisCase: c, t: t}).runIntervals(getTemplate())
 			})
-		}
+	}
+}
+
+func runDiagnosisSeeds(t *testing.T, name string, plan Plan, intervalCount int, run func(*testing.T, *simulation)) {
+	plan.HasScriptedOutage, plan.SkipsReceiptChecks, plan.IntervalCount = true, true, intervalCount
+	for plan.Seed = *firstSeed; plan.Seed < *firstSeed+uint64(*diagnosisSeedCount); plan.Seed++ {
+		seeded := plan
+		t.Run(fmt.Sprint(name, "/", plan.Seed), func(t *testing.T) {
+			t.Parallel()
+			s := newTestSimulation(seeded)
+			if result := s.catchViolation(func() { run(t, s) }); result.Violation != nil {
+				t.Error(result.Violation)
+			}
+		})
 	}
 }
 
@@ -131,8 +137,8 @@ func (r *diagnosisRun) drawFaults() {
 	r.offsets, r.keys = slotset.NewFull(r.offsetsCount), drawSlots(&meters, r.keyCount)
 	r.ciphertexts = drawSlots(&meters, r.ciphertextCount)
 	r.pads, r.responses = drawSlots(&holders, r.padCount), drawSlots(&holders, r.responseCount)
-	// A diagnosis has a response from each live meter, and then at least two from each correct holder.
-	r.responseCountAtCrash = 1 + r.random.IntN(r.MeterCounts[0]*9/10+2*44+20*r.keyCount)
+	// A diagnosis has two responses from each live meter, and then at least two from each correct holder.
+	r.responseCountAtCrash = 1 + r.random.IntN(2*r.MeterCounts[0]*9/10+2*44+20*r.keyCount)
 }
 
 // toggleStoredFaults damages the meters' storage, or repairs it.
@@ -177,8 +183,8 @@ func (r *diagnosisRun) disconnectMeters() {
 	}
 }
 
-func (r *diagnosisRun) getDiagnosis() *rpc.Diagnosis {
-	return r.history.state.GetGroup(0).State.FindDiagnosis(r.operator.neighborhoods[0].roster.Epoch)
+func (s *simulation) getDiagnosis() *rpc.Diagnosis {
+	return s.history.state.GetGroup(0).State.FindDiagnosis(s.operator.neighborhoods[0].roster.Epoch)
 }
 
 func (r *diagnosisRun) runIntervals(template *simulation) {
