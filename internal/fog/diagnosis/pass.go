@@ -259,9 +259,11 @@ func (p *pass) recordResult(slots slotset.Set, hasPassed bool) {
 	}
 }
 
+// recordSilence tolerates single passes, which healthy meters miss on a congested link.
 func (p *pass) recordSilence(slot int) {
-	p.untested[slot].ignoredCount++
-	p.startProbation(slot)
+	if p.untested[slot].ignoredCount++; p.untested[slot].ignoredCount >= maxPassCount {
+		p.startProbation(slot)
+	}
 }
 
 func (p *pass) finishPass() {

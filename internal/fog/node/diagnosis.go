@@ -189,6 +189,17 @@ func (l *leader) recordDiagnosis(d *activeDiagnosis) {
 	}
 }
 
+// sendDiagnoses serves the diagnoses that a current total may wait for if isUrgent, and otherwise the others.
+// Those take minutes on a slow link, and must not delay the reports that a total needs, or the acks.
+func (l *leader) sendDiagnoses(isUrgent bool) {
+	for _, d := range l.diagnoses {
+		mayWait := func(t *total) bool { return t.epoch.served == d.epoch.served && t.MeetsFloor() }
+		if slices.ContainsFunc(l.totals[:l.currentCount], mayWait) == isUrgent {
+			l.sendDiagnosisRequests(d)
+		}
+	}
+}
+
 // sendDiagnosisRequests sends the due requests of d until one fills a window.
 func (l *leader) sendDiagnosisRequests(d *activeDiagnosis) {
 	send := func(request diagnosis.Request) (expiresAt time.Duration) {

@@ -112,12 +112,12 @@ func (l *leader) advance() {
 func (l *leader) sendDue() {
 	l.requestShares(l.totals[:l.currentCount])
 	l.collection.Send(collection.ClassHeads, collection.ClassUrgentSetup)
-	for _, d := range l.diagnoses {
-		l.sendDiagnosisRequests(d)
-	}
+	l.sendDiagnoses(true)
 	l.collection.Send(collection.ClassRetries, collection.ClassRetries)
 	l.requestShares(l.totals[l.currentCount:])
-	l.collection.Send(collection.ClassBacklog, collection.ClassSetup)
+	l.collection.Send(collection.ClassBacklog, collection.ClassAcks)
+	l.sendDiagnoses(false)
+	l.collection.Send(collection.ClassSetup, collection.ClassSetup)
 }
 
 // checkLink sends the echoes that show whether the link works, and what time the meters have.

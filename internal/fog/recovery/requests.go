@@ -45,7 +45,8 @@ func (s *Session) IterateDue(now time.Duration) iter.Seq[int] {
 		needsWrongHolders, hopefulCount := s.needsWrongHolders(), 0
 		for position := range s.holders {
 			h := &s.holders[position]
-			if h.hasAnswered || h.HasReported && !h.isWrong && (h.attemptCount == 0 || h.attemptCount == 1 && h.isAwaited) {
+			isLikely := h.HasReported && (h.attemptCount == 0 || h.attemptCount == 1 && h.isAwaited)
+			if !h.isWrong && (h.hasAnswered || isLikely) {
 				hopefulCount++
 			}
 			if !h.isAwaited && !h.hasAnswered && h.dueAt <= now && (!h.isWrong || needsWrongHolders) {

@@ -41,7 +41,7 @@ var rangeAttacks = []rangeAttack{
 	{name: "intermittent", plan: newMultihopPlan(150, 200, useDiagnosisTiming), attackerCount: 3, isIntermittent: true},
 	{name: "storm", plan: newMultihopPlan(150, 400, useDiagnosisTiming), attackerCount: 1, hasStorm: true},
 	{
-		name: "storm-paillier", plan: newMultihopPlan(150, 200, useDiagnosisTiming, usePaillier), attackerCount: 1,
+		name: "storm-paillier", plan: newMultihopPlan(300, 200, useDiagnosisTiming, usePaillier), attackerCount: 1,
 		hasStorm: true,
 	},
 }
@@ -75,7 +75,8 @@ func (a rangeAttack) runIntervals(t *testing.T, s *simulation) {
 				s.scheduleAfter(0, func() { killProcess(s.findFogLeader()) })
 			}
 		} else if header.Type == wire.TypeReport && attackers.Contains(int(header.Slot)) {
-			if report := requireValue(wire.ParseReport(body)); !a.isIntermittent || (report.Interval-firstInterval)%2 == 0 {
+			report := requireValue(wire.ParseReport(body))
+			if !a.isIntermittent || (report.Interval-firstInterval)%2 == 0 {
 				copy(report.Payload, schemetest.AddReading(&params, seed, report.Payload, big.NewInt(1<<50)))
 			}
 		}
@@ -141,12 +142,14 @@ func encodeRepairedOffsets(slotCount int, offsets []byte) *rpc.Diagnosis {
 // The faulty leader writes its record instead of its first freeze, and crashes.
 func TestFaultyLeadersRecordCostsNoTotal(t *testing.T) {
 	meterCount := smallDiagnosisPlan.MeterCounts[0]
-	all, getTemplate := slotset.NewFull(meterCount), sync.OnceValue(diagnosisCase{plan: smallDiagnosisPlan}.buildTemplate)
+	all := slotset.NewFull(meterCount)
+	getTemplate := sync.OnceValue(diagnosisCase{plan: smallDiagnosisPlan}.buildTemplate)
 	for name, record := range map[string]*rpc.Diagnosis{
 		"malformed-offsets": encodeRepairedOffsets(meterCount, []byte{0}),
 		"wrong-offsets":     encodeRepairedOffsets(15, bytes.Repeat([]byte{1}, 21*32)),
 		"every-set": {
-			Suspects: all, Failed: all, StaleOffsets: all, WrongHolders: all, Probation: all, ProbationIntervals: 1 << 31,
+			Suspects: all, Failed: all, StaleOffsets: all, WrongHolders: all, Probation: all,
+			ProbationIntervals: 1 << 31,
 		},
 	} {
 		runDiagnosisSeeds(t, name, smallDiagnosisPlan, attackIntervalCount+1, func(t *testing.T, s *simulation) {
@@ -155,7 +158,8 @@ func TestFaultyLeadersRecordCostsNoTotal(t *testing.T) {
 				for _, operation := range request.Operations {
 					if freeze := operation.GetFreeze(); freeze != nil {
 						write := &rpc.SetDiagnosis{Fence: freeze.Fence, Diagnosis: proto.CloneOf(record)}
-						write.Diagnosis.Epoch, operation.Kind = freeze.Epoch, &rpc.Operation_SetDiagnosis{SetDiagnosis: write}
+						write.Diagnosis.Epoch = freeze.Epoch
+						operation.Kind = &rpc.Operation_SetDiagnosis{SetDiagnosis: write}
 					}
 				}
 			}
@@ -186,8 +190,9 @@ func TestWrongStoredOffsetsCostOneTotal(t *testing.T) {
 		killProcess(s.findFogLeader())
 		s.runUntil(s.getCloseTime(firstInterval+attackIntervalCount) - 5*time.Second)
 		expectLostCount(t, s, 1)
-		if d := s.getDiagnosis(); !bytes.Equal(d.StaleOffsets, slotset.NewFull(staleCount)) || len(d.ListQuarantined()) > 0 {
-			t.Errorf("the record is %v, expected stale offsets for the first %d slots and no quarantine", d, staleCount)
+		d := s.getDiagnosis()
+		if !bytes.Equal(d.StaleOffsets, slotset.NewFull(staleCount)) || len(d.ListQuarantined()) > 0 {
+			t.Errorf("the record is %v, expected stale offsets in %d slots and no quarantine", d, staleCount)
 		}
 	})
 }
