@@ -80,7 +80,7 @@ func (m *Meter) loadSchedule() error {
 // isOnUnmeasuredMesh reports whether the meter knows that it is on a mesh, and the fog has not yet found
 // the limit of that. It then assumes a full one.
 func (m *Meter) isOnUnmeasuredMesh() bool {
-	return m.relay != nil && !m.getLink().HasNAT && m.link.sendDelay < m.getTiming().Burst()
+	return m.relay != nil && !m.getLink().HasNAT && m.link.roundTime <= m.getTiming().Burst()/3
 }
 
 func (m *Meter) getSendDelay() time.Duration {

@@ -34,7 +34,7 @@ func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
 
 // isRequestOnly reports whether the meter sends unasked only if the fog has not reached it.
 func (m *Meter) isRequestOnly() bool {
-	return m.getSendDelay() >= m.getTiming().Burst() && !m.getLink().HasNAT
+	return m.getCongestedTime() > 0 && !m.getLink().HasNAT
 }
 
 // awaitRequest records that the fog has reached the meter about interval, and asks until it has the report.

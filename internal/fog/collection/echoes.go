@@ -22,8 +22,8 @@ type echoes struct {
 	addedCount int
 	// cursor rotates through the candidates, and through all meters.
 	cursor int
-	// clockReadAt is the time of the last round of ReadClocks.
-	clockReadAt time.Duration
+	// clockReadAt is the time of the last round of ReadClocks, and confirmedAt that of confirmLink.
+	clockReadAt, confirmedAt time.Duration
 }
 
 func newEchoes() echoes { return echoes{Monitor: link.NewMonitor(), clockReadAt: longAgo} }
@@ -68,6 +68,14 @@ func (m *Mesh) ReadClocks(maxAge time.Duration) (wakeAt time.Duration) {
 		m.sendEchoes(link.ClockSampleCount)
 	}
 	return getDueTime()
+}
+
+// confirmLink calls for an answer from now on. The totals that need one at the same time share it.
+func (m *Mesh) confirmLink() {
+	if m.echoes.AddRequest(m.now); m.echoes.confirmedAt != m.now {
+		m.echoes.confirmedAt = m.now
+		m.sendEchoes(2)
+	}
 }
 
 func (m *Mesh) sendEchoes(count int) {

@@ -81,7 +81,7 @@ func (t *Total) advanceSeal() (wakeAt time.Duration) {
 func (t *Total) startLastRound() {
 	m := t.epoch.mesh
 	t.lastRoundAt, t.isRoundInherited = m.now, false
-	m.echoes.AddRequest(m.now)
+	m.confirmLink()
 	for meter := range t.iterateMissing {
 		meter.schedule(m.now)
 	}

@@ -71,7 +71,7 @@ func (m *Mesh) getSpreadEnd() time.Duration {
 	return latest
 }
 
-var noticesPerMiss = int(tune.F("NPM", 8))
+var noticesPerMiss = int(tune.F("NPM", 0))
 
 // deferUntilBurstEnd follows the answer of a meter that has no reading for t yet. Asking the others
 // would mostly bring the same answer, so some get a notice instead.

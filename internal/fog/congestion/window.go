@@ -11,7 +11,7 @@ import (
 const (
 	never = time.Duration(math.MaxInt64)
 
-	minSize, initialSize = 1, 4
+	initialSize = 4
 	// maxSize keeps the answers within a socket's buffer.
 	maxSize = 2048
 	// step is the change of the size for an answer near the target.
@@ -196,3 +196,4 @@ func (w *Window[Owner]) GetWakeTime(now time.Duration) time.Duration {
 }
 
 var lateCut, down, ss, lossStep, slackT, toF = tune.F("LC", 0.125), tune.F("DN", 1), tune.F("SS", 0.1), tune.F("LS", 1), tune.F("SL", 0.25), tune.F("TO", 2)
+var minSize = tune.F("MIN", 1)

@@ -47,7 +47,7 @@ func (m *Monitor) GetEchoTime(requestTimeout, maxPeriod time.Duration) time.Dura
 		return never
 	}
 	period := max(requestTimeout/2, min((m.echoedAt-m.unansweredSince)/8, maxPeriod))
-	return max(max(m.AnsweredAt, m.echoedAt)+period, m.unansweredSince)
+	return max(m.echoedAt+period, m.unansweredSince+requestTimeout)
 }
 
 // AddEcho records an echo that GetEchoTime called for. It reports whether to send it through
