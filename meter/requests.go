@@ -17,9 +17,6 @@ func (m *Meter) handleReportRequest(
 	if request.OwnCount > 0 {
 		m.awaitRequest(now, request.Interval)
 	}
-	if request.Sequence == 0 {
-		return nil
-	}
 	answer := wire.Answer{Sequence: request.Sequence, Interval: request.Interval}
 	if request.IsEcho() {
 		answer.Time = now.Wall

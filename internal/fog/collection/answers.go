@@ -34,8 +34,9 @@ func (meter *Meter) finishRequest(sequence uint32) (r request, sentAt time.Durat
 			meter.isAsked = false
 		}
 		c.window.CountTraffic(m.now, congestion.GetCost(wire.Overhead+wire.ReportRequestSize))
-		if m.echoes.AddAnswer(m.now) {
-			m.recoverFromOutage()
+		wasDown := m.IsLinkDown()
+		if m.answeredAt = m.now; c.monitor.AddAnswer() {
+			c.recoverFromOutage(wasDown)
 		}
 		return r, sentAt, true
 	}
@@ -43,13 +44,18 @@ func (meter *Meter) finishRequest(sequence uint32) (r request, sentAt time.Durat
 }
 
 // recoverFromOutage discards what was concluded from the silence of a failed link.
-func (m *Mesh) recoverFromOutage() {
-	m.upSince = m.now
+func (c *Collector) recoverFromOutage(wasMeshDown bool) {
+	m := c.mesh
+	if wasMeshDown {
+		m.upSince = m.now
+	}
 	for _, e := range m.epochs {
-		for _, t := range e.Totals {
-			t.lastRoundAt = never
+		if e.IsIn(c) {
+			for _, t := range e.Totals {
+				t.lastRoundAt = never
+			}
+			e.forgetSilence(c)
 		}
-		e.forgetSilence()
 	}
 }
 
@@ -101,7 +107,7 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 		(answer.AwaitsRoster || next == nil || next.Interval == r.interval) {
 		meter.addMiss(true)
 		if next != nil && !next.MeetsFloor() {
-			meter.deferUntilBurstEnd(next)
+			meter.schedule(max(meter.dueAt, next.GetCloseTime()+e.mesh.Timing.Burst()))
 		}
 	} else {
 		meter.missCount, meter.checkedAt = 0, e.mesh.now

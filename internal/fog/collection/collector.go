@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/congestion"
+	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -44,8 +45,12 @@ type Collector struct {
 	acks []*Meter
 	// replyCount is the number of replies since the last echo that they caused.
 	replyCount int
-	// noticeCount is the number of meters that get a notice in place of their first request.
-	noticeCount int
+	monitor    link.Monitor
+	// candidates holds the meters heard last, of which addedCount have been added.
+	candidates [16]*Meter
+	addedCount int
+	// cursor rotates through the meters to which echoes go.
+	cursor int
 }
 
 // request is what the fog has asked of a meter.
@@ -68,11 +73,12 @@ const (
 // addCollector appends a collector that continues from inherited, which may be nil.
 func (m *Mesh) addCollector(prefix netip.Prefix, inherited *rpc.CollectorState) {
 	window := congestion.NewWindow[request](m.Timing, decodeWindowState(inherited), m.Seed)
-	m.collectors = append(m.collectors, &Collector{Prefix: prefix, mesh: m, window: window})
+	m.collectors = append(m.collectors, &Collector{Prefix: prefix, mesh: m, window: window, monitor: link.NewMonitor()})
 }
 
-// IsOpen reports whether the window has room.
-func (c *Collector) IsOpen() bool { return c.window.IsOpen(c.mesh.now) }
+// IsOpen reports whether the window has room. It has none while echoes go unanswered, because
+// every further datagram would prolong the collapse of a mesh.
+func (c *Collector) IsOpen() bool { return c.window.IsOpen(c.mesh.now) && !c.monitor.IsSilent() }
 
 // GetRate returns the reports per second that the link has carried if each is requested, or 0.
 func (c *Collector) GetRate() float64 { return c.window.Rate.Get() }

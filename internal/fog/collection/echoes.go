@@ -15,56 +15,47 @@ import (
 // repliesPerEcho lets a link on which meters speak first be measured too.
 const repliesPerEcho = 32
 
-type echoes struct {
-	link.Monitor
-	// candidates holds the meters heard last.
-	candidates [16]*Meter
-	addedCount int
-	// cursor rotates through the candidates, and through all meters.
-	cursor int
-	// clockReadAt is the time of the last round of ReadClocks, and confirmedAt that of confirmLink.
-	clockReadAt, confirmedAt time.Duration
-}
-
-func newEchoes() echoes { return echoes{Monitor: link.NewMonitor(), clockReadAt: longAgo} }
-
-func (e *echoes) addCandidate(meter *Meter) {
-	if !slices.Contains(e.candidates[:], meter) {
-		e.candidates[e.addedCount%len(e.candidates)] = meter
-		e.addedCount++
+func (c *Collector) addCandidate(meter *Meter) {
+	if !slices.Contains(c.candidates[:], meter) {
+		c.candidates[c.addedCount%len(c.candidates)] = meter
+		c.addedCount++
 	}
 }
 
-// IsLinkDown reports whether no meter answers.
-func (m *Mesh) IsLinkDown() bool { return m.echoes.IsDown() }
+// IsLinkDown reports whether some collector is down, and none has answered since it failed.
+func (m *Mesh) IsLinkDown() bool {
+	return slices.ContainsFunc(m.collectors, func(c *Collector) bool { return c.monitor.IsDownSince(m.answeredAt) })
+}
 
-// CheckLink sends an echo if requests go unanswered, and returns the time of the next call.
+// CheckLink sends echoes where requests go unanswered, and returns the time of the next call.
 func (m *Mesh) CheckLink() (wakeAt time.Duration) {
-	getEchoTime := func() time.Duration { return m.echoes.GetEchoTime(m.GetTimeout(), m.Timing.MaxBackoff()/4) }
-	if m.now >= getEchoTime() {
-		if m.echoes.AddEcho(m.now) {
-			m.RotateGateway()
+	wakeAt = never
+	for _, c := range m.collectors {
+		timeout, maxPeriod := c.window.GetTimeout(), m.Timing.MaxBackoff()/4
+		if m.now >= c.monitor.GetEchoTime(timeout, maxPeriod) {
+			if c.monitor.AddEcho(m.now) && m.IsLinkDown() && m.now >= m.rotatedAt+timeout {
+				m.rotatedAt = m.now
+				m.RotateGateway()
+			}
+			c.sendEcho()
 		}
-		m.sendEchoes(1)
+		wakeAt = min(wakeAt, c.monitor.GetEchoTime(timeout, maxPeriod))
 	}
-	return getEchoTime()
+	return wakeAt
 }
 
 // ReadClocks sends a round of echoes once the last sample of the meters' time is older than maxAge, and
 // returns the time of the next call.
 func (m *Mesh) ReadClocks(maxAge time.Duration) (wakeAt time.Duration) {
 	getDueTime := func() time.Duration {
-		dueAt := m.echoes.clockReadAt + m.GetTimeout()
+		dueAt := m.clockReadAt + m.GetTimeout()
 		if sampledAt, found := m.Clock.GetSampleTime(); found {
 			dueAt = max(dueAt, sampledAt+maxAge)
 		}
 		return dueAt
 	}
-	if m.IsLinkDown() {
-		return never // CheckLink's echoes read the clocks too
-	}
 	if m.now >= getDueTime() {
-		m.echoes.clockReadAt = m.now
+		m.clockReadAt = m.now
 		m.sendEchoes(link.ClockSampleCount)
 	}
 	return getDueTime()
@@ -72,41 +63,44 @@ func (m *Mesh) ReadClocks(maxAge time.Duration) (wakeAt time.Duration) {
 
 // confirmLink calls for an answer from now on. The totals that need one at the same time share it.
 func (m *Mesh) confirmLink() {
-	if m.echoes.AddRequest(m.now); m.echoes.confirmedAt != m.now {
-		m.echoes.confirmedAt = m.now
+	if m.confirmedAt != m.now {
+		m.confirmedAt = m.now
 		m.sendEchoes(2)
 	}
 }
 
+// sendEchoes lets the collectors take turns.
 func (m *Mesh) sendEchoes(count int) {
-	for range count {
-		if meter := m.selectLiveMeter(); meter != nil {
-			meter.SendEcho()
+	for index := range min(len(m.collectors), 1) * max(count, len(m.collectors)) {
+		if c := m.collectors[index%len(m.collectors)]; !c.monitor.IsSilent() {
+			c.monitor.AddRequest(m.now) // even if no meter is reachable
+			c.sendEcho()
 		}
 	}
 }
 
-// selectLiveMeter returns a reachable meter that was heard since its last timeout, or else any
-// reachable one, or nil. Consecutive calls select distant slots, because a dark street has adjacent ones.
-func (m *Mesh) selectLiveMeter() *Meter {
+// sendEcho selects a reachable meter that was heard since its last timeout, or else any reachable one.
+// Consecutive calls select distant slots, because a dark street has adjacent ones.
+func (c *Collector) sendEcho() {
 	const primeStride = 8419
-	e := &m.echoes
-	for range e.candidates {
-		e.cursor++
-		if meter := e.candidates[e.cursor%len(e.candidates)]; meter != nil && meter.IsAnswering() {
-			return meter
+	m := c.mesh
+	for range c.candidates {
+		c.cursor++
+		if meter := c.candidates[c.cursor%len(c.candidates)]; meter != nil && meter.IsAnswering() && meter.collector == c {
+			meter.SendEcho()
+			return
 		}
 	}
 	for range m.epochs {
-		e.cursor++
-		meters := m.epochs[e.cursor%len(m.epochs)].meters
+		c.cursor++
+		meters := m.epochs[c.cursor%len(m.epochs)].meters
 		for offset := range meters {
-			if meter := meters[(e.cursor*primeStride+offset)%len(meters)]; meter.IsReachable() {
-				return meter
+			if meter := meters[(c.cursor*primeStride+offset)%len(meters)]; meter.collector == c && meter.IsReachable() {
+				meter.SendEcho()
+				return
 			}
 		}
 	}
-	return nil
 }
 
 // SendEcho sends an echo to a reachable meter, whether or not the window is open.

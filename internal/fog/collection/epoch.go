@@ -85,15 +85,17 @@ func (e *Epoch) FindTotal(interval uint32) *Total {
 func (e *Epoch) resume() {
 	wasSuspended := e.mesh.now >= e.resumedUntil
 	if e.resumedUntil = e.mesh.now + e.mesh.Timing.Cutoff; wasSuspended {
-		e.forgetSilence()
+		e.forgetSilence(nil)
 	}
 }
 
-// forgetSilence makes every meter that lacks a report due, as if it had never been asked.
-func (e *Epoch) forgetSilence() {
+// forgetSilence makes the meters of c, or all if it is nil, due as if they had never been asked.
+func (e *Epoch) forgetSilence(c *Collector) {
 	for _, meter := range e.meters {
-		meter.missCount = 0
-		meter.schedule(e.mesh.now)
+		if meter.missCount > 0 && (c == nil || meter.collector == c) {
+			meter.missCount = 0
+			meter.schedule(e.mesh.now)
+		}
 	}
 }
 

@@ -49,7 +49,12 @@ type Mesh struct {
 	epochs     []*Epoch
 	collectors []*Collector
 	heads      []*Meter
-	echoes     echoes
+	// answeredAt is the time of the last answer to any request.
+	answeredAt time.Duration
+	// clockReadAt is the time of the last round of ReadClocks, and confirmedAt that of confirmLink.
+	clockReadAt, confirmedAt time.Duration
+	// rotatedAt is the last time at which the gateway was changed.
+	rotatedAt time.Duration
 	// upSince is the end of the last time in which no leader could hear the meters.
 	upSince time.Duration
 	// reportedAt is the time of the last new report.
@@ -61,7 +66,7 @@ type Mesh struct {
 
 // NewMesh returns a mesh without epochs, whose leader starts at now.
 func NewMesh(config Config, now time.Duration) *Mesh {
-	return &Mesh{Config: config, now: now, upSince: now, reportedAt: longAgo, echoes: newEchoes()}
+	return &Mesh{Config: config, now: now, upSince: now, reportedAt: longAgo, answeredAt: longAgo, clockReadAt: longAgo}
 }
 
 // SetTime sets the time for the calls that follow.
@@ -77,7 +82,7 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 	}
 	for _, c := range m.collectors {
 		c.window.Rate.StartInterval()
-		c.Completion, c.noticeCount = 0, 0
+		c.Completion = 0
 	}
 	m.locateMeters()
 	m.expectHeads()

@@ -27,8 +27,6 @@ type Meter struct {
 	Slot  uint16
 	// rank is the meter's position among those of its collector.
 	rank uint32
-	// noticedInterval is the last for which the meter was sent a notice or a request.
-	noticedInterval uint32
 
 	// missCount is the number of consecutive requests that brought no report.
 	missCount uint8
@@ -94,8 +92,8 @@ func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 	if meter.collector != nil {
 		meter.collector.window.CountTraffic(m.now, congestion.GetCost(size))
 	}
-	if isFresh {
-		m.echoes.addCandidate(meter)
+	if isFresh && meter.collector != nil {
+		meter.collector.addCandidate(meter)
 	}
 	meter.Wake()
 }
@@ -153,7 +151,7 @@ func (meter *Meter) ask() {
 	e, m := meter.Epoch, meter.Epoch.mesh
 	t, position := meter.findMissingTotal()
 	relayedCount := meter.countExpected()
-	if t == nil && relayedCount == 0 || !meter.IsReachable() || relayedCount == 0 && meter.tryNotice(t) {
+	if t == nil && relayedCount == 0 || !meter.IsReachable() {
 		return
 	}
 	body := wire.ReportRequest{Interval: m.closedInterval}
@@ -168,7 +166,7 @@ func (meter *Meter) ask() {
 	// A bundle counts as its reports, because long frames collide far more often than short ones.
 	cost := max(getExchangeCost(wire.Overhead+wire.ReportRequestSize, wire.GetAnswerSize(1, e.ReportSize)),
 		float64(int(body.OwnCount)+relayedCount-1)*bundleCost)
-	meter.isAsked, meter.noticedInterval = true, body.Interval
+	meter.isAsked = true
 	meter.sendRequest(request{kind: requestReports, interval: body.Interval, ownCount: body.OwnCount}, body, cost)
 }
 
@@ -197,7 +195,7 @@ func (meter *Meter) sendRequest(r request, body wire.ReportRequest, cost float64
 func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
 	m := meter.Epoch.mesh
 	r.meter = meter
-	m.echoes.AddRequest(m.now)
+	meter.collector.monitor.AddRequest(m.now)
 	return meter.collector.window.SendRequest(m.now, r, cost)
 }
 

@@ -88,7 +88,7 @@ func (t *Total) startLastRound() {
 }
 
 func (t *Total) areMissingSilent() bool {
-	if t.epoch.mesh.echoes.AnsweredAt < t.lastRoundAt && !t.isRoundInherited {
+	if t.epoch.mesh.answeredAt < t.lastRoundAt && !t.isRoundInherited {
 		return false
 	}
 	for meter := range t.iterateMissing {
@@ -108,7 +108,7 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	case meter.isSilent() && meter.checkedAt >= since:
 		return true
 	}
-	return !meter.IsReachable() && m.now >= t.getRetryEnd()
+	return (!meter.IsReachable() || meter.collector.monitor.IsDown()) && m.now >= t.getRetryEnd()
 }
 
 // hasEnoughHolders reports whether a recovery would probably finish. A late total stays withheld

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/tune"
-	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // headroom is the factor by which the link must exceed the mean rate of unasked reports.
@@ -17,7 +16,7 @@ const headroom = 3
 
 // A meter that waits to be asked sends from fallbackStartTicks to fallbackEndTicks after the close.
 // A route takes up to 53 s more to heal.
-var fallbackStartTicks, fallbackEndTicks = time.Duration(tune.F("FS", 0)), time.Duration(tune.F("FE", 0))
+var fallbackStartTicks, fallbackEndTicks = time.Duration(tune.F("FS", 1)), time.Duration(tune.F("FE", 45))
 
 // GetRoundTime returns the time that the link needs for one report of each meter. While the link has
 // never been congested, that is unknown, and assumed to fit the burst.
@@ -69,33 +68,4 @@ func (m *Mesh) getSpreadEnd() time.Duration {
 		latest = max(latest, end)
 	}
 	return latest
-}
-
-var noticesPerMiss = int(tune.F("NPM", 0))
-
-// deferUntilBurstEnd follows the answer of a meter that has no reading for t yet. Asking the others
-// would mostly bring the same answer, so some get a notice instead.
-func (meter *Meter) deferUntilBurstEnd(t *Total) {
-	m, c := meter.Epoch.mesh, meter.collector
-	if burstEnd := t.GetCloseTime() + m.Timing.Burst(); m.now < burstEnd {
-		meter.schedule(max(meter.dueAt, burstEnd))
-		if start, _ := c.getSpread(); start > 0 {
-			c.noticeCount = min(c.noticeCount+noticesPerMiss, 4*noticesPerMiss)
-		}
-	}
-}
-
-// tryNotice tells the meter that the fog can reach it and will ask, so that it does not send unasked.
-// That takes no answer, and so is several times as fast as a request. It reports whether one was due.
-func (meter *Meter) tryNotice(t *Total) bool {
-	c := meter.collector
-	if c.noticeCount == 0 || meter.noticedInterval == t.Interval || t.isOverdue || t.MeetsFloor() {
-		return false
-	}
-	c.noticeCount--
-	meter.Epoch.source.SendRequest(meter, wire.ReportRequest{Interval: t.Interval, OwnCount: 1})
-	meter.AddOneWay(wire.Overhead + wire.ReportRequestSize)
-	meter.noticedInterval = t.Interval
-	meter.schedule(meter.Epoch.mesh.now)
-	return true
 }

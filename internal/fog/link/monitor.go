@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fogsum.example/fogsum/internal/fog/tune"
 	"math"
 	"time"
 )
@@ -14,10 +15,7 @@ const (
 // Monitor tells silent meters from a failed link. While requests go unanswered, it calls for
 // echoes to meters that were alive a moment ago.
 type Monitor struct {
-	// AnsweredAt is the time of the last answer to any request.
-	AnsweredAt time.Duration
-
-	// unansweredSince is the time of the first request since then, or never.
+	// unansweredSince is the time of the first request since the last answer, or never.
 	unansweredSince time.Duration
 	echoedAt        time.Duration
 	echoCount       int
@@ -25,21 +23,29 @@ type Monitor struct {
 
 // NewMonitor returns the monitor of a link on which nothing has been sent.
 func NewMonitor() Monitor {
-	return Monitor{AnsweredAt: -never / 2, unansweredSince: never, echoedAt: -never / 2}
+	return Monitor{unansweredSince: never, echoedAt: -never / 2}
 }
 
 // AddRequest records that an answer is expected from now on.
 func (m *Monitor) AddRequest(now time.Duration) { m.unansweredSince = min(m.unansweredSince, now) }
 
 // AddAnswer records an answer, and reports whether it ends an outage.
-func (m *Monitor) AddAnswer(now time.Duration) (wasDown bool) {
+func (m *Monitor) AddAnswer() (wasDown bool) {
 	wasDown = m.IsDown()
-	m.AnsweredAt, m.unansweredSince, m.echoCount = now, never, 0
+	m.unansweredSince, m.echoCount = never, 0
 	return wasDown
 }
 
 // IsDown reports whether several echoes in a row have gone unanswered.
 func (m *Monitor) IsDown() bool { return m.echoCount > maxEchoCount }
+
+// IsDownSince reports whether the link is down, and was first asked in vain no sooner than at.
+func (m *Monitor) IsDownSince(at time.Duration) bool { return m.IsDown() && m.unansweredSince >= at }
+
+// IsSilent reports whether an echo has gone unanswered.
+func (m *Monitor) IsSilent() bool { return m.echoCount > silentCount }
+
+var silentCount = int(tune.F("SC", 1))
 
 // GetEchoTime returns the time of the next echo. The period grows with the length of an outage.
 func (m *Monitor) GetEchoTime(requestTimeout, maxPeriod time.Duration) time.Duration {

@@ -7,8 +7,7 @@ const ReportRequestSize = sequenceSize + intervalSize + 5
 
 // ReportRequest asks a meter for an Answer at once. One that asks for no report is an echo.
 type ReportRequest struct {
-	// Sequence is repeated in the Answer. With 0 the request is a notice: it has no answer, and only
-	// says that the fog will ask for Interval.
+	// Sequence is repeated in the Answer. It is never 0.
 	Sequence, Interval uint32
 	// Generation is that of an Ack.
 	Generation uint8
