@@ -38,7 +38,7 @@ const (
 // relay is the volatile state of one interval. It is nil in a meter without a Topology.
 type relay struct {
 	topology Topology
-	// sendDelay is the meter's own choice, for as long as the fog has made none.
+	// sendDelay is the time after the close at which a head that the fog has not asked sends unasked.
 	sendDelay time.Duration
 	interval  uint32
 	// held only grows. The parent has acked ackedCount reports, and the fog knows of announcedCount.
@@ -104,7 +104,7 @@ func (r *relay) isHeld(report wire.Bundle) bool {
 	return false
 }
 
-// addOwnReport reports whether a handoff replaces the report's first attempt.
+// addOwnReport reports whether the report can be relayed.
 func (r *relay) addOwnReport(m *Meter, now Time, report *pendingReport) bool {
 	if r == nil {
 		return false
@@ -115,7 +115,7 @@ func (r *relay) addOwnReport(m *Meter, now Time, report *pendingReport) bool {
 		return false
 	}
 	datagram := wire.AppendTag(body.Append(startDatagram(e.makeHeader(wire.TypeReport), len(body.Payload))), key)
-	return r.hold(datagram) && r.parent.IsValid()
+	return r.hold(datagram)
 }
 
 // canRelay reports whether the epoch's reports are small enough for a bundle. e may be nil.
@@ -204,7 +204,7 @@ func (r *relay) send(m *Meter, now Time, out *Output) {
 		r.noticeAt = now.Monotonic + m.drawTicks(noticeTicks, r.noticeCount)
 		if r.announcedCount == 0 { // The fog has yet to ask.
 			closeAt := now.convertToMonotonic(m.getTiming().CloseTime(r.interval))
-			r.noticeAt = max(r.noticeAt, closeAt+m.getSendDelay()) + m.drawTicks(noticeTicks*float64(2*r.noticeCount), 0)
+			r.noticeAt = max(r.noticeAt, closeAt+r.sendDelay) + m.drawTicks(noticeTicks*float64(2*r.noticeCount), 0)
 		}
 	}
 	m.scheduleWakeup(r.noticeAt)

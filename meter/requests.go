@@ -14,15 +14,14 @@ func (m *Meter) handleReportRequest(
 	if err := m.encryptWaitingReadings(now, out); err != nil {
 		return err
 	}
-	if request.OwnCount > 0 {
-		m.awaitRequest(now, request.Interval)
-	}
 	answer := wire.Answer{Sequence: request.Sequence, Interval: request.Interval}
 	if request.IsEcho() {
 		answer.Time = now.Wall
 	} else {
 		m.addRequestedReports(now, n.findEpochByNumber(header.Epoch), request, &answer)
 		m.relay.addToAnswer(m, now, request, &answer)
+	}
+	if len(answer.Reports) > 0 && m.isOverdue(now, request.Interval) {
 		m.postponeRetries(now)
 	}
 	header.Type = wire.TypeAnswer

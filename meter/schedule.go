@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/tune"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -32,6 +33,8 @@ const never = time.Duration(math.MaxInt64)
 // RadioTimeout: one round of three replicas.
 const fastAttemptCount = 3
 
+const timeoutsPerRound = 6
+
 // maxDoublingCount keeps a backoff from overflowing.
 const maxDoublingCount = 16
 
@@ -49,17 +52,14 @@ type linkState struct {
 	stored schedule
 	// isAnswered means that the fog has reached the meter since its start and its last retry.
 	isAnswered bool
-	// requestedInterval is the last that the fog has asked for.
-	requestedInterval uint32
-	retries           retryTimer
+	retries    retryTimer
 }
 
 // setSchedule stores a schedule that has changed much, because a blackout restarts a whole mesh at once.
 func (m *Meter) setSchedule(assigned schedule) error {
 	m.link.schedule = assigned
 	stored, burst := m.link.stored, m.getTiming().Burst()
-	if (assigned.sendDelay >= burst) == (stored.sendDelay >= burst) &&
-		(assigned.roundTime-stored.roundTime).Abs() < max(min(assigned.roundTime, stored.roundTime), burst) {
+	if (assigned.roundTime - stored.roundTime).Abs() < max(min(assigned.roundTime, stored.roundTime), burst) {
 		return nil
 	}
 	m.link.stored = assigned
@@ -77,29 +77,14 @@ func (m *Meter) loadSchedule() error {
 	return err
 }
 
-// isOnUnmeasuredMesh reports whether the meter knows that it is on a mesh, and the fog has not yet found
-// the limit of that. It then assumes a full one.
-func (m *Meter) isOnUnmeasuredMesh() bool {
-	return m.relay != nil && !m.getLink().HasNAT && m.link.roundTime <= m.getTiming().Burst()/3
-}
-
-func (m *Meter) getSendDelay() time.Duration {
-	if m.isOnUnmeasuredMesh() {
-		return m.getTiming().Burst() + m.relay.sendDelay
-	}
-	return m.link.sendDelay
-}
-
-func (m *Meter) getRoundTime() time.Duration {
-	if m.isOnUnmeasuredMesh() {
-		return m.getTiming().Deadline / 2
-	}
-	return m.link.roundTime
-}
-
 // getCongestedTime returns the part of the round time that only a link near its capacity has.
 func (m *Meter) getCongestedTime() time.Duration {
-	return max(m.getRoundTime()-m.getTiming().Burst()/3, 0)
+	return max(m.link.roundTime-m.getTiming().Burst(), 0)
+}
+
+// getRetryTimeout returns the time after which a datagram that needs a reply counts as lost.
+func (m *Meter) getRetryTimeout() time.Duration {
+	return max(m.getTiming().RadioTimeout(), m.link.roundTime/timeoutsPerRound)
 }
 
 // retryTimer schedules the transmissions of one message. The zero value is due.
@@ -128,8 +113,14 @@ func (m *Meter) getOpenInterval(now Time) uint32 { return m.deployment.Timing.In
 func (m *Meter) drawRetryTime(now Time, interval uint32) time.Duration {
 	timing := m.getTiming()
 	remaining := min(max(timing.CloseTime(interval).Add(timing.Deadline).Sub(now.Wall), 0), 2*timing.Deadline)
-	return now.Monotonic + remaining + 2*timing.RadioTimeout() + m.getRoundTime() +
-		m.drawJitter(timing.MaxBackoff()+3*m.getRoundTime())
+	roundTime, window := m.link.roundTime, timing.MaxBackoff()
+	if !m.getLink().HasNAT {
+		// The fog asks for what it lacks, so this is a last resort, and the link may not have been measured yet.
+		if window = timing.Deadline; m.relay != nil {
+			roundTime = max(roundTime, timing.Deadline/2)
+		}
+	}
+	return now.Monotonic + remaining + 2*timing.RadioTimeout() + roundTime + m.drawJitter(window+3*roundTime)
 }
 
 // drawJitter returns a uniform duration in [0, limit].
@@ -141,7 +132,7 @@ func (m *Meter) drawJitter(limit time.Duration) time.Duration {
 // interval, because a congested mesh delivers only a tenth of its capacity until the load is below that.
 func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
 	timing := m.getTiming()
-	delay := timing.RadioTimeout() + m.getCongestedTime()/4
+	delay := m.getRetryTimeout()
 	if attemptCount < fastAttemptCount {
 		return delay + m.drawJitter(delay/4)
 	}
@@ -151,7 +142,7 @@ func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
 
 // drawUrgentBackoff returns the longest delay of a report that can still meet its deadline.
 func (m *Meter) drawUrgentBackoff() time.Duration {
-	delay := 4*m.getTiming().RadioTimeout() + m.getCongestedTime()/4
+	delay := max(time.Duration(ub)*m.getTiming().RadioTimeout(), 2*m.getRetryTimeout())
 	return delay - m.drawJitter(delay/3)
 }
 
@@ -211,3 +202,5 @@ func (m *Meter) expireOrArmIdleTimer(now Time, due *time.Duration) bool {
 	m.scheduleWakeup(*due)
 	return false
 }
+
+var ub = tune.F("UB", 4)

@@ -22,28 +22,15 @@ const (
 func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
 	timing := m.getTiming()
 	closeAt := min(now.convertToMonotonic(timing.CloseTime(report.interval)), now.Monotonic)
-	report.due = closeAt + m.getSendDelay()
-	if m.getSendDelay() > 0 {
+	if report.due = closeAt + m.link.sendDelay; m.link.sendDelay > 0 {
 		report.due += m.drawJitter(timing.Tick())
 	}
-	isHandedOver := !m.isOverdue(now, report.interval) && m.relay.addOwnReport(m, now, report)
-	if isHandedOver && !m.needsReply() || report.interval == m.link.requestedInterval && m.isRequestOnly() {
+	switch isHeld := m.relay.addOwnReport(m, now, report); {
+	case !isHeld:
+	case m.relay.isHead() || m.needsReply():
+		report.due = closeAt + m.relay.sendDelay
+	default:
 		report.stage, report.due = stageSent, m.drawRetryTime(now, report.interval)
-	}
-}
-
-// isRequestOnly reports whether the meter sends unasked only if the fog has not reached it.
-func (m *Meter) isRequestOnly() bool {
-	return m.getCongestedTime() > 0 && !m.getLink().HasNAT
-}
-
-// awaitRequest records that the fog has reached the meter about interval, and asks until it has the report.
-func (m *Meter) awaitRequest(now Time, interval uint32) {
-	m.link.requestedInterval = max(interval, min(m.link.requestedInterval, m.getOpenInterval(now)))
-	if index, found := m.findPendingReport(interval); found && m.isRequestOnly() && !m.isOverdue(now, interval) {
-		if report := &m.pending[index]; report.epoch != nil && report.stage == stageUnsent {
-			report.stage, report.due = stageSent, m.drawRetryTime(now, interval)
-		}
 	}
 }
 
@@ -114,7 +101,7 @@ func (m *Meter) emitOwnAnswer(report *pendingReport, replica int, answer wire.An
 	m.emitAnswer(report.epoch.neighborhood, replica, report.epoch.makeHeader(wire.TypeAnswer), &answer, out)
 }
 
-// postponeRetries follows a datagram from the fog, which is therefore working, and asks for what it lacks.
+// postponeRetries follows an ack, or a request for the backlog. The fog is working, and asks for what it lacks.
 func (m *Meter) postponeRetries(now Time) {
 	if m.getLink().HasNAT && len(m.pending) > 0 && m.pending[len(m.pending)-1].stage == stageSent &&
 		!m.isOverdue(now, m.pending[len(m.pending)-1].interval) {

@@ -164,17 +164,12 @@ func (meter *Meter) ask() {
 		body.RelayedCount, body.Cursor = wire.MaxBundleCount, meter.getCursor()
 	}
 	// A bundle counts as its reports, because long frames collide far more often than short ones.
-	cost := max(getExchangeCost(wire.Overhead+wire.ReportRequestSize, wire.GetAnswerSize(1, e.ReportSize)),
-		float64(int(body.OwnCount)+relayedCount-1)*bundleCost)
+	cost := max(float64(int(body.OwnCount)+relayedCount-1)*bundleCost, 1)
 	meter.isAsked = true
 	meter.sendRequest(request{kind: requestReports, interval: body.Interval, ownCount: body.OwnCount}, body, cost)
 }
 
 var bundleCost = tune.F("BC", 1)
-
-func getExchangeCost(requestSize, answerSize int) float64 {
-	return congestion.GetCost(requestSize) + congestion.GetCost(answerSize)
-}
 
 // countMissingRun returns for how many consecutive intervals, from that of totals[0] backward, one
 // answer should bring reports. A report that is not overdue travels alone, so that no backlog delays it.
@@ -200,8 +195,8 @@ func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
 }
 
 // StartShareRequest records a share request to a reachable meter, and returns its sequence number.
-func (meter *Meter) StartShareRequest(requestSize, answerSize int) (sequence uint32) {
-	return meter.startRequest(request{kind: requestShare}, getExchangeCost(requestSize, answerSize))
+func (meter *Meter) StartShareRequest() (sequence uint32) {
+	return meter.startRequest(request{kind: requestShare}, 1)
 }
 
 // GetExpiry returns the time at which a request sent now counts as lost.

@@ -40,7 +40,7 @@ func (t *Total) getRetryEnd() time.Duration {
 	if t.isLate() {
 		return max(t.floorMetAt, m.upSince) + m.Timing.Cutoff
 	}
-	return max(t.GetCloseTime()+m.getSpreadEnd(), m.upSince) + 3*m.Timing.RadioTimeout()
+	return max(t.GetCloseTime()+m.getSpreadEnd(), m.upSince) + m.getRetryTime()
 }
 
 // advanceSeal seals a total that meets its floor if that is due, and otherwise returns the time of the next call.
@@ -65,16 +65,17 @@ func (t *Total) advanceSeal() (wakeAt time.Duration) {
 		return sealAt
 	}
 	// Without the meters' time, the cutoff may have passed only on wrong server clocks.
-	if _, hasMeterTime := m.Clock.GetSampleTime(); hasMeterTime && (m.now >= lastAt || t.areMissingSilent()) {
+	if _, hasMeterTime := m.Clock.GetSampleTime(); !hasMeterTime {
+		return never
+	}
+	if m.now >= lastAt || t.areMissingSilent() {
 		t.state = Sealed
 		return never
 	}
 	if retryEnd := t.getRetryEnd(); m.now < retryEnd {
 		return min(retryEnd, lastAt)
-	} else if m.now < lastAt {
-		return lastAt
 	}
-	return never
+	return lastAt
 }
 
 // startLastRound asks every missing meter once more, and calls for evidence that the link works.

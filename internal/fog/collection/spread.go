@@ -1,22 +1,16 @@
 package collection
 
 // When meters send unasked. Nothing slows those datagrams, and a mesh that gets more of them than it
-// can carry delivers a tenth of that. So they carry the reports only on a link with ample capacity.
-// On any other the fog asks from the close on, and a meter sends unasked only if it was not reached
-// in time, which is also what makes its network stack repair a broken route.
+// can carry delivers a tenth of that. See journal/unasked-reports.md.
 
-import (
-	"time"
+import "time"
 
-	"fogsum.example/fogsum/internal/fog/tune"
+const (
+	// headroom is the factor by which a link must exceed the mean rate of unasked reports.
+	headroom = 3
+	// timeoutsPerRound makes a meter's first backoff, which is that part of the round time, at least a timeout.
+	timeoutsPerRound = 6
 )
-
-// headroom is the factor by which the link must exceed the mean rate of unasked reports.
-const headroom = 3
-
-// A meter that waits to be asked sends from fallbackStartTicks to fallbackEndTicks after the close.
-// A route takes up to 53 s more to heal.
-var fallbackStartTicks, fallbackEndTicks = time.Duration(tune.F("FS", 1)), time.Duration(tune.F("FE", 45))
 
 // GetRoundTime returns the time that the link needs for one report of each meter. While the link has
 // never been congested, that is unknown, and assumed to fit the burst.
@@ -31,41 +25,44 @@ func (c *Collector) GetRoundTime() time.Duration {
 	return min(time.Duration(float64(c.MeterCount)/rate*float64(time.Second)), limit)
 }
 
-// getSpread returns the times after the close between which the meters send unasked.
-func (c *Collector) getSpread() (start, end time.Duration) {
-	timing, roundTime := c.mesh.Timing, c.GetRoundTime()
-	if headroom*roundTime <= timing.Burst() || c.mesh.HasNAT {
-		return 0, max(min(headroom*roundTime, timing.Burst()), roundTime)
+// getSpread returns the period after the close in which the meters send unasked. If the link cannot
+// carry their reports within the burst, they send at once: what it drops is then dropped early, and
+// requests take over sooner. Behind a NAT nothing can take over.
+func (c *Collector) getSpread() time.Duration {
+	burst, roundTime := c.mesh.Timing.Burst(), c.GetRoundTime()
+	switch {
+	case headroom*roundTime <= burst:
+		return headroom * roundTime
+	case c.mesh.HasNAT:
+		return max(burst, roundTime)
 	}
-	return fallbackStartTicks * timing.Tick(), fallbackEndTicks * timing.Tick()
+	return 0
 }
 
-// GetSchedule returns the round time of the meter's collector, and the meter's time in its spread.
+// GetSchedule returns the fields of an ack that tell the meter when to send.
 func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 	c := meter.collector
 	if c == nil {
 		return 0, 0
 	}
-	start, end := c.getSpread()
-	return c.GetRoundTime(), start + (end-start)*time.Duration(meter.rank)/time.Duration(max(c.MeterCount, int(meter.rank)+1))
-}
-
-// isRequestOnly reports whether some meter of the epoch waits to be asked.
-func (e *Epoch) isRequestOnly() bool {
-	for _, c := range e.collectors {
-		if start, _ := c.getSpread(); start > 0 {
-			return true
-		}
-	}
-	return false
+	return max(c.GetRoundTime(), timeoutsPerRound*c.window.GetTimeout()),
+		c.getSpread() * time.Duration(meter.rank) / time.Duration(max(c.MeterCount, int(meter.rank)+1))
 }
 
 // getSpreadEnd returns the time after the close by which every meter has sent once.
 func (m *Mesh) getSpreadEnd() time.Duration {
-	latest := m.Timing.Burst()
+	end := m.Timing.Burst()
 	for _, c := range m.collectors {
-		_, end := c.getSpread()
-		latest = max(latest, end)
+		end = max(end, c.getSpread())
 	}
-	return latest
+	return end
+}
+
+// getRetryTime returns the time in which a meter that needs a reply makes three attempts.
+func (m *Mesh) getRetryTime() time.Duration {
+	backoff := max(m.Timing.RadioTimeout(), m.GetTimeout())
+	for _, c := range m.collectors {
+		backoff = max(backoff, c.GetRoundTime()/timeoutsPerRound)
+	}
+	return 4 * backoff
 }

@@ -173,9 +173,6 @@ func (t *Total) Advance() (wakeAt time.Duration) {
 // nearly all have arrived, or none arrives, as when they go to a failed leader.
 func (t *Total) getRequestTime() time.Duration {
 	m, closeAt := t.epoch.mesh, t.GetCloseTime()
-	if t.epoch.isRequestOnly() {
-		return closeAt + m.Timing.RadioTimeout()
-	}
 	gapEnd := max(m.reportedAt, closeAt+m.Timing.RadioTimeout()) + max(m.GetTimeout(), m.Timing.RadioTimeout())
 	return min(closeAt+m.Timing.Burst(), t.floorMetAt, gapEnd)
 }

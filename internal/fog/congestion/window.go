@@ -30,7 +30,8 @@ type State struct {
 type Request[Owner any] struct {
 	Owner  Owner
 	SentAt time.Duration
-	cost   float64
+	// windowSize is the size at SentAt. Late answers take at most half of it in one round trip.
+	cost, windowSize float64
 	// isExpired and isAnswered may both be set, by a late answer.
 	isExpired, isAnswered, isBundle bool
 }
@@ -94,7 +95,7 @@ func (w *Window[Owner]) charge(now time.Duration, cost float64) {
 // SendRequest records a request, and returns its sequence number. cost includes the answer.
 func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64) (sequence uint32) {
 	w.charge(now, cost)
-	w.requests = append(w.requests, Request[Owner]{Owner: owner, SentAt: now, cost: cost + w.unconfirmed, isBundle: cost >= 2})
+	w.requests = append(w.requests, Request[Owner]{Owner: owner, SentAt: now, cost: cost + w.unconfirmed, isBundle: cost > 1, windowSize: w.Size})
 	w.unconfirmed = 0
 	w.lastSequence++
 	return w.lastSequence
@@ -136,7 +137,7 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 			w.Base, w.raisedAt = min(2*w.Base+getSlack(w.timing)/2, sample/2), now
 		}
 	case sample > w.getTarget(w.timing) && request.isExpired:
-		w.Size -= max(w.Size*lateCut, step)
+		w.Size = min(w.Size, max(w.Size-max(w.Size*lateCut, step), request.windowSize*floorF))
 	case sample > w.getTarget(w.timing):
 		w.Size -= step * down
 	case w.limitedAt < request.SentAt || request.isBundle: // An unused window proves nothing.
@@ -197,3 +198,4 @@ func (w *Window[Owner]) GetWakeTime(now time.Duration) time.Duration {
 
 var lateCut, down, ss, lossStep, slackT, toF = tune.F("LC", 0.125), tune.F("DN", 1), tune.F("SS", 0.1), tune.F("LS", 1), tune.F("SL", 0.25), tune.F("TO", 2)
 var minSize = tune.F("MIN", 1)
+var floorF = tune.F("FL", 0.5)

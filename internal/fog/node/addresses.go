@@ -70,6 +70,8 @@ func (m meter) iterateActiveAliases(yield func(meter) bool) {
 func (l *leader) recordContact(u uplink) {
 	if !u.getStoredAddress().IsValid() {
 		l.moveAddress(u)
+	} else if state := u.getState(); state.GetCollector() == nil {
+		state.Locate() // another replica has supplied the address
 	}
 	if l.collection.HasNAT {
 		for alias := range u.iterateActiveAliases {

@@ -9,23 +9,28 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// reportMeasurement queues the measurement of the last interval, once its totals are settled or overdue.
+// reportMeasurement queues the measurement of an interval once its totals are settled or overdue.
 func (l *leader) reportMeasurement() {
-	closed := l.openInterval - 1
-	isOpen := func(t *total) bool { return t.interval == closed }
-	if l.measuredInterval == closed || len(l.epochs) == 0 ||
-		slices.ContainsFunc(l.totals[:l.currentCount], isOpen) && !l.collection.IsOverdue(closed) {
+	interval := l.openInterval - 1
+	if l.measuredInterval == interval || len(l.epochs) == 0 {
 		return
 	}
-	l.measuredInterval = closed
-	measurement := &rpc.LinkMeasurement{Mesh: l.mesh.getNumber(), Interval: closed}
+	isOpen := func(t *total) bool { return t.interval == interval }
+	if index := slices.IndexFunc(l.totals, func(t *total) bool { return l.collection.IsOverdue(t.interval) }); index >= 0 &&
+		l.totals[index].interval > l.measuredInterval {
+		interval = l.totals[index].interval
+	} else if slices.ContainsFunc(l.totals, isOpen) {
+		return
+	}
+	l.measuredInterval = interval
+	measurement := &rpc.LinkMeasurement{Mesh: l.mesh.getNumber(), Interval: interval}
 	for _, c := range l.collection.ListCollectors() {
 		entry := describeCollector(c)
 		entry.IsIncomplete = slices.ContainsFunc(l.totals, func(t *total) bool {
 			return isOpen(t) && t.IsBehind() && t.epoch.served.IsIn(c)
 		})
 		if entry.IsIncomplete {
-			entry.CompletionMs = uint32((l.node.now - l.collection.GetCloseTime(closed)).Milliseconds())
+			entry.CompletionMs = uint32((l.node.now - l.collection.GetCloseTime(interval)).Milliseconds())
 		}
 		if entry.MeterCount > 0 && entry.CompletionMs > 0 {
 			measurement.Collectors = append(measurement.Collectors, entry)

@@ -110,8 +110,7 @@ func (l *leader) requestShares(totals []*total) {
 				r.AddRequest(holder, state.GetExpiry())
 			} else if state.GetCollector().IsOpen() {
 				body := r.buildRequest(holder)
-				sequence := state.StartShareRequest(wire.Overhead+len(body), wire.GetShareResponseSize(t.epoch.sizes.Response))
-				wire.SetSequence(body, sequence)
+				wire.SetSequence(body, state.StartShareRequest())
 				l.send(m, wire.TypeShareRequest, body)
 				r.AddRequest(holder, state.GetExpiry())
 				l.node.stats.ShareRequests++

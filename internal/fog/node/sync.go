@@ -25,7 +25,6 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 	u.body = slices.Clone(u.body)
 	l.announceLateKeys(u.meter)
 	state := u.getState()
-	state.Locate()
 	queue := &state.GetCollector().Setup
 	if servedAt, found := l.setup.servedAt[u.getID()]; found && l.node.now < servedAt+l.timing.MaxBackoff() ||
 		l.isAwaited(u.meter) {
