@@ -2,6 +2,7 @@ package collection
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 	"time"
 
@@ -195,8 +196,9 @@ func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
 }
 
 // StartShareRequest records a share request to a reachable meter, and returns its sequence number.
-func (meter *Meter) StartShareRequest() (sequence uint32) {
-	return meter.startRequest(request{kind: requestShare}, 1)
+func (meter *Meter) StartShareRequest(requestSize, answerSize int) (sequence uint32) {
+	return meter.startRequest(request{kind: requestShare},
+		math.Round(congestion.GetCost(requestSize)+congestion.GetCost(answerSize)))
 }
 
 // GetExpiry returns the time at which a request sent now counts as lost.

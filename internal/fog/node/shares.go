@@ -110,7 +110,7 @@ func (l *leader) requestShares(totals []*total) {
 				r.AddRequest(holder, state.GetExpiry())
 			} else if state.GetCollector().IsOpen() {
 				body := r.buildRequest(holder)
-				wire.SetSequence(body, state.StartShareRequest())
+				wire.SetSequence(body, state.StartShareRequest(wire.Overhead+len(body), wire.GetShareResponseSize(t.epoch.sizes.Response)))
 				l.send(m, wire.TypeShareRequest, body)
 				r.AddRequest(holder, state.GetExpiry())
 				l.node.stats.ShareRequests++
