@@ -104,10 +104,19 @@ func (f *fixture) runMeter(
 		if header, body, _ := wire.Split(datagram.Data); header.Type == wire.TypeShareResponse {
 			response = schemetest.Must(wire.ParseShareResponse(body)).Value
 		} else if datagram.IsReport && datagram.Interval == interval {
-			report = schemetest.Must(wire.ParseReport(body)).Payload
+			report = f.parsePayload(r, header.Type, body)
 		}
 	}
 	return report, response
+}
+
+// parsePayload returns the meter's own report in a datagram that has one.
+func (f *fixture) parsePayload(r *roster.Roster, kind wire.Type, body []byte) []byte {
+	if kind == wire.TypeReport {
+		return schemetest.Must(wire.ParseReport(body)).Payload
+	}
+	size := schemetest.Must(schemes.NewEpoch(r.SchemeParams(f.Deployment))).Sizes().Report
+	return schemetest.Must(wire.ParseAnswer(body, size)).Reports[0].Payload
 }
 
 // makeShareRequest returns the datagram that asks slot for the set of all meters.

@@ -106,8 +106,11 @@ func (t *trial) readFile(path string) []byte {
 }
 
 // listCommandBlocks returns the shell blocks of a page of the manual.
-func (t *trial) listCommandBlocks(page string) (blocks []string) {
-	content := t.readFile(repositoryRoot + "/docs/" + page)
+func (t *trial) listCommandBlocks(page string) []string {
+	return findCommandBlocks(t.readFile(repositoryRoot + "/docs/" + page))
+}
+
+func findCommandBlocks(content []byte) (blocks []string) {
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(content, -1) {
 		blocks = append(blocks, string(match[1]))
 	}

@@ -46,24 +46,41 @@ func (t *trial) buildWithClockLag() {
 	t.searchPath = programDirectory + ":" + t.searchPath
 }
 
-// The commands of CHANGELOG.md run on the files of a cluster that cd17f01 left with two
-// outcomes and two pending totals. compatibilitytest/testdata/generate.sh made them.
-func TestUpgradeToProtocolVersion2(test *testing.T) {
-	t := newTrial(test)
+// extractUpgradeCommands returns the shell blocks of one upgrade in CHANGELOG.md.
+func (t *trial) extractUpgradeCommands(protocolVersion int) string {
+	heading := fmt.Sprintf("### Upgrade to protocol version %d\n", protocolVersion)
+	_, section, found := strings.Cut(string(t.readFile(repositoryRoot+"/CHANGELOG.md")), heading)
+	if !found {
+		t.Fatalf("CHANGELOG.md has no heading %q", heading)
+	}
+	section, _, _ = strings.Cut(section, "\n#")
+	return strings.Join(findCommandBlocks([]byte(section)), "")
+}
+
+func TestUpgradeFromProtocolVersion1(t *testing.T) { checkUpgrade(newTrial(t), "cd17f01", 2, 3) }
+
+// The center of this release was killed, and its log ends with an unapplied Withhold.
+func TestUpgradeFromProtocolVersion2(t *testing.T) { checkUpgrade(newTrial(t), "511d4af", 3, 2) }
+
+// checkUpgrade runs the commands of CHANGELOG.md on the files of a cluster that a release left
+// with two outcomes and two pending totals. compatibilitytest/testdata/generate.sh made them.
+func checkUpgrade(t *trial, release string, nextProtocolVersion, expectedEpoch int) {
 	t.buildWithClockLag()
-	schemetest.Must(0, os.CopyFS(t.directory, os.DirFS("testdata/cd17f01")))
+	schemetest.Must(0, os.CopyFS(t.directory, os.DirFS("testdata/"+release)))
 	stored := t.readExport("outcomes.jsonl")
 	stopTime := stored[0].Start.Add(50 * time.Second)
-	t.Log(t.runScript(fmt.Sprintf("export CLOCK_LAG_SECONDS=%d\nfirst_start=%d\nfollow_changelog() {\n%s}\n%s",
-		time.Since(stopTime)/time.Second, stored[0].Start.Unix(),
-		strings.ReplaceAll(t.extractCommands("../CHANGELOG.md"), "--from 48h", "--from 35s"),
+	t.Log(t.runScript(fmt.Sprintf(
+		"export CLOCK_LAG_SECONDS=%d\nrelease=%s first_start=%d expected_epoch=%d\nfollow_changelog() {\n%s}\n%s",
+		time.Since(stopTime)/time.Second, release, stored[0].Start.Unix(), expectedEpoch,
+		strings.ReplaceAll(t.extractUpgradeCommands(nextProtocolVersion), "--from 48h", "--from 35s"),
 		t.readFile("testdata/upgrade.sh"))))
 
 	totals := t.readExport("upgraded.jsonl")
 	for offset, total := range totals {
 		switch {
 		case offset < len(stored):
-			if total.Signature != stored[offset].Signature || total.Signature == "" {
+			if total.Signature != stored[offset].Signature || total.Signature == "" ||
+				!total.SettledAt.Equal(stored[offset].SettledAt) {
 				t.Errorf("outcome %d is %+v, expected the stored %+v", offset, total, stored[offset])
 			}
 		case total.TotalWh == nil || *total.TotalWh != int64(1500+5*offset) || len(total.Included) != 5:

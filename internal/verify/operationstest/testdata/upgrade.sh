@@ -1,10 +1,10 @@
 # shellcheck shell=bash
-# shellcheck disable=SC2154 # The test sets first_start, and defines follow_changelog.
+# shellcheck disable=SC2154 # The test sets release, first_start and expected_epoch, and defines follow_changelog.
 export FOGSUM_CONFIG=deployment/operator-0/config.yaml FOGSUM_TOKEN
 FOGSUM_TOKEN=$(<token.txt)
 chmod -R go= .
 # The stored routes fix the addresses, so concurrent runs take turns.
-exec 8>"${TMPDIR:-/tmp}/fogsum-upgrade.lock"
+exec 8>"${TMPDIR:-/tmp}/fogsum-upgrade-$release.lock"
 flock 8
 
 format_start() { date -u -d "@$((first_start + $1 * 10))" +%FT%TZ; }
@@ -14,7 +14,7 @@ get_open_offset() { echo $(((EPOCHSECONDS - CLOCK_LAG_SECONDS - first_start) / 1
 export_outcomes() {
   for _ in {1..240}; do
     fogsum totals --from "$(format_start 0)" --to "$(format_start "$1")" --included --format jsonl >upgraded.jsonl
-    if (($(grep -cE '"(published|withheld)"' upgraded.jsonl) == $1)); then return; fi
+    if (($(grep -c '"final":true' upgraded.jsonl) == $1)); then return; fi
     sleep 0.5
   done
   cat upgraded.jsonl
@@ -44,8 +44,8 @@ systemctl() {
 
 follow_changelog
 
-echo '# Totals continue into the first epoch with epoch keys, and every outcome verifies.'
+echo '# Totals continue, in an epoch with epoch keys, and every outcome verifies.'
 export_outcomes $(($(get_open_offset) + 6))
-fogsum roster show elm | grep -i '^epoch:* *3'
+fogsum roster show elm | grep -i "^epoch:* *$expected_epoch"
 for file in outcomes.{csv,jsonl,parquet} upgraded.jsonl; do fogsum verify "$file" --deployment deployment/deployment.yaml; done
 fogsum-trial stop
