@@ -182,7 +182,7 @@ func (m *Meter) loadEpochs() error {
 			return err
 		}
 		if latest := n.getLatestEpoch(); latest != nil && latest.header.Format != roster.CurrentFormat {
-			n.generation++ // The manifest says whether the center needs the next key with the root attested.
+			m.ensureSync(n) // The manifest says whether the center needs the next key with the root attested.
 		}
 	}
 	return loadIntegerRecord(m.storage, kindCertificateSerial, 0, &m.certificateSerial)

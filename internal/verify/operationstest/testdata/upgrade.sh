@@ -47,5 +47,6 @@ follow_changelog
 echo '# Totals continue, in an epoch with epoch keys, and every outcome verifies.'
 export_outcomes $(($(get_open_offset) + 6))
 fogsum roster show elm | grep -i "^epoch:* *$expected_epoch"
+fogsum roster rotate elm --from 10m --output next.proposal # Every meter has synced, and uploaded its next key.
 for file in outcomes.{csv,jsonl,parquet} upgraded.jsonl; do fogsum verify "$file" --deployment deployment/deployment.yaml; done
 fogsum-trial stop
