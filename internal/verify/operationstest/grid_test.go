@@ -75,7 +75,7 @@ fogsum totals --from "$(date -u -d '-10 minutes' +%FT%TZ)" --neighborhood oak --
 	for _, expected := range []string{
 		`"complete":true,.*"expected_count":2,`,
 		`Neighborhoods: +2 with all replicas.*\nTotals: .* 0 withheld, 0 overdue, 0 withheld provisionally\n` +
-			`Silent meters: +0\nCollectors: .*\nMeter:`,
+			`Silent meters: +0\nCollectors: .*\n(\n|MESH .*\n|.* on_time\n)*Meter:`,
 		`(?s)State: +reporting\nNeighborhood: +oak\n.*\nash +2\S+ +2\S+ +\w+\noak +2\S+ +- `,
 		`"state": "retired"`,
 		`feeder "feeder-9", so this creates it.*not confirmed`,

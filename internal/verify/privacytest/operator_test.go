@@ -177,14 +177,27 @@ func (e *epoch) collectReports(interval uint32) reportSet {
 		}
 		d := e.getDevice(slot)
 		e.recordReading(d, interval)
-		for body := []byte{}; body != nil; body = d.takeMessage(wire.TypeReport, e.roster.Neighborhood) {
-			if report, err := wire.ParseReport(body); err == nil && report.Interval == interval {
-				reports[slot] = contribution{Report: report.Payload, Offsets: d.offsets[e.makeHeader(wire.TypeOffsets)]}
-				break
-			}
+		if payload := e.fetchReport(d, interval); payload != nil {
+			reports[slot] = contribution{Report: payload, Offsets: d.offsets[e.makeHeader(wire.TypeOffsets)]}
 		}
 	}
 	return reports
+}
+
+// fetchReport returns the payload that d sends for interval on request, or else has sent unasked, or nil.
+func (e *epoch) fetchReport(d *device, interval uint32) []byte {
+	request := wire.ReportRequest{Sequence: 1, Interval: interval, OwnCount: 1}
+	e.sendDatagram(d, e.makeHeader(wire.TypeReportRequest), request.Append(nil))
+	answer, err := wire.ParseAnswer(d.takeMessage(wire.TypeAnswer, e.roster.Neighborhood), e.scheme.Sizes().Report)
+	if err == nil && len(answer.Reports) > 0 {
+		return answer.Reports[0].Payload
+	}
+	for body := []byte{}; body != nil; body = d.takeMessage(wire.TypeReport, e.roster.Neighborhood) {
+		if report, err := wire.ParseReport(body); err == nil && report.Interval == interval {
+			return report.Payload
+		}
+	}
+	return nil
 }
 
 // requestShares asks the holders for set, and stops at the threshold.
