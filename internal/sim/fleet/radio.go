@@ -56,10 +56,18 @@ func (m *simulatedMeter) scheduleInput(input meterInput) bool {
 	return true
 }
 
+// markReportsSent records the first transmission of each of m's own reports in datagram.
+func (m *simulatedMeter) markReportsSent(datagram []byte) {
+	for reporter, report := range m.listReporters(datagram) {
+		if index := m.findReading(report.Interval); reporter == m && index >= 0 && m.readings[index].firstSentMs == 0 {
+			m.readings[index].firstSentMs = time.Now().UnixMilli()
+		}
+	}
+}
+
 func (m *simulatedMeter) sendDatagram(datagram meter.Datagram) {
-	if index := m.findReading(datagram.Interval); datagram.IsReport && index >= 0 &&
-		m.readings[index].firstSentMs == 0 {
-		m.readings[index].firstSentMs = time.Now().UnixMilli()
+	if datagram.IsReport {
+		m.markReportsSent(datagram.Data)
 	}
 	data, copyCount := m.applyTransmitFaults(datagram.Data)
 	for range copyCount {
