@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/multihop"
 	"fogsum.example/fogsum/internal/sim/radio"
 )
@@ -116,7 +117,8 @@ func (r *radioRun) measureKeySetup() {
 	defer func() { r.collection = r.takeTraffic(startUpDuration) }()
 	r.scheduleTimeline(0)
 	r.setupDuration = r.runKeySetup()
-	for _, counted := range loadTemplate(r.plan).network.traffic {
+	for _, needed := range []wire.Type{wire.TypeSyncRequest, wire.TypeSyncReply, wire.TypeOffsets, wire.TypeAck} {
+		counted := loadTemplate(r.plan).network.traffic[trafficClass{datagramType: needed}]
 		meanSize := counted.firstBytes / max(counted.firstCount, 1)
 		r.minSetupAirtime += time.Duration(counted.firstCount) * r.network.collectors[0].ComputeAirtime(meanSize)
 	}

@@ -140,7 +140,7 @@ func (r *relayRun) floodParent(m *meterNode) {
 		for index := 0; ok && index < 3*wire.MaxHeldCount/wire.MaxBundleCount; index++ {
 			at := r.getCloseTime(firstInterval+offset) + time.Duration(index)*250*time.Millisecond
 			r.scheduleAt(at, func() {
-				handoff := wire.Handoff{Interval: firstInterval + offset, End: uint16(index), Reports: r.inventReports()}
+				handoff := wire.Handoff{Interval: firstInterval + offset, Reports: r.inventReports()}
 				data := handoff.Append(wire.AppendHeader(nil, wire.Header{Type: wire.TypeHandoff}))
 				r.changedCount++
 				m.sendToNeighbor(meter.Datagram{Address: parent, IsLinkLocal: true, Data: data})
