@@ -12,7 +12,6 @@ from deployment import CenterKeys, Deployment, Root, build_enrollment_record
 from link import Type
 from meter import Meter
 from primitives import TAG_SIZE, KeyPair, ProtocolError, compute_tag, derive_key_pair
-from schemes import ElGamal, EpochInputs, KeyMaterial, Paillier
 from state import State
 
 FOG_TYPES = (Type.ACK, Type.SHARE_REQUEST, Type.PROBE, Type.SYNC_REPLY, Type.REPORT_REQUEST, Type.DIAGNOSIS_REQUEST)
@@ -67,28 +66,6 @@ def get_sent_datagrams(udp_socket: mock.Mock) -> list[bytes]:
 
 
 class VectorTest(unittest.TestCase):
-    def test_payloads(self) -> None:
-        for name in ("elgamal", "paillier"):
-            vector = read_vectors("schemes.json")[name]
-            context, scale_seed, private_key, center_secret = (
-                bytes.fromhex(vector[key]) for key in ("context", "scale_seed", "private_key", "center_secret")
-            )
-            committee, members = (list(map(bytes.fromhex, vector[key])) for key in ("committee", "members"))
-            inputs = EpochInputs(
-                context, scale_seed, vector["slot"], vector["threshold"], committee, dict(enumerate(members))
-            )
-            material = KeyMaterial(derive_key_pair(private_key), center_secret, inputs)
-            scheme: ElGamal | Paillier = ElGamal(material)
-            if name == "paillier":
-                scheme = Paillier(material, bytes.fromhex(vector["center_paillier_key"]))
-            with self.subTest(name), mock.patch("secrets.randbits", return_value=int(vector.get("r", "0"), 16)):
-                report = scheme.encrypt_reading(vector["interval"], vector["reading_wh"])
-                pads = [(1, material.holder_pads[slot]) for slot in vector["included_slots"]]
-                response = scheme.compute_response(pads, [(1, vector["interval"])])
-                self.assertEqual(scheme.offsets_payload.hex(), vector["offsets_payload"])
-                self.assertEqual(report.hex(), vector["report_payload"])
-                self.assertEqual(response.hex(), vector["response_payload"])
-
     def test_transcripts(self) -> None:
         vectors = read_vectors("protocol.json")
         self.assertEqual([vector["committee_index"] >= 0 for vector in vectors["meters"]], [False, True])

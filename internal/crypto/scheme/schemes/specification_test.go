@@ -208,6 +208,19 @@ func (s *specification) computePaillierPayloads() (offsetsPayload, report, respo
 	return nil, report, encodeBigEndian(share, 16)
 }
 
+// recordDiagnosis returns the payloads of the production code, which conformance/test_schemes.py recomputes.
+func recordDiagnosis(r *round, slot int, wh int64) map[string]deployment.Hex {
+	meter, input, diagnostic := r.Meters[slot], testChallenge.ComputeInput(), r.NewDiagnostic(testChallenge)
+	prover, random := r.NewProver(meter.Secrets.Key, input, wh), bytes.NewReader(bytes.Repeat([]byte{0xff}, 128))
+	return map[string]deployment.Hex{
+		"nonce": binary.BigEndian.AppendUint64(nil, testChallenge.Nonce), "nonce_hash": input.NonceHash[:],
+		"diagnostic": schemetest.Must(r.EncryptDiagnostic(random, meter.State, input, prover)),
+		"commitment": prover.Commit(), "opening": prover.Open(testChallenge.ComputeFactor()),
+		"pad_digests": schemetest.Must(diagnostic.DigestPads(meter.Secrets)),
+		"response":    schemetest.Must(diagnostic.Respond(meter.HolderState, r.included)),
+	}
+}
+
 func checkSpecification(t *testing.T, id scheme.ID) map[string]any {
 	const slot, wh = 5, -4321
 	s := &specification{round: newRound(t, id, 7, 6), slot: slot, wh: big.NewInt(wh)}
@@ -237,6 +250,7 @@ func checkSpecification(t *testing.T, id scheme.ID) map[string]any {
 			t.Errorf("%s: %s is %x, but the specification gives %x", id, name, pair[1], pair[0])
 		}
 	}
+	s.values["diagnosis"] = recordDiagnosis(s.round, slot, wh)
 	return s.values
 }
 
