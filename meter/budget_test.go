@@ -1,5 +1,3 @@
-//go:build version2
-
 package meter_test
 
 import (
@@ -13,6 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/sim/accelerator"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -68,6 +67,7 @@ func TestSetupTrafficIsWithinBudget(t *testing.T) {
 func TestSimulatedMeterMemoryIsWithinBudget(t *testing.T) {
 	for _, id := range []scheme.ID{scheme.ElGamal, scheme.Paillier} {
 		n := newNetwork(t)
+		n.hook.Accelerator = new(accelerator.Neighborhood) // outlives the meters, so it is not counted
 		g := n.startGroup(id, 500)
 		n.runInterval(firstInterval)
 		g.checkTotal(firstInterval, 500)

@@ -1,5 +1,3 @@
-//go:build version2
-
 package meter_test
 
 import (
@@ -45,8 +43,8 @@ func startSocketGroup(t *testing.T) (runProcess func(readingsPath, input string)
 			if err != nil {
 				return
 			}
-			if header, reply := g.makeReply(d, 0, buffer[:size]); reply != nil {
-				requireValue(server.WriteToUDPAddrPort(g.makeDatagram(d, 0, header, reply), source))
+			for _, reply := range g.makeReplies(d, 0, buffer[:size]) {
+				requireValue(server.WriteToUDPAddrPort(g.makeDatagram(d, 0, reply.header, reply.body), source))
 			}
 		}
 	})
@@ -60,6 +58,7 @@ func startSocketGroup(t *testing.T) (runProcess func(readingsPath, input string)
 			},
 			Socket: listenOnLoopback(), ReadingsPath: readingsPath, Location: time.UTC,
 			Input: strings.NewReader(input), Output: &output, ExitWhenDone: true,
+			ReadClocks: meterinput.ReadSystemClocks,
 		}
 		// With this deadline no reading is backlog, which would wait for its window.
 		n.deployment.Timing.Deadline = 2 * time.Hour
@@ -82,14 +81,14 @@ func TestProcessReportsValidLinesAndRefusesTheOthers(t *testing.T) {
 	runProcess, starts := startSocketGroup(t), listRecentStarts()
 	events, err := runProcess("",
 		fmt.Sprintf(
-			"interval_start,wh\n%[1]s,54321,900\n%[1]s,54322\n%[2]s,8388609\n%[2]s,1,2.5\n\n"+
-				"%[3]s,-7,900\r\nx\n%[2]s,1\n", starts[:]...))
+			"interval_start,wh\n%[1]s,54321,900\n%[1]s,54322,900\n%[2]s,8388609,900\n%[2]s,100,2.5\n\n"+
+				"%[3]s,-7,900,0\r\nx\n%[2]s,100\n", starts[:]...))
 	if err == nil || strings.Count(events, `"acked"`) != 2 || strings.Contains(events, "5432") {
 		t.Errorf("error is %v, expected a refusal, two acks and no reading in:\n%s", err, events)
 	}
 	for _, expected := range []string{
 		"line 3: reading conflicts", "line 4: reading is out of range", "line 5: reading does not cover",
-		"line 8: 1 comma-separated", "line 9: reading does not cover",
+		"line 8: 1 comma-separated", "line 9: duration_s is missing",
 	} {
 		if !strings.Contains(events, expected) {
 			t.Errorf("expected %q in:\n%s", expected, events)
@@ -110,9 +109,9 @@ func TestProcessRecordsNothingFromAConflictingFile(t *testing.T) {
 		rows, expectedError string
 		expectedAckCount    int
 	}{
-		{"%[2]s,5\n", "<nil>", 1},
-		{"%[1]s,4\n%[2]s,6\n", "row 3: reading conflicts", 0},
-		{"%[1]s,3\n%[2]s,5\n%[3]s,7\n", "<nil>", 2},
+		{"%[2]s,5\n%[3]s,7\n", "<nil>", 2},
+		{"%[1]s,4\n%[2]s,6\n%[3]s,8\n", "row 3: reading conflicts", 0},
+		{"%[1]s,3\n%[2]s,5\n%[3]s,7\n", "<nil>", 1},
 	} {
 		requireNoError(os.WriteFile(path, fmt.Appendf(nil, "interval_start,wh\n"+step.rows, starts[:]...), 0o600))
 		if events, err := runProcess(path, ""); !strings.Contains(fmt.Sprint(err), step.expectedError) ||

@@ -1,5 +1,3 @@
-//go:build version2
-
 package meter_test
 
 import (
@@ -11,6 +9,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/sim/accelerator"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -36,6 +35,7 @@ func (s *failingStorage) Commit(changes ...meter.Entry) error {
 // backlog, a new route and a rotation. It reboots after the failure.
 func runWithFailingStorage(t *testing.T, storage *failingStorage) {
 	n := newNetwork(t)
+	n.hook.Accelerator = new(accelerator.Neighborhood)
 	g := n.addGroup(scheme.Paillier, n.addDevices(5))
 	d := n.devices[0]
 	for _, other := range n.devices {
@@ -54,9 +54,20 @@ func runWithFailingStorage(t *testing.T, storage *failingStorage) {
 		}
 	}
 	n.observe = func(sender *device, header wire.Header, datagram []byte) {
-		if sender == d && (header.Type == wire.TypeReport || header.Type == wire.TypeShareResponse ||
-			header.Type == wire.TypeOffsets) {
-			if _, body, _ := wire.Split(datagram); !bytes.Contains(requireValue(storage.MarshalBinary()), body[4:]) {
+		if sender != d {
+			return
+		}
+		var payloads [][]byte
+		for _, report := range g.listOwnReports(datagram) {
+			payloads = append(payloads, report.Payload)
+		}
+		if _, body, _ := wire.Split(datagram); header.Type == wire.TypeShareResponse {
+			payloads = append(payloads, requireValue(wire.ParseShareResponse(body)).Value)
+		} else if header.Type == wire.TypeOffsets {
+			payloads = append(payloads, body)
+		}
+		for _, payload := range payloads {
+			if !bytes.Contains(requireValue(storage.MarshalBinary()), payload) {
 				t.Errorf("a %s was sent before it was persisted", header.Type)
 			}
 		}

@@ -1,9 +1,8 @@
-//go:build version2
-
 package meter_test
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -27,16 +26,23 @@ type group struct {
 	linkKeys map[link]keys.Symmetric
 	isDown   [4]bool
 	link     roster.Link
+	meshKey  *keys.Private
 
 	route        []byte
 	routeVersion uint32
+	nodes        []uint32
+	reportSizes  map[*roster.Roster]int
 	rosters      []*roster.Roster
 	server       *rostersync.Server
 
 	// alterBody, if set, replaces each body before it is authenticated.
 	alterBody func(d *device, body []byte) []byte
-	// status, if set, is the reply to every report.
-	status    wire.Status
+	// status, if set, is the reply to every report and poll. The stub then sends no request.
+	status wire.Status
+	// schedule has the times that every ack assigns.
+	schedule wire.Ack
+	// sequence is that of the last request.
+	sequence  uint32
 	offsets   map[messageID][]byte // by epoch
 	reports   map[messageID][]byte // acked payloads, by interval
 	responses map[messageID][]byte // by interval
@@ -57,12 +63,14 @@ type messageID struct {
 func (n *network) addGroup(id scheme.ID, devices []*device) *group {
 	g := &group{
 		network: n, number: uint32(len(n.groups) + 7), linkKeys: map[link]keys.Symmetric{},
-		offsets: map[messageID][]byte{}, reports: map[messageID][]byte{}, responses: map[messageID][]byte{},
+		reportSizes: map[*roster.Roster]int{},
+		offsets:     map[messageID][]byte{}, reports: map[messageID][]byte{}, responses: map[messageID][]byte{},
 	}
 	n.groups[g.number] = g
 	for range g.isDown {
 		g.fogKeys = append(g.fogKeys, requireValue(keys.Generate(n.entropy)))
 	}
+	g.meshKey = requireValue(keys.Generate(n.entropy))
 	g.setRoute(0, 1, 2)
 	g.rotateEpoch(id, firstInterval, devices)
 	for _, d := range devices {
@@ -90,14 +98,13 @@ func (n *network) startGroup(id scheme.ID, meterCount int) *group {
 }
 
 func (g *group) setRoute(nodes ...uint32) {
-	g.routeVersion++
-	route := roster.Route{Neighborhood: g.number, Version: g.routeVersion, Link: g.link}
+	g.routeVersion, g.nodes = g.routeVersion+1, nodes
+	route := roster.Route{Neighborhood: g.number, Version: g.routeVersion, Link: g.link, MeshKey: g.meshKey.Public()}
 	route.KeySerial = g.network.deployment.GetCenterKeys().Serial
 	for _, node := range nodes {
 		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(7000+node))
 		route.Replicas = append(route.Replicas, roster.Endpoint{
 			Node: node, Address: address, Key: g.fogKeys[node].Public(),
-			SigningKey: [32]byte(wire.DeriveSigningKey(g.fogKeys[node])[32:]),
 		})
 	}
 	requireNoError(route.Sign(g.network.deployment.ID, g.network.signingKey))
@@ -231,40 +238,83 @@ func (g *group) handleDatagram(d *device, datagram meter.Datagram) {
 	if g.isDown[datagram.Node] {
 		return
 	}
-	if header, reply := g.makeReply(d, datagram.Node, datagram.Data); reply != nil {
-		g.sendDatagram(d, datagram.Node, header, reply)
+	for _, reply := range g.makeReplies(d, datagram.Node, datagram.Data) {
+		g.sendDatagram(d, datagram.Node, reply.header, reply.body)
 	}
 }
 
-func (g *group) makeReply(d *device, node uint32, datagram []byte) (wire.Header, []byte) {
+// message is a datagram without its tag.
+type message struct {
+	header wire.Header
+	body   []byte
+}
+
+func makeMessage(header wire.Header, messageType wire.Type, body []byte) message {
+	header.Type = messageType
+	return message{header, body}
+}
+
+func (g *group) makeAck(header wire.Header, interval uint32, status wire.Status) message {
+	ack := g.schedule
+	ack.Interval, ack.Status, ack.Generation = interval, status, g.server.Generation()
+	ack.Leader = uint8(max(slices.IndexFunc(g.nodes, func(node uint32) bool { return !g.isDown[node] }), 0))
+	return makeMessage(header, wire.TypeAck, ack.Append(nil))
+}
+
+func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []message) {
 	if !wire.Verify(datagram, g.getLinkKey(d, node)) {
 		g.network.t.Errorf("meter %s sent a datagram with an invalid tag", d.id)
 	}
 	header, body, _ := wire.Split(datagram)
-	ack := wire.Ack{Generation: g.server.Generation()}
+	for _, report := range g.listOwnReports(datagram) {
+		replies = append(replies, g.makeAck(header, report.Interval, g.handleReport(d, header, report)))
+	}
 	switch header.Type {
 	case wire.TypeSyncRequest:
-		header.Type = wire.TypeSyncReply
 		if key := rostersync.GetUploadedKey(body); key != nil {
 			g.storeEpochKey(d, key)
-			return header, g.server.RespondToUpload(d.key, body, true)
+			body = g.server.RespondToUpload(d.key, body, true)
+		} else {
+			body = requireValue(g.server.Respond(requireValue(rostersync.RequestKey(body)), body))
 		}
-		return header, requireValue(g.server.Respond(requireValue(rostersync.RequestKey(body)), body))
+		return []message{makeMessage(header, wire.TypeSyncReply, body)}
 	case wire.TypeOffsets:
 		g.storeOnce(g.offsets, messageID{d, uint32(header.Epoch)}, body)
-		ack.Status = wire.StatusOffsetsStored
-	case wire.TypeReport:
-		report := requireValue(wire.ParseReport(body))
-		ack.Interval, ack.Status = report.Interval, g.handleReport(d, header, report)
+		return []message{g.makeAck(header, 0, wire.StatusOffsetsStored)}
+	case wire.TypePoll:
+		interval, status := requireValue(wire.ParsePoll(body)).Interval, wire.StatusPending
+		if g.reports[messageID{d, interval}] != nil {
+			status = wire.StatusIncluded
+		}
+		return []message{g.makeAck(header, interval, cmp.Or(g.status, status))}
 	case wire.TypeShareResponse:
 		response := requireValue(wire.ParseShareResponse(body))
 		g.storeOnce(g.responses, messageID{d, response.Interval}, response.Value)
-		return header, nil
 	default:
-		return header, nil
 	}
-	header.Type = wire.TypeAck
-	return header, ack.Append(nil)
+	return replies
+}
+
+// parseAnswer decodes a datagram of wire.TypeAnswer.
+func (g *group) parseAnswer(datagram []byte) wire.Answer {
+	header, body, _ := wire.Split(datagram)
+	r := g.rosters[max(slices.IndexFunc(g.rosters, func(r *roster.Roster) bool { return r.Epoch == header.Epoch }), 0)]
+	if g.reportSizes[r] == 0 {
+		g.reportSizes[r] = requireValue(schemes.NewEpoch(r.SchemeParams(g.network.deployment))).Sizes().Report
+	}
+	return requireValue(wire.ParseAnswer(body, g.reportSizes[r]))
+}
+
+// listOwnReports returns the sender's reports in a routed datagram.
+func (g *group) listOwnReports(datagram []byte) []wire.Report {
+	switch header, body, _ := wire.Split(datagram); header.Type {
+	case wire.TypeReport:
+		return []wire.Report{requireValue(wire.ParseReport(body))}
+	case wire.TypeAnswer:
+		return g.parseAnswer(datagram).Reports
+	default:
+		return nil
+	}
 }
 
 func (g *group) handleReport(d *device, header wire.Header, report wire.Report) wire.Status {
@@ -285,16 +335,22 @@ func (g *group) handleReport(d *device, header wire.Header, report wire.Report) 
 // requestMissingReports asks each meter whose report has not arrived, as a leader would.
 func (g *group) requestMissingReports(interval uint32) {
 	r, node := g.findRoster(interval), slices.Index(g.isDown[:], false)
-	body := wire.ReportRequest{Interval: interval, Generation: g.server.Generation()}.Append(nil)
 	for _, d := range g.network.devices {
-		slot := slices.IndexFunc(r.Members, func(member roster.Member) bool { return member.Key == d.key })
-		if node >= 0 && d.Meter != nil && r.IsEnrolled(slot, interval) && g.reports[messageID{d, interval}] == nil {
-			header := wire.Header{
-				Type: wire.TypeReportRequest, Neighborhood: g.number, Epoch: r.Epoch, Slot: uint16(slot),
-			}
-			g.sendDatagram(d, uint32(node), header, body)
+		header, isEnrolled := g.makeHeader(r, d, interval)
+		if node >= 0 && d.Meter != nil && isEnrolled && g.reports[messageID{d, interval}] == nil {
+			g.sequence++
+			header.Type = wire.TypeReportRequest
+			g.sendDatagram(d, uint32(node), header, wire.ReportRequest{
+				Sequence: g.sequence, Interval: interval, Generation: g.server.Generation(), OwnCount: 1,
+			}.Append(nil))
 		}
 	}
+}
+
+// makeHeader returns the header of d under r, without a type.
+func (g *group) makeHeader(r *roster.Roster, d *device, interval uint32) (_ wire.Header, isEnrolled bool) {
+	slot := slices.IndexFunc(r.Members, func(member roster.Member) bool { return member.Key == d.key })
+	return wire.Header{Neighborhood: g.number, Epoch: r.Epoch, Slot: uint16(slot)}, r.IsEnrolled(slot, interval)
 }
 
 // storeOnce fails the test if a meter sends two values for one message.
@@ -314,7 +370,7 @@ func (g *group) makeShareRequest(
 	return wire.Header{
 			Type: wire.TypeShareRequest, Neighborhood: g.number, Epoch: r.Epoch, Slot: uint16(slot),
 		}, wire.ShareRequest{
-			Interval: interval, RosterVersion: r.Version,
+			Sequence: interval, Interval: interval, RosterVersion: r.Version,
 			SlotCount: max(len(r.Members), slices.Max(slices.Collect(included.All()))+1), Included: included,
 			Authorization: centerlink.AuthorizeSet(&key, interval,
 				centerlink.HashIncludedSet(context, r.ListEpochKeys(), included)),

@@ -1,5 +1,3 @@
-//go:build version2
-
 package meter_test
 
 import (
@@ -81,12 +79,12 @@ func TestReadingLimitIsConfigurable(t *testing.T) {
 
 func TestAnIntervalIsReportedOnce(t *testing.T) {
 	n := newNetwork(t)
-	n.startGroup(scheme.Paillier, 5)
+	g := n.startGroup(scheme.Paillier, 5)
 	n.runInterval(firstInterval)
 	d := n.devices[0]
 	d.startMeter()
-	n.observe = func(_ *device, header wire.Header, _ []byte) {
-		if header.Type == wire.TypeReport {
+	n.observe = func(_ *device, _ wire.Header, datagram []byte) {
+		if len(g.listOwnReports(datagram)) > 0 {
 			t.Error("an acked interval was reported again")
 		}
 	}

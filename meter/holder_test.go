@@ -1,5 +1,3 @@
-//go:build version2
-
 package meter_test
 
 import (
@@ -137,28 +135,5 @@ func TestHolderWithoutANATPollsOnceAfterEachStart(t *testing.T) {
 	n.runInterval(firstInterval + 2)
 	if !slices.Equal(pollers, n.devices[:1]) {
 		t.Errorf("%d polls were sent, expected one from the restarted holder", len(pollers))
-	}
-}
-
-func TestProbeIsEchoedToItsSenderOnlyIfAuthentic(t *testing.T) {
-	n := newNetwork(t)
-	g := n.startGroup(scheme.ElGamal, 1)
-	d, body := n.devices[0], wire.Probe{Nonce: 99}.Append(nil)
-	header := wire.Header{Type: wire.TypeProbe, Neighborhood: g.number, Epoch: 1}
-	probe := g.makeDatagram(d, 2, header, body)
-	var out meter.Output
-	for index := range probe {
-		forged := bytes.Clone(probe)
-		forged[index] ^= 1
-		requireNoError(d.Receive(d.getTime(), forged, &out))
-	}
-	requireNoError(d.Receive(d.getTime(), probe, &out))
-	header.Type, body = wire.TypeProbeReply, wire.ProbeReply{Nonce: 99, Time: d.getTime().Wall}.Append(nil)
-	if len(out.Datagrams) != 1 || out.Datagrams[0].Node != 2 ||
-		!bytes.Equal(out.Datagrams[0].Data, g.makeDatagram(d, 2, header, body)) {
-		t.Errorf("output is %v, expected one echo to node 2", out.Datagrams)
-	}
-	if d.DroppedCount() != uint64(len(probe)) {
-		t.Errorf("DroppedCount is %d, expected %d", d.DroppedCount(), len(probe))
 	}
 }

@@ -1,5 +1,3 @@
-//go:build version2
-
 package meter_test
 
 import (
@@ -7,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -24,6 +23,9 @@ import (
 // firstInterval is the first interval of every test roster. Tests start at its
 // beginning.
 const firstInterval = 2_000_000
+
+// hopDelay is the delay of a link-local datagram.
+const hopDelay = 20 * time.Millisecond
 
 const idle = time.Duration(1<<63 - 1)
 
@@ -50,6 +52,8 @@ type network struct {
 	delay, jitter time.Duration
 	// observe, if set, sees every datagram before the radio can lose it.
 	observe func(d *device, header wire.Header, datagram []byte)
+	// observeOutput, if set, sees every datagram of a meter, link-local ones included.
+	observeOutput func(d *device, datagram meter.Datagram)
 }
 
 type delivery struct {
@@ -68,10 +72,13 @@ type device struct {
 	nextKey keys.Public
 	storage meter.Storage
 	route   []byte
-	skew    time.Duration
-	isDark  bool
-	wakeup  time.Duration
-	events  []meter.Event
+	// address is link-local. The device relays if topology is set.
+	address  netip.AddrPort
+	topology meter.Topology
+	skew     time.Duration
+	isDark   bool
+	wakeup   time.Duration
+	events   []meter.Event
 	// handleError, if set, receives the errors that would otherwise fail the test.
 	handleError func(error)
 	// observeReceipt, if set, sees every datagram just before the meter does.
@@ -119,6 +126,7 @@ func (n *network) getWallTime() time.Time { return n.timing.StartTime(firstInter
 func (n *network) addDevices(count int) []*device {
 	for range count {
 		d := &device{network: n, id: fmt.Sprint("m", len(n.devices)), storage: meter.NewMemoryStorage(), wakeup: idle}
+		d.address = netip.MustParseAddrPort(fmt.Sprintf("[fe80::%x]:4000", len(n.devices)+1))
 		entropy := *n.entropy
 		d.secret = requireValue(keys.Generate(&entropy))
 		d.firstEpochKey = requireValue(keys.Generate(&entropy))
@@ -175,7 +183,7 @@ func (n *network) runInterval(interval uint32) {
 	for age := n.timing.Burst(); age < n.timing.Cutoff; age += n.timing.RadioTimeout() {
 		n.runUntil(interval, age)
 		for _, number := range slices.Sorted(maps.Keys(n.groups)) {
-			if g := n.groups[number]; g.status == 0 && g.link == (roster.Link{}) {
+			if g := n.groups[number]; g.status == 0 {
 				g.requestMissingReports(interval)
 			}
 		}
@@ -204,6 +212,7 @@ func (d *device) startMeter() {
 	n := d.network
 	d.Meter = requireValue(meter.New(meter.Config{
 		Deployment: n.deployment, Route: d.route, Storage: d.storage, Random: n.entropy, Cache: n.cache, Hook: n.hook,
+		Topology: d.topology,
 	}))
 	d.checkError(d.callMeter(d.Tick))
 }
@@ -223,8 +232,7 @@ func (d *device) callMeter(input func(meter.Time, *meter.Output) error) error {
 	err := input(d.getTime(), &out)
 	d.events = append(d.events, out.Events...)
 	for _, datagram := range out.Datagrams {
-		header, _, _ := wire.Split(datagram.Data)
-		n.transmitDatagram(d, datagram.Data, func() { n.groups[header.Neighborhood].handleDatagram(d, datagram) })
+		d.sendDatagram(datagram)
 	}
 	wakeup, ok := d.NextWakeup()
 	if !ok {
@@ -241,6 +249,32 @@ func (d *device) callMeter(input func(meter.Time, *meter.Output) error) error {
 		})
 	}
 	return err
+}
+
+func (d *device) sendDatagram(datagram meter.Datagram) {
+	n := d.network
+	if n.observeOutput != nil {
+		n.observeOutput(d, datagram)
+	}
+	if !datagram.IsLinkLocal {
+		header, _, _ := wire.Split(datagram.Data)
+		n.transmitDatagram(d, datagram.Data, func() { n.groups[header.Neighborhood].handleDatagram(d, datagram) })
+		return
+	}
+	for _, neighbor := range n.devices {
+		if neighbor.address == datagram.Address && !d.isDark && !neighbor.isDark {
+			n.scheduleCall(hopDelay, func() { neighbor.receiveFrom(d.address, datagram.Data) })
+		}
+	}
+}
+
+// receiveFrom returns the datagrams that the meter sends at once.
+func (d *device) receiveFrom(source netip.AddrPort, datagram []byte) (sent []meter.Datagram) {
+	d.checkError(d.callMeter(func(now meter.Time, out *meter.Output) error {
+		defer func() { sent = out.Datagrams }()
+		return d.ReceiveFrom(now, source, datagram, out)
+	}))
+	return sent
 }
 
 func (d *device) receiveDatagram(datagram []byte) {

@@ -1,5 +1,3 @@
-//go:build version2
-
 package meter_test
 
 import (
@@ -22,13 +20,13 @@ type attempt struct {
 // logReports returns the list to which every later report is appended.
 func (g *group) logReports() *[]attempt {
 	var attempts []attempt
-	g.network.observe = func(d *device, header wire.Header, datagram []byte) {
-		if _, body, _ := wire.Split(datagram); header.Type == wire.TypeReport {
+	g.network.observe = func(d *device, _ wire.Header, datagram []byte) {
+		for _, report := range g.listOwnReports(datagram) {
 			node := uint32(0)
 			for !wire.Verify(datagram, g.getLinkKey(d, node)) {
 				node++
 			}
-			attempts = append(attempts, attempt{node, requireValue(wire.ParseReport(body)).Interval, g.network.elapsed})
+			attempts = append(attempts, attempt{node, report.Interval, g.network.elapsed})
 		}
 	}
 	return &attempts
@@ -47,40 +45,40 @@ func (n *network) startLinkedGroup(link roster.Link, meterCount int) *group {
 	return g
 }
 
-func TestUnansweredMeterRotatesThroughTheReplicas(t *testing.T) {
+func TestUnansweredMeterRotatesThroughTheReplicasAndBacksOff(t *testing.T) {
 	for _, hasNAT := range []bool{false, true} {
 		n := newNetwork(t)
 		g := n.startLinkedGroup(roster.Link{HasNAT: hasNAT}, 1)
-		g.isDown = [4]bool{true, true, true, true}
+		g.isDown = allDown
 		attempts := g.logReports()
 		n.runInterval(firstInterval)
-		n.runFor(10 * time.Minute)
-		if count := len(*attempts); count < 22 || count > 70 {
-			t.Errorf("NAT %t: %d attempts in 11 minutes, expected 22 to 70", hasNAT, count)
+		n.runUntil(firstInterval, 2*time.Hour)
+		deadline, retries := n.timing.Interval+n.timing.Deadline, (*attempts)[1:]
+		timelyCount := slices.IndexFunc(retries, func(a attempt) bool { return a.elapsed > deadline })
+		if hasNAT && timelyCount < 8 || !hasNAT && timelyCount != 0 {
+			t.Errorf("NAT %t: %d retries by the deadline, expected at least 8 behind a NAT and otherwise none",
+				hasNAT, timelyCount)
 		}
-		for index, current := range (*attempts)[1:] {
-			minimum, limit := n.timing.RadioTimeout(), n.timing.MaxBackoff()
-			if index == 0 && !hasNAT {
-				minimum, limit = n.timing.SelfRetryDelay(), n.timing.SelfRetryDelay()+n.timing.MaxBackoff()
-			} else if hasNAT && current.elapsed < n.timing.Interval+n.timing.Deadline {
-				limit = n.timing.RadioTimeout() * 9 / 8
-			}
-			delay := current.elapsed - (*attempts)[index].elapsed
-			if expected := uint32(index+1) % 3; delay < minimum || delay > limit || current.node != expected {
+		if lateCount := len(retries) - timelyCount; lateCount < 15 || lateCount > 30 {
+			t.Errorf("NAT %t: %d retries in 2 hours after the deadline, expected 15 to 30", hasNAT, lateCount)
+		}
+		for index, current := range retries[1:] {
+			delay, expected := current.elapsed-retries[index].elapsed, (retries[index].node+1)%3
+			if delay < n.timing.RadioTimeout() || delay > n.timing.Interval/2 || current.node != expected {
 				t.Errorf("NAT %t: retry %d went to node %d after %s, expected node %d after %s to %s",
-					hasNAT, index, current.node, delay, expected, minimum, limit)
+					hasNAT, index+1, current.node, delay, expected, n.timing.RadioTimeout(), n.timing.Interval/2)
 			}
 		}
 	}
 }
 
-func TestFirstAttemptGoesToTheReplicaThatAckedLast(t *testing.T) {
+func TestFirstAttemptGoesToTheLeaderOfTheLastAck(t *testing.T) {
 	n := newNetwork(t)
 	g := n.startGroup(scheme.ElGamal, 1)
 	g.isDown = [4]bool{true, true}
 	n.runInterval(firstInterval)
 	n.runFor(5 * time.Minute)
-	g.isDown = [4]bool{true, true, true, true}
+	g.isDown = allDown
 	attempts := g.logReports()
 	if n.runInterval(firstInterval + 1); len(*attempts) != 1 || (*attempts)[0].node != 2 {
 		t.Errorf("attempts by the cutoff are %v, expected one to node 2", *attempts)
@@ -105,21 +103,33 @@ func TestFinalRepliesEndRetries(t *testing.T) {
 	}
 }
 
-func TestReceiptPausesRetriesAndExpires(t *testing.T) {
-	n := newNetwork(t)
-	g := n.startLinkedGroup(roster.Link{HasNAT: true}, 1)
-	g.status = wire.StatusReceipt
-	attempts := g.logReports()
-	n.runInterval(firstInterval)
-	if n.runUntil(firstInterval, n.timing.SelfRetryDelay()); len(*attempts) != 1 {
-		t.Errorf("%d attempts by the self-retry delay, expected 1", len(*attempts))
-	}
-	if n.runUntil(firstInterval, n.timing.Deadline); len(*attempts) != 2 {
-		t.Errorf("%d attempts by the deadline, expected 2", len(*attempts))
-	}
-	n.runUntil(firstInterval, time.Hour)
-	if count := len(*attempts); count < 6 || count > 9 || n.devices[0].PendingCount() != 1 {
-		t.Errorf("%d attempts and %d pending readings, expected 6 to 9 and 1", count, n.devices[0].PendingCount())
+func TestAckWithoutAnOutcomeReplacesRetriesByPolls(t *testing.T) {
+	for _, status := range []wire.Status{wire.StatusReceipt, wire.StatusPending} {
+		n := newNetwork(t)
+		g := n.startLinkedGroup(roster.Link{HasNAT: true}, 1)
+		d := n.devices[0]
+		g.status = status
+		n.runInterval(firstInterval)
+		counts := map[wire.Type]int{}
+		n.observe = func(_ *device, header wire.Header, datagram []byte) {
+			if _, body, _ := wire.Split(datagram); header.Type != wire.TypePoll ||
+				requireValue(wire.ParsePoll(body)).Interval == firstInterval {
+				counts[header.Type]++
+			}
+		}
+		n.runUntil(firstInterval, time.Hour)
+		if counts[wire.TypeReport]+counts[wire.TypeAnswer] != 0 || counts[wire.TypePoll] < 2 ||
+			counts[wire.TypePoll] > 5 || d.PendingCount() != 1 {
+			t.Errorf("%s: datagram counts are %v with %d pending readings, expected 2 to 5 polls and 1 reading",
+				status, counts, d.PendingCount())
+		}
+		if hasReceipt := len(d.listEvents(meter.EventReceipted)) > 0; hasReceipt != (status == wire.StatusReceipt) {
+			t.Errorf("%s: events are %v", status, d.events)
+		}
+		g.status = wire.StatusWithheld
+		if n.runFor(time.Hour); len(d.listEvents(meter.EventWithheld)) != 1 {
+			t.Errorf("%s: events are %v, expected a poll to fetch the outcome", status, d.events)
+		}
 	}
 }
 

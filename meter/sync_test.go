@@ -1,5 +1,3 @@
-//go:build version2
-
 package meter_test
 
 import (

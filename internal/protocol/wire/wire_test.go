@@ -1,5 +1,3 @@
-//go:build version2
-
 package wire
 
 import (
@@ -31,24 +29,46 @@ func newBodyCase[T appender](body T, parse func([]byte) (T, error), minimumSize 
 	return bodyCase{body, expectedHex, minimumSize, func(data []byte) (appender, error) { return parse(data) }}
 }
 
+// newAnswerCase is for an answer with sequence 1, interval 7 and payloads of 2 bytes.
+func newAnswerCase(answer Answer, minimumSize int, expectedSuffixHex string) bodyCase {
+	return newBodyCase(&answer, func(body []byte) (*Answer, error) {
+		parsed, err := ParseAnswer(body, 2)
+		return &parsed, err
+	}, minimumSize, "0000000100000007"+expectedSuffixHex)
+}
+
+// makeBundle returns count reports, each filled with its index.
+func makeBundle(count int) (bundle Bundle) {
+	for index := range count {
+		bundle = append(bundle, bytes.Repeat([]byte{byte(index)}, RelayedReportSize)...)
+	}
+	return bundle
+}
+
 var bodyCases = []bodyCase{
 	newBodyCase(Report{0x01020304, []byte{0xaa, 0xbb}}, ParseReport, 5, "01020304aabb"),
-	newBodyCase(Ack{7, StatusReceipt, 9, nil}, ParseAck, 6, "000000070509"),
-	// Of the slots 0 to 15, 5 and 13 are not in the set.
-	newBodyCase(Ack{7, StatusIncluded, 9, slotset.Set{0xdf, 0xdf}}, ParseAck, 6, "0000000701090000001000029b"),
-	newBodyCase(ReportRequest{7, 9, true, nil, 0}, ParseReportRequest, 6, "000000070901"),
-	// Slots 2 and 9 are a sparse set, so the gaps 0 and 6 precede its own slots: 00 11100 with k = 1.
-	newBodyCase(ReportRequest{7, 9, false, slotset.Set{0x04, 0x02}, time.Millisecond}, ParseReportRequest, 6,
-		"000000070900000003e800020008010139"),
-	newBodyCase(NoReport{7, true}, ParseNoReport, 5, "0000000701"),
-	newBodyCase(ProbeReply{1, time.UnixMilli(258)}, ParseProbeReply, 16, "00000000000000010000000000000102"),
+	newBodyCase(Ack{7, StatusReceipt, 0x0102, 9, 2, 0x0304, 0x0506, 20}, ParseAck, AckSize,
+		"00000007"+"05"+"0102"+"09"+"02"+"0304"+"0506"+"14"),
+	newBodyCase(ReportRequest{1, 7, 9, 2, 10, 0x0102}, ParseReportRequest, ReportRequestSize,
+		"00000001"+"00000007"+"09"+"02"+"0a"+"0102"),
 	newBodyCase(Offsets{[]byte{1, 2}}, ParseOffsets, 1, "0102"),
-	newBodyCase(ShareResponse{8, []byte{3}}, ParseShareResponse, 5, "0000000803"),
+	newBodyCase(ShareResponse{1, 8, []byte{3}}, ParseShareResponse, 9, "000000010000000803"),
 	newBodyCase(Poll{258}, ParsePoll, 4, "00000102"),
-	newBodyCase(Probe{1 << 56}, ParseProbe, 8, "0100000000000000"),
+	newBodyCase(Handoff{7, 0x0102, Bundle{}}, ParseHandoff, 6, "000000070102"),
+	newBodyCase(Handoff{7, 2, makeBundle(2)}, ParseHandoff, 6, "000000070002"+hex.EncodeToString(makeBundle(2))),
+	newAnswerCase(Answer{Sequence: 1, Interval: 7}, 9, "00"),
+	newAnswerCase(Answer{Sequence: 1, Interval: 7, Time: time.UnixMilli(258)}, 17, "04"+"0000000000000102"),
+	newAnswerCase(Answer{
+		Sequence: 1, Interval: 7, NeedsReply: true, Previous: 3,
+		Reports: []Report{{7, []byte{0xaa, 0xbb}}, {5, []byte{0xcc, 0xdd}}},
+	}, 13, "09"+"00000003"+"00aabb"+"02ccdd"),
+	newAnswerCase(Answer{Sequence: 1, Interval: 7, AwaitsRoster: true, Parent: Header{TypeHandoffAck, 4, 5, 6}}, 18,
+		"12"+"380000000400050006"),
+	newAnswerCase(Answer{Sequence: 1, Interval: 7, HeldCount: 0x0102, Cursor: 20, Relayed: makeBundle(2)},
+		14+2*RelayedReportSize, "20"+"0102"+"0014"+"02"+hex.EncodeToString(makeBundle(2))),
 	// Slots 5 and 13 are absent: gaps 5 and 7 with k = 2 are 1001 1011.
-	newBodyCase(ShareRequest{1, 2, keys.Tag{0xcc}, 16, slotset.Set{0xdf, 0xdf}}, ParseShareRequest, 21,
-		"000000010002cc00000000000000000000000010029b"),
+	newBodyCase(ShareRequest{9, 1, 2, keys.Tag{0xcc}, 16, slotset.Set{0xdf, 0xdf}}, ParseShareRequest, 25,
+		"00000009000000010002cc00000000000000000000000010029b"),
 }
 
 func TestBodyEncodings(t *testing.T) {
@@ -99,9 +119,9 @@ func TestSplitRejectsMalformedDatagrams(t *testing.T) {
 		size      int
 		expected  error
 	}{
-		{0x21, Overhead, nil}, {0x2a, MaxDatagramSize, nil},
-		{0x21, 1, ErrSize}, {0x21, Overhead - 1, ErrSize}, {0x21, MaxDatagramSize + 1, ErrSize},
-		{0x11, Overhead, ErrVersion}, {0x20, Overhead, ErrType}, {0x2d, Overhead, ErrType},
+		{0x31, Overhead, nil}, {0x3a, MaxDatagramSize, nil},
+		{0x31, 1, ErrSize}, {0x31, Overhead - 1, ErrSize}, {0x31, MaxDatagramSize + 1, ErrSize},
+		{0x21, Overhead, ErrVersion}, {0x30, Overhead, ErrType}, {0x3d, Overhead, ErrType},
 	} {
 		datagram := make([]byte, test.size)
 		datagram[0] = test.firstByte
@@ -125,7 +145,8 @@ func TestEveryIncludedSetRoundTripsWithinOneDatagram(t *testing.T) {
 		for absentPercent := range 101 {
 			expected := drawShareRequest(random, slotCount, slotCount*absentPercent/100)
 			body := expected.Append(nil)
-			expected.Authorization = keys.Tag{1, 11: 2}
+			expected.Sequence, expected.Authorization = 0x01020304, keys.Tag{1, 11: 2}
+			SetSequence(body, expected.Sequence)
 			SetAuthorization(body, expected.Authorization)
 			actual, err := ParseShareRequest(body)
 			if err != nil || len(body) > MaxBodySize || !cmp.Equal(actual, expected, cmpopts.EquateEmpty()) {
@@ -136,17 +157,76 @@ func TestEveryIncludedSetRoundTripsWithinOneDatagram(t *testing.T) {
 	}
 }
 
-func TestEveryRequestedSetRoundTripsWithinOneDatagram(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 3))
-	for _, slotCount := range []int{1, 9, 500, MaxSlotCount} {
-		for absentPercent := range 100 {
-			expected := ReportRequest{Slots: drawShareRequest(random, slotCount, slotCount*absentPercent/100).Included}
-			body := expected.Append(nil)
-			actual, err := ParseReportRequest(body)
-			if err != nil || MulticastOverhead+len(body) > MaxDatagramSize || !cmp.Equal(actual, expected) {
-				t.Fatalf("%d%% of %d slots absent: %d bytes, error %v", absentPercent, slotCount, len(body), err)
-			}
+func TestLargestAnswersAndHandoffsFitOneDatagram(t *testing.T) {
+	for _, payloadSize := range []int{32, 384} {
+		answer := Answer{Interval: 1000, Previous: 1, Parent: Header{Type: TypeHandoffAck}}
+		for age := range uint32(GetMaxOwnCount(payloadSize)) {
+			answer.Reports = append(answer.Reports, Report{1000 - age, make([]byte, payloadSize)})
 		}
+		ownSize := Overhead + len((&Answer{Interval: 1000, Reports: answer.Reports}).Append(nil))
+		if expected := GetAnswerSize(len(answer.Reports), payloadSize); ownSize != expected {
+			t.Errorf("payload size %d: the datagram has %d bytes, expected %d", payloadSize, ownSize, expected)
+		}
+		if GetReportSize(payloadSize) == RelayedReportSize {
+			answer.HeldCount, answer.Relayed = MaxHeldCount, makeBundle(MaxBundleCount)
+		}
+		body := answer.Append(nil)
+		if parsed, err := ParseAnswer(body, payloadSize); err != nil || len(body) > MaxBodySize ||
+			!cmp.Equal(parsed, answer) {
+			t.Errorf("payload size %d: the body has %d bytes, and is parsed as %+v with error %v",
+				payloadSize, len(body), parsed, err)
+		}
+	}
+	if size := len(Handoff{Reports: makeBundle(MaxBundleCount)}.Append(nil)); size > MaxBodySize {
+		t.Errorf("a full handoff has %d bytes, expected at most %d", size, MaxBodySize)
+	}
+}
+
+func TestMalformedBodiesAreRejected(t *testing.T) {
+	parseAnswer := func(suffix ...byte) error {
+		_, err := ParseAnswer(append(make([]byte, 8), suffix...), 2)
+		return err
+	}
+	parseHandoff := func(reports Bundle) error {
+		_, err := ParseHandoff(Handoff{Reports: reports}.Append(nil))
+		return err
+	}
+	parseAck := func(body []byte) error {
+		_, err := ParseAck(body)
+		return err
+	}
+	for name, err := range map[string]error{
+		"answer with an unknown flag":        parseAnswer(0x40),
+		"answer with a truncated report":     parseAnswer(0, 0, 1, 2, 0, 1),
+		"answer with fewer relayed reports":  parseAnswer(append([]byte{flagHeld, 0, 2, 0, 0, 2}, makeBundle(1)...)...),
+		"handoff with a truncated report":    parseHandoff(makeBundle(2)[1:]),
+		"handoff above the bundle limit":     parseHandoff(makeBundle(MaxBundleCount + 1)),
+		"ack with status 0":                  parseAck(Ack{}.Append(nil)),
+		"ack with a status above the last":   parseAck(Ack{Status: StatusWrongEpoch + 1}.Append(nil)),
+		"ack with a byte after its last one": parseAck(append(Ack{Status: StatusIncluded}.Append(nil), 0)),
+	} {
+		if err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func TestBundleSliceIsClampedToItsReports(t *testing.T) {
+	bundle := makeBundle(3)
+	for _, test := range []struct{ start, count, expectedCount int }{
+		{0, 2, 2}, {1, 10, 2}, {3, 1, 0}, {65535, 255, 0},
+	} {
+		actual := bundle.Slice(test.start, test.count)
+		if actual.Count() != test.expectedCount || len(actual) > 0 && int(actual[0]) != test.start {
+			t.Errorf("Slice(%d, %d) = %x, expected %d reports", test.start, test.count, actual, test.expectedCount)
+		}
+	}
+}
+
+func TestRelayKeyDiffersFromTheLinkKey(t *testing.T) {
+	if DeriveRelayKey(keys.Secret{1}, nil, keys.Public{2}, keys.Public{3}) ==
+		DeriveLinkKey(keys.Secret{1}, nil, keys.Public{2}, keys.Public{3}) {
+		t.Error("both keys are equal for the same inputs")
 	}
 }
 
@@ -168,7 +248,7 @@ func TestParseShareRequestRejectsMalformedSets(t *testing.T) {
 		"truncated remainder":        {0, 16, 3, 0xfe},
 		"absent slot out of range":   {0, 2, 0, 0xdf},
 	} {
-		if _, err := ParseShareRequest(append(make([]byte, 18), suffix...)); err == nil {
+		if _, err := ParseShareRequest(append(make([]byte, 22), suffix...)); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}
@@ -195,7 +275,9 @@ func FuzzParseBodies(f *testing.F) {
 			if err != nil {
 				continue
 			}
-			if actual, err := test.parse(expected.Append(nil)); err != nil || !cmp.Equal(actual, expected) {
+			// An answer ignores the fields of a head that holds nothing, so the encodings are compared.
+			encoded := expected.Append(nil)
+			if actual, err := test.parse(encoded); err != nil || !bytes.Equal(actual.Append(nil), encoded) {
 				t.Fatalf("%+v is parsed back as %+v with error %v", expected, actual, err)
 			}
 		}
