@@ -199,7 +199,7 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		return m.handleOffsetsStored(e)
 	}
 	if found {
-		m.observeGeneration(now, n, ack.Generation)
+		m.observeGeneration(now, n, ack.Interval, ack.Generation)
 	}
 	var err error
 	switch {

@@ -68,7 +68,7 @@ func (m *Meter) observeRoster(now Time, n *neighborhood, header wire.Header, req
 		request.Interval+1 != openInterval {
 		return
 	}
-	m.observeGeneration(now, n, request.Generation)
+	m.observeGeneration(now, n, request.Interval, request.Generation)
 	if e := m.findEpoch(request.Interval); request.OwnCount > 0 && e != nil && e == n.findEpochByNumber(header.Epoch) {
 		n.confirmedThrough = max(n.confirmedThrough, request.Interval)
 	}

@@ -125,19 +125,21 @@ func (m *Meter) deferShareRequest(n *neighborhood, request shareRequest) {
 	n.sync.request = &request
 }
 
-// observeGeneration handles the generation of a fresh ack.
-func (m *Meter) observeGeneration(now Time, n *neighborhood, generation uint8) {
-	s := n.sync
-	hasManifest := s != nil && s.manifest != nil
+// observeGeneration handles the generation of an ack or a request about interval. That may be a replay
+// from the close of interval, so it confirms no more than a contact at that time did.
+func (m *Meter) observeGeneration(now Time, n *neighborhood, interval uint32, generation uint8) {
+	s, horizon := n.sync, m.getContactHorizon(now)
+	hasManifest, provenHorizon := s != nil && s.manifest != nil, min(horizon, interval+2)
 	switch {
 	case !hasManifest && generation == n.generation:
-		if n.confirmedThrough = m.getContactHorizon(now); s != nil && s.onlyConfirms {
+		n.confirmedThrough = min(max(n.confirmedThrough, provenHorizon), horizon)
+		if s != nil && s.onlyConfirms && n.confirmedThrough == horizon {
 			n.sync = nil
 		}
 	case !hasManifest:
 		m.ensureSync(n)
 	case generation == s.manifest.Generation:
-		s.manifestHorizon = m.getContactHorizon(now)
+		s.manifestHorizon = min(max(s.manifestHorizon, provenHorizon), horizon)
 		n.confirmFromManifest()
 	case !s.download.HasReceivedChunk():
 		m.restartSync(n)
