@@ -39,12 +39,22 @@ func (m *Meter) isOverdue(now Time, interval uint32) bool {
 	return now.Wall.Sub(timing.CloseTime(interval)) >= timing.Deadline
 }
 
+// isFuture reports whether interval was recorded by a clock that has since stepped back. No fog node replies to it.
+func (m *Meter) isFuture(now Time, interval uint32) bool {
+	return m.checkNotFuture(now, interval) != nil
+}
+
+// isUrgent reports whether a quick retry can help interval to meet its deadline.
+func (m *Meter) isUrgent(now Time, interval uint32) bool {
+	return !m.isOverdue(now, interval) && !m.isFuture(now, interval)
+}
+
 // needsReply reports whether the fog may be unable to ask for a lost report.
 func (m *Meter) needsReply() bool { return m.getLink().HasNAT || !m.link.isAnswered }
 
 func (m *Meter) sendReports(now Time, out *Output) {
 	var retried *pendingReport
-	for index := len(m.pending) - 1; index >= 0 && retried == nil; index-- {
+	for index := len(m.pending) - 1; index >= 0 && (retried == nil || m.isFuture(now, retried.interval)); index-- {
 		report := &m.pending[index]
 		switch {
 		case report.epoch == nil || !m.expireOrArmTimer(now, report.due):
@@ -61,14 +71,14 @@ func (m *Meter) sendReports(now Time, out *Output) {
 	e, timer := retried.epoch, &m.link.retries
 	m.link.isAnswered = false
 	replica := m.startAttempt(now, timer, e.neighborhood)
-	if m.isOverdue(now, retried.interval) { // No deadline justifies a quick retry.
+	if !m.isUrgent(now, retried.interval) {
 		timer.due = now.Monotonic + m.drawBackoff(min(timer.attemptCount, maxDoublingCount)+fastAttemptCount)
 	}
 	if retried.stage == stageKnown {
 		m.emitPoll(e, replica, retried.interval, out)
 		return
 	}
-	if !m.isOverdue(now, retried.interval) && m.getLink().HasNAT {
+	if m.isUrgent(now, retried.interval) && m.getLink().HasNAT {
 		timer.due = min(timer.due, now.Monotonic+m.drawUrgentBackoff())
 		m.scheduleWakeup(timer.due)
 	}
@@ -104,7 +114,7 @@ func (m *Meter) emitOwnAnswer(report *pendingReport, replica int, answer wire.An
 // postponeRetries follows an ack, or a request for the backlog. The fog is working, and asks for what it lacks.
 func (m *Meter) postponeRetries(now Time) {
 	if m.getLink().HasNAT && len(m.pending) > 0 && m.pending[len(m.pending)-1].stage == stageSent &&
-		!m.isOverdue(now, m.pending[len(m.pending)-1].interval) {
+		m.isUrgent(now, m.pending[len(m.pending)-1].interval) {
 		return
 	}
 	delay := m.getTiming().RadioTimeout()/4 + m.getCongestedTime()
