@@ -215,7 +215,8 @@ func (r *relay) sendHandoff(m *Meter, now Time, e *epoch, out *Output) {
 	reports := r.held.Slice(r.ackedCount, wire.MaxBundleCount)
 	out.addLinkLocal(r.parent, e.makeHeader(wire.TypeHandoff),
 		wire.Handoff{Interval: r.interval, End: uint16(r.ackedCount + reports.Count()), Reports: reports})
-	if _, hasReport := m.findPendingReport(r.interval); hasReport {
+	if index, found := m.findPendingReport(r.interval); found && m.pending[index].epoch == e &&
+		bytes.Contains(reports, m.loadReport(&m.pending[index]).Payload) {
 		datagram := &out.Datagrams[len(out.Datagrams)-1]
 		datagram.IsReport, datagram.Interval = true, r.interval
 	}
