@@ -120,6 +120,12 @@ var mutations = []mutation{
 		"never_replace_a_leader", "fog/node/mesh.go",
 		"func (m *mesh) monitorLeader() {",
 		"func (m *mesh) monitorLeader() { if m.state.Fence > 0 { return }",
+		Freshness,
+	},
+	{
+		"never_ack_a_report", "fog/node/acks.go",
+		"return wire.StatusIncluded, result.included, true",
+		"return wire.StatusPending, nil, true",
 		Liveness,
 	},
 	{
