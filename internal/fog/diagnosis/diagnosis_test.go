@@ -87,6 +87,18 @@ func TestReportThatIsDamagedAfterEncryptionFails(t *testing.T) {
 	})
 }
 
+func TestFullWindowDelaysOnlyItsOwnMeters(t *testing.T) {
+	h := newHarness(t, scheme.ElGamal, 20)
+	h.congested = slotset.New(0, 1, 2)
+	h.failTotal()
+	if h.runUntilIdle(); h.requestCount != 17 {
+		t.Errorf("%d requests were sent, expected 17", h.requestCount)
+	}
+	h.congested = nil
+	h.runUntilIdle()
+	h.checkRecord(&rpc.Diagnosis{})
+}
+
 func TestMalformedReportQuarantinesUntilTheNextPasses(t *testing.T) {
 	runScript(t, 20, func(h *harness) {
 		h.session.AddMalformedReport(3)

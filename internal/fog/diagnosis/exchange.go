@@ -95,20 +95,22 @@ func (s *Session) startQuery(
 	s.startExchange(slots, e)
 }
 
-// SendNext passes the next request to send, and reports whether one was due. send returns the
-// time at which the request counts as lost. A pass starts only here, so that it includes every
-// meter that became due while the radio was busy.
-func (s *Session) SendNext(send func(Request) (expiresAt time.Duration)) bool {
+// SendNext passes the next request for which canSend is true to send, and reports whether there was
+// one. send returns the time at which the request counts as lost. A pass starts only here, so that it
+// includes every meter that became due while the link was busy.
+func (s *Session) SendNext(canSend func(slot int) bool, send func(Request) (expiresAt time.Duration)) bool {
 	if !s.isPassRunning {
-		s.startPass()
+		if slots, interval := s.listDueSlots(); slices.ContainsFunc(slices.Collect(slots.All()), canSend) {
+			s.startPass(slots, interval)
+		}
 	}
 	// The newest goes first: it is short, and an older one may be for all meters.
 	for _, e := range slices.Backward(s.exchanges) {
-		if len(e.due) > 0 {
-			slot := e.due[0]
+		if index := slices.IndexFunc(e.due, canSend); index >= 0 {
+			slot := e.due[index]
 			body, payloadSize := e.buildRequest(slot)
 			expiresAt := send(Request{slot, e.requestType, body, wire.DiagnosisResponseOverhead + payloadSize})
-			e.due, e.inFlight = e.due[1:], append(e.inFlight, sentRequest{slot, expiresAt})
+			e.due, e.inFlight = slices.Delete(e.due, index, index+1), append(e.inFlight, sentRequest{slot, expiresAt})
 			e.unanswered[slot] = pendingQuery{e.unanswered[slot].attemptCount + 1, payloadSize}
 			return true
 		}

@@ -44,6 +44,8 @@ type harness struct {
 
 	// dark meters neither report nor answer, and evading ones only report.
 	dark, evading, corruptingReports slotset.Set
+	// congested meters are behind a full window.
+	congested slotset.Set
 	// inflating meters add excessWh to their reports, and otherwise follow the protocol.
 	inflating slotset.Set
 	// rewriteAnswer, if set, may modify each payload.
@@ -117,7 +119,8 @@ func (h *harness) runUntil(isDone func() bool) {
 	for s := h.session; !isDone(); {
 		s.Advance(h.now)
 		var request diagnosis.Request
-		if s.SendNext(func(next diagnosis.Request) time.Duration { request = next; return h.now + timeout }) {
+		send := func(next diagnosis.Request) time.Duration { request = next; return h.now + timeout }
+		if s.SendNext(func(slot int) bool { return !h.congested.Contains(slot) }, send) {
 			h.deliverRequest(request)
 		} else if checks := s.ListChecks(); len(checks) > 0 {
 			h.checkCount++

@@ -53,11 +53,7 @@ func (s *Session) listDueSlots() (slots slotset.Set, interval uint32) {
 	return slots, interval
 }
 
-func (s *Session) startPass() {
-	slots, interval := s.listDueSlots()
-	if len(slots) == 0 {
-		return
-	}
+func (s *Session) startPass(slots slotset.Set, interval uint32) {
 	p := &pass{Session: s, challenge: s.drawChallenge(interval), untested: map[int]*sample{}}
 	p.diagnostic, s.isPassRunning = s.config.Scheme.NewDiagnostic(p.challenge), true
 	for slot := range slots.All() {

@@ -11,7 +11,6 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -29,8 +28,6 @@ type activeDiagnosis struct {
 	excluded slotset.Set
 	// retainedCount is the number of reports of a settled interval that were last submitted.
 	retainedCount int
-	// collector is that of the last request, or nil.
-	collector *collection.Collector
 }
 
 // getRecord returns nil if d is nil.
@@ -200,22 +197,25 @@ func (l *leader) sendDiagnoses(isUrgent bool) {
 	}
 }
 
-// sendDiagnosisRequests sends the due requests of d until one fills a window.
+// sendDiagnosisRequests sends the due requests of d for which the windows have room.
 func (l *leader) sendDiagnosisRequests(d *activeDiagnosis) {
+	canSend := func(slot int) bool {
+		state := meter{d.group, d.epoch, slot}.getState()
+		return state == nil || state.IsCutOff() || state.GetCollector().IsOpen()
+	}
 	send := func(request diagnosis.Request) (expiresAt time.Duration) {
 		m := meter{d.group, d.epoch, request.Slot}
 		state := m.getState()
 		if state == nil {
 			return l.node.now
-		}
-		if d.collector = state.GetCollector(); state.IsReachable() {
+		} else if !state.IsCutOff() {
 			request.SetSequence(state.StartShareRequest(wire.Overhead+len(request.Body), request.ResponseSize))
 			l.send(m, request.Type, request.Body)
 		}
 		return state.GetExpiry()
 	}
-	for isSent := true; isSent && !l.collection.IsLinkDown() && (d.collector == nil || d.collector.IsOpen()); {
-		isSent = d.SendNext(send)
+	for isSent := !l.collection.IsLinkDown(); isSent; {
+		isSent = d.SendNext(canSend, send)
 	}
 }
 

@@ -33,6 +33,8 @@ type rangeAttack struct {
 	// hasStorm means that the same 8% of the meters are dark in the first three intervals, and
 	// that the leader crashes during the diagnosis.
 	hasStorm bool
+	// isCollectorDown means that the dark meters are instead those of one collector.
+	isCollectorDown bool
 }
 
 var rangeAttacks = []rangeAttack{
@@ -43,6 +45,10 @@ var rangeAttacks = []rangeAttack{
 	{
 		name: "storm-paillier", plan: newMultihopPlan(300, 200, useDiagnosisTiming, usePaillier), attackerCount: 1,
 		hasStorm: true,
+	},
+	{
+		name: "collector-down", attackerCount: 1, hasStorm: true, isCollectorDown: true,
+		plan: newMultihopPlan(150, 200, useDiagnosisTiming, func(p *Plan) { p.Mesh.Multihop.Collectors = 12 }),
 	},
 }
 
@@ -65,7 +71,7 @@ func (a rangeAttack) runIntervals(t *testing.T, s *simulation) {
 	if a.hasStorm {
 		responseCountAtCrash = 1 + s.random.IntN(2*len(slots))
 		s.runUntil(s.getCloseTime(firstInterval) - 5*time.Second)
-		for _, slot := range slots[a.attackerCount:][:len(slots)*8/100] {
+		for _, slot := range a.selectDarkSlots(n.meters, slots) {
 			s.applyFault(MeterDark, &n.meters[slot].process, 3*s.Timing.Interval-time.Minute)
 		}
 	}
@@ -101,6 +107,17 @@ func (a rangeAttack) runIntervals(t *testing.T, s *simulation) {
 		t.Error("the leader has not crashed")
 	}
 	expectLostCount(t, s, 1)
+}
+
+// selectDarkSlots spares the attackers, which are the first of slots.
+func (a rangeAttack) selectDarkSlots(meters []*meterNode, slots []int) []int {
+	if !a.isCollectorDown {
+		return slots[a.attackerCount:][:len(slots)*8/100]
+	}
+	spared := meters[slots[0]].collector
+	index := slices.IndexFunc(slots, func(slot int) bool { return meters[slot].collector != spared })
+	collector := meters[slots[index]].collector
+	return slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return meters[slot].collector != collector })
 }
 
 // expectLostCount requires that the first lostCount totals are undecodable, and that the others are
