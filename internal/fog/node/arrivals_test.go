@@ -1,5 +1,3 @@
-//go:build version2
-
 package node_test
 
 import (
@@ -15,16 +13,10 @@ import (
 // arrivalPeriod spreads reportCount reports evenly over (startSecond, endSecond].
 type arrivalPeriod struct{ reportCount, startSecond, endSecond int }
 
-// deliverArrivals is runUntilProposal with the reports of periods, replays before the deadline,
-// and a reply to each probe. No report request is answered.
-func (h *harness) deliverArrivals(periods ...arrivalPeriod) time.Duration {
-	h.respond = func(header wire.Header, body []byte) {
-		if header.Type == wire.TypeProbe {
-			h.answerDatagram(header, body)
-		}
-	}
+// sendArrivals returns the traffic of periods, with replays. Only meters that have reported answer requests.
+func (h *harness) sendArrivals(periods ...arrivalPeriod) (sendTraffic func()) {
 	slot := 0
-	return h.runUntilProposal(func() {
+	return func() {
 		elapsed, dueCount := h.now-closeAt, 0
 		for _, p := range periods {
 			duration := p.endSecond - p.startSecond
@@ -33,25 +25,33 @@ func (h *harness) deliverArrivals(periods ...arrivalPeriod) time.Duration {
 		for ; slot < dueCount; slot++ {
 			h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
 		}
-		if elapsed < h.timing.Deadline {
+		if h.respond = h.answerSlotsBelow(slot); slot > 0 {
 			h.HandleDatagram(meterAddress, h.buildReport(0, interval))
-		}
-	})
-}
-
-func TestCongestedMeterLinkDelaysATotal(t *testing.T) {
-	// The shortest burst meets the privacy floor before the deadline, and is sealed then.
-	for endSecond, minIncluded := range map[int]int{130: 180, 280: 200, 800: 200} {
-		h := newHarness(t, 200, nil)
-		elapsed := h.deliverArrivals(arrivalPeriod{200, 0, endSecond})
-		if len(h.withholds) != 0 || slotset.Set(h.freezes[0].Included).Count() < minIncluded {
-			t.Errorf("burst of %d s: %d withholdings and freezes %v after %s, expected a freeze of at least %d meters",
-				endSecond, len(h.withholds), h.freezes, elapsed, minIncluded)
 		}
 	}
 }
 
-// An overloaded socket drops the answers of control meters too.
+func TestCongestedMeterLinkDelaysATotal(t *testing.T) {
+	for _, c := range []struct {
+		endSecond, minIncludedCount int
+		isWithheldFirst             bool
+	}{
+		{endSecond: 110, minIncludedCount: 180},
+		{endSecond: 280, minIncludedCount: 200, isWithheldFirst: true},
+		// The floor is met at 720 s, and the total is sealed one cutoff later.
+		{endSecond: 800, minIncludedCount: 190, isWithheldFirst: true},
+	} {
+		h := newHarness(t, 200, nil)
+		elapsed := h.runUntil(h.hasFreeze, h.sendArrivals(arrivalPeriod{200, 0, c.endSecond}))
+		includedCount := slotset.Set(h.freezes[0].Included).Count()
+		if h.hasCount() != c.isWithheldFirst || includedCount < c.minIncludedCount {
+			t.Errorf("%d counts and a freeze of %d meters after %s, expected %+v",
+				len(h.counts), includedCount, elapsed, c)
+		}
+	}
+}
+
+// An overloaded socket drops the answers to echoes too.
 func TestOverloadPostponesTheSeal(t *testing.T) {
 	for isOverloaded, expectedCount := range map[bool]int{false: 185, true: 199} {
 		h := newHarness(t, 200, nil)
@@ -62,37 +62,38 @@ func TestOverloadPostponesTheSeal(t *testing.T) {
 				h.answerDatagram(header, body)
 			}
 		}
-		elapsed := h.runUntilProposal(func() {})
-		if count := slotset.Set(h.freezes[0].Included).Count(); count != expectedCount || elapsed > h.timing.Deadline {
-			t.Errorf("isOverloaded=%t: a freeze of %d meters after %s, expected %d before the deadline",
-				isOverloaded, count, elapsed, expectedCount)
-		}
+		h.requireTimelyFreeze(expectedCount, nil)
 	}
 }
 
-func TestDropoutIsWithheldDespiteLateReports(t *testing.T) {
-	for name, c := range map[string]struct {
-		periods   []arrivalPeriod
-		isOverdue bool
-	}{
-		"no late report":                  {periods: []arrivalPeriod{{160, 0, 30}}},
-		"5% stragglers":                   {periods: []arrivalPeriod{{160, 0, 30}, {10, 45, 112}}},
-		"returning meters":                {periods: []arrivalPeriod{{140, 0, 30}, {30, 90, 112}}},
-		"stragglers and returning meters": {periods: []arrivalPeriod{{130, 0, 30}, {10, 45, 112}, {30, 90, 112}}},
-		"two groups of returning meters":  {periods: []arrivalPeriod{{130, 0, 30}, {20, 50, 60}, {20, 100, 110}}},
-		"congestion that ends early":      {periods: []arrivalPeriod{{160, 0, 95}}},
-		"congestion until the deadline":   {periods: []arrivalPeriod{{160, 0, 115}}, isOverdue: true},
+func TestDropoutIsCountedByTheDeadlineAndFrozenAfterItsMetersReturn(t *testing.T) {
+	for name, periods := range map[string][]arrivalPeriod{
+		"no late report":                  {{160, 0, 30}},
+		"5% stragglers":                   {{160, 0, 30}, {10, 45, 112}},
+		"returning meters":                {{140, 0, 30}, {30, 90, 112}},
+		"stragglers and returning meters": {{130, 0, 30}, {10, 45, 112}, {30, 90, 112}},
+		"two groups of returning meters":  {{130, 0, 30}, {20, 50, 60}, {20, 100, 110}},
+		"congestion that ends early":      {{160, 0, 95}},
+		"congestion until the deadline":   {{160, 0, 115}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 200, nil)
-			elapsed := h.deliverArrivals(c.periods...)
-			earliest, latest := h.timing.WithholdDelay(), h.timing.Deadline
-			if c.isOverdue {
-				earliest, latest = latest, 2*latest
+			sendTraffic := h.sendArrivals(periods...)
+			elapsed := h.runUntil(h.hasCount, sendTraffic)
+			if count := slotset.Set(h.counts[0].Reported).Count(); count < 150 || count > 170 ||
+				elapsed < h.timing.WithholdDelay() || elapsed > h.timing.Deadline {
+				t.Errorf("a count of %d meters after %s, expected 150 to 170 between %s and %s",
+					count, elapsed, h.timing.WithholdDelay(), h.timing.Deadline)
 			}
-			if len(h.withholds) != 1 || elapsed < earliest || elapsed > latest {
-				t.Errorf("%d withholdings after %s, expected 1 between %s and %s",
-					len(h.withholds), elapsed, earliest, latest)
+			const returnAt, maxDelay = 5 * time.Minute, 90 * time.Second
+			if h.runUntil(func() bool { return h.now >= closeAt+returnAt }, sendTraffic); h.hasFreeze() {
+				t.Fatalf("freezes below the floor are %v, expected none", h.freezes)
+			}
+			h.respond = h.answerDatagram
+			elapsed = h.runUntil(h.hasFreeze, nil)
+			if count := slotset.Set(h.freezes[0].Included).Count(); count != 200 || elapsed > returnAt+maxDelay {
+				t.Errorf("a freeze of %d meters %s after their return, expected 200 within %s",
+					count, elapsed-returnAt, maxDelay)
 			}
 		})
 	}
@@ -100,21 +101,27 @@ func TestDropoutIsWithheldDespiteLateReports(t *testing.T) {
 
 // The sync of a meter that leaves needs the center, and its report may need the sync. Behind a
 // NAT, it gets no request to which it could say so.
-func TestMeterWhoseSyncAwaitsTheCenterIsNoDropout(t *testing.T) {
-	for isCenterDown, expectedCount := range map[bool]int{false: 1, true: 0} {
+func TestMeterWhoseSyncAwaitsTheCenterIsIncludedLater(t *testing.T) {
+	for _, isCenterDown := range []bool{false, true} {
 		h := newHarness(t, 6, &rpc.Radio{Nat: true})
 		request := rostersync.NewDownload(rostersync.SectionManifest, 0, nil).AppendRequest(nil, h.members[5].Key)
-		h.members, h.respond = h.members[:5], h.answerDatagram
+		h.members, h.respond = h.members[:5], h.answerSlotsBelow(5)
 		h.addEpoch(interval + 3)
-		for slot := range h.members {
-			h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
+		sendReports := func(meterCount int) {
+			for slot := range meterCount {
+				h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
+			}
 		}
+		sendReports(5)
 		h.advanceTime(h.timing.Cutoff)
-		for h.isCenterDown = isCenterDown; h.now < h.timing.Interval; h.advanceTime(h.timing.MaxBackoff()) {
+		for h.isCenterDown = isCenterDown; h.now < h.timing.Interval/2; h.advanceTime(h.timing.MaxBackoff()) {
 			h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeSyncRequest, 5, request))
 		}
-		if len(h.withholds) != expectedCount {
-			t.Errorf("isCenterDown=%t: %d withholdings, expected %d", isCenterDown, len(h.withholds), expectedCount)
+		h.isCenterDown = false
+		sendReports(6)
+		h.runUntil(h.hasFreeze, nil)
+		if count := slotset.Set(h.freezes[0].Included).Count(); count != 6 {
+			t.Errorf("isCenterDown=%t: a freeze of %d meters, expected 6", isCenterDown, count)
 		}
 	}
 }

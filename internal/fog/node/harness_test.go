@@ -1,5 +1,3 @@
-//go:build version2
-
 package node_test
 
 import (
@@ -23,6 +21,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -37,6 +36,8 @@ const (
 	incarnation  = 5
 	// closeAt is the monotonic time at which interval closes.
 	closeAt = time.Minute
+	// slowDatagramTime is the airtime of a request and its answer at about 60 kbit/s.
+	slowDatagramTime = 50 * time.Millisecond
 )
 
 var (
@@ -66,13 +67,21 @@ type harness struct {
 	isConfigDelayed bool
 	isCenterDown    bool
 
-	// respond gets each datagram to a meter. It may be nil.
+	// The radio is one queue without a limit, which each datagram to meterAddress occupies for datagramTime.
+	datagramTime time.Duration
+	deliveries   []delivery
+	// respond gets each datagram that the radio delivers. It may be nil.
 	respond func(header wire.Header, body []byte)
 
 	// What the nodes have produced, and the test has not yet taken.
-	acks      []wire.Status
-	freezes   []*rpc.Freeze
-	withholds []*rpc.Withhold
+	acks    []wire.Status
+	freezes []*rpc.Freeze
+	counts  []*rpc.Count
+}
+
+type delivery struct {
+	at   time.Duration
+	data []byte
 }
 
 // newHarness returns a mesh at the close of interval, with every meter's offsets stored.
@@ -89,7 +98,7 @@ func newHarness(tb testing.TB, meterCount int, radio *rpc.Radio) *harness {
 	for slot := range meterCount {
 		key := schemetest.Must(keys.Generate(random)).Public()
 		h.members = append(h.members,
-			roster.Member{ID: fmt.Sprint("m", slot), Key: key, EpochKey: keys.Public{9, byte(slot)}})
+			roster.Member{ID: fmt.Sprint("m", slot), Key: key, EpochKey: keys.Public{9, byte(slot), byte(slot >> 8)}})
 		h.linkKeys = append(h.linkKeys,
 			wire.DeriveLinkKey(schemetest.Must(fogKey.Agree(key)), h.deployment.ID, key, fogKey.Public()))
 	}
@@ -134,7 +143,7 @@ func (h *harness) addEpoch(firstInterval uint32) {
 	})
 }
 
-// advanceTime lets duration pass. Networks and disks take no time.
+// advanceTime lets duration pass. Only the radio takes time.
 func (h *harness) advanceTime(duration time.Duration) {
 	for end := h.now + duration; ; {
 		wakeAt := h.runSteps()
@@ -152,15 +161,29 @@ func (h *harness) runSteps() (wakeAt time.Duration) {
 	}
 	for hasOutput := true; hasOutput; {
 		hasOutput, wakeAt = false, h.now+h.timing.Interval
+		h.deliverDatagrams()
 		for _, n := range h.nodes {
 			output := n.Step()
 			h.applyOutput(n, output)
-			wakeAt = min(wakeAt, output.WakeAt)
+			if wakeAt = min(wakeAt, output.WakeAt); output.WakeAt < h.now {
+				h.Fatalf("node %d wakes at %s, expected %s or later", n.Node, output.WakeAt, h.now)
+			}
 			hasOutput = hasOutput || output.Write != nil ||
 				len(output.Datagrams)+len(output.Envelopes)+len(output.Exchanges) > 0
 		}
 	}
+	if len(h.deliveries) > 0 {
+		wakeAt = min(wakeAt, h.deliveries[0].at)
+	}
 	return wakeAt
+}
+
+func (h *harness) deliverDatagrams() {
+	for ; len(h.deliveries) > 0 && h.deliveries[0].at <= h.now; h.deliveries = h.deliveries[1:] {
+		if header, body, _ := wire.Split(h.deliveries[0].data); h.respond != nil {
+			h.respond(header, body)
+		}
+	}
 }
 
 func (h *harness) getWallTime() time.Time { return h.timing.CloseTime(interval).Add(h.now - closeAt) }
@@ -174,8 +197,11 @@ func (h *harness) applyOutput(n *node.Node, output node.Output) {
 		if ack, err := wire.ParseAck(body); header.Type == wire.TypeAck && err == nil {
 			h.acks = append(h.acks, ack.Status)
 		}
-		if h.respond != nil {
-			h.respond(header, body)
+		if startAt := h.now; datagram.Address == meterAddress {
+			if len(h.deliveries) > 0 {
+				startAt = h.deliveries[len(h.deliveries)-1].at
+			}
+			h.deliveries = append(h.deliveries, delivery{startAt + h.datagramTime, datagram.Data})
 		}
 	}
 	for _, envelope := range output.Envelopes {
@@ -186,7 +212,7 @@ func (h *harness) applyOutput(n *node.Node, output node.Output) {
 	}
 }
 
-// answerExchange plays a center that keeps its leader, and leaves freezes and withholdings unanswered.
+// answerExchange plays a center that keeps its leader, and leaves freezes unanswered.
 func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 	response := &rpc.ExchangeResponse{Incarnation: incarnation, NowUnixMs: h.getWallTime().UnixMilli()}
 	for _, operation := range exchange.Request.Operations {
@@ -205,9 +231,8 @@ func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 		case *rpc.Operation_Freeze:
 			h.freezes = append(h.freezes, kind.Freeze)
 			return
-		case *rpc.Operation_Withhold:
-			h.withholds = append(h.withholds, kind.Withhold)
-			return
+		case *rpc.Operation_Count:
+			h.counts = append(h.counts, kind.Count)
 		}
 		response.Results = append(response.Results, result)
 	}
@@ -224,7 +249,12 @@ func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 
 func (h *harness) buildDatagram(datagramType wire.Type, slot int, body []byte) []byte {
 	header := wire.Header{Type: datagramType, Neighborhood: neighborhood, Epoch: 1, Slot: uint16(slot)}
-	return wire.AppendTag(append(wire.AppendHeader(nil, header), body...), &h.linkKeys[slot%len(h.linkKeys)])
+	return h.authenticate(header, body)
+}
+
+func (h *harness) authenticate(header wire.Header, body []byte) []byte {
+	key := &h.linkKeys[int(header.Slot)%len(h.linkKeys)]
+	return wire.AppendTag(append(wire.AppendHeader(nil, header), body...), key)
 }
 
 func (h *harness) buildOffsets(slot int) []byte {
@@ -236,29 +266,59 @@ func (h *harness) buildReport(slot int, reportInterval uint32) []byte {
 		wire.Report{Interval: reportInterval, Payload: make([]byte, h.sizes.Report)}.Append(nil))
 }
 
-// answerDatagram plays a live meter that has its report.
+// answerDatagram plays a live meter that has the newest of the requested reports.
 func (h *harness) answerDatagram(header wire.Header, body []byte) {
-	switch slot := int(header.Slot); header.Type {
-	case wire.TypeReportRequest:
-		h.HandleDatagram(meterAddress, h.buildReport(slot, schemetest.Must(wire.ParseReportRequest(body)).Interval))
-	case wire.TypeProbe:
-		reply := wire.ProbeReply{Nonce: schemetest.Must(wire.ParseProbe(body)).Nonce, Time: h.getWallTime()}
-		h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeProbeReply, slot, reply.Append(nil)))
-	default:
+	if header.Type != wire.TypeReportRequest {
+		return
+	}
+	request := schemetest.Must(wire.ParseReportRequest(body))
+	answer := wire.Answer{Sequence: request.Sequence, Interval: request.Interval}
+	if request.IsEcho() {
+		answer.Time = h.getWallTime()
+	} else if request.OwnCount > 0 {
+		answer.Reports = []wire.Report{{Interval: request.Interval, Payload: make([]byte, h.sizes.Report)}}
+	}
+	header.Type = wire.TypeAnswer
+	h.HandleDatagram(meterAddress, h.authenticate(header, answer.Append(nil)))
+}
+
+// answerSlotsBelow returns a value of respond under which the meters from slot end on are dark.
+func (h *harness) answerSlotsBelow(end int) func(wire.Header, []byte) {
+	return func(header wire.Header, body []byte) {
+		if int(header.Slot) < end {
+			h.answerDatagram(header, body)
+		}
 	}
 }
 
-// runUntilProposal calls sendTraffic every 100 ms until the leader proposes a freeze or a
-// withholding, and returns the time since the close.
-func (h *harness) runUntilProposal(sendTraffic func()) time.Duration {
+// runUntil calls sendTraffic, which may be nil, every 100 ms until isDone, and returns the time since the close.
+func (h *harness) runUntil(isDone func() bool, sendTraffic func()) time.Duration {
 	h.Helper()
-	for ; len(h.freezes)+len(h.withholds) == 0; h.advanceTime(100 * time.Millisecond) {
-		if h.now > closeAt+h.timing.Interval {
-			h.Fatalf("no proposal within %s", h.timing.Interval)
+	for ; !isDone(); h.advanceTime(100 * time.Millisecond) {
+		if h.now >= closeAt+h.timing.Interval {
+			h.Fatalf("the condition is false after %s, with %d freezes and %d counts",
+				h.timing.Interval, len(h.freezes), len(h.counts))
 		}
-		sendTraffic()
+		if sendTraffic != nil {
+			sendTraffic()
+		}
 	}
 	return h.now - closeAt
+}
+
+func (h *harness) hasFreeze() bool { return len(h.freezes) > 0 }
+
+func (h *harness) hasCount() bool { return len(h.counts) > 0 }
+
+// requireTimelyFreeze runs until the first freeze, which must have includedCount meters and follow no count.
+func (h *harness) requireTimelyFreeze(includedCount int, sendTraffic func()) {
+	h.Helper()
+	elapsed := h.runUntil(h.hasFreeze, sendTraffic)
+	if count := slotset.Set(h.freezes[0].Included).Count(); count != includedCount || h.hasCount() ||
+		elapsed > h.timing.WithholdDelay() {
+		h.Errorf("a freeze of %d meters after %s and %d counts, expected %d meters within %s and no count",
+			count, elapsed, len(h.counts), includedCount, h.timing.WithholdDelay())
+	}
 }
 
 func (h *harness) requireAcks(expected ...wire.Status) {

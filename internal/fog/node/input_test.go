@@ -1,8 +1,7 @@
-//go:build version2
-
 package node_test
 
 import (
+	"encoding/binary"
 	"math"
 	"reflect"
 	"slices"
@@ -21,8 +20,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
-
-var slowRadio = &rpc.Radio{BitsPerSecond: 60_000, FrameOverheadBytes: 160}
 
 func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 	h := newHarness(t, meterCount, nil)
@@ -46,15 +43,17 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 		{"altered", forged, node.Forged},
 		{"unknown slot", h.buildReport(meterCount, interval), node.UnknownMeter},
 		{"replayed", accepted, node.Replayed},
-		{"unrequested no_report", build(wire.TypeNoReport, wire.NoReport{Interval: interval}), node.Replayed},
-		{"unrequested probe reply", build(wire.TypeProbeReply, wire.ProbeReply{Time: h.getWallTime()}), node.Replayed},
+		{"unrequested answer", build(wire.TypeAnswer, &wire.Answer{Sequence: 1, Interval: interval}), node.Replayed},
+		{"unrequested clock", build(wire.TypeAnswer, &wire.Answer{Sequence: 1, Time: h.getWallTime()}), node.Replayed},
+		{"truncated answer", build(wire.TypeAnswer, &wire.Answer{Reports: []wire.Report{{}}}), node.Malformed},
+		{"handoff", build(wire.TypeHandoff, wire.Handoff{Interval: interval}), node.Malformed},
 		{"future", h.buildReport(1, interval+3), node.OutOfRange},
 	} {
 		expected := h.GetStats()
 		expected.Datagrams[c.expected]++
 		h.HandleDatagram(meterAddress, c.datagram)
 		actual := h.GetStats()
-		expected.Meshes[0].Airtime = actual.Meshes[0].Airtime // an authentic datagram has used some
+		expected.Collectors = actual.Collectors // an authentic datagram adds to the measured rate
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: stats are %+v, expected %+v", c.name, actual, expected)
 		}
@@ -63,33 +62,9 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 	h.requireAcks()
 }
 
-func TestReplayedDatagramsDoNotMakeATotalLate(t *testing.T) {
-	for name, buildReplay := range map[string]func(h *harness, slot int) []byte{
-		"offsets":                (*harness).buildOffsets,
-		"report of an old epoch": func(h *harness, slot int) []byte { return h.buildReport(slot, interval-2) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			const meterCount = 200
-			h := newHarness(t, meterCount, slowRadio)
-			h.respond = h.answerDatagram
-			elapsed := h.runUntilProposal(func() {
-				for slot := range 10 { // a reply to each would take 2.5 times the airtime of the mesh
-					h.HandleDatagram(meterAddress, buildReplay(h, slot))
-				}
-			})
-			if len(h.acks) == 0 {
-				t.Error("no replay was answered")
-			}
-			if len(h.freezes) != 1 || slotset.Set(h.freezes[0].Included).Count() != meterCount ||
-				elapsed > h.timing.WithholdDelay() {
-				t.Errorf("freezes after %s are %v, expected one of all meters in time", elapsed, h.freezes)
-			}
-		})
-	}
-}
-
 func TestReplayedSyncRequestsOfAHolderDoNotStopARecovery(t *testing.T) {
-	h := newHarness(t, roster.MaxCommitteeSize, slowRadio)
+	h := newHarness(t, roster.MaxCommitteeSize, nil)
+	h.datagramTime = slowDatagramTime
 	h.state = &rpc.GroupState{Revision: 2, SettledBefore: interval, Frozen: []uint32{interval}}
 	h.frozen = &rpc.Frozen{
 		Interval: interval, Epoch: 1, RosterVersion: 1, Included: schemetest.NewSlotRange(0, roster.MaxCommitteeSize),
@@ -99,6 +74,13 @@ func TestReplayedSyncRequestsOfAHolderDoNotStopARecovery(t *testing.T) {
 	h.respond = func(header wire.Header, body []byte) {
 		if header.Type == wire.TypeShareRequest {
 			asked.Add(int(header.Slot))
+			if header.Slot%2 == 0 { // too few for a result, so that every holder is needed
+				response := wire.ShareResponse{
+					Sequence: binary.BigEndian.Uint32(body), Interval: interval, Value: make([]byte, h.sizes.Response),
+				}
+				h.HandleDatagram(meterAddress,
+					h.buildDatagram(wire.TypeShareResponse, int(header.Slot), response.Append(nil)))
+			}
 		}
 		h.answerDatagram(header, body)
 	}
@@ -152,15 +134,22 @@ func FuzzInputs(f *testing.F) {
 		{Kind: &rpc.GroupMessage_Uplink{Uplink: relay}},
 		{Kind: &rpc.GroupMessage_Downlink{Downlink: relay}},
 	}
+	answer := wire.Answer{
+		Interval: interval, NeedsReply: true, Previous: interval - 1, Parent: header, HeldCount: 2,
+		Relayed: append(slices.Clone(relay.Datagram), make([]byte, keys.TagSize)...),
+		Reports: []wire.Report{{Interval: interval, Payload: make([]byte, 32)}},
+	}
 	for datagramType := range 16 {
-		for _, body := range [][]byte{report, report[:4], report[:5], report[:wire.ProbeReplySize]} {
+		for _, body := range [][]byte{report, report[:4], report[:9], answer.Append(nil)} {
 			f.Add(uint8(datagramType), body, schemetest.Must(proto.Marshal(messages[datagramType%len(messages)])))
 		}
 	}
-	radios := []*rpc.Radio{nil, slowRadio, {Nat: true}}
 	f.Fuzz(func(t *testing.T, selector uint8, body, encodedMessage []byte) {
 		const meterCount = 10
-		h := newHarness(t, meterCount, radios[int(selector/16)%len(radios)])
+		h := newHarness(t, meterCount, &rpc.Radio{Nat: selector&16 != 0})
+		if selector&32 != 0 {
+			h.datagramTime = slowDatagramTime
+		}
 		sendDatagrams := func() {
 			for _, n := range h.nodes[:2] {
 				n.HandleDatagram(meterAddress, body)
@@ -172,7 +161,7 @@ func FuzzInputs(f *testing.F) {
 		for slot := 1; slot < meterCount; slot++ {
 			h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
 		}
-		if elapsed := h.runUntilProposal(sendDatagrams); len(h.freezes) != 1 || elapsed > h.timing.Deadline {
+		if elapsed := h.runUntil(h.hasFreeze, sendDatagrams); len(h.freezes) != 1 || elapsed > h.timing.Deadline {
 			t.Errorf("%d freezes after %s, expected 1 by the deadline", len(h.freezes), elapsed)
 		}
 		if sendDatagrams(); slices.Contains(h.acks, wire.StatusIncluded) {

@@ -1,5 +1,3 @@
-//go:build version2
-
 package recovery_test
 
 import (
@@ -16,7 +14,6 @@ import (
 const (
 	interval  = 9
 	readingWh = 70
-	loss      = 0.03
 	timeout   = time.Second
 )
 
@@ -27,20 +24,35 @@ type result struct {
 	requestCount  int
 }
 
-// runRecovery plays the holders and the center for one deadline. A round takes one timeout.
-// The session knows of the excluded holders, and the late ones answer only after a minute.
-func runRecovery(t *testing.T, id scheme.ID, committeeSize int, silent, wrong, excluded, late []int) result {
+// frozenTotal is a neighborhood whose meters are all holders, and have all reported.
+type frozenTotal struct {
+	*schemetest.Neighborhood
+	aggregate                 []byte
+	responses, wrongResponses []scheme.Response
+}
+
+func newFrozenTotal(t *testing.T, id scheme.ID, committeeSize int) *frozenTotal {
 	neighborhood := schemetest.NewNeighborhood(t, id, committeeSize, committeeSize)
 	included := schemetest.NewSlotRange(0, committeeSize)
 	reports := neighborhood.EncryptReadings(interval, slices.Repeat([]int64{readingWh}, committeeSize))
-	responses := neighborhood.CollectResponses(interval, included)
-	wrongResponses := neighborhood.CollectResponses(interval+1, included)
+	return &frozenTotal{
+		Neighborhood: neighborhood, aggregate: neighborhood.CombineReports(reports, included),
+		responses:      neighborhood.CollectResponses(interval, included),
+		wrongResponses: neighborhood.CollectResponses(interval+1, included),
+	}
+}
+
+// runRecovery plays the holders and the center for one deadline. A round takes one timeout.
+// The session knows of the excluded holders, and the late ones answer only after a minute.
+func runRecovery(t *testing.T, neighborhood *frozenTotal, silent, wrong, excluded, late []int) result {
+	responses, committeeSize := slices.Clone(neighborhood.responses), len(neighborhood.responses)
+	included := schemetest.NewSlotRange(0, committeeSize)
 	for _, holder := range wrong {
-		responses[holder] = wrongResponses[holder]
+		responses[holder] = neighborhood.wrongResponses[holder]
 	}
 	config := recovery.Config{
 		Epoch: neighborhood.Epoch, Timing: deployment.DefaultTiming(), Threshold: neighborhood.Params.Threshold,
-		Interval: interval, Aggregate: neighborhood.CombineReports(reports, included),
+		Interval: interval, Aggregate: neighborhood.aggregate,
 	}
 	for index := range committeeSize {
 		config.Holders = append(config.Holders, recovery.Holder{Index: index, HasReported: true})
@@ -50,15 +62,12 @@ func runRecovery(t *testing.T, id scheme.ID, committeeSize int, silent, wrong, e
 	for now := time.Duration(0); now < config.Timing.Deadline; now += timeout {
 		outcome.roundCount++
 		session.ExpireRequests(now)
-		var asked []int
-		for holder, found := session.FindDueHolder(now, loss); found; holder, found = session.FindDueHolder(now, loss) {
-			session.AddRequest(holder, now, now+timeout)
-			asked = append(asked, holder)
-		}
+		asked := slices.Collect(session.IterateDue(now))
 		for _, holder := range asked {
+			session.AddRequest(holder, now+timeout)
 			if outcome.requestCount++; !slices.Contains(silent, holder) &&
 				(now > time.Minute || !slices.Contains(late, holder)) {
-				session.AddResponse(now, holder, responses[holder].Value)
+				session.AddResponse(holder, responses[holder].Value)
 			}
 		}
 		for attempt := session.SelectAttempt(); attempt != nil; attempt = session.SelectAttempt() {
@@ -90,11 +99,11 @@ func TestRecovery(t *testing.T) {
 		// Zero counts are not checked.
 		roundCount, requestCount int
 	}{
-		{name: "all answer", committeeSize: 64, status: "published", roundCount: 1, requestCount: 50},
+		{name: "all answer", committeeSize: 64, status: "published", roundCount: 1, requestCount: 64},
 		{name: "spares cover the loss", committeeSize: 64, silent: listHolders(6), status: "published", roundCount: 1},
 		{
 			name: "one over the threshold answers", committeeSize: 64, silent: listHolders(20), status: "published",
-			roundCount: 2,
+			roundCount: 1,
 		},
 		{name: "only the threshold answers", committeeSize: 64, silent: listHolders(21), status: "pending"},
 		{name: "no spare holder exists", committeeSize: 3, status: "published", roundCount: 1},
@@ -129,9 +138,13 @@ func TestRecovery(t *testing.T) {
 		{name: "two wrong with one spare", committeeSize: 5, wrong: []int{0, 2}, status: "pending"},
 	}
 	schemetest.RunForEachScheme(t, func(t *testing.T, id scheme.ID) {
+		totals := map[int]*frozenTotal{}
 		for _, c := range cases {
+			if totals[c.committeeSize] == nil {
+				totals[c.committeeSize] = newFrozenTotal(t, id, c.committeeSize)
+			}
 			t.Run(c.name, func(t *testing.T) {
-				actual := runRecovery(t, id, c.committeeSize, c.silent, c.wrong, c.excluded, c.late)
+				actual := runRecovery(t, totals[c.committeeSize], c.silent, c.wrong, c.excluded, c.late)
 				if actual.status != c.status ||
 					c.status == "published" && c.excluded == nil && !slices.Equal(actual.faultyHolders, c.wrong) ||
 					c.roundCount != 0 && actual.roundCount != c.roundCount ||
@@ -141,4 +154,43 @@ func TestRecovery(t *testing.T) {
 			})
 		}
 	})
+}
+
+// newIdleSession returns a session with a threshold of 43, whose first reportedCount of 64 holders have reported.
+func newIdleSession(reportedCount int) *recovery.Session {
+	config := recovery.Config{Timing: deployment.DefaultTiming(), Threshold: 43}
+	for index := range 64 {
+		config.Holders = append(config.Holders, recovery.Holder{Index: index, HasReported: index < reportedCount})
+	}
+	return recovery.NewSession(config)
+}
+
+func TestHoldersWithoutAReportAreAskedLastAndOnlyIfSparesAreFew(t *testing.T) {
+	for reportedCount, expectedCount := range map[int]int{64: 64, 52: 52, 51: 64} {
+		due := slices.Collect(newIdleSession(reportedCount).IterateDue(0))
+		if !slices.Equal(due, listHolders(expectedCount)) {
+			t.Errorf("reportedCount=%d: due holders are %v, expected 0 to %d", reportedCount, due, expectedCount-1)
+		}
+	}
+}
+
+func TestSilentHolderBacksOffUntilItIsExpedited(t *testing.T) {
+	session, now := newIdleSession(64), time.Duration(0)
+	var gaps []time.Duration
+	for askedAt := now; now < time.Hour; now = session.GetWakeTime(now) {
+		session.ExpireRequests(now)
+		for holder := range session.IterateDue(now) {
+			if session.AddRequest(holder, now+timeout); holder == 0 && now > 0 {
+				gaps, askedAt = append(gaps, now-askedAt), now
+			}
+		}
+	}
+	maxGap := timeout + deployment.DefaultTiming().Deadline
+	if gaps[2] != timeout || gaps[3] == timeout || !slices.IsSorted(gaps) || gaps[len(gaps)-1] != maxGap {
+		t.Errorf("gaps between requests are %v, expected three of %s, and then growth up to %s", gaps, timeout, maxGap)
+	}
+	session.Expedite(7)
+	if due := slices.Collect(session.IterateDue(now - 1)); !slices.Equal(due, []int{7}) {
+		t.Errorf("due holders are %v, expected only the expedited holder 7", due)
+	}
 }
