@@ -55,17 +55,29 @@ exact replay of format 2 would have kept the old expiry rule, the contention win
 | Option | Why not |
 | --- | --- |
 | Replay format 2 as format 1 was | Every rule change keeps its predecessor, and a missed one makes nodes diverge silently. |
-| Refuse every unapplied entry | Applying is not synced, so a killed node lacks its last entry. A node of format 1 logs its clock every 2 s, so stopping the nodes one by one leaves such an entry too. |
+| Refuse every unapplied entry | Applying is not synced, so a killed node lacks its last entry. |
 | Apply old entries by the new rules, and then copy one node's state to all | It needs a snapshot that Raft did not ask for, and thus new cases in the restart gate's proof. |
 | **Drop the applied log, apply only entries whose effect is unchanged, and refuse the rest** | A crash right after an operator's change or a registration needs one more start of the old release. |
 
 The earlier table rejected a snapshot because the new leader may be the one that lags. That confused two kinds of lag. A node that lacks *entries* cannot
 be elected, and gets a snapshot once its peers have dropped theirs. A node that has the entries but has not *applied* them lacks only its last few,
-because each log write also syncs the earlier applies. Those are nearly always a clock report of format 1, or a fog node's write of format 2.
+because each log write also syncs the earlier applies. On an idle center that is the last `Settle`. So format 1 keeps
+only that write, for a neighborhood without a doubt, and format 2 the writes of a fog node's leader: about 60 lines, against 330.
+
+I first guessed that format 1 logged a clock report every 2 s, and wrote the code to skip those. It logs one only when an interval is about to expire. All 30
+killed nodes of the two format 1 releases refused to start, each over a `Settle`.
 
 ## Evidence
 
 The source of each release generated random logs, and its records at several points. Each stretch between two points is either refused, or gives
 byte for byte the records that the release's own result converts to. A refusal changes nothing on the disk.
 
-UPGRADE
+Real clusters of five center nodes:
+
+| Release | Stopped by | Result |
+| --- | --- | --- |
+| `511d4af`, 30 meters, one center node 20 s behind | SIGTERM, and SIGKILL; one run each | All 8 earlier outcomes unchanged, the lagging node got a snapshot, and all 30 and 28 later totals were exact with every meter. |
+| `48555e2` and `cd17f01`, 6 meters | SIGTERM, and SIGKILL; three runs each | All 12 clusters started, with every earlier outcome. |
+
+The upgrade test found a collision. An upgraded meter added 1 to its stored generation to force a sync, and the conversion adds 1 to the route version, which is part of
+the generation. The two matched, so the meter never uploaded an epoch key. It now starts the sync directly.

@@ -64,7 +64,7 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 	}
 	// Each handler stores the clone if it changes it.
 	group = group.clone()
-	if u.Metadata.FormatVersion == 2 && u.applyFormat2Withholding(group, caller, operation) {
+	if u.Metadata.FormatVersion < formatVersion && u.applyOutdatedWrite(group, caller, operation) {
 		return &rpc.Result{}
 	}
 	var result *rpc.Result

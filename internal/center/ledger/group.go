@@ -22,6 +22,8 @@ type Group struct {
 	// Both caches may be nil. latestFrozen is the stored record of a frozen interval.
 	enrollment   *enrollment
 	latestFrozen *rpc.Frozen
+	// hasFormat1Doubt means that settling an interval could change assignments in format 1.
+	hasFormat1Doubt bool
 }
 
 func (g *Group) clone() *Group {

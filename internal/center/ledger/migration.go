@@ -46,11 +46,13 @@ func (u *update) storeConverted(group *Group) {
 	u.storeGroup(group)
 }
 
-// decodeFormat1Replicas returns the replicas in a group record of format 1.
-func decodeFormat1Replicas(record []byte) ([]uint32, error) {
-	var group ledgerpb.Format1Group
-	err := proto.Unmarshal(record, &group)
-	return group.State.GetReplicas(), err
+// decodeFormat1 completes g from its record.
+func (g *Group) decodeFormat1(record []byte) error {
+	var stored ledgerpb.Format1Group
+	err := proto.Unmarshal(record, &stored)
+	g.Replicas = append(g.Replicas, stored.State.GetReplicas()...)
+	g.hasFormat1Doubt = len(stored.State.GetDoubts())+len(stored.MovedState.GetDoubts()) > 0
+	return err
 }
 
 // createMeshes converts the groups of format 1, in which each had its own replicas.
@@ -97,7 +99,7 @@ func (u *update) mergeIntoMesh(groups []*Group) error {
 	}
 	for _, group := range merged {
 		group = group.clone()
-		group.Mesh = number
+		group.Mesh, group.LastWithheld = number, nil // Format 1 had no LastWithheld, so nodes could differ.
 		group.setReplicas(replicas, u.Metadata.LatestInterval+1)
 		u.storeConverted(group)
 	}

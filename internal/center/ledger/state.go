@@ -167,9 +167,8 @@ func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 			group.Rosters = append(group.Rosters, stored)
 		}
 	}
-	if s.Metadata.FormatVersion == 1 && len(group.Replicas) == 0 {
-		var err error
-		if group.Replicas, err = decodeFormat1Replicas(value); err != nil {
+	if s.Metadata.FormatVersion == 1 {
+		if err := group.decodeFormat1(value); err != nil {
 			return err
 		}
 	}

@@ -8,11 +8,9 @@ package ledger
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -28,33 +26,37 @@ func (*Ledger) IsOutdated(entry []byte) bool {
 func (l *Ledger) CheckOutdated(entry []byte) error {
 	var command ledgerpb.Command
 	format, storedFormat := uint32(entry[0]), l.applied.Metadata.FormatVersion
-	switch {
-	case format < storedFormat || proto.Unmarshal(entry[1:], &command) != nil:
-		// Every release rejects it.
-	case format == 1 && command.Kind == nil &&
-		!l.applied.hasUnpublishable(l.signer.Deployment.Timing, time.UnixMilli(command.NowUnixMs)):
-		// Each node of format 1 logged its clock every 2 s, which had no other effect than expiry.
-	case format == 2 && storedFormat == 2 && command.GetExchange().GetIncarnation() != 0 &&
-		!slices.ContainsFunc(command.GetExchange().Writes, hasChangedRules):
-	default:
+	if format < storedFormat || proto.Unmarshal(entry[1:], &command) != nil {
+		return nil // Every release rejects it.
+	}
+	exchange := command.GetExchange()
+	if format != storedFormat || exchange.GetIncarnation() == 0 ||
+		slices.ContainsFunc(exchange.Writes, func(write *ledgerpb.Write) bool {
+			return !l.applied.canApplyOutdated(exchange.Node, write)
+		}) {
 		return fmt.Errorf("it has ledger format %d, and only the release that wrote it can apply it", format)
 	}
 	return nil
 }
 
-// hasChangedRules reports whether this release cannot give write the effect that it had in format 2.
-func hasChangedRules(write *ledgerpb.Write) bool {
+// canApplyOutdated reports whether this release gives a write of node the effect that it had
+// in the format of s. The last entry of an idle center is nearly always a Settle.
+func (s *State) canApplyOutdated(node uint32, write *ledgerpb.Write) bool {
+	if s.Metadata.FormatVersion == 1 {
+		group := s.GetAssignedGroup(node, write.Neighborhood)
+		return write.GetSettle() != nil && group != nil && !group.hasFormat1Doubt
+	}
 	switch write.Kind.(type) {
 	case *ledgerpb.Write_Lead, *ledgerpb.Write_Freeze, *ledgerpb.Write_Withhold, *ledgerpb.Write_Settle,
 		*ledgerpb.Write_StoreEpochKey:
-		return false
+		return true
 	}
-	return true
+	return false
 }
 
-// applyFormat2Withholding gives write its effect if format 2 has a rule of its own for it, and
+// applyOutdatedWrite applies write if an earlier format has a rule of its own for it, and
 // reports whether it has. There, a dropout and a lapsed roster were final, and a Settle had no fence.
-func (u *update) applyFormat2Withholding(group *Group, caller *rpc.Member, write *ledgerpb.Write) bool {
+func (u *update) applyOutdatedWrite(group *Group, caller *rpc.Member, write *ledgerpb.Write) bool {
 	mesh, request := u.GetMesh(group.Mesh), write.GetWithhold()
 	if settle := write.GetSettle(); settle != nil && group.State.IsFrozen(settle.Interval) && len(settle.Record) > 0 {
 		u.storeOutcome(group, settle.Interval, settle.Record)
@@ -85,20 +87,4 @@ func (u *update) applyFormat2Withholding(group *Group, caller *rpc.Member, write
 	group.PassedBefore = max(group.PassedBefore, interval+1)
 	u.storeGroup(group)
 	return true
-}
-
-// hasUnpublishable reports whether an overdue interval lacks a roster, or meters have evicted it.
-func (s *State) hasUnpublishable(timing deployment.Timing, now time.Time) bool {
-	overdueBefore := timing.IntervalAt(now.Add(-timing.Deadline))
-	for _, group := range s.Groups() {
-		if _, found := group.findExpired(overdueBefore); found {
-			return true
-		}
-		for interval := group.State.SettledBefore; len(group.Rosters) > 0 && interval < overdueBefore; interval++ {
-			if r := group.FindRoster(interval); r != nil && !r.Covers(interval) && !group.State.IsSettled(interval) {
-				return true
-			}
-		}
-	}
-	return false
 }

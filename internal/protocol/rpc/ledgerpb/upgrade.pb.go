@@ -24,8 +24,10 @@ const (
 )
 
 type Format1Group struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         *Format1Group_State    `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State *Format1Group_State    `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// A release of format 2 moved the fields of State here while it replayed a log of format 1.
+	MovedState    *Format1Group_State `protobuf:"bytes,17,opt,name=moved_state,json=movedState,proto3" json:"moved_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (*Format1Group) Descriptor() ([]byte, []int) {
 func (x *Format1Group) GetState() *Format1Group_State {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *Format1Group) GetMovedState() *Format1Group_State {
+	if x != nil {
+		return x.MovedState
 	}
 	return nil
 }
@@ -139,6 +148,7 @@ func (x *Format2Withhold) GetFence() uint64 {
 type Format1Group_State struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replicas      []uint32               `protobuf:"varint,2,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Doubts        [][]byte               `protobuf:"bytes,6,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,15 +190,25 @@ func (x *Format1Group_State) GetReplicas() []uint32 {
 	return nil
 }
 
+func (x *Format1Group_State) GetDoubts() [][]byte {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
 var File_ledgerpb_upgrade_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_upgrade_proto_rawDesc = "" +
 	"\n" +
-	"\x16ledgerpb/upgrade.proto\x12\x10fogsum.ledger.v1\"o\n" +
+	"\x16ledgerpb/upgrade.proto\x12\x10fogsum.ledger.v1\"\xce\x01\n" +
 	"\fFormat1Group\x12:\n" +
-	"\x05state\x18\x04 \x01(\v2$.fogsum.ledger.v1.Format1Group.StateR\x05state\x1a#\n" +
+	"\x05state\x18\x04 \x01(\v2$.fogsum.ledger.v1.Format1Group.StateR\x05state\x12E\n" +
+	"\vmoved_state\x18\x11 \x01(\v2$.fogsum.ledger.v1.Format1Group.StateR\n" +
+	"movedState\x1a;\n" +
 	"\x05State\x12\x1a\n" +
-	"\breplicas\x18\x02 \x03(\rR\breplicas\"u\n" +
+	"\breplicas\x18\x02 \x03(\rR\breplicas\x12\x16\n" +
+	"\x06doubts\x18\x06 \x03(\fR\x06doubts\"u\n" +
 	"\x0fFormat2Withhold\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -215,11 +235,12 @@ var file_ledgerpb_upgrade_proto_goTypes = []any{
 }
 var file_ledgerpb_upgrade_proto_depIdxs = []int32{
 	2, // 0: fogsum.ledger.v1.Format1Group.state:type_name -> fogsum.ledger.v1.Format1Group.State
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: fogsum.ledger.v1.Format1Group.moved_state:type_name -> fogsum.ledger.v1.Format1Group.State
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_upgrade_proto_init() }
