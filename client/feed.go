@@ -39,7 +39,7 @@ type Batch struct {
 	onRetry func(error)
 }
 
-// FollowFeed iterates over every published and withheld total in commit order,
+// FollowFeed iterates over every final total in commit order,
 // without a gap or a duplicate, and waits for new ones. It retries through any
 // outage. It ends with an error when ctx is done, no node has a trusted certificate,
 // or the center refuses the request, as it does (cursor_expired) after a restore.

@@ -16,7 +16,7 @@ counts, and the center has to show that count by the deadline, publish the total
 | **One record for each count, and a sorted list of their intervals in the group** | A query reads one more key for each provisional row. |
 
 Only the last was built. Pending rows, the overdue count and the usual request need the list alone. The reason is derived when a
-count is read, because a renewal can extend an expired roster over intervals that were counted without one.
+count is read, because an amendment can extend an expired roster over intervals that were counted without one.
 
 With all 4,800 neighborhoods below the floor for 680 intervals (3.2 million provisional totals, 5 meters each, a memory store, two cores of a shared machine), the ledger's
 state in memory grew from 11 to 24 MB. The last interval took 1,205 log entries of 95 KB together and 0.45 s, its 4,800 expiries included, and `status` took 104 ms.

@@ -275,7 +275,7 @@ components:
       name: provisional
       in: query
       description: |
-        If true, a total that may still be published when its meters return, or its roster is renewed, is
+        If true, a total that may still be published when its meters return, or its roster is extended, is
         withheld with final false. If false, it is pending with the reason below_floor or no_roster, and
         every withheld row is final.
       schema: {type: boolean, default: false}

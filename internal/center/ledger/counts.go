@@ -38,7 +38,7 @@ func (g *Group) CountOverdue(end uint32) (count, oldest uint32) {
 }
 
 // ReadProvisional returns the provisional total of interval, or nil. Its reason follows
-// from the current roster, which a renewal may have extended since the count.
+// from the current roster, which an amendment may have extended since the count.
 func (g *Group) ReadProvisional(reader keyvalue.Reader, interval uint32) (*Record, error) {
 	r := g.FindRoster(interval)
 	if !g.IsProvisional(interval) || r == nil || r.IsClosing() {

@@ -237,6 +237,7 @@ func (s *script) buildChange(name string) *rpc.ApplyRequest {
 		return &rpc.ApplyRequest{RemovedFogNodes: s.takeList("nodes", "")}
 	case "amend":
 		amendment := roster.Amendment{Interval: s.takeNumber("from", 0), Remove: []string{s.takeText("remove", "")}}
+		amendment.ExpiryInterval = s.takeNumber("expiry", 0)
 		amended, request := schemetest.Must(s.GetGroup(0).Rosters.Amend(amendment)), &rpc.ApplyRequest{}
 		for _, r := range amended[:s.takeNumber("epochs", uint32(len(amended)))] {
 			r.Version-- // The empty amendment raises it again.
