@@ -30,6 +30,9 @@ type radioCase struct {
 	bestGoodput float64
 	// isKeySetup measures the first key setup, and no total.
 	isKeySetup bool
+	// hasOwnKeySetup runs key setup in each seed, on a link that is limited only afterwards, as
+	// `fogsum sim run` does. All that the fog has learned from it is then wrong.
+	hasOwnKeySetup bool
 }
 
 // newMeshPlan returns one substation's 2,000 meters on a single channel, for a calm
@@ -149,6 +152,7 @@ var radioCases = []radioCase{
 	{name: "multihop-150", plan: newMultihopPlan(150, 400), faults: storm},
 	{name: "multihop-300", plan: newMultihopPlan(300, 800), faults: storm},
 	{name: "multihop-first", plan: newMultihopPlan(150, 400, useFirstInterval), faults: storm},
+	{name: "multihop-new-limit", plan: newMultihopPlan(150, 400), faults: storm, hasOwnKeySetup: true},
 	{name: "multihop-paillier", plan: newMultihopPlan(150, 200, usePaillier), faults: storm},
 	{name: "multihop-addresses", plan: newMultihopPlan(150, 400), faults: changedAddresses},
 	{name: "multihop-reboot", plan: newMultihopPlan(150, 400), faults: []radioFault{rebootAllMeters}},
@@ -167,6 +171,10 @@ var radioCases = []radioCase{
 	{name: "relays-300", plan: newMultihopPlan(300, 2000, useRelays), faults: storm},
 	{name: "relays-mixed", plan: newMultihopPlan(150, 400, useMixedRelays), faults: storm},
 	{name: "relays-first", plan: newMultihopPlan(150, 400, useRelays, useFirstInterval), faults: storm},
+	{
+		name: "relays-new-limit", plan: newMultihopPlan(150, 1000, useRelays, useQuadrants), faults: storm,
+		hasOwnKeySetup: true,
+	},
 	{name: "relays-paillier", plan: newMultihopPlan(150, 200, useRelays, usePaillier), faults: storm},
 	{name: "relays-addresses", plan: newMultihopPlan(150, 1000, useRelays), faults: changedAddresses},
 	{name: "relays-setup", plan: newMultihopPlan(150, 2000, useRelays, useLongKeySetup), isKeySetup: true},
@@ -179,6 +187,7 @@ var radioCases = []radioCase{
 	{name: "channel", plan: newMeshPlan(100), faults: storm},
 	{name: "channel-deep", plan: newMeshPlan(100, useDeepQueue), faults: storm},
 	{name: "channel-halved", plan: newMeshPlan(100, useMeters(1000)), faults: stormAtHalfRate},
+	{name: "channel-new-limit", plan: newMeshPlan(100), faults: storm, hasOwnKeySetup: true},
 	{name: "channel-uneven", plan: newMeshPlan(100, useUnevenSizes), faults: storm},
 	{name: "channel-addresses", plan: newMeshPlan(100), faults: changedAddresses},
 	{name: "channel-setup", plan: newMeshPlan(100, useLongKeySetup), isKeySetup: true},

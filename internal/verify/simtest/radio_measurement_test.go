@@ -130,7 +130,11 @@ func (r *radioRun) measureKeySetup() {
 }
 
 func (r *radioRun) runIntervals() {
-	r.restoreCluster(loadTemplate(r.plan))
+	if r.hasOwnKeySetup {
+		r.runKeySetup()
+	} else {
+		r.restoreCluster(loadTemplate(r.plan))
+	}
 	for _, m := range r.meters {
 		m.markImpaired(permanent) // a withheld total is a result, and does not end the run
 	}
