@@ -136,8 +136,7 @@ func New(config Config) (*Meter, error) {
 	m.jitter.Seed(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))
 	m.link.sendDelay = m.drawJitter(config.ReportSpread)
 	if config.Topology != nil {
-		burst := m.deployment.Timing.Burst()
-		m.relay = &relay{topology: config.Topology, sendDelay: burst + m.drawJitter(burst)}
+		m.relay = &relay{topology: config.Topology}
 	}
 	for _, load := range []func() error{
 		m.loadKey, m.upgradeState, m.checkDeployment, m.loadUptime, m.loadNeighborhoods, m.loadEpochs, m.loadHistory,

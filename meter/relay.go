@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/tune"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -32,15 +33,15 @@ const (
 	routedCount = 2
 
 	// The least delays, in ticks, before a handoff, its retry, and a head's notice to the fog.
-	holdTicks, handoffRetryTicks, noticeTicks = 0.5, 2, 4
+	holdTicks, handoffRetryTicks = 0.5, 2
 )
+
+var noticeTicks = tune.F("NT", 4)
 
 // relay is the volatile state of one interval. It is nil in a meter without a Topology.
 type relay struct {
 	topology Topology
-	// sendDelay is the time after the close at which a head that the fog has not asked sends unasked.
-	sendDelay time.Duration
-	interval  uint32
+	interval uint32
 	// held only grows. The parent has acked ackedCount reports, and the fog knows of announcedCount.
 	held                       wire.Bundle
 	ackedCount, announcedCount int
@@ -53,6 +54,8 @@ type relay struct {
 	handoffCount, noticeCount int
 	// routedSentCount rotates the routed datagrams through the replicas.
 	routedSentCount int
+	// wasAsked means that the fog has asked. It finds the other heads through their children.
+	wasAsked bool
 }
 
 func (r *relay) isHead() bool { return !r.parent.IsValid() || r.handoffCount >= headAttemptCount }
@@ -65,7 +68,7 @@ func (r *relay) selectInterval(m *Meter, now Time, interval uint32) bool {
 		return false
 	}
 	if interval != r.interval {
-		*r = relay{topology: r.topology, sendDelay: r.sendDelay, interval: interval}
+		*r = relay{topology: r.topology, interval: interval}
 		r.followParent()
 	}
 	return true
@@ -192,7 +195,7 @@ func (r *relay) send(m *Meter, now Time, out *Output) {
 			r.sendHandoff(m, now, e, out)
 		}
 	}
-	if !r.isHead() || r.held.Count() <= max(r.announcedCount, r.ackedCount, 1) {
+	if !r.isHead() || !r.wasAsked || r.held.Count() <= max(r.announcedCount, r.ackedCount, 1) {
 		r.noticeAt = 0
 		return
 	}
@@ -202,10 +205,6 @@ func (r *relay) send(m *Meter, now Time, out *Output) {
 	}
 	if r.noticeAt == 0 {
 		r.noticeAt = now.Monotonic + m.drawTicks(noticeTicks, r.noticeCount)
-		if r.announcedCount == 0 { // The fog has yet to ask.
-			closeAt := now.convertToMonotonic(m.getTiming().CloseTime(r.interval))
-			r.noticeAt = max(r.noticeAt, closeAt+r.sendDelay) + m.drawTicks(noticeTicks*float64(2*r.noticeCount), 0)
-		}
 	}
 	m.scheduleWakeup(r.noticeAt)
 }
@@ -233,7 +232,7 @@ func (r *relay) sendRouted(m *Meter, e *epoch, out *Output) {
 	if r.held.Count() > 1 {
 		answer.HeldCount = uint16(r.held.Count())
 	}
-	replica := (int(n.leader) + r.routedSentCount) % len(n.route.Replicas)
+	replica := n.selectReplica(r.routedSentCount)
 	r.routedSentCount++
 	if index, found := m.findPendingReport(r.interval); found && m.pending[index].epoch == e {
 		m.emitOwnAnswer(&m.pending[index], replica, answer, out)
@@ -247,7 +246,7 @@ func (r *relay) addToAnswer(m *Meter, now Time, request wire.ReportRequest, answ
 	if request.RelayedCount == 0 || !r.selectInterval(m, now, request.Interval) {
 		return
 	}
-	r.noticeCount, r.routedSentCount = 0, 0
+	r.wasAsked, r.noticeCount, r.routedSentCount = true, 0, 0
 	if !r.isHead() {
 		answer.Parent = r.parentName
 	} else if r.announcedCount = r.held.Count(); r.held.Count() > len(answer.Reports) {

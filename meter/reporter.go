@@ -187,7 +187,7 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 	// Any other ack is a duplicate or a replay.
 	isCurrent := found || ack.Interval+1 >= m.getOpenInterval(now) && n.poll.isActive
 	if isCurrent || ack.Status == wire.StatusOffsetsStored && e.offsetsUnsent {
-		assigned := schedule{time.Duration(ack.RoundTime) * tick, time.Duration(ack.SendDelay) * tick}
+		assigned := schedule{time.Duration(max(ack.RoundTime, 1)) * tick, time.Duration(ack.SendDelay) * tick}
 		if err := m.setSchedule(assigned); err != nil {
 			return err
 		}

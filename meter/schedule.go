@@ -59,7 +59,7 @@ type linkState struct {
 func (m *Meter) setSchedule(assigned schedule) error {
 	m.link.schedule = assigned
 	stored, burst := m.link.stored, m.getTiming().Burst()
-	if (assigned.roundTime - stored.roundTime).Abs() < max(min(assigned.roundTime, stored.roundTime), burst) {
+	if (assigned.roundTime - stored.roundTime).Abs() < max(min(assigned.roundTime, stored.roundTime), burst/2) {
 		return nil
 	}
 	m.link.stored = assigned
@@ -84,6 +84,9 @@ func (m *Meter) getCongestedTime() time.Duration {
 
 // getRetryTimeout returns the time after which a datagram that needs a reply counts as lost.
 func (m *Meter) getRetryTimeout() time.Duration {
+	if m.link.roundTime == 0 {
+		return 2 * m.getTiming().RadioTimeout()
+	}
 	return max(m.getTiming().RadioTimeout(), m.link.roundTime/timeoutsPerRound)
 }
 
@@ -91,8 +94,6 @@ func (m *Meter) getRetryTimeout() time.Duration {
 type retryTimer struct {
 	due          time.Duration
 	attemptCount uint16
-	// replica is the route index that received the last attempt.
-	replica uint8
 }
 
 // getLink returns the link of the neighborhood to which the meter now reports.
@@ -133,10 +134,10 @@ func (m *Meter) drawJitter(limit time.Duration) time.Duration {
 func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
 	timing := m.getTiming()
 	delay := m.getRetryTimeout()
-	if attemptCount < fastAttemptCount {
+	if attemptCount <= 1 {
 		return delay + m.drawJitter(delay/4)
 	}
-	delay = min(delay<<min(attemptCount+1-fastAttemptCount, maxDoublingCount), max(timing.Interval/2, timing.MaxBackoff()))
+	delay = min(delay<<min(attemptCount-1, maxDoublingCount), max(timing.Interval/2, timing.MaxBackoff()))
 	return delay - m.drawJitter(delay/3)
 }
 
@@ -146,19 +147,26 @@ func (m *Meter) drawUrgentBackoff() time.Duration {
 	return delay - m.drawJitter(delay/3)
 }
 
-// startAttempt arms timer for the next retry, and returns the route index of
-// the replica for this attempt: the hinted leader, then each replica in turn.
+// startAttempt arms timer for the next retry, and returns the route index of the replica for this attempt.
 func (m *Meter) startAttempt(now Time, timer *retryTimer, n *neighborhood) int {
-	replica := int(timer.replica) + 1
-	if timer.attemptCount == 0 {
-		replica = int(n.leader)
-	}
-	timer.replica = uint8(replica % len(n.route.Replicas))
+	replica := n.selectReplica(int(timer.attemptCount))
 	timer.attemptCount = min(timer.attemptCount, math.MaxUint16-1) + 1
 	timer.due = now.Monotonic + m.drawBackoff(timer.attemptCount)
 	m.scheduleWakeup(timer.due)
-	return int(timer.replica)
+	return replica
 }
+
+// selectReplica returns the preferred replica for attempt 0. Each of the others then gets two attempts
+// before that one gets another, because they pass datagrams on to it if it is alive.
+func (n *neighborhood) selectReplica(attempt int) int {
+	otherCount := len(n.route.Replicas) - 1
+	if position := attempt % (1 + oR*otherCount); position > 0 {
+		return (int(n.leader) + 1 + (position-1)%otherCount) % len(n.route.Replicas)
+	}
+	return int(n.leader)
+}
+
+var oR = int(tune.F("OR", 3))
 
 // scheduleWakeup makes the next wake-up no later than due.
 func (m *Meter) scheduleWakeup(due time.Duration) { m.wakeup = min(m.wakeup, due) }
@@ -203,4 +211,4 @@ func (m *Meter) expireOrArmIdleTimer(now Time, due *time.Duration) bool {
 	return false
 }
 
-var ub = tune.F("UB", 4)
+var ub = tune.F("UB", 6)

@@ -25,11 +25,7 @@ func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
 	if report.due = closeAt + m.link.sendDelay; m.link.sendDelay > 0 {
 		report.due += m.drawJitter(timing.Tick())
 	}
-	switch isHeld := m.relay.addOwnReport(m, now, report); {
-	case !isHeld:
-	case m.relay.isHead() || m.needsReply():
-		report.due = closeAt + m.relay.sendDelay
-	default:
+	if m.relay.addOwnReport(m, now, report) && !m.needsReply() {
 		report.stage, report.due = stageSent, m.drawRetryTime(now, report.interval)
 	}
 }
@@ -72,15 +68,14 @@ func (m *Meter) sendReports(now Time, out *Output) {
 	m.link.isAnswered = false
 	replica := m.startAttempt(now, timer, e.neighborhood)
 	if !m.isUrgent(now, retried.interval) {
-		timer.due = now.Monotonic + m.drawBackoff(min(timer.attemptCount, maxDoublingCount)+fastAttemptCount)
+		timer.due = now.Monotonic + m.drawOverdueBackoff(now, retried.interval)
+	} else if m.getLink().HasNAT {
+		timer.due = min(timer.due, now.Monotonic+m.drawUrgentBackoff())
 	}
+	m.scheduleWakeup(timer.due)
 	if retried.stage == stageKnown {
 		m.emitPoll(e, replica, retried.interval, out)
 		return
-	}
-	if m.isUrgent(now, retried.interval) && m.getLink().HasNAT {
-		timer.due = min(timer.due, now.Monotonic+m.drawUrgentBackoff())
-		m.scheduleWakeup(timer.due)
 	}
 	m.emitOwnAnswer(retried, replica, wire.Answer{NeedsReply: true}, out)
 }

@@ -12,7 +12,7 @@ import (
 
 func (m *Mesh) handleTimeout(r request) {
 	meter := r.meter
-	if meter.isHeard && m.now-meter.heardAt < m.Timing.Cutoff && meter.collector != nil {
+	if r.kind == requestShare && meter.missCount == 0 || meter.isHeard && m.now-meter.heardAt < m.Timing.Cutoff {
 		meter.collector.window.HandleLoss()
 	}
 	if meter.isHeard = false; r.kind == requestReports {
@@ -30,12 +30,13 @@ func (meter *Meter) finishRequest(sequence uint32) (r request, sentAt time.Durat
 			continue
 		}
 		r, sentAt = sent.Owner, sent.SentAt
-		if c.window.HandleAnswer(m.now, sent) && r.kind == requestReports {
+		isInTime := c.window.HandleAnswer(m.now, sent)
+		if isInTime && r.kind == requestReports {
 			meter.isAsked = false
 		}
 		c.window.CountTraffic(m.now, congestion.GetCost(wire.Overhead+wire.ReportRequestSize))
 		wasDown := m.IsLinkDown()
-		if m.answeredAt = m.now; c.monitor.AddAnswer() {
+		if m.answeredAt = m.now; c.monitor.AddAnswer(isInTime) {
 			c.recoverFromOutage(wasDown)
 		}
 		return r, sentAt, true

@@ -41,8 +41,9 @@ type Collector struct {
 	mesh   *Mesh
 	window *congestion.Window[request]
 	// due holds the meters to ask, by class.
-	due  [ClassBacklog + 1]meterHeap
-	acks []*Meter
+	due     [ClassBacklog + 1]meterHeap
+	acks    []*Meter
+	replies []reply
 	// replyCount is the number of replies since the last echo that they caused.
 	replyCount int
 	monitor    link.Monitor
@@ -117,6 +118,9 @@ func (c *Collector) sendNext(class Class) bool {
 
 func (c *Collector) getWakeTime() time.Duration {
 	wakeAt := c.window.GetWakeTime(c.mesh.now)
+	if len(c.replies) > 0 {
+		wakeAt = min(wakeAt, c.replies[0].sendAt)
+	}
 	if c.IsOpen() {
 		for _, due := range c.due {
 			if len(due) > 0 {

@@ -117,16 +117,28 @@ func (meter *Meter) AddOneWay(size int) {
 	}
 }
 
-// AddReply records a reply of size bytes to the meter's own datagram. It needs no window, because
-// it is no larger than what it answers, and ends that meter's retries.
-func (meter *Meter) AddReply(size int) {
-	c := meter.collector
-	if c == nil {
-		return
+// Reply calls send, now or when the link has room, for a reply of size bytes to the meter's own datagram.
+func (meter *Meter) Reply(size int, send func()) {
+	c, now := meter.collector, meter.Epoch.mesh.now
+	if sendAt := c.window.ReserveReply(now); sendAt <= now {
+		send()
+	} else if len(c.replies) < maxQueueLength {
+		c.replies = append(c.replies, reply{sendAt, send})
 	}
-	c.window.CountTraffic(meter.Epoch.mesh.now, congestion.GetCost(size))
-	if c.replyCount++; c.replyCount >= repliesPerEcho && c.IsOpen() {
+	c.window.CountTraffic(now, congestion.GetCost(size))
+	if c.replyCount++; c.replyCount >= repliesPerEcho && c.window.IsOpen(now) {
 		c.replyCount = 0
 		meter.SendEcho()
+	}
+}
+
+type reply struct {
+	sendAt time.Duration
+	send   func()
+}
+
+func (c *Collector) sendReplies() {
+	for ; len(c.replies) > 0 && c.replies[0].sendAt <= c.mesh.now; c.replies = c.replies[1:] {
+		c.replies[0].send()
 	}
 }

@@ -16,6 +16,8 @@ type Source interface {
 	GetAddress(slot int) netip.AddrPort
 	// CanStore reports whether there is memory for the backlog reports of interval.
 	CanStore(interval uint32) bool
+	// GetDetour returns the time that a request and its answer spend between replicas.
+	GetDetour(meter *Meter) time.Duration
 	SendRequest(meter *Meter, request wire.ReportRequest)
 	// SendAck sends the next ack that the meter is owed, if any.
 	SendAck(meter *Meter)

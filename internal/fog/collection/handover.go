@@ -23,7 +23,7 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 		prefix, _ := c.Prefix.MarshalBinary() // it never fails
 		w := c.window
 		status.Collectors = append(status.Collectors, &rpc.CollectorState{
-			Prefix: prefix, Window: float32(w.Size), Rate: float32(w.Rate.Get()), IsRateLimit: w.Rate.IsLimit(),
+			Prefix: prefix, Window: float32(w.GetProvenSize()), Rate: float32(w.Rate.Get()), IsRateLimit: w.Rate.IsLimit(),
 			BaseUs: uint32(w.Base.Microseconds()), SmoothedUs: uint32(w.Smoothed.Microseconds()),
 			DeviationUs: uint32(w.Deviation.Microseconds()),
 		})

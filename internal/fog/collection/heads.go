@@ -6,6 +6,7 @@ package collection
 import (
 	"slices"
 
+	"fogsum.example/fogsum/internal/fog/tune"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -19,6 +20,8 @@ type head struct {
 	cursor, heldCount uint16
 	// expectedCount is a guess until the meter has answered.
 	expectedCount uint16
+	// namedCount is the number of requests that children have caused.
+	namedCount uint8
 }
 
 func (meter *Meter) findHead() *head {
@@ -90,7 +93,7 @@ func (meter *Meter) updateHead(answer *wire.Answer, isRequested bool) {
 	if answer.Interval != m.closedInterval {
 		return
 	}
-	if parent := m.findMeter(answer.Parent); parent != nil && isRequested {
+	if parent := m.findMeter(answer.Parent); parent != nil && isRequested && len(answer.Reports) > 0 {
 		parent.expectAsParent()
 	}
 	if answer.HeldCount == 0 && meter.findHead() == nil {
@@ -114,15 +117,16 @@ func (meter *Meter) updateHead(answer *wire.Answer, isRequested bool) {
 	}
 }
 
-// expectAsParent follows a child's word that the meter has its report. If the meter's own has not
-// arrived either, it is a head or leads to one.
+// expectAsParent follows a child's word that the meter has its report, which has therefore not been
+// fetched. The meter is a head, or leads to one.
 func (meter *Meter) expectAsParent() {
-	t := meter.Epoch.FindTotal(meter.Epoch.mesh.closedInterval)
-	if t != nil && t.isMissing(int(meter.Slot)) && meter.findHead() == nil {
-		meter.ensureHead().expectedCount, meter.missCount = 1, 0
+	if h := meter.ensureHead(); h.expectedCount == 0 && h.namedCount < maxNamedCount {
+		h.expectedCount, h.namedCount, meter.missCount = 1, h.namedCount+1, 0
 		meter.schedule(meter.Epoch.mesh.now)
 	}
 }
+
+var maxNamedCount = uint8(tune.F("MN", 3))
 
 // findMeter returns the meter that header names, or nil.
 func (m *Mesh) findMeter(header wire.Header) *Meter {

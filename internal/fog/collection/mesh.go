@@ -81,7 +81,7 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 		return
 	}
 	for _, c := range m.collectors {
-		c.window.Rate.StartInterval()
+		c.window.StartInterval()
 		c.Completion = 0
 	}
 	m.locateMeters()
@@ -136,6 +136,7 @@ func (m *Mesh) GetTimeout() (timeout time.Duration) {
 func (m *Mesh) Advance(currentCount int) {
 	for _, c := range m.collectors {
 		c.window.Expire(m.now, m.handleTimeout)
+		c.sendReplies()
 	}
 	m.recoveryTime = m.estimateRecoveryTime(currentCount)
 	if dbg > 0 && currentCount > 0 && m.now/(5*time.Second) != m.dbgAt && len(m.collectors) > 0 {

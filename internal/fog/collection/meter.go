@@ -14,12 +14,12 @@ import (
 
 const (
 	// silentMissCount is the number of consecutive misses that make a meter silent.
-	silentMissCount = 3
+	silentMissCount = 4
 	// From then on its backoff doubles from minBackoffTicks to maxBackoffTicks.
 	minBackoffTicks, maxBackoffTicks = 2, 16
 	// After darkMissCount misses, about two minutes, the backoff is about darkBackoffTicks. After
 	// deadMissCount, a quarter of an hour, the meter is asked only for totals that are not overdue.
-	darkMissCount, deadMissCount, darkBackoffTicks = 10, 27, 60
+	darkMissCount, deadMissCount, darkBackoffTicks = 11, 28, 60
 )
 
 // Meter is what the leader knows of the meter in one slot of an Epoch.
@@ -192,7 +192,7 @@ func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
 	m := meter.Epoch.mesh
 	r.meter = meter
 	meter.collector.monitor.AddRequest(m.now)
-	return meter.collector.window.SendRequest(m.now, r, cost)
+	return meter.collector.window.SendRequest(m.now, r, cost, meter.Epoch.source.GetDetour(meter))
 }
 
 // StartShareRequest records a share request to a reachable meter, and returns its sequence number.
@@ -206,7 +206,7 @@ func (meter *Meter) GetExpiry() time.Duration {
 	if meter.collector == nil {
 		return meter.Epoch.mesh.now + meter.Epoch.mesh.GetTimeout()
 	}
-	return meter.Epoch.mesh.now + meter.collector.window.GetTimeout()
+	return meter.Epoch.mesh.now + meter.collector.window.GetTimeout() + meter.Epoch.source.GetDetour(meter)
 }
 
 // QueueAck makes the Source's SendAck be called for the meter when the link is idle.

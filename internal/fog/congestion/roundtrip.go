@@ -15,16 +15,31 @@ const minSlack = 25 * time.Millisecond
 type RoundTrip struct {
 	// Base is the round trip without queues. All three are 0 before the first sample.
 	Base, Smoothed, Deviation time.Duration
+
+	// least is the lowest of the sampleCount samples of this interval.
+	least       time.Duration
+	sampleCount int
 }
 
 func (r *RoundTrip) addSample(sample time.Duration, timing deployment.Timing) {
 	if sample = max(sample, 1); r.Smoothed == 0 {
 		*r = RoundTrip{Base: sample, Smoothed: sample, Deviation: sample / 2}
 	}
+	if r.sampleCount++; r.sampleCount == 1 || sample < r.least {
+		r.least = sample
+	}
 	r.Base = min(r.Base, sample)
 	sample = min(sample, 3*r.getTarget(timing)) // the backlog of a collapsed mesh says nothing of the next request
 	r.Deviation += ((sample - r.Smoothed).Abs() - r.Deviation) / 8
 	r.Smoothed += (sample - r.Smoothed) / 8
+}
+
+// startInterval forgets a base that the last interval has not confirmed.
+func (r *RoundTrip) startInterval() {
+	const minSampleCount = 32
+	if r.sampleCount >= minSampleCount {
+		r.Base, r.sampleCount = r.least, 0
+	}
 }
 
 func getSlack(timing deployment.Timing) time.Duration {

@@ -1,6 +1,7 @@
 package congestion
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -33,7 +34,9 @@ type Request[Owner any] struct {
 	// windowSize is the size at SentAt. Late answers take at most half of it in one round trip.
 	cost, windowSize float64
 	// isExpired and isAnswered may both be set, by a late answer.
-	isExpired, isAnswered, isBundle bool
+	isExpired, isAnswered    bool
+	isBundle, confirmsOneWay bool
+	detour                   time.Duration
 }
 
 // Window limits the cost in flight on one link so that its round trip stays at the target.
@@ -55,9 +58,10 @@ type Window[Owner any] struct {
 	// pacedAt is the time by which the cost sent so far is due at the window's rate.
 	pacedAt time.Duration
 	// limitedAt is the last time at which the window was full.
-	limitedAt time.Duration
-	// raisedAt is the last time at which the base round trip was raised.
-	raisedAt time.Duration
+	limitedAt  time.Duration
+	repliedAt  time.Duration
+	path       pathChange
+	provenSize float64
 }
 
 // NewWindow returns a window that continues from state. lastSequence should differ from that
@@ -78,9 +82,25 @@ func (w *Window[Owner]) IsOpen(now time.Duration) bool {
 	return w.inFlight < w.Size && now >= w.getSendTime()
 }
 
-// getSendTime spreads a window over the base round trip, in bursts of a quarter, because the
-// link's queue may be much shorter than its delay.
-func (w *Window[Owner]) getSendTime() time.Duration { return w.pacedAt - w.Base/4 }
+// getSendTime spreads a window over the round trip, because the link's queue may be much shorter
+// than its delay. A queue that is nearly full takes only the first datagram of a burst.
+func (w *Window[Owner]) getSendTime() time.Duration {
+	if w.isQueueing(w.timing) {
+		return w.pacedAt
+	}
+	return w.pacedAt - w.Base/4
+}
+
+// ReserveReply returns the time at which to send a reply to a meter's own datagram. Replies need no
+// window, because each is no larger than what it answers, and ends that meter's retries.
+func (w *Window[Owner]) ReserveReply(now time.Duration) (sendAt time.Duration) {
+	rate := w.Rate.Get()
+	if !w.isQueueing(w.timing) || rate == 0 {
+		return now
+	}
+	w.repliedAt = min(max(w.repliedAt+time.Duration(float64(time.Second)/(replyF*rate)), now), now+w.GetTimeout())
+	return w.repliedAt
+}
 
 // IsIdle reports whether nothing is in flight.
 func (w *Window[Owner]) IsIdle() bool { return w.openIndex == len(w.requests) }
@@ -92,10 +112,11 @@ func (w *Window[Owner]) charge(now time.Duration, cost float64) {
 	}
 }
 
-// SendRequest records a request, and returns its sequence number. cost includes the answer.
-func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64) (sequence uint32) {
+// SendRequest records a request, and returns its sequence number. cost includes the answer. detour is
+// the part of the round trip that is not the link's.
+func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64, detour time.Duration) (sequence uint32) {
 	w.charge(now, cost)
-	w.requests = append(w.requests, Request[Owner]{Owner: owner, SentAt: now, cost: cost + w.unconfirmed, isBundle: cost > 1, windowSize: w.Size})
+	w.requests = append(w.requests, Request[Owner]{Owner: owner, SentAt: now + detour, detour: detour, cost: cost + w.unconfirmed, isBundle: cost > 1, confirmsOneWay: w.unconfirmed > 0, windowSize: w.Size})
 	w.unconfirmed = 0
 	w.lastSequence++
 	return w.lastSequence
@@ -128,30 +149,70 @@ func (w *Window[Owner]) FindRequest(sequence uint32) *Request[Owner] {
 // the answer came before the timeout.
 func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner]) (isInTime bool) {
 	sample := now - request.SentAt
+	if request.detour > 0 {
+		sample = max(sample, w.Base) // the detour is an estimate
+	}
 	w.addSample(sample, w.timing)
 	isQueueing := w.isQueueing(w.timing)
+	w.followPath(now, request, sample)
 	switch {
-	case sample > w.getTarget(w.timing) && w.Size <= minSize:
-		// This delay is not the window's, so the path may have changed. The next short sample undoes a mistake.
-		if request.SentAt >= w.raisedAt {
-			w.Base, w.raisedAt = min(2*w.Base+getSlack(w.timing)/2, sample/2), now
-		}
 	case sample > w.getTarget(w.timing) && request.isExpired:
 		w.Size = min(w.Size, max(w.Size-max(w.Size*lateCut, step), request.windowSize*floorF))
 	case sample > w.getTarget(w.timing):
 		w.Size -= step * down
-	case w.limitedAt < request.SentAt || request.isBundle: // An unused window proves nothing.
+	case w.limitedAt < request.SentAt-request.detour || request.isBundle: // An unused window proves nothing.
 	case isQueueing:
 		w.Size += step
 	default:
-		w.Size += min(request.cost, max(w.Size*ss, step))
+		w.Size += request.cost * min(max(w.Size*ss, step), 1)
 	}
 	w.Size = min(max(w.Size, minSize), maxSize)
+	if !request.confirmsOneWay {
+		w.provenSize = w.Size
+	}
 	w.Rate.IsCongested = w.Rate.IsCongested || w.Smoothed > w.getTarget(w.timing)
 	if request.isAnswered = true; !request.isExpired {
 		w.inFlight -= request.cost
 	}
 	return !request.isExpired
+}
+
+// pathChange collects the round trips that are above the target with nothing else in flight.
+type pathChange struct {
+	count            int
+	least, sampledAt time.Duration
+}
+
+// followPath replaces the base round trip once several requests in a row, each sent alone, have been
+// slow. That delay is not the window's. A collapsed mesh answers too few requests to get this far.
+func (w *Window[Owner]) followPath(now time.Duration, request *Request[Owner], sample time.Duration) {
+	const sampleCount = 8
+	p := &w.path
+	switch {
+	case sample <= w.getTarget(w.timing):
+		*p = pathChange{}
+	case request.windowSize <= minSize && request.SentAt >= p.sampledAt:
+		*p = pathChange{count: p.count + 1, least: min(cmp.Or(p.least, never), sample), sampledAt: now}
+		if p.count == sampleCount {
+			w.RoundTrip, *p = RoundTrip{Base: p.least, Smoothed: p.least, Deviation: p.least / 2}, pathChange{}
+		}
+	}
+}
+
+// GetProvenSize returns the size for a burst of requests. A mesh carries more datagrams away from its
+// border router than toward it, so what acks have added does not count.
+func (w *Window[Owner]) GetProvenSize() float64 {
+	if w.Rate.IsLimit() && w.provenSize > 0 {
+		return min(w.Size, w.provenSize)
+	}
+	return w.Size
+}
+
+// StartInterval lets old measurements age.
+func (w *Window[Owner]) StartInterval() {
+	w.Size = w.GetProvenSize()
+	w.Rate.StartInterval()
+	w.RoundTrip.startInterval()
 }
 
 // HandleLoss records that a meter that is known to be alive has not answered. A queue that is
@@ -199,3 +260,4 @@ func (w *Window[Owner]) GetWakeTime(now time.Duration) time.Duration {
 var lateCut, down, ss, lossStep, slackT, toF = tune.F("LC", 0.125), tune.F("DN", 1), tune.F("SS", 0.1), tune.F("LS", 1), tune.F("SL", 0.25), tune.F("TO", 2)
 var minSize = tune.F("MIN", 1)
 var floorF = tune.F("FL", 0.5)
+var replyF = tune.F("RF", 2)

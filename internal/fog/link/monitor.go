@@ -9,7 +9,7 @@ import (
 const (
 	never = time.Duration(math.MaxInt64)
 	// maxEchoCount is the number of unanswered echoes after which the gateway counts as failed.
-	maxEchoCount = 4
+	maxEchoCount = 3
 )
 
 // Monitor tells silent meters from a failed link. While requests go unanswered, it calls for
@@ -29,10 +29,14 @@ func NewMonitor() Monitor {
 // AddRequest records that an answer is expected from now on.
 func (m *Monitor) AddRequest(now time.Duration) { m.unansweredSince = min(m.unansweredSince, now) }
 
-// AddAnswer records an answer, and reports whether it ends an outage.
-func (m *Monitor) AddAnswer() (wasDown bool) {
+// AddAnswer records an answer, and reports whether it ends an outage. One after its timeout shows that
+// the gateway works, and that the link is still congested.
+func (m *Monitor) AddAnswer(isInTime bool) (wasDown bool) {
 	wasDown = m.IsDown()
-	m.unansweredSince, m.echoCount = never, 0
+	if isInTime {
+		m.unansweredSince, m.echoCount = never, 0
+	}
+	m.echoCount = min(m.echoCount, silentCount+1)
 	return wasDown
 }
 
@@ -52,7 +56,7 @@ func (m *Monitor) GetEchoTime(requestTimeout, maxPeriod time.Duration) time.Dura
 	if m.unansweredSince == never {
 		return never
 	}
-	period := max(requestTimeout/2, min((m.echoedAt-m.unansweredSince)/8, maxPeriod))
+	period := max(requestTimeout/2, min((m.echoedAt-m.unansweredSince)/time.Duration(eg), maxPeriod))
 	return max(m.echoedAt+period, m.unansweredSince+requestTimeout)
 }
 
@@ -63,3 +67,5 @@ func (m *Monitor) AddEcho(now time.Duration) (needsNextGateway bool) {
 	m.echoCount++
 	return m.IsDown() && m.echoCount%maxEchoCount == 1
 }
+
+var eg = tune.F("EG", 2)

@@ -22,7 +22,7 @@ func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 	}
 	for _, status := range envelope.Meshes {
 		if m := n.findMesh(status.Mesh); m != nil && m.hasReplica(sender) {
-			m.handleStatus(status)
+			m.handleStatus(sender, status)
 		}
 	}
 	for _, message := range messages {

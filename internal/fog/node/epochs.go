@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/netip"
+	"time"
 
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/store"
@@ -66,6 +67,15 @@ func (s *servedEpoch) CanStore(interval uint32) bool {
 		size < maxReportSize && records.CountReportTables() < shortBacklogCount
 	s.hasRefusedStore = s.hasRefusedStore || !canStore
 	return canStore
+}
+
+// GetDetour implements collection.Source.
+func (s *servedEpoch) GetDetour(state *collection.Meter) time.Duration {
+	l, gateway := s.leader, s.leader.gateway
+	if l.collection.HasNAT {
+		gateway = l.contacts[state.GetID()].gateway
+	}
+	return l.node.findPeer(gateway).GetRoundTrip()
 }
 
 // SendRequest implements collection.Source.

@@ -74,12 +74,11 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 		return Forged
 	}
 	u := uplink{meter: sender, from: path{address: source, gateway: n.Node}, header: header, body: body}
-	if g.mesh.leader != nil {
-		return g.mesh.leader.handleUplink(u)
+	if l := g.mesh.leader; l != nil && !l.isReplaced() {
+		return l.handleUplink(u)
 	}
-	if recorded := g.mesh.getRecordedLeader(); recorded != nil && n.findPeer(recorded.Node).IsReachable() {
-		relay := newRelay(source, header, body)
-		g.relay(n.findPeer(recorded.Node), &rpc.GroupMessage{Kind: &rpc.GroupMessage_Uplink{Uplink: relay}})
+	if p := g.mesh.findLeader(); p.IsReachable() {
+		g.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Uplink{Uplink: newRelay(source, header, body)}})
 		return Relayed
 	}
 	if header.Type == wire.TypeSyncRequest {

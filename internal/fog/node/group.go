@@ -120,6 +120,6 @@ func (g *group) storeRecord(record store.Record) bool {
 	if err != nil {
 		g.logger.Error("cannot store a record", "slot", record.Slot, "error", err)
 	}
-	g.mesh.scheduleFlush()
+	g.node.scheduleFlush(g.node.tuning.heartbeat)
 	return isNew
 }

@@ -9,6 +9,9 @@ import (
 
 // handleUplink processes a meter's datagram, from this node's socket or from another gateway.
 func (l *leader) handleUplink(u uplink) Disposition {
+	if l.isReplaced() {
+		return Unavailable
+	}
 	if l.node.now != l.collection.GetTime() {
 		l.updateTime()
 	}
@@ -184,10 +187,12 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 			l.reply(u.meter, u.from, interval, wire.StatusNeedOffsets)
 		}
 	case !needsReply && !g.state.IsSettled(interval):
-	case disposition != Accepted && disposition != Replayed || t != nil && t.volatile != nil || !g.HasMergedMajority():
+	case disposition != Accepted && disposition != Replayed || t != nil && t.volatile != nil:
 		l.replyWithStatus(u.meter, u.from, interval)
-	default:
+	case g.HasMergedMajority():
 		l.queueReceipt(waitingReply{meter: u.meter, to: u.from, interval: interval})
+	case l.collection.IsOverdue(interval): // Until then the meter's retries may find a better leader.
+		l.replyWithStatus(u.meter, u.from, interval)
 	}
 }
 

@@ -84,8 +84,7 @@ func (l *leader) advance() {
 	if l.areTotalsStale {
 		l.updateTotals()
 	}
-	// A leader that reaches neither has probably been replaced, and would only waste airtime.
-	if n.isCenterUnreachable() && !l.mesh.reachesMajority() || l.mesh.leaderStatus.GetFence() > l.fence {
+	if l.isReplaced() {
 		return
 	}
 	if !l.mesh.reachesMajority() && l.isCollecting() {
@@ -106,6 +105,12 @@ func (l *leader) advance() {
 		n.wakeBy(d.GetWakeTime())
 	}
 	n.wakeBy(l.collection.GetWakeTime())
+}
+
+// isReplaced reports whether another replica leads, or probably does because this one reaches neither the
+// center nor a majority. Its datagrams would then waste airtime, and keep meters from their leader.
+func (l *leader) isReplaced() bool {
+	return l.mesh.leaderStatus.GetFence() > l.fence || l.node.isCenterUnreachable() && !l.mesh.reachesMajority()
 }
 
 // sendDue offers the open windows to each kind of traffic, in order of priority.

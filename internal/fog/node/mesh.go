@@ -32,6 +32,7 @@ type mesh struct {
 	// leaderStatus is the last that a leader sent, at leaderStatusAt. The next leader starts from it.
 	leaderStatus   *rpc.LeaderStatus
 	leaderStatusAt time.Duration
+	statusSender   uint32
 }
 
 func newMesh(n *Node, number uint32) *mesh {
@@ -94,12 +95,23 @@ func (m *mesh) resign() {
 	}
 }
 
-func (m *mesh) handleStatus(status *rpc.LeaderStatus) {
+// findLeader returns the peer that leads, or nil. A node that is cut off from the center learns of a
+// new leader only from its heartbeats.
+func (m *mesh) findLeader() *peer.Peer {
+	if m.leaderStatus.GetFence() > m.state.Fence {
+		return m.node.findPeer(m.statusSender)
+	} else if recorded := m.getRecordedLeader(); recorded != nil {
+		return m.node.findPeer(recorded.Node)
+	}
+	return nil
+}
+
+func (m *mesh) handleStatus(sender uint32, status *rpc.LeaderStatus) {
 	if status.Fence > m.state.Fence {
 		m.node.center.requestPoll()
 	}
 	if status.Fence >= m.state.Fence {
-		m.leaderStatus, m.leaderStatusAt = status, m.node.now
+		m.leaderStatus, m.leaderStatusAt, m.statusSender = status, m.node.now, sender
 	}
 }
 
@@ -120,8 +132,8 @@ func (m *mesh) advance() {
 	// A total waits for the detection of a failed leader, and hardly ever for a follower's.
 	switch {
 	case m.isCollecting():
-		m.heartbeatPeriod = m.leader.getBatchPeriod()
-		m.scheduleFlush()
+		m.heartbeatPeriod = n.tuning.heartbeat
+		n.scheduleFlush(n.tuning.heartbeat)
 	case m.leader == nil && !m.leaderStatus.GetIdle():
 		m.heartbeatPeriod = 2 * n.tuning.stallTimeout
 	default:

@@ -164,10 +164,8 @@ func (n *Node) scheduleFlush(delay time.Duration) { n.flushAt = min(n.flushAt, n
 func (n *Node) flush() {
 	n.log.Flush()
 	n.flushAt = never
-	for _, m := range n.meshes {
-		if m.isCollecting() {
-			m.scheduleFlush()
-		}
+	if n.isCollecting() {
+		n.scheduleFlush(n.tuning.heartbeat)
 	}
 	n.scheduleWrite(n.hasLeader((*leader).awaitsDisks))
 }

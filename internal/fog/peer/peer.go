@@ -64,6 +64,14 @@ func (p *Peer) GetSession() uint64 { return p.session }
 // GetTimeout returns the time after which an expected envelope counts as missing.
 func (p *Peer) GetTimeout() time.Duration { return p.tolerance + 3*p.roundTrip/2 }
 
+// GetRoundTrip returns 0 unless the peer is reachable.
+func (p *Peer) GetRoundTrip() time.Duration {
+	if !p.IsReachable() {
+		return 0
+	}
+	return p.roundTrip
+}
+
 // GetExpiry returns the time at which a reachable peer counts as failed.
 func (p *Peer) GetExpiry() time.Duration { return p.expiresAt }
 
