@@ -13,7 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// maxTickPeriod bounds the time for which a step of the wall clock, or a new parent, is unnoticed.
+// maxTickPeriod bounds the time for which a step of the wall clock, a new parent or a new address is unnoticed.
 const maxTickPeriod = time.Second
 
 // Client runs a Meter on a UDP socket and the system's clocks. It is safe for
@@ -26,6 +26,8 @@ type Client struct {
 	mutex  sync.Mutex
 	meter  *Meter
 	output Output
+	// localAddress is the IP address from which the system last sent to the fog.
+	localAddress string
 }
 
 // NewClient starts a meter that uses socket, which must not be connected. The
@@ -57,11 +59,29 @@ func (c *Client) Run(ctx context.Context) error {
 			source = netip.AddrPortFrom(source.Addr().Unmap(), source.Port())
 			input = func(now Time, out *Output) error { return c.meter.ReceiveFrom(now, source, buffer[:size], out) }
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			input = c.meter.Tick
+			input = c.selectTick()
 		default:
 			return fmt.Errorf("receive datagram: %w", err)
 		}
 	}
+}
+
+// selectTick returns Meter.HandleAddressChange if the system now sends from another address, and else Meter.Tick.
+func (c *Client) selectTick() func(Time, *Output) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	route := c.meter.neighborhoods[len(c.meter.neighborhoods)-1].route
+	// Connecting a UDP socket only looks up the route.
+	probe, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(route.Replicas[0].Address))
+	if err != nil {
+		return c.meter.Tick
+	}
+	defer probe.Close()
+	previous := c.localAddress
+	if c.localAddress, _, _ = net.SplitHostPort(probe.LocalAddr().String()); previous == "" || previous == c.localAddress {
+		return c.meter.Tick
+	}
+	return c.meter.HandleAddressChange
 }
 
 // Record is Meter.Record. The reading is durable when it returns nil.

@@ -1,8 +1,9 @@
 package meter
 
-// A holder's polls show the fog nodes where to reach it, and keep a NAT's binding open.
+// A poll shows the fog nodes where to reach the meter. A holder's polls also keep a NAT's binding open.
 
 import (
+	"cmp"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -26,28 +27,30 @@ func (p *pollState) handleAck(now Time, delay time.Duration) {
 	p.timer, p.isActive = retryTimer{due: now.Monotonic + delay}, delay > 0
 }
 
-// sendPolls polls when an ack has asked for it, after a start, and in an interval in which no
-// report of the holder reaches n.
+func (m *Meter) startPoll(now Time, n *neighborhood) {
+	delay := m.drawJitter(m.getRetryTimeout() + m.link.roundTime)
+	n.poll.timer, n.poll.isActive = retryTimer{due: now.Monotonic + delay}, true
+}
+
+// sendPolls polls when an ack has asked for it, and after a change of address. A holder also polls after
+// a start, and in an interval in which no report of it reaches n.
 func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	timing, p := m.getTiming(), &n.poll
 	// Readings are due within the burst, so an interval counts as closed only after it.
 	closed := max(timing.IntervalAt(now.Wall.Add(-timing.Burst())), 2) - 1
 	e, isFormer := n.findHolderEpoch(closed)
-	if e == nil {
-		return
-	}
-	if p.checkedThrough != closed {
+	if e != nil && p.checkedThrough != closed {
 		_, hasReading := m.findReading(closed)
 		if !p.isActive && (p.checkedThrough == 0 || isFormer || n.route.Link.HasNAT && !hasReading) {
-			p.timer, p.isActive = retryTimer{due: now.Monotonic + m.drawJitter(timing.RadioTimeout()+m.link.roundTime/2)}, true
+			m.startPoll(now, n)
 		}
 		p.checkedThrough = closed
 	}
-	if isFormer || n.route.Link.HasNAT {
+	if e != nil && (isFormer || n.route.Link.HasNAT) {
 		nextAt := now.convertToMonotonic(timing.CloseTime(closed + 1).Add(timing.Burst()))
 		m.scheduleWakeup(min(max(nextAt, now.Monotonic+1), now.Monotonic+timing.Interval))
 	}
-	if p.isActive && m.expireOrArmTimer(now, p.timer.due) {
+	if e = cmp.Or(e, n.getLatestEpoch()); p.isActive && e.hasSlot() && m.expireOrArmTimer(now, p.timer.due) {
 		m.emitPoll(e, m.startAttempt(now, &p.timer, n), max(m.getOpenInterval(now), 2)-1, out)
 		p.isActive = p.timer.attemptCount < maxPollCount
 	}

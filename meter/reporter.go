@@ -226,7 +226,7 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		m.awaitOutcome(now, e, ack)
 	}
 	if found {
-		m.postponeRetries(now)
+		m.postponeRetries(now, ack.Status.IsFinal())
 	}
 	return err
 }

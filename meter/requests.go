@@ -22,7 +22,7 @@ func (m *Meter) handleReportRequest(
 		m.relay.addToAnswer(m, now, request, &answer)
 	}
 	if len(answer.Reports) > 0 && m.isOverdue(now, request.Interval) {
-		m.postponeRetries(now)
+		m.postponeRetries(now, false)
 	}
 	header.Type = wire.TypeAnswer
 	m.emitAnswer(n, replica, header, &answer, out)
@@ -71,8 +71,5 @@ func (m *Meter) observeRoster(now Time, n *neighborhood, header wire.Header, req
 	m.observeGeneration(now, n, request.Interval, request.Generation)
 	if e := m.findEpoch(request.Interval); request.OwnCount > 0 && e != nil && e == n.findEpochByNumber(header.Epoch) {
 		n.confirmedThrough = max(n.confirmedThrough, request.Interval)
-	}
-	if n.sync != nil && request.OwnCount > 0 && isPending {
-		n.sync.expedite()
 	}
 }

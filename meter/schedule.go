@@ -141,6 +141,17 @@ func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
 	return delay - m.drawJitter(delay/3)
 }
 
+// drawOverdueBackoff returns the delay of a report that no quick retry can help. Without a NAT the fog
+// asks for it anyway, so the retries of a whole collector may take only a small part of the link.
+func (m *Meter) drawOverdueBackoff(now Time, interval uint32) time.Duration {
+	timing := m.getTiming()
+	delay := max(timing.RetryPeriod(now.Wall.Sub(timing.CloseTime(interval)).Abs()), 2*m.getRetryTimeout())
+	if !m.getLink().HasNAT {
+		delay = max(delay, min(6*m.getCongestedTime(), timing.Interval))
+	}
+	return delay - m.drawJitter(delay/3)
+}
+
 // drawUrgentBackoff returns the longest delay of a report that can still meet its deadline.
 func (m *Meter) drawUrgentBackoff() time.Duration {
 	delay := max(time.Duration(ub)*m.getTiming().RadioTimeout(), 2*m.getRetryTimeout())

@@ -107,12 +107,16 @@ func (m *Meter) emitOwnAnswer(report *pendingReport, replica int, answer wire.An
 }
 
 // postponeRetries follows an ack, or a request for the backlog. The fog is working, and asks for what it lacks.
-func (m *Meter) postponeRetries(now Time) {
+// isFinal means that the next report, if any, needs only its ack too.
+func (m *Meter) postponeRetries(now Time, isFinal bool) {
 	if m.getLink().HasNAT && len(m.pending) > 0 && m.pending[len(m.pending)-1].stage == stageSent &&
 		m.isUrgent(now, m.pending[len(m.pending)-1].interval) {
 		return
 	}
 	delay := m.getTiming().RadioTimeout()/4 + m.getCongestedTime()
+	if !isFinal {
+		delay += m.getTiming().KeepalivePeriod()
+	}
 	m.link.retries = retryTimer{due: now.Monotonic + delay + m.drawJitter(2*delay)}
 }
 
@@ -131,4 +135,14 @@ func (m *Meter) awaitOutcome(now Time, e *epoch, ack wire.Ack) {
 			report.due = m.drawRetryTime(now, report.interval)
 		}
 	}
+}
+
+// HandleAddressChange tells the meter that its IP address or UDP port has changed. The fog asks for
+// lost reports at the old one, so the meter then sends until it has a reply.
+func (m *Meter) HandleAddressChange(now Time, out *Output) error {
+	m.link.isAnswered = false
+	for _, n := range m.neighborhoods {
+		m.startPoll(now, n)
+	}
+	return m.performDueWork(now, out)
 }

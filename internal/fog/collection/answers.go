@@ -106,6 +106,9 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 	}
 	if next, _ := meter.findMissingTotal(); isMiss && meter.countExpected() == 0 &&
 		(answer.AwaitsRoster || next == nil || next.Interval == r.interval) {
+		if answer.AwaitsRoster { // It sends by itself after its sync, which requests would only delay.
+			meter.missCount = max(meter.missCount, silentMissCount)
+		}
 		meter.addMiss(true)
 		if next != nil && !next.MeetsFloor() {
 			meter.schedule(max(meter.dueAt, next.GetCloseTime()+e.mesh.Timing.Burst()))

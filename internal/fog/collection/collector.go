@@ -81,6 +81,11 @@ func (m *Mesh) addCollector(prefix netip.Prefix, inherited *rpc.CollectorState) 
 // every further datagram would prolong the collapse of a mesh.
 func (c *Collector) IsOpen() bool { return c.window.IsOpen(c.mesh.now) && !c.monitor.IsSilent() }
 
+// IsCongested reports whether live meters answer late or not at all, while the leader reaches the link.
+func (c *Collector) IsCongested() bool {
+	return c.window.Rate.IsCongested && (c.monitor.IsSilent() || len(c.due[ClassHeads])+len(c.due[ClassReports]) > 0)
+}
+
 // GetRate returns the reports per second that the link has carried if each is requested, or 0.
 func (c *Collector) GetRate() float64 { return c.window.Rate.Get() }
 

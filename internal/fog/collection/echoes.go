@@ -22,9 +22,11 @@ func (c *Collector) addCandidate(meter *Meter) {
 	}
 }
 
-// IsLinkDown reports whether some collector is down, and none has answered since it failed.
+// IsLinkDown reports whether some collector is down, and no other answers either.
 func (m *Mesh) IsLinkDown() bool {
-	return slices.ContainsFunc(m.collectors, func(c *Collector) bool { return c.monitor.IsDownSince(m.answeredAt) })
+	return slices.ContainsFunc(m.collectors, func(c *Collector) bool {
+		return c.monitor.IsDown() && m.now-m.answeredAt > 2*c.window.GetTimeout()
+	})
 }
 
 // CheckLink sends echoes where requests go unanswered, and returns the time of the next call.
@@ -33,7 +35,7 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 	for _, c := range m.collectors {
 		timeout, maxPeriod := c.window.GetTimeout(), m.Timing.MaxBackoff()/4
 		if m.now >= c.monitor.GetEchoTime(timeout, maxPeriod) {
-			if c.monitor.AddEcho(m.now) && m.IsLinkDown() && m.now >= m.rotatedAt+timeout {
+			if c.monitor.AddEcho(m.now) && m.IsLinkDown() && m.now >= m.rotatedAt+2*timeout {
 				m.rotatedAt = m.now
 				m.RotateGateway()
 			}
@@ -105,7 +107,7 @@ func (c *Collector) sendEcho() {
 
 // SendEcho sends an echo to a reachable meter, whether or not the window is open.
 func (meter *Meter) SendEcho() {
-	meter.sendRequest(request{kind: requestEcho}, wire.ReportRequest{Interval: meter.Epoch.mesh.closedInterval}, 1)
+	meter.sendRequest(request{kind: requestEcho}, wire.ReportRequest{Interval: meter.Epoch.mesh.closedInterval}, 0)
 }
 
 // AddOneWay charges the window for a datagram of size bytes that was just sent to the meter.

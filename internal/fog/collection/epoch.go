@@ -101,6 +101,14 @@ func (e *Epoch) forgetSilence(c *Collector) {
 	}
 }
 
+func (e *Epoch) forgetLacking(slot int) {
+	for _, t := range e.Totals {
+		if t.lacking.Contains(slot) {
+			t.lacking.Remove(slot)
+		}
+	}
+}
+
 // Reschedule follows a change of what the Source can store or reach.
 func (e *Epoch) Reschedule() {
 	for _, meter := range e.meters {

@@ -23,7 +23,8 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 		prefix, _ := c.Prefix.MarshalBinary() // it never fails
 		w := c.window
 		status.Collectors = append(status.Collectors, &rpc.CollectorState{
-			Prefix: prefix, Window: float32(w.GetProvenSize()), Rate: float32(w.Rate.Get()), IsRateLimit: w.Rate.IsLimit(),
+			Prefix: prefix, Window: float32(w.GetProvenSize()), Rate: float32(w.Rate.Previous), IsRateLimit: w.Rate.WasCongested,
+			PeakRate: float32(w.Rate.Peak), IsCongested: w.Rate.IsCongested,
 			BaseUs: uint32(w.Base.Microseconds()), SmoothedUs: uint32(w.Smoothed.Microseconds()),
 			DeviationUs: uint32(w.Deviation.Microseconds()),
 		})
@@ -50,7 +51,10 @@ func decodeWindowState(state *rpc.CollectorState) congestion.State {
 			Smoothed:  time.Duration(state.GetSmoothedUs()) * time.Microsecond,
 			Deviation: time.Duration(state.GetDeviationUs()) * time.Microsecond,
 		},
-		Rate: congestion.Rate{Previous: float64(state.GetRate()), WasCongested: state.GetIsRateLimit()},
+		Rate: congestion.Rate{
+			Previous: float64(state.GetRate()), WasCongested: state.GetIsRateLimit(),
+			Peak: float64(state.GetPeakRate()), IsCongested: state.GetIsCongested(),
+		},
 	}
 }
 
@@ -94,7 +98,8 @@ func (m *Mesh) Inherit(status *rpc.LeaderStatus, receivedAt time.Duration) {
 			m.addCollector(prefix, state)
 		}
 	}
-	if status != nil && m.now-receivedAt < 2*m.Timing.RadioTimeout() {
+	// Behind a NAT, a meter whose attempts went to the previous leader is now in its backoff.
+	if status != nil && m.now-receivedAt < 2*m.Timing.RadioTimeout() && !m.HasNAT {
 		m.upSince = longAgo
 	}
 	// A delayed envelope states an earlier time, so it cannot confirm a clock that is ahead.

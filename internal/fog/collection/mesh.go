@@ -57,6 +57,8 @@ type Mesh struct {
 	rotatedAt time.Duration
 	// upSince is the end of the last time in which no leader could hear the meters.
 	upSince time.Duration
+	// movedAt is the last time at which a meter's address was new.
+	movedAt time.Duration
 	// reportedAt is the time of the last new report.
 	reportedAt time.Duration
 	// recoveryTime is the time that the current totals need from their seals on.
@@ -66,7 +68,7 @@ type Mesh struct {
 
 // NewMesh returns a mesh without epochs, whose leader starts at now.
 func NewMesh(config Config, now time.Duration) *Mesh {
-	return &Mesh{Config: config, now: now, upSince: now, reportedAt: longAgo, answeredAt: longAgo, clockReadAt: longAgo}
+	return &Mesh{Config: config, now: now, upSince: now, reportedAt: longAgo, movedAt: longAgo, answeredAt: longAgo, clockReadAt: longAgo}
 }
 
 // SetTime sets the time for the calls that follow.

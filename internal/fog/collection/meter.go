@@ -16,7 +16,8 @@ const (
 	// silentMissCount is the number of consecutive misses that make a meter silent.
 	silentMissCount = 4
 	// From then on its backoff doubles from minBackoffTicks to maxBackoffTicks.
-	minBackoffTicks, maxBackoffTicks = 2, 16
+	// While meters are returning, the limit is resumedBackoffTicks.
+	minBackoffTicks, maxBackoffTicks, resumedBackoffTicks = 2, 16, 8
 	// After darkMissCount misses, about two minutes, the backoff is about darkBackoffTicks. After
 	// deadMissCount, a quarter of an hour, the meter is asked only for totals that are not overdue.
 	darkMissCount, deadMissCount, darkBackoffTicks = 11, 28, 60
@@ -54,7 +55,13 @@ func (meter *Meter) GetID() link.Meter {
 // GetCollector returns nil if the meter's address is unknown.
 func (meter *Meter) GetCollector() *Collector { return meter.collector }
 
-// Locate follows a change of the meter's stored address.
+// HandleMove follows a change of the meter's stored address.
+func (meter *Meter) HandleMove() {
+	meter.Epoch.mesh.movedAt = meter.Epoch.mesh.now
+	meter.Locate()
+}
+
+// Locate assigns the meter to the collector of its stored address.
 func (meter *Meter) Locate() {
 	e := meter.Epoch
 	address := e.source.GetAddress(int(meter.Slot))
@@ -226,7 +233,9 @@ func (meter *Meter) addMiss(hasAnswered bool) {
 		doublingCount = int(meter.missCount) - 1
 	}
 	backoff := time.Duration(0)
-	if meter.missCount >= darkMissCount {
+	if doublingCount >= 0 && m.now < meter.Epoch.resumedUntil {
+		backoff = time.Duration(min(minBackoffTicks<<doublingCount, resumedBackoffTicks)) * m.Timing.Tick()
+	} else if meter.missCount >= darkMissCount {
 		// The slot varies it, so that the first of many meters that return is noticed early.
 		backoff = time.Duration(darkBackoffTicks/2+int(meter.Slot)%(darkBackoffTicks/2)) * m.Timing.Tick()
 	} else if doublingCount >= 0 {

@@ -6,8 +6,8 @@ package collection
 
 import "time"
 
-// maxQuietTicks exceeds a silent meter's backoff, so that one that has returned is asked within it.
-const maxQuietTicks = maxBackoffTicks + 4
+// Each exceeds a silent meter's backoff, so that one that has returned is asked within it.
+const maxQuietTicks, lateQuietTicks = maxBackoffTicks + 4, resumedBackoffTicks + 4
 
 // isLate reports whether the total has missed its deadline, or was withheld at it. It then has no last moment.
 func (t *Total) isLate() bool { return t.isOverdue || t.floorMetAt >= t.getCountTime() }
@@ -26,21 +26,38 @@ func (t *Total) GetLastSealTime() time.Duration {
 // have come, the longer is the wait: on a mesh, they are the meters whose routes heal one by one.
 func (t *Total) getQuietTime() time.Duration {
 	m, closeAt := t.epoch.mesh, t.GetCloseTime()
-	quiet := max(min((t.arrivedAt-closeAt-m.Timing.Burst())/3, maxQuietTicks*m.Timing.Tick()), m.GetTimeout())
-	quietAt := max(t.arrivedAt+quiet, closeAt+m.Timing.Cutoff)
+	quiet := min((t.arrivedAt-closeAt-m.Timing.Burst())/3, maxQuietTicks*m.Timing.Tick())
+	latest := never
 	if t.MeetsFloor() && t.isLate() {
-		return min(quietAt, t.floorMetAt+m.Timing.Cutoff)
+		quiet, latest = min(quiet, lateQuietTicks*m.Timing.Tick()), t.floorMetAt+m.Timing.Cutoff
 	}
-	return quietAt
+	return max(min(t.arrivedAt+max(quiet, m.GetTimeout()), latest), closeAt+m.Timing.Cutoff)
 }
 
 // getRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
 func (t *Total) getRetryEnd() time.Duration {
 	m := t.epoch.mesh
-	if t.isLate() {
-		return max(t.floorMetAt, m.upSince) + m.Timing.Cutoff
+	burstEnd := m.getSpreadEnd() + m.getRetryTime()
+	if !t.isLate() {
+		return max(t.GetCloseTime()+burstEnd, m.upSince+m.getRetryTime()*3/2)
 	}
-	return max(t.GetCloseTime()+m.getSpreadEnd(), m.upSince) + m.getRetryTime()
+	// A meter that has returned sends within its backoff, and at the latest with its next reading.
+	since := max(t.floorMetAt, m.upSince)
+	closeAt := m.GetCloseTime(m.Timing.IntervalAt(m.origin.Add(since - burstEnd)))
+	if !m.HasNAT && !m.areAddressesChanging(t) {
+		return since + m.Timing.Cutoff
+	}
+	backoff := max(m.Timing.RetryPeriod(since-closeAt+m.Timing.Interval), m.getRetryTime()/2)
+	if !m.HasNAT {
+		backoff = m.Timing.Interval
+	}
+	return max(since+m.Timing.Cutoff, min(since+backoff+m.GetTimeout(), closeAt+burstEnd))
+}
+
+// areAddressesChanging reports whether some meter has returned with a new address since t became overdue.
+// Others may then be silent only because they are asked at an old one.
+func (m *Mesh) areAddressesChanging(t *Total) bool {
+	return m.movedAt >= t.GetCloseTime()+m.Timing.Cutoff
 }
 
 // advanceSeal seals a total that meets its floor if that is due, and otherwise returns the time of the next call.
@@ -107,7 +124,7 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	case t.lacking.Contains(int(meter.Slot)) && meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst():
 		return true
 	case meter.isSilent() && meter.checkedAt >= since:
-		return true
+		return !t.isLate() || !m.HasNAT && !m.areAddressesChanging(t) || m.now >= t.getRetryEnd()
 	}
 	return (!meter.IsReachable() || meter.collector.monitor.IsDown()) && m.now >= t.getRetryEnd()
 }

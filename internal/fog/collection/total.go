@@ -111,6 +111,9 @@ func (t *Total) AddReport(slot int, isFirstAttempt bool) {
 	m.reportedAt, meter.missCount = m.now, 0
 	if t.isOverdue {
 		t.epoch.resume()
+		if t.lacking.Contains(slot) { // The meter has recorded its backlog since it was asked.
+			t.epoch.forgetLacking(slot)
+		}
 	}
 	if !isFirstAttempt || t.isOverdue || meter.checkedAt > t.GetCloseTime() && !t.lacking.Contains(slot) {
 		sealAt := t.getQuietTime()

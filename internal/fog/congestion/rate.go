@@ -24,20 +24,21 @@ type Rate struct {
 	sampleStart time.Duration
 }
 
-// add counts carried traffic. A sample lasts samplePeriod.
-func (r *Rate) add(now time.Duration, cost float64, samplePeriod time.Duration) {
+// add counts carried traffic, and returns a lower bound of its rate in this samplePeriod.
+func (r *Rate) add(now time.Duration, cost float64, samplePeriod time.Duration) (sample float64) {
 	if now-r.sampleStart >= samplePeriod {
 		r.sampleCost, r.sampleStart = 0, now
 	}
 	r.sampleCost += cost
-	r.Peak = max(r.Peak, r.sampleCost/samplePeriod.Seconds())
+	sample = r.sampleCost / samplePeriod.Seconds()
+	r.Peak = max(r.Peak, sample)
+	return sample
 }
 
-// Get returns the estimate, or 0 before any traffic. Congestion at a lower rate halves it at most,
-// because an interval may have had too little traffic to show the link's capacity.
+// Get returns the estimate, or 0 before any traffic. A congested link has shown its present capacity.
 func (r *Rate) Get() float64 {
-	if r.IsCongested {
-		return max(r.Peak, r.Previous/2)
+	if r.IsCongested && r.Peak > 0 {
+		return r.Peak
 	}
 	return max(r.Peak, r.Previous)
 }
@@ -50,7 +51,7 @@ func (r *Rate) IsLimit() bool { return r.IsCongested || r.WasCongested }
 func (r *Rate) StartInterval() {
 	const growth, maxRate = 1.25, 1e6
 	estimate := r.Get()
-	if !r.IsCongested {
+	if !r.IsCongested && r.Peak > 0 {
 		estimate = min(growth*estimate, maxRate)
 	}
 	*r = Rate{Previous: estimate, WasCongested: r.IsLimit()}

@@ -34,9 +34,9 @@ type Request[Owner any] struct {
 	// windowSize is the size at SentAt. Late answers take at most half of it in one round trip.
 	cost, windowSize float64
 	// isExpired and isAnswered may both be set, by a late answer.
-	isExpired, isAnswered    bool
-	isBundle, confirmsOneWay bool
-	detour                   time.Duration
+	isExpired, isAnswered bool
+	isBundle, isEcho      bool
+	detour                time.Duration
 }
 
 // Window limits the cost in flight on one link so that its round trip stays at the target.
@@ -71,7 +71,7 @@ func NewWindow[Owner any](timing deployment.Timing, state State, lastSequence ui
 		state.Size = initialSize
 	}
 	state.Size = min(max(state.Size, minSize), maxSize)
-	return &Window[Owner]{State: state, timing: timing, lastSequence: lastSequence>>1 + 1, limitedAt: -never}
+	return &Window[Owner]{State: state, timing: timing, lastSequence: lastSequence>>1 + 1, limitedAt: -never, provenSize: state.Size}
 }
 
 // GetTimeout returns the time after which a request counts as unanswered.
@@ -112,11 +112,13 @@ func (w *Window[Owner]) charge(now time.Duration, cost float64) {
 	}
 }
 
-// SendRequest records a request, and returns its sequence number. cost includes the answer. detour is
+// SendRequest records a request, and returns its sequence number. cost includes the answer, and is 0 for an echo. detour is
 // the part of the round trip that is not the link's.
 func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64, detour time.Duration) (sequence uint32) {
+	isEcho := cost == 0
+	cost = max(cost, 1)
 	w.charge(now, cost)
-	w.requests = append(w.requests, Request[Owner]{Owner: owner, SentAt: now + detour, detour: detour, cost: cost + w.unconfirmed, isBundle: cost > 1, confirmsOneWay: w.unconfirmed > 0, windowSize: w.Size})
+	w.requests = append(w.requests, Request[Owner]{Owner: owner, SentAt: now + detour, detour: detour, cost: cost + w.unconfirmed, isBundle: cost > 1, isEcho: isEcho, windowSize: w.Size})
 	w.unconfirmed = 0
 	w.lastSequence++
 	return w.lastSequence
@@ -130,9 +132,11 @@ func (w *Window[Owner]) SendOneWay(now time.Duration, cost float64) (needsReques
 	return w.unconfirmed >= w.Size/2
 }
 
-// CountTraffic adds the cost of a datagram in either direction to the rate.
+// CountTraffic adds the cost of a datagram to the rate. What the link carries without requests shows how
+// many of them it can hold.
 func (w *Window[Owner]) CountTraffic(now time.Duration, cost float64) {
-	w.Rate.add(now, cost, max(8*w.timing.Tick(), 4*w.Base))
+	rate := w.Rate.add(now, cost, max(8*w.timing.Tick(), 4*w.Base))
+	w.Size = min(max(w.Size, rate*w.Base.Seconds()), maxSize)
 }
 
 // FindRequest returns the unanswered request with sequence, or nil. It is valid until the next call to w.
@@ -154,6 +158,7 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	}
 	w.addSample(sample, w.timing)
 	isQueueing := w.isQueueing(w.timing)
+	previousSize := w.Size
 	w.followPath(now, request, sample)
 	switch {
 	case sample > w.getTarget(w.timing) && request.isExpired:
@@ -167,8 +172,8 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 		w.Size += request.cost * min(max(w.Size*ss, step), 1)
 	}
 	w.Size = min(max(w.Size, minSize), maxSize)
-	if !request.confirmsOneWay {
-		w.provenSize = w.Size
+	if !request.isEcho {
+		w.provenSize = min(w.Size, max(w.provenSize+w.Size-previousSize, w.Rate.Peak*w.Base.Seconds(), initialSize))
 	}
 	w.Rate.IsCongested = w.Rate.IsCongested || w.Smoothed > w.getTarget(w.timing)
 	if request.isAnswered = true; !request.isExpired {
@@ -199,14 +204,9 @@ func (w *Window[Owner]) followPath(now time.Duration, request *Request[Owner], s
 	}
 }
 
-// GetProvenSize returns the size for a burst of requests. A mesh carries more datagrams away from its
-// border router than toward it, so what acks have added does not count.
-func (w *Window[Owner]) GetProvenSize() float64 {
-	if w.Rate.IsLimit() && w.provenSize > 0 {
-		return min(w.Size, w.provenSize)
-	}
-	return w.Size
-}
+// GetProvenSize returns the size for the next interval's requests. What acks and key setup have added does
+// not count, because a mesh carries far more away from its border router than toward it.
+func (w *Window[Owner]) GetProvenSize() float64 { return min(w.Size, w.provenSize) }
 
 // StartInterval lets old measurements age.
 func (w *Window[Owner]) StartInterval() {

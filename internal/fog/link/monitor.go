@@ -43,9 +43,6 @@ func (m *Monitor) AddAnswer(isInTime bool) (wasDown bool) {
 // IsDown reports whether several echoes in a row have gone unanswered.
 func (m *Monitor) IsDown() bool { return m.echoCount > maxEchoCount }
 
-// IsDownSince reports whether the link is down, and was first asked in vain no sooner than at.
-func (m *Monitor) IsDownSince(at time.Duration) bool { return m.IsDown() && m.unansweredSince >= at }
-
 // IsSilent reports whether an echo has gone unanswered.
 func (m *Monitor) IsSilent() bool { return m.echoCount > silentCount }
 
@@ -65,7 +62,7 @@ func (m *Monitor) GetEchoTime(requestTimeout, maxPeriod time.Duration) time.Dura
 func (m *Monitor) AddEcho(now time.Duration) (needsNextGateway bool) {
 	m.echoedAt = now
 	m.echoCount++
-	return m.IsDown() && m.echoCount%maxEchoCount == 1
+	return m.IsDown() && (m.echoCount-maxEchoCount)%2 == 1
 }
 
 var eg = tune.F("EG", 2)

@@ -222,7 +222,7 @@ func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
 	}), 0))
 	roundTime, sendDelay := m.getState().GetSchedule()
 	ack.RoundTime, ack.SendDelay = uint16(min(roundTime/tick, math.MaxUint16)), uint16(min(sendDelay/tick, math.MaxUint16))
-	if l.collection.HasNAT && l.needsHolder(m) {
+	if l.collection.HasNAT && l.needsHolder(m, ack.Interval) {
 		ack.PollDelay = uint8(max(l.timing.KeepalivePeriod()/tick, 1))
 	}
 	var buffer [wire.AckSize]byte

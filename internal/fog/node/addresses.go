@@ -83,7 +83,7 @@ func (l *leader) recordContact(u uplink) {
 func (l *leader) moveAddress(u uplink) {
 	u.storeAddress(u.from.address)
 	for alias := range u.iterateAliases {
-		alias.getState().Locate()
+		alias.getState().HandleMove()
 	}
 }
 

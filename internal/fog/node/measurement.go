@@ -27,7 +27,7 @@ func (l *leader) reportMeasurement() {
 	for _, c := range l.collection.ListCollectors() {
 		entry := describeCollector(c)
 		entry.IsIncomplete = slices.ContainsFunc(l.totals, func(t *total) bool {
-			return isOpen(t) && t.IsBehind() && t.epoch.served.IsIn(c)
+			return isOpen(t) && (t.IsBehind() || c.IsCongested()) && t.epoch.served.IsIn(c)
 		})
 		if entry.IsIncomplete {
 			entry.CompletionMs = uint32((l.node.now - l.collection.GetCloseTime(interval)).Milliseconds())

@@ -149,14 +149,15 @@ func (l *leader) expediteHolder(m meter) {
 	}
 }
 
-// needsHolder reports whether m is a holder that a total may soon need.
-func (l *leader) needsHolder(m meter) bool {
-	if l.node.isCenterUnreachable() && l.collection.IsOverdue(l.openInterval-1) {
+// needsHolder reports whether m is a holder that a total may soon need. It has sent about interval, which its
+// clock may have closed early.
+func (l *leader) needsHolder(m meter, interval uint32) bool {
+	if interval != l.openInterval && l.node.isCenterUnreachable() && l.collection.IsOverdue(l.openInterval-1) {
 		return false
 	}
 	for alias := range m.iterateActiveAliases {
 		if slices.Contains(alias.epoch.roster.Committee, alias.slot) &&
-			slices.ContainsFunc(alias.epoch.served.Totals, (*collection.Total).NeedsHolders) {
+			(interval == l.openInterval || slices.ContainsFunc(alias.epoch.served.Totals, (*collection.Total).NeedsHolders)) {
 			return true
 		}
 	}

@@ -77,9 +77,14 @@ func (t Timing) IdlePeriod() (start, end time.Duration) {
 // KeepalivePeriod is the time for which a NAT is assumed to keep a binding: 20 s by default.
 func (t Timing) KeepalivePeriod() time.Duration { return t.Burst() * 2 / 3 }
 
-// MaxBackoff is a meter's longest delay between two attempts on an uncongested link,
-// jitter included: 30 s by default.
+// MaxBackoff is the longest delay between two attempts near the deadline: 30 s by default.
 func (t Timing) MaxBackoff() time.Duration { return t.Deadline / 4 }
+
+// RetryPeriod is the longest delay between two attempts of an overdue report, age after the close.
+// A mesh's load therefore falls for as long as it gets no reply.
+func (t Timing) RetryPeriod(age time.Duration) time.Duration {
+	return max(min(age, t.Interval)/4, t.MaxBackoff())
+}
 
 // WithholdDelay is the time after the close at which a total below the privacy
 // floor is withheld. It leaves time to commit the outcome by the deadline:

@@ -329,13 +329,16 @@ func (x *LeaderStatus) GetHeads() []*Heads {
 type CollectorState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded netip.Prefix.
-	Prefix        []byte  `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Window        float32 `protobuf:"fixed32,2,opt,name=window,proto3" json:"window,omitempty"`
-	BaseUs        uint32  `protobuf:"varint,3,opt,name=base_us,json=baseUs,proto3" json:"base_us,omitempty"`
-	SmoothedUs    uint32  `protobuf:"varint,4,opt,name=smoothed_us,json=smoothedUs,proto3" json:"smoothed_us,omitempty"`
-	DeviationUs   uint32  `protobuf:"varint,5,opt,name=deviation_us,json=deviationUs,proto3" json:"deviation_us,omitempty"`
-	Rate          float32 `protobuf:"fixed32,6,opt,name=rate,proto3" json:"rate,omitempty"`
-	IsRateLimit   bool    `protobuf:"varint,7,opt,name=is_rate_limit,json=isRateLimit,proto3" json:"is_rate_limit,omitempty"`
+	Prefix      []byte  `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Window      float32 `protobuf:"fixed32,2,opt,name=window,proto3" json:"window,omitempty"`
+	BaseUs      uint32  `protobuf:"varint,3,opt,name=base_us,json=baseUs,proto3" json:"base_us,omitempty"`
+	SmoothedUs  uint32  `protobuf:"varint,4,opt,name=smoothed_us,json=smoothedUs,proto3" json:"smoothed_us,omitempty"`
+	DeviationUs uint32  `protobuf:"varint,5,opt,name=deviation_us,json=deviationUs,proto3" json:"deviation_us,omitempty"`
+	Rate        float32 `protobuf:"fixed32,6,opt,name=rate,proto3" json:"rate,omitempty"`
+	IsRateLimit bool    `protobuf:"varint,7,opt,name=is_rate_limit,json=isRateLimit,proto3" json:"is_rate_limit,omitempty"`
+	// The highest rate of this interval, and whether the link has been congested in it.
+	PeakRate      float32 `protobuf:"fixed32,8,opt,name=peak_rate,json=peakRate,proto3" json:"peak_rate,omitempty"`
+	IsCongested   bool    `protobuf:"varint,9,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +418,20 @@ func (x *CollectorState) GetRate() float32 {
 func (x *CollectorState) GetIsRateLimit() bool {
 	if x != nil {
 		return x.IsRateLimit
+	}
+	return false
+}
+
+func (x *CollectorState) GetPeakRate() float32 {
+	if x != nil {
+		return x.PeakRate
+	}
+	return 0
+}
+
+func (x *CollectorState) GetIsCongested() bool {
+	if x != nil {
+		return x.IsCongested
 	}
 	return false
 }
@@ -1075,7 +1092,7 @@ const file_fog_proto_rawDesc = "" +
 	"collectors\x18\t \x03(\v2\x1d.fogsum.fog.v3.CollectorStateR\n" +
 	"collectors\x12*\n" +
 	"\x05heads\x18\n" +
-	" \x03(\v2\x14.fogsum.fog.v3.HeadsR\x05headsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd5\x01\n" +
+	" \x03(\v2\x14.fogsum.fog.v3.HeadsR\x05headsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x95\x02\n" +
 	"\x0eCollectorState\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x02R\x06window\x12\x17\n" +
@@ -1084,7 +1101,9 @@ const file_fog_proto_rawDesc = "" +
 	"smoothedUs\x12!\n" +
 	"\fdeviation_us\x18\x05 \x01(\rR\vdeviationUs\x12\x12\n" +
 	"\x04rate\x18\x06 \x01(\x02R\x04rate\x12\"\n" +
-	"\ris_rate_limit\x18\a \x01(\bR\visRateLimit\"w\n" +
+	"\ris_rate_limit\x18\a \x01(\bR\visRateLimit\x12\x1b\n" +
+	"\tpeak_rate\x18\b \x01(\x02R\bpeakRate\x12!\n" +
+	"\fis_congested\x18\t \x01(\bR\visCongested\"w\n" +
 	"\x05Heads\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
