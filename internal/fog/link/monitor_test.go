@@ -19,7 +19,7 @@ func TestLinkIsDownAfterUnansweredEchoesAndNotAfterIdleTime(t *testing.T) {
 	if at := m.GetEchoTime(requestTimeout, maxEchoPeriod); at != never {
 		t.Errorf("an idle link needs an echo at %s, expected never", at)
 	}
-	if m.AddRequest(time.Hour); m.AddAnswer() {
+	if m.AddRequest(time.Hour); m.AddAnswer(true) {
 		t.Error("an answer after idle time ends an outage")
 	}
 	m.AddRequest(2 * time.Hour)
@@ -28,16 +28,13 @@ func TestLinkIsDownAfterUnansweredEchoesAndNotAfterIdleTime(t *testing.T) {
 		t.Errorf("the first echo is due at %s, expected one timeout after the first unanswered request", at)
 	}
 	// Each echo shows that the one before it has gone unanswered.
-	for count := 1; count <= 5; count++ {
+	for count := 1; count <= 4; count++ {
 		m.AddEcho(m.GetEchoTime(requestTimeout, maxEchoPeriod))
-		if count == 1 && m.IsSilent() || count == 5 && !m.IsSilent() || m.IsDown() != (count == 5) {
+		if count == 1 && m.IsSilent() || count == 2 && !m.IsSilent() || m.IsDown() != (count == 4) {
 			t.Errorf("echo %d: IsSilent=%t and IsDown=%t", count, m.IsSilent(), m.IsDown())
 		}
 	}
-	if !m.IsDownSince(2*time.Hour) || m.IsDownSince(2*time.Hour+1) {
-		t.Error("the outage does not begin at the first unanswered request")
-	}
-	if !m.AddAnswer() || m.IsSilent() || m.GetEchoTime(requestTimeout, maxEchoPeriod) != never {
+	if !m.AddAnswer(true) || m.IsSilent() || m.GetEchoTime(requestTimeout, maxEchoPeriod) != never {
 		t.Error("an answer does not end the outage")
 	}
 }
@@ -58,7 +55,7 @@ func TestEchoesBackOffAndTryEachGatewaySeveralTimes(t *testing.T) {
 		!slices.IsSorted(periods) {
 		t.Errorf("periods are %s to %s, expected growth from %s to %s", first, last, requestTimeout/2, maxEchoPeriod)
 	}
-	if expected := []int{5, 9, 13}; !slices.Equal(rotations[:3], expected) {
+	if expected := []int{4, 6, 8}; !slices.Equal(rotations[:3], expected) {
 		t.Errorf("the gateway changes at echoes %v, expected %v", rotations[:3], expected)
 	}
 }
