@@ -28,10 +28,11 @@ class IntervalTimer:
 
 
 class Epoch:
-    def __init__(self, roster: Roster, key: KeyPair, interval_s: float) -> None:
-        self.key = key
+    def __init__(self, roster: Roster, key: KeyPair, key_origin: int, interval_s: float) -> None:
+        self.key, self.key_origin = key, key_origin
         self.center_secret = compute_x25519(key.private, roster.header.center_keys.agreement)
         self.reports: dict[int, Report] = {}
+        self.unacked_intervals: set[int] = set()
         self.signed_time, self.erasure_time = IntervalTimer(interval_s), IntervalTimer(interval_s)
         self.set_roster(roster)
         self.needs_offsets = bool(self.scheme.offsets_payload)

@@ -2,16 +2,17 @@
 
 import socket
 import struct
-from enum import IntEnum
+from enum import IntEnum, IntFlag
 from typing import NamedTuple
 
 from deployment import Route
-from primitives import TAG_SIZE, KeyPair, compute_tag, compute_x25519, derive_key, require, verify_signature
+from primitives import TAG_SIZE, KeyPair, compute_tag, compute_x25519, derive_key, require
 
 MAX_DATAGRAM_SIZE = 1232
 DATAGRAM_HEADER = struct.Struct(">BIHH")
-MULTICAST_SLOT = 0xFFFF
-MULTICAST_TRAILER = struct.Struct(">IQI64s")
+VERSION = 3
+
+Address = tuple[str, int]
 
 
 class Type(IntEnum):
@@ -21,12 +22,12 @@ class Type(IntEnum):
     SHARE_REQUEST = 4
     SHARE_RESPONSE = 5
     POLL = 6
-    PROBE = 7
-    PROBE_REPLY = 8
+    HANDOFF = 7
+    HANDOFF_ACK = 8
     SYNC_REQUEST = 9
     SYNC_REPLY = 10
     REPORT_REQUEST = 11
-    NO_REPORT = 12
+    ANSWER = 12
     DIAGNOSIS_REQUEST = 14
     DIAGNOSIS_RESPONSE = 15
 
@@ -40,6 +41,15 @@ class Status(IntEnum):
     OFFSETS_STORED = 6
     NEED_OFFSETS = 7
     WRONG_EPOCH = 8
+
+
+class Flag(IntFlag):
+    NEEDS_REPLY = 0x01
+    AWAITS_ROSTER = 0x02
+    TIME = 0x04
+    PREVIOUS = 0x08
+    PARENT = 0x10
+    HELD = 0x20
 
 
 class Section(IntEnum):
@@ -59,57 +69,44 @@ class Message(NamedTuple):
     body: bytes
 
 
+def encode_answer(sequence: int, interval: int, fields: dict[Flag, bytes], own_reports: list[bytes]) -> bytes:
+    ordered_fields = (fields[flag] for flag in sorted(fields))
+    return b"".join([struct.pack(">IIB", sequence, interval, sum(fields)), *ordered_fields, *own_reports])
+
+
 class Link:
     """Exchanges messages with the replicas of one route."""
 
     def __init__(self, udp_socket: socket.socket, identity: KeyPair, deployment_id: bytes, route: Route) -> None:
-        self.socket, self.deployment_id, self.route = udp_socket, deployment_id, route
-        self.sequence_numbers: dict[int, tuple[int, int]] = {}
-        prefix = deployment_id + identity.public
-        self.keys = [
-            derive_key(compute_x25519(identity.private, replica.public_key), "v1/link", prefix + replica.public_key, 32)
-            for replica in route.replicas
-        ]
+        def derive_shared_key(label: str, peer_key: bytes) -> bytes:
+            secret = compute_x25519(identity.private, peer_key)
+            return derive_key(secret, label, deployment_id + identity.public + peer_key, 32)
+
+        self.socket, self.route = udp_socket, route
+        self.keys = [derive_shared_key("v1/link", replica.public_key) for replica in route.replicas]
+        self.relay_key = derive_shared_key("v3/relay", route.mesh_key)
+
+    def encode_untagged(self, message: Message) -> bytes:
+        first_byte = VERSION << 4 | message.type
+        return DATAGRAM_HEADER.pack(first_byte, self.route.neighborhood, message.epoch, message.slot) + message.body
+
+    def encode_tagged(self, key: bytes, message: Message) -> bytes:
+        data = self.encode_untagged(message)
+        return data + compute_tag(key, data)
 
     def send_message(self, replica_index: int, message: Message) -> None:
-        data = DATAGRAM_HEADER.pack(0x20 | message.type, self.route.neighborhood, message.epoch, message.slot)
-        data += message.body
-        tag = compute_tag(self.keys[replica_index], data)
-        self.socket.sendto(data + tag, self.route.replicas[replica_index].address)
+        datagram = self.encode_tagged(self.keys[replica_index], message)
+        self.socket.sendto(datagram, self.route.replicas[replica_index].address)
 
-    def receive_message(self, timeout_s: float) -> tuple[int, Message]:
-        """Returns the sender's route index and its message, or raises TimeoutError, ProtocolError or struct.error."""
-        self.socket.settimeout(timeout_s)
-        datagram = self.socket.recv(MAX_DATAGRAM_SIZE)
-        first_byte, neighborhood, epoch, slot = DATAGRAM_HEADER.unpack_from(datagram)
-        require(first_byte >> 4 == 2, f"the protocol version is {first_byte >> 4}, expected 2")
-        require(neighborhood == self.route.neighborhood, f"neighborhood {neighborhood} is not the route's")
-        is_multicast = slot == MULTICAST_SLOT and first_byte & 15 in (Type.ACK, Type.REPORT_REQUEST)
-        replica_index, data = self.verify_multicast(datagram) if is_multicast else self.verify_tag(datagram)
-        return replica_index, Message(first_byte & 15, epoch, slot, data[DATAGRAM_HEADER.size :])
-
-    def verify_tag(self, datagram: bytes) -> tuple[int, bytes]:
+    def decode_datagram(self, datagram: bytes) -> tuple[int, Message]:
+        """Returns the sender's route index and its message, or raises ProtocolError or struct.error."""
         data, tag = datagram[:-TAG_SIZE], datagram[-TAG_SIZE:]
+        first_byte, neighborhood, epoch, slot = DATAGRAM_HEADER.unpack_from(data)
+        require(first_byte >> 4 == VERSION, f"the protocol version is {first_byte >> 4}, expected {VERSION}")
+        require(neighborhood == self.route.neighborhood, f"neighborhood {neighborhood} is not the route's")
         expected_tags = [compute_tag(key, data) for key in self.keys]
         require(tag in expected_tags, "the tag matches no link key")
-        return expected_tags.index(tag), data
-
-    def verify_multicast(self, datagram: bytes) -> tuple[int, bytes]:
-        node, incarnation, counter, signature = MULTICAST_TRAILER.unpack(datagram[-MULTICAST_TRAILER.size :])
-        nodes = [replica.node if any(replica.signing_key) else None for replica in self.route.replicas]
-        require(node in nodes, f"the route has no signing key for node {node}")
-        signing_key = self.route.replicas[nodes.index(node)].signing_key
-        verify_signature(signing_key, "v2/multicast", self.deployment_id + datagram[:-64], signature)
-        require((incarnation, counter) > self.sequence_numbers.get(node, (0, 0)), f"counter {counter} is a replay")
-        self.sequence_numbers[node] = incarnation, counter
-        return nodes.index(node), datagram[: -MULTICAST_TRAILER.size]
-
-
-def decode_listed_slots(data: bytes) -> list[int]:
-    """Decodes the slots field of a multicast body."""
-    first, count, is_inverted = struct.unpack_from(">HH?", data)
-    present = set(decode_included_slots(count, data[5:]))
-    return [first + index for index in range(count) if (index in present) != is_inverted]
+        return expected_tags.index(tag), Message(first_byte & 15, epoch, slot, data[DATAGRAM_HEADER.size :])
 
 
 def decode_included_slots(slot_count: int, absent_code: bytes) -> list[int]:

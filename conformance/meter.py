@@ -11,12 +11,24 @@ from collections.abc import Callable
 from deployment import decode_route
 from diagnosis import compute_diagnosis_payload
 from epoch import Epoch
-from link import MULTICAST_SLOT, Link, Message, Section, Status, Type, decode_included_slots, decode_listed_slots
+from link import (
+    MAX_DATAGRAM_SIZE,
+    Address,
+    Flag,
+    Link,
+    Message,
+    Section,
+    Status,
+    Type,
+    decode_included_slots,
+    encode_answer,
+)
 from primitives import ProtocolError, encode_u32, require, sign_message
-from roster import NO_KEY, Roster, decode_enrollment, encode_key_fields
+from relay import HANDOFF, HANDOFF_ACK_BYTE, HANDOFF_BYTE, Relay
+from roster import ELGAMAL, NO_KEY, Roster, decode_enrollment, encode_key_fields, encode_key_message
 from state import State
 
-FINAL_STATUSES = (Status.INCLUDED, Status.EXCLUDED, Status.WITHHELD, Status.WRONG_EPOCH)
+OUTCOME_STATUSES = (Status.INCLUDED, Status.EXCLUDED, Status.WITHHELD)
 
 
 class Meter:
@@ -26,11 +38,10 @@ class Meter:
         self.preferred_index = self.generation = self.confirmed_interval = 0
         self.needs_sync = True
         self.clock_origin_s = 0.0
-        self.requested_intervals: set[int] = set()
-        self.unacked_intervals: set[int] = set()
+        self.relay: Relay | None = None
 
     def create_link(self, data: bytes) -> Link:
-        route = decode_route(self.deployment.id, self.state.center_keys.signing, data)
+        route = decode_route(self.deployment.id, self.state.center_keys, data)
         return Link(self.socket, self.state.identity, self.deployment.id, route)
 
     def get_cutoff_s(self) -> float:
@@ -47,17 +58,25 @@ class Meter:
         self.handle_clock_step()
         self.confirmed_interval = self.state.get_open_interval() + 1
 
-    def handle_generation(self, generation: int) -> None:
+    def handle_generation(self, interval: int, generation: int) -> None:
+        """Takes the generation of an ack or a request for interval, which may be a replay."""
+        self.handle_clock_step()
+        self.needs_sync |= generation != self.generation
         if generation == self.generation:
-            self.confirm_roster()
-        else:
-            self.needs_sync = True
+            self.confirmed_interval = max(
+                self.confirmed_interval, min(self.state.get_open_interval() + 1, interval + 2)
+            )
 
     def serve_datagram(self, timeout_s: float) -> Message | None:
-        """Receives at most one valid message, answers it if it is a request, and returns it."""
+        """Receives at most one datagram, answers it if it is a request, and returns it if it is a replica's."""
         self.state.erase_expired_epochs()
+        self.socket.settimeout(timeout_s)
         try:
-            replica_index, message = self.link.receive_message(timeout_s)
+            datagram, source = self.socket.recvfrom(MAX_DATAGRAM_SIZE)
+            if datagram.startswith((HANDOFF_BYTE, HANDOFF_ACK_BYTE)):
+                self.handle_neighbor_datagram(source, datagram)
+                return None
+            replica_index, message = self.link.decode_datagram(datagram)
             if message.type in (Type.ACK, Type.REPORT_REQUEST, Type.SYNC_REPLY):
                 self.preferred_index = replica_index
             if reply := self.handle_message(message):
@@ -71,10 +90,6 @@ class Meter:
 
     def handle_message(self, message: Message) -> Message | None:
         match message.type:
-            case Type.PROBE:
-                return message._replace(
-                    type=Type.PROBE_REPLY, body=struct.pack(">8sQ", message.body, int(time.time() * 1000))
-                )
             case Type.REPORT_REQUEST:
                 return self.answer_report_request(message)
             case Type.SHARE_REQUEST:
@@ -85,53 +100,100 @@ class Meter:
                 self.handle_ack(message)
         return None
 
+    def select_relay(self, interval: int) -> Relay | None:
+        """Returns the relay state if the meter relays interval now."""
+        age_s = time.time() - (interval + 1) * self.deployment.interval_s
+        deadline_s = self.link.route.deadline_ms / 1000 or self.deployment.deadline_s
+        tolerance_s = self.get_cutoff_s() / 4
+        is_current = -tolerance_s <= age_s < min(deadline_s, self.deployment.interval_s - tolerance_s)
+        if not self.relay or not is_current or self.link.route.has_nat:
+            return None
+        self.relay.select_interval(interval)
+        return self.relay if self.state.find_epoch(interval).roster.header.scheme == ELGAMAL else None
+
+    def encode_own_header(self, interval: int, message_type: Type) -> bytes:
+        return self.link.encode_untagged(self.state.find_epoch(interval).build_message(message_type, b""))
+
+    def handle_neighbor_datagram(self, source: Address, datagram: bytes) -> None:
+        _, interval, _ = HANDOFF.unpack_from(datagram)
+        relay = self.select_relay(interval)
+        if relay and (
+            ack := relay.handle_datagram(source, datagram, self.encode_own_header(interval, Type.HANDOFF_ACK))
+        ):
+            self.socket.sendto(ack, source)
+
+    def send_handoff(self) -> None:
+        relay = self.relay and self.select_relay(self.relay.interval)
+        if relay and relay.parent and relay.acked_count < len(relay.held):
+            self.socket.sendto(relay.build_handoff(self.encode_own_header(relay.interval, Type.HANDOFF)), relay.parent)
+
+    def send_poll(self) -> None:
+        interval = self.state.get_open_interval() - 1
+        poll = self.state.find_epoch(interval).build_message(Type.POLL, encode_u32(interval))
+        self.link.send_message(self.preferred_index, poll)
+
     def get_epoch(self, message: Message) -> Epoch:
         require(message.epoch in self.state.epochs, f"epoch {message.epoch} is not installed")
         return self.state.epochs[message.epoch]
 
-    def answer_report_request(self, request: Message) -> Message | None:
-        interval, generation, expects_reading = struct.unpack_from(">IB?", request.body)
-        self.handle_generation(generation)
-        epoch = self.get_epoch(request)
-        if request.slot == MULTICAST_SLOT:
-            slots = decode_listed_slots(request.body[10:])
-            if epoch.roster.slot not in slots:
-                return None
-            time.sleep(slots.index(epoch.roster.slot) * int.from_bytes(request.body[6:10], "big") / 1e6)
-        if interval in epoch.reports:
-            return epoch.build_report(interval)
-        self.requested_intervals.add(interval)
-        return epoch.build_message(Type.NO_REPORT, encode_u32(interval) + b"\0") if expects_reading else None
+    def answer_report_request(self, request: Message) -> Message:
+        sequence, interval, generation, own_count, relayed_count, cursor = struct.unpack(">IIBBBH", request.body)
+        epoch = self.state.epochs.get(request.epoch)
+        unacked = (
+            sorted((other for other in epoch.unacked_intervals if other <= interval), reverse=True) if epoch else []
+        )
+        if interval in unacked or 0 <= self.state.get_open_interval() - interval <= 1:
+            self.handle_generation(interval, generation)
+        fields: dict[Flag, bytes] = {}
+        own_reports: list[bytes] = []
+        if own_count == relayed_count == 0:
+            fields[Flag.TIME] = struct.pack(">Q", round(time.time() * 1000))
+        elif epoch:
+            for other in unacked:
+                payload = epoch.reports[other].payload
+                if interval - other >= own_count or len(own_reports) == max(570 // (1 + len(payload)), 1):
+                    fields[Flag.PREVIOUS] = encode_u32(other)
+                    break
+                own_reports.append(bytes([interval - other]) + payload)
+        if relayed_count > 0 and (relay := self.select_relay(interval)):
+            fields |= relay.build_answer_fields(relayed_count, cursor, len(own_reports))
+        return request._replace(type=Type.ANSWER, body=encode_answer(sequence, interval, fields, own_reports))
 
     def handle_ack(self, ack: Message) -> None:
-        interval, status, generation = struct.unpack_from(">IBB", ack.body)
-        self.handle_generation(generation)
+        interval, status, earlier_count, generation, leader = struct.unpack(">IBHBB5x", ack.body)
         epoch = self.get_epoch(ack)
-        has_slots = ack.slot == MULTICAST_SLOT and status == Status.INCLUDED
-        if has_slots and epoch.roster.slot not in decode_listed_slots(ack.body[6:]):
-            status = Status.EXCLUDED
-        self.needs_sync |= status == Status.WRONG_EPOCH
-        if status in (Status.NEED_OFFSETS, Status.OFFSETS_STORED):
-            epoch.needs_offsets = status == Status.NEED_OFFSETS
-        elif status in FINAL_STATUSES and interval in self.unacked_intervals and interval in epoch.reports:
-            self.unacked_intervals.remove(interval)
-            self.log_event(f"{Status(status).name.lower()} {interval}")
+        require(ack.slot == epoch.roster.slot, f"the ack has slot {ack.slot}, expected {epoch.roster.slot}")
+        if generation == self.generation and leader < len(self.link.keys):
+            self.preferred_index = leader
+        settled: set[int] = set()
+        if status in OUTCOME_STATUSES:
+            settled = {other for other in epoch.unacked_intervals if 0 <= interval - other <= earlier_count}
+        if status == Status.OFFSETS_STORED:
+            epoch.needs_offsets = False
+        elif interval in epoch.unacked_intervals:
+            self.handle_generation(interval, generation)
+            epoch.needs_offsets |= status == Status.NEED_OFFSETS
+            if status == Status.WRONG_EPOCH:
+                settled, self.needs_sync = {interval}, True
+        epoch.unacked_intervals -= settled
+        for other in sorted(settled):
+            self.log_event(f"{Status(status).name.lower()} {other}")
 
     def answer_share_request(self, request: Message) -> Message | None:
-        interval, roster_version, authorization, slot_count = struct.unpack_from(">IH12sH", request.body)
-        if roster_version > self.state.roster_version:
+        interval, roster_version, authorization, slot_count = struct.unpack_from(">4xIH12sH", request.body)
+        if roster_version > self.state.get_known_version(request.epoch):
             self.needs_sync = True
             return None
         epoch = self.state.find_epoch(interval)
         require(request.epoch == epoch.roster.header.epoch, f"epoch {request.epoch} is not in force")
         require(epoch.roster.is_holder, f"the meter is not a holder in epoch {request.epoch}")
-        slots = decode_included_slots(slot_count, request.body[20:])
+        slots = decode_included_slots(slot_count, request.body[24:])
         if not epoch.roster.epoch_keys.keys() >= set(slots):
             self.needs_sync = True
             return None
         payload = self.state.store_answer(epoch, interval, slots, authorization)
         self.log_event(f"answered {interval}")
-        return epoch.build_message(Type.SHARE_RESPONSE, encode_u32(interval) + payload)
+        return epoch.build_message(Type.SHARE_RESPONSE, request.body[:8] + payload)
 
     def answer_diagnosis_request(self, request: Message) -> Message:
         try:
@@ -163,7 +225,9 @@ class Meter:
     def upload_key(self, epoch_number: int, epoch_key: bytes) -> None:
         fields = encode_key_fields(self.link.route.neighborhood, epoch_number, epoch_key)
         randomness = secrets.token_bytes(64)
-        signature = sign_message(self.state.identity, "v2/epoch-key", self.deployment.id + fields, randomness)
+        signature = sign_message(
+            self.state.identity, "v3/epoch-key", encode_key_message(self.deployment, fields), randomness
+        )
         is_stored = self.fetch_section(Section.KEY_UPLOAD, epoch_number, fields + signature) == b"\1"
         self.log_event(f"{'key_stored' if is_stored else 'key_refused'} {epoch_number}")
 
@@ -189,21 +253,22 @@ class Meter:
         self.confirm_roster()
         manifest = self.fetch_section(Section.MANIFEST, secrets.randbits(16))
         generation, route_version, _has_forward, next_key_epoch = struct.unpack_from(">BIBH", manifest)
-        for number, roster_version, _first, is_member, lacks_key in struct.iter_unpack(">HHI??", manifest[8:]):
+        for number, roster_version, _first, is_member, lacks_key in struct.iter_unpack(">HHI??4x", manifest[8:]):
             if lacks_key and number in state.epochs:
                 self.upload_key(number, state.epochs[number].key.public)
-            if roster_version > state.roster_version and (is_member or state.epochs):
+            if roster_version > state.get_known_version(number) and (is_member or state.epochs):
                 epoch = state.install_roster(self.fetch_roster(roster_version))
                 self.log_event(f"set_up {number} {type(epoch.scheme).__name__.lower()}")
         for number, epoch in state.epochs.items():
             if len(epoch.roster.epoch_keys) < len(epoch.roster.members):
-                epoch.roster.load_late_keys(self.deployment.id, self.fetch_section(Section.LATE_KEYS, number))
+                epoch.roster.load_late_keys(self.deployment, self.fetch_section(Section.LATE_KEYS, number))
                 epoch.set_roster(epoch.roster)
-        if route_version > self.link.route.version:
+        if route_version > self.link.route.version or self.link.route.key_serial != state.center_keys.serial:
             link = self.create_link(self.fetch_section(Section.ROUTE, secrets.randbits(16)))
             require(link.route.neighborhood == self.link.route.neighborhood, "the route is for another neighborhood")
-            require(link.route.version > self.link.route.version, f"route_version {link.route.version} is stale")
-            self.link = link
+            old_order, new_order = ((route.key_serial, route.version) for route in (self.link.route, link.route))
+            require(new_order > old_order, f"route_version {link.route.version} is stale")
+            self.link, self.preferred_index = link, 0
         if next_key_epoch == state.latest_epoch + 1:
             self.upload_key(next_key_epoch, state.unused_key.public)
         self.generation, self.needs_sync = generation, False
@@ -216,7 +281,7 @@ class Meter:
             if epoch.needs_offsets:
                 offsets = epoch.build_message(Type.OFFSETS, epoch.scheme.offsets_payload)
                 self.send_request(offsets, Type.ACK, encode_u32(0))
-                for interval in self.unacked_intervals & epoch.reports.keys():
+                for interval in epoch.unacked_intervals:
                     self.link.send_message(self.preferred_index, epoch.build_report(interval))
 
     def report_reading(self, interval: int, reading_wh: int, duration_s: float) -> None:
@@ -226,9 +291,9 @@ class Meter:
         self.handle_clock_step()
         self.needs_sync |= interval > self.confirmed_interval
         self.complete_setup()
-        report = self.state.store_report(interval, reading_wh).build_report(interval)
-        self.unacked_intervals.add(interval)
+        epoch = self.state.store_report(interval, reading_wh)
+        report, relay = epoch.build_report(interval), self.select_relay(interval)
         if self.link.route.has_nat:
             self.send_request(report, Type.ACK, encode_u32(interval))
-        elif self.link.route.contention_window_ms == 0 or interval in self.requested_intervals:
+        elif not relay or not relay.hold_reports([self.link.encode_tagged(self.link.relay_key, report)]):
             self.link.send_message(self.preferred_index, report)

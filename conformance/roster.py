@@ -25,7 +25,11 @@ ENTRY = struct.Struct(">HII32s?28s")
 
 
 def encode_key_fields(neighborhood: int, epoch: int, epoch_key: bytes) -> bytes:
-    return struct.pack(">IH32s", neighborhood, epoch, epoch_key)
+    return struct.pack(">BIH32s", 2, neighborhood, epoch, epoch_key)
+
+
+def encode_key_message(deployment: Deployment, fields: bytes) -> bytes:
+    return deployment.id + deployment.root.compute_id() + fields
 
 
 class Header(NamedTuple):
@@ -57,8 +61,8 @@ def decode_header(deployment: Deployment, data: bytes) -> tuple[Header, bytes]:
     """Returns the verified header at the start of data, and the bytes after it."""
     serial, signing_key, agreement_key, modulus_size = struct.unpack_from(">H32s32sH", data, 167)
     keys_end = 235 + modulus_size
-    signed_end = keys_end + 46 + 65 * data[keys_end + 45]
-    certificate = deployment.root.verify_certificate(data[keys_end:signed_end])
+    certificate, rest = deployment.root.verify_certificate(data[keys_end:])
+    signed_end = len(data) - len(rest)
     signature = data[signed_end : signed_end + 64]
     verify_signature(certificate.authority_key, "v1/roster", deployment.id + data[:signed_end], signature)
     epoch_fields = data[1:7] + data[9:10] + data[18:19] + data[27:59] + data[159:keys_end]
@@ -77,7 +81,7 @@ def validate_header(deployment: Deployment, header: Header) -> None:
     if header.scheme == ELGAMAL:
         file_keys = file_keys._replace(paillier=b"")
     require(
-        header.format == 2
+        header.format == 3
         and min(header.epoch, header.roster_version) >= 1
         and header.scheme in (PAILLIER, ELGAMAL)
         and 0 < (header.expiry_interval - header.first_interval) * deployment.interval_s <= 45 * 86400
@@ -86,7 +90,7 @@ def validate_header(deployment: Deployment, header: Header) -> None:
         and header.interval_ns == round(deployment.interval_s * 1e9)
         and (header.center_keys.serial != file_keys.serial or header.center_keys == file_keys)
         and header.threshold == 2 * header.committee_size // 3 + 1
-        and min(initial_count - initial_count // 10, 64) <= header.committee_size <= min(initial_count, 64)
+        and min((initial_count + 2) // 3, 64) <= header.committee_size <= min(initial_count, 64)
         and initial_count <= 8000
         and initial_count <= header.member_count <= initial_count + initial_count // 20
         and 5 <= header.min_included <= 8400
@@ -159,12 +163,12 @@ class Roster:
         require(max(holder_slots) < len(keys), f"committee slot {max(holder_slots)} is out of range")
         self.load_committee(b"".join(keys[slot] for slot in holder_slots))
 
-    def load_late_keys(self, deployment_id: bytes, data: bytes) -> None:
+    def load_late_keys(self, deployment: Deployment, data: bytes) -> None:
         for slot, epoch_key, signature in struct.iter_unpack(">H32s64s", data):
             if slot < len(self.members) and slot not in self.epoch_keys:
                 fields = encode_key_fields(self.header.neighborhood, self.header.epoch, epoch_key)
                 identity = convert_to_ed25519(self.members[slot].listed_key)
-                verify_signature(identity, "v2/epoch-key", deployment_id + fields, signature)
+                verify_signature(identity, "v3/epoch-key", encode_key_message(deployment, fields), signature)
                 require(is_prime_order_key(epoch_key), f"the late key of slot {slot} is outside the subgroup")
                 self.epoch_keys[slot] = epoch_key
 

@@ -12,7 +12,8 @@ class State:
     def __init__(self, deployment: Deployment, identity: KeyPair, unused_key: KeyPair) -> None:
         self.deployment, self.identity, self.unused_key = deployment, identity, unused_key
         self.retention = min(672, int(7 * 86400 / deployment.interval_s))
-        self.roster_version = self.latest_epoch = self.certificate_serial = 0
+        self.roster_version = self.latest_epoch = self.rank = 0
+        self.successor_id = b""
         self.center_keys = deployment.center_keys
         self.epochs: dict[int, Epoch] = {}
         # These two outlive the erasure of their epochs.
@@ -22,23 +23,49 @@ class State:
     def get_open_interval(self) -> int:
         return int(time.time() // self.deployment.interval_s)
 
+    def get_known_version(self, epoch_number: int) -> int:
+        """Returns the version that a roster of epoch_number must exceed."""
+        epoch = self.epochs.get(epoch_number)
+        return epoch.roster.header.roster_version if epoch else self.roster_version
+
+    def check_key_lifetime(self, roster: Roster, key_origin: int) -> None:
+        lifetime_s = (roster.header.expiry_interval - key_origin) * self.deployment.interval_s
+        require(lifetime_s <= 45 * 86400, f"the epoch key would be in use for {lifetime_s} s, expected at most 45 days")
+
+    def take_key(self, roster: Roster) -> tuple[KeyPair, int]:
+        """Returns the key of a new epoch, and its origin."""
+        listed_key, origin = roster.entry.listed_key, roster.header.first_interval
+        if listed_key in (self.unused_key.public, NO_KEY):
+            key, self.unused_key = self.unused_key, generate_key_pair()
+            return key, origin
+        sharing = [epoch for epoch in self.epochs.values() if epoch.key.public == listed_key]
+        require(len(sharing) > 0, "the listed key is neither the unused one nor that of a stored epoch")
+        origin = min(origin, *(epoch.key_origin for epoch in sharing))
+        self.check_key_lifetime(roster, origin)
+        return sharing[0].key, origin
+
     def install_roster(self, roster: Roster) -> Epoch:
-        header, serial = roster.header, roster.header.certificate.serial
-        require(header.roster_version > self.roster_version, f"roster_version {header.roster_version} is stale")
-        require(serial >= self.certificate_serial, f"certificate serial {serial} is superseded")
+        header, certificate = roster.header, roster.header.certificate
+        require(certificate.rank >= self.rank, f"certificate rank {certificate.rank} is superseded")
+        require(self.successor_id in (b"", certificate.successor_id), "the certificate lacks the pinned succession")
+        require(
+            header.roster_version > self.get_known_version(header.epoch),
+            f"roster_version {header.roster_version} is stale",
+        )
         for stored in self.epochs.values():
             signed_time = min(stored.signed_time.get_interval(), stored.roster.header.expiry_interval)
             require(signed_time < header.expiry_interval, f"roster_version {header.roster_version} has expired")
         if epoch := self.epochs.get(header.epoch):
             verify_amendment(epoch.roster, roster)
+            self.check_key_lifetime(roster, epoch.key_origin)
             roster.epoch_keys |= epoch.roster.epoch_keys
             epoch.set_roster(roster)
         else:
             require(header.epoch > self.latest_epoch, f"epoch {header.epoch} is stale")
-            require(roster.entry.listed_key in (self.unused_key.public, NO_KEY), "the listed key is not the unused one")
-            self.epochs[header.epoch] = epoch = Epoch(roster, self.unused_key, self.deployment.interval_s)
-            self.latest_epoch, self.unused_key = header.epoch, generate_key_pair()
-        self.roster_version, self.certificate_serial = header.roster_version, serial
+            self.epochs[header.epoch] = epoch = Epoch(roster, *self.take_key(roster), self.deployment.interval_s)
+            self.latest_epoch = header.epoch
+        self.roster_version = max(self.roster_version, header.roster_version)
+        self.rank, self.successor_id = certificate.rank, certificate.successor_id
         self.center_keys = max(self.center_keys, header.center_keys)
         elapsed_count = min(max(0, self.get_open_interval() - header.issued_interval), self.retention // 2)
         for stored in self.epochs.values():
@@ -73,6 +100,7 @@ class State:
         require(interval not in self.reported_intervals, f"interval {interval} is already reported")
         epoch = self.find_epoch(interval)
         self.reported_intervals.add(interval)
+        epoch.unacked_intervals.add(interval)
         epoch.reports[interval] = Report(reading_wh, epoch.scheme.encrypt_reading(interval, reading_wh))
         return epoch
 

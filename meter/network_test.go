@@ -1,8 +1,10 @@
 package meter_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/netip"
@@ -72,6 +74,8 @@ type device struct {
 	nextKey keys.Public
 	storage meter.Storage
 	route   []byte
+	// random, if set, replaces the network's entropy.
+	random io.Reader
 	// address is link-local. The device relays if topology is set.
 	address  netip.AddrPort
 	topology meter.Topology
@@ -211,8 +215,8 @@ func (d *device) getTime() meter.Time {
 func (d *device) startMeter() {
 	n := d.network
 	d.Meter = requireValue(meter.New(meter.Config{
-		Deployment: n.deployment, Route: d.route, Storage: d.storage, Random: n.entropy, Cache: n.cache, Hook: n.hook,
-		Topology: d.topology,
+		Deployment: n.deployment, Route: d.route, Storage: d.storage, Cache: n.cache, Hook: n.hook,
+		Random: cmp.Or[io.Reader](d.random, n.entropy), Topology: d.topology,
 	}))
 	d.checkError(d.callMeter(d.Tick))
 }

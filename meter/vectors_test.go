@@ -1,0 +1,304 @@
+package meter_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"flag"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/trust"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter"
+)
+
+const vectorsPath = "../docs/vectors/protocol.json"
+
+var updateVectors = flag.Bool("update", false, "rewrite "+vectorsPath)
+
+type object = map[string]any
+
+// secondInterval is the one whose datagrams are scripted, so that no timer decides their order.
+const secondInterval = firstInterval + 1
+
+// recorder is the random source of one meter, and collects its test vector.
+type recorder struct {
+	*device
+	group               *group
+	entropy             *rand.ChaCha8
+	record              meter.EnrollmentRecord
+	signatureRandomness deployment.Hex
+	transcript          []object
+}
+
+func (r *recorder) Read(data []byte) (int, error) {
+	size, err := r.entropy.Read(data)
+	if size == len(keys.SignatureRandomness{}) {
+		r.signatureRandomness = bytes.Clone(data)
+	}
+	return size, err
+}
+
+// addDatagram appends to the transcript. direction is "from" or "to".
+func (r *recorder) addDatagram(direction, peer string, datagram []byte) {
+	r.transcript = append(r.transcript, object{
+		direction: peer, "type": wire.Type(datagram[0] & 0x0f).String(), "udp_payload": deployment.Hex(datagram),
+	})
+}
+
+func (r *recorder) addRouted(header wire.Header, datagram []byte) {
+	if header.Type.IsFromMeter() {
+		r.addDatagram("to", "fog", datagram)
+	} else {
+		r.addDatagram("from", "fog", datagram)
+	}
+}
+
+// runUntilTimer runs until the meter sends a datagram.
+func (r *recorder) runUntilTimer(name string) {
+	r.addEvent(name, object{})
+	for entryCount := len(r.transcript); len(r.transcript) == entryCount; {
+		r.network.runFor(hopDelay)
+	}
+}
+
+func (r *recorder) addEvent(name string, fields object) {
+	fields["event"] = name
+	r.transcript = append(r.transcript, fields)
+}
+
+func (r *recorder) addClockEvent() {
+	r.addEvent("clock", object{"unix_ms": r.getTime().Wall.UnixMilli()})
+}
+
+func (r *recorder) addReading(interval uint32) {
+	r.addClockEvent()
+	r.addEvent("reading", object{"interval": interval, "wh": r.makeReading(interval).Wh})
+	requireNoError(r.recordReading(r.makeReading(interval)))
+}
+
+func (r *recorder) deliverFromFog(datagramType wire.Type, body []byte) {
+	datagram := r.group.makeFogDatagram(r.device, 0, firstInterval, datagramType, body)
+	r.addDatagram("from", "fog", datagram)
+	r.receiveDatagram(datagram)
+}
+
+func (r *recorder) deliverRequest(request wire.ReportRequest) {
+	request.Sequence, request.Generation = uint32(0x01020300+len(r.transcript)), r.group.server.Generation()
+	r.deliverFromFog(wire.TypeReportRequest, request.Append(nil))
+}
+
+func (r *recorder) deliverAck(status wire.Status, pollDelay uint8) {
+	r.deliverFromFog(wire.TypeAck, wire.Ack{
+		Interval: secondInterval, Status: status, EarlierCount: 1, Generation: r.group.server.Generation(),
+		RoundTime: 10, SendDelay: 7, PollDelay: pollDelay,
+	}.Append(nil))
+}
+
+// deliverDiagnosis sends each query about the first interval.
+func (r *recorder) deliverDiagnosis(included slotset.Set, grant []byte) {
+	const nonce = 0x0102030405060708
+	nonceHash := scheme.Challenge{Nonce: nonce}.ComputeInput().NonceHash
+	for _, request := range []wire.DiagnosisRequest{
+		{Query: wire.QueryDiagnostic, Interval: secondInterval, NonceHash: nonceHash},
+		{Query: wire.QueryDiagnosticAndOffsets, Interval: firstInterval, NonceHash: nonceHash},
+		{Query: wire.QueryPadDigests, Interval: firstInterval, Nonce: nonce, Grant: grant},
+		{Query: wire.QueryShares, Interval: firstInterval, Nonce: nonce, GroupSize: 32, Slots: included},
+		{Query: wire.QueryConfirmation, Interval: firstInterval, Nonce: nonce, Slots: included},
+		{Query: wire.QueryOpening, Interval: firstInterval, Nonce: nonce},
+	} {
+		request.ID, request.Sequence = uint32(request.Query), uint32(len(r.transcript))
+		r.deliverFromFog(wire.TypeDiagnosisRequest, request.Append(nil))
+	}
+}
+
+// runRequests takes the second interval of a meter without a topology through every kind of request.
+func (r *recorder) runRequests(isHolder bool) {
+	r.addClockEvent()
+	r.deliverRequest(wire.ReportRequest{Interval: secondInterval})
+	r.deliverRequest(wire.ReportRequest{Interval: secondInterval, OwnCount: 1})
+	r.addReading(secondInterval)
+	r.deliverRequest(wire.ReportRequest{Interval: secondInterval, OwnCount: 2, RelayedCount: wire.MaxBundleCount})
+	r.deliverRequest(wire.ReportRequest{Interval: secondInterval + 1, OwnCount: 1})
+	if isHolder {
+		r.deliverAck(wire.StatusReceipt, 2)
+		r.runUntilTimer("poll_timer")
+	}
+	r.deliverAck(wire.StatusReceipt, 0)
+	r.deliverRequest(wire.ReportRequest{Interval: secondInterval + 1, OwnCount: 2})
+	r.deliverAck(wire.StatusIncluded, 0)
+	r.deliverRequest(wire.ReportRequest{Interval: secondInterval, OwnCount: 1})
+}
+
+// runRelay hands reports from child, and the meter's own, to parent. Then it serves them as a head.
+func (r *recorder) runRelay(parent, child *device, reports wire.Bundle) {
+	names := map[netip.AddrPort]string{parent.address: "parent", child.address: "child"}
+	r.network.observeOutput = func(d *device, datagram meter.Datagram) {
+		if d == r.device && datagram.IsLinkLocal {
+			r.addDatagram("to", names[datagram.Address], datagram.Data)
+		}
+	}
+	deliver := func(neighbor *device, datagramType wire.Type, end uint16, reports wire.Bundle) {
+		header, _ := r.group.makeHeader(r.group.getLatestRoster(), neighbor, secondInterval)
+		header.Type = datagramType
+		handoff := wire.Handoff{Interval: secondInterval, End: end, Reports: reports}
+		datagram := handoff.Append(wire.AppendHeader(nil, header))
+		r.addDatagram("from", names[neighbor.address], datagram)
+		r.receiveFrom(neighbor.address, datagram)
+	}
+	r.setParent(parent.address)
+	r.addEvent("parent", object{"has_parent": true})
+	r.addReading(secondInterval)
+	deliver(child, wire.TypeHandoff, 10, reports.Slice(0, 10))
+	deliver(child, wire.TypeHandoff, 11, reports.Slice(9, 2))
+	for _, end := range []uint16{10, 12} {
+		r.runUntilTimer("handoff_timer")
+		deliver(parent, wire.TypeHandoffAck, end, nil)
+	}
+	deliver(child, wire.TypeHandoff, 11, reports.Slice(9, 2))
+	request := wire.ReportRequest{Interval: secondInterval, OwnCount: 1, RelayedCount: wire.MaxBundleCount}
+	r.deliverRequest(request)
+	r.setParent(netip.AddrPort{})
+	r.addEvent("parent", object{"has_parent": false})
+	r.deliverRequest(request)
+	request.OwnCount, request.Cursor = 0, 10
+	r.deliverRequest(request)
+	r.deliverAck(wire.StatusIncluded, 0)
+}
+
+// makeRelayedReports has devices report the second interval, and returns what their handoffs would carry.
+func (g *group) makeRelayedReports(devices []*device) (reports wire.Bundle) {
+	g.network.observeOutput = func(d *device, datagram meter.Datagram) {
+		reports = append(reports, wire.AppendTag(wire.StripTag(datagram.Data), g.deriveRelayKey(d))...)
+	}
+	for _, d := range devices {
+		requireNoError(d.recordReading(d.makeReading(secondInterval)))
+	}
+	g.network.observeOutput = nil
+	return reports
+}
+
+// recordTranscripts runs key setup and two intervals of 70 meters. Three have no reading in the first, and one has
+// been removed. It returns the traffic of an ordinary meter, a holder and a relay.
+func recordTranscripts(t *testing.T) object {
+	n := newNetwork(t)
+	n.jitter = 0
+	g := n.addGroup(scheme.ElGamal, n.addDevices(70))
+	g.amendRoster(roster.Amendment{Interval: firstInterval, Remove: []string{"m69"}})
+	r := g.getLatestRoster()
+	otherSlots := slices.Collect(makeSet(69, r.Committee...).All())
+	slots, absentSlots := []int{otherSlots[0], slices.Min(r.Committee), otherSlots[1]}, []int{otherSlots[1], 55, 56, 69}
+	slices.Sort(absentSlots)
+	included, recorders := makeSet(70, absentSlots...), map[*device]*recorder{}
+	for slot, d := range n.devices[:69] {
+		recorders[d] = &recorder{
+			device: d, group: g, entropy: rand.NewChaCha8([32]byte{2, byte(slot)}),
+			record: requireValue(meter.LoadEnrollmentRecord(d.storage)),
+		}
+		d.random = recorders[d]
+	}
+	n.observe = func(d *device, header wire.Header, datagram []byte) { recorders[d].addRouted(header, datagram) }
+	relay := recorders[n.devices[slots[2]]]
+	relay.topology = new(fixedParent)
+	for slot := range makeSet(69, 55, 56).All() {
+		recorders[n.devices[slot]].addClockEvent()
+		n.devices[slot].startMeter()
+	}
+	n.runUntil(firstInterval, 0)
+	for slot := range included.All() {
+		recorders[n.devices[slot]].addReading(firstInterval)
+	}
+	n.runFor(n.timing.RadioTimeout())
+	g.checkTotal(firstInterval, 66)
+
+	context, secrets := r.ComputeContext(n.deployment.ID), g.deriveCenterSecrets(r)
+	setHash := centerlink.HashIncludedSet(context, r.ListEpochKeys(), included)
+	g.isDown = allDown
+	for _, slot := range slots[:2] {
+		grant := centerlink.SealGrant(secrets.Meters[slot], context, slot, secrets.Scale)
+		recorders[n.devices[slot]].deliverDiagnosis(included, grant)
+	}
+	n.runUntil(secondInterval, 0)
+	for _, slot := range slots[:2] {
+		recorders[n.devices[slot]].runRequests(slices.Contains(r.Committee, slot))
+	}
+	// The neighbors are scripted, so the relay's datagrams must not reach their meters.
+	parent, child := n.devices[57], n.devices[58]
+	reports := g.makeRelayedReports(n.devices[58:69])
+	parent.isDark, child.isDark = true, true
+	relay.runRelay(parent, child, reports)
+
+	var meters []object
+	for _, slot := range slots {
+		d := recorders[n.devices[slot]]
+		authorizationKey := centerlink.DeriveAuthorizationKey(secrets.Meters[slot], context)
+		meters = append(meters, object{
+			"private_key": deployment.Hex(d.secret.Bytes()), "public_key": d.key,
+			"epoch_private_key": deployment.Hex(d.firstEpochKey.Bytes()), "enrollment_record": d.record,
+			"next_epoch_key": d.nextKey, "signature_randomness": d.signatureRandomness,
+			"slot": slot, "committee_index": slices.Index(r.Committee, slot), "is_relay": d == relay,
+			"link_key":          deployment.Hex(g.getLinkKey(d.device, 0)[:]),
+			"relay_key":         deployment.Hex(g.deriveRelayKey(d.device)[:]),
+			"center_secret":     deployment.Hex(secrets.Meters[slot][:]),
+			"authorization_key": deployment.Hex(authorizationKey[:]), "transcript": d.transcript,
+		})
+	}
+	return object{
+		"deployment": object{
+			"id":                   n.deployment.ID,
+			"root":                 object{"threshold": n.deployment.Root.Threshold, "keys": n.deployment.Root.Keys},
+			"interval_s":           n.timing.Interval.Seconds(),
+			"center_signing_key":   n.deployment.CenterSigningKey,
+			"center_agreement_key": n.deployment.CenterAgreementKey,
+		},
+		"epoch": object{
+			"route": deployment.Hex(g.route), "neighborhood": r.Neighborhood, "epoch": r.Epoch,
+			"roster_version": r.Version,
+			"scheme":         r.Scheme.String(), "context": deployment.Hex(context[:]),
+			"scale_seed": deployment.Hex(secrets.Scale[:]),
+		},
+		"interval": object{
+			"number": firstInterval, "absent_slots": absentSlots, "set_hash": deployment.Hex(setHash[:]),
+		},
+		"meters": meters, "certificate_with_succession": makeSuccessionVector(n),
+	}
+}
+
+// makeSuccessionVector returns a certificate of format 2 under the deployment's root.
+func makeSuccessionVector(n *network) object {
+	successorKey := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{3}, ed25519.SeedSize))
+	certificate := n.authority.Certificate
+	certificate.Signatures = nil
+	certificate.Succession = &trust.Succession{Root: trust.NewSingleKeyRoot(trust.GetPublicKey(successorKey))}
+	requireNoError(certificate.Sign(n.deployment.Root, n.authority.Key))
+	requireNoError(certificate.Sign(n.deployment.Root, successorKey))
+	requireNoError(certificate.Verify(n.deployment.Root, certificate.NotAfter))
+	successorID := certificate.GetSuccessorID()
+	return object{
+		"certificate": deployment.Hex(certificate.Append(nil)), "rank": certificate.GetRank(),
+		"successor_root_id": deployment.Hex(successorID[:]),
+	}
+}
+
+func TestProtocolVectorsAreCurrent(t *testing.T) {
+	actual := append(requireValue(json.MarshalIndent(recordTranscripts(t), "", "  ")), '\n')
+	if *updateVectors {
+		requireNoError(os.WriteFile(vectorsPath, actual, 0o644))
+	}
+	if diff := cmp.Diff(string(requireValue(os.ReadFile(vectorsPath))), string(actual)); diff != "" {
+		t.Errorf("the meter link differs from %s, on which firmware depends (-committed +actual):\n%s",
+			vectorsPath, diff)
+	}
+}
