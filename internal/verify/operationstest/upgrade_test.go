@@ -59,7 +59,7 @@ func (t *trial) extractUpgradeCommands(protocolVersion int) string {
 
 func TestUpgradeFromProtocolVersion1(t *testing.T) { checkUpgrade(newTrial(t), "cd17f01", 2, 3) }
 
-// The center of this release was killed, and its log ends with an unapplied Withhold.
+// The center of this release was killed, and its log ends with an unapplied entry.
 func TestUpgradeFromProtocolVersion2(t *testing.T) { checkUpgrade(newTrial(t), "511d4af", 3, 2) }
 
 // checkUpgrade runs the commands of CHANGELOG.md on the files of a cluster that a release left

@@ -8,7 +8,7 @@
 #
 #   OFFSET  Scheme    State of the interval
 #   0       elgamal   published
-#   1       elgamal   withheld by the last log entry, which a crash left unapplied
+#   1       elgamal   withheld; the center is then killed, which leaves its last log entry unapplied
 #   2       elgamal   receipted by the fog nodes after the center stopped
 #   3       paillier  encrypted by the meters after the fog nodes stopped
 set -euo pipefail
