@@ -56,7 +56,6 @@ func (m *Meter) sendReports(now Time, out *Output) {
 		case report.epoch == nil || !m.expireOrArmTimer(now, report.due):
 		case report.stage == stageUnsent && !m.isOverdue(now, report.interval):
 			m.sendFirstAttempt(now, report, out)
-			return
 		default:
 			retried = report
 		}
@@ -87,8 +86,8 @@ func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
 		m.startAttempt(now, &m.link.retries, e.neighborhood)
 	} else {
 		report.due = m.drawRetryTime(now, report.interval)
+		m.scheduleWakeup(report.due)
 	}
-	m.scheduleWakeup(max(report.due, now.Monotonic+1))
 	if m.needsReply() && !m.getLink().HasNAT {
 		m.emitOwnAnswer(report, replica, wire.Answer{NeedsReply: true}, out)
 		return
