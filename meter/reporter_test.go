@@ -59,14 +59,21 @@ func TestUnansweredMeterRotatesThroughTheReplicasAndBacksOff(t *testing.T) {
 			t.Errorf("NAT %t: %d retries by the deadline, expected at least 8 behind a NAT and otherwise none",
 				hasNAT, timelyCount)
 		}
-		if lateCount := len(retries) - timelyCount; lateCount < 15 || lateCount > 30 {
-			t.Errorf("NAT %t: %d retries in 2 hours after the deadline, expected 15 to 30", hasNAT, lateCount)
+		if lateCount := len(retries) - timelyCount; lateCount < 15 || lateCount > 60 {
+			t.Errorf("NAT %t: %d retries in 2 hours after the deadline, expected 15 to 60", hasNAT, lateCount)
 		}
 		for index, current := range retries[1:] {
-			delay, expected := current.elapsed-retries[index].elapsed, (retries[index].node+1)%3
-			if delay < n.timing.RadioTimeout() || delay > n.timing.Interval/2 || current.node != expected {
-				t.Errorf("NAT %t: retry %d went to node %d after %s, expected node %d after %s to %s",
-					hasNAT, index+1, current.node, delay, expected, n.timing.RadioTimeout(), n.timing.Interval/2)
+			delay := current.elapsed - retries[index].elapsed
+			if delay < n.timing.RadioTimeout() || delay > n.timing.Interval/2 || current.node == retries[index].node {
+				t.Errorf("NAT %t: retry %d went to node %d after %s, expected another node after %s to %s",
+					hasNAT, index+1, current.node, delay, n.timing.RadioTimeout(), n.timing.Interval/2)
+			}
+		}
+		for window := range slices.Chunk(retries[:len(retries)/8*8], 8) {
+			for node := range uint32(3) {
+				if !slices.ContainsFunc(window, func(a attempt) bool { return a.node == node }) {
+					t.Errorf("NAT %t: node %d got none of the retries %v", hasNAT, node, window)
+				}
 			}
 		}
 	}

@@ -209,14 +209,22 @@ func recordTranscripts(t *testing.T) object {
 		}
 		d.random = recorders[d]
 	}
-	n.observe = func(d *device, header wire.Header, datagram []byte) { recorders[d].addRouted(header, datagram) }
+	observe := func(d *device, header wire.Header, datagram []byte) { recorders[d].addRouted(header, datagram) }
+	n.observe = observe
 	relay := recorders[n.devices[slots[2]]]
 	relay.topology = new(fixedParent)
 	for slot := range makeSet(69, 55, 56).All() {
 		recorders[n.devices[slot]].addClockEvent()
 		n.devices[slot].startMeter()
 	}
+	// A holder's poll after its start has a random time, and is left out.
+	n.runFor(n.timing.Interval / 2)
+	n.observe = nil
+	for slot := range included.All() {
+		requireNoError(n.devices[slot].callMeter(n.devices[slot].Tick))
+	}
 	n.runUntil(firstInterval, 0)
+	n.observe = observe
 	for slot := range included.All() {
 		recorders[n.devices[slot]].addReading(firstInterval)
 	}
