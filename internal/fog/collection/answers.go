@@ -12,7 +12,8 @@ import (
 
 func (m *Mesh) handleTimeout(r request) {
 	meter := r.meter
-	if r.kind == requestShare && meter.missCount == 0 || meter.isHeard && m.now-meter.heardAt < m.Timing.Cutoff {
+	if r.kind == requestShare && meter.missCount == 0 ||
+		r.kind != requestEcho && meter.isHeard && m.now-meter.heardAt < m.Timing.Cutoff {
 		meter.collector.window.HandleLoss()
 	}
 	if meter.isHeard = false; r.kind == requestReports {
@@ -21,12 +22,13 @@ func (m *Mesh) handleTimeout(r request) {
 	}
 }
 
-// finishRequest returns the request that sequence answers, and when it was sent. found is false for a replay.
-func (meter *Meter) finishRequest(sequence uint32) (r request, sentAt time.Duration, found bool) {
+// finishRequest returns the request that sequence answers, and when it was sent. found is false for a
+// replay, and for an answer of the wrong type.
+func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sentAt time.Duration, found bool) {
 	m := meter.Epoch.mesh
 	for _, c := range m.collectors { // the meter may have changed its collector since
 		sent := c.window.FindRequest(sequence)
-		if sequence == 0 || sent == nil || sent.Owner.meter != meter {
+		if sequence == 0 || sent == nil || sent.Owner.meter != meter || (sent.Owner.kind == requestShare) != isShare {
 			continue
 		}
 		r, sentAt = sent.Owner, sent.SentAt
@@ -62,7 +64,7 @@ func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 
 // HandleShareResponse reports whether sequence is that of an unanswered request to the meter.
 func (meter *Meter) HandleShareResponse(sequence uint32) (isFresh bool) {
-	_, _, isFresh = meter.finishRequest(sequence)
+	_, _, isFresh = meter.finishRequest(sequence, true)
 	return isFresh
 }
 
@@ -70,15 +72,18 @@ func (meter *Meter) HandleShareResponse(sequence uint32) (isFresh bool) {
 // reports have been added.
 func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	m := meter.Epoch.mesh
-	r, sentAt, isFresh := meter.finishRequest(answer.Sequence)
-	if isFresh && r.kind == requestEcho {
-		if !answer.Time.IsZero() {
+	r, sentAt, isFresh := meter.finishRequest(answer.Sequence, false)
+	if isFresh && r.kind != requestReports {
+		if r.kind == requestClock && !answer.Time.IsZero() {
 			m.Clock.AddSample(meter.GetID(), sentAt+(m.now-sentAt)/2, answer.Time)
 		}
 		return true
 	}
+	if isFresh {
+		answer.Interval = r.interval // A head that names another would never be done.
+	}
 	meter.updateHead(answer, isFresh)
-	if isFresh && r.kind == requestReports {
+	if isFresh {
 		meter.isHeard = true
 		meter.noteMissingReports(r, answer)
 	}

@@ -44,6 +44,8 @@ type Collector struct {
 	due     [ClassBacklog + 1]meterHeap
 	acks    []*Meter
 	replies []reply
+	// excessReplies wait for the window like acks.
+	excessReplies Queue[*Meter]
 	// replyCount is the number of replies since the last echo that they caused.
 	replyCount int
 	monitor    link.Monitor
@@ -69,6 +71,8 @@ const (
 	requestReports requestKind = iota
 	requestShare
 	requestEcho
+	// requestClock is an echo to a meter of the leader's choice. A meter can cause other echoes to itself.
+	requestClock
 )
 
 // addCollector appends a collector that continues from inherited, which may be nil.
@@ -77,9 +81,12 @@ func (m *Mesh) addCollector(prefix netip.Prefix, inherited *rpc.CollectorState) 
 	m.collectors = append(m.collectors, &Collector{Prefix: prefix, mesh: m, window: window, monitor: link.NewMonitor()})
 }
 
-// IsOpen reports whether the window has room. It has none while echoes go unanswered, because
+// HasRoom reports whether the window has room.
+func (c *Collector) HasRoom() bool { return c.window.IsOpen(c.mesh.now) }
+
+// IsOpen reports whether a datagram may be sent. None may while echoes go unanswered, because
 // every further datagram would prolong the collapse of a mesh.
-func (c *Collector) IsOpen() bool { return c.window.IsOpen(c.mesh.now) && !c.monitor.IsSilent() }
+func (c *Collector) IsOpen() bool { return c.HasRoom() && !c.monitor.IsSilent() }
 
 // IsCongested reports whether live meters answer late or not at all, while the leader reaches the link.
 func (c *Collector) IsCongested() bool {
@@ -104,7 +111,7 @@ func (c *Collector) sendNext(class Class) bool {
 		return c.Setup.SendNext()
 	case ClassAcks:
 		if len(c.acks) == 0 {
-			return false
+			return c.excessReplies.SendNext()
 		}
 		meter := c.acks[0]
 		c.acks, meter.isAckQueued = c.acks[1:], false

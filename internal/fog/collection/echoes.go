@@ -89,7 +89,7 @@ func (c *Collector) sendEcho() {
 	for range c.candidates {
 		c.cursor++
 		if meter := c.candidates[c.cursor%len(c.candidates)]; meter != nil && meter.IsAnswering() && meter.collector == c {
-			meter.SendEcho()
+			meter.sendEcho(requestClock)
 			return
 		}
 	}
@@ -98,7 +98,7 @@ func (c *Collector) sendEcho() {
 		meters := m.epochs[c.cursor%len(m.epochs)].meters
 		for offset := range meters {
 			if meter := meters[(c.cursor*primeStride+offset)%len(meters)]; meter.collector == c && meter.IsReachable() {
-				meter.SendEcho()
+				meter.sendEcho(requestClock)
 				return
 			}
 		}
@@ -106,8 +106,10 @@ func (c *Collector) sendEcho() {
 }
 
 // SendEcho sends an echo to a reachable meter, whether or not the window is open.
-func (meter *Meter) SendEcho() {
-	meter.sendRequest(request{kind: requestEcho}, wire.ReportRequest{Interval: meter.Epoch.mesh.closedInterval}, 0)
+func (meter *Meter) SendEcho() { meter.sendEcho(requestEcho) }
+
+func (meter *Meter) sendEcho(kind requestKind) {
+	meter.sendRequest(request{kind: kind}, wire.ReportRequest{Interval: meter.Epoch.mesh.closedInterval}, 0)
 }
 
 // AddOneWay charges the window for a datagram of size bytes that was just sent to the meter.
@@ -120,8 +122,18 @@ func (meter *Meter) AddOneWay(size int) {
 }
 
 // Reply calls send, now or when the link has room, for a reply of size bytes to the meter's own datagram.
+// Replays can cause any number of replies, so those beyond the rate of a meter's retries need the window.
 func (meter *Meter) Reply(size int, send func()) {
-	c, now := meter.collector, meter.Epoch.mesh.now
+	const burstCount = 4
+	c, now, period := meter.collector, meter.Epoch.mesh.now, meter.Epoch.mesh.Timing.MaxBackoff()/2
+	if meter.replyDueAt > now+(burstCount-1)*period {
+		c.excessReplies.Add(meter, func() {
+			send()
+			meter.AddOneWay(size)
+		})
+		return
+	}
+	meter.replyDueAt = max(meter.replyDueAt, now) + period
 	if sendAt := c.window.ReserveReply(now); sendAt <= now {
 		send()
 	} else if len(c.replies) < maxQueueLength {

@@ -60,7 +60,7 @@ func (meter *Meter) countExpected() int {
 
 // isCollecting reports whether a total of the last interval can still use a relayed report.
 func (m *Mesh) isCollecting() bool {
-	return !m.IsOverdue(m.closedInterval+1) && slices.ContainsFunc(m.epochs, func(e *Epoch) bool {
+	return slices.ContainsFunc(m.epochs, func(e *Epoch) bool {
 		return len(e.Totals) > 0 && e.Totals[0].Interval == m.closedInterval && e.Totals[0].state == Collecting
 	})
 }
@@ -114,6 +114,8 @@ func (meter *Meter) updateHead(answer *wire.Answer, isRequested bool) {
 	if h.expectedCount = h.heldCount - min(h.cursor, h.heldCount); !isRequested {
 		meter.missCount = 0
 		meter.schedule(m.now)
+	} else if answer.Relayed.Count() < wire.MaxBundleCount && h.cursor < heldCount {
+		h.expectedCount = 0 // Only the last bundle of a correct head is short.
 	}
 }
 

@@ -179,7 +179,14 @@ func (m *Mesh) Send(first, last Class) {
 // HasWork reports whether an ack or a sync reply waits for a window.
 func (m *Mesh) HasWork() bool {
 	return slices.ContainsFunc(m.collectors, func(c *Collector) bool {
-		return len(c.acks) > 0 || !c.UrgentSetup.IsEmpty() || !c.Setup.IsEmpty()
+		return len(c.acks) > 0 || !c.excessReplies.IsEmpty() || !c.UrgentSetup.IsEmpty() || !c.Setup.IsEmpty()
+	})
+}
+
+// NeedsLink reports whether a datagram is in flight, or a request or a reply is waiting.
+func (m *Mesh) NeedsLink() bool {
+	return m.HasWork() || m.AwaitsAnswer() || slices.ContainsFunc(m.collectors, func(c *Collector) bool {
+		return slices.ContainsFunc(c.due[:], func(due meterHeap) bool { return len(due) > 0 })
 	})
 }
 

@@ -42,6 +42,8 @@ type Meter struct {
 	dueAt     time.Duration
 	// heardAt is the time of the last datagram, and checkedAt that of the last miss.
 	heardAt, checkedAt time.Duration
+	// replyDueAt limits the rate of the replies that need no window.
+	replyDueAt time.Duration
 	// collector is nil while the address is unknown.
 	collector *Collector
 	head      *head

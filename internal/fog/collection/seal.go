@@ -9,14 +9,15 @@ import "time"
 // Each exceeds a silent meter's backoff, so that one that has returned is asked within it.
 const maxQuietTicks, lateQuietTicks = maxBackoffTicks + 4, resumedBackoffTicks + 4
 
-// isLate reports whether the total has missed its deadline, or was withheld at it. It then has no last moment.
+// isLate reports whether the total has missed its deadline, or was withheld at it. It then has more time.
 func (t *Total) isLate() bool { return t.isOverdue || t.floorMetAt >= t.getCountTime() }
 
-// GetLastSealTime returns the last moment at which a seal meets the deadline, or never if there is none.
+// GetLastSealTime returns the last moment at which a seal meets the deadline. A late total that meets its
+// floor gets one interval, because a faulty meter can avoid counting as silent for ever.
 func (t *Total) GetLastSealTime() time.Duration {
 	m := t.epoch.mesh
 	if t.isLate() {
-		return never
+		return max(t.floorMetAt, m.upSince) + m.Timing.Interval
 	}
 	delay := max(m.Timing.Deadline-m.recoveryTime, (m.Timing.Cutoff+m.Timing.Deadline)/2)
 	return min(max(t.GetCloseTime()+delay, t.floorMetAt+m.GetTimeout()), t.getCountTime())

@@ -67,7 +67,7 @@ type Window[Owner any] struct {
 // NewWindow returns a window that continues from state. lastSequence should differ from that
 // of any earlier window, so that no old answer matches a request.
 func NewWindow[Owner any](timing deployment.Timing, state State, lastSequence uint32) *Window[Owner] {
-	if state.Size == 0 {
+	if !(state.Size > 0) { // A peer may have sent NaN.
 		state.Size = initialSize
 	}
 	state.Size = min(max(state.Size, minSize), maxSize)

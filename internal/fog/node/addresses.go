@@ -28,10 +28,19 @@ func (m meter) getStoredAddress() store.Address {
 	return store.ParseAddress(m.group.Records.Table(m.getAddressKey()).Get(m.slot))
 }
 
-func (m meter) storeFirstAddress(address netip.AddrPort) {
-	if !m.getStoredAddress().IsValid() {
-		m.storeAddress(address)
+// storeFirstAddress gives a meter without an address that of its newest other epoch, or else source,
+// which may be that of a replay.
+func (m meter) storeFirstAddress(source netip.AddrPort) {
+	if m.getStoredAddress().IsValid() {
+		return
 	}
+	address := source
+	for alias := range m.iterateAliases {
+		if stored := alias.getStoredAddress(); stored.IsValid() {
+			address = stored.AddrPort
+		}
+	}
+	m.storeAddress(address)
 }
 
 func (m meter) storeAddress(address netip.AddrPort) {
@@ -68,22 +77,16 @@ func (m meter) iterateActiveAliases(yield func(meter) bool) {
 
 // recordContact records the source of u, before any reply to it.
 func (l *leader) recordContact(u uplink) {
-	if !u.getStoredAddress().IsValid() {
-		l.moveAddress(u)
-	} else if state := u.getState(); state.GetCollector() == nil {
-		state.Locate() // another replica has supplied the address
+	if u.getState().GetCollector() == nil {
+		u.storeFirstAddress(u.from.address)
+		for alias := range u.iterateAliases {
+			alias.getState().Locate()
+		}
 	}
 	if l.collection.HasNAT {
 		for alias := range u.iterateActiveAliases {
 			l.contacts[alias.getID()] = contact{path: u.from}
 		}
-	}
-}
-
-func (l *leader) moveAddress(u uplink) {
-	u.storeAddress(u.from.address)
-	for alias := range u.iterateAliases {
-		alias.getState().HandleMove()
 	}
 }
 
@@ -93,22 +96,31 @@ func (l *leader) confirmAddress(u uplink) {
 		return
 	}
 	if delete(l.contacts, u.getID()); u.getStoredAddress().AddrPort != u.from.address {
-		l.moveAddress(u)
+		u.storeAddress(u.from.address)
+		for alias := range u.iterateAliases {
+			alias.getState().HandleMove()
+		}
 	}
 }
 
-// verifyAddress sends an echo to a new source. Its answer moves the stored address, which the
-// next leader inherits.
+// verifyAddress sends an echo to a new source, unless the window is full, as replays could keep it. The
+// answer moves the stored address, which the next leader inherits.
 func (l *leader) verifyAddress(u uplink) {
 	if l.collection.HasNAT || u.getStoredAddress().AddrPort == u.from.address {
 		return
 	}
 	now := l.node.now
-	if previous, found := l.contacts[u.getID()]; !found || now-previous.heardAt > l.timing.RadioTimeout() {
-		for alias := range u.iterateActiveAliases {
-			l.contacts[alias.getID()] = contact{path: u.from, heardAt: now, isNext: true}
-		}
-		u.getState().SendEcho()
+	previous, found := l.contacts[u.getID()]
+	if found && now-previous.heardAt <= l.timing.RadioTimeout() {
+		return
+	}
+	state := u.getState()
+	canEcho := state.GetCollector().HasRoom()
+	for alias := range u.iterateActiveAliases {
+		l.contacts[alias.getID()] = contact{path: u.from, heardAt: now, isNext: canEcho || !found || previous.isNext}
+	}
+	if canEcho {
+		state.SendEcho()
 	}
 }
 

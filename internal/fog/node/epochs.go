@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -47,7 +48,7 @@ func (s *servedEpoch) getMeter(slot int) meter { return meter{s.group, s.epoch, 
 // IsInForce implements collection.Source.
 func (s *servedEpoch) IsInForce(interval uint32) bool {
 	inForce := s.group.config.findEpochInForce(interval)
-	return inForce == s.epoch || inForce == nil && s.epoch == s.group.config.epochs[0]
+	return cmp.Or(inForce, s.group.config.epochs[0]).served == s // s.epoch may be an earlier version
 }
 
 // GetAddress implements collection.Source.

@@ -134,7 +134,7 @@ func (l *leader) checkLink() {
 	case slices.ContainsFunc(l.totals, (*total).IsAsking) || hasSample && len(l.totals) > 0:
 		n.wakeBy(c.ReadClocks(clockSampleIntervals * l.timing.Interval))
 	}
-	if len(l.totals) > 0 || c.AwaitsAnswer() || c.HasWork() || len(l.diagnoses) > 0 {
+	if len(l.totals) > 0 || c.NeedsLink() || len(l.diagnoses) > 0 {
 		n.wakeBy(c.CheckLink())
 	}
 }
