@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/fog/tune"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -33,10 +32,8 @@ const (
 	routedCount = 2
 
 	// The least delays, in ticks, before a handoff, its retry, and a head's notice to the fog.
-	holdTicks, handoffRetryTicks = 0.5, 2
+	holdTicks, handoffRetryTicks, noticeTicks = 0.5, 2, 8
 )
-
-var noticeTicks = tune.F("NT", 4)
 
 // relay is the volatile state of one interval. It is nil in a meter without a Topology.
 type relay struct {

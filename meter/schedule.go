@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/tune"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -29,11 +28,16 @@ func (t Time) convertToMonotonic(instant time.Time) time.Duration {
 // never is the due time of a timer that is not running.
 const never = time.Duration(math.MaxInt64)
 
-// fastAttemptCount is the number of attempts that are followed by a delay near
-// RadioTimeout: one round of three replicas.
+// fastAttemptCount is the number of first attempts, whose backoff is still short.
 const fastAttemptCount = 3
 
-const timeoutsPerRound = 6
+const (
+	// timeoutsPerRound is the ratio of the assigned round time to the first backoff.
+	timeoutsPerRound = 6
+	// urgentBackoffTimeouts bounds the backoff before the deadline, in units of RadioTimeout.
+	urgentBackoffTimeouts = 6
+	attemptsPerFollower   = 3
+)
 
 // maxDoublingCount keeps a backoff from overflowing.
 const maxDoublingCount = 16
@@ -154,7 +158,7 @@ func (m *Meter) drawOverdueBackoff(now Time, interval uint32) time.Duration {
 
 // drawUrgentBackoff returns the longest delay of a report that can still meet its deadline.
 func (m *Meter) drawUrgentBackoff() time.Duration {
-	delay := max(time.Duration(ub)*m.getTiming().RadioTimeout(), 2*m.getRetryTimeout())
+	delay := max(urgentBackoffTimeouts*m.getTiming().RadioTimeout(), 2*m.getRetryTimeout())
 	return delay - m.drawJitter(delay/3)
 }
 
@@ -167,17 +171,15 @@ func (m *Meter) startAttempt(now Time, timer *retryTimer, n *neighborhood) int {
 	return replica
 }
 
-// selectReplica returns the preferred replica for attempt 0. Each of the others then gets two attempts
+// selectReplica returns the preferred replica for attempt 0. Each of the others then gets several attempts
 // before that one gets another, because they pass datagrams on to it if it is alive.
 func (n *neighborhood) selectReplica(attempt int) int {
 	otherCount := len(n.route.Replicas) - 1
-	if position := attempt % (1 + oR*otherCount); position > 0 {
+	if position := attempt % (1 + attemptsPerFollower*otherCount); position > 0 {
 		return (int(n.leader) + 1 + (position-1)%otherCount) % len(n.route.Replicas)
 	}
 	return int(n.leader)
 }
-
-var oR = int(tune.F("OR", 3))
 
 // scheduleWakeup makes the next wake-up no later than due.
 func (m *Meter) scheduleWakeup(due time.Duration) { m.wakeup = min(m.wakeup, due) }
@@ -221,5 +223,3 @@ func (m *Meter) expireOrArmIdleTimer(now Time, due *time.Duration) bool {
 	m.scheduleWakeup(*due)
 	return false
 }
-
-var ub = tune.F("UB", 6)

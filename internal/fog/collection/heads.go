@@ -6,7 +6,6 @@ package collection
 import (
 	"slices"
 
-	"fogsum.example/fogsum/internal/fog/tune"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -20,8 +19,8 @@ type head struct {
 	cursor, heldCount uint16
 	// expectedCount is a guess until the meter has answered.
 	expectedCount uint16
-	// namedCount is the number of requests that children have caused.
-	namedCount uint8
+	// isNamed means that a child has caused a request.
+	isNamed bool
 }
 
 func (meter *Meter) findHead() *head {
@@ -122,13 +121,11 @@ func (meter *Meter) updateHead(answer *wire.Answer, isRequested bool) {
 // expectAsParent follows a child's word that the meter has its report, which has therefore not been
 // fetched. The meter is a head, or leads to one.
 func (meter *Meter) expectAsParent() {
-	if h := meter.ensureHead(); h.expectedCount == 0 && h.namedCount < maxNamedCount {
-		h.expectedCount, h.namedCount, meter.missCount = 1, h.namedCount+1, 0
+	if h := meter.ensureHead(); h.expectedCount == 0 && !h.isNamed {
+		h.expectedCount, h.isNamed, meter.missCount = 1, true, 0
 		meter.schedule(meter.Epoch.mesh.now)
 	}
 }
-
-var maxNamedCount = uint8(tune.F("MN", 3))
 
 // findMeter returns the meter that header names, or nil.
 func (m *Mesh) findMeter(header wire.Header) *Meter {

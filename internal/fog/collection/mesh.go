@@ -5,8 +5,6 @@
 package collection
 
 import (
-	"fmt"
-	"fogsum.example/fogsum/internal/fog/tune"
 	"math"
 	"net/netip"
 	"slices"
@@ -63,7 +61,6 @@ type Mesh struct {
 	reportedAt time.Duration
 	// recoveryTime is the time that the current totals need from their seals on.
 	recoveryTime time.Duration
-	dbgAt        time.Duration
 }
 
 // NewMesh returns a mesh without epochs, whose leader starts at now.
@@ -141,11 +138,6 @@ func (m *Mesh) Advance(currentCount int) {
 		c.sendReplies()
 	}
 	m.recoveryTime = m.estimateRecoveryTime(currentCount)
-	if dbg > 0 && currentCount > 0 && m.now/(5*time.Second) != m.dbgAt && len(m.collectors) > 0 {
-		m.dbgAt = m.now / (5 * time.Second)
-		c := m.collectors[0]
-		fmt.Printf("     W %.1f base %.2f srtt %.2f timeout %.2f rate %.1f lim %v spread %.0f rec %.0f heads %d q %d/%d/%d/%d\n", c.window.Size, c.window.Base.Seconds(), c.window.Smoothed.Seconds(), c.window.GetTimeout().Seconds(), c.GetRate(), c.window.Rate.IsLimit(), c.GetRoundTime().Seconds(), m.recoveryTime.Seconds(), len(m.heads), len(c.due[0]), len(c.due[1]), len(c.due[3]), len(c.due[4]))
-	}
 }
 
 // estimateRecoveryTime returns the time from the seal of totalCount totals until all are readable.
@@ -241,5 +233,3 @@ func (m *Mesh) findCollector(address netip.Addr) *Collector {
 	}
 	return m.collectors[len(m.collectors)-1]
 }
-
-var dbg = tune.F("DBG", 0)

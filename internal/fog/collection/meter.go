@@ -8,7 +8,6 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/congestion"
 	"fogsum.example/fogsum/internal/fog/link"
-	"fogsum.example/fogsum/internal/fog/tune"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -174,12 +173,10 @@ func (meter *Meter) ask() {
 		body.RelayedCount, body.Cursor = wire.MaxBundleCount, meter.getCursor()
 	}
 	// A bundle counts as its reports, because long frames collide far more often than short ones.
-	cost := max(float64(int(body.OwnCount)+relayedCount-1)*bundleCost, 1)
+	cost := max(float64(int(body.OwnCount)+relayedCount-1), 1)
 	meter.isAsked = true
 	meter.sendRequest(request{kind: requestReports, interval: body.Interval, ownCount: body.OwnCount}, body, cost)
 }
-
-var bundleCost = tune.F("BC", 1)
 
 // countMissingRun returns for how many consecutive intervals, from that of totals[0] backward, one
 // answer should bring reports. A report that is not overdue travels alone, so that no backlog delays it.

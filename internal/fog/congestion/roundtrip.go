@@ -43,7 +43,7 @@ func (r *RoundTrip) startInterval() {
 }
 
 func getSlack(timing deployment.Timing) time.Duration {
-	return max(time.Duration(float64(timing.Tick())*slackT), minSlack)
+	return max(timing.Tick()/4, minSlack)
 }
 
 // getTarget returns the round trip at which the window holds the link. The factor allows for
@@ -62,5 +62,5 @@ func (r *RoundTrip) getTimeout(timing deployment.Timing) time.Duration {
 	if r.Smoothed == 0 {
 		return timing.RadioTimeout()
 	}
-	return min(r.Smoothed+4*r.Deviation, time.Duration(toF*float64(r.getTarget(timing)))) + getSlack(timing)
+	return min(r.Smoothed+4*r.Deviation, 2*r.getTarget(timing)) + getSlack(timing)
 }

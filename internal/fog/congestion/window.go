@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/tune"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
@@ -13,10 +12,15 @@ const (
 	never = time.Duration(math.MaxInt64)
 
 	initialSize = 4
+	minSize     = 1
 	// maxSize keeps the answers within a socket's buffer.
 	maxSize = 2048
 	// step is the change of the size for an answer near the target.
 	step = 1.0 / 8
+	// growth is the part of the size that an answer adds on a link without queues, up to one request.
+	growth = 0.1
+	// repliesPerRequest is the ratio of the cost of a request with its answer to that of a reply.
+	repliesPerRequest = 2
 )
 
 // State is what a Window has learned. It is carried to the next interval and the next leader.
@@ -58,9 +62,11 @@ type Window[Owner any] struct {
 	// pacedAt is the time by which the cost sent so far is due at the window's rate.
 	pacedAt time.Duration
 	// limitedAt is the last time at which the window was full.
-	limitedAt  time.Duration
-	repliedAt  time.Duration
-	path       pathChange
+	limitedAt time.Duration
+	// repliedAt is the time reserved for the last paced reply.
+	repliedAt time.Duration
+	path      pathChange
+	// provenSize is the part of Size that answers to requests have added.
 	provenSize float64
 }
 
@@ -71,7 +77,9 @@ func NewWindow[Owner any](timing deployment.Timing, state State, lastSequence ui
 		state.Size = initialSize
 	}
 	state.Size = min(max(state.Size, minSize), maxSize)
-	return &Window[Owner]{State: state, timing: timing, lastSequence: lastSequence>>1 + 1, limitedAt: -never, provenSize: state.Size}
+	return &Window[Owner]{
+		State: state, timing: timing, lastSequence: lastSequence>>1 + 1, limitedAt: -never, provenSize: state.Size,
+	}
 }
 
 // GetTimeout returns the time after which a request counts as unanswered.
@@ -98,7 +106,7 @@ func (w *Window[Owner]) ReserveReply(now time.Duration) (sendAt time.Duration) {
 	if !w.isQueueing(w.timing) || rate == 0 {
 		return now
 	}
-	w.repliedAt = min(max(w.repliedAt+time.Duration(float64(time.Second)/(replyF*rate)), now), now+w.GetTimeout())
+	w.repliedAt = min(max(w.repliedAt+time.Duration(float64(time.Second)/(repliesPerRequest*rate)), now), now+w.GetTimeout())
 	return w.repliedAt
 }
 
@@ -112,13 +120,16 @@ func (w *Window[Owner]) charge(now time.Duration, cost float64) {
 	}
 }
 
-// SendRequest records a request, and returns its sequence number. cost includes the answer, and is 0 for an echo. detour is
-// the part of the round trip that is not the link's.
+// SendRequest records a request, and returns its sequence number. cost includes the answer, and is 0
+// for an echo. detour is the part of the round trip that is not the link's.
 func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64, detour time.Duration) (sequence uint32) {
 	isEcho := cost == 0
 	cost = max(cost, 1)
 	w.charge(now, cost)
-	w.requests = append(w.requests, Request[Owner]{Owner: owner, SentAt: now + detour, detour: detour, cost: cost + w.unconfirmed, isBundle: cost > 1, isEcho: isEcho, windowSize: w.Size})
+	w.requests = append(w.requests, Request[Owner]{
+		Owner: owner, SentAt: now + detour, detour: detour, cost: cost + w.unconfirmed, windowSize: w.Size,
+		isBundle: cost > 1, isEcho: isEcho,
+	})
 	w.unconfirmed = 0
 	w.lastSequence++
 	return w.lastSequence
@@ -162,14 +173,14 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	w.followPath(now, request, sample)
 	switch {
 	case sample > w.getTarget(w.timing) && request.isExpired:
-		w.Size = min(w.Size, max(w.Size-max(w.Size*lateCut, step), request.windowSize*floorF))
+		w.Size = min(w.Size, max(w.Size-max(w.Size*step, step), request.windowSize/2))
 	case sample > w.getTarget(w.timing):
-		w.Size -= step * down
+		w.Size -= step
 	case w.limitedAt < request.SentAt-request.detour || request.isBundle: // An unused window proves nothing.
 	case isQueueing:
 		w.Size += step
 	default:
-		w.Size += request.cost * min(max(w.Size*ss, step), 1)
+		w.Size += request.cost * min(max(w.Size*growth, step), 1)
 	}
 	w.Size = min(max(w.Size, minSize), maxSize)
 	if !request.isEcho {
@@ -217,7 +228,7 @@ func (w *Window[Owner]) StartInterval() {
 
 // HandleLoss records that a meter that is known to be alive has not answered. A queue that is
 // too short to delay anything shows only in this way.
-func (w *Window[Owner]) HandleLoss() { w.Size = max(w.Size-step*lossStep, minSize) }
+func (w *Window[Owner]) HandleLoss() { w.Size = max(w.Size-2*step, minSize) }
 
 // Expire passes each request whose timeout has passed to handleTimeout, which must not call SendRequest.
 func (w *Window[Owner]) Expire(now time.Duration, handleTimeout func(Owner)) {
@@ -256,8 +267,3 @@ func (w *Window[Owner]) GetWakeTime(now time.Duration) time.Duration {
 	}
 	return wakeAt
 }
-
-var lateCut, down, ss, lossStep, slackT, toF = tune.F("LC", 0.125), tune.F("DN", 1), tune.F("SS", 0.1), tune.F("LS", 1), tune.F("SL", 0.25), tune.F("TO", 2)
-var minSize = tune.F("MIN", 1)
-var floorF = tune.F("FL", 0.5)
-var replyF = tune.F("RF", 2)

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"fogsum.example/fogsum/internal/fog/tune"
 	"math"
 	"time"
 )
@@ -10,6 +9,8 @@ const (
 	never = time.Duration(math.MaxInt64)
 	// maxEchoCount is the number of unanswered echoes after which the gateway counts as failed.
 	maxEchoCount = 3
+	// silentCount is the number of unanswered echoes after which requests pause.
+	silentCount = 1
 )
 
 // Monitor tells silent meters from a failed link. While requests go unanswered, it calls for
@@ -46,14 +47,12 @@ func (m *Monitor) IsDown() bool { return m.echoCount > maxEchoCount }
 // IsSilent reports whether an echo has gone unanswered.
 func (m *Monitor) IsSilent() bool { return m.echoCount > silentCount }
 
-var silentCount = int(tune.F("SC", 1))
-
 // GetEchoTime returns the time of the next echo. The period grows with the length of an outage.
 func (m *Monitor) GetEchoTime(requestTimeout, maxPeriod time.Duration) time.Duration {
 	if m.unansweredSince == never {
 		return never
 	}
-	period := max(requestTimeout/2, min((m.echoedAt-m.unansweredSince)/time.Duration(eg), maxPeriod))
+	period := max(requestTimeout/2, min((m.echoedAt-m.unansweredSince)/2, maxPeriod))
 	return max(m.echoedAt+period, m.unansweredSince+requestTimeout)
 }
 
@@ -64,5 +63,3 @@ func (m *Monitor) AddEcho(now time.Duration) (needsNextGateway bool) {
 	m.echoCount++
 	return m.IsDown() && (m.echoCount-maxEchoCount)%2 == 1
 }
-
-var eg = tune.F("EG", 2)

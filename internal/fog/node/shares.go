@@ -106,7 +106,7 @@ func (l *leader) requestShares(totals []*total) {
 		}
 		for holder := range r.IterateDue(now) {
 			m := t.getMeter(t.epoch.roster.Committee[holder])
-			if state := m.getState(); !state.IsReachable() {
+			if state := m.getState(); state.IsCutOff() {
 				r.AddRequest(holder, state.GetExpiry())
 			} else if state.GetCollector().IsOpen() {
 				body := r.buildRequest(holder)
