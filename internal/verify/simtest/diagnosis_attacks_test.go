@@ -133,6 +133,9 @@ func expectLostCount(t *testing.T, s *simulation, lostCount uint32) {
 		record := s.history.totals[id].record
 		delay := time.UnixMilli(record.SettledUnixMs).Sub(s.Timing.CloseTime(id.interval))
 		summary = append(summary, fmt.Sprintf("%s %d at %.0f s", record.Status, record.Slots.Count(), delay.Seconds()))
+		if delay > s.Timing.Interval {
+			t.Errorf("%s took %s, expected an outcome before the next close", id, delay)
+		}
 		if index < lostCount {
 			expectUndecodable(t, record)
 		} else if record.Status != outcome.Published || index > 0 && delay > s.Timing.Deadline {
