@@ -214,7 +214,7 @@ func (l *leader) sendDiagnosisRequests(d *activeDiagnosis) {
 		}
 		return state.GetExpiry()
 	}
-	for isSent := !l.collection.IsLinkDown(); isSent; {
+	for isSent := !l.collection.IsPaused(); isSent; {
 		isSent = d.SendNext(canSend, send)
 	}
 }

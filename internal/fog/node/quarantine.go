@@ -90,15 +90,17 @@ func (l *leader) combineStoredReports(t *total, slots slotset.Set) (_ scheme.Agg
 }
 
 // awaitsTests reports whether the seal of t waits for the results of suspects, which it does for
-// as long as the deadline permits. Before the cutoff, no meter may be left out.
+// as long as the deadline permits. Before the cutoff no meter may be left out, not even one that
+// has failed its test since t was complete.
 func (l *leader) awaitsTests(t *total) bool {
 	d, now := l.findDiagnosis(t.group, t.epoch), l.node.now
 	suspects := slotset.Set(d.getRecord().GetSuspects())
-	if !t.GetReported().Intersects(suspects) {
+	hasSuspects := t.GetReported().Intersects(suspects)
+	if d == nil || !hasSuspects && t.CountMissing() == 0 {
 		return false
 	}
 	endAt := t.GetCloseTime() + l.timing.Cutoff
-	if d.IsTesting(suspects) {
+	if hasSuspects && d.IsTesting(suspects) {
 		endAt = t.GetLastSealTime()
 	}
 	if now < endAt {
