@@ -252,6 +252,35 @@ func TestMeterWhoseParentIsSilentSendsRoutedAndBecomesAHead(t *testing.T) {
 	}
 }
 
+func TestLateHeadSkipsTheReportsThatItsParentHasAcked(t *testing.T) {
+	n := newNetwork(t)
+	g := n.startRelays(-1, 0)
+	n.recordAndSettle(firstInterval)
+	n.devices[0].isDark = true
+	n.devices[1].offerReports(firstInterval, inventReports(0, 3))
+	n.runFor(settleTime)
+	answer := g.requestRelayed(n.devices[1], firstInterval, 0)
+	if answer.Cursor != 1 || !bytes.Equal(answer.Relayed, inventReports(0, 3)) {
+		t.Errorf("the answer is %+v, expected the 3 reports from cursor 1", answer)
+	}
+}
+
+func TestRelayedReportsFollowANewMeshKey(t *testing.T) {
+	n := newNetwork(t)
+	g := n.startRelays(-1, 0)
+	g.isDown = [4]bool{}
+	n.runInterval(firstInterval)
+	g.meshKey = requireValue(keys.Generate(n.entropy))
+	g.setRoute(1, 2, 3)
+	n.runInterval(firstInterval + 1)
+	n.runUntil(firstInterval+2, 0)
+	g.isDown = allDown
+	n.recordAndSettle(firstInterval + 2)
+	if slots := g.acceptRelayed(g.fetchHeld(n.devices[0], firstInterval+2)); len(slots) != 2 {
+		t.Errorf("the head holds slots %v, expected 0 and 1", slots)
+	}
+}
+
 func TestHeadAnnouncesReportsThatArriveAfterARequest(t *testing.T) {
 	n := newNetwork(t)
 	g := n.startRelays(-1, 0)

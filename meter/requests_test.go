@@ -353,3 +353,21 @@ func TestReportFromAClockThatWasAheadDelaysNoOther(t *testing.T) {
 		t.Errorf("%d attempts in 4 intervals, expected at most 60", len(*attempts))
 	}
 }
+
+func TestAcksAndAnswersConcernOnlyTheEpochOfTheirHeader(t *testing.T) {
+	const rotated = firstInterval + 3
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 1)
+	g.rotateEpoch(scheme.ElGamal, rotated, n.devices)
+	g.recordBacklog(5)
+	d := n.devices[0]
+	answer := g.requestAnswer(d, wire.ReportRequest{Interval: rotated + 1, OwnCount: 5})
+	if len(answer.Reports) != 2 || answer.Previous != 0 {
+		t.Errorf("the answer is %+v, expected only the 2 reports of the second epoch", answer)
+	}
+	ack := wire.Ack{Interval: rotated + 1, Status: wire.StatusWithheld, EarlierCount: 4}
+	d.receiveDatagram(g.makeAckDatagram(d, ack))
+	if d.PendingCount() != 3 {
+		t.Errorf("%d readings are pending, expected the 3 of the first epoch", d.PendingCount())
+	}
+}
