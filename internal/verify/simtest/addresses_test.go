@@ -5,48 +5,69 @@ import (
 	"time"
 )
 
-func TestMeterWithANewAddressIsNotLeftOut(t *testing.T) {
-	const meterCount, changedInterval = 100, firstInterval + 2
-	// A twelfth of the meters is below the dropout limit, so a total without them would be published.
-	changePorts := func(s *simulation, at time.Duration) {
-		s.scheduleAt(at, func() {
-			for _, index := range s.random.Perm(meterCount)[:meterCount/12] {
-				s.meters[index].changePort()
+const addressRunMeterCount, changedInterval = 100, firstInterval + 2
+
+// scheduleAddressChanges gives a twelfth of the meters a new address. That is below the dropout limit,
+// so a total without them would be published. A meter never notices what a NAT changes.
+func (s *simulation) scheduleAddressChanges(at time.Duration, isNoticed bool) {
+	s.scheduleAt(at, func() {
+		for _, index := range s.random.Perm(addressRunMeterCount)[:addressRunMeterCount/12] {
+			m := s.meters[index]
+			if m.changePort(); isNoticed && s.Mesh.NATTimeout == 0 {
+				m.callMachine(m.machine.HandleAddressChange)
 			}
-		})
-	}
+		}
+	})
+}
+
+func TestMeterWithANewAddressIsNotLeftOut(t *testing.T) {
 	for name, scheduleFaults := range map[string]func(s *simulation, closeTime time.Duration){
-		"while idle": func(s *simulation, closeTime time.Duration) { changePorts(s, closeTime-s.Timing.Interval/2) },
+		"while idle": func(s *simulation, closeTime time.Duration) {
+			s.scheduleAddressChanges(closeTime-s.Timing.Interval/2, true)
+		},
 		"during collection": func(s *simulation, closeTime time.Duration) {
-			changePorts(s, closeTime+drawDuration(s.random, s.Timing.Cutoff))
+			s.scheduleAddressChanges(closeTime+drawDuration(s.random, s.Timing.Cutoff), true)
 		},
 		"before a failover": func(s *simulation, closeTime time.Duration) {
-			changePorts(s, closeTime-s.Timing.Interval/2)
+			s.scheduleAddressChanges(closeTime-s.Timing.Interval/2, true)
 			s.scheduleFault(FogCrash, closeTime+drawDuration(s.random, s.Timing.Cutoff), s.getHealTime(), 0)
 		},
 		"after an outage of the fog": func(s *simulation, closeTime time.Duration) {
 			s.HasScriptedOutage = true
 			s.scheduleFault(FogCrash, closeTime-time.Minute, closeTime+s.Timing.Interval/2, 0, 1, 2)
-			changePorts(s, closeTime+s.Timing.Interval/3)
+			s.scheduleAddressChanges(closeTime+s.Timing.Interval/3, true)
 		},
 		"after an outage of the meters": func(s *simulation, closeTime time.Duration) {
-			s.scheduleFault(MeterDark, closeTime-time.Minute, closeTime+s.Timing.Interval/2, listIndexes(meterCount)...)
-			changePorts(s, closeTime+s.Timing.Interval/3)
+			end := closeTime + s.Timing.Interval/2
+			s.scheduleFault(MeterDark, closeTime-time.Minute, end, listIndexes(addressRunMeterCount)...)
+			s.scheduleAddressChanges(closeTime+s.Timing.Interval/3, true)
 		},
 		"after an upgrade": func(s *simulation, closeTime time.Duration) {
 			start := closeTime - s.Timing.Interval/2
 			s.scheduleFault(FogCrash, start, start+2*time.Minute, 0, 1, 2)
 			s.scheduleFault(CenterCrash, start, start+2*time.Minute, 0)
-			s.scheduleFault(MeterReboot, start+time.Second, start+time.Minute, listIndexes(meterCount)...)
+			s.scheduleFault(MeterReboot, start+time.Second, start+time.Minute, listIndexes(addressRunMeterCount)...)
 		},
 	} {
 		for _, link := range allLinks {
 			runForSeeds(t, name+"/"+link.name, 1, func(t *testing.T, seeded Plan) {
-				s := newLinkSimulation(link.newPlan(seeded.Seed, 4, meterCount))
+				s := newLinkSimulation(link.newPlan(seeded.Seed, 4, addressRunMeterCount))
 				scheduleFaults(s, s.getCloseTime(changedInterval))
 				requireNoViolation(t, s)
 				requirePublishedBy(t, s, s.listTotalIDs(changedInterval+2), s.getHealTime())
 			})
 		}
+	}
+}
+
+// Without a NAT such a meter sends once, so it misses one total if that datagram is lost.
+func TestMeterWithAnUnnoticedNewAddressIsInTheNextTotal(t *testing.T) {
+	for _, link := range allLinks {
+		runForSeeds(t, link.name, 2, func(t *testing.T, seeded Plan) {
+			s := newLinkSimulation(link.newPlan(seeded.Seed, 4, addressRunMeterCount))
+			s.scheduleAddressChanges(s.getCloseTime(changedInterval)-s.Timing.Interval/2, false)
+			requireAllPublished(t, s)
+			requirePublishedBy(t, s, []totalID{{0, changedInterval + 1}}, s.getHealTime())
+		})
 	}
 }

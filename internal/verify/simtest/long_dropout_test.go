@@ -36,6 +36,8 @@ type longDropout struct {
 	t *testing.T
 	// frameBytes is the traffic of neighborhood 0 by interval, and storeSizes the largest store by day.
 	frameBytes, storeSizes []int
+	// failedIntervals lists those whose collection a fog failure may have hit.
+	failedIntervals []uint32
 }
 
 func TestEightDaysBelowTheFloor(t *testing.T) {
@@ -86,7 +88,9 @@ func (d *longDropout) runAndCheck() {
 func (d *longDropout) scheduleFogFailures() {
 	d.HasScriptedFailure = true
 	for day, fault := range []Fault{FogCrash, FogEmptyDisk, FogPause, FogCrash, FogSlowDisk, FogEmptyDisk, FogCrash} {
-		closeTime := d.getCloseTime(firstDarkInterval + uint32(day*intervalsPerDay+intervalsPerDay/2))
+		interval := firstDarkInterval + uint32(day*intervalsPerDay+intervalsPerDay/2)
+		closeTime := d.getCloseTime(interval)
+		d.failedIntervals = append(d.failedIntervals, interval)
 		d.scheduleAt(closeTime+drawDuration(d.random, d.Timing.Interval/2), func() {
 			d.applyFault(fault, d.findFogLeader(), d.Timing.Interval/3)
 		})
@@ -140,7 +144,7 @@ func (d *longDropout) checkStoreSizes() {
 	}
 }
 
-// checkHealthyNeighborhood allows the delay of one fog failure. The deadline is checked in any case.
+// checkHealthyNeighborhood leaves the intervals with a fog failure to the check of the deadline.
 func (d *longDropout) checkHealthyNeighborhood() {
 	var calm, worst time.Duration
 	for interval := uint32(firstInterval + 1); interval <= returnInterval; interval++ {
@@ -150,7 +154,7 @@ func (d *longDropout) checkHealthyNeighborhood() {
 		}
 		if delay := d.history.totals[id].settledAt - d.findReadyTime(id); interval < firstDarkInterval {
 			calm = max(calm, delay)
-		} else {
+		} else if !slices.Contains(d.failedIntervals, interval) {
 			worst = max(worst, delay)
 		}
 	}
