@@ -37,18 +37,21 @@ type rangeAttack struct {
 	isCollectorDown bool
 }
 
+// useFullInterval keeps the cutoff of the link.
+func useFullInterval(p *Plan) { p.Timing.Interval = 15 * time.Minute }
+
 var rangeAttacks = []rangeAttack{
 	{name: "calm", plan: uncappedPlan, attackerCount: 1},
 	{name: "calm-paillier", plan: paillierPlan, attackerCount: 1},
-	{name: "intermittent", plan: newMultihopPlan(150, 200, useDiagnosisTiming), attackerCount: 3, isIntermittent: true},
-	{name: "storm", plan: newMultihopPlan(150, 400, useDiagnosisTiming), attackerCount: 1, hasStorm: true},
+	{name: "intermittent", plan: newMultihopPlan(150, 200, useFullInterval), attackerCount: 3, isIntermittent: true},
+	{name: "storm", plan: newMultihopPlan(150, 400, useFullInterval), attackerCount: 1, hasStorm: true},
 	{
-		name: "storm-paillier", plan: newMultihopPlan(300, 200, useDiagnosisTiming, usePaillier), attackerCount: 1,
+		name: "storm-paillier", plan: newMultihopPlan(300, 200, useFullInterval, usePaillier), attackerCount: 1,
 		hasStorm: true,
 	},
 	{
 		name: "collector-down", attackerCount: 1, hasStorm: true, isCollectorDown: true,
-		plan: newMultihopPlan(150, 200, useDiagnosisTiming, func(p *Plan) { p.Mesh.Multihop.Collectors = 12 }),
+		plan: newMultihopPlan(150, 200, useFullInterval, func(p *Plan) { p.Mesh.Multihop.Collectors = 12 }),
 	},
 }
 
