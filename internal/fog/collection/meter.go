@@ -98,7 +98,8 @@ func (meter *Meter) isSilent() bool { return meter.missCount >= silentMissCount 
 // reports have been added. isFresh means that it cannot be a replay.
 func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 	m := meter.Epoch.mesh
-	if meter.collector != nil {
+	// A flood of replays need not have crossed the link. A meter's own retries are seconds apart.
+	if meter.collector != nil && (isFresh || m.now-meter.heardAt >= m.Timing.Tick()/2) {
 		meter.collector.window.CountTraffic(m.now, congestion.GetCost(size))
 	}
 	if isFresh && meter.collector != nil {
