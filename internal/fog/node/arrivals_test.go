@@ -125,3 +125,15 @@ func TestMeterWhoseSyncAwaitsTheCenterIsIncludedLater(t *testing.T) {
 		}
 	}
 }
+
+// A suspended total is not on the leader's list, and a silent link's window is closed.
+func TestMeshThatWasDarkUntilAfterTheDeadlineIsAskedAgain(t *testing.T) {
+	const returnAt, maxDelay = 5 * time.Minute, 90 * time.Second
+	h := newHarness(t, meterCount, nil)
+	h.advanceTime(returnAt)
+	h.respond = h.answerDatagram
+	elapsed := h.runUntil(h.hasFreeze, nil) - returnAt
+	if count := slotset.Set(h.freezes[0].Included).Count(); count != meterCount || elapsed > maxDelay {
+		t.Errorf("a freeze of %d meters %s after their return, expected %d within %s", count, elapsed, meterCount, maxDelay)
+	}
+}

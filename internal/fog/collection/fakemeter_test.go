@@ -1,0 +1,108 @@
+package collection_test
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// fakeMeter is what a script has said of a meter. The zero value is live, and has every report.
+type fakeMeter struct {
+	collector    uint8
+	hasNoAddress bool
+	// behavior is the last command of those that set how the meter answers.
+	behavior string
+	// dropCount is the number of further report requests that are lost.
+	dropCount int
+	// held lists the slots whose reports the meter holds as a head. parent is the head that has its own.
+	held   []int
+	parent wire.Header
+	// send is called at sendAt.
+	send   func()
+	sendAt time.Duration
+
+	requestCount int
+}
+
+// locateSender returns the meter in slot, whose datagram shows its address.
+func (h *harness) locateSender(slot int) *collection.Meter {
+	h.meters[slot].hasNoAddress = false
+	meter := h.epoch.GetMeter(slot)
+	meter.Locate()
+	return meter
+}
+
+func (h *harness) sendReport(slot int, interval uint32) {
+	h.locateSender(slot).HandleDatagram(wire.RelayedReportSize, h.addReport(slot, interval, true))
+}
+
+// sendAnswer delivers answer, whose relayed reports are those of relayedSlots.
+func (h *harness) sendAnswer(slot int, answer *wire.Answer, relayedSlots []int) {
+	isFresh, meter := false, h.locateSender(slot)
+	for _, report := range answer.Reports {
+		isFresh = h.addReport(slot, report.Interval, false) || isFresh
+	}
+	for _, relayed := range relayedSlots {
+		h.addReport(relayed, answer.Interval, false)
+	}
+	isFresh = meter.HandleAnswer(answer) || isFresh
+	meter.HandleDatagram(wire.RelayedReportSize+len(answer.Relayed), isFresh)
+}
+
+func (h *harness) answerRequest(slot int, request wire.ReportRequest) {
+	m, answer := &h.meters[slot], &wire.Answer{Sequence: request.Sequence, Interval: request.Interval}
+	var relayedSlots []int
+	switch {
+	case h.isLinkDown || m.behavior == "dark":
+		return
+	case request.IsEcho():
+		if m.behavior != "no-clock" {
+			answer.Time = origin.Add(h.now - roundTrip/2)
+		}
+	case m.dropCount > 0:
+		m.dropCount--
+		return
+	case m.behavior == "no-reading":
+	case m.behavior == "no-roster":
+		answer.AwaitsRoster = true
+	case m.behavior == "wrong-type":
+		meter := h.epoch.GetMeter(slot)
+		meter.HandleDatagram(wire.RelayedReportSize, meter.HandleShareResponse(request.Sequence))
+		return
+	case m.behavior == "invent-bundles":
+		answer.HeldCount, answer.Relayed = 65535, make([]byte, wire.MaxBundleCount*wire.RelayedReportSize)
+	case m.behavior == "invent-reports":
+		answer.HeldCount, answer.Relayed = 65535, make([]byte, wire.RelayedReportSize)
+	case m.behavior == "wrong-interval":
+		answer.Interval++
+	default:
+		relayedSlots = m.fillAnswer(answer, request)
+	}
+	h.sendAnswer(slot, answer, relayedSlots)
+}
+
+// fillAnswer is the answer of a correct meter.
+func (m *fakeMeter) fillAnswer(answer *wire.Answer, request wire.ReportRequest) (relayedSlots []int) {
+	hasReport := func(interval uint32) bool { return m.behavior != "no-backlog" || interval >= firstInterval }
+	for age := range uint32(request.OwnCount) {
+		if hasReport(request.Interval - age) {
+			answer.Reports = append(answer.Reports, wire.Report{Interval: request.Interval - age})
+		}
+	}
+	if previous := request.Interval - uint32(request.OwnCount); hasReport(previous) {
+		answer.Previous = previous
+	}
+	if answer.Parent = m.parent; request.RelayedCount > 0 && len(m.held) > 0 {
+		start := min(int(request.Cursor), len(m.held))
+		relayedSlots = m.held[start:min(start+int(request.RelayedCount), len(m.held))]
+		answer.HeldCount, answer.Cursor = uint16(len(m.held)), request.Cursor
+		answer.Relayed = make([]byte, len(relayedSlots)*wire.RelayedReportSize)
+	}
+	return relayedSlots
+}
+
+// sendNotice is a head's unasked word that it holds heldCount reports.
+func (h *harness) sendNotice(slot, heldCount int) {
+	h.sendAnswer(slot, &wire.Answer{Interval: h.nextInterval - 1, HeldCount: uint16(heldCount)}, nil)
+}
