@@ -166,3 +166,20 @@ func TestReplayedDatagramsDoNotMakeATotalLate(t *testing.T) {
 	}
 }
 
+
+// Replays that enter behind the border router are not evidence of what the radio can carry.
+func TestFloodOfReplaysDoesNotInflateTheWindow(t *testing.T) {
+	const meterCount = 400
+	h := newHarness(t, meterCount, nil)
+	h.respond, h.datagramTime = h.answerDatagram, 4*slowDatagramTime
+	replay, maxQueueLength := h.buildDatagram(wire.TypeAnswer, 0, new(wire.Answer).Append(nil)), 0
+	h.requireTimelyFreeze(meterCount, func() {
+		for range 200 {
+			h.HandleDatagram(meterAddress, replay)
+		}
+		maxQueueLength = max(maxQueueLength, len(h.deliveries))
+	})
+	if maxQueueLength > 30 {
+		t.Errorf("the radio's queue held %d datagrams, expected at most 30", maxQueueLength)
+	}
+}

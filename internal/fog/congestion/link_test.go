@@ -1,0 +1,139 @@
+package congestion
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// fifoLink is one queue with a rate, followed by a delay.
+type fifoLink struct {
+	perSecond int
+	// delay is the round trip outside the queue. A request that would wait longer than maxQueue is dropped.
+	delay, maxQueue time.Duration
+	// loss is the fraction of live meters' answers that is lost, and dark the fraction of meters that never answer.
+	loss, dark float64
+}
+
+type answer struct {
+	at       time.Duration
+	sequence uint32
+}
+
+// sender always has a request to send. The owner of a request is 1 if its meter is known to be alive.
+type sender struct {
+	*Window[int]
+	random         *rand.Rand
+	now, busyUntil time.Duration
+	answers        []answer
+}
+
+func newSender() *sender {
+	return &sender{Window: NewWindow[int](timing, State{}, 0), random: rand.New(rand.NewPCG(1, 2))}
+}
+
+// run returns the fraction of the possible answers that arrive within duration, and the longest wait in the queue.
+func (s *sender) run(t *testing.T, link fifoLink, duration time.Duration) (goodput float64, maxWait time.Duration) {
+	answerCount, serviceTime := 0, time.Second/time.Duration(link.perSecond)
+	for end := s.now + duration; s.now < end; {
+		for ; len(s.answers) > 0 && s.answers[0].at <= s.now; s.answers = s.answers[1:] {
+			if request := s.FindRequest(s.answers[0].sequence); request != nil {
+				s.HandleAnswer(s.now, request)
+				s.CountTraffic(s.now, 1)
+				answerCount++
+			}
+		}
+		s.Expire(s.now, func(owner int) {
+			if owner == 1 {
+				s.HandleLoss()
+			}
+		})
+		for s.IsOpen(s.now) {
+			owner, wait := 1, max(s.busyUntil-s.now, 0)
+			if s.random.Float64() < link.dark {
+				owner = 0
+			}
+			sequence := s.SendRequest(s.now, owner, 1, 0)
+			if wait > link.maxQueue {
+				continue
+			}
+			if s.busyUntil, maxWait = s.now+wait+serviceTime, max(maxWait, wait); owner == 1 && s.random.Float64() >= link.loss {
+				s.answers = append(s.answers, answer{s.busyUntil + link.delay, sequence})
+			}
+		}
+		wakeAt := s.GetWakeTime(s.now)
+		if wakeAt <= s.now {
+			t.Fatalf("the wake time is %s at %s, expected a later one", wakeAt, s.now)
+		}
+		if s.now = min(wakeAt, end); len(s.answers) > 0 {
+			s.now = min(s.now, s.answers[0].at)
+		}
+	}
+	return float64(answerCount) / (duration.Seconds() * float64(link.perSecond) * (1 - link.loss) * (1 - link.dark)), maxWait
+}
+
+// requireConvergence gives the sender settleTime, and then expects a full link with a short queue.
+func (s *sender) requireConvergence(t *testing.T, link fifoLink, settleTime time.Duration) {
+	t.Helper()
+	s.run(t, link, settleTime)
+	goodput, maxWait := s.run(t, link, time.Minute)
+	waitLimit := 4*(link.delay+time.Second/time.Duration(link.perSecond)) + 500*time.Millisecond
+	if goodput < 0.85 || maxWait > waitLimit {
+		t.Errorf("%+v: the goodput is %.2f with a queue of %s, expected at least 0.85 with at most %s",
+			link, goodput, maxWait, waitLimit)
+	}
+}
+
+var (
+	slowLink = fifoLink{perSecond: 20, delay: 200 * time.Millisecond, maxQueue: time.Minute}
+	fastLink = fifoLink{perSecond: 1000, delay: 10 * time.Millisecond, maxQueue: time.Minute}
+	farLink  = fifoLink{perSecond: 50, delay: 2 * time.Second, maxQueue: time.Minute}
+)
+
+func TestWindowFillsALinkWithoutALongQueue(t *testing.T) {
+	shortQueue, lossy, partlyDark := farLink, farLink, slowLink
+	shortQueue.maxQueue, lossy.loss, partlyDark.dark = 200*time.Millisecond, 0.12, 0.3
+	for name, link := range map[string]fifoLink{
+		"slow": slowLink, "fast": fastLink, "far": farLink,
+		"short queue": shortQueue, "lossy": lossy, "partly dark": partlyDark,
+	} {
+		t.Run(name, func(t *testing.T) { newSender().requireConvergence(t, link, 40*time.Second) })
+	}
+}
+
+func TestWindowFollowsAChangeOfThePath(t *testing.T) {
+	halved := slowLink
+	halved.perSecond /= 2
+	for name, links := range map[string][2]fifoLink{
+		"the rate halves": {slowLink, halved}, "the rate doubles": {halved, slowLink},
+		"the delay falls": {farLink, slowLink}, "the delay rises": {slowLink, farLink},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSender()
+			s.requireConvergence(t, links[0], 40*time.Second)
+			if links[1].delay < links[0].delay {
+				s.now, s.answers = s.now+time.Minute, nil // A queue hides a shorter path until it has drained.
+			}
+			s.requireConvergence(t, links[1], 2*time.Minute)
+		})
+	}
+}
+
+func TestWindowMeasuresTheRateOfAFullLink(t *testing.T) {
+	s := newSender()
+	s.run(t, slowLink, time.Minute)
+	requireRate(t, &s.Rate, float64(slowLink.perSecond), true)
+}
+
+func TestSuccessorStartsAtTheFullRate(t *testing.T) {
+	s, successor := newSender(), newSender()
+	s.run(t, farLink, time.Minute)
+	state := s.State
+	state.Size = s.GetProvenSize()
+	successor.Window = NewWindow[int](timing, state, 0)
+	inherited, _ := successor.run(t, farLink, 10*time.Second)
+	if initial, _ := newSender().run(t, farLink, 10*time.Second); inherited < 0.7 || initial > 0.3 {
+		t.Errorf("the goodput of the first 10s is %.2f, and %.2f without the state, expected at least 0.7 and at most 0.3",
+			inherited, initial)
+	}
+}
