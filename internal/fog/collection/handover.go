@@ -43,6 +43,14 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 	}
 }
 
+// isPlausible reports whether new samples would correct state. A successor hands on what they cannot, like NaN.
+func (m *Mesh) isPlausible(state *rpc.CollectorState) bool {
+	const maxRate = 1e9
+	roundTrip := time.Duration(max(state.BaseUs, state.SmoothedUs, state.DeviationUs)) * time.Microsecond
+	return min(state.Rate, state.PeakRate) >= 0 && max(state.Rate, state.PeakRate) < maxRate &&
+		roundTrip < m.Timing.Deadline
+}
+
 func decodeWindowState(state *rpc.CollectorState) congestion.State {
 	return congestion.State{
 		Size: float64(state.GetWindow()),
@@ -94,7 +102,7 @@ func (t *Total) addAbsence(status *rpc.LeaderStatus) {
 func (m *Mesh) Inherit(status *rpc.LeaderStatus, receivedAt time.Duration) {
 	for _, state := range status.GetCollectors() {
 		var prefix netip.Prefix
-		if prefix.UnmarshalBinary(state.Prefix) == nil && prefix.IsValid() != m.HasNAT {
+		if prefix.UnmarshalBinary(state.Prefix) == nil && prefix.IsValid() != m.HasNAT && m.isPlausible(state) {
 			m.addCollector(prefix, state)
 		}
 	}
