@@ -68,12 +68,7 @@ func TestScripts(t *testing.T) {
 			name, commands, _ := strings.Cut(text, "\n")
 			t.Run(strings.TrimSuffix(filepath.Base(path), ".txt")+"/"+name, func(t *testing.T) {
 				s := &script{harness: newHarness(t), interval: firstInterval}
-				for line := range strings.Lines(commands) {
-					if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) != "" {
-						t.Log(strings.TrimSpace(line))
-						s.runCommand(strings.Fields(line))
-					}
-				}
+				s.runCommands(strings.Split(commands, "\n")...)
 			})
 		}
 	}
@@ -89,6 +84,15 @@ func parseSlots(text string) []int {
 		last = first
 	}
 	return slices.Collect(schemetest.NewSlotRange(parseInteger(first), parseInteger(last)+1).All())
+}
+
+func (s *script) runCommands(lines ...string) {
+	for _, line := range lines {
+		if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) != "" {
+			s.Log(line)
+			s.runCommand(strings.Fields(line))
+		}
+	}
 }
 
 func (s *script) runCommand(words []string) {

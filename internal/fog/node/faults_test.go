@@ -166,7 +166,6 @@ func TestReplayedDatagramsDoNotMakeATotalLate(t *testing.T) {
 	}
 }
 
-
 // Replays that enter behind the border router are not evidence of what the radio can carry.
 func TestFloodOfReplaysDoesNotInflateTheWindow(t *testing.T) {
 	const meterCount = 400

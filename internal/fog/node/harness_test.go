@@ -66,6 +66,8 @@ type harness struct {
 	// isConfigDelayed leaves requests for the config unanswered.
 	isConfigDelayed bool
 	isCenterDown    bool
+	// isFreezeAnswered makes the center answer a freeze, without committing it.
+	isFreezeAnswered bool
 
 	// The radio is one queue without a limit, which each datagram to meterAddress occupies for datagramTime.
 	datagramTime time.Duration
@@ -229,8 +231,10 @@ func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 				h.mesh.Members = kind.Lead.Members
 			}
 		case *rpc.Operation_Freeze:
-			h.freezes = append(h.freezes, kind.Freeze)
-			return
+			if h.freezes = append(h.freezes, kind.Freeze); !h.isFreezeAnswered {
+				return
+			}
+			result.Code = rpc.Code_CODE_TOO_EARLY
 		case *rpc.Operation_Count:
 			h.counts = append(h.counts, kind.Count)
 		}

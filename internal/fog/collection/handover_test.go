@@ -1,0 +1,52 @@
+package collection_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// A successor hands on what it has inherited, so a value that it cannot correct would last for ever.
+func TestExtremeValuesInAStatusDoNotStopTheCollection(t *testing.T) {
+	const huge = math.MaxUint32
+	setFloats := func(value float64) func(*rpc.LeaderStatus) {
+		return func(status *rpc.LeaderStatus) {
+			c := status.Collectors[0]
+			c.Window, c.Rate, c.PeakRate, c.IsRateLimit = float32(value), float32(value), float32(value), true
+		}
+	}
+	for name, corrupt := range map[string]func(*rpc.LeaderStatus){
+		"NaN": setFloats(math.NaN()), "infinite": setFloats(math.Inf(1)),
+		"negative": setFloats(-1), "tiny": setFloats(1e-38),
+		"round trip": func(status *rpc.LeaderStatus) {
+			c := status.Collectors[0]
+			c.BaseUs, c.SmoothedUs, c.DeviationUs = huge, huge, huge
+		},
+		"prefix": func(status *rpc.LeaderStatus) { status.Collectors[0].Prefix = []byte{1, 2} },
+		"heads": func(status *rpc.LeaderStatus) {
+			status.Heads = []*rpc.Heads{{Interval: firstInterval, Entries: []uint32{1, huge, huge, huge, 0, 9, 2}}}
+		},
+		"absence": func(status *rpc.LeaderStatus) {
+			status.MeterTimeUnixMs = math.MinInt64
+			status.Absences = []*rpc.Absence{
+				{Interval: firstInterval, Slots: slotset.NewFull(2 * meterCount), IsLastRound: true, ArrivalMs: huge},
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &script{harness: newHarness(t), interval: firstInterval}
+			s.startLeader(nil)
+			status := s.getStatus()
+			corrupt(status)
+			s.startLeader(status)
+			s.runCommands("expect seal 100 0s 60s", "settle", "total 1", "expect seal 100 15m 16m")
+			roundTime, sendDelay := s.epoch.GetMeter(meterCount - 1).GetSchedule()
+			if roundTime <= 0 || roundTime > time.Minute || sendDelay < 0 || sendDelay > timing.Burst() {
+				t.Errorf("the round time is %s and the send delay %s, expected those of a fast link", roundTime, sendDelay)
+			}
+		})
+	}
+}
