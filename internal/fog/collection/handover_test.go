@@ -45,7 +45,8 @@ func TestExtremeValuesInAStatusDoNotStopTheCollection(t *testing.T) {
 			s.runCommands("expect seal 100 0s 60s", "settle", "total 1", "expect seal 100 15m 16m")
 			roundTime, sendDelay := s.epoch.GetMeter(meterCount - 1).GetSchedule()
 			if roundTime <= 0 || roundTime > time.Minute || sendDelay < 0 || sendDelay > timing.Burst() {
-				t.Errorf("the round time is %s and the send delay %s, expected those of a fast link", roundTime, sendDelay)
+				t.Errorf("the round time is %s and the send delay %s, expected those of a fast link",
+					roundTime, sendDelay)
 			}
 		})
 	}

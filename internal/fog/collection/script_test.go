@@ -21,6 +21,7 @@ package collection_test
 //	drop SLOTS COUNT                that many report requests to each are lost
 //	head SLOT SLOTS                 it holds their reports, and they name it as their parent
 //	report SLOTS [PERIOD]           they send their report unasked, at once or one per PERIOD, and are not dark
+//	move SLOTS                      their addresses have just changed
 //	replay SLOTS [PERIOD]           each sends a datagram with nothing new, once or in every PERIOD
 //	notice SLOT COUNT [PERIOD]      it says that it holds COUNT reports, and one more in every PERIOD
 //	link up | down | TIME           TIME is what each request occupies it for
@@ -131,7 +132,8 @@ func (s *script) applySetting(command string, arguments []string) (isKnown bool)
 	case "head":
 		slot := parseInteger(arguments[0])
 		s.meters[slot].held = parseSlots(arguments[1])
-		updateMeters(arguments[1], func(m *fakeMeter) { m.parent = wire.Header{Type: wire.TypeReport, Slot: uint16(slot)} })
+		parent := wire.Header{Type: wire.TypeReport, Slot: uint16(slot)}
+		updateMeters(arguments[1], func(m *fakeMeter) { m.parent = parent })
 	case "link":
 		if s.isLinkDown = arguments[0] == "down"; !s.isLinkDown && arguments[0] != "up" {
 			s.exchangeTime = parseDuration(arguments[0])
@@ -172,6 +174,10 @@ func (s *script) applyTraffic(command string, arguments []string) (isKnown bool)
 			if m.sendAt = s.now + time.Duration(index)*getPeriod(1); m.sendAt == s.now {
 				m.send()
 			}
+		}
+	case "move":
+		for _, slot := range parseSlots(arguments[0]) {
+			s.epoch.GetMeter(slot).HandleMove()
 		}
 	case "replay":
 		for _, slot := range parseSlots(arguments[0]) {
@@ -216,9 +222,9 @@ func (s *script) applyFogChange(command string, arguments []string) (isKnown boo
 
 // takeEvent returns the next event of the selected total up to end.
 func (s *script) takeEvent(end time.Duration) (next event, found bool) {
-	findIndex := func() int { return slices.IndexFunc(s.events, func(e event) bool { return e.interval == s.interval }) }
-	s.runUntil(closeAt+end, func() bool { return findIndex() >= 0 })
-	index := findIndex()
+	isSelected := func(e event) bool { return e.interval == s.interval }
+	s.runUntil(closeAt+end, func() bool { return slices.ContainsFunc(s.events, isSelected) })
+	index := slices.IndexFunc(s.events, isSelected)
 	if index < 0 {
 		return event{}, false
 	}

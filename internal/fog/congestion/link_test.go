@@ -57,7 +57,8 @@ func (s *sender) run(t *testing.T, link fifoLink, duration time.Duration) (goodp
 			if wait > link.maxQueue {
 				continue
 			}
-			if s.busyUntil, maxWait = s.now+wait+serviceTime, max(maxWait, wait); owner == 1 && s.random.Float64() >= link.loss {
+			s.busyUntil, maxWait = s.now+wait+serviceTime, max(maxWait, wait)
+			if owner == 1 && s.random.Float64() >= link.loss {
 				s.answers = append(s.answers, answer{s.busyUntil + link.delay, sequence})
 			}
 		}
@@ -69,7 +70,8 @@ func (s *sender) run(t *testing.T, link fifoLink, duration time.Duration) (goodp
 			s.now = min(s.now, s.answers[0].at)
 		}
 	}
-	return float64(answerCount) / (duration.Seconds() * float64(link.perSecond) * (1 - link.loss) * (1 - link.dark)), maxWait
+	possibleCount := duration.Seconds() * float64(link.perSecond) * (1 - link.loss) * (1 - link.dark)
+	return float64(answerCount) / possibleCount, maxWait
 }
 
 // requireConvergence gives the sender settleTime, and then expects a full link with a short queue.
@@ -133,7 +135,7 @@ func TestSuccessorStartsAtTheFullRate(t *testing.T) {
 	successor.Window = NewWindow[int](timing, state, 0)
 	inherited, _ := successor.run(t, farLink, 10*time.Second)
 	if initial, _ := newSender().run(t, farLink, 10*time.Second); inherited < 0.7 || initial > 0.3 {
-		t.Errorf("the goodput of the first 10s is %.2f, and %.2f without the state, expected at least 0.7 and at most 0.3",
+		t.Errorf("the goodput over 10s is %.2f, and %.2f without the state, expected at least 0.7 and at most 0.3",
 			inherited, initial)
 	}
 }

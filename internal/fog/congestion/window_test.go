@@ -35,7 +35,8 @@ func TestTimeoutFreesTheWindowAndDoesNotShrinkIt(t *testing.T) {
 	first := w.SendRequest(0, 1, 1, 0)
 	w.SendRequest(0, 2, 1, 0)
 	timeout := w.GetTimeout()
-	if owners := expireRequests(w, timeout-1); owners != nil || w.IsOpen(timeout-1) || w.GetWakeTime(timeout-1) != timeout {
+	if owners := expireRequests(w, timeout-1); owners != nil || w.IsOpen(timeout-1) ||
+		w.GetWakeTime(timeout-1) != timeout {
 		t.Errorf("before the timeout, %v have expired and the window is open or does not wake at it", owners)
 	}
 	if owners := expireRequests(w, timeout); !slices.Equal(owners, []int{1, 2}) || !w.IsOpen(timeout) || w.Size != 2 {
@@ -114,6 +115,49 @@ func TestInheritedSizeIsBounded(t *testing.T) {
 	for _, size := range []float64{math.NaN(), math.Inf(1), math.Inf(-1), -1, 0, 1e-30, 1e30} {
 		if w := newWindow(size, time.Second); !w.IsOpen(0) || !(w.Size >= 1 && w.Size <= maxSize) {
 			t.Errorf("an inherited size of %g gives %g, expected an open window of 1 to %d", size, w.Size, maxSize)
+		}
+	}
+}
+
+func TestRepliesArePacedOnlyWhileTheLinkQueues(t *testing.T) {
+	w := newWindow(8, 100*time.Millisecond)
+	w.Rate.Previous = 10
+	first, second := w.ReserveReply(time.Hour), w.ReserveReply(time.Hour)
+	if first != time.Hour || second != time.Hour {
+		t.Errorf("replies on an idle link are sent at %s and %s, expected at once", first, second)
+	}
+	w.Smoothed = time.Second
+	first, second, last := w.ReserveReply(time.Hour), w.ReserveReply(time.Hour), time.Duration(0)
+	for range 1000 {
+		last = w.ReserveReply(time.Hour)
+	}
+	if second-first != 50*time.Millisecond || last > time.Hour+w.GetTimeout() {
+		t.Errorf("replies are %s apart and wait for up to %s, expected 50ms and at most %s",
+			second-first, last-time.Hour, w.GetTimeout())
+	}
+}
+
+func TestSizeThatOnlyEchoesHaveShownIsNotCarriedToTheNextInterval(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	w := newWindow(4, roundTrip)
+	for now := time.Second; now < 5*time.Second; now += time.Second {
+		w.SendOneWay(now, w.Size)
+		w.HandleAnswer(now+roundTrip, w.FindRequest(w.SendRequest(now, 0, 0, 0)))
+	}
+	grownSize := w.Size
+	if w.StartInterval(); grownSize <= 8 || w.Size != 4 {
+		t.Errorf("the size grows to %g and is then %g, expected above 8 and 4", grownSize, w.Size)
+	}
+}
+
+func TestOneSlowAnswerIsNoChangeOfThePath(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	w := newWindow(1, roundTrip)
+	for index, sample := range slices.Repeat([]time.Duration{10 * time.Second, roundTrip}, 50) {
+		now := time.Duration(index) * time.Minute
+		w.Size = 1
+		if w.HandleAnswer(now+sample, w.FindRequest(w.SendRequest(now, 0, 1, 0))); w.Base != roundTrip {
+			t.Fatalf("the base is %s after answer %d, expected %s", w.Base, index, roundTrip)
 		}
 	}
 }

@@ -134,6 +134,7 @@ func TestMeshThatWasDarkUntilAfterTheDeadlineIsAskedAgain(t *testing.T) {
 	h.respond = h.answerDatagram
 	elapsed := h.runUntil(h.hasFreeze, nil) - returnAt
 	if count := slotset.Set(h.freezes[0].Included).Count(); count != meterCount || elapsed > maxDelay {
-		t.Errorf("a freeze of %d meters %s after their return, expected %d within %s", count, elapsed, meterCount, maxDelay)
+		t.Errorf("a freeze of %d meters %s after their return, expected %d within %s",
+			count, elapsed, meterCount, maxDelay)
 	}
 }

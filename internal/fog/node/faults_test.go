@@ -60,7 +60,8 @@ func TestFaultyAnswersGetFewRequestsAndDelayNoSeal(t *testing.T) {
 				if count := slotset.Set(h.freezes[0].Included).Count(); count != meterCount-1 ||
 					elapsed > 90*time.Second || requestCount > maxRequestCount {
 					t.Errorf("a freeze of %d meters after %s and %d requests to the faulty one, "+
-						"expected %d within 90s and at most %d", count, elapsed, requestCount, meterCount-1, maxRequestCount)
+						"expected %d within 90s and at most %d",
+						count, elapsed, requestCount, meterCount-1, maxRequestCount)
 				}
 			})
 		}
@@ -103,7 +104,8 @@ func TestReplayedSyncRequestsDoNotStopRetries(t *testing.T) {
 	}
 	h.requireTimelyFreeze(meterCount, func() {
 		for slot := range 3 {
-			request := rostersync.NewDownload(rostersync.SectionCommittee, 1, nil).AppendRequest(nil, h.members[slot].Key)
+			download := rostersync.NewDownload(rostersync.SectionCommittee, 1, nil)
+			request := download.AppendRequest(nil, h.members[slot].Key)
 			h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeSyncRequest, slot, request))
 		}
 	})

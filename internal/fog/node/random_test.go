@@ -132,12 +132,15 @@ func (h *harness) requireNextFreeze() {
 	h.state = &rpc.GroupState{Revision: h.state.Revision + 1, SettledBefore: target}
 	h.advanceTime(h.timing.CloseTime(target).Sub(h.getWallTime()))
 	h.freezes = nil
-	for slot := range uint16(meterCount) {
-		header := wire.Header{Type: wire.TypeOffsets, Neighborhood: neighborhood, Epoch: uint16(h.config.Version), Slot: slot}
-		h.HandleDatagram(meterAddress, h.authenticate(header, make([]byte, h.sizes.Offsets)))
+	header := wire.Header{Type: wire.TypeOffsets, Neighborhood: neighborhood, Epoch: uint16(h.config.Version)}
+	for range h.timing.Deadline / h.timing.KeepalivePeriod() { // as meters behind a NAT would
+		for header.Slot = range uint16(meterCount) {
+			h.HandleDatagram(meterAddress, h.authenticate(header, make([]byte, h.sizes.Offsets)))
+		}
+		h.advanceTime(h.timing.KeepalivePeriod())
 	}
-	h.advanceTime(h.timing.Deadline)
 	if !h.hasFreeze() || h.freezes[0].Interval != target || slotset.Set(h.freezes[0].Included).Count() != meterCount {
-		h.Errorf("the first freezes are %v, expected all meters of interval %d", h.freezes[:min(len(h.freezes), 1)], target)
+		h.Errorf("the first freezes are %v, expected all meters of interval %d",
+			h.freezes[:min(len(h.freezes), 1)], target)
 	}
 }
