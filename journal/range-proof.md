@@ -55,6 +55,33 @@ One faulty meter of 500, with 64 holders, no loss and 160 B of overhead per data
 
 A meter spends 3 ms on the proof, and the fog 0.9 ms on each (`go test -bench . ./internal/crypto/rangeproof`).
 
+## In the simulation
+
+`go test ./internal/verify/simtest -run OutOfRangeCosts -v -diagnosis-seeds 10`. In a storm the same 8% are dark for three intervals, and the leader crashes during the diagnosis.
+
+| Case | Meters, link | Totals lost | Named, after the close | Later totals |
+| --- | --- | --- | --- | --- |
+| Calm | 500, uncapped | 1 | 71-79 s | 46-47 s |
+| Calm, `paillier` | 250, uncapped | 1 | 77-89 s | 46-47 s |
+| Three meters, in every second interval | 200, multi-hop at 150 kbit/s | 1 | 128-152 s | 40-76 s |
+| Storm | 400, multi-hop at 300 kbit/s | 1 | 231-295 s | 72-97 s |
+| Storm, `paillier` | 200, multi-hop at 300 kbit/s | 1 | 209-399 s | 88-118 s |
+| Storm, in which one of 12 collectors is down | 200, multi-hop at 150 kbit/s | 1 | 90-112 s | 70-71 s |
+| Storm, on a link at its capacity | 400, multi-hop at 150 kbit/s | 1, or 2 in one seed | 325-585 s, and in that seed in the next interval | 86-179 s |
+
+The last row is not in the test, because that link also misses a deadline in 3 of 20 seeds without any faulty meter. Its second loss came from a first total
+that was collected only with the next one. There, the meters that return after the storm are suspects, and their first total leaves most of them out: it had 360-386 of 399.
+
+Wiring that lost, on that link:
+
+| Option | Result |
+| --- | --- |
+| Charge a request and its answer to the window as one-way datagrams | They cause echoes. As tracked requests, the meter was named at 659 s instead of 742, in one seed. |
+| Always send diagnosis before retries and acks | Meters without an ack retry. After the acks, unless the neighborhood has a current total, the meter was named 3-37% sooner, in six runs. |
+| Send it before retries while a total is still below its floor | 5 of 24 later totals missed the deadline, against none. |
+| Start a probation at the first ignored pass | Congestion put 11 healthy meters on probation in one seed of six. It now takes three passes. |
+| Wait for the window of the last request's collector | One silent collector stopped all diagnosis until it returned. |
+
 ## What the first design missed
 
 **A test clears one report.** A quarantined meter returned with one correct report and spoiled the next total: 4 of 8, in
