@@ -24,7 +24,7 @@ if [[ $mode == relays ]]; then
   meters=(m{1..84}) dark_meters=(m1) loss_percent=2
   meter_flags=(--relay --listen '[::]:7500' --border-router "$border_router")
 fi
-interval_seconds=60 deadline_seconds=24 rate_kbps=50 overhead_bytes=160
+interval_seconds=60 deadline_seconds=24 rate_kbps=60 overhead_bytes=160
 export GOMAXPROCS=2 FOGSUM_CONFIG=deployment/operator-0/config.yaml
 
 start_on() {

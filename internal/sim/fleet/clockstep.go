@@ -5,37 +5,50 @@ package fleet
 // would have done during those hours. This file keeps the step from costing a sync at the first close.
 
 import (
+	"cmp"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
 
-// adjustSetupTime returns the time at which m receives a datagram. It adds whole intervals to that
-// of a sync reply in key setup. A request needs the true time, because its answer states it.
-func (m *simulatedMeter) adjustSetupTime(now meter.Time, datagramType wire.Type) meter.Time {
+// receiveFromFog adds whole intervals to the wall time at which a meter in key setup receives a
+// sync reply or a request, and takes them out of the time that its answer states.
+func (m *simulatedMeter) receiveFromFog(now meter.Time, datagram []byte, output *meter.Output) error {
 	f := m.shard.fleet
 	timing := f.Deployment.Timing
-	switch skippedCount := int64(f.FirstInterval) - 1 - int64(timing.IntervalAt(now.Wall)); {
-	case skippedCount <= 0:
-	case datagramType == wire.TypeSyncReply:
-		now.Wall = now.Wall.Add(time.Duration(skippedCount * int64(timing.Interval)))
-	case datagramType == wire.TypeReportRequest:
-		m.needsRestart = true
+	header, _, _ := wire.Split(datagram)
+	skippedCount := int64(f.FirstInterval) - 1 - int64(timing.IntervalAt(now.Wall))
+	if skippedCount <= 0 || header.Type != wire.TypeSyncReply && header.Type != wire.TypeReportRequest {
+		return m.machine.Receive(now, datagram, output)
 	}
-	return now
+	skipped := time.Duration(skippedCount * int64(timing.Interval))
+	now.Wall = now.Wall.Add(skipped)
+	err := m.machine.Receive(now, datagram, output)
+	for index := range output.Datagrams {
+		err = cmp.Or(err, m.shiftAnswerTime(&output.Datagrams[index], -skipped))
+	}
+	return err
+}
+
+func (m *simulatedMeter) shiftAnswerTime(datagram *meter.Datagram, shift time.Duration) error {
+	header, body, _ := wire.Split(datagram.Data)
+	if header.Type != wire.TypeAnswer {
+		return nil
+	}
+	answer, err := wire.ParseAnswer(body, m.neighborhood.getPayloadSize(header))
+	if err != nil || answer.Time.IsZero() {
+		return err
+	}
+	linkKey, _, err := m.deriveTagKeys(datagram.Data)
+	answer.Time = answer.Time.Add(shift)
+	datagram.Data = wire.AppendTag(answer.Append(wire.AppendHeader(nil, header)), &linkKey)
+	return err
 }
 
 // startReadings follows the step, at which the timers of all meters expire. The links therefore get
 // their limits only with the first readings.
 func (s *shard) startReadings() {
-	for _, m := range s.meters {
-		if m.needsRestart {
-			s.scheduleNow(m.bootMeter)
-		} else {
-			s.scheduleNow(m.tickMachine)
-		}
-	}
 	s.events.Push(s.fleet.getCloseTime(0)-s.fleet.Scenario.ClockSkew, func() {
 		for _, c := range s.collectors {
 			c.SetLimited()

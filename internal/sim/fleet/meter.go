@@ -25,8 +25,6 @@ type simulatedMeter struct {
 	syncID    uint16
 	keySetup  keySetupState
 	isSetUp   bool
-	// needsRestart means that the meter must confirm its roster after the clock step, as it does after a start.
-	needsRestart bool
 	// keySeed lets a faulty meter authenticate the datagrams that it damages.
 	keySeed [keys.Size]byte
 	route   []byte

@@ -29,8 +29,8 @@ func (s *shard) routeInbound(source netip.AddrPort, datagram []byte) {
 	m.transmitDatagram(datagram, func(arrive func()) radio.Transmission {
 		return m.collector.SendDown(int(m.linkNumber), source, len(datagram), arrive)
 	}, func() bool {
-		return m.scheduleInput(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
-			return machine.Receive(m.adjustSetupTime(now, header.Type), datagram, output)
+		return m.scheduleInput(func(_ *meter.Meter, now meter.Time, output *meter.Output) error {
+			return m.receiveFromFog(now, datagram, output)
 		})
 	})
 }
