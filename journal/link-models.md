@@ -2,79 +2,95 @@
 
 ## Problem
 
-The simulator charged airtime for UDP payload only, had no NAT, and joined nodes over loopback. It counted latency from a
-meter's first transmission, so a fog that schedules reports could have hidden any wait. Release `cd17f01` passed every scenario,
-and we had no way to see what it does on a real link.
+Release `511d4af` was tuned on one shared channel with independent loss, and passed it at 60 kbit/s. A Wi-SUN mesh is not that. Its
+meters reach the border router over several hops, most of the router's children cannot hear each other, and a dark meter takes its
+descendants with it. We had no way to see what the protocol does there. Loss, NAT and multicast were also written twice, once in each simulator.
 
 ## Choices
 
 | Question | Choice | Rejected |
 | --- | --- | --- |
-| Where is the backhaul's delay? | In the dialing fog node, both ways, with one round trip before the connection opens | `netem`: it needs root, and the test kernel lacks it |
-| How are its bytes counted? | In a memory-mapped file | A report at exit: SIGKILL loses it |
-| How does multicast arrive? | The mesh's group is a socket of the simulator, which charges it once and draws each meter's loss | Real multicast: thousands of meters share a socket |
-| When does a NAT binding open? | When a datagram has passed the radio | At transmission: a lost datagram would open it |
-| What is live and included? | Readings that are both available by the cutoff and included | All included readings: a straggler would hide a lost meter |
-| How does uncapped key setup stay quick? | The operator states the rate after it | Stating it at once: the fog would pace 12 MB at 60 kbit/s |
+| How detailed is the mesh? | Frame by frame: backoff, carrier sense, collisions, acks, retries, route repair | A rate and a delay for each hop: it cannot collapse, and collapse is what decides the design |
+| One model or two? | Package `radio` on an abstract clock, under both simulators | A model in each: they had drifted apart on duplicates, and on when a NAT binding opens |
+| How does it keep real time? | Each shard runs its links on a virtual clock, up to the present. Lag delays a delivery, and changes nothing on the air. | Events at the time of the wall clock: a 1 ms timer is as long as a backoff slot |
+| How does a fog node see collectors? | A mesh's collectors use different sockets, and the simulated host maps each port to a /64 | Addresses in 127.0.0.0/8: they work only on one Linux machine |
+| How do seeds of 10 meters get hops? | A disc of radius 2.5, and all times divided with the timing | The real density: up to 148 meters are then all children of the border router |
+| Neighbor lists? | None. A search of 1,000 nodes is needed only for the tree and for a repair. | Lists of about 66 pointers: 1.3 GB for the fleet |
+| Where is the backhaul's delay? | In the dialing fog node, both ways | `netem`: it needs root, and the test kernel lacks it |
+| What is live and included? | Readings that are both available by the cutoff and included, also if the mesh has cut their meter off | All included readings: a straggler would hide a lost meter |
 
-## The release on these models
+The parameters ([docs/simulator.md](../docs/simulator.md#multi-hop-meshes)) were fixed in a prototype before the protocol was written. On 24 random
+meshes with 4,000 datagrams and a storm each, the model delivers every datagram at the same nanosecond as that prototype.
 
-One run each, with the release's fog and meters. `scale/mesh-storm.yaml` has a calm interval and then a storm with a crash:
+## What one border router can receive
 
-| kbit/s | 60 | 100 | 150 | 250 |
+`go run ./experiments/meshcapacity`: 2,000 meters, evenly spaced datagrams for 2 minutes, 3 seeds. Saturation is the highest load that
+loses under 2%. The roofline is the router's airtime outside the broadcast dwell, without backoff or collision. Frames per second:
+
+| Load | kbit/s | Roofline | Saturation, one quadrant at a time | Saturation, from all directions | Goodput at 1.5 times the last |
+| --- | --- | --- | --- | --- | --- |
+| Unasked reports | 50 | 18.5 | 6.3 | 2.6 | 0.6 |
+| | 150 | 52.9 | 20.1 | 8.5 | 0.9 |
+| | 300 | 98.9 | 41.5 | 17.8 | 3.1 |
+| Requested reports | 50 | 9.8 | 4.5 | 2.4 | 0.3 |
+| | 150 | 28.0 | 14.0 | 7.9 | 0.8 |
+| | 300 | 52.2 | 24.0 | 15.7 | 3.6 |
+| Requested bundles of 10, from the first hop | 50 | 4.7 | 2.9 | 1.6 | 1.3 |
+| | 150 | 13.9 | 8.0 | 3.3 | 2.0 |
+| | 300 | 26.7 | 14.4 | 5.3 | 2.5 |
+
+- Hidden terminals set the limit, and not the queue. Half as much again as saturation leaves a tenth of it, because each frame is tried 20 times.
+- A request costs almost nothing once senders come from all directions (7.9 against 8.5), because it takes the place of a collision.
+- Bundles carry 3.4 to 6.7 times as many reports. The roofline promises 5.
+
+If reports may take 100 s, the roofline at 50, 150 and 300 kbit/s is 980, 2,800 and 5,200 meters on request, and 4,700, 13,900 and 26,700 in bundles.
+
+## The release on this model
+
+Totals of 20 seeds that were published within 120 s with 99.5% of the live meters. Neighborhoods are interleaved, readings arrive over 30 s, the cutoff is 70 s, 8% of the
+meters go dark, and the leader is killed in the first 85 s. Each figure is for the best `rate_kbps` that we tried, which an operator would have had to guess.
+
+| kbit/s | Unicast: largest mesh with 95% | Next size tried | Multicast: largest mesh with 95% | Next size tried |
 | --- | --- | --- | --- | --- |
-| On time, of 8 | 0 | 0 | 6 | 8 |
-| Never published | 4 pending | 1 withheld | 0 | 0 |
-| Slowest total (s) | 367, or never | never | 122 | 91 |
-| Live meters included | 99.95% | 94.1% | 93.8% | 97.0% |
-| Airtime offered (s) | 2,070 | 1,131 | 651 | 346 |
-| Dropped (s) | 1,555 | 796 | 430 | 212 |
-| Carried: first deliveries and share exchanges (s) | 124 | 81 | 55 | 33 |
-| Carried: repeats (s) | 273 | 177 | 119 | 74 |
-| Carried: acks (s) | 89 | 60 | 40 | 24 |
+| 50 | 100 | 140: 10% | 100 | 120: 85% |
+| 150 | 140 | 200: 15% | 300 | 350: 65% |
+| 300 | 140 | 200: 25% | 600 | 700: 90% |
 
-At every rate, a quarter of the carried airtime was useful.
+With unicast the release fails as soon as there is a second hop: an orphan that is only polled does not repair its route. The best rates were far below the radio's,
+12 to 15 kbit/s at 150 and 25 at 300. Our first guess, the measured saturation, was too high: 300 meters at 150 kbit/s pass 30% at `rate_kbps` 25, and 95% at 15.
 
-| Scenario | Result |
-| --- | --- |
-| `scale/cellular.yaml` | None of 16 replica groups was complete after 2 minutes, so no meter started |
-| The same with a 300 ms round trip | 28 of 32 on time; the slowest took 216 s |
-| The same without a backhaul delay | 28 of 32 on time; 215 s |
-| First key setup of 2,000 meters at 150 kbit/s | 2 had finished after 4 minutes, and 8 after 11 |
+## Cost
 
-Our first storm figures were unfair to the release. Stating the rate raised the route version, so every meter synchronized during
-interval 0: 30 to 182 s of airtime that a real mesh would not have spent. The division by class showed it. The table is from runs
-that state no rate, as the release has no such setting.
+The first version made a closure for each event: 173 allocations and 6.7 KB for one request and its report. For the fleet that is over 15 GB of garbage per interval, on a
+heap that takes seconds to scan. A frame is now a pooled state machine: 13 allocations, 0.4 KB, and 1.2 µs for each attempt instead of 1.5. The results did not change.
+A tree of 1,000 meters takes 12 ms to build, and 113 B per meter. With 48,000 meters on 48 collapsed meshes, the worst case, the model took 0.17 cores, or 9 for the fleet.
 
-The same step then made version 2 fail: 4% to 33% of the meters had taken their generation from a fog node with an older route, and
-held back their reports until they had synchronized. A meter that stores a route now computes the generation from what it holds.
+## What only real processes showed
+
+Without `cap_setup`, key setup runs on a link without a limit. The deterministic simulation restarts its fog nodes after key setup, and so hid what they had learned from it.
+On real processes the first closed-loop fog kept that window, sent 4,200 requests to 1,000 meters in 10 s, and published nothing for two intervals. The `*-new-limit` cases now do the same.
+
+The same runs showed that every holder sent its first poll at the first close. With 2,000 meters those 260 polls and their retries collapsed the mesh for 100 s.
+
+The simulator steps all clocks by three hours after key setup, and a meter trusts its roster only for one interval after a contact. A hook in the meter used to hide that. Restarting
+the affected meters instead changed their first interval. Now the simulator adds whole intervals to the time at which a meter in key setup hears from the fog.
 
 ## Against the Linux kernel
 
-`scenarios/kernel/run.sh` puts 200 `fogsum meter run` processes, three fog nodes and a center in network namespaces, with an IPv4
-backhaul. `mesh` has IPv6 multicast and one `tbf` queue of 40 kbit/s with 160 B of overhead for both directions. `nat` has
-masquerading with a 6 s timeout. Both lose 5% each way and run five times as fast as real time. In the second interval, 16 meters
-stop and the leader is killed. `mesh.yaml` and `nat.yaml` are the same for the simulator. Three runs each:
+`scenarios/kernel/run.sh` puts `fogsum meter run` processes, three fog nodes and a center in network namespaces, five times as fast as real time.
+`channel` has 200 meters on one `tbf` queue of 50 kbit/s, and `nat` has them behind masquerading with a 6 s timeout. Both lose 5% each way. In the second
+interval, 16 meters stop and the leader is killed. `channel.yaml` and `nat.yaml` are the same for the simulator. One run each, on a loaded machine:
 
-| | Kernel, mesh | Simulator | Kernel, NAT | Simulator |
+| | Kernel, channel | Simulator | Kernel, NAT | Simulator |
 | --- | --- | --- | --- | --- |
-| Calm total (s) | 15.2 to 15.6 | 16.0 to 16.2 | 6.5 to 6.6 | 6.5 to 7.6 |
-| Storm total (s) | 18.5 to 19.2 | 19.5 | 9.0 to 9.1 | 9.0 |
-| Live readings left out, of 1,152 | 2 | 0 | 0 | 0 |
-| Carried airtime (s) | 30.2 to 30.9 | 30.1 to 30.2 | | |
-| Datagrams dropped by the queue | 2 to 30 | 0 | | |
+| Calm total (s) | 38.5 | 17.1 | 2.5 | 2.1 |
+| Storm total (s) | 20.0 | 20.1 | 9.0 | 9.0 |
+| Live readings left out, of 384 | 2 | 0 | 0 | 0 |
 
-Times agree within about 5%, and airtime within 3%. The kernel drops a few datagrams and loses a few live readings where the simulator
-does neither. We did not find out why; the machine was heavily loaded, and a late process sends out of turn.
+In `relays`, 84 meters route for each other, three hops deep, and take the kernel's default router as their parent. Just before the second close a relay with 20 descendants
+is destroyed, and 8 s later its children get a new default route. The totals were exact, with 84 meters after 1.9 s and with all 83 live ones after 9.2 s. The bridge counted 1,712 link-local datagrams, and 733 that had crossed three routers.
 
-The check found two faults that neither simulator could show:
+With protocol version 2 this check found two faults that neither simulator could show. Multicast left through the backhaul, because Linux ignores an IPv6 socket's address when it selects the interface.
+And a token bucket passes its first frames at once, so the measured timeout fell to 58 ms and probes filled the channel. The simulator serializes every frame, so its round trip never gets that low.
 
-- **Multicast left through the backhaul.** For IPv6, Linux ignores a socket's address when it selects the interface. No multicast
-  datagram reached the mesh, and both totals were pending at the end. The fog now sets the interface, and a hop limit above 1.
-- **Probes filled the mesh.** A token bucket passes the first frames at once, so the measured timeout fell to 58 ms. A round of probes
-  takes 386 ms of airtime, and unanswered rounds repeated at the timeout: they booked 9 s, and 3 of 4 runs missed the deadline. The
-  simulator serializes every frame, so its timeout never got that low. Rounds are now at least twice their airtime apart. We first
-  blamed adjacent dark meters for the extra probes; spreading them out did not help, and a packet capture showed the cause.
-
-The test kernel has neither `netem` nor multicast routing. So delay, jitter, the backhaul's round trip, a multicast cost above 1 and
-the hop limit were not checked against it. Neither side has hops or collisions.
+The test kernel has no `netem`, and a bridge has no collisions. So delay, jitter and the multi-hop model's link layer were not checked against it.

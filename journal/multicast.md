@@ -1,41 +1,48 @@
-# Multicast or unicast requests
+# Multicast or none
 
 ## Problem
 
-A unicast request costs 187 B on the air, nearly as much as the 217 B report that it asks for. A multicast datagram is flooded through the mesh;
-the model charges ten times its size, about 3,000 B with its signature. So it pays from 16 meters on.
+A unicast request costs nearly as much airtime as the report that it asks for. Protocol version 2 therefore asked a whole neighborhood with one signed multicast datagram. Its
+model charged ten times that datagram's size, and delivered it at once. There, multicast carried 2,000 meters on 60 kbit/s, where unicast needed 100.
 
-## Measurement
+A real mesh floods multicast with MPL: every node repeats every datagram, after a Trickle delay, in the quarter of the time that is reserved for broadcasts. Real stacks
+also disagreed with the model. A border router drops a group that is not registered, a backup replica multicasts into its own substation, and a meter that is deaf to multicast was left out of every total without a sign.
 
-Deterministic simulation, 2,000 meters, 5% loss, an 8% storm and a leader fault; mean airtime from the close to the last outcome.
+## What a flood costs
 
-| | Multicast at 60 kbit/s, 60 seeds | Unicast at 100 kbit/s, 4 seeds |
-| --- | --- | --- |
-| Reports | 60.2 s, 452 KB | 34.2 s, 428 KB |
-| Requests | 9.8 s, 74 KB | 42.7 s, 534 KB |
-| Share exchanges | 12.5 s, 94 KB | 7.2 s, 90 KB |
-| Slowest total of the median seed | 104 s | 106 s |
+[experiments/multicast](../experiments/multicast/README.md): 2,000 meters, a request of 120 B, 20 floods. `Imin` is Trickle's shortest interval. Stacks use 1 s for small meshes, and 5 s above 1,000 nodes.
 
-Multicast is worth 40 kbit/s. Acks are a further 26 KB by multicast (two copies) against 344 KB, in idle time.
+| kbit/s | `Imin` | One a minute: median and p99 delay | Frames for each | One every 4 s: delivered | Median delay |
+| --- | --- | --- | --- | --- | --- |
+| 50 | 1 s | 2.3 s, 4.6 s | 2,719 | 35% | 32 s |
+| 50 | 5 s | 6.4 s, 11.0 s | 986 | 45% | 28 s |
+| 150 | 1 s | 2.1 s, 3.8 s | 2,093 | 50% | 28 s |
+| 150 | 5 s | 6.3 s, 10.0 s | 734 | 80% | 23 s |
+| 300 | 1 s | 2.1 s, 3.8 s | 1,035 | 80% | 16 s |
+| 300 | 5 s | 6.3 s, 9.9 s | 685 | 100% | 8 s |
 
-## What went wrong
+A flood takes hundreds of frames, and not ten. A unicast round trip takes under 0.5 s, so a window that follows delay cannot be driven by multicast: it would get
+one sample in 2 to 10 s, and a faster pace collapses the flooding itself.
 
-- **Queues drop long datagrams.** The mesh queues 1 s. At 30 kbit/s a request takes 0.7 s, and met the last answers of the previous batch:
-  7.0 of 23.8 s of requests were dropped, and each loss idled a whole batch. Now a long one waits for 1 s of silence, consecutive ones are
-  spaced, and a batch that stays nearly silent is cancelled after 1.5 timeouts. At first a single stray report defeated that cancellation.
-- **Choosing by cost alone excluded meters.** The last few missing meters were always asked by unicast. After a reboot of all meters half of the
-  stored addresses were stale, and 1 of 12 seeds passed. Now a meter that ignores one mode is next asked in the other.
-- **Two batches per neighborhood made two series of retries,** each with its own requests. A retry now waits until no multicast batch is in flight.
+## With and without
 
-## Authentication
+The largest mesh on one collector for which 95% of the totals of 20 seeds are published within 120 s, with 99.5% of their live meters. 8% of the meters go dark, the leader is
+killed, neighborhoods are interleaved, and there are no relays. [link-models.md](link-models.md) has the next sizes for the release.
 
-A key shared by a neighborhood would let any meter forge requests and acks. So the fog node signs (64 B, a fifth of the datagram's cost), with a key that the
-center puts in the route. A meter verifies only datagrams that list it.
+| kbit/s | Version 2, unicast | Version 2, multicast with `Imin` 1 s | Version 3, no multicast |
+| --- | --- | --- | --- |
+| 50 | 100 | 100 | 100 (140: 80%) |
+| 150 | 140 | 300 | 400 (500: 80%) |
+| 300 | 140 | 600 | 800 (1,000: 88%) |
 
-The plan had each request name the mesh's fencing number. It carries the sender's incarnation and a counter instead. That stops replays
-without comparing numbers across replicas, and lets a follower sign as the leader's gateway. A replaced leader that still sends only costs a relay,
-and it stops once it reaches neither the center nor a majority.
+Version 2 had the best `rate_kbps` that we found for each cell, and version 3 has no setting. `Imin` 5 s did no worse than 1 s at 200 and 300 meters.
+
+We had expected MPL's delay to make multicast the worse mode of version 2. It was the better one, and airtime was not the reason: unicast fails at 200 meters even at 300 kbit/s. A flood goes
+around a dark relay, so the orphan hears the request, sends a routed report, and thereby starts its repair. A source-routed request never arrives. In version 3 the one unasked report does the same, without any request.
+
+We did not build multicast into version 3. What it could still save is the requests for lost reports and the acks, and these are not the limit: from all directions, a
+border router takes 7.9 requested reports per second against 8.5 unasked ones. On a single channel it did save airtime, and version 3 needs the 100 kbit/s of unicast there.
 
 ## Decision
 
-Both, chosen per batch by cost. Unicast is needed anyway, for networks without multicast and for meters whose multicast is broken.
+None. That also removes the signing keys of fog nodes, the group's configuration, and a second encoding of requests and acks.
