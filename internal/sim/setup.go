@@ -240,6 +240,7 @@ func (r *run) describeSetupAirtime() string {
 // waitUntil polls check until it returns nil, and shows its errors as progress.
 func (r *run) waitUntil(ctx context.Context, check func() error) error {
 	var lastState string
+	timeout := stallTimeout + r.Scenario.Timing.Interval/2 // which is a meter's longest backoff
 	lastChange, lastPrint := time.Now(), time.Now()
 	for {
 		checkStart := time.Now()
@@ -249,9 +250,9 @@ func (r *run) waitUntil(ctx context.Context, check func() error) error {
 			return nil
 		case err.Error() != lastState || time.Now().Before(r.setupFaultsEnd):
 			lastState, lastChange = err.Error(), time.Now()
-		case time.Since(lastChange) > stallTimeout:
+		case time.Since(lastChange) > timeout:
 			return fmt.Errorf("no progress for %s: %w; the nodes' logs are in %s",
-				stallTimeout, err, r.getLogDirectory())
+				timeout, err, r.getLogDirectory())
 		}
 		if time.Since(r.startTime) > maxSetupDuration/2 {
 			return fmt.Errorf("setup has taken over %s: %w", maxSetupDuration/2, err)
