@@ -61,9 +61,6 @@ func Listen(network, address string) (*Socket, error) {
 		return nil, err
 	}
 	defer conn.Close()
-	if err := configureMulticast(conn); err != nil {
-		return nil, fmt.Errorf("configure multicast: %w", err)
-	}
 	// The kernel caps both at its own limits, and smaller buffers only cost retries.
 	_ = conn.SetReadBuffer(requestedBufferSize)
 	_ = conn.SetWriteBuffer(requestedBufferSize)

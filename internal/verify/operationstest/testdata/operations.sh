@@ -52,7 +52,7 @@ fogsum-trial meters routes/oak.route oak-13
 fogsum-trial meters routes/ash.route ash-{1..9}
 wait_until_output 'Status: *published' explain ash latest
 fogsum-trial stop elm-7 oak-2
-state=meters/elm-7
+export state=meters/elm-7
 # manual: fogsum meter retire
 
 echo '# elm-9 is dark throughout a rotation.'
@@ -105,6 +105,7 @@ fogsum-trial meters routes/elm.route elm-9
 echo '# The alerts on backups and on the export have their metrics.'
 fogsum backup create center.backup
 FOGSUM_TOKEN=$(fogsum token create export --scopes totals,meters)
+export FOGSUM_TOKEN
 command fogsum export outcomes >>run/export.log 2>&1 &
 
 sleep 18
