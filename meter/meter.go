@@ -204,14 +204,16 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 	if err := m.encryptWaitingReadings(now, out); err != nil {
 		return err
 	}
-	for _, n := range m.neighborhoods {
-		m.sendSyncRequests(now, n, out)
-		for _, e := range n.epochs {
-			m.sendOffsets(now, e, out)
+	if !m.isQuiet(now) {
+		for _, n := range m.neighborhoods {
+			m.sendSyncRequests(now, n, out)
+			for _, e := range n.epochs {
+				m.sendOffsets(now, e, out)
+			}
+			m.sendPolls(now, n, out)
 		}
-		m.sendPolls(now, n, out)
+		m.sendReports(now, out)
 	}
-	m.sendReports(now, out)
 	m.relay.send(m, now, out)
 	m.reportConnection(now, out)
 

@@ -41,7 +41,7 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	e, isFormer := n.findHolderEpoch(closed)
 	if e != nil && p.checkedThrough != closed {
 		_, hasReading := m.findReading(closed)
-		if !p.isActive && (p.checkedThrough == 0 || isFormer || n.route.Link.HasNAT && !hasReading) {
+		if !p.isActive && (p.checkedThrough == 0 && len(m.pending) == 0 || isFormer || n.route.Link.HasNAT && !hasReading) {
 			m.startPoll(now, n)
 		}
 		p.checkedThrough = closed

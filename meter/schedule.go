@@ -37,6 +37,8 @@ const (
 	// urgentBackoffTimeouts bounds the backoff before the deadline, in units of RadioTimeout.
 	urgentBackoffTimeouts = 6
 	attemptsPerFollower   = 3
+	// startRoundCount is the number of round times over which a mesh that has restarted sends its first datagrams.
+	startRoundCount = 4
 )
 
 // maxDoublingCount keeps a backoff from overflowing.
@@ -57,6 +59,8 @@ type linkState struct {
 	// isAnswered means that the fog has reached the meter since its start and its last retry.
 	isAnswered bool
 	retries    retryTimer
+	// quietUntil is the end of the delay after a start.
+	quietUntil time.Duration
 }
 
 // setSchedule stores a schedule that has changed much, because a blackout restarts a whole mesh at once.
@@ -151,7 +155,7 @@ func (m *Meter) drawOverdueBackoff(now Time, interval uint32) time.Duration {
 	timing := m.getTiming()
 	delay := max(timing.RetryPeriod(now.Wall.Sub(timing.CloseTime(interval)).Abs()), 2*m.getRetryTimeout())
 	if !m.getLink().HasNAT {
-		delay = max(delay, min(6*m.getCongestedTime(), timing.Interval))
+		delay = max(delay, min(24*m.getCongestedTime(), timing.Interval))
 	}
 	return delay - m.drawJitter(delay/3)
 }
@@ -197,10 +201,18 @@ func (m *Meter) expireOrArmTimer(now Time, due time.Duration) bool {
 func (m *Meter) scheduleSyncAfterStart(now Time) {
 	timing := m.deployment.Timing
 	interval := timing.IntervalAt(now.Wall)
+	m.link.quietUntil = now.Monotonic + m.drawJitter(startRoundCount*m.link.roundTime)
 	if e := m.findEpoch(interval); e != nil && !e.isConfirmed(interval) {
 		m.confirmRoster(e.neighborhood)
 		e.neighborhood.sync.timer.due = now.Monotonic + m.drawJitter(timing.CloseTime(interval).Sub(now.Wall)*3/4)
+		e.neighborhood.sync.confirmAt = m.link.quietUntil
 	}
+}
+
+// isQuiet reports whether the meter has just started, and only answers. A blackout restarts a whole mesh,
+// whose unasked datagrams would collapse it, and the fog asks at the old address anyway.
+func (m *Meter) isQuiet(now Time) bool {
+	return !m.link.isAnswered && !m.getLink().HasNAT && !m.expireOrArmTimer(now, m.link.quietUntil)
 }
 
 // expireOrArmIdleTimer is expireOrArmTimer for traffic that is confined to Timing.IdlePeriod. If *due has

@@ -10,6 +10,7 @@ package meter
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rostersync"
@@ -44,6 +45,8 @@ type syncSession struct {
 	hasProgress bool
 	// onlyConfirms means that the session is needless once a fog node shows the stored generation.
 	onlyConfirms bool
+	// confirmAt is the earliest time of the next request of such a session, or 0 before the first.
+	confirmAt time.Duration
 	// failureCount counts the preceding sessions that ended without a result.
 	failureCount uint16
 
@@ -194,9 +197,23 @@ func (s *syncSession) isShortExchangeInProgress() bool {
 		(s.hasProgress || s.timer.attemptCount > 0) && s.timer.attemptCount < 2*fastAttemptCount
 }
 
+// isConfirmationDue limits the requests of a session that the fog's next report request would end. After an
+// outage a whole mesh has one. The retries of an encrypted report already show that the meter is there.
+func (m *Meter) isConfirmationDue(now Time, s *syncSession) bool {
+	if s.confirmAt == 0 {
+		s.confirmAt = now.Monotonic + m.drawJitter(startRoundCount*m.link.roundTime)
+	}
+	return !slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch != nil }) &&
+		m.expireOrArmTimer(now, s.confirmAt)
+}
+
 func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	s := n.sync
 	if s == nil || s.download.IsComplete() {
+		return
+	}
+	isFallback := s.onlyConfirms && s.manifest == nil && !s.hasProgress && !n.route.Link.HasNAT
+	if isFallback && !m.isConfirmationDue(now, s) {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
@@ -212,7 +229,9 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	if !s.hasProgress {
 		s.download.HandleTimeout()
 	}
-	s.hasProgress = false
+	if s.hasProgress = false; isFallback {
+		s.confirmAt = now.Monotonic + m.drawOverdueBackoff(now, m.getOpenInterval(now)-1)
+	}
 	replica := m.startAttempt(now, &s.timer.retryTimer, n)
 	header := wire.Header{Type: wire.TypeSyncRequest, Neighborhood: n.route.Neighborhood, Slot: m.hook.SyncSlot}
 	for s.download.HasRequest() {

@@ -113,6 +113,9 @@ func (m *Meter) postponeRetries(now Time, isFinal bool) {
 		return
 	}
 	delay := m.getTiming().RadioTimeout()/4 + m.getCongestedTime()
+	if !m.getLink().HasNAT {
+		delay += min(8*m.getCongestedTime(), m.getTiming().Interval/2)
+	}
 	if !isFinal {
 		delay += m.getTiming().KeepalivePeriod()
 	}

@@ -13,11 +13,11 @@ const maxQuietTicks, lateQuietTicks = maxBackoffTicks + 4, resumedBackoffTicks +
 func (t *Total) isLate() bool { return t.isOverdue || t.floorMetAt >= t.getCountTime() }
 
 // GetLastSealTime returns the last moment at which a seal meets the deadline. A late total that meets its
-// floor gets one interval, because a faulty meter can avoid counting as silent for ever.
+// floor gets one interval from its last report, because a faulty meter can avoid counting as silent for ever.
 func (t *Total) GetLastSealTime() time.Duration {
 	m := t.epoch.mesh
 	if t.isLate() {
-		return max(t.floorMetAt, m.upSince) + m.Timing.Interval
+		return max(t.floorMetAt, t.arrivedAt, m.upSince) + m.Timing.Interval
 	}
 	delay := max(m.Timing.Deadline-m.recoveryTime, (m.Timing.Cutoff+m.Timing.Deadline)/2)
 	return min(max(t.GetCloseTime()+delay, t.floorMetAt+m.GetTimeout()), t.getCountTime())
@@ -124,6 +124,8 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	switch {
 	case t.lacking.Contains(int(meter.Slot)) && meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst():
 		return true
+	case t.isLate() && meter.missCount < darkMissCount && meter.heardAt > max(t.GetCloseTime(), m.now-m.Timing.Interval):
+		return false // A congested mesh loses four requests in a row to some live meters.
 	case meter.isSilent() && meter.checkedAt >= since:
 		return !t.isLate() || !m.HasNAT && !m.areAddressesChanging(t) || m.now >= t.getRetryEnd()
 	}

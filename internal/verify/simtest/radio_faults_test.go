@@ -87,17 +87,24 @@ func disconnectMetersAfterReport(s *simulation, closeTime time.Duration) {
 	}
 }
 
+// changeAddress is changePort as meter.Client sees it: only a NAT's change goes unnoticed.
+func (m *meterNode) changeAddress() {
+	if m.changePort(); m.machine != nil && m.sim.Mesh.NATTimeout == 0 {
+		m.callMachine(m.machine.HandleAddressChange)
+	}
+}
+
 // changeAddresses gives a fifth of the meters a new port in the minute before the close.
 func changeAddresses(s *simulation, closeTime time.Duration) {
 	for _, m := range s.drawMeters(20) {
-		s.scheduleAt(closeTime-drawDuration(s.random, time.Minute), m.changePort)
+		s.scheduleAt(closeTime-drawDuration(s.random, time.Minute), m.changeAddress)
 	}
 }
 
 // changeAddressesInOutage gives every meter a new port just before startLongOutage can end.
 func changeAddressesInOutage(s *simulation, _ time.Duration) {
 	for _, m := range s.meters {
-		s.scheduleAt(s.getCloseTime(firstInterval+outageIntervalCount-1)-time.Second, m.changePort)
+		s.scheduleAt(s.getCloseTime(firstInterval+outageIntervalCount-1)-time.Second, m.changeAddress)
 	}
 }
 
