@@ -153,9 +153,10 @@ func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
 // asks for it anyway, so the retries of a whole collector may take only a small part of the link.
 func (m *Meter) drawOverdueBackoff(now Time, interval uint32) time.Duration {
 	timing := m.getTiming()
-	delay := max(timing.RetryPeriod(now.Wall.Sub(timing.CloseTime(interval)).Abs()), 2*m.getRetryTimeout())
+	age := now.Wall.Sub(timing.CloseTime(interval)).Abs()
+	delay := max(timing.RetryPeriod(age), 2*m.getRetryTimeout())
 	if !m.getLink().HasNAT {
-		delay = max(delay, min(24*m.getCongestedTime(), timing.Interval))
+		delay = max(delay, min(max(age/2, 24*m.getCongestedTime()), timing.Interval))
 	}
 	return delay - m.drawJitter(delay/3)
 }

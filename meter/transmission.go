@@ -142,7 +142,7 @@ func (m *Meter) awaitOutcome(now Time, e *epoch, ack wire.Ack) {
 // HandleAddressChange tells the meter that its IP address or UDP port has changed. The fog asks for
 // lost reports at the old one, so the meter then sends until it has a reply.
 func (m *Meter) HandleAddressChange(now Time, out *Output) error {
-	m.link.isAnswered = false
+	m.link.isAnswered, m.link.quietUntil = false, 0
 	for _, n := range m.neighborhoods {
 		m.startPoll(now, n)
 	}

@@ -180,10 +180,11 @@ func (meter *Meter) ask() {
 }
 
 // countMissingRun returns for how many consecutive intervals, from that of totals[0] backward, one
-// answer should bring reports. A report that is not overdue travels alone, so that no backlog delays it.
+// answer should bring reports. A report of the last interval travels alone, so that no backlog delays it.
 func (meter *Meter) countMissingRun(totals []*Total) int {
 	count, limit := 1, min(len(totals), wire.GetMaxOwnCount(meter.Epoch.ReportSize))
-	for totals[0].isOverdue && count < limit && totals[count].Interval+uint32(count) == totals[0].Interval &&
+	isBacklog := meter.Epoch.mesh.IsBacklog(totals[0].Interval)
+	for isBacklog && count < limit && totals[count].Interval+uint32(count) == totals[0].Interval &&
 		totals[count].isMissing(int(meter.Slot)) && meter.Epoch.source.CanStore(totals[count].Interval) {
 		count++
 	}
