@@ -203,8 +203,8 @@ func (m *Meter) isConfirmationDue(now Time, s *syncSession) bool {
 	if s.confirmAt == 0 {
 		s.confirmAt = now.Monotonic + m.drawJitter(startRoundCount*m.link.roundTime)
 	}
-	return !slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch != nil }) &&
-		m.expireOrArmTimer(now, s.confirmAt)
+	isRetrying := slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch != nil })
+	return (m.link.isAnswered || !isRetrying) && m.expireOrArmTimer(now, s.confirmAt)
 }
 
 func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {

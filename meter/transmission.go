@@ -5,6 +5,8 @@ package meter
 // Any report without an ack is retried after its deadline, one at a time, newest first.
 
 import (
+	"slices"
+
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -24,6 +26,9 @@ func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
 	closeAt := min(now.convertToMonotonic(timing.CloseTime(report.interval)), now.Monotonic)
 	if report.due = closeAt + m.link.sendDelay; m.link.sendDelay > 0 {
 		report.due += m.drawJitter(timing.Tick())
+	}
+	if slices.ContainsFunc(m.pending, func(other pendingReport) bool { return other.stage == stageSent }) {
+		m.link.isAnswered = false // The fog may have lost the meter's address.
 	}
 	if m.relay.addOwnReport(m, now, report) && !m.needsReply() {
 		report.stage, report.due = stageSent, m.drawRetryTime(now, report.interval)
@@ -140,9 +145,9 @@ func (m *Meter) awaitOutcome(now Time, e *epoch, ack wire.Ack) {
 }
 
 // HandleAddressChange tells the meter that its IP address or UDP port has changed. The fog asks for
-// lost reports at the old one, so the meter then sends until it has a reply.
+// lost reports at the old one, so the meter then polls until the new one has been verified.
 func (m *Meter) HandleAddressChange(now Time, out *Output) error {
-	m.link.isAnswered, m.link.quietUntil = false, 0
+	m.link.quietUntil = 0
 	for _, n := range m.neighborhoods {
 		m.startPoll(now, n)
 	}

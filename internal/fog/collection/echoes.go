@@ -22,22 +22,19 @@ func (c *Collector) addCandidate(meter *Meter) {
 	}
 }
 
-// IsLinkDown reports whether some collector is down, and no other answers either.
-func (m *Mesh) IsLinkDown() bool {
-	return slices.ContainsFunc(m.collectors, func(c *Collector) bool {
-		return c.monitor.IsDown() && m.now-m.answeredAt > 2*c.window.GetTimeout()
-	})
-}
-
 // CheckLink sends echoes where requests go unanswered, and returns the time of the next call.
 func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 	wakeAt = never
 	for _, c := range m.collectors {
 		timeout, maxPeriod := c.window.GetTimeout(), m.Timing.MaxBackoff()/4
 		if m.now >= c.monitor.GetEchoTime(timeout, maxPeriod) {
-			if c.monitor.AddEcho(m.now) && m.IsLinkDown() && m.now >= m.rotatedAt+2*timeout {
+			switch {
+			case !c.monitor.AddEcho(m.now) || m.now < max(m.rotatedAt, m.answeredAt)+2*timeout:
+			case m.IsPaused():
 				m.rotatedAt = m.now
 				m.RotateGateway()
+			default:
+				m.sendEchoes(1) // The other collectors show whether the gateway works.
 			}
 			c.sendEcho()
 		}

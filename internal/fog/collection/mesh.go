@@ -154,7 +154,8 @@ func (m *Mesh) estimateRecoveryTime(totalCount int) time.Duration {
 			seconds = max(seconds, float64(totalCount*exchangeCount*c.MeterCount)/float64(meterCount)/rate)
 		}
 	}
-	return time.Duration(seconds*float64(time.Second)) + 3*m.GetTimeout() + 2*m.centerTimeout
+	exchangeTime, timeout := time.Duration(seconds*float64(time.Second)), m.GetTimeout()
+	return max(exchangeTime+timeout*3/2, 3*timeout) + 2*m.centerTimeout
 }
 
 // Send uses the open windows for the classes from first to last.

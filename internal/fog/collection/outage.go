@@ -2,8 +2,14 @@ package collection
 
 import "slices"
 
-// IsPaused reports whether every collector is silent. Unlike IsLinkDown, it does not depend on
-// whether the others have been asked lately, so a caller may stop asking while it is true.
+// IsLinkDown reports whether some collector is down, and the others are silent too.
+func (m *Mesh) IsLinkDown() bool {
+	return m.IsPaused() && slices.ContainsFunc(m.collectors, func(c *Collector) bool {
+		return c.monitor.IsDown() && m.now-m.answeredAt > 2*c.window.GetTimeout()
+	})
+}
+
+// IsPaused reports whether every collector is silent. A caller may stop asking while it is true.
 func (m *Mesh) IsPaused() bool {
 	return !slices.ContainsFunc(m.collectors, func(c *Collector) bool { return !c.monitor.IsSilent() })
 }

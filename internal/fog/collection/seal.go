@@ -20,7 +20,7 @@ func (t *Total) GetLastSealTime() time.Duration {
 		return max(t.floorMetAt, t.arrivedAt, m.upSince) + m.Timing.Interval
 	}
 	delay := max(m.Timing.Deadline-m.recoveryTime, (m.Timing.Cutoff+m.Timing.Deadline)/2)
-	return min(max(t.GetCloseTime()+delay, t.floorMetAt+m.GetTimeout()), t.getCountTime())
+	return max(t.GetCloseTime()+delay, min(t.floorMetAt+m.GetTimeout(), t.getCountTime()))
 }
 
 // getQuietTime returns the time at which delayed reports count as having stopped. The later they
@@ -37,6 +37,7 @@ func (t *Total) getQuietTime() time.Duration {
 
 // getRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
 func (t *Total) getRetryEnd() time.Duration {
+	const retryCount = 3
 	m := t.epoch.mesh
 	burstEnd := m.getSpreadEnd() + m.getRetryTime()
 	if !t.isLate() {
@@ -48,7 +49,7 @@ func (t *Total) getRetryEnd() time.Duration {
 	if !m.HasNAT && !m.areAddressesChanging(t) {
 		return since + m.Timing.Cutoff
 	}
-	backoff := max(m.Timing.RetryPeriod(since-closeAt+m.Timing.Interval), m.getRetryTime()/2)
+	backoff := retryCount * max(m.Timing.RetryPeriod(since-closeAt+m.Timing.Interval), m.getRetryTime()/2)
 	if !m.HasNAT {
 		backoff = m.Timing.Interval
 	}

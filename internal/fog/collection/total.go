@@ -73,6 +73,13 @@ func (t *Total) MeetsFloorWithout(slots slotset.Set) bool {
 	return t.reported.Subtract(slots).Count() >= t.requiredCount
 }
 
+// HasClockSteppedBack reports whether the deadline had passed on a clock that has since been corrected.
+// What was concluded from the meters' answers is then void.
+func (t *Total) HasClockSteppedBack() bool {
+	m := t.epoch.mesh
+	return t.isOverdue && t.state <= Suspended && m.now < t.GetCloseTime()+m.Timing.Deadline-m.Timing.RadioTimeout()
+}
+
 // IsAsking reports whether the missing reports are being requested.
 func (t *Total) IsAsking() bool { return t.isAsking }
 

@@ -95,18 +95,27 @@ func (l *leader) confirmAddress(u uplink) {
 	if l.collection.HasNAT {
 		return
 	}
+	_, hadContact := l.contacts[u.getID()]
 	if delete(l.contacts, u.getID()); u.getStoredAddress().AddrPort != u.from.address {
 		u.storeAddress(u.from.address)
 		for alias := range u.iterateAliases {
 			alias.getState().HandleMove()
 		}
+		if hadContact {
+			l.replyWithStatus(u.meter, u.from, l.openInterval-1) // It ends the meter's polls.
+		}
 	}
+}
+
+// isAtStoredAddress is always true behind a NAT, where a meter is reached at its last source.
+func (l *leader) isAtStoredAddress(u uplink) bool {
+	return l.collection.HasNAT || u.getStoredAddress().AddrPort == u.from.address
 }
 
 // verifyAddress sends an echo to a new source, unless the window is full, as replays could keep it. The
 // answer moves the stored address, which the next leader inherits.
 func (l *leader) verifyAddress(u uplink) {
-	if l.collection.HasNAT || u.getStoredAddress().AddrPort == u.from.address {
+	if l.isAtStoredAddress(u) {
 		return
 	}
 	now := l.node.now
@@ -134,7 +143,8 @@ func (l *leader) wakeMeter(u uplink, isFresh bool) {
 		} else {
 			state.Wake()
 		}
-		if !wasReachable {
+		// A holder that syncs has kept the request, and another would only delay the sync's replies.
+		if !wasReachable && u.header.Type != wire.TypeSyncRequest {
 			l.expediteHolder(alias)
 		}
 	}

@@ -57,7 +57,9 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 		}
 	case wire.TypePoll:
 		if poll, err := wire.ParsePoll(u.body); err == nil {
-			l.replyWithStatus(u.meter, u.from, poll.Interval)
+			if l.isAtStoredAddress(u) { // The meter polls until its new address has been verified.
+				l.replyWithStatus(u.meter, u.from, poll.Interval)
+			}
 			return Accepted, false
 		}
 	case wire.TypeSyncRequest:

@@ -145,7 +145,9 @@ func (l *leader) hasOldState(g *group) bool { return g.stateReadAt < l.since }
 // updateTime follows the center's clock, unless that is ahead of the meters'.
 func (l *leader) updateTime() {
 	n := l.node
-	l.origin = l.collection.Clock.LimitOrigin(n.clock.origin, l.timing.RadioTimeout())
+	origin := l.collection.Clock.LimitOrigin(n.clock.origin, l.timing.RadioTimeout())
+	l.areTotalsStale = l.areTotalsStale || l.origin.Sub(origin) > l.timing.RadioTimeout()
+	l.origin = origin
 	l.collection.SetTime(n.now, l.origin, n.getCenterTimeout())
 	if interval := l.timing.IntervalAt(l.origin.Add(n.now)); interval != l.openInterval {
 		l.openInterval, l.areTotalsStale = interval, true

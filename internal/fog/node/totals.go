@@ -101,7 +101,7 @@ func (l *leader) updateEpochTotals(s *servedEpoch) {
 	s.Totals, s.totals = nil, make(map[uint32]*total, len(previous))
 	for interval := range l.iterateUnsettled(s) {
 		t := previous[interval]
-		if t == nil || !t.epoch.hasSameMeters(s.epoch, interval) ||
+		if t == nil || !t.epoch.hasSameMeters(s.epoch, interval) || t.HasClockSteppedBack() ||
 			t.volatile != nil && t.GetState() <= collection.Suspended && l.collection.IsBacklog(interval) {
 			t = l.newTotal(s, interval)
 		}
