@@ -27,8 +27,10 @@ func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
 	if report.due = closeAt + m.link.sendDelay; m.link.sendDelay > 0 {
 		report.due += m.drawJitter(timing.Tick())
 	}
-	if slices.ContainsFunc(m.pending, func(other pendingReport) bool { return other.stage == stageSent }) {
-		m.link.isAnswered = false // The fog may have lost the meter's address.
+	// The fog may have lost the meter's address. On a link near its capacity, acks are merely slow.
+	if m.relay == nil && m.getCongestedTime() == 0 &&
+		slices.ContainsFunc(m.pending, func(other pendingReport) bool { return other.stage == stageSent }) {
+		m.link.isAnswered = false
 	}
 	if m.relay.addOwnReport(m, now, report) && !m.needsReply() {
 		report.stage, report.due = stageSent, m.drawRetryTime(now, report.interval)

@@ -165,7 +165,7 @@ func (w *Window[Owner]) FindRequest(sequence uint32) *Request[Owner] {
 func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner]) (isInTime bool) {
 	sample := now - request.SentAt
 	if request.detour > 0 {
-		sample = max(sample, w.Base) // the detour is an estimate
+		sample = max(sample, min(w.Base, sample+request.detour)) // the detour is an estimate
 	}
 	w.addSample(sample, w.timing)
 	isQueueing := w.isQueueing(w.timing)
