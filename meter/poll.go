@@ -52,9 +52,7 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	}
 	if e = cmp.Or(e, n.getLatestEpoch()); p.isActive && e.hasSlot() && m.expireOrArmTimer(now, p.timer.due) {
 		m.emitPoll(e, m.startAttempt(now, &p.timer, n), max(m.getOpenInterval(now), 2)-1, out)
-		if !n.route.Link.HasNAT { // A whole mesh may be polling, and no share request waits for it.
-			p.timer.due = max(p.timer.due, now.Monotonic+timing.MaxBackoff()-m.drawJitter(timing.MaxBackoff()/3))
-		}
+		p.timer.due = max(p.timer.due, now.Monotonic+m.drawJitter(m.getFallbackSpread()/4))
 		p.isActive = p.timer.attemptCount < maxPollCount
 	}
 }

@@ -37,8 +37,6 @@ const (
 	// urgentBackoffTimeouts bounds the backoff before the deadline, in units of RadioTimeout.
 	urgentBackoffTimeouts = 6
 	attemptsPerFollower   = 3
-	// startRoundCount is the number of round times over which a mesh that has restarted sends its first datagrams.
-	startRoundCount = 4
 )
 
 // maxDoublingCount keeps a backoff from overflowing.
@@ -88,6 +86,20 @@ func (m *Meter) loadSchedule() error {
 // getCongestedTime returns the part of the round time that only a link near its capacity has.
 func (m *Meter) getCongestedTime() time.Duration {
 	return max(m.link.roundTime-m.getTiming().Burst(), 0)
+}
+
+// getFallbackSpread returns the period in which every meter of the collector can send a datagram that the
+// fog has not scheduled, without slowing its requests. It is 0 on a link with capacity to spare.
+func (m *Meter) getFallbackSpread() time.Duration {
+	const roundCount = 6
+	timing, roundTime := m.getTiming(), m.link.roundTime
+	if m.getLink().HasNAT {
+		return 0
+	}
+	if m.relay != nil && roundTime > 0 { // Its round time is that of bundles.
+		roundTime = max(roundTime, timing.Deadline/2)
+	}
+	return min(roundCount*max(roundTime-timing.Burst()/3, 0), timing.Interval/3)
 }
 
 // getRetryTimeout returns the time after which a datagram that needs a reply counts as lost.
@@ -153,11 +165,8 @@ func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
 // asks for it anyway, so the retries of a whole collector may take only a small part of the link.
 func (m *Meter) drawOverdueBackoff(now Time, interval uint32) time.Duration {
 	timing := m.getTiming()
-	age := now.Wall.Sub(timing.CloseTime(interval)).Abs()
-	delay := max(timing.RetryPeriod(age), 2*m.getRetryTimeout())
-	if !m.getLink().HasNAT {
-		delay = max(delay, min(max(age/2, 24*m.getCongestedTime()), timing.Interval))
-	}
+	delay := max(timing.RetryPeriod(now.Wall.Sub(timing.CloseTime(interval)).Abs()), 2*m.getRetryTimeout(),
+		3*m.getFallbackSpread())
 	return delay - m.drawJitter(delay/3)
 }
 
@@ -202,7 +211,7 @@ func (m *Meter) expireOrArmTimer(now Time, due time.Duration) bool {
 func (m *Meter) scheduleSyncAfterStart(now Time) {
 	timing := m.deployment.Timing
 	interval := timing.IntervalAt(now.Wall)
-	m.link.quietUntil = now.Monotonic + m.drawJitter(startRoundCount*m.link.roundTime)
+	m.link.quietUntil = now.Monotonic + m.drawJitter(m.getFallbackSpread())
 	if e := m.findEpoch(interval); e != nil && !e.isConfirmed(interval) {
 		m.confirmRoster(e.neighborhood)
 		e.neighborhood.sync.timer.due = now.Monotonic + m.drawJitter(timing.CloseTime(interval).Sub(now.Wall)*3/4)
@@ -213,7 +222,7 @@ func (m *Meter) scheduleSyncAfterStart(now Time) {
 // isQuiet reports whether the meter has just started, and only answers. A blackout restarts a whole mesh,
 // whose unasked datagrams would collapse it, and the fog asks at the old address anyway.
 func (m *Meter) isQuiet(now Time) bool {
-	return !m.link.isAnswered && !m.getLink().HasNAT && !m.expireOrArmTimer(now, m.link.quietUntil)
+	return !m.link.isAnswered && !m.expireOrArmTimer(now, m.link.quietUntil)
 }
 
 // expireOrArmIdleTimer is expireOrArmTimer for traffic that is confined to Timing.IdlePeriod. If *due has

@@ -201,7 +201,7 @@ func (s *syncSession) isShortExchangeInProgress() bool {
 // outage a whole mesh has one. The retries of an encrypted report already show that the meter is there.
 func (m *Meter) isConfirmationDue(now Time, s *syncSession) bool {
 	if s.confirmAt == 0 {
-		s.confirmAt = now.Monotonic + m.drawJitter(startRoundCount*m.link.roundTime)
+		s.confirmAt = now.Monotonic + m.drawJitter(m.getFallbackSpread())
 	}
 	isRetrying := slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch != nil })
 	return (m.link.isAnswered || !isRetrying) && m.expireOrArmTimer(now, s.confirmAt)
@@ -212,7 +212,7 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	if s == nil || s.download.IsComplete() {
 		return
 	}
-	isFallback := s.onlyConfirms && s.manifest == nil && !s.hasProgress && !n.route.Link.HasNAT
+	isFallback := s.onlyConfirms && s.manifest == nil && !s.hasProgress && m.getFallbackSpread() > 0
 	if isFallback && !m.isConfirmationDue(now, s) {
 		return
 	}

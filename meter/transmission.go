@@ -28,7 +28,7 @@ func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
 		report.due += m.drawJitter(timing.Tick())
 	}
 	// The fog may have lost the meter's address. On a link near its capacity, acks are merely slow.
-	if m.relay == nil && m.getCongestedTime() == 0 &&
+	if m.getFallbackSpread() == 0 &&
 		slices.ContainsFunc(m.pending, func(other pendingReport) bool { return other.stage == stageSent }) {
 		m.link.isAnswered = false
 	}
@@ -119,10 +119,7 @@ func (m *Meter) postponeRetries(now Time, isFinal bool) {
 		m.isUrgent(now, m.pending[len(m.pending)-1].interval) {
 		return
 	}
-	delay := m.getTiming().RadioTimeout()/4 + m.getCongestedTime()
-	if !m.getLink().HasNAT {
-		delay += min(8*m.getCongestedTime(), m.getTiming().Interval/2)
-	}
+	delay := m.getTiming().RadioTimeout()/4 + m.getCongestedTime() + m.getFallbackSpread()
 	if !isFinal {
 		delay += m.getTiming().KeepalivePeriod()
 	}

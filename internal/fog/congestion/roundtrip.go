@@ -38,8 +38,9 @@ func (r *RoundTrip) addSample(sample time.Duration, timing deployment.Timing) {
 func (r *RoundTrip) startInterval() {
 	const minSampleCount = 32
 	if r.sampleCount >= minSampleCount {
-		r.Base, r.sampleCount = r.least, 0
+		r.Base = r.least
 	}
+	r.sampleCount = 0
 }
 
 func getSlack(timing deployment.Timing) time.Duration {

@@ -123,12 +123,12 @@ func (w *Window[Owner]) charge(now time.Duration, cost float64) {
 // SendRequest records a request, and returns its sequence number. cost includes the answer, and is 0
 // for an echo. detour is the part of the round trip that is not the link's.
 func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64, detour time.Duration) (sequence uint32) {
-	isEcho := cost == 0
+	isEcho, isBundle := cost == 0, cost > 1
 	cost = max(cost, 1)
 	w.charge(now, cost)
 	w.requests = append(w.requests, Request[Owner]{
 		Owner: owner, SentAt: now + detour, detour: detour, cost: cost + w.unconfirmed, windowSize: w.Size,
-		isBundle: cost > 1, isEcho: isEcho,
+		isBundle: isBundle, isEcho: isEcho,
 	})
 	w.unconfirmed = 0
 	w.lastSequence++
@@ -165,7 +165,7 @@ func (w *Window[Owner]) FindRequest(sequence uint32) *Request[Owner] {
 func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner]) (isInTime bool) {
 	sample := now - request.SentAt
 	if request.detour > 0 {
-		sample = max(sample, min(w.Base, sample+request.detour)) // the detour is an estimate
+		sample = max(sample, min(cmp.Or(w.Base, never), sample+request.detour)) // the detour is an estimate
 	}
 	w.addSample(sample, w.timing)
 	isQueueing := w.isQueueing(w.timing)
