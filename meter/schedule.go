@@ -146,7 +146,10 @@ func (m *Meter) drawRetryTime(now Time, interval uint32) time.Duration {
 
 // drawJitter returns a uniform duration in [0, limit].
 func (m *Meter) drawJitter(limit time.Duration) time.Duration {
-	return time.Duration(m.jitter.Uint64() % uint64(max(limit, 0)+1))
+	if limit <= 0 {
+		return 0
+	}
+	return time.Duration(m.jitter.Uint64() % uint64(limit+1))
 }
 
 // drawBackoff returns the delay after attemptCount unanswered attempts. It doubles until it is about an
