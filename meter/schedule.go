@@ -99,7 +99,7 @@ func (m *Meter) getFallbackSpread() time.Duration {
 	if m.relay != nil && roundTime > 0 { // Its round time is that of bundles.
 		roundTime = max(roundTime, timing.Deadline/2)
 	}
-	return min(roundCount*max(roundTime-timing.Burst()/3, 0), timing.Interval/3)
+	return min(roundCount*max(roundTime-timing.Burst()/3-timing.Tick(), 0), timing.Interval/3)
 }
 
 // getRetryTimeout returns the time after which a datagram that needs a reply counts as lost.
