@@ -44,8 +44,8 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 		if !p.isActive && (p.checkedThrough == 0 && len(m.pending) == 0 || isFormer || n.route.Link.HasNAT && !hasReading) {
 			m.startPoll(now, n)
 		}
-		p.checkedThrough = closed
 	}
+	p.checkedThrough = closed
 	if e != nil && (isFormer || n.route.Link.HasNAT) {
 		nextAt := now.convertToMonotonic(timing.CloseTime(closed + 1).Add(timing.Burst()))
 		m.scheduleWakeup(min(max(nextAt, now.Monotonic+1), now.Monotonic+timing.Interval))

@@ -200,6 +200,9 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 	}
 	if found {
 		m.observeGeneration(now, n, ack.Interval, ack.Generation)
+		if n.sync != nil && m.hasUnencryptedReading() {
+			n.sync.expedite() // The fog is back, and the ack of an old report confirms no newer interval.
+		}
 	}
 	var err error
 	switch {

@@ -20,6 +20,7 @@ func (t *Total) GetLastSealTime() time.Duration {
 		return max(t.floorMetAt, t.arrivedAt, m.upSince) + m.Timing.Interval
 	}
 	delay := max(m.Timing.Deadline-m.recoveryTime, (m.Timing.Cutoff+m.Timing.Deadline)/2)
+	delay = min(delay, m.Timing.WithholdDelay())
 	return max(t.GetCloseTime()+delay, min(t.floorMetAt+m.GetTimeout(), t.getCountTime()))
 }
 
