@@ -7,23 +7,29 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 | Entry | Decision |
 | --- | --- |
-| [radio-scheduling](radio-scheduling.md) | The fog schedules the mesh, and only unanswered requests make a meter absent. |
-| [standing-times](standing-times.md) | Meters send on request, and store no send time. |
-| [multicast](multicast.md) | Each batch of requests goes by multicast or unicast, whichever costs less. |
-| [acks-after-freeze](acks-after-freeze.md) | Acks follow the center's freeze, so one replica can publish alone. |
-| [slowest-totals](slowest-totals.md) | A new leader inherits the absent meters, and the last requests are hedged. |
-| [hedging](hedging.md) | A recovery asks the threshold of holders and some spares. |
-| [meter-retry-policy](meter-retry-policy.md) | A meter's own retries are six fast attempts, then doubling. Requests have replaced most of them. |
+| [closed-loop-collection](closed-loop-collection.md) | The fog paces its requests by a congestion window for each collector, and has no link settings. |
+| [unasked-reports](unasked-reports.md) | A meter sends each report once unasked, at a time that the fog assigns. |
+| [relays](relays.md) | Meters bundle reports along the mesh, and a relay needs no trust. |
+| [acks](acks.md) | A final ack follows the outcome, when the link has room. |
+| [multicast](multicast.md) | No multicast: a flood takes seconds and hundreds of frames, and one unasked report repairs a route as well. |
+| [acks-after-freeze](acks-after-freeze.md) | Acks follow the center's freeze, so one replica can publish alone. Its multicast acks are superseded by acks. |
 | [roster-delivery](roster-delivery.md) | Only holders download the member list; other meters get a Merkle proof. |
+| [radio-scheduling](radio-scheduling.md) | The fog books airtime at a configured rate. Superseded by closed-loop collection. |
+| [standing-times](standing-times.md) | Meters send only on request. Superseded by unasked reports. |
+| [slowest-totals](slowest-totals.md) | A new leader inherits the absent meters. Its rules for requests and absence are superseded by closed-loop collection. |
+| [hedging](hedging.md) | A recovery asks the threshold of holders and some spares. Superseded: it asks all that have reported, within the window. |
+| [meter-retry-policy](meter-retry-policy.md) | A meter's own retries are six fast attempts, then doubling. Superseded by closed-loop collection. |
 
 ## Fog
 
 | Entry | Decision |
 | --- | --- |
 | [leadership-model](leadership-model.md) | A new leader merges from every replica that it reaches, and a model checks what a receipt means. |
+| [late-totals](late-totals.md) | A total below the floor stays open, and is sealed when its meters return. |
 | [replication](replication.md) | Views with a leader. Superseded by acks after the freeze. |
 | [view-model](view-model.md) | A model of those views. Superseded by the leadership model. |
-| [diagnosis](diagnosis.md) | Weighted group tests on a diagnostic point find faulty meters. |
+| [diagnosis](diagnosis.md) | Weighted group tests find faulty meters. |
+| [range-proof](range-proof.md) | A range proof on demand, not rotating exclusion, finds a reading out of range. |
 | [fog-storage](fog-storage.md) | Reports go to an append-only log instead of Pebble. |
 | [fog-cpu](fog-cpu.md) | Wake-ups cost more than cryptography, so the fog batches. |
 | [placement](placement.md) | Replicas are chosen per substation, largest first. |
@@ -37,11 +43,13 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [restart-gate](restart-gate.md) | A restarted node learns from its peers what its disk may have lost, before it votes. |
 | [cold-start](cold-start.md) | Four and six nodes resume with one absent. |
 | [center-time](center-time.md) | The time is a median of clocks, and only meters can show that an interval has closed. |
+| [provisional-outcomes](provisional-outcomes.md) | A count below the floor is stored unsigned, and only the meters' word lets it expire. |
 | [ledger-layout](ledger-layout.md) | Outcomes are stored in blocks of four intervals. |
-| [ledger-migration](ledger-migration.md) | Every node converts the ledger at one log index. |
+| [ledger-migration](ledger-migration.md) | Old records are converted once, at the upgrade. This supersedes its first design, which replayed old logs. |
 | [decryption-placement](decryption-placement.md) | A node decrypts before it proposes, outside the apply loop. |
 | [cutoff-burst](cutoff-burst.md) | Flushes and garbage collection happen before the burst. |
 | [secret-cache](secret-cache.md) | Agreed secrets are cached on disk, encrypted. |
+| [meter-lookup](meter-lookup.md) | An index of ID hashes finds one of 2.4 million meters in 4 ms instead of 2 s. |
 | [restore](restore.md) | A restored center holds every interval that could have settled, until its outcome is imported. |
 | [restore-drill](restore-drill.md) | The drill checks its preconditions instead of relying on timing. |
 
@@ -68,6 +76,10 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | --- | --- |
 | [separated-trust](separated-trust.md) | The operator proposes rosters, and an offline authority signs them. |
 | [authority-refusals](authority-refusals.md) | The authority refuses by default the rosters that would isolate a home. |
+| [committee-exposure](committee-exposure.md) | Retired holders and newcomers are limited to 6 seats each. |
+| [roster-queue](roster-queue.md) | The authority merges outstanding changes, and an epoch may have the keys of one that had not begun. |
+| [roster-order](roster-order.md) | Rosters are ordered by certificate and within an epoch; epoch keys attest the root, which can hand over once. |
+| [route-keys](route-keys.md) | The mesh key derives from the set of replicas, and routes are ordered by their key's serial first. |
 | [trust-root](trust-root.md) | Meters pin a root of two of three keys, and every key below it rotates. |
 | [epoch-keys](epoch-keys.md) | Pads come from a key that lasts one epoch. |
 | [erasure](erasure.md) | A meter erases by its own timer, and no clock value disables it. |
@@ -77,14 +89,17 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 | Entry | Decision |
 | --- | --- |
-| [meter-clock-steps](meter-clock-steps.md) | Only observed time counts toward an interval, and a meter syncs after each start. |
+| [meter-clock-steps](meter-clock-steps.md) | A meter syncs after each start. Its clock monitor is superseded by live sources. |
 | [meter-flash-wear](meter-flash-wear.md) | A commit no longer rewrites the whole state. |
 | [meter-input](meter-input.md) | Readings are limited to 250 kWh, and registers and fractions are accepted. |
+| [bad-samples](bad-samples.md) | A reading is refused if one bad sample of a register could explain it. |
+| [live-sources](live-sources.md) | A live source states each length, or the meter times a P1 port itself. |
 | [grid-changes](grid-changes.md) | A new epoch can close a neighborhood or supersede scheduled changes. |
 | [api-design](api-design.md) | Each outcome is signed, and the feed is in commit order. |
 | [api-queries](api-queries.md) | Queries read the ledger in tiles, in constant memory. |
 | [continuous-export](continuous-export.md) | The exporter resumes without a gap or a duplicate, also after a restore. |
 | [coverage-and-liveness](coverage-and-liveness.md) | Every total shows its coverage, and liveness comes from the nodes' contacts. |
+| [commissioning](commissioning.md) | Center nodes share link measurements in memory, and judge a collector by its last four intervals. |
 
 ## Verification and measurement
 
@@ -93,9 +108,9 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [simulator](simulator.md) | Simulated meters share event loops and sockets. |
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
 | [radio-simulation](radio-simulation.md) | Full-size radio runs start from a copy of one key setup. |
-| [unreachable-meters](unreachable-meters.md) | Silence counts only for meters that the fog could reach, or that have retried. |
+| [unreachable-meters](unreachable-meters.md) | Silence counts only for meters that the fog could reach, or that have retried. Its probes and final dropouts are superseded by late totals. |
 | [fault-scenarios](fault-scenarios.md) | What the checkers count as a violation on real processes. |
-| [link-models](link-models.md) | The release on real links, and two faults that only the Linux kernel showed. |
+| [link-models](link-models.md) | The multi-hop model, what a border router can receive, protocol version 2 on it, and the check against the Linux kernel. |
 | [outcome-times](outcome-times.md) | The checkers compare every outcome in the feed with real time. |
 | [privacy-tests](privacy-tests.md) | Each attack must succeed once its rule is removed. |
 | [firmware-from-docs](firmware-from-docs.md) | A second meter, written from the documents, tests them. |
