@@ -97,9 +97,10 @@ func ParseAck(body []byte) (Ack, error) {
 		return Ack{}, err
 	}
 	ack := Ack{
-		Interval: binary.BigEndian.Uint32(body), Status: Status(body[4]), EarlierCount: binary.BigEndian.Uint16(body[5:]),
-		Generation: body[7], Leader: body[8], RoundTime: binary.BigEndian.Uint16(body[9:]),
-		SendDelay: binary.BigEndian.Uint16(body[11:]), PollDelay: body[13],
+		Interval: binary.BigEndian.Uint32(body), Status: Status(body[4]),
+		EarlierCount: binary.BigEndian.Uint16(body[5:]), Generation: body[7], Leader: body[8],
+		RoundTime: binary.BigEndian.Uint16(body[9:]), SendDelay: binary.BigEndian.Uint16(body[11:]),
+		PollDelay: body[13],
 	}
 	if !ack.Status.isValid() {
 		return Ack{}, fmt.Errorf("ack status %d is unknown", ack.Status)
