@@ -43,7 +43,7 @@ type Config struct {
 	// RetryDelay separates the passes for one report.
 	RetryDelay time.Duration
 	// FirstID starts the request IDs. No other session may use the IDs that follow it,
-	// or a replayed response could fail a healthy meter.
+	// or it would repeat a nonce, and a replayed response could fail a healthy meter.
 	FirstID uint64
 	// NonceKey derives the nonces from the IDs. A meter that can predict one can pass any test.
 	NonceKey keys.Symmetric

@@ -107,10 +107,10 @@ func (l *leader) ensureDiagnosis(t *total) *activeDiagnosis {
 	return l.startDiagnosis(t.group, t.epoch, &rpc.Diagnosis{Epoch: uint32(t.epoch.roster.Epoch)})
 }
 
-// drawSeed returns a number that no other call or leader gets.
-func (l *leader) drawSeed() uint64 {
+// drawSeed returns a number that no other leader gets, and no call with another scope or time.
+func (l *leader) drawSeed(scope ...uint64) uint64 {
 	n, seed := l.node, fnv.New64a()
-	for _, value := range []uint64{uint64(n.Node), n.incarnation, l.fence, uint64(n.now)} {
+	for _, value := range append(scope, uint64(n.Node), n.incarnation, l.fence, uint64(n.now)) {
 		seed.Write(binary.BigEndian.AppendUint64(nil, value))
 	}
 	return seed.Sum64()
@@ -121,7 +121,7 @@ func (l *leader) startDiagnosis(g *group, e *epoch, record *rpc.Diagnosis) *acti
 	d.Session = diagnosis.NewSession(diagnosis.Config{
 		Scheme: e.scheme, Threshold: e.roster.Threshold, Committee: e.roster.Committee,
 		SlotCount: len(e.roster.Members), NonceKey: keys.Secret(l.node.Key.Bytes()).DeriveKey(nonceKeyLabel, nil),
-		RetryDelay: l.timing.MaxBackoff(), FirstID: l.drawSeed(),
+		RetryDelay: l.timing.MaxBackoff(), FirstID: l.drawSeed(uint64(g.neighborhood), uint64(e.roster.Epoch)),
 		GetGrant: func(slot int) []byte { return d.epoch.grants[slot*centerlink.GrantSize:][:centerlink.GrantSize] },
 	}, record)
 	l.diagnoses = append(l.diagnoses, d)
