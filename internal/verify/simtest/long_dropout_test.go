@@ -76,12 +76,17 @@ func (d *longDropout) runAndCheck() {
 	d.scheduleSamples()
 	d.scheduleAt(returnTime-time.Second, d.checkExpiries)
 	requireNoViolation(d.t, d.simulation)
-	d.checkAirtime()
 	d.checkStoreSizes()
 	if len(d.MeterCounts) > 1 {
 		d.checkHealthyNeighborhood()
 	}
-	d.checkRecovery(returnTime, d.meters[darkCount])
+	var ids []totalID
+	for interval := uint32(firstRetainedInterval + expirySlack); interval < returnInterval; interval++ {
+		ids = append(ids, totalID{0, interval})
+	}
+	d.checkReceipts(ids, d.meters[darkCount])
+	d.checkAirtime()
+	d.checkRecovery(ids, returnTime)
 }
 
 // scheduleFogFailures hits the leader once a day, at any phase of an interval, for a third of one.
@@ -132,7 +137,7 @@ func (d *longDropout) checkAirtime() {
 	d.t.Logf("airtime: %.2f times that of a calm interval on the worst day, and %.2f times in the worst interval",
 		worstDay/calm, float64(slices.Max(d.frameBytes[calmIntervalCount:]))/calm)
 	if worstDay > 2*calm {
-		d.t.Error("expected at most twice a calm interval's airtime")
+		failTarget(d.t, "expected at most twice a calm interval's airtime")
 	}
 }
 
@@ -165,27 +170,30 @@ func (d *longDropout) checkHealthyNeighborhood() {
 	}
 }
 
-// checkRecovery requires every total that the meters still keep, with the receipted reports of lost.
-func (d *longDropout) checkRecovery(returnTime time.Duration, lost *meterNode) {
-	var ids []totalID
-	for interval := uint32(firstRetainedInterval + expirySlack); interval < returnInterval; interval++ {
-		ids = append(ids, totalID{0, interval})
-	}
-	limit := d.getNextDeadline(returnTime)
-	if d.Mesh.BitsPerSecond > 0 || d.Mesh.isMultihop() {
-		limit = d.now // a week of reports congests these links
-	}
-	latest, receiptedCount := requirePublishedBy(d.t, d.simulation, ids, limit), 0
+// checkReceipts requires that ids are published with the receipted reports of lost.
+func (d *longDropout) checkReceipts(ids []totalID, lost *meterNode) {
+	receiptedCount := 0
 	for _, id := range ids {
+		if !d.history.isSettled(id) || d.history.totals[id].record.Status != outcome.Published {
+			d.t.Fatalf("%s is not published", id)
+		}
 		if lost.readings[id.interval].receiptedAt != 0 {
 			if receiptedCount++; !slices.Contains(d.history.totals[id].meters, lost) {
 				d.t.Fatalf("%s omits the receipted report of %s", id, lost.name)
 			}
 		}
 	}
-	d.t.Logf("%d totals published %.0f s after the return, with %d receipted reports of a dark meter",
-		len(ids), (latest - returnTime).Seconds(), receiptedCount)
+	d.t.Logf("%d totals are published, with %d receipted reports of a dark meter", len(ids), receiptedCount)
 	if receiptedCount == 0 && d.Mesh.NATTimeout > 0 {
 		d.t.Error("expected receipts behind a NAT")
 	}
+}
+
+func (d *longDropout) checkRecovery(ids []totalID, returnTime time.Duration) {
+	limit := d.getNextDeadline(returnTime)
+	if d.Mesh.BitsPerSecond > 0 || d.Mesh.isMultihop() {
+		limit = d.now // a week of reports congests these links
+	}
+	delay := requirePublishedBy(d.t, d.simulation, ids, limit) - returnTime
+	d.t.Logf("the last is published %.0f s after the return", delay.Seconds())
 }

@@ -36,11 +36,17 @@ func TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds(t *testing.
 			t.Run(fmt.Sprintf("%s at %s", name, afterClose), func(t *testing.T) {
 				t.Parallel()
 				s, closeTime := newDefaultCutoffRun(1, 15*time.Minute)
-				if s.MaxAddedLatency = 3 * time.Second; afterClose > 30*time.Second {
+				if afterClose > 30*time.Second {
 					s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0)
 				}
 				s.scheduleAt(closeTime+afterClose, func() { applyFault(s) })
 				requireAllPublished(t, s)
+				for id, published := range s.history.totals {
+					if published.record != nil && published.settledAt-s.findReadyTime(id) > 3*time.Second {
+						failTarget(t, "%s is published %s after it was ready, expected at most 3s",
+							id, published.settledAt-s.findReadyTime(id))
+					}
+				}
 			})
 		}
 	}

@@ -30,13 +30,21 @@ func TestDarkMetersRejoinWithoutDelayingATotal(t *testing.T) {
 	if r := s.operator.neighborhoods[0].roster; r.FirstInterval >= returnInterval || r.CanReport(0) {
 		t.Fatalf("epoch %d is not in force with a slot without a key before the meters return", r.Epoch)
 	}
+	maxDelay := s.Timing.Cutoff * 3 / 2
 	// A dark meter retries so rarely that a few are not ready at the first close.
+	var missedCounts []int
 	for offset, minCount := range []int{meterCount - darkCount, meterCount - darkCount/4, meterCount} {
 		total := s.history.totals[totalID{0, returnInterval - 1 + uint32(offset)}]
-		delay, maxDelay := total.settledAt-s.getCloseTime(total.interval), s.Timing.Cutoff*3/2
+		delay := total.settledAt - s.getCloseTime(total.interval)
 		t.Logf("%s: %d meters after %s", total, len(total.meters), delay)
 		if len(total.meters) < minCount || delay > maxDelay {
-			t.Errorf("expected at least %d meters within %s", minCount, maxDelay)
+			missedCounts = append(missedCounts, minCount)
 		}
+		if delay > s.Timing.Deadline {
+			t.Errorf("expected %s by its deadline", total)
+		}
+	}
+	if len(missedCounts) > 0 {
+		failTarget(t, "expected at least %v meters within %s", missedCounts, maxDelay)
 	}
 }
