@@ -78,7 +78,8 @@ func (c *Client) selectTick() func(Time, *Output) error {
 	}
 	defer probe.Close()
 	previous := c.localAddress
-	if c.localAddress, _, _ = net.SplitHostPort(probe.LocalAddr().String()); previous == "" || previous == c.localAddress {
+	c.localAddress, _, _ = net.SplitHostPort(probe.LocalAddr().String())
+	if previous == "" || previous == c.localAddress {
 		return c.meter.Tick
 	}
 	return c.meter.HandleAddressChange

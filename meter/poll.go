@@ -41,7 +41,8 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	e, isFormer := n.findHolderEpoch(closed)
 	if e != nil && p.checkedThrough != closed {
 		_, hasReading := m.findReading(closed)
-		if !p.isActive && (p.checkedThrough == 0 && len(m.pending) == 0 || isFormer || n.route.Link.HasNAT && !hasReading) {
+		hasStarted := p.checkedThrough == 0 && len(m.pending) == 0
+		if !p.isActive && (hasStarted || isFormer || n.route.Link.HasNAT && !hasReading) {
 			m.startPoll(now, n)
 		}
 	}

@@ -62,8 +62,8 @@ func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	}
 }
 
-// HandleShareResponse reports whether sequence is that of an unanswered request to the meter.
-func (meter *Meter) HandleShareResponse(sequence uint32) (isFresh bool) {
+// FinishExchange reports whether sequence is that of an unanswered request to the meter.
+func (meter *Meter) FinishExchange(sequence uint32) (isFresh bool) {
 	_, _, isFresh = meter.finishRequest(sequence, true)
 	return isFresh
 }

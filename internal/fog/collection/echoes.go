@@ -85,7 +85,8 @@ func (c *Collector) sendEcho() {
 	m := c.mesh
 	for range c.candidates {
 		c.cursor++
-		if meter := c.candidates[c.cursor%len(c.candidates)]; meter != nil && meter.IsAnswering() && meter.collector == c {
+		meter := c.candidates[c.cursor%len(c.candidates)]
+		if meter != nil && meter.IsAnswering() && meter.collector == c {
 			meter.sendEcho(requestClock)
 			return
 		}

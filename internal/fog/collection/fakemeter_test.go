@@ -68,7 +68,7 @@ func (h *harness) answerRequest(slot int, request wire.ReportRequest) {
 		answer.AwaitsRoster = true
 	case m.behavior == "wrong-type":
 		meter := h.epoch.GetMeter(slot)
-		meter.HandleDatagram(wire.RelayedReportSize, meter.HandleShareResponse(request.Sequence))
+		meter.HandleDatagram(wire.RelayedReportSize, meter.FinishExchange(request.Sequence))
 		return
 	case m.behavior == "invent-bundles":
 		answer.HeldCount, answer.Relayed = 65535, make([]byte, wire.MaxBundleCount*wire.RelayedReportSize)

@@ -23,7 +23,8 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 		prefix, _ := c.Prefix.MarshalBinary() // it never fails
 		w := c.window
 		status.Collectors = append(status.Collectors, &rpc.CollectorState{
-			Prefix: prefix, Window: float32(w.GetProvenSize()), Rate: float32(w.Rate.Previous), IsRateLimit: w.Rate.WasCongested,
+			Prefix: prefix, Window: float32(w.GetProvenSize()),
+			Rate: float32(w.Rate.Previous), IsRateLimit: w.Rate.WasCongested,
 			PeakRate: float32(w.Rate.Peak), IsCongested: w.Rate.IsCongested,
 			BaseUs: uint32(w.Base.Microseconds()), SmoothedUs: uint32(w.Smoothed.Microseconds()),
 			DeviationUs: uint32(w.Deviation.Microseconds()),

@@ -65,7 +65,10 @@ type Mesh struct {
 
 // NewMesh returns a mesh without epochs, whose leader starts at now.
 func NewMesh(config Config, now time.Duration) *Mesh {
-	return &Mesh{Config: config, now: now, upSince: now, reportedAt: longAgo, movedAt: longAgo, answeredAt: longAgo, clockReadAt: longAgo}
+	return &Mesh{
+		Config: config, now: now, upSince: now,
+		reportedAt: longAgo, movedAt: longAgo, answeredAt: longAgo, clockReadAt: longAgo,
+	}
 }
 
 // SetTime sets the time for the calls that follow.

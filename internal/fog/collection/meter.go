@@ -203,8 +203,8 @@ func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
 	return meter.collector.window.SendRequest(m.now, r, cost, meter.Epoch.source.GetDetour(meter))
 }
 
-// StartShareRequest records a share request to a reachable meter, and returns its sequence number.
-func (meter *Meter) StartShareRequest(requestSize, answerSize int) (sequence uint32) {
+// StartExchange records a share or diagnosis request to a reachable meter, and returns its sequence number.
+func (meter *Meter) StartExchange(requestSize, answerSize int) (sequence uint32) {
 	return meter.startRequest(request{kind: requestShare},
 		math.Round(congestion.GetCost(requestSize)+congestion.GetCost(answerSize)))
 }

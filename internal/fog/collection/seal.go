@@ -126,7 +126,8 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	switch {
 	case t.lacking.Contains(int(meter.Slot)) && meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst():
 		return true
-	case t.isLate() && meter.missCount < darkMissCount && meter.heardAt > max(t.GetCloseTime(), m.now-m.Timing.Interval):
+	case t.isLate() && meter.missCount < darkMissCount &&
+		meter.heardAt > max(t.GetCloseTime(), m.now-m.Timing.Interval):
 		return false // A congested mesh loses four requests in a row to some live meters.
 	case meter.isSilent() && meter.checkedAt >= since:
 		return !t.isLate() || !m.HasNAT && !m.areAddressesChanging(t) || m.now >= t.getRetryEnd()

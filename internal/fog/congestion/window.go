@@ -106,7 +106,8 @@ func (w *Window[Owner]) ReserveReply(now time.Duration) (sendAt time.Duration) {
 	if !w.isQueueing(w.timing) || rate == 0 {
 		return now
 	}
-	w.repliedAt = min(max(w.repliedAt+time.Duration(float64(time.Second)/(repliesPerRequest*rate)), now), now+w.GetTimeout())
+	period := time.Duration(float64(time.Second) / (repliesPerRequest * rate))
+	w.repliedAt = min(max(w.repliedAt+period, now), now+w.GetTimeout())
 	return w.repliedAt
 }
 
@@ -122,7 +123,7 @@ func (w *Window[Owner]) charge(now time.Duration, cost float64) {
 
 // SendRequest records a request, and returns its sequence number. cost includes the answer, and is 0
 // for an echo. detour is the part of the round trip that is not the link's.
-func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64, detour time.Duration) (sequence uint32) {
+func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64, detour time.Duration) uint32 {
 	isEcho, isBundle := cost == 0, cost > 1
 	cost = max(cost, 1)
 	w.charge(now, cost)
@@ -223,7 +224,7 @@ func (w *Window[Owner]) GetProvenSize() float64 { return min(w.Size, w.provenSiz
 func (w *Window[Owner]) StartInterval() {
 	w.Size = w.GetProvenSize()
 	w.Rate.StartInterval()
-	w.RoundTrip.startInterval()
+	w.startInterval()
 }
 
 // HandleLoss records that a meter that is known to be alive has not answered. A queue that is
@@ -234,14 +235,15 @@ func (w *Window[Owner]) HandleLoss() { w.Size = max(w.Size-2*step, minSize) }
 func (w *Window[Owner]) Expire(now time.Duration, handleTimeout func(Owner)) {
 	timeout := w.GetTimeout()
 	for ; w.openIndex < len(w.requests); w.openIndex++ {
-		if request := &w.requests[w.openIndex]; request.isAnswered {
+		request := &w.requests[w.openIndex]
+		if request.isAnswered {
 			continue
-		} else if now < request.SentAt+timeout {
-			break
-		} else {
-			request.isExpired, w.inFlight = true, w.inFlight-request.cost
-			handleTimeout(request.Owner)
 		}
+		if now < request.SentAt+timeout {
+			break
+		}
+		request.isExpired, w.inFlight = true, w.inFlight-request.cost
+		handleTimeout(request.Owner)
 	}
 	for w.openIndex > 0 && (w.requests[0].isAnswered || now-w.requests[0].SentAt > w.timing.Cutoff) {
 		w.requests, w.openIndex = w.requests[1:], w.openIndex-1

@@ -35,7 +35,9 @@ type Meter struct {
 func (c *MeterClock) AddSample(meter Meter, at time.Duration, stated time.Time) {
 	c.samples = slices.DeleteFunc(c.samples, func(sample clockSample) bool { return sample.meter == meter })
 	c.samples = append(c.samples[max(len(c.samples)+1-ClockSampleCount, 0):], clockSample{meter, stated.Add(-at)})
-	sorted := slices.SortedFunc(slices.Values(c.samples), func(a, b clockSample) int { return a.origin.Compare(b.origin) })
+	sorted := slices.SortedFunc(slices.Values(c.samples), func(a, b clockSample) int {
+		return a.origin.Compare(b.origin)
+	})
 	c.median, c.sampledAt = sorted[(len(sorted)-1)/2].origin, at
 }
 

@@ -207,7 +207,9 @@ func (l *leader) queueReceipt(reply waitingReply) {
 
 // reply sends an ack to the source of the meter's datagram.
 func (l *leader) reply(m meter, to path, interval uint32, status wire.Status) {
-	m.getState().Reply(wire.Overhead+wire.AckSize, func() { l.sendAck(m, to, wire.Ack{Interval: interval, Status: status}) })
+	m.getState().Reply(wire.Overhead+wire.AckSize, func() {
+		l.sendAck(m, to, wire.Ack{Interval: interval, Status: status})
+	})
 }
 
 // sendAck adds to ack when and where the meter should send next.
@@ -221,7 +223,8 @@ func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
 		return e.Node == l.gateway
 	}), 0))
 	roundTime, sendDelay := m.getState().GetSchedule()
-	ack.RoundTime, ack.SendDelay = uint16(min(roundTime/tick, math.MaxUint16)), uint16(min(sendDelay/tick, math.MaxUint16))
+	ack.RoundTime = uint16(min(roundTime/tick, math.MaxUint16))
+	ack.SendDelay = uint16(min(sendDelay/tick, math.MaxUint16))
 	if l.collection.HasNAT && l.needsHolder(m, ack.Interval) {
 		ack.PollDelay = uint8(max(l.timing.KeepalivePeriod()/tick, 1))
 	}

@@ -68,7 +68,8 @@ func (m meter) iterateAliases(yield func(meter) bool) {
 
 // iterateActiveAliases is iterateAliases without the other epochs of which a leader has no total.
 func (m meter) iterateActiveAliases(yield func(meter) bool) {
-	if !slices.ContainsFunc(m.group.config.epochs, func(e *epoch) bool { return e != m.epoch && len(e.served.Totals) > 0 }) {
+	isOtherActive := func(e *epoch) bool { return e != m.epoch && len(e.served.Totals) > 0 }
+	if !slices.ContainsFunc(m.group.config.epochs, isOtherActive) {
 		yield(m)
 		return
 	}

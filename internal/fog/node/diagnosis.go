@@ -209,7 +209,7 @@ func (l *leader) sendDiagnosisRequests(d *activeDiagnosis) {
 		if state == nil {
 			return l.node.now
 		} else if !state.IsCutOff() {
-			request.SetSequence(state.StartShareRequest(wire.Overhead+len(request.Body), request.ResponseSize))
+			request.SetSequence(state.StartExchange(wire.Overhead+len(request.Body), request.ResponseSize))
 			l.send(m, request.Type, request.Body)
 		}
 		return state.GetExpiry()
@@ -220,7 +220,7 @@ func (l *leader) sendDiagnosisRequests(d *activeDiagnosis) {
 }
 
 func (l *leader) handleDiagnosisResponse(u uplink, response wire.DiagnosisResponse) (_ Disposition, isFresh bool) {
-	isFresh = u.getState().HandleShareResponse(response.Sequence)
+	isFresh = u.getState().FinishExchange(response.Sequence)
 	if d := l.findDiagnosis(u.group, u.epoch); d != nil && d.HandleResponse(u.slot, response) {
 		return Accepted, isFresh
 	}

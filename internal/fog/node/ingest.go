@@ -35,7 +35,8 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 	case wire.TypeReport:
 		if report, err := wire.ParseReport(u.body); err == nil && len(report.Payload) == sizes.Report {
 			disposition := l.acceptReport(u.meter, report, true)
-			l.replyToReport(u, report.Interval, disposition, l.collection.HasNAT || l.collection.IsOverdue(report.Interval))
+			needsReply := l.collection.HasNAT || l.collection.IsOverdue(report.Interval)
+			l.replyToReport(u, report.Interval, disposition, needsReply)
 			return disposition, disposition == Accepted
 		}
 	case wire.TypeAnswer:
@@ -49,7 +50,7 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 		}
 	case wire.TypeShareResponse:
 		if response, err := wire.ParseShareResponse(u.body); err == nil {
-			return l.handleShareResponse(u, response), u.getState().HandleShareResponse(response.Sequence)
+			return l.handleShareResponse(u, response), u.getState().FinishExchange(response.Sequence)
 		}
 	case wire.TypeDiagnosisResponse:
 		if response, err := wire.ParseDiagnosisResponse(u.body); err == nil {

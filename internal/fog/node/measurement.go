@@ -16,7 +16,8 @@ func (l *leader) reportMeasurement() {
 		return
 	}
 	isOpen := func(t *total) bool { return t.interval == interval }
-	if index := slices.IndexFunc(l.totals, func(t *total) bool { return l.collection.IsOverdue(t.interval) }); index >= 0 &&
+	index := slices.IndexFunc(l.totals, func(t *total) bool { return l.collection.IsOverdue(t.interval) })
+	if index >= 0 &&
 		l.totals[index].interval > l.measuredInterval {
 		interval = l.totals[index].interval
 	} else if slices.ContainsFunc(l.totals, isOpen) {

@@ -110,7 +110,8 @@ func (l *leader) requestShares(totals []*total) {
 				r.AddRequest(holder, state.GetExpiry())
 			} else if state.GetCollector().IsOpen() {
 				body := r.buildRequest(holder)
-				wire.SetSequence(body, state.StartShareRequest(wire.Overhead+len(body), wire.GetShareResponseSize(t.epoch.sizes.Response)))
+				responseSize := wire.GetShareResponseSize(t.epoch.sizes.Response)
+				wire.SetSequence(body, state.StartExchange(wire.Overhead+len(body), responseSize))
 				l.send(m, wire.TypeShareRequest, body)
 				r.AddRequest(holder, state.GetExpiry())
 				l.node.stats.ShareRequests++
@@ -156,8 +157,8 @@ func (l *leader) needsHolder(m meter, interval uint32) bool {
 		return false
 	}
 	for alias := range m.iterateActiveAliases {
-		if slices.Contains(alias.epoch.roster.Committee, alias.slot) &&
-			(interval == l.openInterval || slices.ContainsFunc(alias.epoch.served.Totals, (*collection.Total).NeedsHolders)) {
+		if slices.Contains(alias.epoch.roster.Committee, alias.slot) && (interval == l.openInterval ||
+			slices.ContainsFunc(alias.epoch.served.Totals, (*collection.Total).NeedsHolders)) {
 			return true
 		}
 	}
