@@ -21,6 +21,9 @@ import (
 // setup of a future epoch.
 const maxPacingIntervals = 96
 
+// maxUrgentAttemptCount bounds the requests of a sync behind a NAT whose backoff stays short.
+const maxUrgentAttemptCount = 24
+
 // setupTimer is a retryTimer that is confined to the setup window until its
 // message becomes urgent.
 type setupTimer struct {
@@ -233,6 +236,11 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		s.confirmAt = now.Monotonic + m.drawOverdueBackoff(now, m.getOpenInterval(now)-1)
 	}
 	replica := m.startAttempt(now, &s.timer.retryTimer, n)
+	if isUrgent && n.route.Link.HasNAT && s.timer.attemptCount <= maxUrgentAttemptCount {
+		// A queued reply is lost once the NAT's binding has expired.
+		s.timer.due = min(s.timer.due, now.Monotonic+m.drawUrgentBackoff()+m.getTiming().RadioTimeout())
+		m.scheduleWakeup(s.timer.due)
+	}
 	header := wire.Header{Type: wire.TypeSyncRequest, Neighborhood: n.route.Neighborhood, Slot: m.hook.SyncSlot}
 	for s.download.HasRequest() {
 		untagged := s.download.AppendRequest(startDatagram(header, rostersync.RequestSize), m.publicKey)
