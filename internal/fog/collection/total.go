@@ -114,13 +114,14 @@ func (t *Total) AddStoredReport(slot int) {
 // unasked, as soon as it should.
 func (t *Total) AddReport(slot int, isFirstAttempt bool) {
 	m, meter := t.epoch.mesh, t.epoch.meters[slot]
+	hasReturned := meter.missCount > silentMissCount && !t.MeetsFloor()
 	t.AddStoredReport(slot)
 	m.reportedAt, meter.missCount = m.now, 0
-	if t.isOverdue {
+	if t.isOverdue || hasReturned {
 		t.epoch.resume()
-		if t.lacking.Contains(slot) { // The meter has recorded its backlog since it was asked.
-			t.epoch.forgetLacking(slot)
-		}
+	}
+	if t.isOverdue && t.lacking.Contains(slot) { // The meter has recorded its backlog since it was asked.
+		t.epoch.forgetLacking(slot)
 	}
 	if !isFirstAttempt || t.isOverdue || meter.checkedAt > t.GetCloseTime() && !t.lacking.Contains(slot) {
 		sealAt := t.getQuietTime()
