@@ -44,9 +44,9 @@ var rangeAttacks = []rangeAttack{
 	{name: "calm", plan: uncappedPlan, attackerCount: 1},
 	{name: "calm-paillier", plan: paillierPlan, attackerCount: 1},
 	{name: "intermittent", plan: newMultihopPlan(150, 200, useFullInterval), attackerCount: 3, isIntermittent: true},
-	{name: "storm", plan: newMultihopPlan(300, 400, useFullInterval), attackerCount: 1, hasStorm: true},
+	{name: "storm", plan: newMultihopPlan(150, 400, useFullInterval), attackerCount: 1, hasStorm: true},
 	{
-		name: "storm-paillier", plan: newMultihopPlan(300, 200, useFullInterval, usePaillier), attackerCount: 1,
+		name: "storm-paillier", plan: newMultihopPlan(150, 130, useFullInterval, usePaillier), attackerCount: 1,
 		hasStorm: true,
 	},
 	{

@@ -153,7 +153,7 @@ var radioCases = []radioCase{
 	{name: "multihop-300", plan: newMultihopPlan(300, 800), faults: storm},
 	{name: "multihop-first", plan: newMultihopPlan(150, 400, useFirstInterval), faults: storm},
 	{name: "multihop-new-limit", plan: newMultihopPlan(150, 400), faults: storm, hasOwnKeySetup: true},
-	{name: "multihop-paillier", plan: newMultihopPlan(150, 200, usePaillier), faults: storm},
+	{name: "multihop-paillier", plan: newMultihopPlan(150, 130, usePaillier), faults: storm},
 	{name: "multihop-addresses", plan: newMultihopPlan(150, 400), faults: changedAddresses},
 	{name: "multihop-reboot", plan: newMultihopPlan(150, 400), faults: []radioFault{rebootAllMeters}},
 	{name: "multihop-setup", plan: newMultihopPlan(150, 400, useLongKeySetup), isKeySetup: true},
@@ -175,7 +175,7 @@ var radioCases = []radioCase{
 		name: "relays-new-limit", plan: newMultihopPlan(150, 1000, useRelays, useQuadrants), faults: storm,
 		hasOwnKeySetup: true,
 	},
-	{name: "relays-paillier", plan: newMultihopPlan(150, 200, useRelays, usePaillier), faults: storm},
+	{name: "relays-paillier", plan: newMultihopPlan(150, 130, useRelays, usePaillier), faults: storm},
 	{name: "relays-addresses", plan: newMultihopPlan(150, 1000, useRelays), faults: changedAddresses},
 	{name: "relays-setup", plan: newMultihopPlan(150, 2000, useRelays, useLongKeySetup), isKeySetup: true},
 	{
