@@ -63,7 +63,8 @@ With unicast the release fails as soon as there is a second hop: an orphan that 
 
 The first version made a closure for each event: 173 allocations and 6.7 KB for one request and its report. For the fleet that is over 15 GB of garbage per interval, on a
 heap that takes seconds to scan. A frame is now a pooled state machine: 13 allocations, 0.4 KB, and 1.2 µs for each attempt instead of 1.5. The results did not change.
-A tree of 1,000 meters takes 12 ms to build, and 113 B per meter. With 48,000 meters on 48 collapsed meshes, the worst case, the model took 0.17 cores, or 9 for the fleet.
+A tree of 1,000 meters takes 12 ms to build, and 113 B per meter. On a hundredth of `full-fleet-multihop.yaml` the model took 9 of the simulator's 55 core-seconds in 310 s, which makes 3 cores for the fleet.
+With every mesh collapsed it would be 9.
 
 ## What only real processes showed
 
@@ -78,14 +79,18 @@ the affected meters instead changed their first interval. Now the simulator adds
 ## Against the Linux kernel
 
 `scenarios/kernel/run.sh` puts `fogsum meter run` processes, three fog nodes and a center in network namespaces, five times as fast as real time.
-`channel` has 200 meters on one `tbf` queue of 50 kbit/s, and `nat` has them behind masquerading with a 6 s timeout. Both lose 5% each way. In the second
+`channel` has 200 meters on one `tbf` queue of 60 kbit/s, and `nat` has them behind masquerading with a 6 s timeout. Both lose 5% each way. In the second
 interval, 16 meters stop and the leader is killed. `channel.yaml` and `nat.yaml` are the same for the simulator. One run each, on a loaded machine:
 
 | | Kernel, channel | Simulator | Kernel, NAT | Simulator |
 | --- | --- | --- | --- | --- |
-| Calm total (s) | 38.5 | 17.1 | 2.5 | 2.1 |
-| Storm total (s) | 20.0 | 20.1 | 9.0 | 9.0 |
-| Live readings left out, of 384 | 2 | 0 | 0 | 0 |
+| Calm total (s) | 11.4 | 12.3 | 2.5 | 2.1 |
+| Storm total (s) | 18.7 | 19.4 | 9.0 | 9.0 |
+| Live readings left out, of 384 | 0 | 0 | 0 | 0 |
+| Carried airtime (s) | 44.9 | 41.9 | | |
+
+The channel first had 50 kbit/s, scaled from 2,000 meters on 100 by their number alone. That forgot that 200 meters have as many holders as 500. At that rate, with an
+earlier fog, one kernel run passed and one took 38.5 s for its first total, with 901 drops, where the simulator took 17.1 s. We suspect the token bucket (below), and did not repeat it.
 
 In `relays`, 84 meters route for each other, three hops deep, and take the kernel's default router as their parent. Just before the second close a relay with 20 descendants
 is destroyed, and 8 s later its children get a new default route. The totals were exact, with 84 meters after 1.9 s and with all 83 live ones after 9.2 s. The bridge counted 1,712 link-local datagrams, and 733 that had crossed three routers.
