@@ -72,6 +72,10 @@ func (o operations) request(key operationKey, build func() *rpc.Operation, handl
 
 // expireRetries permits the operations whose retry delay has passed.
 func (o operations) expireRetries() {
+	// Every step calls this for every group, and even an empty map's iterator has a setup cost.
+	if len(o.retryAt) == 0 {
+		return
+	}
 	for key, retryAt := range o.retryAt {
 		if retryAt <= o.node.now {
 			delete(o.retryAt, key)

@@ -222,7 +222,13 @@ func (f *follower) hasBatch(batch uint64) bool {
 
 // HasCaughtUp reports whether p has fsynced all that it lacked at its last sync.
 func (g *Group) HasCaughtUp(p *peer.Peer) bool {
-	return slices.ContainsFunc(g.followers, func(f follower) bool { return f.Peer == p && f.hasBatch(0) })
+	// Indexing avoids a copy of the follower, which would escape to the heap.
+	for index := range g.followers {
+		if f := &g.followers[index]; f.Peer == p {
+			return f.hasBatch(0)
+		}
+	}
+	return false
 }
 
 func (g *Group) hasMajority(isLeaderCounted bool, isCounted func(*follower) bool) bool {
