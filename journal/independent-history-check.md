@@ -185,6 +185,78 @@ parts of the privacy tests it saw only removed lines or test names.
 | simtest: justified withholding | One new allowance: behind a NAT, an overdue report with a receipt may be lost with a majority of the disks, and its total withheld. The release excused this only if all disks of a view were lost. Not restored. |
 | simtest: live meters | Any total that is exempt from the deadline may leave out live meters at the last moment. |
 
+## Protocol version 3
+
+A model that wrote none of the new fog, meter or center code repeated the check. Withholding is now provisional, so every
+checker needed a second half: a fog that never published anything would otherwise pass by withholding on time.
+
+| Promise, from the brief and the documents | Checked by |
+| --- | --- |
+| A published total is the sum of its listed meters, each once, and never changes | All three checkers; signatures by the auditor |
+| An acked reading is in its total | All three; simtest also for every ack that is sent, and each interval that it covers |
+| No total below the floor is disclosed | All three |
+| By the deadline a total reads `published` or `withheld`, and `published` if it was ready by the midpoint | All three. `TestSeeds` used to skip the withheld half. |
+| No total is lost whose readings are available | All three. No past fault and no receipt excuses one. |
+| Nothing is final but `published`, `undecodable` and an expiry after 672 intervals | All three |
+| A provisional count is true. The feed, and a client that does not ask, never get one. | simtest; the auditor, in every second query |
+| A healthy meter is not left out | simtest's new `inclusion` property |
+| Reads are linearizable, and the feed has each outcome once | The auditor |
+
+```sh
+go run ./internal/verify/audit/auditor -parallel 12 -seed-offset 100 scenarios/audit/*.yaml   # 7 minutes
+cd internal/verify/simtest && go test -run TestSeeds -seed 30000 -seeds 2000                  # 0.2 core-seconds per seed
+```
+
+### Results
+
+The last full run (`0c25410`, on a shared machine at a load of 30 to 80) had 35 clusters, 1,867 totals (744 exactly at the floor,
+376 in an outage, 222 withheld and then published), 196,390 acks, 100,385 queries and 8,337 feed rows. **No total was wrong,
+changed, below the floor or final too soon.** 29 runs passed, and six did not:
+
+| Runs | Violation | Cause |
+| --- | --- | --- |
+| `churn`, both schemes | 7 and 13 totals unpublished at the end | After a rotation, the sync replies of two neighborhoods wait behind other traffic of their mesh. A sync is urgent only once most reports have arrived, and none can. Making them urgent published all 112 totals in one trial. |
+| `all-disks-lost` | 5 totals unpublished after two deadlines | The fog has no address, and waits for the meters' own rare retries. |
+| `power-cuts`, both schemes | Totals up to 9 s late, at ten times real time, after the loss of every fog disk | The same. Version 2 passed this scenario. |
+| `failover-cutoff`, Paillier | 2 totals just over 3 s of added latency | The simulated meters ran 2.2 s behind their schedule. Not repeated. |
+
+`TestSeeds` failed 12 of 2,000 fresh seeds on `18e8abd`, and none for safety or a lost total: 7 readings without a final ack,
+3 meters left out and 2 late totals. The four that were examined have relays, and an interval of about one deadline.
+The mutation search detected each of its 19 rules, before the fog's last changes. The README of simtest lists the scripted targets
+that are missed.
+
+### Faults found and fixed
+
+| Fault | Found by |
+| --- | --- |
+| A leader crashed on an echo to a meter whose address had come from another replica. | 3 of 2,000 seeds |
+| A new leader without the meters' time woke itself without end. | 2 of 2,000 seeds |
+| Behind a NAT, a holder whose clock was ahead was told not to poll, and its total stayed frozen. So were all holders by a replaced leader. | 1 of 3,000 seeds each |
+| Each report request restarted a sync's quick retries, and starved its replies: a rotation left 14 of 20 totals unpublished. | `rate-drop.yaml` |
+| Share requests starved the sync replies that their holders needed, for 15 minutes. | `TestDarkMetersRejoinWithoutDelayingATotal` |
+| A step of the servers' clocks marked a total overdue for good, so a meter that had no reading yet was never asked again. | `clocks.yaml` |
+| Late totals left out 2 to 7% of the returned meters, whose backoff exceeded the seal's wait. | The tests of returns and addresses |
+| The simulator recorded only the first report of an answer as sent, and the checker reported wrong totals. | `backlog-with-dead-meters.yaml` |
+
+A NAT on a 50 kbit/s mesh can still stay congested after its faults have healed. A healthy meter that is a suspect of a diagnosis
+can get a receipt and then be left out: `churn` showed that once.
+
+### Tests changed
+
+| Tests | Verdict |
+| --- | --- |
+| simtest: justified withholding | Restored, and stricter: the allowance for receipts lost with a majority of the disks is gone. |
+| simtest: no collapse; live meters | 70% of the link's goodput over elapsed time. Backlog totals may no longer omit meters at the last moment. |
+| `faulty-meters.yaml`, `backlog_replay_test.go` | One exact result each: a corrupt ciphertext stays well formed, and a late seal is due 0.75 deadlines after the return. |
+| Tests that expected a final dropout | The same faults, and then a provisional outcome by the deadline and a published one after the return. |
+| The new test of changed addresses | **Split after it failed.** A change that the meter notices, or behind a NAT, must cost nothing. An unnoticed one may cost one total. |
+| The new test of a long dropout | **Changed after it failed:** the intervals with a fog failure are held only to the deadline. |
+| `meters-return-late.yaml` | A new `published_late: 0` failed and was removed. The promise allows a provisional outcome there. |
+| The center's unapplied Raft log of a release | **Weaker:** it is refused, and used to open. |
+| `TestDiagnosis`; the fog's test of an 800 s burst | **Easier:** a faster link than 60 kbit/s, which needed multicast; 190 of 200 meters, in place of all. |
+| `TestRadio` | Its default cases no longer include a rotation, key setup, reboot or power cut. |
+| Privacy attacks, ledger scripts, the leadership model, the meter's retries | They follow intended changes. Read as diffs, in part. The operator's tools were not read. |
+
 ## Not covered
 
 The history shows what was published, not what a server could decrypt. SIGKILL keeps unsynced writes, so these runs do
