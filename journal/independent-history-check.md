@@ -222,8 +222,11 @@ changed, below the floor or final too soon.** 29 runs passed, and six did not:
 
 `TestSeeds` failed 12 of 2,000 fresh seeds on `18e8abd`, and none for safety or a lost total: 7 readings without a final ack,
 3 meters left out and 2 late totals. The four that were examined have relays, and an interval of about one deadline.
-The mutation search detected each of its 19 rules, before the fog's last changes. The README of simtest lists the scripted targets
+The mutation search detected each of its 20 rules, 18 of them before the fog's last changes. The README of simtest lists the scripted targets
 that are missed.
+
+`go test ./scenarios` failed two scenarios on `6a11836` that version 2 passed. `all-replicas-at-once` left totals unpublished two deadlines after
+the loss of every disk, and `links/nat` had 3.46 s of added latency, for a limit of 3.
 
 ### Faults found and fixed
 
