@@ -10,7 +10,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [closed-loop-collection](closed-loop-collection.md) | The fog paces its requests by a congestion window for each collector, and has no link settings. |
 | [unasked-reports](unasked-reports.md) | A meter sends each report once unasked, at a time that the fog assigns. |
 | [relays](relays.md) | Meters bundle reports along the mesh, and a relay needs no trust. |
-| [acks](acks.md) | A final ack follows the outcome, when the link has room. |
+| [acks](acks.md) | Acks are datagrams of their own, and do not ride on the next request. |
 | [multicast](multicast.md) | No multicast: a flood takes seconds and hundreds of frames, and one unasked report repairs a route as well. |
 | [acks-after-freeze](acks-after-freeze.md) | Acks follow the center's freeze, so one replica can publish alone. Its multicast acks are superseded by acks. |
 | [roster-delivery](roster-delivery.md) | Only holders download the member list; other meters get a Merkle proof. |
