@@ -65,7 +65,9 @@ type Window[Owner any] struct {
 	limitedAt time.Duration
 	// repliedAt is the time reserved for the last paced reply.
 	repliedAt time.Duration
-	path      pathChange
+	// expiredAt and answeredAt are the times of an echo's last timeout, and of the last answer in time.
+	expiredAt, answeredAt time.Duration
+	path                  pathChange
 	// provenSize is the part of Size that answers to requests have added.
 	provenSize float64
 }
@@ -100,10 +102,14 @@ func (w *Window[Owner]) getSendTime() time.Duration {
 }
 
 // ReserveReply returns the time at which to send a reply to a meter's own datagram. Replies need no
-// window, because each is no larger than what it answers, and ends that meter's retries.
+// window, because each is no larger than what it answers, and ends that meter's retries. They
+// are paced while the link queues or loses echoes, because a full queue drops a burst.
 func (w *Window[Owner]) ReserveReply(now time.Duration) (sendAt time.Duration) {
-	rate := w.Rate.Get()
-	if !w.isQueueing(w.timing) || rate == 0 {
+	rate, isLosing := w.Rate.Get(), w.expiredAt > w.answeredAt
+	if isLosing {
+		rate = w.Rate.Peak
+	}
+	if !isLosing && !w.isQueueing(w.timing) || rate == 0 {
 		return now
 	}
 	period := time.Duration(float64(time.Second) / (repliesPerRequest * rate))
@@ -189,7 +195,7 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	}
 	w.Rate.IsCongested = w.Rate.IsCongested || w.Smoothed > w.getTarget(w.timing)
 	if request.isAnswered = true; !request.isExpired {
-		w.inFlight -= request.cost
+		w.inFlight, w.answeredAt = w.inFlight-request.cost, now
 	}
 	return !request.isExpired
 }
@@ -243,6 +249,9 @@ func (w *Window[Owner]) Expire(now time.Duration, handleTimeout func(Owner)) {
 			break
 		}
 		request.isExpired, w.inFlight = true, w.inFlight-request.cost
+		if request.isEcho {
+			w.expiredAt = now
+		}
 		handleTimeout(request.Owner)
 	}
 	for w.openIndex > 0 && (w.requests[0].isAnswered || now-w.requests[0].SentAt > w.timing.Cutoff) {
