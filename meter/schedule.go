@@ -56,6 +56,8 @@ type linkState struct {
 	stored schedule
 	// isAnswered means that the fog has reached the meter since its start and its last retry.
 	isAnswered bool
+	// isMeasured means that the schedule has come with a final ack, and so reflects a whole collection.
+	isMeasured bool
 	retries    retryTimer
 	// quietUntil is the end of the delay after a start.
 	quietUntil time.Duration
@@ -135,8 +137,12 @@ func (m *Meter) drawRetryTime(now Time, interval uint32) time.Duration {
 	timing := m.getTiming()
 	remaining := min(max(timing.CloseTime(interval).Add(timing.Deadline).Sub(now.Wall), 0), 2*timing.Deadline)
 	roundTime, window := m.link.roundTime, timing.MaxBackoff()
-	if !m.getLink().HasNAT {
-		// The fog asks for what it lacks, so this is a last resort, and the link may not have been measured yet.
+	switch {
+	case m.getLink().HasNAT:
+	case m.link.isMeasured && m.getFallbackSpread() == 0:
+		roundTime = 0 // Acks are prompt, so the fog has probably lost the meter's address.
+	default:
+		// The fog asks for what it lacks, so this is a last resort.
 		if window = timing.Deadline; m.relay != nil {
 			roundTime = max(roundTime, timing.Deadline/2)
 		}

@@ -107,8 +107,11 @@ func (m *Mesh) Inherit(status *rpc.LeaderStatus, receivedAt time.Duration) {
 			m.addCollector(prefix, state)
 		}
 	}
-	// Behind a NAT, a meter whose attempts went to the previous leader is now in its backoff.
-	if status != nil && m.now-receivedAt < 2*m.Timing.RadioTimeout() && !m.HasNAT {
+	switch gap, timeout := m.now-receivedAt, m.Timing.RadioTimeout(); {
+	case status == nil || gap >= 2*timeout:
+	case m.HasNAT: // A meter whose attempts went to the previous leader is in a backoff of up to twice the gap.
+		m.upSince = m.now - 2*(2*timeout-gap)
+	default:
 		m.upSince = longAgo
 	}
 	// A delayed envelope states an earlier time, so it cannot confirm a clock that is ahead.

@@ -115,6 +115,9 @@ func (l *leader) isReplaced() bool {
 
 // sendDue offers the open windows to each kind of traffic, in order of priority.
 func (l *leader) sendDue() {
+	if slices.ContainsFunc(l.totals[:l.currentCount], func(t *total) bool { return t.recovery != nil }) {
+		l.collection.Send(collection.ClassUrgentSetup, collection.ClassUrgentSetup) // A holder may need a roster first.
+	}
 	l.requestShares(l.totals[:l.currentCount])
 	l.collection.Send(collection.ClassHeads, collection.ClassUrgentSetup)
 	l.sendDiagnoses(true)

@@ -40,13 +40,19 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 	return Accepted
 }
 
-// isAwaited reports whether a current total, of which most reports have arrived, may wait for m.
+// isAwaited reports whether a total may wait for m. In the first epoch, whose key setup must not delay
+// other neighborhoods, most of its reports must have arrived.
 func (l *leader) isAwaited(m meter) bool {
+	key := m.epoch.roster.Members[m.slot].Key
+	if e := m.group.config.findEpochInForce(l.openInterval - 1); e != nil && e.roster.Epoch > 1 &&
+		len(e.served.Totals) > 0 && !e.served.Totals[0].GetReported().Contains(e.findSlot(key)) {
+		return true
+	}
 	return slices.ContainsFunc(l.totals[:l.currentCount], func(t *total) bool {
 		if t.group != m.group || t.recovery == nil && 2*t.CountMissing() > len(t.epoch.roster.Members) {
 			return false
 		}
-		slot := t.epoch.findSlot(m.epoch.roster.Members[m.slot].Key)
+		slot := t.epoch.findSlot(key)
 		return !t.GetReported().Contains(slot) || t.recovery != nil && slices.Contains(t.epoch.roster.Committee, slot)
 	})
 }
