@@ -45,8 +45,11 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 	if c == nil {
 		return 0, 0
 	}
-	return max(c.GetRoundTime(), timeoutsPerRound*c.window.GetTimeout()),
-		c.getSpread() * time.Duration(meter.rank) / time.Duration(max(c.MeterCount, int(meter.rank)+1))
+	if spread := c.getSpread(); spread > 0 { // A delay of 0 says that the link is near its capacity.
+		sendDelay = spread * time.Duration(meter.rank) / time.Duration(max(c.MeterCount, int(meter.rank)+1))
+		sendDelay = max(sendDelay, c.mesh.Timing.Tick())
+	}
+	return max(c.GetRoundTime(), timeoutsPerRound*c.window.GetTimeout()), sendDelay
 }
 
 // getSpreadEnd returns the time after the close by which every meter has sent once.
