@@ -190,7 +190,7 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 			l.reply(u.meter, u.from, interval, wire.StatusNeedOffsets)
 		}
 	case !needsReply && !g.state.IsSettled(interval):
-	case disposition != Accepted && disposition != Replayed || t != nil && t.volatile != nil:
+	case disposition != Accepted && disposition != Replayed || t != nil && t.volatile != nil || l.isInDoubt(u.meter):
 		l.replyWithStatus(u.meter, u.from, interval)
 	case g.HasMergedMajority():
 		l.queueReceipt(waitingReply{meter: u.meter, to: u.from, interval: interval})

@@ -44,6 +44,12 @@ func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (i
 	return isIncluded, nil
 }
 
+// isInDoubt reports whether m is a suspect or excluded. Its report may be left out, and so gets no receipt.
+func (l *leader) isInDoubt(m meter) bool {
+	d := l.findDiagnosis(m.group, m.epoch)
+	return d != nil && (d.IsExcluded(m.slot) || slotset.Set(d.getRecord().GetSuspects()).Contains(m.slot))
+}
+
 // applyQuarantine updates the open totals after a change of the excluded meters.
 func (l *leader) applyQuarantine(d *activeDiagnosis) {
 	excluded := d.ListExcluded()
