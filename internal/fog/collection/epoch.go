@@ -83,7 +83,7 @@ func (e *Epoch) FindTotal(interval uint32) *Total {
 	return e.Totals[index]
 }
 
-// resume follows a report that is overdue, or from a silent meter. One meter that has returned suggests that others have.
+// resume follows a report that is overdue, or from a silent meter. Others have probably returned too.
 func (e *Epoch) resume() {
 	wasSuspended := e.mesh.now >= e.resumedUntil
 	if e.resumedUntil = e.mesh.now + e.mesh.Timing.Cutoff; wasSuspended {

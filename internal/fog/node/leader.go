@@ -115,8 +115,10 @@ func (l *leader) isReplaced() bool {
 
 // sendDue offers the open windows to each kind of traffic, in order of priority.
 func (l *leader) sendDue() {
-	if slices.ContainsFunc(l.totals[:l.currentCount], func(t *total) bool { return t.recovery != nil }) {
-		l.collection.Send(collection.ClassUrgentSetup, collection.ClassUrgentSetup) // A holder may need a roster first.
+	// A holder may need a roster before it can answer. Taking turns keeps replayed syncs from starving the shares.
+	l.setup.hasTurn = !l.setup.hasTurn
+	if l.setup.hasTurn && slices.ContainsFunc(l.totals[:l.currentCount], (*total).isRecovering) {
+		l.collection.Send(collection.ClassUrgentSetup, collection.ClassUrgentSetup)
 	}
 	l.requestShares(l.totals[:l.currentCount])
 	l.collection.Send(collection.ClassHeads, collection.ClassUrgentSetup)

@@ -17,8 +17,7 @@ func (l *leader) reportMeasurement() {
 	}
 	isOpen := func(t *total) bool { return t.interval == interval }
 	index := slices.IndexFunc(l.totals, func(t *total) bool { return l.collection.IsOverdue(t.interval) })
-	if index >= 0 &&
-		l.totals[index].interval > l.measuredInterval {
+	if index >= 0 && l.totals[index].interval > l.measuredInterval {
 		interval = l.totals[index].interval
 	} else if slices.ContainsFunc(l.totals, isOpen) {
 		return

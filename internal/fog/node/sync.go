@@ -16,6 +16,8 @@ type setup struct {
 	servedAt map[link.Meter]time.Duration
 	// announcedSlots holds the meters whose late key has been announced to the holders.
 	announcedSlots []link.Meter
+	// hasTurn means that urgent replies precede share requests in this step.
+	hasTurn bool
 	// unlistedDueAt limits the rate of serveUnlisted.
 	unlistedDueAt time.Duration
 }

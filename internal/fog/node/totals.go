@@ -44,6 +44,8 @@ type total struct {
 
 func (t *total) getMeter(slot int) meter { return meter{t.group, t.epoch, slot} }
 
+func (t *total) isRecovering() bool { return t.recovery != nil }
+
 func (t *total) getReports() *store.Table {
 	return cmp.Or(t.volatile, t.group.Records).Table(t.epoch.served.getReportKey(t.interval))
 }
