@@ -95,7 +95,8 @@ func (m *Meter) getCongestedTime() time.Duration {
 func (m *Meter) getFallbackSpread() time.Duration {
 	const roundCount = 6
 	timing, roundTime := m.getTiming(), m.link.roundTime
-	if m.getLink().HasNAT || m.link.sendDelay > 0 && m.relay == nil {
+	// A send delay shows spare capacity, which a backlog uses up.
+	if m.getLink().HasNAT || m.link.sendDelay > 0 && m.relay == nil && len(m.pending) <= 2 {
 		return 0
 	}
 	if m.relay != nil && roundTime > 0 { // Its round time is that of bundles.

@@ -148,7 +148,9 @@ func (m *Meter) awaitOutcome(now Time, e *epoch, ack wire.Ack) {
 func (m *Meter) HandleAddressChange(now Time, out *Output) error {
 	m.link.quietUntil = 0
 	for _, n := range m.neighborhoods {
-		m.startPoll(now, n)
+		if m.startPoll(now, n); m.link.isMeasured && m.getFallbackSpread() == 0 && !m.getLink().HasNAT {
+			n.poll.timer.due = now.Monotonic + m.drawJitter(m.getRetryTimeout())
+		}
 	}
 	return m.performDueWork(now, out)
 }
