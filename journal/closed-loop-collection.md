@@ -22,6 +22,7 @@ Shares of totals that passed in a storm with a leader failure. Each row compares
 | Late answers take at most half of the window per round trip | Channel with a queue of 10 s | 87% | 100% |
 | Each interval's lowest round trip replaces the base, and no sample is carried over | Multi-hop, 50 kbit/s | 50% | 97.5% (87% on 100 fresh seeds) |
 | The last moment reserves the exchanges or three timeouts, not their sum | Congested cell | About 40% | 93% |
+| Replies are also paced while echoes are lost | Congested cell, first interval | 15% | 90% |
 | One meter's return makes all silent meters due | Every meter dark for up to 90 s | 84% | 100% |
 
 Rules that lost:
@@ -32,6 +33,8 @@ Rules that lost:
 
 Faults that only a timeline showed:
 
+- Share requests have the highest priority, and starved the sync replies that their holders needed before they could answer. A total was 15 minutes late. Urgent setup now takes turns with them.
+- After a rotation, sync replies waited behind a diagnosis, because they became urgent only once most reports had arrived. Seven totals in a row stayed withheld.
 - Receipts sent in a burst met a full queue, and 1% were delivered. They are now paced.
 - A replaced leader kept replying, and held meters away from its successor. It is now silent when it reaches neither the center nor a majority.
 - Behind a gateway, a sample was never allowed below the base. A base learned during a collapse then paced an idle link at 0.8 requests per second.
@@ -50,5 +53,5 @@ The first two rows have 6 seeds, and the last has 100. No variant meets the targ
 
 ## What is left
 
-- The loop controls only what the fog sends. Behind a NAT the meters' retries are most of the load, and at twice the capacity the goodput falls to a quarter of the best.
+- The loop controls only what the fog sends. Behind a NAT the meters' retries are most of the load, and at twice the capacity the goodput falls to a fifth of the best.
 - A dark meter occupies the window for a whole timeout, four times. At 50 kbit/s that is most of the time after the cutoff.

@@ -15,12 +15,12 @@ The largest measured mesh on one collector with 95% of the totals of 100 seeds p
 
 | kbit/s | Without relays | With relays | Gain |
 | --- | --- | --- | --- |
-| 50 | 125 | 300 (2 s) | 2.4 |
-| 150 | 450 | 1,250, or 1,500 (2 s) | 2.8 to 3.3 |
+| 50 | 125 | 200 (2 s) | 1.6 |
+| 150 | 450 | 1,000, or 1,500 (2 s) | 2.2 to 3.3 |
 | 300 | 900 | 2,000 | 2.2 |
 
 The aim was four times. In calm weather 2,000 meters at 150 kbit/s take 58 s. In a storm the first 50 s go to the repair of routes, in which the fog fetches under a third of
-the reports, and 67% of the totals pass.
+the reports, and 74% of the totals pass.
 
 | Variant | Result |
 | --- | --- |
