@@ -133,13 +133,15 @@ func (l *leader) sendDue() {
 // checkLink sends the echoes that show whether the link works, and what time the meters have.
 func (l *leader) checkLink() {
 	n, c := l.node, l.collection
+	isSkewed := c.Clock.IsAheadOf(l.origin, l.timing.Interval) || !l.origin.Equal(n.clock.origin)
 	switch _, hasSample := c.Clock.GetSampleTime(); {
-	case c.Clock.IsAheadOf(l.origin, l.timing.Interval) || !l.origin.Equal(n.clock.origin):
+	case isSkewed:
 		n.wakeBy(c.ReadClocks(l.timing.RadioTimeout()))
 	case slices.ContainsFunc(l.totals, (*total).IsAsking) || hasSample && len(l.totals) > 0:
 		n.wakeBy(c.ReadClocks(clockSampleIntervals * l.timing.Interval))
 	}
-	if len(l.totals) > 0 || c.NeedsLink() || len(l.diagnoses) > 0 {
+	// No total opens while the meters' time is behind, and only CheckLink asks a silent collector for it again.
+	if isSkewed || len(l.totals) > 0 || c.NeedsLink() || len(l.diagnoses) > 0 {
 		n.wakeBy(c.CheckLink())
 	}
 }
