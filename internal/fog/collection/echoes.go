@@ -22,6 +22,15 @@ func (c *Collector) addCandidate(meter *Meter) {
 	}
 }
 
+func (c *Collector) countAnsweringCandidates() (count int) {
+	for _, meter := range c.candidates {
+		if meter != nil && meter.IsAnswering() {
+			count++
+		}
+	}
+	return count
+}
+
 // CheckLink sends echoes where requests go unanswered, and returns the time of the next call.
 func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 	wakeAt = never
@@ -56,6 +65,13 @@ func (m *Mesh) ReadClocks(maxAge time.Duration) (wakeAt time.Duration) {
 	if m.now >= getDueTime() {
 		m.clockReadAt = m.now
 		m.sendEchoes(link.ClockSampleCount)
+		for _, c := range m.collectors {
+			// The few meters that have answered since an outage cannot correct the median alone.
+			if count := c.countAnsweringCandidates(); count > 0 && count < link.ClockSampleCount &&
+				maxAge <= m.Timing.RadioTimeout() {
+				c.sendEchoToAnyMeter()
+			}
+		}
 	}
 	return getDueTime()
 }
@@ -79,10 +95,7 @@ func (m *Mesh) sendEchoes(count int) {
 }
 
 // sendEcho selects a reachable meter that was heard since its last timeout, or else any reachable one.
-// Consecutive calls select distant slots, because a dark street has adjacent ones.
 func (c *Collector) sendEcho() {
-	const primeStride = 8419
-	m := c.mesh
 	for range c.candidates {
 		c.cursor++
 		meter := c.candidates[c.cursor%len(c.candidates)]
@@ -91,6 +104,13 @@ func (c *Collector) sendEcho() {
 			return
 		}
 	}
+	c.sendEchoToAnyMeter()
+}
+
+// sendEchoToAnyMeter selects distant slots in consecutive calls, because a dark street has adjacent ones.
+func (c *Collector) sendEchoToAnyMeter() {
+	const primeStride = 8419
+	m := c.mesh
 	for range m.epochs {
 		c.cursor++
 		meters := m.epochs[c.cursor%len(m.epochs)].meters

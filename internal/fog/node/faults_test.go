@@ -147,6 +147,27 @@ func TestFewMetersWithWrongClocksDoNotStopAMesh(t *testing.T) {
 	})
 }
 
+func TestMeterClocksThatAreCorrectedDuringAnOutageAreReadAgain(t *testing.T) {
+	const meterCount = 200
+	h := newHarness(t, meterCount, nil)
+	h.respond = func(header wire.Header, body []byte) {
+		if request, err := wire.ParseReportRequest(body); err == nil && request.IsEcho() {
+			answer := wire.Answer{Sequence: request.Sequence, Time: h.getWallTime().Add(-time.Hour)}
+			h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeAnswer, int(header.Slot), answer.Append(nil)))
+		}
+	}
+	h.advanceTime(time.Minute)
+	h.respond = func(wire.Header, []byte) {}
+	h.advanceTime(2 * time.Minute)
+	if h.hasFreeze() || h.hasCount() {
+		t.Fatal("the leader has not followed the meters' time")
+	}
+	h.respond = h.answerDatagram
+	if h.advanceTime(time.Minute); !h.hasFreeze() {
+		t.Error("no freeze within a minute of the link's return")
+	}
+}
+
 func TestReplayedDatagramsDoNotMakeATotalLate(t *testing.T) {
 	for name, buildReplay := range map[string]func(h *harness, slot int) []byte{
 		"offsets":                (*harness).buildOffsets,
