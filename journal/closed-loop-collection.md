@@ -35,6 +35,7 @@ Faults that only a timeline showed:
 
 - Share requests have the highest priority, and starved the sync replies that their holders needed before they could answer. A total was 15 minutes late. Urgent setup now takes turns with them.
 - After a rotation, sync replies waited behind a diagnosis, because they became urgent only once most reports had arrived. Seven totals in a row stayed withheld.
+- A leader that had read the meters' clocks as hours behind opened no total, and so sent no echo to a silent collector. After an outage it never read them again, and refused every report as future.
 - Receipts sent in a burst met a full queue, and 1% were delivered. They are now paced.
 - A replaced leader kept replying, and held meters away from its successor. It is now silent when it reaches neither the center nor a majority.
 - Behind a gateway, a sample was never allowed below the base. A base learned during a collapse then paced an idle link at 0.8 requests per second.
