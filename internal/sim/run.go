@@ -181,6 +181,8 @@ func (r *run) setStart(readyTime time.Time) {
 	}
 	lead := 1500*time.Millisecond + time.Duration(len(s.ListNeighborhoods()))*time.Millisecond +
 		3*s.Backhaul.RoundTrip + max(s.ClockSkew, s.NodeClockSkew, -earliestFault)
+	// All clocks step now. An idle fog node notices at its next poll, and then has to read the meters' clocks.
+	lead += time.Second + min(s.Timing.Interval/30, 2*time.Second)
 	if r.isDistributed {
 		lead += 3 * time.Second
 	}
