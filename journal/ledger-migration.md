@@ -57,7 +57,7 @@ exact replay of format 2 would have kept the old expiry rule, the contention win
 | Replay format 2 as format 1 was | Every rule change keeps its predecessor, and a missed one makes nodes diverge silently. |
 | Refuse every unapplied entry | Applying is not synced, so a killed node lacks its last entry. |
 | Apply old entries by the new rules, and then copy one node's state to all | It needs a snapshot that Raft did not ask for, and thus new cases in the restart gate's proof. |
-| **Drop the applied log, apply only entries whose effect is unchanged, and refuse the rest** | A crash right after an operator's change or a registration needs one more start of the old release. |
+| Drop the applied log, apply only entries whose effect is unchanged, and refuse the rest | Built first. A crash right after an operator's change or a registration needs one more start of the old release. See the last section. |
 
 The earlier table rejected a snapshot because the new leader may be the one that lags. That confused two kinds of lag. A node that lacks *entries* cannot
 be elected, and gets a snapshot once its peers have dropped theirs. A node that has the entries but has not *applied* them lacks only its last few,
@@ -81,3 +81,31 @@ Real clusters of five center nodes:
 
 The upgrade test found a collision. An upgraded meter added 1 to its stored generation to force a sync, and the conversion adds 1 to the route version, which is part of
 the generation. The two matched, so the meter never uploaded an epoch key. It now starts the sync directly.
+
+# Every unapplied entry has to apply
+
+## Problem
+
+The refusal above broke the rule that a release's data opens in every later one. It was not a rare case either: applying is not synced, so a node
+that is killed after a confirmed `token create` or `roster apply` has that change only as a log entry, and so may every other node.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Drop what the new release cannot apply | It loses a confirmed change. |
+| Translate each entry to format 3, and reset all counters at the conversion | A write counts only at the caller's current incarnation, which is a value of the shared counter. After two unapplied registrations of one node, nothing in the log says which of them issued it. Nodes would then differ silently on whether a freeze counted. |
+| Translate, and copy one node's state to all | The copy makes nodes agree with each other, but not with what the old release had already served. |
+| **Drop the applied log, give each remaining entry exactly its old effect, then convert** | It keeps 330 lines for format 1 and 190 for format 2. |
+
+The two translations were not built. So the records are converted once, but the code for old commands cannot be deleted while their releases are supported.
+It is in `upgrade*.go`, runs only before the conversion, and has five conditions in the current rules. Format 2 needed less than I had feared: the old expiry,
+and two causes of a new route version (a replica's signing key; a mesh's contention window or multicast group), which matter only because they step the counter.
+
+The conversion now goes one format at a time. Going from 1 to 3 in one step gave another route version than going through `511d4af`.
+
+## Evidence
+
+Each release's source generated random logs: 4 for each release of format 1, and 5 for `511d4af`, of which one continues a log of `cd17f01`. Those of `511d4af` have
+registrations, valid and invalid link settings, rosters, site changes, tokens, diagnoses, epoch keys, imports and expiries. From an empty store and from each
+stored prefix, with a restart every 50 entries, the records equal byte for byte those that the release's own result converts to.

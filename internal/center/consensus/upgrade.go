@@ -1,43 +1,27 @@
 package consensus
 
 import (
-	"errors"
-	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
 )
-
-// ErrUnappliedLog means that an earlier release stopped with a command that this one cannot apply.
-var ErrUnappliedLog = errors.New("nothing was changed: run all center nodes once more with the previous release " +
-	"and without fog nodes, stop them with SIGTERM, and repeat the upgrade. If the other nodes already serve, " +
-	"start this one with an empty data directory instead")
 
 // Upgrader is a StateMachine whose commands have had other formats in earlier releases.
 type Upgrader interface {
 	// IsOutdated reports whether command has such a format.
 	IsOutdated(command []byte) bool
-	// CheckOutdated returns an error if the loaded state machine cannot apply an outdated command.
-	CheckOutdated(command []byte) error
 }
 
-// upgradeLog checks the outdated commands that state has not applied, and deletes the applied
-// log if that has any. A peer that lacks those then gets a snapshot, and never has to apply them.
+// upgradeLog deletes the applied log if that has an outdated command. A peer that lacks those
+// entries then gets a snapshot, so each node applies only the end of its own log.
 func (n *Node) upgradeLog(upgrader Upgrader, state *core.State) error {
-	applied, hasAppliedOutdated := core.Position{Term: state.Applied.Term, Index: state.Applied.Index}, false
-	for _, entry := range state.Entries {
-		switch command := core.GetCommand(entry); {
-		case !upgrader.IsOutdated(command):
-		case entry.GetIndex() <= applied.Index:
-			hasAppliedOutdated = true
-		default:
-			if err := upgrader.CheckOutdated(command); err != nil {
-				return fmt.Errorf("log entry %d is not applied, %w; %w", entry.GetIndex(), err, ErrUnappliedLog)
-			}
-		}
-	}
+	applied := core.Position{Term: state.Applied.Term, Index: state.Applied.Index}
 	appliedCount := applied.Index - state.Compacted.Index
+	isOutdated := func(entry *raftpb.Entry) bool { return upgrader.IsOutdated(core.GetCommand(entry)) }
 	// Core.New reports an applied index outside the log.
-	if !hasAppliedOutdated || appliedCount > uint64(len(state.Entries)) {
+	if appliedCount > uint64(len(state.Entries)) || !slices.ContainsFunc(state.Entries[:appliedCount], isOutdated) {
 		return nil
 	}
 	state.Compacted, state.Entries = applied, state.Entries[appliedCount:]

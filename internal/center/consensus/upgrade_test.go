@@ -14,8 +14,6 @@ func (upgradedMachine) Apply(Transaction, uint64, []byte) (any, error) { return 
 
 func (upgradedMachine) IsOutdated(command []byte) bool { return len(command) > 0 }
 
-func (upgradedMachine) CheckOutdated([]byte) error { return errOutdated }
-
 func TestNodeThatLagsAtAnUpgradeGetsASnapshot(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, followers := c.waitForLeader()
@@ -31,21 +29,4 @@ func TestNodeThatLagsAtAnUpgradeGetsASnapshot(t *testing.T) {
 	c.startNodes(c.nodes...)
 	c.waitForLeader()
 	c.requireKeys(4)
-}
-
-func TestUpgradeWithAnUnappliedCommandChangesNothing(t *testing.T) {
-	c := startCluster(t, 1)
-	n := c.nodes[0]
-	c.writeKeys(n, 0, 3)
-	crashedDisk := n.copyDisk() // The last command is durable, but its effect is not.
-	c.stopNodes(n)
-	n.config.Host.FS, n.isUpgraded = crashedDisk, true
-	if err := n.start(); !errors.Is(err, ErrUnappliedLog) {
-		t.Fatalf("the start returned %v, expected ErrUnappliedLog", err)
-	}
-	for _, n.isUpgraded = range []bool{false, true} {
-		c.startNodes(n)
-		c.requireKeys(3)
-		c.stopNodes(n)
-	}
 }

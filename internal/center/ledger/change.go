@@ -101,8 +101,11 @@ func (u *update) putNeighborhoods(neighborhoods []*rpc.Neighborhood, siteChanges
 }
 
 func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
-	if err := u.resolveMesh(neighborhood); err != nil {
-		return err
+	isFormat1 := u.Metadata.FormatVersion == 1 // It has neither meshes nor site changes.
+	if !isFormat1 {
+		if err := u.resolveMesh(neighborhood); err != nil {
+			return err
+		}
 	}
 	if err := u.validateNeighborhood(neighborhood); err != nil {
 		return err
@@ -122,7 +125,7 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	default:
 		group = group.clone()
 	}
-	if u.GetGroup(group.Number) == nil {
+	if u.GetGroup(group.Number) == nil || isFormat1 {
 		group.Feeder = neighborhood.Feeder
 	} else {
 		group.SiteChanges = u.ListSiteChanges(group) // The first substation outlives a change of mesh.

@@ -64,9 +64,6 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 	}
 	// Each handler stores the clone if it changes it.
 	group = group.clone()
-	if u.Metadata.FormatVersion < formatVersion && u.applyOutdatedWrite(group, caller, operation) {
-		return &rpc.Result{}
-	}
 	var result *rpc.Result
 	switch kind := operation.Kind.(type) {
 	case *ledgerpb.Write_Freeze:

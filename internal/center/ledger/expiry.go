@@ -69,7 +69,7 @@ func (s *State) findOverdueBounds(timing deployment.Timing, now time.Time) iter.
 
 func (u *update) expireOverdue() error {
 	for group, overdueBefore := range u.clone().findOverdueBounds(u.timing, u.now) {
-		if err := u.expireIntervals(group, overdueBefore); err != nil {
+		if err := u.expireIntervals(group, overdueBefore, (*Group).findExpired); err != nil {
 			return err
 		}
 	}
@@ -83,13 +83,15 @@ func (g *Group) findExpired(overdueBefore uint32) (interval uint32, found bool) 
 		overdueBefore-first > deployment.RetainedIntervals
 }
 
-func (u *update) expireIntervals(group *Group, overdueBefore uint32) error {
-	interval, found := group.findExpired(overdueBefore)
+func (u *update) expireIntervals(
+	group *Group, overdueBefore uint32, findNext func(*Group, uint32) (uint32, bool),
+) error {
+	interval, found := findNext(group, overdueBefore)
 	if !found || u.result.Count == maxExpiryCount {
 		return nil
 	}
 	group = group.clone()
-	for ; found && u.result.Count < maxExpiryCount; interval, found = group.findExpired(overdueBefore) {
+	for ; found && u.result.Count < maxExpiryCount; interval, found = findNext(group, overdueBefore) {
 		if err := u.storeExpired(group, interval); err != nil {
 			return err
 		}

@@ -22,8 +22,6 @@ type Group struct {
 	// Both caches may be nil. latestFrozen is the stored record of a frozen interval.
 	enrollment   *enrollment
 	latestFrozen *rpc.Frozen
-	// hasFormat1Doubt means that settling an interval could change assignments in format 1.
-	hasFormat1Doubt bool
 }
 
 func (g *Group) clone() *Group {
@@ -34,7 +32,7 @@ func (g *Group) clone() *Group {
 
 // listAssignedNodes returns, in ascending order, the nodes that may operate on g.
 func (g *Group) listAssignedNodes() []uint32 {
-	return slices.Sorted(slices.Values(g.Replicas))
+	return mergeSorted(g.Replicas, g.listViewMembers())
 }
 
 // ListReplicaSince returns, for each replica, the interval in which it became one,

@@ -4,7 +4,7 @@
 // Invariants:
 //   - Apply is a function of the state and the command. It reads no clock, and
 //     no command makes it panic or fail, short of a storage error or a command
-//     of another release.
+//     of a later release.
 //   - A rejected command changes nothing.
 //   - An interval is frozen at most once and settled at most once, and an outcome
 //     record is never rewritten.
@@ -109,12 +109,9 @@ func (l *Ledger) Apply(tx keyvalue.Transaction, index uint64, entry []byte) (any
 		return nil, fmt.Errorf("log entry %d has format version %d, expected %d: upgrade this node",
 			index, entry[0], formatVersion)
 	}
-	if l.IsOutdated(entry) {
-		if err := l.CheckOutdated(entry); err != nil {
-			return nil, fmt.Errorf("log entry %d: %w: upgrade all center nodes together", index, err)
-		}
-	} else if len(entry) > 0 && uint32(entry[0]) > l.applied.Metadata.FormatVersion {
-		if _, err := l.runUpdate(tx, (*update).convertRecords); err != nil {
+	if len(entry) > 0 && uint32(entry[0]) > l.applied.Metadata.FormatVersion {
+		convert := func(u *update) error { return u.convertRecords(uint32(entry[0])) }
+		if _, err := l.runUpdate(tx, convert); err != nil {
 			return nil, fmt.Errorf("convert the ledger at log entry %d: %w", index, err)
 		}
 	}
@@ -151,7 +148,7 @@ func (l *Ledger) Committed(uint64) {
 	// Readers see the current format even before the log has converted the records. If
 	// this fails, so does that conversion, which reports the error.
 	u := l.newUpdate(nil)
-	if u.convertRecords() != nil {
+	if u.convertRecords(formatVersion) != nil {
 		return
 	}
 	next := &committedState{state: u.State, superseded: make(chan struct{})}

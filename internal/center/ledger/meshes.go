@@ -149,6 +149,7 @@ func (u *update) addPrimaryMesh(replicas []uint32) (number uint32, err error) {
 func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	number, replicas := mesh.Definition.Number, mesh.Definition.Replicas
 	previous := u.GetMesh(number)
+	hasNewFormat2Link := u.Metadata.FormatVersion == 2 && u.updateFormat2Link(previous, mesh)
 	if proto.Equal(previous, mesh) {
 		return
 	}
@@ -162,7 +163,7 @@ func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	u.indexMesh(mesh)
 	u.setMessage(makeKey(prefixMesh, number), mesh)
 	u.raiseAssignmentVersions(mergeSorted(previousReplicas, replicas))
-	if buildLink(previous) != buildLink(mesh) || !slices.Equal(previousReplicas, replicas) {
+	if buildLink(previous) != buildLink(mesh) || hasNewFormat2Link || !slices.Equal(previousReplicas, replicas) {
 		u.raiseRouteVersions(u.ListMeshGroups(number))
 	}
 }

@@ -1,7 +1,7 @@
 package ledger
 
 // The records of an earlier format are converted once, just before the first log entry of
-// the current format is applied, which is the same point of the log on every node.
+// a later format is applied, which is the same point of the log on every node.
 
 import (
 	"cmp"
@@ -9,34 +9,61 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-// convertRecords rewrites every record that State holds. loadState has dropped their
-// removed fields. It reads neither u.tx nor u.now.
-func (u *update) convertRecords() error {
-	previousFormat := u.Metadata.FormatVersion
-	if previousFormat == formatVersion {
-		return nil
-	}
-	u.Metadata.FormatVersion = formatVersion
-	u.Metadata.DirectoryRevision++
-	for _, record := range u.clone().FogNodes() {
-		u.storeFogNode(record)
-	}
-	if previousFormat == 1 {
-		return u.createMeshes()
-	}
-	for number, mesh := range u.Meshes() {
-		u.setMessage(makeKey(prefixMesh, number), mesh)
-	}
-	for _, group := range u.clone().Groups() {
-		u.storeConverted(group.clone())
+// convertRecords converts the records to format, one format at a time, as a node that ran every
+// release has. It reads neither u.tx nor u.now.
+func (u *update) convertRecords(format uint32) error {
+	converters := map[uint32]func() error{1: u.convertFormat1, 2: u.convertFormat2}
+	for u.Metadata.FormatVersion < format {
+		convert := converters[u.Metadata.FormatVersion]
+		u.Metadata.FormatVersion++
+		u.Metadata.DirectoryRevision++
+		if err := convert(); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// convertFormat2 rewrites every record that State holds without the fields of earlier formats.
+func (u *update) convertFormat2() error {
+	previous := u.clone()
+	for _, record := range previous.FogNodes() {
+		record = cloneKnownFields(record)
+		record.Format1LostBefore, record.Format2SigningKey = 0, nil
+		u.storeFogNode(record)
+	}
+	for number, mesh := range previous.Meshes() {
+		mesh = cloneKnownFields(mesh)
+		mesh.Format2ContentionWindowMs = 0
+		u.indexMesh(mesh)
+		u.setMessage(makeKey(prefixMesh, number), mesh)
+	}
+	for _, group := range previous.Groups() {
+		group = group.clone()
+		group.Group = cloneKnownFields(group.Group)
+		u.storeConverted(group)
+	}
+	return nil
+}
+
+func cloneKnownFields[M proto.Message](message M) M {
+	cloned := proto.CloneOf(message)
+	// Range fails only if its callback does.
+	_ = protorange.Range(cloned.ProtoReflect(), func(path protopath.Values) error {
+		if nested, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
+			nested.SetUnknown(nil)
+		}
+		return nil
+	})
+	return cloned
 }
 
 // storeConverted stores group with a route that meters prefer to that of the earlier release.
@@ -46,17 +73,9 @@ func (u *update) storeConverted(group *Group) {
 	u.storeGroup(group)
 }
 
-// decodeFormat1 completes g from its record.
-func (g *Group) decodeFormat1(record []byte) error {
-	var stored ledgerpb.Format1Group
-	err := proto.Unmarshal(record, &stored)
-	g.Replicas = append(g.Replicas, stored.State.GetReplicas()...)
-	g.hasFormat1Doubt = len(stored.State.GetDoubts())+len(stored.MovedState.GetDoubts()) > 0
-	return err
-}
-
-// createMeshes converts the groups of format 1, in which each had its own replicas.
-func (u *update) createMeshes() error {
+// convertFormat1 creates the meshes. In format 1, each group had its own replicas.
+func (u *update) convertFormat1() error {
+	u.Metadata.Format1Clocks = nil
 	groupsByPrimary := make(map[uint32][]*Group)
 	for _, group := range u.Groups() {
 		primary := group.Replicas[0]
@@ -100,6 +119,7 @@ func (u *update) mergeIntoMesh(groups []*Group) error {
 	for _, group := range merged {
 		group = group.clone()
 		group.Mesh, group.LastWithheld = number, nil // Format 1 had no LastWithheld, so nodes could differ.
+		group.Format1, group.Format1LostBefore = nil, 0
 		group.setReplicas(replicas, u.Metadata.LatestInterval+1)
 		u.storeConverted(group)
 	}

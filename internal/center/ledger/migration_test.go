@@ -73,41 +73,42 @@ func TestRecordsOfEveryReleaseAreConvertedWhole(t *testing.T) {
 				}
 			}
 		}
-		if !reasons[outcome.ReasonExpired] || !reasons[outcome.ReasonDropout] {
+		if !reasons[outcome.ReasonExpired] || !reasons[outcome.ReasonDropout] || !reasons[outcome.ReasonDataLost] {
 			t.Errorf("the histories of %s have only the reasons %v", commit, reasons)
 		}
 	}
 }
 
-func TestUnappliedEntriesAreRefusedOrHaveTheEffectOfTheirRelease(t *testing.T) {
+// A crash can leave any number of entries unapplied, of any kind.
+func TestNodesUpgradedAtAnyLogIndexAgreeWithTheRelease(t *testing.T) {
 	for _, commit := range releases {
-		var appliedCount, refusedCount int
-		for _, history := range readReleaseHistories(commit) {
-			indexes := slices.Sorted(maps.Keys(history.Stores))
-			for position, end := range indexes[1:] {
-				lagging, current := history.openCenter(indexes[position]), history.openCenter(end)
-				entries := history.Log[indexes[position]:end]
-				isRefused := func(entry []byte) bool { return lagging.Ledger().CheckOutdated(entry) != nil }
-				if slices.ContainsFunc(entries, isRefused) {
-					refusedCount++
-					continue
+		for number, history := range readReleaseHistories(commit) {
+			t.Run(fmt.Sprint(commit, "/", number), func(t *testing.T) {
+				t.Parallel()
+				indexes := append([]int{0}, slices.Sorted(maps.Keys(history.Stores))...)
+				for position, end := range indexes[1:] {
+					history.checkReplay(t, indexes[position], end)
 				}
-				appliedCount++
-				for _, entry := range entries {
-					lagging.CommitEntry(entry)
-				}
-				lagging.RegisterNodes(0)
-				current.RegisterNodes(0)
-				if !cmp.Equal(dumpStore(current.Store), dumpStore(lagging.Store)) {
-					t.Errorf("%s: entries %d to %d have another effect than in the release",
-						commit, indexes[position], end)
-				}
-			}
+				history.checkReplay(t, 0, len(history.Log))
+			})
 		}
-		if appliedCount < 5 || refusedCount < 5 {
-			t.Errorf("%s: %d sequences were applied and %d refused, expected at least 5 of each",
-				commit, appliedCount, refusedCount)
+	}
+}
+
+// checkReplay compares a node that had applied start entries with one that had applied end entries.
+func (h releaseHistory) checkReplay(t *testing.T, start, end int) {
+	lagging, current := h.openCenter(start), h.openCenter(end)
+	for index, entry := range h.Log[start:end] {
+		if lagging.CommitEntry(entry); index%50 == 0 {
+			schemetest.Must(lagging.GetStatus(lagging.Store, 1, lagging.Now))
+			lagging = centertest.NewCenter(lagging.Store) // Another crash.
 		}
+	}
+	lagging.RegisterNodes(0)
+	current.RegisterNodes(0)
+	checkReload(t, lagging)
+	if diff := cmp.Diff(dumpStore(current.Store), dumpStore(lagging.Store)); diff != "" {
+		t.Errorf("entries %d to %d have another effect than in the release (-expected +actual):\n%s", start, end, diff)
 	}
 }
 
@@ -124,13 +125,9 @@ func TestMigrationLeavesEveryMeterAReplicaThatItKnows(t *testing.T) {
 	}
 }
 
-func TestOutdatedEntryStopsAnUnconvertedLedgerAndIsRejectedAfterTheConversion(t *testing.T) {
+func TestOutdatedEntryIsRejectedAfterTheConversion(t *testing.T) {
 	for _, commit := range releases {
 		entry := readReleaseHistories(commit)[0].Log[0]
-		c := centertest.NewCenter(keyvaluetest.NewMemoryStore())
-		if _, err := c.Ledger().Apply(c.Store, 1, entry); err == nil {
-			t.Errorf("%s: an empty ledger applied or skipped the first entry", commit)
-		}
 		if _, err := ledger.UnwrapResult(centertest.NewProvisionedCenter().CommitEntry(entry)); err == nil {
 			t.Errorf("%s: a converted ledger applied the entry", commit)
 		}

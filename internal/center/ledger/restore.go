@@ -36,7 +36,7 @@ func (l *Ledger) Restore(tx keyvalue.Transaction, change *rpc.ApplyRequest, stop
 		return nil, err
 	}
 	return l.runUpdate(tx, func(u *update) error {
-		if err := u.convertRecords(); err != nil {
+		if err := u.convertRecords(formatVersion); err != nil {
 			return err
 		}
 		u.now = now

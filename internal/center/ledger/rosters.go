@@ -48,6 +48,9 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 func (u *update) checkRoster(group *Group, next *roster.Roster, earliestChange uint32) error {
 	latest, closing := group.GetLatestRoster(), group.GetClosingInterval()
 	switch isNewEpoch := latest != nil && next.Epoch > latest.Epoch; {
+	case latest != nil && u.Metadata.FormatVersion == 1 && next.Epoch != latest.Epoch &&
+		next.FirstInterval <= latest.FirstInterval:
+		return fmt.Errorf("neighborhood %q: a log entry of format 1 cannot precede an epoch", group.Id)
 	case isNewEpoch && group.FirstInterval < closing && closing < next.FirstInterval:
 		return fmt.Errorf("neighborhood %q is closed from interval %d, and its intervals can have no gap",
 			group.Id, closing)

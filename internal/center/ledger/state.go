@@ -17,9 +17,6 @@ import (
 // treeDegree is small because each write copies one B-tree node per level.
 const treeDegree = 8
 
-// recordDecoder drops the fields that only earlier formats have.
-var recordDecoder = proto.UnmarshalOptions{DiscardUnknown: true}
-
 // State is an immutable snapshot of everything but frozen sets, outcomes and past
 // rosters. It is safe for concurrent use, and callers modify nothing in it.
 type State struct {
@@ -128,7 +125,7 @@ func loadState(reader keyvalue.Reader) (*State, error) {
 
 func (s *State) loadFogNode(_, value []byte) error {
 	record := &ledgerpb.FogNode{}
-	if err := recordDecoder.Unmarshal(value, record); err != nil {
+	if err := proto.Unmarshal(value, record); err != nil {
 		return err
 	}
 	if record.Definition == nil {
@@ -140,7 +137,7 @@ func (s *State) loadFogNode(_, value []byte) error {
 
 func (s *State) loadMesh(_, value []byte) error {
 	mesh := &ledgerpb.Mesh{}
-	if err := recordDecoder.Unmarshal(value, mesh); err != nil {
+	if err := proto.Unmarshal(value, mesh); err != nil {
 		return err
 	}
 	if err := s.validateReplicas(mesh.Definition.GetReplicas()); err != nil {
@@ -152,7 +149,7 @@ func (s *State) loadMesh(_, value []byte) error {
 
 func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 	group := &Group{Group: &ledgerpb.Group{}}
-	if err := recordDecoder.Unmarshal(value, group); err != nil {
+	if err := proto.Unmarshal(value, group); err != nil {
 		return err
 	}
 	if group.State == nil {
@@ -168,7 +165,7 @@ func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 		}
 	}
 	if s.Metadata.FormatVersion == 1 {
-		if err := group.decodeFormat1(value); err != nil {
+		if err := group.decodeFormat1(); err != nil {
 			return err
 		}
 	}
@@ -193,7 +190,7 @@ func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 func readMessage(reader keyvalue.Reader, key []byte, destination proto.Message) (found bool, err error) {
 	value, found, err := reader.Get(key)
 	if found {
-		err = recordDecoder.Unmarshal(value, destination)
+		err = proto.Unmarshal(value, destination)
 	}
 	if err != nil {
 		return false, fmt.Errorf("record %x: %w", key, err)

@@ -57,6 +57,12 @@ func (u *update) applyEntry(entry []byte) error {
 	if command.NowUnixMs < 0 || u.timing.IntervalAt(u.now) > maxInterval {
 		return Rejectf("now_unix_ms %d is out of range", command.NowUnixMs)
 	}
+	switch u.Metadata.FormatVersion {
+	case 1:
+		return u.replayFormat1(&command, entry[1:])
+	case 2:
+		return u.replayFormat2(&command)
+	}
 	return u.applyCommand(&command)
 }
 
@@ -135,6 +141,9 @@ func (u *update) raiseAssignmentVersions(nodes []uint32) {
 // from it. The caller does not modify group afterwards.
 func (u *update) storeGroup(group *Group) {
 	previous := u.GetGroup(group.Number)
+	if u.Metadata.FormatVersion == 1 {
+		group.normalizeFormat1(previous)
+	}
 	group.dropObsolete()
 	group.cacheEnrollment()
 	group.State.Revision++

@@ -2,11 +2,18 @@ package ledger
 
 // An upgrade stops every node, and each drops the log entries that it has applied. What
 // remains is the end of the log, which a crash or the loss of the quorum left unapplied.
-// Another node may have applied it under the earlier release, so it is applied here only if
-// it has exactly that effect. Otherwise the node does not start. See journal/ledger-migration.md.
+// Its commands may have been confirmed, and another node may have applied them under the
+// earlier release. So the files upgrade*.go give them exactly that effect, counters included,
+// before migration.go converts the records. Their behavior must never change.
+// See journal/ledger-migration.md.
+//
+// This file has the commands of format 2 whose effect differs from today's. No caller awaits a result.
 
 import (
-	"fmt"
+	"bytes"
+	"math"
+	"math/bits"
+	"net/netip"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -22,69 +29,161 @@ func (*Ledger) IsOutdated(entry []byte) bool {
 	return len(entry) > 0 && entry[0] > 0 && entry[0] < formatVersion
 }
 
-// CheckOutdated implements consensus.Upgrader.
-func (l *Ledger) CheckOutdated(entry []byte) error {
-	var command ledgerpb.Command
-	format, storedFormat := uint32(entry[0]), l.applied.Metadata.FormatVersion
-	if format < storedFormat || proto.Unmarshal(entry[1:], &command) != nil {
-		return nil // Every release rejects it.
+func (u *update) replayFormat2(command *ledgerpb.Command) error {
+	switch kind := command.Kind.(type) {
+	case *ledgerpb.Command_Exchange:
+		caller, err := u.identifyOutdatedCaller(kind.Exchange)
+		if caller != nil {
+			for _, write := range kind.Exchange.Writes {
+				u.replayWrite(caller, write)
+			}
+		}
+		return err
+	case *ledgerpb.Command_Expire:
+		return u.replayExpiry()
+	case *ledgerpb.Command_Change:
+		if err := u.applyCommand(command); err != nil {
+			return err
+		}
+		return u.refreshFormat2Links()
 	}
-	exchange := command.GetExchange()
-	if format != storedFormat || exchange.GetIncarnation() == 0 ||
-		slices.ContainsFunc(exchange.Writes, func(write *ledgerpb.Write) bool {
-			return !l.applied.canApplyOutdated(exchange.Node, write)
-		}) {
-		return fmt.Errorf("it has ledger format %d, and only the release that wrote it can apply it", format)
-	}
-	return nil
+	return u.applyCommand(command)
 }
 
-// canApplyOutdated reports whether this release gives a write of node the effect that it had
-// in the format of s. The last entry of an idle center is nearly always a Settle.
-func (s *State) canApplyOutdated(node uint32, write *ledgerpb.Write) bool {
-	if s.Metadata.FormatVersion == 1 {
-		group := s.GetAssignedGroup(node, write.Neighborhood)
-		return write.GetSettle() != nil && group != nil && !group.hasFormat1Doubt
+// identifyOutdatedCaller is identifyCaller. Routes listed the signing key of each replica.
+func (u *update) identifyOutdatedCaller(exchange *ledgerpb.Exchange) (*rpc.Member, error) {
+	previous := u.GetFogNode(exchange.Node)
+	caller, err := u.identifyCaller(exchange)
+	if caller != nil && caller.Incarnation != previous.Incarnation &&
+		!bytes.Equal(previous.Format2SigningKey, exchange.Format2SigningKey) {
+		record := proto.CloneOf(u.GetFogNode(exchange.Node))
+		record.Format2SigningKey = exchange.Format2SigningKey
+		u.storeFogNode(record)
+		u.raiseRouteVersions(u.ListAssignedGroups(exchange.Node))
 	}
-	switch write.Kind.(type) {
-	case *ledgerpb.Write_Lead, *ledgerpb.Write_Freeze, *ledgerpb.Write_Withhold, *ledgerpb.Write_Settle,
-		*ledgerpb.Write_StoreEpochKey:
-		return true
-	}
-	return false
+	return caller, err
 }
 
-// applyOutdatedWrite applies write if an earlier format has a rule of its own for it, and
-// reports whether it has. There, a dropout and a lapsed roster were final, and a Settle had no fence.
-func (u *update) applyOutdatedWrite(group *Group, caller *rpc.Member, write *ledgerpb.Write) bool {
-	mesh, request := u.GetMesh(group.Mesh), write.GetWithhold()
-	if settle := write.GetSettle(); settle != nil && group.State.IsFrozen(settle.Interval) && len(settle.Record) > 0 {
-		u.storeOutcome(group, settle.Interval, settle.Record)
-		u.storeGroup(group)
-		return true
+func (u *update) replayWrite(caller *rpc.Member, write *ledgerpb.Write) {
+	group := u.GetAssignedGroup(caller.Node, write.Neighborhood)
+	decide := func(fence uint64, interval uint32) {
+		if group != nil && checkFence(u.GetMesh(group.Mesh), caller, fence) == nil {
+			u.replayDecision(group.clone(), write, interval)
+		}
 	}
-	if freeze := write.GetFreeze(); freeze != nil {
-		request = &ledgerpb.Format2Withhold{Interval: freeze.Interval, Fence: freeze.Fence}
+	switch kind := write.Kind.(type) {
+	case *ledgerpb.Write_Freeze:
+		decide(kind.Freeze.Fence, kind.Freeze.Interval)
+	case *ledgerpb.Write_Format2Withhold:
+		decide(kind.Format2Withhold.Fence, kind.Format2Withhold.Interval)
+	case *ledgerpb.Write_Settle:
+		if group != nil {
+			u.replaySettle(group.clone(), kind.Settle)
+		}
+	default:
+		u.applyWrite(caller, write)
 	}
-	if request == nil || checkFence(mesh, caller, request.Fence) != nil || group.State.IsDecided(request.Interval) {
-		return false
-	}
-	interval, reported, reason := request.Interval, slotset.Set(request.Reported), outcome.ReasonDropout
-	timing := u.ApplyMeshTiming(group, u.timing)
+}
+
+// replayDecision applies a leader's Freeze or Withhold. A dropout and a lapsed roster were final.
+func (u *update) replayDecision(group *Group, write *ledgerpb.Write, interval uint32) {
+	request, timing := write.GetFormat2Withhold(), u.ApplyMeshTiming(group, u.timing)
+	reported, reason := slotset.Set(request.GetReported()), outcome.ReasonDropout
 	switch r, failure := u.findClosedRoster(group, interval); {
-	case failure != nil:
-		return false
+	case failure != nil || group.State.IsDecided(interval):
+		return
 	case !r.Covers(interval):
 		reason, reported = outcome.ReasonExpired, nil
-	case write.GetWithhold() == nil || checkEnrolled(group, r, interval, request.Epoch, reported) != nil ||
+	case request == nil:
+		u.freezeInterval(group, write.GetFreeze())
+		return
+	case checkEnrolled(group, r, interval, request.Epoch, reported) != nil ||
 		r.Limits.Permit(reported.Count(), group.FindEnrolled(r, interval).Count()) ||
 		!u.hasElapsed(interval, timing.Deadline-(timing.Deadline-timing.Cutoff)/10):
-		return false
+		return
 	case reported.Count() < r.Limits.MinIncluded:
 		reason = outcome.ReasonTooFewMeters
 	}
 	u.storeWithheld(group, interval, reason, reported, false)
 	group.PassedBefore = max(group.PassedBefore, interval+1)
 	u.storeGroup(group)
-	return true
+}
+
+// replaySettle applies a Settle, which had no fence.
+func (u *update) replaySettle(group *Group, request *ledgerpb.Settle) {
+	_, err := parseRecord(group.Number, request.Interval, request.Record)
+	if err == nil && group.State.IsFrozen(request.Interval) {
+		u.storeOutcome(group, request.Interval, request.Record)
+		u.storeGroup(group)
+	}
+}
+
+// replayExpiry applies an Expire, whose median included closed neighborhoods.
+func (u *update) replayExpiry() error {
+	var passed []uint32
+	for _, group := range u.Groups() {
+		passed = append(passed, group.PassedBefore)
+	}
+	slices.Sort(passed)
+	for _, group := range u.clone().Groups() {
+		overdueBefore := min(u.timing.IntervalAt(u.now.Add(-u.ApplyMeshTiming(group, u.timing).Deadline)),
+			max(group.PassedBefore, passed[len(passed)/2]))
+		if err := u.expireIntervals(group, overdueBefore, (*Group).findExpiredOrLapsed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findExpiredOrLapsed is findExpired. An interval without a roster expired at its deadline.
+func (g *Group) findExpiredOrLapsed(overdueBefore uint32) (interval uint32, found bool) {
+	if interval, found = g.findExpired(overdueBefore); found {
+		return interval, true
+	}
+	for _, r := range g.Rosters {
+		for interval = max(r.ExpiryInterval, g.State.SettledBefore); interval < g.LimitToOpen(overdueBefore) &&
+			g.FindRoster(interval) == r; interval++ {
+			if !g.State.IsSettled(interval) {
+				return interval, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// decodeFormat2Radio returns the link settings that rpc.Radio no longer has, and their multicast group.
+func decodeFormat2Radio(mesh *ledgerpb.Mesh) (radio *ledgerpb.Format2_Radio, group netip.AddrPort) {
+	radio = &ledgerpb.Format2_Radio{}
+	// The release decoded these bytes before it wrote them, and an invalid group gives the zero value.
+	_ = proto.Unmarshal(mesh.GetDefinition().GetRadio().ProtoReflect().GetUnknown(), radio)
+	group, _ = netip.ParseAddrPort(radio.MulticastGroup)
+	return radio, group
+}
+
+// refreshFormat2Links ends a change: it validates the link settings, and follows the meter counts.
+func (u *update) refreshFormat2Links() error {
+	for _, mesh := range u.clone().Meshes() {
+		radio, group := decodeFormat2Radio(mesh)
+		if radio.BitsPerSecond != 0 && radio.BitsPerSecond < 1000 || radio.FrameOverheadBytes > 2000 ||
+			radio.MulticastCost > 1000 || radio.MulticastGroup != "" &&
+			(group.Port() == 0 || group.Addr().IsUnspecified() || group.Addr().Zone() != "") {
+			return Rejectf("mesh %q has the invalid link settings %v", mesh.Definition.Name, radio)
+		}
+		u.storeMesh(proto.CloneOf(mesh))
+	}
+	return nil
+}
+
+// updateFormat2Link sets the contention window of mesh, and reports whether that or the multicast
+// group differs from previous. Routes listed both.
+func (u *update) updateFormat2Link(previous, mesh *ledgerpb.Mesh) (isChanged bool) {
+	const reportSize, contentionFactor = 57, 3
+	radio, group := decodeFormat2Radio(mesh)
+	_, previousGroup := decodeFormat2Radio(previous)
+	if mesh.Format2ContentionWindowMs = 0; radio.BitsPerSecond != 0 && !mesh.Definition.Radio.GetNat() {
+		byteCount := u.CountMeshMeters(mesh.Definition.Number) * (reportSize + int(radio.FrameOverheadBytes))
+		milliseconds := math.Ceil(1000 * contentionFactor * (8 * float64(byteCount) / float64(radio.BitsPerSecond)))
+		mesh.Format2ContentionWindowMs = 1 << min(bits.Len64(uint64(max(milliseconds, 1))-1), 31)
+	}
+	return group != previousGroup || mesh.Format2ContentionWindowMs != previous.GetFormat2ContentionWindowMs()
 }

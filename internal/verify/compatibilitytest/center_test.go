@@ -17,7 +17,6 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center"
 	"fogsum.example/fogsum/internal/center/api"
-	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/platform/config"
@@ -44,8 +43,7 @@ func openCenterFixture(t *testing.T) *centerFixture {
 	return f
 }
 
-// prepareListeners gives the center free ports, and a certificate of the returned CA.
-func (f *centerFixture) prepareListeners(t *testing.T) *pki.CA {
+func (f *centerFixture) startCenter(t *testing.T) {
 	reservation := schemetest.Must(loopback.ReservePorts(2, nil))
 	t.Cleanup(reservation.Release)
 	formatAddress := func(index int) string {
@@ -54,11 +52,7 @@ func (f *centerFixture) prepareListeners(t *testing.T) *pki.CA {
 	f.config.RPCListen, f.config.APIListen, f.config.MetricsListen = formatAddress(0), formatAddress(1), ""
 	ca := pkitest.NewCA(t) // The stored certificates expire.
 	f.config.TLS = pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleCenter})
-	return ca
-}
-
-func (f *centerFixture) startCenter(t *testing.T) {
-	ca, result := f.prepareListeners(t), make(chan error)
+	result := make(chan error)
 	go func() { result <- center.Run(t.Context(), f.config, f.host, slog.New(slog.DiscardHandler)) }()
 	f.admin = admin.NewClient(&config.Operator{
 		Deployment: f.Deployment, TLS: pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleOperator}),
@@ -108,8 +102,8 @@ func TestCenterDatabase(t *testing.T) {
 	f.checkContent(t)
 }
 
-// Only its own release can apply a log, so a node with unapplied entries does not start.
-func TestUnappliedRaftLogIsRefused(t *testing.T) {
+// A crash can leave any number of log entries unapplied. Here it is all of them.
+func TestCenterRaftLog(t *testing.T) {
 	f := openCenterFixture(t)
 	appliedKey, firstLedgerKey := []byte{0x0f}, []byte{0x10}
 	database := schemetest.Must(pebble.Open(f.config.DataDirectory, nil))
@@ -121,11 +115,8 @@ func TestUnappliedRaftLogIsRefused(t *testing.T) {
 		database.Set(appliedKey, schemetest.Must(proto.Marshal(&applied)), nil),
 		database.DeleteRange(firstLedgerKey, []byte{0xff}, nil),
 		database.Close()))
-	f.prepareListeners(t)
-	err = center.Run(t.Context(), f.config, f.host, slog.New(slog.DiscardHandler))
-	if !errors.Is(err, consensus.ErrUnappliedLog) {
-		t.Errorf("the center returned %v, expected ErrUnappliedLog", err)
-	}
+	f.startCenter(t)
+	f.checkContent(t)
 }
 
 func TestCenterBackup(t *testing.T) {
