@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 
 	"fogsum.example/fogsum/internal/platform/table"
@@ -10,6 +11,16 @@ import (
 
 // verificationBatchSize is the number of enrollment records that one goroutine verifies.
 const verificationBatchSize = 1000
+
+// recordFormat refuses a column such as status, by which a manufacturer may have marked a key as
+// revoked. The registry identifies a meter by its key, so its ID and site are harmless.
+var recordFormat = table.Format{
+	Columns: []table.Column{
+		{Name: "public_key", Aliases: []string{"enrollment_record"}, Synonyms: []string{"record", "meter_public_key"}},
+	},
+	Ignored: regexp.MustCompile(`^(` + table.DescriptionPattern +
+		`|(meter|device|(meter|device)?serial|neighbou?rhood|feeder|substation)(id|number|no|nr|num|code|name)?)$`),
+}
 
 type recordRow struct {
 	number int
@@ -21,10 +32,9 @@ type recordRow struct {
 // by a path that the operator does not control.
 func (a *Authority) Register(path, manufacturer string) (newCount int, err error) {
 	var rows []recordRow
-	column := table.Column{Name: "public_key", Aliases: []string{"enrollment_record"}}
-	if err := table.ReadFile(path, []table.Column{column}, func(row table.Row) error {
+	if err := recordFormat.ReadFile(path, func(row table.Row) error {
 		parsed := recordRow{number: row.Number}
-		if err := parsed.record.UnmarshalText([]byte(row.Text(column.Name))); err != nil {
+		if err := parsed.record.UnmarshalText([]byte(row.Text("public_key"))); err != nil {
 			return row.Errorf("%v", err)
 		}
 		rows = append(rows, parsed)

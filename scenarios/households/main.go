@@ -17,7 +17,10 @@ import (
 	"io"
 	"math"
 	"os"
+	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"fogsum.example/fogsum/internal/platform/table"
@@ -47,6 +50,12 @@ var dataSets = map[string]dataSet{
 
 // generationChannel is subtracted from the other channels to give net import.
 const generationChannel = "GG"
+
+var (
+	channels = []string{"GC", "CL", generationChannel}
+	// ignoredHeaders matches the later days of swiss, and the columns of solar that change no value.
+	ignoredHeaders = regexp.MustCompile(`^(v\d{3}|generatorcapacity|postcode|rowquality)$`)
+)
 
 func main() {
 	if err := convertFile(os.Args[1:], os.Stdout); err != nil {
@@ -88,11 +97,22 @@ func (d dataSet) readFirstDay(path string) (homes []string, netWh map[string][]i
 	}
 	netWh = map[string][]int{}
 	var firstDate string
-	err = table.ReadFile(path, columns, func(row table.Row) error {
+	seenRows := map[[2]string]bool{}
+	err = table.Format{Columns: columns, Ignored: ignoredHeaders}.ReadFile(path, func(row table.Row) error {
 		if firstDate = cmp.Or(firstDate, row.Text(d.dateColumn)); row.Text(d.dateColumn) != firstDate {
 			return nil
 		}
-		home := row.Text(d.homeColumn)
+		home, channel := row.Text(d.homeColumn), strings.ToUpper(row.Text(d.channelColumn))
+		switch key := [2]string{home, channel}; {
+		case home == "":
+			return row.Errorf("%s is empty", d.homeColumn)
+		case d.channelColumn != "" && !slices.Contains(channels, channel):
+			return row.Errorf("%s is %q, expected one of %v", d.channelColumn, channel, channels)
+		case seenRows[key]:
+			return row.Errorf("%s %q repeats an earlier row of the same day", d.homeColumn, home)
+		default:
+			seenRows[key] = true
+		}
 		if netWh[home] == nil {
 			homes, netWh[home] = append(homes, home), make([]int, intervalCount)
 		}
@@ -101,7 +121,7 @@ func (d dataSet) readFirstDay(path string) (homes []string, netWh map[string][]i
 			if err != nil {
 				return err
 			}
-			if row.Text(d.channelColumn) == generationChannel {
+			if channel == generationChannel {
 				kWh = -kWh
 			}
 			netWh[home][interval] += int(math.Round(1000 * kWh))

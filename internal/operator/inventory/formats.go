@@ -14,14 +14,8 @@ import (
 // RemovedSettingReason explains the refusal of a link setting of earlier releases.
 const RemovedSettingReason = "this setting was removed, because fog nodes measure each link and use no multicast"
 
-// The patterns match headers in lower case, without spaces or punctuation.
-const (
-	descriptionPattern = `(meter|device|substation|site|customer)?(name|label|address|street|housenumber|city|town|` +
-		`(zip|post(al)?)(code)?|region|district|county|country|location|lat(itude)?|lon(gitude)?|lng|` +
-		`manufacturer|vendor|make|model|firmware(version)?|phases?|voltage(kv)?|owner|contact|phone|email|ean)|` +
-		`(customer|account|premise|transformer)(id|number|no)?|(note|comment|remark).*`
-	removedSettingPattern = `(rate|bandwidth)(kbps|kbits)?|frameoverhead(bytes)?|multicast(group|cost)?`
-)
+// removedSettingPattern matches headers in lower case, without spaces or punctuation.
+const removedSettingPattern = `(rate|bandwidth)(kbps|kbits)?|frameoverhead(bytes)?|multicast(group|cost)?`
 
 var (
 	meterColumn = table.Column{
@@ -63,7 +57,8 @@ var (
 	}, settingColumns...)
 
 	// One file may hold meters, keys and substations, so each format ignores the others' columns.
-	ignoredHeaders = compileHeaders(descriptionPattern, joinHeaders(slices.Concat(changeColumns, substationColumns)))
+	ignoredHeaders = compileHeaders(table.DescriptionPattern,
+		joinHeaders(slices.Concat(changeColumns, substationColumns)))
 	removedHeaders = compileHeaders(removedSettingPattern)
 	timingHeaders  = compileHeaders(`(cutoff|deadline)(s|ms|seconds)?`)
 

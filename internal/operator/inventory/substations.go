@@ -92,7 +92,8 @@ func parseNAT(text string) (bool, error) {
 // CheckNoSubstationSettings fails if the meters file at path has a setting that only the
 // separate substations file can give.
 func CheckNoSubstationSettings(path string) error {
-	return table.ReadFile(path, append([]table.Column{meterColumn}, settingColumns...), func(row table.Row) error {
+	format := table.Format{Columns: append([]table.Column{meterColumn}, settingColumns...), Ignored: table.AnyHeader}
+	return format.ReadFile(path, func(row table.Row) error {
 		for _, column := range settingColumns {
 			if row.Text(column.Name) != "" {
 				return fmt.Errorf("%s: column %q has no effect beside --substations; move it to that file",

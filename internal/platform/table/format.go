@@ -2,22 +2,28 @@ package table
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 )
 
+// DescriptionPattern matches the headers that only describe a device or a site, as Format.Ignored does.
+const DescriptionPattern = `(meter|device|substation|site|customer)?(name|label|address|street|housenumber|city|` +
+	`town|(zip|post(al)?)(code)?|region|district|county|country|location|lat(itude)?|lon(gitude)?|lng|` +
+	`manufacturer|vendor|make|model|firmware(version)?|phases?|voltage(kv)?|owner|contact|phone|email|ean)|` +
+	`(customer|account|premise|transformer)(id|number|no)?|(note|comment|remark).*|` +
+	`(batch|lot|pallet)(id|number|no)?|hardware(version|revision)?|(manufactur(e|ed|ing)|production)(date|year|at|on)?`
+
 var (
-	// AnyHeader is the Format.Ignored of a file whose rows no further column can change.
+	// AnyHeader is the Format.Ignored of a second pass over a file whose columns the first has checked.
 	AnyHeader = regexp.MustCompile(``)
 	// annotationPattern matches the headers of free text and of row numbers.
 	annotationPattern = regexp.MustCompile(`^((note|comment|remark)s?|description|index|row(number)?|unnamed0)$`)
 )
 
-// Format describes a file in which an unknown column could change what a row means.
-// Reading fails at the first value in such a column, with an error that names it.
+// Format describes a file. An unknown column could change what a row means, so
+// reading fails at the first value in such a column, with an error that names it.
 type Format struct {
 	Columns []Column
 	// Ignored, if not nil, matches the unknown headers that are harmless, in lower case
@@ -39,16 +45,6 @@ func (f Format) ReadFile(path string, visit func(Row) error) error {
 	}
 	defer file.Close()
 	return f.Read(path, file, visit)
-}
-
-// ReadFile is Format.ReadFile for a format that ignores every unknown column.
-func ReadFile(path string, columns []Column, visit func(Row) error) error {
-	return Format{Columns: columns, Ignored: AnyHeader}.ReadFile(path, visit)
-}
-
-// Read is Format.Read for a format that ignores every unknown column.
-func Read(name string, input io.Reader, columns []Column, visit func(Row) error) error {
-	return Format{Columns: columns, Ignored: AnyHeader}.Read(name, input, visit)
 }
 
 // listUnknownIndexes returns the indexes of the fields that f neither uses nor ignores.

@@ -14,10 +14,12 @@ var testColumns = []Column{
 	{Name: "meter", Aliases: []string{"meter_id"}}, {Name: "value"}, {Name: "note", Optional: true},
 }
 
+var testFormat = Format{Columns: testColumns, Ignored: AnyHeader}
+
 // formatRows returns the results of parse joined by "|", or the first error.
 func formatRows(text string, parse func(Row) (any, error)) string {
 	var values []string
-	err := Read("input.csv", strings.NewReader(text), testColumns, func(row Row) error {
+	err := testFormat.Read("input.csv", strings.NewReader(text), func(row Row) error {
 		value, err := parse(row)
 		values = append(values, fmt.Sprint(value))
 		return err
@@ -120,7 +122,7 @@ func FuzzRead(f *testing.F) {
 	f.Add("Title\nmeter;value\na;1,234\nb;01/02/2024 1:00 PM\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		previousNumber := 0
-		err := Read("input.csv", strings.NewReader(text), testColumns, func(row Row) error {
+		err := testFormat.Read("input.csv", strings.NewReader(text), func(row Row) error {
 			if row.Number <= previousNumber {
 				t.Errorf("row %d follows row %d", row.Number, previousNumber)
 			}
