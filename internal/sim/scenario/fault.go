@@ -132,10 +132,12 @@ type Fault struct {
 	Repeat int           `yaml:"repeat"`
 	Every  time.Duration `yaml:"every"`
 
-	Neighborhoods []int    `yaml:"neighborhoods"`
-	Fraction      *float64 `yaml:"fraction"`
-	Count         *int     `yaml:"count"`
-	Contiguous    bool     `yaml:"contiguous"`
+	Neighborhoods []int `yaml:"neighborhoods"`
+	// Substations, unless 0, selects the neighborhoods whose primary is one of the first that many fog nodes.
+	Substations int      `yaml:"substations"`
+	Fraction    *float64 `yaml:"fraction"`
+	Count       *int     `yaml:"count"`
+	Contiguous  bool     `yaml:"contiguous"`
 	// AfterAck delays the fault, for each meter, until a fog node first receives its next report.
 	AfterAck bool `yaml:"after_ack"`
 	// Copies is the number of times that each datagram is sent.
@@ -180,9 +182,11 @@ func (s *Scenario) ListTargetNeighborhoods(fault *Fault) []int {
 	if fault.Neighborhoods != nil {
 		return fault.Neighborhoods
 	}
-	numbers := make([]int, len(s.layout))
-	for number := range numbers {
-		numbers[number] = number
+	var numbers []int
+	for _, n := range s.layout {
+		if fault.Substations == 0 || n.Fog[0] < fault.Substations {
+			numbers = append(numbers, n.Number)
+		}
 	}
 	return numbers
 }

@@ -76,6 +76,9 @@ var invalidAdditions = map[string]string{
 
 	"radio: {loss: 8%}":       "line 4: found str `8%`, expected an unquoted number",
 	"timing: {interval: 900}": "line 4: found int `900`, expected a duration",
+
+	"faults: [{action: meters_dark, count: 1, substations: 5}]":            "faults[0].substations is 5",
+	"faults: [{action: rotate_epoch, substations: 1, neighborhoods: [0]}]": "substations excludes neighborhoods",
 }
 
 func TestErrorsNameTheKey(t *testing.T) {
@@ -133,6 +136,14 @@ func TestDrawsFollowTheirDistributions(t *testing.T) {
 		if fraction := counts[key] / drawCount; math.Abs(fraction-expected) > 0.01 {
 			t.Errorf("fraction of %v is %g, expected %g", key, fraction, expected)
 		}
+	}
+}
+
+func TestSubstationsSelectNeighborhoodsByPrimary(t *testing.T) {
+	s := loadValidText(t, "neighborhoods: [{count: 7, meters: 10}]\nfog_nodes: 4\nintervals: 1\n"+
+		"faults: [{action: meters_dark, count: 1, substations: 2}]", "")
+	if actual, expected := s.ListTargetNeighborhoods(&s.Faults[0]), []int{0, 1, 4, 5}; !slices.Equal(actual, expected) {
+		t.Errorf("target neighborhoods are %v, expected %v", actual, expected)
 	}
 }
 

@@ -190,7 +190,7 @@ func (r Readings) validate() error {
 const (
 	commonKeys   = "action interval at repeat every "
 	temporalKeys = "for during_setup "
-	meterKeys    = "neighborhoods fraction count contiguous "
+	meterKeys    = "neighborhoods substations fraction count contiguous "
 	nodeKeys     = temporalKeys + "fog center "
 )
 
@@ -210,7 +210,7 @@ var actionKeys = map[Action]string{
 	ClockStep:      nodeKeys + "offset",
 	Flood:          temporalKeys + "fog rate",
 	SwapMeters:     meterKeys,
-	RotateEpoch:    "neighborhoods scheme",
+	RotateEpoch:    "neighborhoods substations scheme",
 	ReplaceFog:     "fog with",
 }
 
@@ -245,6 +245,8 @@ func (s *Scenario) validateFault(fault *Fault) error {
 		checkCondition(!fault.DuringSetup || fault.For != nil, "for is required with during_setup"),
 		checkCondition(!fault.DuringSetup || fault.Interval == 0, "interval does not apply with during_setup"),
 		checkIndexes("neighborhoods", fault.Neighborhoods, len(s.layout)),
+		checkRange("substations", fault.Substations, 0, s.FogNodes),
+		checkCondition(fault.Substations == 0 || fault.Neighborhoods == nil, "substations excludes neighborhoods"),
 		s.validateNodeSet("", fault.NodeSet),
 	}
 	if fault.For != nil {
