@@ -160,11 +160,14 @@ class Meter:
         return request._replace(type=Type.ANSWER, body=encode_answer(sequence, interval, fields, own_reports))
 
     def handle_ack(self, ack: Message) -> None:
-        interval, status, earlier_count, generation, leader = struct.unpack(">IBHBB5x", ack.body)
+        interval, status, earlier_count, generation, leader, poll_delay = struct.unpack(">IBHBB4xB", ack.body)
         epoch = self.get_epoch(ack)
         require(ack.slot == epoch.roster.slot, f"the ack has slot {ack.slot}, expected {epoch.roster.slot}")
         if generation == self.generation and leader < len(self.link.keys):
             self.preferred_index = leader
+        is_before_cutoff = time.time() - (interval + 1) * self.deployment.interval_s < self.get_cutoff_s()
+        if poll_delay and is_before_cutoff and self.link.route.has_nat and len(self.link.keys) > 1:
+            self.link.send_message(int(self.preferred_index == 0), epoch.build_message(Type.POLL, encode_u32(0)))
         settled: set[int] = set()
         if status in OUTCOME_STATUSES:
             settled = {other for other in epoch.unacked_intervals if 0 <= interval - other <= earlier_count}

@@ -58,6 +58,21 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	}
 }
 
+// sendKeepalive follows an ack of interval. Until the cutoff, a holder that polls behind a NAT also keeps a
+// binding to the replica that would replace the leader, unless the link is near its capacity.
+func (m *Meter) sendKeepalive(now Time, e *epoch, interval uint32, out *Output) {
+	n, timing := e.neighborhood, m.getTiming()
+	if !n.poll.isActive || !n.route.Link.HasNAT || len(n.route.Replicas) == 1 || m.getCongestedTime() > 0 ||
+		now.Wall.Sub(timing.CloseTime(interval)) >= timing.Cutoff {
+		return
+	}
+	successor := 0
+	if n.leader == 0 {
+		successor = 1
+	}
+	m.emitPoll(e, successor, 0, out)
+}
+
 func (m *Meter) emitPoll(e *epoch, replica int, interval uint32, out *Output) {
 	untagged := wire.Poll{Interval: interval}.Append(startDatagram(e.makeHeader(wire.TypePoll), 0))
 	out.Datagrams = append(out.Datagrams, m.finishDatagram(e.neighborhood, replica, untagged))

@@ -219,9 +219,14 @@ func TestHolderPollsForAsLongAsAcksAskForIt(t *testing.T) {
 	g := n.startLinkedGroup(roster.Link{HasNAT: true}, 1)
 	g.status, g.schedule.PollDelay = wire.StatusReceipt, uint8(pollDelay/n.timing.Tick())
 	n.runUntil(firstInterval, 0)
-	polledAt := n.elapsed
-	n.observe = func(_ *device, header wire.Header, _ []byte) {
+	polledAt, keepaliveCount := n.elapsed, 0
+	n.observe = func(_ *device, header wire.Header, datagram []byte) {
 		if header.Type != wire.TypePoll {
+			return
+		}
+		_, body, _ := wire.Split(datagram)
+		if poll, _ := wire.ParsePoll(body); poll.IsKeepalive() {
+			keepaliveCount++
 			return
 		}
 		if gap := n.elapsed - polledAt; gap < pollDelay || gap > pollDelay+2*(n.delay+n.jitter) {
@@ -232,6 +237,9 @@ func TestHolderPollsForAsLongAsAcksAskForIt(t *testing.T) {
 	n.runInterval(firstInterval)
 	if n.runUntil(firstInterval, n.timing.Deadline); n.elapsed-polledAt > 2*pollDelay {
 		t.Errorf("the last poll was at %s, expected one just before %s", polledAt, n.elapsed)
+	}
+	if keepaliveCount != 3 {
+		t.Errorf("%d keepalives were sent, expected one for each of the 3 acks before the cutoff", keepaliveCount)
 	}
 	g.status, g.schedule.PollDelay = wire.StatusIncluded, 0
 	if n.runUntil(firstInterval, 10*time.Minute); n.elapsed-polledAt < 5*time.Minute {

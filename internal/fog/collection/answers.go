@@ -50,7 +50,7 @@ func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sen
 func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	m := c.mesh
 	if wasMeshDown {
-		m.upSince = m.now
+		m.downSince, m.upSince = longAgo, m.now
 	}
 	for _, e := range m.epochs {
 		if e.IsIn(c) {

@@ -107,12 +107,8 @@ func (m *Mesh) Inherit(status *rpc.LeaderStatus, receivedAt time.Duration) {
 			m.addCollector(prefix, state)
 		}
 	}
-	switch gap, timeout := m.now-receivedAt, m.Timing.RadioTimeout(); {
-	case status == nil || gap >= 2*timeout:
-	case m.HasNAT: // A meter whose attempts went to the previous leader is in a backoff of up to twice the gap.
-		m.upSince = m.now - 2*(2*timeout-gap)
-	default:
-		m.upSince = longAgo
+	if status != nil {
+		m.downSince = receivedAt
 	}
 	// A delayed envelope states an earlier time, so it cannot confirm a clock that is ahead.
 	if stated := time.UnixMilli(status.GetMeterTimeUnixMs()); stated.Sub(m.origin.Add(receivedAt)).Abs() <=
@@ -132,7 +128,7 @@ func (m *Mesh) InheritTotals(status *rpc.LeaderStatus, receivedAt time.Duration)
 		for _, absence := range status.GetAbsences() {
 			t := e.FindTotal(absence.Interval)
 			if t != nil && absence.Neighborhood == e.Neighborhood && absence.Epoch == uint32(e.Number) &&
-				m.upSince == longAgo {
+				m.upSince-m.downSince < 2*m.Timing.RadioTimeout() {
 				t.inheritAbsence(absence, receivedAt)
 			}
 		}

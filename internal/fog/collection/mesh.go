@@ -53,8 +53,8 @@ type Mesh struct {
 	clockReadAt, confirmedAt time.Duration
 	// rotatedAt is the last time at which the gateway was changed.
 	rotatedAt time.Duration
-	// upSince is the end of the last time in which no leader could hear the meters.
-	upSince time.Duration
+	// No leader could hear the meters from downSince, which is longAgo if unknown, until upSince.
+	downSince, upSince time.Duration
 	// movedAt is the last time at which a meter's address was new.
 	movedAt time.Duration
 	// reportedAt is the time of the last new report.
@@ -66,7 +66,7 @@ type Mesh struct {
 // NewMesh returns a mesh without epochs, whose leader starts at now.
 func NewMesh(config Config, now time.Duration) *Mesh {
 	return &Mesh{
-		Config: config, now: now, upSince: now,
+		Config: config, now: now, downSince: longAgo, upSince: now,
 		reportedAt: longAgo, movedAt: longAgo, answeredAt: longAgo, clockReadAt: longAgo,
 	}
 }

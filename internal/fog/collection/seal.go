@@ -42,7 +42,10 @@ func (t *Total) getRetryEnd() time.Duration {
 	m := t.epoch.mesh
 	burstEnd := m.getSpreadEnd() + m.getRetryTime()
 	if !t.isLate() {
-		return max(t.GetCloseTime()+burstEnd, m.upSince+m.getRetryTime()*3/2)
+		// A meter's backoff has grown with the part of the outage in which it still had attempts to make.
+		retryEnd := t.GetCloseTime() + burstEnd
+		overlap := min(retryEnd, m.upSince) - m.downSince
+		return max(retryEnd, m.upSince+min(overlap, m.getRetryTime())*3/2)
 	}
 	// A meter that has returned sends within its backoff, and at the latest with its next reading.
 	since := max(t.floorMetAt, m.upSince)

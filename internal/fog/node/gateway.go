@@ -74,6 +74,9 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 		return Forged
 	}
 	u := uplink{meter: sender, from: path{address: source, gateway: n.Node}, header: header, body: body}
+	if n.recordKeepalive(u) {
+		return Accepted
+	}
 	if l := g.mesh.leader; l != nil && !l.isReplaced() {
 		return l.handleUplink(u)
 	}

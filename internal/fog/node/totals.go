@@ -82,6 +82,7 @@ func (l *leader) updateTotals() {
 	l.collection.SetEpochs(epochs)
 	for _, s := range l.epochs {
 		l.updateEpochTotals(s)
+		l.applyKeepalives(s)
 	}
 	slices.SortStableFunc(l.totals, func(a, b *total) int { return cmp.Compare(b.interval, a.interval) })
 	l.countCurrentTotals()

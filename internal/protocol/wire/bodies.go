@@ -77,6 +77,9 @@ type Poll struct {
 	Interval uint32
 }
 
+// IsKeepalive reports whether the poll only opens a NAT's binding, and gets no Ack.
+func (p Poll) IsKeepalive() bool { return p.Interval == 0 }
+
 // Append appends the encoded body to dst.
 func (p Poll) Append(dst []byte) []byte { return binary.BigEndian.AppendUint32(dst, p.Interval) }
 

@@ -41,6 +41,22 @@ func TestFailoverBehindANATDoesNotDelayWithholding(t *testing.T) {
 	}
 }
 
+func TestFailoverBehindANATDelaysATotalByAtMostThreeSeconds(t *testing.T) {
+	for _, fault := range []Fault{FogCrash, FogPause} {
+		for _, afterClose := range []time.Duration{29 * time.Second, 40 * time.Second, 44990 * time.Millisecond} {
+			runForSeeds(t, fmt.Sprintf("%s at %s", fault, afterClose), 2, func(t *testing.T, plan Plan) {
+				plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, 30*time.Second
+				plan.MaxAddedLatency = 3 * time.Second
+				s := newTestSimulation(plan)
+				closeTime := s.getCloseTime(firstInterval + 1)
+				s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0) // the total is ready at the cutoff
+				s.scheduleFault(fault, closeTime+afterClose, s.getHealTime(), 0)
+				requireAllPublished(t, s)
+			})
+		}
+	}
+}
+
 func TestTotalIsPublishedWithinADeadlineOfTheLossOfEveryDisk(t *testing.T) {
 	runForSeeds(t, "narrow mesh", 4, func(t *testing.T, plan Plan) {
 		plan.Timing, plan.MeterCounts, plan.HasScriptedOutage = longTiming, []int{100}, true
