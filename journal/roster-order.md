@@ -18,9 +18,31 @@ Versions are compared within an epoch. Whatever a meter then accepts, it could h
 Writing the attacks found two more effects. A forged epoch spends the key that the next genuine one lists, so that key becomes the unused one again. And a forged time made meters erase their epoch and mark all of
 its intervals as used, up to its expiry. They now mark only up to their last reading.
 
-The center is not covered. It stores rosters by epoch, and outcomes refer to them. Letting the authority continue above a forged version would still fail if that roster lists no real meter, because none would upload a key. The remedy
-there is a restore. In a trial with two forged epochs it worked, but the first total of each genuine epoch with the same number was `undecodable`. With empty fog nodes both were published, which points at
-the share offsets that the fog stores by epoch number.
+A forged roster can also name the thief's key as the center's next one, and that key can sign route version 2^32-1. A stored route now counts only while it still verifies.
+
+## A forged roster at the center
+
+| Option | Verdict |
+| --- | --- |
+| Restore the center | The first remedy. It holds every interval since the backup, revokes all tokens, and needed empty fog nodes. |
+| The authority continues above the forged version | Nothing is above 65535. |
+| The authority picks an epoch number that the center has not seen | A thief can use them all, and later epochs would collide. |
+| Sign the archive's schedule again, then rotate | It needs no key, but a meter that has erased that epoch refuses it, and two signings are always needed. |
+| **A reset: one new epoch from the archive, and the meters' order at the center** | It reuses epoch numbers, so everything that is stored by one must tell the two epochs apart. |
+
+Four things were stored or compared by number, and removing any one fix fails a test:
+
+| What | Effect | Fix |
+| --- | --- | --- |
+| The center's key cache | The genuine epoch got the forged one's grants | Keyed by the committee's hash too |
+| The fog's share offsets | The first total was `undecodable` | The table's key has four bytes of the seed. Deleting the table would not do: a replica that was down brings it back. |
+| The generation, which is the sum of two versions | With equal versions, meters never fetched the genuine epoch | The center raises the route's version so that the sum advances by 1 |
+| The rosters that outcomes name | A settled total would list other meters | Revoked rosters move to a key with their first interval |
+
+A forged roster that lists no real meter leaves the authority without uploaded keys. The reset then lists the last ones, within their 45 days. After those it lists keys that nobody has: meters
+install the header, upload new keys, and a rotation follows. Listing the expired keys would have prolonged them, because a meter does not count a key's age across certificates.
+
+The total of the interval in which a reset arrives is lost if a forged epoch was in force: meters report it before they learn of the reset, and only once.
 
 ## Attesting the root
 

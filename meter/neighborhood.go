@@ -62,7 +62,7 @@ func (m *Meter) acceptBootstrapRoute(encoded []byte) error {
 		return err
 	}
 	wasMember := m.storage.Get(kindRosterVersion.makeKey(uint64(route.Neighborhood))) != nil
-	if n := m.findNeighborhood(route.Neighborhood); n != nil && !n.isRouteNewer(route) ||
+	if n := m.findNeighborhood(route.Neighborhood); n != nil && !m.isRouteNewer(n, route) ||
 		n == nil && wasMember && m.hasOpenEnrollment() {
 		return nil
 	}
@@ -76,7 +76,7 @@ func (m *Meter) acceptBootstrapRoute(encoded []byte) error {
 // storeRoute persists route, unless the meter holds that or a newer one.
 func (m *Meter) storeRoute(route *verifiedRoute) (*neighborhood, error) {
 	n := m.findNeighborhood(route.Neighborhood)
-	if n != nil && !n.isRouteNewer(route) {
+	if n != nil && !m.isRouteNewer(n, route) {
 		return n, nil
 	}
 	changes := []Entry{

@@ -19,15 +19,17 @@ func (m *Meter) UpdateRoute(route []byte) error {
 }
 
 // isRouteNewer reports whether route replaces the stored route of n.
-func (n *neighborhood) isRouteNewer(route *verifiedRoute) bool {
+func (m *Meter) isRouteNewer(n *neighborhood, route *verifiedRoute) bool {
 	switch {
 	case route.KeySerial == n.route.KeySerial:
 		return route.Version > n.route.Version
 	case route.KeySerial > n.route.KeySerial:
 		return true
 	}
-	// The stored route may have been forwarded from a neighborhood that rotated first.
-	return route.Version >= n.route.Version && route.KeySerial == n.getRosterKeySerial()
+	// The stored route may have been forwarded from a neighborhood that rotated first. Its
+	// key may also be one that only a revoked roster has named.
+	return route.KeySerial == n.getRosterKeySerial() &&
+		(route.Version >= n.route.Version || m.verifyRoute(n.route, true) != nil)
 }
 
 // getRosterKeySerial returns the serial of the key that signs the routes of n: that of
@@ -45,8 +47,8 @@ func (n *neighborhood) needsRoute(listedVersion uint32) bool {
 	return listedVersion > n.route.Version || listedVersion != 0 && n.route.KeySerial != n.getRosterKeySerial()
 }
 
-// verifyRoute accepts the center's signing key in any roster that the meter holds. It accepts
-// those of the deployment file for Config.Route, and until the rosters have replaced them.
+// verifyRoute accepts the center's signing key in any roster that the meter holds under a certificate that
+// is not revoked. It accepts those of the deployment file for Config.Route, and until the rosters have replaced them.
 func (m *Meter) verifyRoute(route *verifiedRoute, isConfigured bool) error {
 	var signingKeys []ed25519.PublicKey
 	addKey := func(serial uint16, key ed25519.PublicKey) {
@@ -56,10 +58,10 @@ func (m *Meter) verifyRoute(route *verifiedRoute, isConfigured bool) error {
 	}
 	isFileCurrent := isConfigured || m.findLatestExpiry() == 0
 	for e := range m.iterateEpochs {
-		if center := &e.header.Center; center.Serial > m.deployment.GetCenterKeys().Serial {
-			addKey(center.Serial, center.Signing[:])
-		} else {
+		if center := &e.header.Center; center.Serial <= m.deployment.GetCenterKeys().Serial {
 			isFileCurrent = true
+		} else if e.header.certificateRank >= m.getCertificateRank(e.neighborhood) {
+			addKey(center.Serial, center.Signing[:])
 		}
 	}
 	previous := m.deployment.PreviousCenterKeys

@@ -23,7 +23,7 @@ type proposalFlags struct {
 	from, schemeName, keysPath, archivePath       string
 	replicaCount, minIncluded, maxMissingPermille int
 	plannedAt                                     time.Time
-	cancelsScheduled                              bool
+	cancelsScheduled, distrustsCenter             bool
 	getValidity                                   func() (time.Duration, error)
 }
 
@@ -98,6 +98,9 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 
 // checkPlan runs the authority's review of plan, and adds a warning for each exception that it needs.
 func (f *proposalFlags) checkPlan(plan *enrollment.Plan, rosters []*roster.Roster) (err error) {
+	if f.distrustsCenter && f.archivePath == "" {
+		return nil
+	}
 	var violations []authority.Violation
 	if f.archivePath != "" {
 		violations, err = authority.CheckAgainstArchive(plan.Proposal, f.archivePath, f.plannedAt)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -17,7 +16,8 @@ import (
 
 func init() {
 	rootCommand.AddCommand(cli.NewParentCommand("roster", "Propose and apply changes of meters, epochs and expiry",
-		newRosterChangeCommand(), newRosterRotateCommand(), newRosterRenewCommand(), newRosterApplyCommand(),
+		newRosterChangeCommand(), newRosterRotateCommand(), newRosterResetCommand(), newRosterRenewCommand(),
+		newRosterApplyCommand(),
 		newRosterCancelCommand(), newShowCommand("NEIGHBORHOOD",
 			"List the meters of a neighborhood's current and scheduled rosters", (*admin.Client).DescribeRosters)))
 }
@@ -104,14 +104,7 @@ func newRosterRotateCommand() *cobra.Command {
 		Use:   "rotate {NEIGHBORHOOD... | --all}",
 		Short: "Propose new epochs: new committees and masks, and optionally another scheme or limits",
 	}
-	selectsAll := command.Flags().Bool("all", false, "rotate every neighborhood")
-	flags := addPlanner(command,
-		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
-			if *selectsAll == (len(call.arguments) > 0) {
-				return nil, errors.New("pass either neighborhoods or --all")
-			}
-			return enrollment.PlanRotation(fleet, call.arguments, options)
-		})
+	flags := addSelectingPlanner(command, enrollment.PlanRotation)
 	flags.addEpochFlags()
 	flags.addCancelFlag()
 	command.MarkFlagsMutuallyExclusive("all", "cancel-scheduled")

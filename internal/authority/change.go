@@ -44,6 +44,8 @@ type change struct {
 	// epochReason says why next starts an epoch. It is "" for an amendment.
 	epochReason string
 	violations  []Violation
+	// hasPlaceholderKeys means that next is a reset that yields no total.
+	hasPlaceholderKeys bool
 }
 
 // compareMembers validates the proposed roster, and finds how it differs from the archive.
@@ -67,15 +69,18 @@ func (c *change) compareMembers() (err error) {
 	}
 	if c.proposed.BaseVersion >= uint32(c.spec.Version) {
 		return fmt.Errorf("the operator holds version %d, but this archive ends at version %d; use the latest copy "+
-			"of the authority's directory or, if a stolen key signed that version, restore the center",
+			"of the authority's directory or, if a stolen key signed that version, run fogsum roster reset",
 			c.proposed.BaseVersion, c.spec.Version-1)
 	}
-	if c.isBehind() || c.isPostponed() {
+	if c.proposed.IsReset {
+		c.spec.Members = c.listArchivedMembers()
+	} else if c.isBehind() || c.isPostponed() {
 		if err := c.mergeChanges(); err != nil {
 			return err
 		}
 	}
-	if count := len(c.spec.Members); count > roster.MaxInitialMemberCount || count == 0 && c.previous == nil {
+	if count := len(c.spec.Members); count > roster.MaxInitialMemberCount ||
+		count == 0 && c.previous == nil && !c.proposed.IsReset {
 		return fmt.Errorf("would have %d meters, expected 1 to %d", count, roster.MaxInitialMemberCount)
 	}
 	c.added = roster.SubtractMembers(c.spec.Members, remaining)
@@ -113,6 +118,11 @@ func (c *change) buildRosters() (roster.Schedule, error) {
 	if c.epochReason == "" {
 		return c.schedule.Amend(c.buildAmendment())
 	}
+	if c.proposed.IsReset {
+		if err := c.addPlaceholderKeys(); err != nil {
+			return nil, err
+		}
+	}
 	c.spec.Newcomers = c.findNewcomers()
 	next, err := roster.New(c.spec, rand.Reader)
 	return roster.Schedule{next}, err
@@ -139,6 +149,8 @@ func (c *change) findEpochReason() string {
 		return "first roster"
 	case c.isClosing():
 		return "closure"
+	case c.proposed.IsReset:
+		return "reset"
 	case c.isAbandoning:
 		return fmt.Sprintf("version %d was never applied", previous.Version)
 	case c.proposed.CancelsScheduled && c.schedule.FindNextChange(spec.FirstInterval-1) != 0:

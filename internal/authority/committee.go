@@ -64,6 +64,9 @@ func (c *change) checkHolders() {
 // checkClosure stands in for the rules for peers and holders, which a closure breaks for every
 // home: a meter that never gets it keeps reporting, among meters that the operator has collected.
 func (c *change) checkClosure() {
+	if c.previous == nil {
+		c.report(RuleClosure, "the center has a roster for it, but this archive has none")
+	}
 	if erasure := c.review.findErasureInterval(c.history.LiveUntilInterval); c.firstInterval < erasure {
 		c.report(RuleClosure, "meters that leave: %d, whose rosters and secrets can be used until %s",
 			len(c.removed), c.review.formatInterval(erasure))

@@ -22,7 +22,9 @@ func (c *change) selectEpochKeys() {
 	for index := range c.spec.Members {
 		member := &c.spec.Members[index]
 		var isUsed bool
-		if member.EpochKey, isUsed = c.findEpochKey(*member, uploaded[member.ID]); isUsed {
+		if member.EpochKey, isUsed = c.findEpochKey(*member, uploaded[member.ID]); isUsed && c.proposed.IsReset {
+			member.EpochKey = keys.Public{}
+		} else if isUsed {
 			stale = append(stale, *member)
 		}
 	}
@@ -53,17 +55,22 @@ func (c *change) getKeyOrigin(latest *roster.Roster) uint32 {
 	return cmp.Or(c.history.KeyOriginInterval, latest.FirstInterval)
 }
 
+func (c *change) hasEnoughKeys() bool {
+	keyed := slices.DeleteFunc(slices.Clone(c.spec.Members), func(m roster.Member) bool { return !m.HasEpochKey() })
+	return len(keyed) >= roster.CountRequiredKeys(len(c.spec.Members))
+}
+
 // shareEpochKeys fills a lack of fresh keys with those of an epoch that had not begun when the
 // operator planned. Meters upload the next key only after they install that epoch, which takes
 // up to a day. They accept a key again within its lifetime, which the expiry therefore keeps.
-// The keys in a roster of an earlier format attest no root.
+// The keys in a roster of an earlier format attest no root. A reset may also take those of an epoch
+// that has begun, because a meter that a forged roster omits can upload none.
 func (c *change) shareEpochKeys() {
 	members, source := c.spec.Members, c.findLastOpenRoster()
-	keylessCount := len(slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool { return m.HasEpochKey() }))
 	origin := min(c.getKeyOrigin(source), c.spec.FirstInterval)
 	keyExpiry := c.review.addDuration(origin, roster.MaxEpochLength)
-	if c.epochReason == "" || c.isAbandoning || len(members)-keylessCount >= roster.CountRequiredKeys(len(members)) ||
-		source.Format != roster.CurrentFormat || source.FirstInterval < c.review.proposal.PlannedInterval ||
+	if c.epochReason == "" || c.isAbandoning || c.hasEnoughKeys() || source.Format != roster.CurrentFormat ||
+		source.FirstInterval < c.review.proposal.PlannedInterval && !c.proposed.IsReset ||
 		keyExpiry <= c.spec.FirstInterval {
 		return
 	}

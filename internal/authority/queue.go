@@ -81,6 +81,9 @@ func (c *change) canCenterCatchUp() bool {
 
 // enqueue finds the members, the first interval and the kind of the next roster.
 func (c *change) enqueue() error {
+	if c.proposed.IsReset {
+		c.rebaseReset()
+	}
 	r, base := c.review, c.proposed.BaseVersion
 	c.history = r.advanceHistory(c.proposed.Neighborhood, base)
 	c.isAbandoning = c.isBehind() && !c.canCenterCatchUp()
@@ -107,10 +110,18 @@ func (c *change) resolveAt(firstInterval uint32) error {
 		return nil
 	case c.schedule.FindRoster(firstInterval) == nil:
 		return c.resolveAt(c.schedule[0].FirstInterval)
-	case c.isBehind() || c.isPostponed():
+	case c.isBehind() || c.isPostponed() || c.proposed.IsReset:
 		return c.resolveAt(c.schedule.FindLastChange(firstInterval))
 	}
 	return c.describeConflict()
+}
+
+// getBaseInterval returns the interval whose members the change starts from.
+func (c *change) getBaseInterval() uint32 {
+	if c.proposed.CancelsScheduled {
+		return c.firstInterval - 1
+	}
+	return c.firstInterval
 }
 
 // mergeChanges replaces spec.Members by the archive's members with the proposal's joins and
@@ -122,10 +133,7 @@ func (c *change) mergeChanges() error {
 	if c.isClosing() {
 		return nil
 	}
-	interval, proposedByID := c.firstInterval, indexByID(c.spec.Members)
-	if c.proposed.CancelsScheduled {
-		interval--
-	}
+	interval, proposedByID := c.getBaseInterval(), indexByID(c.spec.Members)
 	members := c.schedule.ListMembers(interval)
 	isClosed := len(members) == 0 && c.schedule.FindRoster(interval) != nil &&
 		c.proposed.BaseVersion < uint32(c.schedule.FindRoster(interval).Version)
@@ -193,6 +201,9 @@ func (r *Review) alignMoves() error {
 
 // isRedundant reports whether the signed rosters already do what is proposed.
 func (c *change) isRedundant() bool {
+	if c.proposed.IsReset {
+		return isResetRedundant(c.proposed, c.schedule)
+	}
 	if c.proposed.IsRenewal && !c.isAbandoning && len(c.added)+len(c.removed) == 0 && c.previous != nil {
 		// The latest roster lasts until a draw is possible again.
 		return c.previous.IsClosing() || c.hasTooManyDraws() ||
@@ -222,6 +233,9 @@ func (c *change) recordStep() {
 func (a *Authority) appendMissingRosters(
 	result *enrollmentpb.SignedRosters, proposed *enrollmentpb.ProposedRoster,
 ) error {
+	if proposed.IsReset {
+		return a.appendReset(result, proposed)
+	}
 	baseVersion, resumeVersion := proposed.BaseVersion, proposed.BaseVersion+1
 	for _, step := range listStepsAfter(a.Histories[proposed.Neighborhood], proposed.BaseVersion) {
 		if result.EffectiveInterval == 0 || step.FirstInterval < result.EffectiveInterval {

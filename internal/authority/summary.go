@@ -24,13 +24,18 @@ var notes = []struct {
 	text    string
 	applies func(*change) bool
 }{
-	{"New neighborhoods, whose meters must be installed at homes", func(c *change) bool { return c.previous == nil }},
+	{"New neighborhoods, whose meters must be installed at homes", func(c *change) bool {
+		return c.previous == nil && !c.isClosing()
+	}},
 	{"Neighborhoods that gain a meter, whose other meters must still be at homes", func(c *change) bool {
 		return c.previous != nil && len(c.added) > 0
 	}},
 	{"Neighborhoods that close", (*change).isClosing},
 	{"Neighborhoods whose last roster the operator did not apply in time", func(c *change) bool {
 		return c.isAbandoning
+	}},
+	{"Neighborhoods without valid epoch keys, which have no total until their next rotation", func(c *change) bool {
+		return c.hasPlaceholderKeys
 	}},
 	{"Neighborhoods whose change takes effect later than proposed", (*change).isPostponed},
 	{"Neighborhoods with another scheme or other limits", func(c *change) bool {

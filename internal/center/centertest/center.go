@@ -27,8 +27,10 @@ type Center struct {
 
 // NewCenter returns a center that has loaded store, with its clock at the start of
 // FirstInterval.
-func NewCenter(store *keyvaluetest.MemoryStore) *Center {
-	fleet := NewFleet()
+func NewCenter(store *keyvaluetest.MemoryStore) *Center { return NewFleetCenter(store, NewFleet()) }
+
+// NewFleetCenter is NewCenter for another deployment.
+func NewFleetCenter(store *keyvaluetest.MemoryStore, fleet *Fleet) *Center {
 	c := &Center{
 		Service: service.New(service.Config{Deployment: fleet.Deployment, Secrets: fleet.Secrets}),
 		Store:   store, Now: fleet.Deployment.Timing.StartTime(FirstInterval),

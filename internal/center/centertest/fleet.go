@@ -29,7 +29,7 @@ const FirstInterval = 100
 type Fleet struct {
 	Deployment *deployment.Deployment
 	Secrets    config.CenterSecrets
-	authority  trust.Signer
+	Authority  trust.Signer
 }
 
 func deriveSeed(name string) []byte {
@@ -52,7 +52,7 @@ func NewFleet() *Fleet {
 			Agreement: DeriveKey("center"), Signing: ed25519.NewKeyFromSeed(deriveSeed("signing")),
 			Paillier: paillierPrivate,
 		},
-		authority: authority,
+		Authority: authority,
 	}
 	f.Deployment = &deployment.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: deriveSeed("deployment")[:deployment.IDSize],
@@ -102,9 +102,20 @@ func NewFogNodes(count uint32) []*rpc.FogNode {
 	return nodes
 }
 
+// ReplaceCertificate certifies the authority's key again, under the next serial. The first
+// root and successorKeys sign.
+func (f *Fleet) ReplaceCertificate(successorKeys ...ed25519.PrivateKey) {
+	certificate := &f.Authority.Certificate
+	certificate.Serial, certificate.Signatures = certificate.Serial+1, trust.Signatures{}
+	for _, key := range append(successorKeys, f.Authority.Key) {
+		schemetest.Must(0, certificate.Sign(f.Deployment.Root, key))
+	}
+}
+
 // SignRoster returns the signed first version of an epoch.
 func (f *Fleet) SignRoster(spec roster.Spec) []byte {
-	return f.encodeSigned(schemetest.Must(roster.New(spec, rand.NewChaCha8([32]byte{}))))
+	seed := [32]byte{byte(f.Authority.Certificate.Serial - 1)} // Two epochs with one number differ in their seeds.
+	return f.encodeSigned(schemetest.Must(roster.New(spec, rand.NewChaCha8(seed))))
 }
 
 // SignAmendment returns the signed successor of previous.
@@ -113,7 +124,7 @@ func (f *Fleet) SignAmendment(previous *roster.Roster, amendment roster.Amendmen
 }
 
 func (f *Fleet) encodeSigned(r *roster.Roster) []byte {
-	return schemetest.Must(schemetest.Must(r, r.Sign(f.Deployment, f.authority)).MarshalBinary())
+	return schemetest.Must(schemetest.Must(r, r.Sign(f.Deployment, f.Authority)).MarshalBinary())
 }
 
 // GetReadingWh returns the reading of a slot in RunInterval.

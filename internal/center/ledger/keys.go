@@ -22,8 +22,10 @@ const (
 	prefixRoster    = 0x20 // neighborhood, epoch: the epoch's latest signed roster
 	prefixSignature = 0x21 // neighborhood, version: the signature of that roster
 	prefixNextKey   = 0x22 // neighborhood, slot: the signed epoch key last uploaded for a next epoch
-	prefixOutcome   = 0x30 // block, neighborhood, interval within the block: outcome record
-	prefixFeed      = 0x31 // sequence of the last entry: neighborhood and interval of each
+	// neighborhood, epoch, first interval: a roster that has outcomes, and that a later certificate has replaced
+	prefixRevokedRoster = 0x23
+	prefixOutcome       = 0x30 // block, neighborhood, interval within the block: outcome record
+	prefixFeed          = 0x31 // sequence of the last entry: neighborhood and interval of each
 )
 
 // outcomeBlockLength is the number of consecutive intervals whose outcomes are

@@ -31,11 +31,14 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 		return err
 	}
 	earliestChange := findEarliestChange(group)
+	group = group.clone()
+	if err := u.revokeEpochs(group, next); err != nil {
+		return err
+	}
 	if err := u.checkRoster(group, next, earliestChange); err != nil {
 		return Rejectf("%v", err)
 	}
-	group = group.clone()
-	group.addRoster(next, earliestChange)
+	group.addRoster(next, earliestChange, previous == nil)
 	group.ConfigVersion++
 	u.storeGroup(group)
 	u.storeRoster(next)
@@ -60,14 +63,16 @@ func (u *update) checkRoster(group *Group, next *roster.Roster, earliestChange u
 	return group.Rosters.CheckNext(next, earliestChange)
 }
 
-func (g *Group) addRoster(next *roster.Roster, earliestChange uint32) {
-	version := &ledgerpb.RosterVersion{
-		Epoch: uint32(next.Epoch), Version: uint32(next.Version), FirstInterval: next.FirstInterval,
-	}
+func newRosterVersion(r *roster.Roster) *ledgerpb.RosterVersion {
+	return &ledgerpb.RosterVersion{Epoch: uint32(r.Epoch), Version: uint32(r.Version), FirstInterval: r.FirstInterval}
+}
+
+func (g *Group) addRoster(next *roster.Roster, earliestChange uint32, isFirst bool) {
+	version := newRosterVersion(next)
 	if amended := g.FindEpoch(version.Epoch); amended != nil {
 		next.LateKeys = amended.LateKeys
 		version.FirstInterval = max(min(earliestChange, amended.ExpiryInterval), next.FirstInterval)
-	} else if len(g.Rosters) == 0 || !next.IsClosing() && g.LimitToOpen(math.MaxUint32) <= g.FirstInterval {
+	} else if isFirst || !next.IsClosing() && g.LimitToOpen(math.MaxUint32) <= g.FirstInterval {
 		g.Rosters, g.FirstInterval, g.State.SettledBefore = nil, next.FirstInterval, next.FirstInterval
 	}
 	g.Rosters = g.Rosters.Put(next)
@@ -79,8 +84,8 @@ func (g *Group) addRoster(next *roster.Roster, earliestChange uint32) {
 	})
 }
 
-// putRosters stores rosters. Fog nodes serve epochs in ascending order of version,
-// so an amendment must come with a higher version of each later epoch.
+// putRosters stores rosters. Fog nodes serve epochs in ascending order of certificate and
+// version, so an amendment must come with a higher version of each later epoch.
 func (u *update) putRosters(rosters [][]byte, findEarliestChange func(*Group) uint32) error {
 	err := applyEach(rosters, func(data []byte) error { return u.putRoster(data, findEarliestChange) })
 	if err != nil || len(rosters) == 0 {
@@ -88,7 +93,8 @@ func (u *update) putRosters(rosters [][]byte, findEarliestChange func(*Group) ui
 	}
 	for _, group := range u.Groups() {
 		if !slices.IsSortedFunc(group.Rosters, func(a, b *roster.Roster) int {
-			return cmp.Compare(a.Version, b.Version)
+			return cmp.Or(cmp.Compare(a.Certificate.GetRank(), b.Certificate.GetRank()),
+				cmp.Compare(a.Version, b.Version))
 		}) {
 			return Rejectf("neighborhood %q: an amendment lacks the next version of a later epoch", group.Id)
 		}
@@ -96,13 +102,17 @@ func (u *update) putRosters(rosters [][]byte, findEarliestChange func(*Group) ui
 	return nil
 }
 
-// ReadRoster returns the latest roster of any stored epoch of g. minVersion is that
-// of a record in reader, which may be newer than g.
-func (g *Group) ReadRoster(reader keyvalue.Reader, epoch, minVersion uint32) (*roster.Roster, error) {
-	if cached := g.FindEpoch(epoch); cached != nil && uint32(cached.Version) >= minVersion {
-		return cached, nil
+// ReadRoster returns the latest roster of the epoch of record, which is in reader and may be newer than g.
+func (g *Group) ReadRoster(reader keyvalue.Reader, record *Record) (r *roster.Roster, err error) {
+	if r = g.FindEpoch(record.Epoch); r == nil || uint32(r.Version) < record.RosterVersion {
+		r, err = readRoster(reader, g.Number, record.Epoch)
 	}
-	return readRoster(reader, g.Number, epoch)
+	if err != nil || record.Interval < r.FirstInterval {
+		if revoked, err := readRevokedRoster(reader, g.Number, record); revoked != nil || err != nil {
+			return revoked, err
+		}
+	}
+	return r, err
 }
 
 // ReadRosterInForce is FindRoster over all stored epochs.

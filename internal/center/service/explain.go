@@ -93,7 +93,7 @@ func (s *Service) ListIncluded(reader keyvalue.Reader, neighborhood, interval ui
 	if len(record.IncludedIDs) > 0 {
 		return record.IncludedIDs, nil
 	}
-	r, err := group.ReadRoster(reader, record.Epoch, record.RosterVersion)
+	r, err := group.ReadRoster(reader, record)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func (s *Service) Explain(
 	}
 	var r *roster.Roster
 	if hasReportedSlots(record) {
-		if r, err = group.ReadRoster(reader, record.Epoch, record.RosterVersion); err != nil {
+		if r, err = group.ReadRoster(reader, record); err != nil {
 			return nil, err
 		}
 		response.MissingMeterIds = ledger.ListMeterIDs(r, findMissingSlots(r, record))

@@ -38,6 +38,8 @@ type epochKeys struct {
 type epochID struct {
 	neighborhood uint32
 	epoch        uint16
+	// committeeHash tells an epoch from a revoked one with its number.
+	committeeHash roster.Hash
 }
 
 type keyCache struct {
@@ -54,7 +56,7 @@ type keyCacheEntry struct {
 func (c *keyCache) getEntry(r *roster.Roster) *keyCacheEntry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	id := epochID{r.Neighborhood, r.Epoch}
+	id := epochID{r.Neighborhood, r.Epoch, r.CommitteeHash}
 	if c.entries[id] == nil {
 		c.entries[id] = &keyCacheEntry{}
 	}

@@ -133,6 +133,7 @@ func (s *Service) readMeterTotal(
 	}
 	switch hasReport := record.Slots.Contains(m.Slot) ||
 		slices.Contains(record.IncludedIDs, m.Roster.Members[m.Slot].ID); {
+	case record.Epoch != 0 && record.Epoch != uint32(m.Roster.Epoch): // The slots are those of a revoked epoch.
 	case hasReport && record.Status == outcome.Published:
 		total.Participation = participationIncluded
 	case hasReport:

@@ -18,7 +18,7 @@ func (s *Service) ListMissing(reader keyvalue.Reader, neighborhood, interval uin
 	if err != nil || record == nil || !hasReportedSlots(record) {
 		return nil, err
 	}
-	r, err := s.ledger.GetState().GetGroup(neighborhood).ReadRoster(reader, record.Epoch, record.RosterVersion)
+	r, err := s.ledger.GetState().GetGroup(neighborhood).ReadRoster(reader, record)
 	if err != nil {
 		return nil, err
 	}

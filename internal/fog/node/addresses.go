@@ -20,7 +20,7 @@ type contact struct {
 }
 
 func (m meter) getAddressKey() store.TableKey {
-	return store.TableKey{Kind: store.KindAddress, Epoch: m.epoch.roster.Epoch}
+	return m.epoch.getTableKey(store.KindAddress)
 }
 
 // getStoredAddress returns the zero Address if the meter has none.

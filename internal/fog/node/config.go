@@ -1,12 +1,14 @@
 package node
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
+	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -73,6 +75,16 @@ func (c *neighborhoodConfig) findMeter(key keys.Public) (*epoch, int) {
 		}
 	}
 	return nil, 0
+}
+
+// getTableKey returns the key of the offsets or addresses of e. The seed tells them from those of a revoked
+// epoch with the same number. Earlier releases stored the tables of their roster formats without it.
+func (e *epoch) getTableKey(kind store.Kind) store.TableKey {
+	key := store.TableKey{Kind: kind, Epoch: e.roster.Epoch}
+	if e.roster.Format == roster.CurrentFormat {
+		key.Interval = binary.BigEndian.Uint32(e.roster.Seed[:])
+	}
+	return key
 }
 
 // findSlot returns the slot of key, or -1.

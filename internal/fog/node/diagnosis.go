@@ -66,7 +66,8 @@ func (l *leader) hasCurrentDiagnoses(g *group) bool { return g.config != nil && 
 // updateDiagnoses follows the state and the rosters of the groups.
 func (l *leader) updateDiagnoses() {
 	l.diagnoses = slices.DeleteFunc(l.diagnoses, func(d *activeDiagnosis) bool {
-		return !slices.Contains(l.mesh.groups, d.group) || d.group.config.findEpoch(d.epoch.roster.Epoch) == nil
+		e := d.group.config.findEpoch(d.epoch.roster.Epoch)
+		return !slices.Contains(l.mesh.groups, d.group) || e == nil || e.roster.Seed != d.epoch.roster.Seed
 	})
 	for _, g := range l.mesh.groups {
 		if !l.hasCurrentDiagnoses(g) {

@@ -111,7 +111,7 @@ func (g *group) handleChange() {
 }
 
 func (g *group) getOffsets(e *epoch) *store.Table {
-	return g.Records.Table(store.TableKey{Kind: store.KindOffsets, Epoch: e.roster.Epoch})
+	return g.Records.Table(e.getTableKey(store.KindOffsets))
 }
 
 // storeRecord stores and replicates record, and reports whether it is new.

@@ -201,7 +201,7 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 
 // handleOffsets replies without waiting for an fsync: a leader that lacks them asks again.
 func (l *leader) handleOffsets(u uplink, offsets wire.Offsets) Disposition {
-	key := store.TableKey{Kind: store.KindOffsets, Epoch: u.epoch.roster.Epoch}
+	key := u.epoch.getTableKey(store.KindOffsets)
 	isNew := u.group.storeRecord(store.Record{TableKey: key, Slot: u.slot, Value: offsets.Payload})
 	l.reply(u.meter, u.from, 0, wire.StatusOffsetsStored)
 	return selectDisposition(isNew)

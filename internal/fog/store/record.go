@@ -35,7 +35,7 @@ const (
 type TableKey struct {
 	Kind  Kind
 	Epoch uint16
-	// Interval is 0 unless Kind is KindReport.
+	// Interval is that of the reports. For other kinds it distinguishes epochs that have one number.
 	Interval uint32
 }
 

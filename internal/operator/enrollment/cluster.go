@@ -107,8 +107,9 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 	}
 	for _, entry := range rosters {
 		switch r, current := entry.parsed, statusByNumber[entry.parsed.Neighborhood].GetRosterVersion(); {
-		case current >= uint32(r.Version):
-		case current == entry.BaseVersion || entry.ResumeVersion != 0 && current >= entry.ResumeVersion:
+		case current >= uint32(r.Version) && !entry.IsReset:
+		case entry.IsReset || current == entry.BaseVersion ||
+			entry.ResumeVersion != 0 && current >= entry.ResumeVersion:
 			request.Rosters = append(request.Rosters, entry.Roster)
 		default:
 			return nil, fmt.Errorf("roster version %d of neighborhood %q was planned against version %d, but the "+

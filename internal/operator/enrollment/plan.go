@@ -144,11 +144,15 @@ func (p *planner) findEnrolled(name string) (*neighborhood, error) {
 	return n, nil
 }
 
-func (p *planner) buildPlan() (*Plan, error) {
-	plan := &Plan{Placement: &rpc.ApplyRequest{}, Proposal: &enrollmentpb.RosterProposal{
+func (p *planner) newPlan() *Plan {
+	return &Plan{Placement: &rpc.ApplyRequest{}, Proposal: &enrollmentpb.RosterProposal{
 		Deployment: yamlfile.Encode(p.Deployment), EffectiveInterval: p.EffectiveInterval,
 		ExpiryInterval: p.ExpiryInterval, PlannedInterval: p.PlannedInterval,
 	}}
+}
+
+func (p *planner) buildPlan() (*Plan, error) {
+	plan := p.newPlan()
 	if p.CancelsScheduled {
 		plan.Warnings = p.cancelScheduled()
 	}

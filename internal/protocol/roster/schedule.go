@@ -7,8 +7,8 @@ import (
 )
 
 // Schedule holds the latest roster of each epoch of one neighborhood, except the
-// superseded ones. Epochs, versions and first intervals all ascend. Its methods
-// leave it unchanged.
+// superseded ones. Epochs and first intervals ascend, and so do the versions under one
+// certificate. Its methods leave it unchanged.
 type Schedule []*Roster
 
 // FindRoster returns the roster whose epoch is in force for interval, or nil. It may
@@ -22,7 +22,7 @@ func (s Schedule) FindRoster(interval uint32) *Roster {
 	return nil
 }
 
-// GetLatest returns the roster with the highest version, or nil.
+// GetLatest returns the roster of the last epoch, or nil.
 func (s Schedule) GetLatest() *Roster { return s.FindRoster(math.MaxUint32) }
 
 // SelectFrom returns the rosters that are in force for interval or a later one.
@@ -108,14 +108,19 @@ func (s Schedule) Amend(amendment Amendment) (amended Schedule, err error) {
 	return amended, nil
 }
 
-// CheckNext is CheckSuccessor against the roster of next's epoch, or else the latest.
+// CheckNext is CheckSuccessor against the roster of next's epoch, or else the latest. It ignores
+// the version of an earlier epoch under a revoked certificate.
 func (s Schedule) CheckNext(next *Roster, earliestChange uint32) error {
-	previous := s.GetLatest()
+	var previous *Roster
 	for _, r := range s {
+		if r.Epoch < next.Epoch && r.IsRevokedBy(next) {
+			r = new(*r)
+			r.Version = 0
+		}
 		if next.Version <= r.Version {
 			return next.wrapError(fmt.Errorf("version %d is not above the current version %d", next.Version, r.Version))
 		}
-		if r.Epoch == next.Epoch {
+		if previous == nil || previous.Epoch != next.Epoch {
 			previous = r
 		}
 	}

@@ -59,6 +59,26 @@ func CheckSuccessor(previous, next *Roster, earliestChange uint32) error {
 	return nil
 }
 
+// IsRevokedBy reports whether next has a later certificate than r.
+func (r *Roster) IsRevokedBy(next *Roster) bool {
+	return next.Signature != nil && r.Certificate.GetRank() < next.Certificate.GetRank()
+}
+
+// CheckCertificateOrder checks that the certificate of next, if it has one, may follow that of previous.
+func CheckCertificateOrder(previous, next *Roster) error {
+	switch {
+	case next.Signature == nil:
+	case next.Certificate.GetRank() < previous.Certificate.GetRank():
+		return fmt.Errorf("the authority's certificate %d was revoked by certificate %d",
+			next.Certificate.Serial, previous.Certificate.Serial)
+	case previous.Certificate.Succession != nil &&
+		next.Certificate.GetSuccessorID() != previous.Certificate.GetSuccessorID():
+		return fmt.Errorf("the successor root is %s, expected %s",
+			next.Certificate.GetSuccessorID(), previous.Certificate.GetSuccessorID())
+	}
+	return nil
+}
+
 // findFirstChange returns the first interval whose membership next changes, or
 // math.MaxUint32 if it changes none.
 func findFirstChange(previous, next *Roster) (uint32, error) {
@@ -68,16 +88,12 @@ func findFirstChange(previous, next *Roster) (uint32, error) {
 	if err := CheckHeaderSuccessor(&previous.Header, &next.Header); err != nil {
 		return 0, err
 	}
+	if err := CheckCertificateOrder(previous, next); err != nil {
+		return 0, err
+	}
 	switch {
 	case next.NeighborhoodID != previous.NeighborhoodID:
 		return 0, fmt.Errorf("neighborhood number %d has the ID %q", previous.Neighborhood, previous.NeighborhoodID)
-	case next.Signature != nil && next.Certificate.GetRank() < previous.Certificate.GetRank():
-		return 0, fmt.Errorf("the authority's certificate %d was revoked by certificate %d",
-			next.Certificate.Serial, previous.Certificate.Serial)
-	case next.Signature != nil && previous.Certificate.Succession != nil &&
-		next.Certificate.GetSuccessorID() != previous.Certificate.GetSuccessorID():
-		return 0, fmt.Errorf("the successor root is %s, expected %s",
-			next.Certificate.GetSuccessorID(), previous.Certificate.GetSuccessorID())
 	case next.Epoch > previous.Epoch:
 		return next.FirstInterval, nil
 	case next.MemberCount < previous.MemberCount:

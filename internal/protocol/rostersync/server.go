@@ -57,6 +57,10 @@ func NewServer(d *deployment.Deployment, route []byte, epochs []Epoch) (*Server,
 	server := &Server{route: route, routeVersion: parsedRoute.Version}
 	for _, epoch := range epochs[max(len(epochs)-maxManifestEpochs, 0):] {
 		r := epoch.Roster
+		// Sections are addressed by version, and a revoked key may have signed any.
+		server.epochs = slices.DeleteFunc(server.epochs, func(earlier servedEpoch) bool {
+			return earlier.Roster.Version >= r.Version && earlier.Roster.IsRevokedBy(r)
+		})
 		if r.Neighborhood != parsedRoute.Neighborhood || r.Version <= server.getLatestVersion() {
 			return nil, fmt.Errorf("roster has neighborhood %d and version %d, expected neighborhood %d and a "+
 				"version above %d",

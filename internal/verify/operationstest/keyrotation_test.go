@@ -44,6 +44,8 @@ fogsum roster rotate --all --from 1h --output early.proposal
 fogsum authority sign authority early.proposal --output early.signed --yes
 fogsum-trial restart center-0
 fogsum roster apply early.signed 2>&1 | grep 'center-[12] lacks the keys of serial 2'
+fogsum roster reset --all --from 2h --output reset.proposal
+fogsum authority review authority reset.proposal --details | grep -F '(reset)'
 fogsum-trial stop
 `))
 	before := schemetest.Must(deployment.Load(filepath.Join(t.directory, "before.yaml"))).GetCenterKeys()

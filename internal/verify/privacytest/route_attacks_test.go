@@ -101,3 +101,18 @@ func TestRouteUnderTheRostersKeyReplacesOneUnderALaterKey(t *testing.T) {
 		t.Error("the meter kept the route of serial 1")
 	}
 }
+
+// blockRoutesByForgedRoster has the authority's key instead. Its roster names the attacker's
+// key as the center's next one.
+func blockRoutesByForgedRoster(f *fixture) (*int64, int64) {
+	f.startEpoch(f.makeSpec(f.addDevices(6, 0)))
+	spec := f.makeSpec(f.listMembers())
+	spec.Epoch, spec.Version, spec.FirstInterval = 2, 2, targetInterval
+	genuine, genuineKey := f.deployment, f.centerSigningKey
+	f.replaceSigningKey()
+	f.signRoster(buildRoster(spec), f.authorityKey).deliverRoster()
+	f.requireNoError(f.getVictim().meter.UpdateRoute(f.forgeRoute(1)))
+	f.deployment, f.centerSigningKey = genuine, genuineKey
+	f.signSpec(spec, f.issueCertificate(2, nil, f.authorityKey)).deliverRoster()
+	return f.checkVictimRoute()
+}

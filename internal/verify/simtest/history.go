@@ -135,7 +135,9 @@ func (s *simulation) observeGroup(group *ledger.Group) {
 	h, number, state := &s.history, group.Number, group.State
 	if latest := h.signedRosters[string(group.GetLatestRoster().Signature)]; !slices.Contains(
 		h.committedRosters[number], latest) {
-		h.committedRosters[number] = append(h.committedRosters[number], latest)
+		h.committedRosters[number] = append(slices.DeleteFunc(h.committedRosters[number], func(r *roster.Roster) bool {
+			return r.Epoch >= latest.Epoch && r.IsRevokedBy(latest)
+		}), latest)
 	}
 	if h.state == nil {
 		return

@@ -142,8 +142,11 @@ type ProposedRoster struct {
 	// The rotation is routine, so the authority skips it if it has just drawn a committee.
 	IsRenewal bool `protobuf:"varint,14,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	// The operator did not ask for these values, so those of a later version take precedence.
-	KeepsScheme   bool `protobuf:"varint,15,opt,name=keeps_scheme,json=keepsScheme,proto3" json:"keeps_scheme,omitempty"`
-	KeepsLimits   bool `protobuf:"varint,16,opt,name=keeps_limits,json=keepsLimits,proto3" json:"keeps_limits,omitempty"`
+	KeepsScheme bool `protobuf:"varint,15,opt,name=keeps_scheme,json=keepsScheme,proto3" json:"keeps_scheme,omitempty"`
+	KeepsLimits bool `protobuf:"varint,16,opt,name=keeps_limits,json=keepsLimits,proto3" json:"keeps_limits,omitempty"`
+	// A revoked key may have signed the center's rosters. The authority starts an epoch with the meters
+	// in its archive, and uses those listed here only for their epoch keys.
+	IsReset       bool `protobuf:"varint,17,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +293,13 @@ func (x *ProposedRoster) GetKeepsLimits() bool {
 	return false
 }
 
+func (x *ProposedRoster) GetIsReset() bool {
+	if x != nil {
+		return x.IsReset
+	}
+	return false
+}
+
 // MeterChange is a join, a removal or, with both IDs, a swap.
 type MeterChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -430,6 +440,8 @@ type SignedRoster struct {
 	// The versions in between were abandoned.
 	BaseVersion   uint32 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	ResumeVersion uint32 `protobuf:"varint,3,opt,name=resume_version,json=resumeVersion,proto3" json:"resume_version,omitempty"`
+	// The center may hold any version.
+	IsReset       bool `protobuf:"varint,4,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +497,13 @@ func (x *SignedRoster) GetResumeVersion() uint32 {
 	return 0
 }
 
+func (x *SignedRoster) GetIsReset() bool {
+	if x != nil {
+		return x.IsReset
+	}
+	return false
+}
+
 var File_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
 
 const file_enrollmentpb_enrollment_proto_rawDesc = "" +
@@ -498,7 +517,7 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x0fexpiry_interval\x18\x03 \x01(\rR\x0eexpiryInterval\x123\n" +
 	"\arosters\x18\x04 \x03(\v2\x19.fogsum.v1.ProposedRosterR\arosters\x12\x1c\n" +
 	"\tplacement\x18\b \x01(\fR\tplacement\x12)\n" +
-	"\x10planned_interval\x18\t \x01(\rR\x0fplannedIntervalJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xd6\x04\n" +
+	"\x10planned_interval\x18\t \x01(\rR\x0fplannedIntervalJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xf1\x04\n" +
 	"\x0eProposedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12!\n" +
@@ -519,7 +538,8 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"is_renewal\x18\x0e \x01(\bR\tisRenewal\x12!\n" +
 	"\fkeeps_scheme\x18\x0f \x01(\bR\vkeepsScheme\x12!\n" +
-	"\fkeeps_limits\x18\x10 \x01(\bR\vkeepsLimits\"K\n" +
+	"\fkeeps_limits\x18\x10 \x01(\bR\vkeepsLimits\x12\x19\n" +
+	"\bis_reset\x18\x11 \x01(\bR\aisReset\"K\n" +
 	"\vMeterChange\x12\x1d\n" +
 	"\n" +
 	"joining_id\x18\x01 \x01(\tR\tjoiningId\x12\x1d\n" +
@@ -530,11 +550,12 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\tfog_nodes\x18\x02 \x03(\fR\bfogNodes\x12$\n" +
 	"\rneighborhoods\x18\x03 \x03(\fR\rneighborhoods\x12\x1c\n" +
 	"\tplacement\x18\x05 \x01(\fR\tplacement\x12-\n" +
-	"\x12effective_interval\x18\x04 \x01(\rR\x11effectiveInterval\"p\n" +
+	"\x12effective_interval\x18\x04 \x01(\rR\x11effectiveInterval\"\x8b\x01\n" +
 	"\fSignedRoster\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\rR\vbaseVersion\x12%\n" +
-	"\x0eresume_version\x18\x03 \x01(\rR\rresumeVersionB:Z8fogsum.example/fogsum/internal/protocol/rpc/enrollmentpbb\x06proto3"
+	"\x0eresume_version\x18\x03 \x01(\rR\rresumeVersion\x12\x19\n" +
+	"\bis_reset\x18\x04 \x01(\bR\aisResetB:Z8fogsum.example/fogsum/internal/protocol/rpc/enrollmentpbb\x06proto3"
 
 var (
 	file_enrollmentpb_enrollment_proto_rawDescOnce sync.Once

@@ -1,0 +1,106 @@
+package ledger
+
+// A stolen key can sign any epoch and version, so a roster under a later certificate replaces
+// the epochs that would block it, as it does at a meter. See journal/roster-order.md.
+//
+// Invariant: a revoked roster stays readable for the outcomes that name it. Those precede the
+// first interval of any later roster with its epoch number.
+
+import (
+	"math"
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+// revokeEpochs removes from group, which is a clone, the epochs that next contradicts.
+func (u *update) revokeEpochs(group *Group, next *roster.Roster) error {
+	latest, amended := group.GetLatestRoster(), group.FindEpoch(uint32(next.Epoch))
+	if latest == nil || !latest.IsRevokedBy(next) || amended != nil && amended.Seed == next.Seed {
+		return nil
+	}
+	if err := roster.CheckCertificateOrder(latest, next); err != nil {
+		return Rejectf("neighborhood %q: %v", group.Id, err)
+	}
+	firstRevoked := next.Epoch
+	if latest.IsClosing() && latest.FirstInterval < next.FirstInterval {
+		firstRevoked = min(firstRevoked, latest.Epoch)
+	}
+	if latest.Epoch >= firstRevoked {
+		if err := u.removeEpochs(group, firstRevoked); err != nil {
+			return err
+		}
+	}
+	if next.Version <= latest.Version {
+		// Meters sync when the sum of both versions changes modulo 256, so it advances by 1.
+		group.RouteVersion += uint32(uint8(latest.Version - next.Version + 1))
+	}
+	return nil
+}
+
+// removeEpochs removes the epochs from firstRevoked on, with everything that refers to their slots.
+func (u *update) removeEpochs(group *Group, firstRevoked uint16) error {
+	for _, interval := range slices.Clone(group.State.Frozen) {
+		frozen, err := ReadFrozen(u.tx, group.Number, interval)
+		if err != nil {
+			return err
+		}
+		if frozen.Epoch >= uint32(firstRevoked) {
+			u.storeWithheld(group, interval, outcome.ReasonExpired, frozen.Included, true)
+		}
+	}
+	var remaining roster.Schedule
+	if err := scanRosters(u.tx, group.Number, func(r *roster.Roster) {
+		if r.Epoch < firstRevoked {
+			remaining = remaining.Put(r).SelectFrom(group.State.SettledBefore)
+			return
+		}
+		u.deleteKey(makeKey(prefixRoster, group.Number, uint32(r.Epoch)))
+		if r.FirstInterval < group.findFirstUnusedInterval() {
+			data, _ := r.MarshalBinary() // only an unsigned roster fails
+			u.setValue(makeKey(prefixRevokedRoster, group.Number, uint32(r.Epoch), r.FirstInterval), data)
+		}
+	}); err != nil {
+		return err
+	}
+	group.restoreSchedule(remaining)
+	group.State.Diagnoses = slices.DeleteFunc(group.State.Diagnoses, func(d *rpc.Diagnosis) bool {
+		return group.FindEpoch(d.Epoch) == nil
+	})
+	return scanRange(u.tx, makeKey(prefixNextKey, group.Number), makeKey(prefixNextKey, group.Number, math.MaxUint32),
+		func(key, _ []byte) error {
+			u.deleteKey(slices.Clone(key))
+			return nil
+		})
+}
+
+// restoreSchedule replaces Rosters by stored, which may have epochs that g had dropped.
+func (g *Group) restoreSchedule(stored roster.Schedule) {
+	var versions []*ledgerpb.RosterVersion
+	for _, r := range stored {
+		if g.FindEpoch(uint32(r.Epoch)) == nil {
+			versions = append(versions, newRosterVersion(r))
+		}
+		for _, version := range g.RosterVersions {
+			if version.Epoch == uint32(r.Epoch) {
+				versions = append(versions, version)
+			}
+		}
+	}
+	g.Rosters, g.RosterVersions = stored, versions
+}
+
+// readRevokedRoster returns the revoked roster of record, or nil.
+func readRevokedRoster(reader keyvalue.Reader, neighborhood uint32, record *Record) (r *roster.Roster, err error) {
+	err = scanRange(reader, makeKey(prefixRevokedRoster, neighborhood, record.Epoch),
+		makeKey(prefixRevokedRoster, neighborhood, record.Epoch, record.Interval+1),
+		func(_, value []byte) (err error) {
+			r, err = roster.Parse(slices.Clone(value))
+			return err
+		})
+	return r, err
+}
