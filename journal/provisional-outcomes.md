@@ -47,3 +47,26 @@ signature check. So the row is `pending` unless the request has `provisional=tru
 `no_roster`: the earlier `expired` would read as final.
 
 The finding `below_floor` lasts two intervals. Keeping it for as long as a total is provisional would alert for a week after every storm.
+
+## When the first count is sent
+
+The count was sent at 112.5 s, and only below the floor. A total that met its floor at 110 s was then neither counted nor finished in time. With 12 of 60 meters dark
+and 9 of them back between 90 and 115 s, that never happened without a fog failure (240 runs on four links), which I had not expected. With a leader crash
+between 105 and 117 s, 15 of 60 runs behind a NAT were `pending` at the deadline and had never been withheld.
+
+| Option | Why not |
+| --- | --- |
+| Do not freeze after the last safe moment | It delays to past 120 s a total that nearly always finishes at 114 s. |
+| Let the center show a frozen total as withheld | The row would contradict the floor, and hide an overdue recovery. |
+| Count at a time that follows the link's recovery and failover times | Behind a NAT and on a congested link it is the midpoint anyway. |
+| **Count at the midpoint between cutoff and deadline, and again at 112.5 s if the count has changed** | A slow total reads `withheld` for some seconds, too briefly for the alert. |
+
+With it 100 of 100 runs behind a NAT pass. A second cause was the successor: it took the time at which it loaded the reports for the time at which they had met the floor,
+and so waited as for a late total. It now inherits that time.
+
+## Eight days below the floor
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| 2.8 to 3.1 times a calm interval's airtime on the multi-hop mesh | Requests to 15 dark meters block the mesh for seconds, which looks like an outage. Its end reset every meter's misses, so each dark meter got 37 requests in that interval instead of 3. | After an outage, a meter that was dark before it is asked once more. |
+| Followers exceeded the memory cap after one withheld total | They learned only the watermark, and kept the reports of every later, published total for 7 days. No test had reached the cap. | A follower with more than two intervals of reports reads the group's state once per interval. |

@@ -92,12 +92,19 @@ func (e *Epoch) resume() {
 }
 
 // forgetSilence makes the meters of c, or all if it is nil, due as if they had never been asked.
+// After an outage of c, a meter that was dark before it is only asked once more: requests to dark
+// meters can block a multi-hop mesh for seconds, which looks like the next outage.
 func (e *Epoch) forgetSilence(c *Collector) {
 	for _, meter := range e.meters {
-		if meter.missCount > 0 && (c == nil || meter.collector == c) {
+		switch {
+		case meter.missCount == 0 || c != nil && meter.collector != c:
+			continue
+		case c != nil && meter.missCount >= darkMissCount:
+			meter.missCount = min(meter.missCount, deadMissCount-1)
+		default:
 			meter.missCount = 0
-			meter.schedule(e.mesh.now)
 		}
+		meter.schedule(e.mesh.now)
 	}
 }
 

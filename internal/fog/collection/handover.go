@@ -151,6 +151,9 @@ func (e *Epoch) inheritHeads(heads *rpc.Heads) {
 
 func (t *Total) inheritAbsence(absence *rpc.Absence, receivedAt time.Duration) {
 	t.arrivedAt = t.GetCloseTime() + time.Duration(absence.ArrivalMs)*time.Millisecond
+	if t.MeetsFloor() { // Loading its reports after the count time must not make the total late.
+		t.floorMetAt = min(t.floorMetAt, t.arrivedAt)
+	}
 	if absence.IsLastRound {
 		t.lastRoundAt, t.isRoundInherited = receivedAt, true
 	}

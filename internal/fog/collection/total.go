@@ -203,15 +203,24 @@ func (t *Total) awaitsSilent(meter *Meter) bool {
 	return t.state == Collecting && (!t.isOverdue || t.lastRoundAt != never && meter.checkedAt < t.lastRoundAt)
 }
 
-// getCountTime returns the time at which a total below the floor is withheld, because not even a
+// getCountTime returns the time from which a total below the floor is late, because not even a
 // recovery without loss would meet the deadline any more.
 func (t *Total) getCountTime() time.Duration {
 	m := t.epoch.mesh
 	return t.GetCloseTime() + max(min(m.Timing.WithholdDelay(), m.Timing.Deadline-m.recoveryTime/2), m.Timing.Cutoff)
 }
 
+// getNextCountTime puts the first count at the midpoint between cutoff and deadline. A total that meets
+// its floor later may miss the deadline, as after a failover, and can then no longer be withheld.
 func (t *Total) getNextCountTime() time.Duration {
-	return max(t.getCountTime(), t.countedAt+t.epoch.mesh.Timing.Cutoff)
+	switch timing, countAt := t.epoch.mesh.Timing, t.getCountTime(); {
+	case t.countedCount < 0:
+		return min(t.GetCloseTime()+(timing.Cutoff+timing.Deadline)/2, countAt)
+	case t.countedAt < countAt:
+		return countAt
+	default:
+		return t.countedAt + timing.Cutoff
+	}
 }
 
 // NeedsCount reports whether the total is below its floor, and the center should be told its count.
@@ -228,8 +237,9 @@ func (t *Total) SetCounted(reportedCount int) {
 // NeedsHolders reports whether a recovery may begin soon. Behind a NAT the holders then keep polling.
 func (t *Total) NeedsHolders() bool {
 	m := t.epoch.mesh
-	isWithinDeadline := !m.IsOverdue(m.closedInterval)
-	return !m.IsOverdue(t.Interval) || m.now < t.epoch.resumedUntil+m.Timing.Cutoff ||
+	isWithinDeadline, previous := !m.IsOverdue(m.closedInterval), t.epoch.FindTotal(t.Interval-1)
+	isWithheldAgain := t.countedCount >= 0 && !t.MeetsFloor() && previous != nil && previous.state == Suspended
+	return !m.IsOverdue(t.Interval) && !isWithheldAgain || m.now < t.epoch.resumedUntil+m.Timing.Cutoff ||
 		(t.MeetsFloor() || t.state == Frozen) && (isWithinDeadline || !m.IsBacklog(t.Interval) && t.state == Frozen)
 }
 

@@ -36,7 +36,9 @@ func TestCongestedMeterLinkDelaysATotal(t *testing.T) {
 		endSecond, minIncludedCount int
 		isWithheldFirst             bool
 	}{
-		{endSecond: 110, minIncludedCount: 180},
+		{endSecond: 90, minIncludedCount: 200},
+		// The floor is met at 99 s, after the midpoint between cutoff and deadline.
+		{endSecond: 110, minIncludedCount: 180, isWithheldFirst: true},
 		{endSecond: 280, minIncludedCount: 200, isWithheldFirst: true},
 		// The floor is met at 720 s, and the total is sealed one cutoff later.
 		{endSecond: 800, minIncludedCount: 190, isWithheldFirst: true},
@@ -80,10 +82,13 @@ func TestDropoutIsCountedByTheDeadlineAndFrozenAfterItsMetersReturn(t *testing.T
 			h := newHarness(t, 200, nil)
 			sendTraffic := h.sendArrivals(periods...)
 			elapsed := h.runUntil(h.hasCount, sendTraffic)
-			if count := slotset.Set(h.counts[0].Reported).Count(); count < 150 || count > 170 ||
-				elapsed < h.timing.WithholdDelay() || elapsed > h.timing.Deadline {
-				t.Errorf("a count of %d meters after %s, expected 150 to 170 between %s and %s",
-					count, elapsed, h.timing.WithholdDelay(), h.timing.Deadline)
+			midpoint := (h.timing.Cutoff + h.timing.Deadline) / 2
+			if elapsed < midpoint || elapsed > midpoint+time.Second {
+				t.Errorf("the first count is after %s, expected %s", elapsed, midpoint)
+			}
+			h.runUntil(func() bool { return h.now >= closeAt+h.timing.Deadline }, sendTraffic)
+			if count := slotset.Set(h.counts[len(h.counts)-1].Reported).Count(); count < 150 || count > 170 {
+				t.Errorf("the count at the deadline has %d meters, expected 150 to 170", count)
 			}
 			const returnAt, maxDelay = 5 * time.Minute, 90 * time.Second
 			if h.runUntil(func() bool { return h.now >= closeAt+returnAt }, sendTraffic); h.hasFreeze() {

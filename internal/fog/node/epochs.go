@@ -64,6 +64,7 @@ func (s *servedEpoch) getReportKey(interval uint32) store.TableKey {
 // short backlog, so that one that stays below its floor takes none of theirs.
 func (s *servedEpoch) CanStore(interval uint32) bool {
 	records, size := s.group.Records, s.leader.node.log.State.ReportSize()
+	maxReportSize := cmp.Or(s.leader.node.MaxReportSize, defaultMaxReportSize)
 	canStore := size < maxReportSize/2 || records.Table(s.getReportKey(interval)) != nil ||
 		size < maxReportSize && records.CountReportTables() < shortBacklogCount
 	s.hasRefusedStore = s.hasRefusedStore || !canStore

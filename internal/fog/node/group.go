@@ -29,6 +29,8 @@ type group struct {
 	state                 *rpc.GroupState
 	// stateReadAt is the time of the center's last answer for this group.
 	stateReadAt time.Duration
+	// backlogCheckedAt is the time of the last check in pollSettledReports.
+	backlogCheckedAt time.Duration
 }
 
 func newGroup(n *Node, neighborhood uint32) *group {
@@ -40,6 +42,7 @@ func newGroup(n *Node, neighborhood uint32) *group {
 
 func (g *group) advance() {
 	g.operations.expireRetries()
+	g.pollSettledReports()
 	if !g.hasCurrentConfig() && g.unusableConfigVersion < g.latestConfigVersion {
 		g.request(operationKey{kind: operationGetConfig}, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_GetConfig{GetConfig: &rpc.GetConfig{}}}
@@ -48,6 +51,17 @@ func (g *group) advance() {
 				g.applyConfig(result.Config)
 			}
 		})
+	}
+}
+
+// pollSettledReports lets a follower delete the reports of outcomes that follow an unsettled interval.
+// Its leader sends only the watermark, which one withheld total holds back for 7 days.
+func (g *group) pollSettledReports() {
+	const maxUnpolledCount = 2
+	if period := g.node.Deployment.Timing.Interval; g.mesh.leader == nil && g.node.now >= g.backlogCheckedAt+period {
+		if g.backlogCheckedAt = g.node.now; g.Records.CountReportTables() > maxUnpolledCount {
+			g.refreshState(0)
+		}
 	}
 }
 

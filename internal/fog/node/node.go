@@ -28,6 +28,8 @@ type Config struct {
 	// Version is the software version that the node reports to the center.
 	Version string
 	Logger  *slog.Logger
+	// MaxReportSize bounds the bytes of unsettled reports in memory. Zero selects 256 MiB.
+	MaxReportSize int
 }
 
 // Datagram is a message to a meter.

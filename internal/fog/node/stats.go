@@ -64,7 +64,8 @@ type Stats struct {
 	// UnsettledCount is the number of closed intervals without an outcome on which
 	// this node works as a leader. It leaves out the suspended ones.
 	UnsettledCount int
-	StoreSize      int
+	// ReportSize is the memory that Config.MaxReportSize bounds.
+	StoreSize, ReportSize int
 	// Collectors lists those of the meshes that this node leads.
 	Collectors []CollectorStats
 }
@@ -82,6 +83,7 @@ type CollectorStats struct {
 func (n *Node) GetStats() Stats {
 	stats := n.stats
 	stats.Syncs, stats.StoreSize, stats.GroupCount = n.log.GetWriteCount(), n.log.State.Size(), len(n.groups)
+	stats.ReportSize = n.log.State.ReportSize()
 	stats.Registered, stats.CenterUnreachable = n.incarnation != 0, n.isCenterUnreachable()
 	stats.DiskStalled = n.log.HasWriteBefore(n.now - n.tuning.stallTimeout)
 	for _, m := range n.meshes {

@@ -12,9 +12,9 @@ import (
 const never = time.Duration(math.MaxInt64)
 
 const (
-	// maxReportSize bounds the memory for unsettled reports. Past it, meters keep them until they are
-	// requested. A neighborhood with fewer than shortBacklogCount intervals may use its second half.
-	maxReportSize, shortBacklogCount = 256 << 20, 8
+	// Past Config.MaxReportSize, meters keep their reports until they are requested. A
+	// neighborhood with fewer than shortBacklogCount intervals may use its second half.
+	defaultMaxReportSize, shortBacklogCount = 256 << 20, 8
 
 	maxExchangesInFlight     = 4
 	maxOperationsPerExchange = 256

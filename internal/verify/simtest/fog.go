@@ -55,6 +55,7 @@ func (f *fogNode) startProgram() bool {
 	f.log, f.rosterVersions = log, map[uint32]uint16{}
 	f.machine = node.New(node.Config{
 		Node: f.number, Deployment: s.deployment, Key: f.key, Logger: s.newLogger(f.name, slog.LevelDebug),
+		MaxReportSize: s.MaxReportSize,
 	}, state)
 	f.stepMachine()
 	return true

@@ -137,7 +137,7 @@ func (d *longDropout) checkAirtime() {
 	d.t.Logf("airtime: %.2f times that of a calm interval on the worst day, and %.2f times in the worst interval",
 		worstDay/calm, float64(slices.Max(d.frameBytes[calmIntervalCount:]))/calm)
 	if worstDay > 2*calm {
-		failTarget(d.t, "expected at most twice a calm interval's airtime")
+		d.t.Error("expected at most twice a calm interval's airtime")
 	}
 }
 

@@ -13,7 +13,6 @@ var areMissesFatal = flag.Bool("misses", false, "fail, instead of skipping, on a
 // README.md has the figures. Remove an entry when its test passes with -misses.
 var knownMisses = []string{
 	"TestDeadMetersDoNotSlowTheDrainOfABacklog/nat/",
-	"TestEightDaysBelowTheFloor/multihop/",
 	"TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds/meter_and_center_links_at_24s",
 	"TestTotalIsPublishedWithinADeadlineOfTheLossOfEveryDisk/narrow_mesh/",
 }

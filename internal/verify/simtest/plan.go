@@ -41,6 +41,8 @@ type Plan struct {
 	DropoutPermille, LateReadingPercent int
 	// RetainedLogBytes, if small, makes center nodes catch up from snapshots.
 	RetainedLogBytes int
+	// MaxReportSize is that of each fog node.
+	MaxReportSize int
 
 	// EpisodeCount is the number of bursts of faults, whose kinds are in Faults.
 	EpisodeCount int
