@@ -31,6 +31,10 @@ from state import State
 OUTCOME_STATUSES = (Status.INCLUDED, Status.EXCLUDED, Status.WITHHELD)
 
 
+def encode_wall_time() -> bytes:
+    return struct.pack(">Q", round(time.time() * 1000))
+
+
 class Meter:
     def __init__(self, udp_socket: socket.socket, state: State, route: bytes, log_event: Callable[[str], None]) -> None:
         self.socket, self.state, self.deployment, self.log_event = udp_socket, state, state.deployment, log_event
@@ -132,6 +136,11 @@ class Meter:
         poll = self.state.find_epoch(interval).build_message(Type.POLL, encode_u32(interval))
         self.link.send_message(self.preferred_index, poll)
 
+    def announce_address(self, epoch: Epoch, interval: int) -> None:
+        fields = {Flag.NEEDS_REPLY: b"", Flag.TIME: encode_wall_time()}
+        body = encode_answer(0, interval, fields, [bytes(1) + epoch.reports[interval].payload])
+        self.link.send_message(self.preferred_index, epoch.build_message(Type.ANSWER, body))
+
     def get_epoch(self, message: Message) -> Epoch:
         require(message.epoch in self.state.epochs, f"epoch {message.epoch} is not installed")
         return self.state.epochs[message.epoch]
@@ -147,7 +156,7 @@ class Meter:
         fields: dict[Flag, bytes] = {}
         own_reports: list[bytes] = []
         if own_count == relayed_count == 0:
-            fields[Flag.TIME] = struct.pack(">Q", round(time.time() * 1000))
+            fields[Flag.TIME] = encode_wall_time()
         elif epoch:
             for other in unacked:
                 payload = epoch.reports[other].payload
@@ -175,6 +184,8 @@ class Meter:
             epoch.needs_offsets = False
         elif interval in epoch.unacked_intervals:
             self.handle_generation(interval, generation)
+            if poll_delay > 0 and not self.link.route.has_nat:
+                self.announce_address(epoch, interval)
             epoch.needs_offsets |= status == Status.NEED_OFFSETS
             if status == Status.WRONG_EPOCH:
                 settled, self.needs_sync = {interval}, True

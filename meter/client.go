@@ -13,8 +13,11 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// maxTickPeriod bounds the time for which a step of the wall clock, a new parent or a new address is unnoticed.
+// maxTickPeriod bounds the time for which a step of the wall clock or a new parent is unnoticed.
 const maxTickPeriod = time.Second
+
+// addressCheckTicks bounds the time for which a new IP address is unnoticed. Each check opens a socket.
+const addressCheckTicks = 10
 
 // Client runs a Meter on a UDP socket and the system's clocks. It is safe for
 // concurrent use.
@@ -26,11 +29,11 @@ type Client struct {
 	mutex  sync.Mutex
 	meter  *Meter
 	output Output
-	// localAddress is the IP address from which the system last sent to the fog.
-	localAddress string
+	// addressDueAt is the monotonic time of the next check of the address.
+	addressDueAt time.Duration
 }
 
-// NewClient starts a meter that uses socket, which must not be connected. The
+// NewClient starts a meter that uses socket, which must not be connected: see ListenUDP. The
 // client calls handleEvent for one event at a time, and handleEvent must not
 // call the client.
 func NewClient(config Config, socket *net.UDPConn, handleEvent func(Event)) (*Client, error) {
@@ -49,7 +52,7 @@ func (c *Client) Run(ctx context.Context) error {
 	stop := context.AfterFunc(ctx, func() { _ = c.socket.SetReadDeadline(time.Now()) })
 	defer stop()
 	buffer := make([]byte, wire.MaxDatagramSize+1) // the extra byte exposes an oversized datagram
-	input := c.meter.Tick
+	input := c.tickMeter
 	for {
 		if err := c.applyInput(input); err != nil || ctx.Err() != nil {
 			return err
@@ -59,30 +62,39 @@ func (c *Client) Run(ctx context.Context) error {
 			source = netip.AddrPortFrom(source.Addr().Unmap(), source.Port())
 			input = func(now Time, out *Output) error { return c.meter.ReceiveFrom(now, source, buffer[:size], out) }
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			input = c.selectTick()
+			input = c.tickMeter
 		default:
 			return fmt.Errorf("receive datagram: %w", err)
 		}
 	}
 }
 
-// selectTick returns Meter.HandleAddressChange if the system now sends from another address, and else Meter.Tick.
-func (c *Client) selectTick() func(Time, *Output) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// tickMeter is Meter.Tick. Once in addressCheckTicks it also gives the meter its address.
+func (c *Client) tickMeter(now Time, out *Output) error {
+	if now.Monotonic >= c.addressDueAt {
+		c.addressDueAt = now.Monotonic + addressCheckTicks*c.meter.getTiming().Tick()
+		if address, err := c.findLocalAddress(); err == nil {
+			return c.meter.SetLocalAddress(now, address, out)
+		}
+	}
+	return c.meter.Tick(now, out)
+}
+
+// findLocalAddress returns the source of the datagrams to the fog, or an error if the system has no route to it.
+func (c *Client) findLocalAddress() (netip.AddrPort, error) {
+	local, err := netip.ParseAddrPort(c.socket.LocalAddr().String())
+	if err != nil || !local.Addr().IsUnspecified() {
+		return local, err
+	}
 	route := c.meter.neighborhoods[len(c.meter.neighborhoods)-1].route
 	// Connecting a UDP socket only looks up the route.
 	probe, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(route.Replicas[0].Address))
 	if err != nil {
-		return c.meter.Tick
+		return local, err
 	}
 	defer probe.Close()
-	previous := c.localAddress
-	c.localAddress, _, _ = net.SplitHostPort(probe.LocalAddr().String())
-	if previous == "" || previous == c.localAddress {
-		return c.meter.Tick
-	}
-	return c.meter.HandleAddressChange
+	source, err := netip.ParseAddrPort(probe.LocalAddr().String())
+	return netip.AddrPortFrom(source.Addr(), local.Port()), err
 }
 
 // Record is Meter.Record. The reading is durable when it returns nil.

@@ -281,6 +281,10 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 			body = requireValue(g.server.Respond(requireValue(rostersync.RequestKey(body)), body))
 		}
 		return []message{makeMessage(header, wire.TypeSyncReply, body)}
+	case wire.TypeAnswer:
+		if answer := g.parseAnswer(datagram); answer.NeedsReply && len(answer.Reports) == 0 {
+			return []message{g.makeAck(header, answer.Interval, wire.StatusPending)}
+		}
 	case wire.TypeOffsets:
 		g.storeOnce(g.offsets, messageID{d, uint32(header.Epoch)}, body)
 		return []message{g.makeAck(header, 0, wire.StatusOffsetsStored)}

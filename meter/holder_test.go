@@ -119,21 +119,3 @@ func TestUnauthorizedRequestDoesNotUseTheAnswer(t *testing.T) {
 		t.Error("the holder refused the authorized set")
 	}
 }
-
-func TestHolderWithoutANATPollsOnceAfterEachStart(t *testing.T) {
-	n := newNetwork(t)
-	n.startGroup(scheme.ElGamal, 6)
-	n.runInterval(firstInterval)
-	var pollers []*device
-	n.observe = func(d *device, header wire.Header, _ []byte) {
-		if header.Type == wire.TypePoll {
-			pollers = append(pollers, d)
-		}
-	}
-	n.devices[0].startMeter()
-	n.runInterval(firstInterval + 1)
-	n.runInterval(firstInterval + 2)
-	if !slices.Equal(pollers, n.devices[:1]) {
-		t.Errorf("%d polls were sent, expected one from the restarted holder", len(pollers))
-	}
-}

@@ -30,6 +30,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -101,6 +102,8 @@ type Meter struct {
 	holder holderState
 	link   linkState
 	relay  *relay
+	// address is not valid before SetLocalAddress.
+	address netip.AddrPort
 
 	// clockOrigin is the wall time of monotonic time 0, as of the last Tick.
 	clockOrigin time.Time
@@ -203,6 +206,9 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 	}
 	if err := m.encryptWaitingReadings(now, out); err != nil {
 		return err
+	}
+	for _, n := range m.neighborhoods {
+		m.sendAnnouncement(now, n, out)
 	}
 	if !m.isQuiet(now) {
 		for _, n := range m.neighborhoods {

@@ -17,6 +17,8 @@ type neighborhood struct {
 	// relayKey is nil until its first use.
 	relayKey *keys.Symmetric
 	poll     pollState
+	// announcement is nil unless the fog nodes have yet to learn the address of the meter.
+	announcement *announcement
 	// epochs is in ascending order.
 	epochs []*epoch
 	// sync is nil unless a sync is scheduled or in progress.

@@ -65,6 +65,8 @@ type delivery struct {
 
 // device is a meter with its storage and its history of events.
 type device struct {
+	// localAddress, if valid, is passed to SetLocalAddress at each start.
+	localAddress netip.AddrPort
 	*meter.Meter
 	network               *network
 	id                    string
@@ -218,6 +220,9 @@ func (d *device) startMeter() {
 		Deployment: n.deployment, Route: d.route, Storage: d.storage, Cache: n.cache, Hook: n.hook,
 		Random: cmp.Or[io.Reader](d.random, n.entropy), Topology: d.topology,
 	}))
+	if d.localAddress.IsValid() {
+		d.setAddress(d.localAddress)
+	}
 	d.checkError(d.callMeter(d.Tick))
 }
 

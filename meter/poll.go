@@ -32,8 +32,8 @@ func (m *Meter) startPoll(now Time, n *neighborhood) {
 	n.poll.timer, n.poll.isActive = retryTimer{due: now.Monotonic + delay}, true
 }
 
-// sendPolls polls when an ack has asked for it, and after a change of address. A holder also polls after
-// a start, and in an interval in which no report of it reaches n.
+// sendPolls polls when an ack has asked for it. A holder also polls after a start behind a NAT,
+// and in an interval in which no report of it reaches n.
 func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	timing, p := m.getTiming(), &n.poll
 	// Readings are due within the burst, so an interval counts as closed only after it.
@@ -41,7 +41,7 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	e, isFormer := n.findHolderEpoch(closed)
 	if e != nil && p.checkedThrough != closed {
 		_, hasReading := m.findReading(closed)
-		hasStarted := p.checkedThrough == 0 && len(m.pending) == 0
+		hasStarted := p.checkedThrough == 0 && len(m.pending) == 0 && n.route.Link.HasNAT
 		if !p.isActive && (hasStarted || isFormer || n.route.Link.HasNAT && !hasReading) {
 			m.startPoll(now, n)
 		}

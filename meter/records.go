@@ -56,6 +56,7 @@ const (
 	kindNextKeyExpiry // ID 0: see makeNextKeyExpiryRecord
 	kindKeyOrigin     // ID neighborhood<<16 | epoch: epoch.sharedKeyOrigin
 	kindSchedule      // ID 0: linkState.stored, in milliseconds
+	kindAddress       // ID 0: the meter's address, as the fog nodes know it
 )
 
 // epochKinds lists the records that are erased with their epoch.

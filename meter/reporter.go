@@ -185,7 +185,13 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 	index, found := m.findPendingReport(ack.Interval)
 	found = found && m.pending[index].epoch == e
 	// Any other ack is a duplicate or a replay.
-	isCurrent := found || ack.Interval+1 >= m.getOpenInterval(now) && n.poll.isActive
+	isCurrent := found || ack.Interval+1 >= m.getOpenInterval(now) && (n.poll.isActive || n.announcement != nil)
+	if isCurrent && !n.route.Link.HasNAT {
+		if err := m.observeAddress(n, ack.PollDelay == 0); err != nil {
+			return err
+		}
+		ack.PollDelay = 0
+	}
 	if isCurrent || ack.Status == wire.StatusOffsetsStored && e.offsetsUnsent {
 		assigned := schedule{time.Duration(max(ack.RoundTime, 1)) * tick, time.Duration(ack.SendDelay) * tick}
 		if err := m.setSchedule(assigned); err != nil {
@@ -199,9 +205,9 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 	if ack.Status == wire.StatusOffsetsStored {
 		return m.handleOffsetsStored(e)
 	}
-	if found {
+	if isCurrent {
 		m.observeGeneration(now, n, ack.Interval, ack.Generation)
-		if n.sync != nil && m.hasUnencryptedReading() {
+		if found && n.sync != nil && m.hasUnencryptedReading() {
 			n.sync.expedite() // The fog is back, and the ack of an old report confirms no newer interval.
 		}
 	}

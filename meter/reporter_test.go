@@ -232,6 +232,10 @@ func TestClockCorrectedWhileTheMeterIsOffLosesNoReading(t *testing.T) {
 func TestRestartedMetersSyncBeforeTheClose(t *testing.T) {
 	n := newNetwork(t)
 	g := n.startGroup(scheme.ElGamal, 5)
+	for _, d := range n.devices { // The ack of an announcement would confirm the roster too.
+		d.localAddress = firstAddress
+		d.setAddress(firstAddress)
+	}
 	n.runInterval(firstInterval)
 	n.runFor(n.timing.Interval / 2)
 	requestTimes := map[time.Duration]bool{}

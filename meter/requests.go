@@ -11,6 +11,9 @@ func (m *Meter) handleReportRequest(
 ) error {
 	n.leader = uint8(replica)
 	m.observeRoster(now, n, header, request)
+	if err := m.observeAddress(n, true); err != nil {
+		return err
+	}
 	if err := m.encryptWaitingReadings(now, out); err != nil {
 		return err
 	}

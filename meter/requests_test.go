@@ -318,23 +318,6 @@ func TestReplayAboutAPendingReportConfirmsNoLaterEpoch(t *testing.T) {
 	}
 }
 
-func TestMeterPollsAfterAnAddressChangeUntilItHasAnAck(t *testing.T) {
-	n := newNetwork(t)
-	g := n.startGroup(scheme.ElGamal, 70)
-	n.runInterval(firstInterval)
-	d := n.devices[slices.Min(slices.Collect(makeSet(70, g.getLatestRoster().Committee...).All()))]
-	output := d.logOutput()
-	g.isDown[0] = true
-	d.checkError(d.callMeter(d.HandleAddressChange))
-	n.runFor(n.timing.Interval / 2)
-	if len(*output) != 2 || slices.ContainsFunc(*output, func(datagram meter.Datagram) bool {
-		header, _, _ := wire.Split(datagram.Data)
-		return header.Type != wire.TypePoll
-	}) {
-		t.Errorf("a meter that is no holder sent %v, expected a poll to the dead replica and one to the next", *output)
-	}
-}
-
 func TestReportFromAClockThatWasAheadDelaysNoOther(t *testing.T) {
 	const future = firstInterval + 50
 	n := newNetwork(t)

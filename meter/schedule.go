@@ -67,7 +67,8 @@ type linkState struct {
 func (m *Meter) setSchedule(assigned schedule) error {
 	m.link.schedule = assigned
 	stored, burst := m.link.stored, m.getTiming().Burst()
-	if (assigned.roundTime - stored.roundTime).Abs() < max(min(assigned.roundTime, stored.roundTime), burst/2) {
+	if (assigned.roundTime-stored.roundTime).Abs() < max(min(assigned.roundTime, stored.roundTime), burst/2) &&
+		(assigned.sendDelay == 0) == (stored.sendDelay == 0) {
 		return nil
 	}
 	m.link.stored = assigned
@@ -221,7 +222,10 @@ func (m *Meter) expireOrArmTimer(now Time, due time.Duration) bool {
 func (m *Meter) scheduleSyncAfterStart(now Time) {
 	timing := m.deployment.Timing
 	interval := timing.IntervalAt(now.Wall)
-	m.link.quietUntil = now.Monotonic + m.drawJitter(m.getFallbackSpread())
+	spread := m.getFallbackSpread()
+	if m.link.quietUntil = now.Monotonic + spread + m.drawJitter(spread); !m.address.IsValid() {
+		m.scheduleAnnouncements(now, max(spread, m.getRetryTimeout()+m.link.roundTime))
+	}
 	if e := m.findEpoch(interval); e != nil && !e.isConfirmed(interval) {
 		m.confirmRoster(e.neighborhood)
 		e.neighborhood.sync.timer.due = now.Monotonic + m.drawJitter(timing.CloseTime(interval).Sub(now.Wall)*3/4)
@@ -229,8 +233,8 @@ func (m *Meter) scheduleSyncAfterStart(now Time) {
 	}
 }
 
-// isQuiet reports whether the meter has just started, and only answers. A blackout restarts a whole mesh,
-// whose unasked datagrams would collapse it, and the fog asks at the old address anyway.
+// isQuiet reports whether the meter has just started, and only answers and announces its address. A
+// blackout restarts a whole mesh, whose unasked datagrams would collapse it, and the fog asks anyway.
 func (m *Meter) isQuiet(now Time) bool {
 	return !m.link.isAnswered && !m.expireOrArmTimer(now, m.link.quietUntil)
 }

@@ -142,15 +142,3 @@ func (m *Meter) awaitOutcome(now Time, e *epoch, ack wire.Ack) {
 		}
 	}
 }
-
-// HandleAddressChange tells the meter that its IP address or UDP port has changed. The fog asks for
-// lost reports at the old one, so the meter then polls until the new one has been verified.
-func (m *Meter) HandleAddressChange(now Time, out *Output) error {
-	m.link.quietUntil = 0
-	for _, n := range m.neighborhoods {
-		if m.startPoll(now, n); m.link.isMeasured && m.getFallbackSpread() == 0 && !m.getLink().HasNAT {
-			n.poll.timer.due = now.Monotonic + m.drawJitter(m.getRetryTimeout())
-		}
-	}
-	return m.performDueWork(now, out)
-}

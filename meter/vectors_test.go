@@ -133,10 +133,12 @@ func (r *recorder) runRequests(isHolder bool) {
 	r.deliverRequest(wire.ReportRequest{Interval: secondInterval, OwnCount: 2, RelayedCount: wire.MaxBundleCount})
 	r.deliverRequest(wire.ReportRequest{Interval: secondInterval + 1, OwnCount: 1})
 	if isHolder {
-		r.deliverAck(wire.StatusReceipt, 2)
+		r.addClockEvent()
+		r.deliverAck(wire.StatusReceipt, 1)
+	}
+	if r.deliverAck(wire.StatusReceipt, 0); isHolder {
 		r.runUntilTimer("poll_timer")
 	}
-	r.deliverAck(wire.StatusReceipt, 0)
 	r.deliverRequest(wire.ReportRequest{Interval: secondInterval + 1, OwnCount: 2})
 	r.deliverAck(wire.StatusIncluded, 0)
 	r.deliverRequest(wire.ReportRequest{Interval: secondInterval, OwnCount: 1})
@@ -217,7 +219,7 @@ func recordTranscripts(t *testing.T) object {
 		recorders[n.devices[slot]].addClockEvent()
 		n.devices[slot].startMeter()
 	}
-	// A holder's poll after its start has a random time, and is left out.
+	// The announcement after a start has a random time, and is left out.
 	n.runFor(n.timing.Interval / 2)
 	n.observe = nil
 	for slot := range included.All() {
@@ -239,14 +241,13 @@ func recordTranscripts(t *testing.T) object {
 		recorders[n.devices[slot]].deliverDiagnosis(included, grant)
 	}
 	n.runUntil(secondInterval, 0)
-	for _, slot := range slots[:2] {
-		recorders[n.devices[slot]].runRequests(slices.Contains(r.Committee, slot))
-	}
+	recorders[n.devices[slots[0]]].runRequests(false)
 	// The neighbors are scripted, so the relay's datagrams must not reach their meters.
 	parent, child := n.devices[57], n.devices[58]
 	reports := g.makeRelayedReports(n.devices[58:69])
 	parent.isDark, child.isDark = true, true
 	relay.runRelay(parent, child, reports)
+	recorders[n.devices[slots[1]]].runRequests(true) // It comes last, because its poll follows the deadline.
 
 	var meters []object
 	for _, slot := range slots {

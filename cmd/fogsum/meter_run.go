@@ -31,7 +31,7 @@ func (f *meterNetworkFlags) openSocket(process *meterinput.Process) error {
 		process.Config.Topology, err = nexthop.NewDefaultRouter(address, f.borderRouters)
 	}
 	if err == nil {
-		process.Socket, err = net.ListenUDP("udp", address)
+		process.Socket, err = meter.ListenUDP(process.Config.Storage, address)
 	}
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -107,7 +107,7 @@ Events are printed as JSON lines.`,
 	flags.Float64Var(&rolloverKWh, "register-rollover-kwh", 0,
 		"the value at which a register restarts from zero, such as 100000 (default: every decrease is a reset)")
 	flags.StringVar(&timeZone, "time-zone", "UTC", "time zone of the file's times that have no UTC offset")
-	flags.StringVar(&network.listenAddress, "listen", ":0", "local UDP address")
+	flags.StringVar(&network.listenAddress, "listen", ":0", "local UDP address; port 0 keeps the port of the last run")
 	flags.BoolVar(&network.isRelay, "relay", false,
 		"bundle reports along the mesh, with the default router as the parent; needs the same --listen port on all")
 	flags.IPSliceVar(&network.borderRouters, "border-router", nil,

@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"log"
-	"net"
 	"os"
 	"time"
 
@@ -37,7 +36,7 @@ func main() {
 	exitOnError(err)
 	route, err := os.ReadFile(os.Args[3])
 	exitOnError(err)
-	socket, err := net.ListenUDP("udp", nil)
+	socket, err := meter.ListenUDP(storage, nil)
 	exitOnError(err)
 	config := meter.Config{
 		Deployment: deployment, Route: route, Storage: storage, ReportSpread: deployment.Timing.Cutoff * 2 / 3,

@@ -81,12 +81,9 @@ func (m *Mesh) addCollector(prefix netip.Prefix, inherited *rpc.CollectorState) 
 	m.collectors = append(m.collectors, &Collector{Prefix: prefix, mesh: m, window: window, monitor: link.NewMonitor()})
 }
 
-// HasRoom reports whether the window has room.
-func (c *Collector) HasRoom() bool { return c.window.IsOpen(c.mesh.now) }
-
 // IsOpen reports whether a datagram may be sent. None may while echoes go unanswered, because
 // every further datagram would prolong the collapse of a mesh.
-func (c *Collector) IsOpen() bool { return c.HasRoom() && !c.monitor.IsSilent() }
+func (c *Collector) IsOpen() bool { return c.window.IsOpen(c.mesh.now) && !c.monitor.IsSilent() }
 
 // IsCongested reports whether live meters answer late or not at all, while the leader reaches the link.
 func (c *Collector) IsCongested() bool {

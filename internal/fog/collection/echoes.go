@@ -123,9 +123,6 @@ func (c *Collector) sendEchoToAnyMeter() {
 	}
 }
 
-// SendEcho sends an echo to a reachable meter, whether or not the window is open.
-func (meter *Meter) SendEcho() { meter.sendEcho(requestEcho) }
-
 func (meter *Meter) sendEcho(kind requestKind) {
 	meter.sendRequest(request{kind: kind}, wire.ReportRequest{Interval: meter.Epoch.mesh.closedInterval}, 0)
 }
@@ -134,7 +131,7 @@ func (meter *Meter) sendEcho(kind requestKind) {
 func (meter *Meter) AddOneWay(size int) {
 	if c, now := meter.collector, meter.Epoch.mesh.now; c != nil {
 		if c.window.SendOneWay(now, congestion.GetCost(size)) {
-			meter.SendEcho()
+			meter.sendEcho(requestEcho)
 		}
 	}
 }
@@ -160,7 +157,7 @@ func (meter *Meter) Reply(size int, send func()) {
 	c.window.CountTraffic(now, congestion.GetCost(size))
 	if c.replyCount++; c.replyCount >= repliesPerEcho && c.window.IsOpen(now) {
 		c.replyCount = 0
-		meter.SendEcho()
+		meter.sendEcho(requestEcho)
 	}
 }
 

@@ -225,8 +225,7 @@ func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
 	roundTime, sendDelay := m.getState().GetSchedule()
 	ack.RoundTime = uint16(min(roundTime/tick, math.MaxUint16))
 	ack.SendDelay = uint16(min(sendDelay/tick, math.MaxUint16))
-	isUnverified := !l.collection.HasNAT && to.address != m.getStoredAddress().AddrPort
-	if isUnverified || l.collection.HasNAT && l.needsHolder(m, ack.Interval) {
+	if !l.isStoredAddress(m, to.address) || l.collection.HasNAT && l.needsHolder(m, ack.Interval) {
 		ack.PollDelay = uint8(max(l.timing.KeepalivePeriod()/tick, 1))
 	}
 	var buffer [wire.AckSize]byte

@@ -1,7 +1,7 @@
 package node
 
-// Only a datagram that cannot be a replay moves a meter's stored address. The source of
-// any other is a contact, which requests try in turn with the stored address.
+// Only a datagram that cannot be a replay moves a meter's stored address: a new report, the first answer
+// to a request, or an announcement that is newer than all before it. See journal/address-changes.md.
 
 import (
 	"net/netip"
@@ -11,13 +11,6 @@ import (
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
-
-type contact struct {
-	path
-	heardAt time.Duration
-	// isNext means that the next request goes to the contact.
-	isNext bool
-}
 
 func (m meter) getAddressKey() store.TableKey {
 	return m.epoch.getTableKey(store.KindAddress)
@@ -34,19 +27,21 @@ func (m meter) storeFirstAddress(source netip.AddrPort) {
 	if m.getStoredAddress().IsValid() {
 		return
 	}
-	address := source
+	first := store.Address{AddrPort: source}
 	for alias := range m.iterateAliases {
 		if stored := alias.getStoredAddress(); stored.IsValid() {
-			address = stored.AddrPort
+			first = stored
 		}
 	}
-	m.storeAddress(address)
+	m.storeAddress(first)
 }
 
-func (m meter) storeAddress(address netip.AddrPort) {
+// storeAddress stores address in each epoch that has another one or a lower version.
+func (m meter) storeAddress(address store.Address) {
 	for alias := range m.iterateAliases {
-		if stored := alias.getStoredAddress(); stored.AddrPort != address {
-			value := store.Address{AddrPort: address, Version: stored.Version + 1}.Append(nil)
+		if stored := alias.getStoredAddress(); stored.AddrPort != address.AddrPort || stored.Version < address.Version {
+			stored.AddrPort, stored.Version = address.AddrPort, max(address.Version, stored.Version+1)
+			value := stored.Append(nil)
 			m.group.storeRecord(store.Record{TableKey: alias.getAddressKey(), Slot: alias.slot, Value: value})
 		}
 	}
@@ -76,8 +71,8 @@ func (m meter) iterateActiveAliases(yield func(meter) bool) {
 	m.iterateAliases(yield)
 }
 
-// recordContact records the source of u, before any reply to it.
-func (l *leader) recordContact(u uplink) {
+// recordSource records the source of u, before any reply to it.
+func (l *leader) recordSource(u uplink) {
 	if u.getState().GetCollector() == nil {
 		u.storeFirstAddress(u.from.address)
 		for alias := range u.iterateAliases {
@@ -86,52 +81,38 @@ func (l *leader) recordContact(u uplink) {
 	}
 	if l.collection.HasNAT {
 		for alias := range u.iterateActiveAliases {
-			l.contacts[alias.getID()] = contact{path: u.from}
+			alias.epoch.served.sources[alias.slot] = u.from
 		}
 	}
 }
 
-// confirmAddress follows a datagram that cannot be a replay.
-func (l *leader) confirmAddress(u uplink) {
-	if l.collection.HasNAT {
-		return
+// isStoredAddress is always true behind a NAT, where a meter is reached at its last source.
+func (l *leader) isStoredAddress(m meter, address netip.AddrPort) bool {
+	return l.collection.HasNAT || m.getStoredAddress().AddrPort == address
+}
+
+// confirmAddress follows a datagram that cannot be a replay. version is the time of an announcement, or 0.
+func (l *leader) confirmAddress(u uplink, version uint32) {
+	hasMoved := !l.isStoredAddress(u.meter, u.from.address)
+	if hasMoved || version > 0 {
+		u.storeAddress(store.Address{AddrPort: u.from.address, Version: version})
 	}
-	_, hadContact := l.contacts[u.getID()]
-	if delete(l.contacts, u.getID()); u.getStoredAddress().AddrPort != u.from.address {
-		u.storeAddress(u.from.address)
+	if hasMoved {
 		for alias := range u.iterateAliases {
 			alias.getState().HandleMove()
 		}
-		if hadContact {
-			l.replyWithStatus(u.meter, u.from, l.openInterval-1) // It ends the meter's polls.
-		}
 	}
 }
 
-// isAtStoredAddress is always true behind a NAT, where a meter is reached at its last source.
-func (l *leader) isAtStoredAddress(u uplink) bool {
-	return l.collection.HasNAT || u.getStoredAddress().AddrPort == u.from.address
-}
-
-// verifyAddress sends an echo to a new source, unless the window is full, as replays could keep it. The
-// answer moves the stored address, which the next leader inherits.
-func (l *leader) verifyAddress(u uplink) {
-	if l.isAtStoredAddress(u) {
-		return
+// handleAnnouncement keeps the time of the newest announcement as the version of the address, so that every replica can
+// refuse a replay. A time far in the future would block the announcements that follow the correction of that clock.
+func (l *leader) handleAnnouncement(u uplink, sentAt time.Time) (isFresh bool) {
+	isFresh = sentAt.Unix() > int64(u.getStoredAddress().Version) &&
+		sentAt.Before(l.origin.Add(l.node.now+l.timing.Deadline))
+	if isFresh {
+		l.confirmAddress(u, uint32(sentAt.Unix()))
 	}
-	now := l.node.now
-	previous, found := l.contacts[u.getID()]
-	if found && now-previous.heardAt <= l.timing.RadioTimeout() {
-		return
-	}
-	state := u.getState()
-	canEcho := state.GetCollector().HasRoom()
-	for alias := range u.iterateActiveAliases {
-		l.contacts[alias.getID()] = contact{path: u.from, heardAt: now, isNext: canEcho || !found || previous.isNext}
-	}
-	if canEcho {
-		state.SendEcho()
-	}
+	return isFresh
 }
 
 // wakeMeter tells the collection and the recoveries that the sender of u can be asked.
@@ -153,19 +134,10 @@ func (l *leader) wakeMeter(u uplink, isFresh bool) {
 
 // selectPath returns the path for the next datagram to m, whose address is known.
 func (l *leader) selectPath(m meter) path {
-	c, hasContact := l.contacts[m.getID()]
-	if hasContact && l.collection.HasNAT {
-		return c.path
+	if source, found := m.epoch.served.sources[m.slot]; found {
+		return source
 	}
-	address := m.getStoredAddress().AddrPort
-	if hasContact {
-		if c.isNext {
-			address = c.address
-		}
-		c.isNext = !c.isNext
-		l.contacts[m.getID()] = c
-	}
-	return path{address, l.gateway}
+	return path{m.getStoredAddress().AddrPort, l.gateway}
 }
 
 // send sends a datagram to a reachable meter.

@@ -19,6 +19,8 @@ type servedEpoch struct {
 	// epoch is the latest version.
 	epoch  *epoch
 	totals map[uint32]*total
+	// sources holds the source of the last datagram from each slot. It is empty without a NAT.
+	sources map[int]path
 	// announcements is in descending order of interval.
 	announcements []*announcement
 	// hasRefusedStore means that CanStore has returned false since the last update of the totals.
@@ -29,7 +31,7 @@ type servedEpoch struct {
 func (l *leader) serveEpoch(g *group, e *epoch) *servedEpoch {
 	r := e.roster
 	if e.served == nil || e.served.leader != l {
-		e.served = &servedEpoch{leader: l, group: g}
+		e.served = &servedEpoch{leader: l, group: g, sources: map[int]path{}}
 		e.served.Epoch = l.collection.NewEpoch(collection.EpochConfig{
 			Neighborhood: g.neighborhood, Number: r.Epoch, Committee: r.Committee, Threshold: r.Threshold,
 			ReportSize: e.sizes.Report,
@@ -73,11 +75,11 @@ func (s *servedEpoch) CanStore(interval uint32) bool {
 
 // GetDetour implements collection.Source.
 func (s *servedEpoch) GetDetour(state *collection.Meter) time.Duration {
-	l, gateway := s.leader, s.leader.gateway
-	if l.collection.HasNAT {
-		gateway = l.contacts[state.GetID()].gateway
+	gateway := s.leader.gateway
+	if source, found := s.sources[int(state.Slot)]; found {
+		gateway = source.gateway
 	}
-	return l.node.findPeer(gateway).GetRoundTrip()
+	return s.leader.node.findPeer(gateway).GetRoundTrip()
 }
 
 // SendRequest implements collection.Source.

@@ -18,12 +18,10 @@ func (l *leader) handleUplink(u uplink) Disposition {
 	if l.areTotalsStale {
 		l.updateTotals()
 	}
-	l.recordContact(u)
+	l.recordSource(u)
 	disposition, isFresh := l.dispatchUplink(u)
 	if isFresh {
-		l.confirmAddress(u)
-	} else {
-		l.verifyAddress(u)
+		l.confirmAddress(u, 0)
 	}
 	l.wakeMeter(u, isFresh)
 	return disposition
@@ -58,9 +56,7 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 		}
 	case wire.TypePoll:
 		if poll, err := wire.ParsePoll(u.body); err == nil {
-			if l.isAtStoredAddress(u) { // The meter polls until its new address has been verified.
-				l.replyWithStatus(u.meter, u.from, poll.Interval)
-			}
+			l.replyWithStatus(u.meter, u.from, poll.Interval)
 			return Accepted, false
 		}
 	case wire.TypeSyncRequest:
@@ -73,6 +69,10 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 // handleAnswer returns the disposition of the meter's newest report, unless something else was new.
 func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Disposition, isFresh bool) {
 	disposition = Replayed
+	isFresh = answer.Sequence == 0 && l.handleAnnouncement(u, answer.Time)
+	if answer.NeedsReply && len(answer.Reports) == 0 {
+		l.replyWithStatus(u.meter, u.from, answer.Interval)
+	}
 	for index, report := range answer.Reports {
 		result := l.acceptReport(u.meter, report, false)
 		if isFresh = isFresh || result == Accepted; index == 0 {

@@ -3,7 +3,16 @@ package node
 // A NAT admits datagrams only from the replicas to which a meter has recently sent. A holder therefore sends
 // keepalives to the leader's successor, which could otherwise not ask for a share until the holder's next poll.
 
-import "fogsum.example/fogsum/internal/protocol/wire"
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+type contact struct {
+	path
+	heardAt time.Duration
+}
 
 // recordKeepalive reports whether u is a keepalive, which needs no further handling.
 func (n *Node) recordKeepalive(u uplink) (isKeepalive bool) {
@@ -29,7 +38,7 @@ func (l *leader) applyKeepalives(s *servedEpoch) {
 		m := s.getMeter(slot)
 		keepalive, found := s.epoch.keepalives[slot]
 		if found && l.node.now-keepalive.heardAt < l.timing.KeepalivePeriod()*5/4 && !m.getState().IsReachable() {
-			l.recordContact(uplink{meter: m, from: keepalive.path})
+			l.recordSource(uplink{meter: m, from: keepalive.path})
 			m.getState().Wake()
 		}
 	}

@@ -29,8 +29,7 @@ type leader struct {
 	predecessor   *rpc.LeaderStatus
 	predecessorAt time.Duration
 	// gateway is the replica through which requests are sent.
-	gateway  uint32
-	contacts map[link.Meter]contact
+	gateway uint32
 
 	// origin is the mesh's time at monotonic time 0, and openInterval contains that time now.
 	origin       time.Time
@@ -55,9 +54,9 @@ func newLeader(m *mesh) *leader {
 	l := &leader{
 		node: n, mesh: m, timing: m.timing, fence: m.state.Fence, since: n.now, gateway: n.Node,
 		predecessor: m.leaderStatus, predecessorAt: m.leaderStatusAt,
-		contacts: map[link.Meter]contact{}, areTotalsStale: true,
-		acks:  acks{outcomes: map[totalID]outcome{}, isHandoverPending: !m.leaderStatus.GetIdle()},
-		setup: setup{servedAt: map[link.Meter]time.Duration{}},
+		areTotalsStale: true,
+		acks:           acks{outcomes: map[totalID]outcome{}, isHandoverPending: !m.leaderStatus.GetIdle()},
+		setup:          setup{servedAt: map[link.Meter]time.Duration{}},
 	}
 	l.collection = collection.NewMesh(collection.Config{
 		Timing: m.timing, HasNAT: m.state.Mesh.GetRadio().GetNat(), RotateGateway: l.rotateGateway,

@@ -133,9 +133,10 @@ func (h *harness) requireNextFreeze() {
 	h.advanceTime(h.timing.CloseTime(target).Sub(h.getWallTime()))
 	h.freezes = nil
 	header := wire.Header{Type: wire.TypeOffsets, Neighborhood: neighborhood, Epoch: uint16(h.config.Version)}
-	for range h.timing.Deadline / h.timing.KeepalivePeriod() { // as meters behind a NAT would
+	for range h.timing.Deadline / h.timing.KeepalivePeriod() { // as meters behind a NAT, or at a new address, would
 		for header.Slot = range uint16(meterCount) {
 			h.HandleDatagram(meterAddress, h.authenticate(header, make([]byte, h.sizes.Offsets)))
+			h.HandleDatagram(meterAddress, h.buildAnnouncement(header, h.getWallTime()))
 		}
 		h.advanceTime(h.timing.KeepalivePeriod())
 	}

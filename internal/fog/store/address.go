@@ -10,8 +10,9 @@ const addressSize = 22
 // Address is the value of a KindAddress record: a 16-byte IP address, a port and a version.
 type Address struct {
 	netip.AddrPort
-	// Version increases with each change, so that replicas agree on the latest address. Log
-	// formats 1 and 2 had a node number here, which serves as a first version.
+	// Version increases with each change, so that replicas agree on the latest address. It is at least the
+	// Unix time of the meter's last announcement. Log formats 1 and 2 had a node number here, which
+	// serves as a first version.
 	Version uint32
 }
 

@@ -13,8 +13,8 @@ func (s *simulation) scheduleAddressChanges(at time.Duration, isNoticed bool) {
 	s.scheduleAt(at, func() {
 		for _, index := range s.random.Perm(addressRunMeterCount)[:addressRunMeterCount/12] {
 			m := s.meters[index]
-			if m.changePort(); isNoticed && s.Mesh.NATTimeout == 0 {
-				m.callMachine(m.machine.HandleAddressChange)
+			if m.changePort(); isNoticed {
+				m.announceAddress()
 			}
 		}
 	})

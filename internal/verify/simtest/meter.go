@@ -97,13 +97,23 @@ func (m *meterNode) isInstalled() bool { return m.config.Route != nil }
 
 func (m *meterNode) startProgram() bool {
 	m.machine = requireValue(meter.New(m.config))
+	m.announceAddress()
 	m.tickMachine()
 	return true
 }
 
+// announceAddress tells the meter its address, as meter.Client does. It cannot see the one that a NAT gives it.
+func (m *meterNode) announceAddress() {
+	if m.machine != nil && m.sim.Mesh.NATTimeout == 0 && !m.sim.HidesAddresses {
+		m.callMachine(func(now meter.Time, output *meter.Output) error {
+			return m.machine.SetLocalAddress(now, m.address, output)
+		})
+	}
+}
+
 func (m *meterNode) stopProgram() {
 	m.machine = nil
-	if drawChance(m.sim.random, 50) {
+	if drawChance(m.sim.random, 50) && !m.sim.KeepsPorts {
 		m.changePort()
 	}
 }

@@ -60,6 +60,10 @@ type Plan struct {
 	MaxAddedLatency time.Duration
 	// DarkAfterReceiptPercent of the meters go dark as they get a receipt.
 	DarkAfterReceiptPercent int
+	// HidesAddresses means that the firmware never calls Meter.SetLocalAddress.
+	HidesAddresses bool
+	// KeepsPorts means that a reboot changes no port, as with `fogsum meter run`. Otherwise half of them do.
+	KeepsPorts bool
 	// SkipsReceiptChecks is for runs in which reading the disks at each receipt is too slow.
 	SkipsReceiptChecks bool
 	Changes            []Change

@@ -71,6 +71,8 @@ func useNAT(p *Plan)            { p.Mesh.NATTimeout = 30 * time.Second }
 func useFirstInterval(p *Plan)  { p.IntervalCount = 1 }
 func usePaillier(p *Plan)       { p.Scheme = scheme.Paillier }
 func useFiveCollectors(p *Plan) { p.Mesh.Multihop.Collectors = 5 }
+func keepPorts(p *Plan)         { p.KeepsPorts = true }
+func hideAddresses(p *Plan)     { p.HidesAddresses = true }
 func useRelays(p *Plan)         { p.Mesh.Multihop.Relays = true }
 func useMixedRelays(p *Plan)    { p.Mesh.Multihop.Relays, p.Mesh.Multihop.NonRelayFraction = true, 0.2 }
 
@@ -127,6 +129,7 @@ var (
 	stormAtHalfRate      = []radioFault{disconnectStormMeters, failLeader, halveRate}
 	darkAfterReport      = []radioFault{disconnectMetersAfterReport, failLeader}
 	changedAddresses     = []radioFault{changeAddresses, failLeader}
+	reboot               = []radioFault{rebootAllMeters}
 	useRotationIntervals = useRealIntervals(rotationLeadIntervals + 2)
 	useOutageIntervals   = useRealIntervals(outageIntervalCount + 3)
 )
@@ -155,7 +158,9 @@ var radioCases = []radioCase{
 	{name: "multihop-new-limit", plan: newMultihopPlan(150, 400), faults: storm, hasOwnKeySetup: true},
 	{name: "multihop-paillier", plan: newMultihopPlan(150, 130, usePaillier), faults: storm},
 	{name: "multihop-addresses", plan: newMultihopPlan(150, 400), faults: changedAddresses},
-	{name: "multihop-reboot", plan: newMultihopPlan(150, 400), faults: []radioFault{rebootAllMeters}},
+	{name: "multihop-hidden-addresses", plan: newMultihopPlan(150, 400, hideAddresses), faults: changedAddresses},
+	{name: "multihop-reboot", plan: newMultihopPlan(150, 400), faults: reboot},
+	{name: "multihop-reboot-same-ports", plan: newMultihopPlan(150, 400, keepPorts), faults: reboot},
 	{name: "multihop-setup", plan: newMultihopPlan(150, 400, useLongKeySetup), isKeySetup: true},
 	{
 		name: "multihop-rotation", plan: newMultihopPlan(150, 400, useRotationIntervals),
@@ -177,6 +182,12 @@ var radioCases = []radioCase{
 	},
 	{name: "relays-paillier", plan: newMultihopPlan(150, 130, useRelays, usePaillier), faults: storm},
 	{name: "relays-addresses", plan: newMultihopPlan(150, 1000, useRelays), faults: changedAddresses},
+	{
+		name: "relays-hidden-addresses", plan: newMultihopPlan(150, 1000, useRelays, hideAddresses),
+		faults: changedAddresses,
+	},
+	{name: "relays-reboot", plan: newMultihopPlan(150, 1000, useRelays), faults: reboot},
+	{name: "relays-reboot-same-ports", plan: newMultihopPlan(150, 1000, useRelays, keepPorts), faults: reboot},
 	{name: "relays-setup", plan: newMultihopPlan(150, 2000, useRelays, useLongKeySetup), isKeySetup: true},
 	{
 		name: "relays-rotation", plan: newMultihopPlan(150, 1000, useRelays, useRotationIntervals),
@@ -191,7 +202,9 @@ var radioCases = []radioCase{
 	{name: "channel-uneven", plan: newMeshPlan(100, useUnevenSizes), faults: storm},
 	{name: "channel-addresses", plan: newMeshPlan(100), faults: changedAddresses},
 	{name: "channel-setup", plan: newMeshPlan(100, useLongKeySetup), isKeySetup: true},
-	{name: "channel-reboot", plan: newMeshPlan(100), faults: []radioFault{rebootAllMeters}},
+	{name: "channel-hidden-addresses", plan: newMeshPlan(100, hideAddresses), faults: changedAddresses},
+	{name: "channel-reboot", plan: newMeshPlan(100), faults: reboot},
+	{name: "channel-reboot-same-ports", plan: newMeshPlan(100, keepPorts), faults: reboot},
 	{name: "channel-power-cut", plan: newMeshPlan(100), faults: []radioFault{cutFogPower}},
 	{name: "channel-center-power-cut", plan: newMeshPlan(100, useSixCenterNodes), faults: []radioFault{cutCenterPower}},
 	{

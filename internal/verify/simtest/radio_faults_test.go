@@ -89,9 +89,8 @@ func disconnectMetersAfterReport(s *simulation, closeTime time.Duration) {
 
 // changeAddress is changePort as meter.Client sees it: only a NAT's change goes unnoticed.
 func (m *meterNode) changeAddress() {
-	if m.changePort(); m.machine != nil && m.sim.Mesh.NATTimeout == 0 {
-		m.callMachine(m.machine.HandleAddressChange)
-	}
+	m.changePort()
+	m.announceAddress()
 }
 
 // changeAddresses gives a fifth of the meters a new port in the minute before the close.

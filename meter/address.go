@@ -1,0 +1,116 @@
+package meter
+
+// The fog requests reports and shares at the address that it has stored. A meter that has another one
+// announces it until the fog has reached it there. See journal/address-changes.md.
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// announcement schedules the datagrams that give the fog nodes of one neighborhood a new address.
+type announcement struct {
+	timer retryTimer
+	// minBackoff keeps the retries of a whole mesh below the rate of its first attempts.
+	minBackoff time.Duration
+}
+
+// ListenUDP opens a meter's socket at address, which may be nil. If address has no port, it prefers the one
+// that storage records, because the fog nodes then reach the restarted meter without an announcement.
+func ListenUDP(storage Storage, address *net.UDPAddr) (*net.UDPConn, error) {
+	var preferred net.UDPAddr
+	if address != nil {
+		preferred = *address
+	}
+	if preferred.Port == 0 {
+		preferred.Port = int(loadAddress(storage).Port())
+		if socket, err := net.ListenUDP("udp", &preferred); err == nil {
+			return socket, nil
+		}
+	}
+	return net.ListenUDP("udp", address)
+}
+
+// loadAddress returns the zero value if storage has no valid address.
+func loadAddress(storage Storage) netip.AddrPort {
+	address, _ := netip.ParseAddrPort(string(storage.Get(kindAddress.makeKey(0))))
+	return address
+}
+
+// SetLocalAddress is Tick, and tells the meter from which IP address and UDP port it sends. Call it
+// before the first Tick, and whenever either changes.
+func (m *Meter) SetLocalAddress(now Time, address netip.AddrPort, out *Output) error {
+	known, spread := m.address, m.getRetryTimeout()
+	if !known.IsValid() { // A blackout restarts a whole mesh at once.
+		known, spread = loadAddress(m.storage), max(spread, min(m.link.roundTime, m.getTiming().Deadline/3))
+	}
+	if m.address = address; address != known && m.stopErr == nil {
+		m.scheduleAnnouncements(now, spread)
+		if err := m.storeAddress(); err != nil {
+			return err
+		}
+	}
+	return m.Tick(now, out)
+}
+
+// scheduleAnnouncements does nothing behind a NAT, where the fog replies to the source of each datagram.
+func (m *Meter) scheduleAnnouncements(now Time, spread time.Duration) {
+	for _, n := range m.neighborhoods {
+		if !n.route.Link.HasNAT && n.findLastEnrollment() != nil {
+			n.announcement = &announcement{retryTimer{due: now.Monotonic + m.drawJitter(spread)}, spread / 2}
+		}
+	}
+}
+
+// findLastEnrollment returns the latest epoch in which the meter has a slot, or nil.
+func (n *neighborhood) findLastEnrollment() *epoch {
+	for _, e := range slices.Backward(n.epochs) {
+		if e.hasSlot() {
+			return e
+		}
+	}
+	return nil
+}
+
+// storeAddress stores the address once no announcement is outstanding, so that a restart at it needs none.
+func (m *Meter) storeAddress() error {
+	if !m.address.IsValid() || m.address == loadAddress(m.storage) ||
+		slices.ContainsFunc(m.neighborhoods, func(n *neighborhood) bool { return n.announcement != nil }) {
+		return nil
+	}
+	return m.commitChanges(Entry{Key: kindAddress.makeKey(0), Value: m.address.AppendTo(nil)})
+}
+
+// sendAnnouncement adds the report of the last interval, which the fog would otherwise have to request.
+func (m *Meter) sendAnnouncement(now Time, n *neighborhood, out *Output) {
+	a := n.announcement
+	if a == nil || n.findLastEnrollment() == nil || !m.expireOrArmTimer(now, a.timer.due) {
+		return
+	}
+	replica := m.startAttempt(now, &a.timer, n)
+	a.timer.due = max(a.timer.due, now.Monotonic+a.minBackoff+m.drawJitter(a.minBackoff))
+	answer := wire.Answer{Interval: max(m.getOpenInterval(now), 2) - 1, NeedsReply: true, Time: now.Wall}
+	index, found := m.findPendingReport(answer.Interval)
+	if found && slices.Contains(n.epochs, m.pending[index].epoch) {
+		m.pending[index].stage = max(m.pending[index].stage, stageSent)
+		m.emitOwnAnswer(&m.pending[index], replica, answer, out)
+	} else {
+		m.emitAnswer(n, replica, n.findLastEnrollment().makeHeader(wire.TypeAnswer), &answer, out)
+	}
+}
+
+// observeAddress follows a request or a current ack. isStored means that the fog has stored the address to
+// which it was sent.
+func (m *Meter) observeAddress(n *neighborhood, isStored bool) error {
+	if isStored && n.announcement != nil {
+		n.announcement = nil
+		return m.storeAddress()
+	} else if !isStored && n.announcement == nil {
+		n.announcement = &announcement{}
+	}
+	return nil
+}
