@@ -85,7 +85,7 @@ func (f *initFlags) createDeployment(path string) error {
 		return err
 	}
 	plan, err := enrollment.CreateDeployment(path, spec, meters, options, func(plan *enrollment.Plan) error {
-		return f.checkPlan(plan, nil)
+		return f.checkPlan(plan, nil, &enrollment.Queue{})
 	})
 	if err != nil {
 		return err

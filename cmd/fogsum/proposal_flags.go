@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,7 +26,9 @@ type proposalFlags struct {
 	replicaCount, minIncluded, maxMissingPermille int
 	plannedAt                                     time.Time
 	cancelsScheduled, distrustsCenter             bool
-	getValidity                                   func() (time.Duration, error)
+	// openQueue is nil for a command whose proposal is not queued.
+	openQueue   queueOpener
+	getValidity func() (time.Duration, error)
 }
 
 func addProposalFlags(command *cobra.Command) *proposalFlags {
@@ -97,17 +101,23 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 }
 
 // checkPlan runs the authority's review of plan, and adds a warning for each exception that it needs.
-func (f *proposalFlags) checkPlan(plan *enrollment.Plan, rosters []*roster.Roster) (err error) {
+func (f *proposalFlags) checkPlan(plan *enrollment.Plan, rosters []*roster.Roster, queue *enrollment.Queue) error {
 	if f.distrustsCenter && f.archivePath == "" {
 		return nil
 	}
-	var violations []authority.Violation
-	if f.archivePath != "" {
-		violations, err = authority.CheckAgainstArchive(plan.Proposal, f.archivePath, f.plannedAt)
-	} else {
-		violations, err = authority.CheckAgainstRosters(plan.Proposal, rosters, f.plannedAt)
+	check := authority.Check{
+		ArchivePath: f.archivePath, Rosters: rosters, Outstanding: queue.Proposals, Now: f.plannedAt,
 	}
-	if err != nil {
+	violations, err := check.ReviewProposal(plan.Proposal)
+	if conflict, isConflict := errors.AsType[*authority.QueueConflict](err); isConflict {
+		var ids []string
+		for _, index := range conflict.Indexes {
+			ids = append(ids, queue.IDs[index])
+		}
+		return fmt.Errorf("the authority could not sign both this and the outstanding proposal %s: %w\n"+
+			"Have that one signed and applied first or, if it is not signed, withdraw it and plan its rows again "+
+			"(fogsum roster queue, fogsum roster withdraw)", strings.Join(ids, ", "), err)
+	} else if err != nil {
 		return fmt.Errorf("the authority would refuse this proposal: %w", err)
 	}
 	for _, violation := range violations {

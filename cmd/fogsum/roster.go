@@ -11,21 +11,29 @@ import (
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func init() {
 	rootCommand.AddCommand(cli.NewParentCommand("roster", "Propose and apply changes of meters, epochs and expiry",
 		newRosterChangeCommand(), newRosterRotateCommand(), newRosterResetCommand(), newRosterRenewCommand(),
-		newRosterApplyCommand(),
-		newRosterCancelCommand(), newShowCommand("NEIGHBORHOOD",
+		newRosterApplyCommand(), newRosterCancelCommand(), newRosterQueueCommand(), newRosterWithdrawCommand(),
+		newShowCommand("NEIGHBORHOOD",
 			"List the meters of a neighborhood's current and scheduled rosters", (*admin.Client).DescribeRosters)))
 }
 
 type planFunc func(operatorCall, *enrollment.Fleet, enrollment.Options) (*enrollment.Plan, error)
 
-// addPlanner makes command write the proposal that buildPlan returns.
+// addPlanner makes command write the proposal that buildPlan returns, and add it to the queue.
 func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
+	flags := addUnqueuedPlanner(command, buildPlan)
+	flags.openQueue = addQueueFlag(command)
+	return flags
+}
+
+// addUnqueuedPlanner is for a proposal that no outstanding one may block: a renewal or a reset.
+func addUnqueuedPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 	flags := addProposalFlags(command)
 	outputPath := cli.AddOutputFlag(command, "the proposal")
 	command.Flags().StringVar(&flags.archivePath, "archive", os.Getenv("FOGSUM_ARCHIVE"),
@@ -44,26 +52,42 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 			return err
 		}
 		plan, err := buildPlan(call, fleet, options)
-		if err == nil {
-			err = flags.checkPlan(plan, fleet.Rosters)
-		}
 		if err != nil {
 			return err
 		}
-		admin.WriteWarnings(call.ErrOrStderr(), plan.Warnings)
-		if len(plan.Proposal.Rosters) == 0 {
-			return call.confirmf(nil, "No roster needs a change that is possible now, so no proposal was written.")
-		}
-		firstInterval := plan.Proposal.FindFirstInterval()
-		digest, err := plan.WriteFile(*outputPath)
-		return call.confirmf(err,
-			"Proposal %x\nWrote %s (rosters: %d), which takes effect at %s.\nHave the authority sign it, and apply "+
-				"the result before %s. Signing it later postpones it.",
-			digest, *outputPath, len(plan.Proposal.Rosters),
-			timing.StartTime(firstInterval).Format(time.RFC3339),
-			enrollment.ComputeApplyDeadline(timing, firstInterval).Format(time.RFC3339))
+		return flags.writeProposal(call, plan, fleet.Rosters, *outputPath)
 	})
 	return flags
+}
+
+// writeProposal writes the proposal of plan to path, unless the authority would refuse it.
+func (f *proposalFlags) writeProposal(
+	call operatorCall, plan *enrollment.Plan, rosters []*roster.Roster, path string,
+) (err error) {
+	queue := &enrollment.Queue{}
+	if f.openQueue != nil {
+		if queue, err = f.openQueue(call, rosters); err != nil {
+			return err
+		}
+		defer queue.Close()
+	}
+	if err := f.checkPlan(plan, rosters, queue); err != nil {
+		return err
+	}
+	admin.WriteWarnings(call.ErrOrStderr(), plan.Warnings)
+	if len(plan.Proposal.Rosters) == 0 {
+		return call.confirmf(nil, "No roster needs a change that is possible now, so no proposal was written.")
+	}
+	timing, firstInterval := call.client.Deployment.Timing, plan.Proposal.FindFirstInterval()
+	digest, err := plan.WriteFile(path)
+	if err == nil && f.openQueue != nil {
+		err = queue.AddProposal(plan.Proposal, digest)
+	}
+	return call.confirmf(err,
+		"Proposal %x\nWrote %s (rosters: %d), which takes effect at %s.\nHave the authority sign it, and apply "+
+			"the result before %s. Signing it later postpones it.",
+		digest, path, len(plan.Proposal.Rosters), timing.StartTime(firstInterval).Format(time.RFC3339),
+		enrollment.ComputeApplyDeadline(timing, firstInterval).Format(time.RFC3339))
 }
 
 func newRosterChangeCommand() *cobra.Command {
@@ -105,6 +129,7 @@ func newRosterRotateCommand() *cobra.Command {
 		Short: "Propose new epochs: new committees and masks, and optionally another scheme or limits",
 	}
 	flags := addSelectingPlanner(command, enrollment.PlanRotation)
+	flags.openQueue = addQueueFlag(command)
 	flags.addEpochFlags()
 	flags.addCancelFlag()
 	command.MarkFlagsMutuallyExclusive("all", "cancel-scheduled")
@@ -118,7 +143,7 @@ func newRosterRenewCommand() *cobra.Command {
 	}
 	dayCount := command.Flags().Uint16("within-days", uint16(enrollment.RenewalHorizon/(24*time.Hour)),
 		"include the rotations that are scheduled within this many `days`")
-	addPlanner(command,
+	addUnqueuedPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
 			ids, err := enrollment.ListThinCommittees(call.Context(), call.client, fleet)
 			if err != nil {

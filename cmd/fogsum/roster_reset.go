@@ -8,12 +8,12 @@ import (
 	"fogsum.example/fogsum/internal/operator/enrollment"
 )
 
-// addSelectingPlanner is addPlanner for a command that takes either neighborhoods or --all.
+// addSelectingPlanner is addUnqueuedPlanner for a command that takes either neighborhoods or --all.
 func addSelectingPlanner(
 	command *cobra.Command, buildPlan func(*enrollment.Fleet, []string, enrollment.Options) (*enrollment.Plan, error),
 ) *proposalFlags {
 	selectsAll := command.Flags().Bool("all", false, command.Name()+" every neighborhood")
-	return addPlanner(command,
+	return addUnqueuedPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
 			if *selectsAll == (len(call.arguments) > 0) {
 				return nil, errors.New("pass either neighborhoods or --all")

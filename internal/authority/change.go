@@ -20,7 +20,9 @@ type change struct {
 	proposed *enrollmentpb.ProposedRoster
 	// firstInterval is the proposed one, unless the change is postponed: see queue.go.
 	firstInterval uint32
-	// isAbandoning means that the center can no longer accept the rosters after the proposal's base version.
+	// centerVersion is the last version that the center is known to hold.
+	centerVersion uint32
+	// isAbandoning means that the center can no longer accept the rosters after centerVersion.
 	isAbandoning bool
 	spec         roster.Spec
 	// keyOrigin is the history's next KeyOriginInterval, if next starts an epoch.

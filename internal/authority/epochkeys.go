@@ -120,7 +120,7 @@ func (r *Review) findHistory(number uint32) (history *enrollmentpb.NeighborhoodH
 	if c := r.changeByNumber[number]; c != nil && c.isMerged() {
 		return c.history, uint32(c.previous.Version)
 	} else if c != nil {
-		return c.history, c.proposed.BaseVersion
+		return c.history, c.centerVersion
 	}
 	history = r.authority.Histories[number]
 	return history, history.UsedVersion

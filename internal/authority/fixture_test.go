@@ -226,6 +226,11 @@ func (f *fixture) signFile(
 	return signed, output.String(), err
 }
 
+// newCheck returns the planner's view without a copy of the archive.
+func (f *fixture) newCheck(outstanding ...*enrollmentpb.RosterProposal) authority.Check {
+	return authority.Check{Rosters: f.fleet.Rosters, Outstanding: outstanding, Now: f.now}
+}
+
 // requireRefusal requires exactly the expected violations, each as RULE:NEIGHBORHOOD.
 func (f *fixture) requireRefusal(proposal *enrollmentpb.RosterProposal, expected ...string) {
 	f.Helper()
@@ -250,7 +255,7 @@ func (f *fixture) applyExceptionally(proposal *enrollmentpb.RosterProposal, exce
 func (f *fixture) applyProposal(proposal *enrollmentpb.RosterProposal, exceptions ...string) (diff string) {
 	f.Helper()
 	// The planner sees less than the authority, and must not refuse or warn where that would not.
-	warnings, err := authority.CheckAgainstRosters(proposal, f.fleet.Rosters, f.now)
+	warnings, err := f.newCheck().ReviewProposal(proposal)
 	signed, diff, signErr := f.signProposal(proposal, exceptions...)
 	f.requireSuccess(signErr)
 	if isMerged := signed.EffectiveInterval != proposal.FindFirstInterval(); !isMerged && len(f.omittedIDs) == 0 {

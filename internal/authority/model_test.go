@@ -3,16 +3,18 @@ package authority_test
 // Random sequences of planning, signing, applying and key setup, against a model of the meter's rule for epoch keys.
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -31,10 +33,14 @@ type modelMeter struct {
 
 type model struct {
 	*fixture
-	random    *rand.Rand
-	meters    map[keys.Public]*modelMeter
-	proposals []*enrollmentpb.RosterProposal
-	files     []*enrollmentpb.SignedRosters
+	random     *rand.Rand
+	queuePath  string
+	meters     map[keys.Public]*modelMeter
+	proposals  []*enrollmentpb.RosterProposal
+	files      []*enrollmentpb.SignedRosters
+	baseEpochs map[*enrollmentpb.RosterProposal]uint16
+	// signingTimes is indexed by epoch.
+	signingTimes map[uint16]time.Time
 	// isEnrolled is the result of the signed changes, by meter ID.
 	isEnrolled map[string]bool
 }
@@ -89,44 +95,74 @@ func (m *model) fetchEpochKeys([]uint32) (map[keys.Public]identity.EpochKey, err
 	return uploaded, nil
 }
 
+// planProposal uses the queue as the commands do.
 func (m *model) planProposal(step int) {
 	m.extraLead = time.Duration(m.random.IntN(72)) * time.Hour
 	var plan *enrollment.Plan
 	var err error
-	switch m.random.IntN(5) {
+	switch m.random.IntN(6) {
 	case 0:
 		plan = m.planRenewal(40)
 	case 1:
 		plan, err = enrollment.PlanRotation(m.fleet, nil, m.advanceOptions())
 	case 2:
 		plan, err = m.planChanges(fmt.Sprintf("add,new-%d,n", step))
+	case 3:
+		plan, err = m.planChanges(fmt.Sprintf("retire,m%d", m.random.IntN(5)))
 	default:
 		plan, err = m.planChanges(fmt.Sprintf("swap,new-%d,,m%d", step, m.random.IntN(15)))
 	}
-	if err == nil {
-		_, err = authority.CheckAgainstRosters(plan.Proposal, m.fleet.Rosters, m.now)
+	if err != nil || len(plan.Proposal.Rosters) == 0 {
+		return
 	}
-	if err == nil && len(plan.Proposal.Rosters) > 0 {
-		m.proposals = append(m.proposals, m.getProposal(plan, nil))
+	proposal, queue := m.getProposal(plan, nil), &enrollment.Queue{}
+	if !proposal.Rosters[0].IsRenewal {
+		queue = schemetest.Must(enrollment.OpenQueue(m.queuePath,
+			m.findSchedule("n").SelectFrom(proposal.PlannedInterval)))
+		defer queue.Close()
+	}
+	if _, err := m.newCheck(queue.Proposals...).ReviewProposal(proposal); err != nil {
+		m.Log("the planner refuses: ", err)
+		return
+	}
+	m.baseEpochs[proposal] = m.findRoster("n").Epoch
+	if m.proposals = append(m.proposals, proposal); !proposal.Rosters[0].IsRenewal {
+		_, digest, err := enrollmentpb.Encode(proposal)
+		m.requireSuccess(cmp.Or(err, queue.AddProposal(proposal, digest)))
 	}
 }
 
-// signRandomProposal tolerates an error, such as for two swaps of one meter, and no further violation.
+// listStaleKeyException covers what no planner can foresee: keys that were uploaded
+// for the epoch after baseEpoch reach the authority 30 days after it has signed that epoch.
+func (m *model) listStaleKeyException(baseEpoch uint16) []string {
+	if signedAt, isSigned := m.signingTimes[baseEpoch+1]; isSigned && m.now.Sub(signedAt) >= 30*day {
+		return []string{"stale-key:n"}
+	}
+	return nil
+}
+
+// signRandomProposal requires that the authority signs whatever the planner has passed.
 func (m *model) signRandomProposal() {
 	index := m.random.IntN(len(m.proposals))
 	proposal := m.proposals[index]
 	m.proposals = slices.Delete(m.proposals, index, index+1)
-	signed, diff, err := m.signProposal(proposal)
+	signed, diff, err := m.signProposal(proposal, m.listStaleKeyException(m.baseEpochs[proposal])...)
 	if err != nil {
-		if m.Log(err); diff != "" {
-			m.Fatalf("an honest proposal needs an exception:\n%s", diff)
-		}
-		return
+		m.Fatalf("the authority refuses %v, which the planner has passed: %v\n%s",
+			proposal.Rosters[0].Changes, err, diff)
+	}
+	if strings.Contains(diff, "stale-key") {
+		m.Log("signed with the exception stale-key")
 	}
 	m.files = append(m.files, signed)
+	for _, entry := range signed.Rosters {
+		epoch := schemetest.Must(roster.Parse(entry.Roster)).Epoch
+		m.signingTimes[epoch] = cmp.Or(m.signingTimes[epoch], m.now)
+	}
 	for _, change := range proposal.Rosters[0].Changes {
 		m.isEnrolled[change.JoiningId] = true
 		delete(m.isEnrolled, change.LeavingId)
+		delete(m.isEnrolled, "")
 	}
 }
 
@@ -152,8 +188,9 @@ func TestRandomQueuesKeepEveryChangeAndListUsableKeys(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{
-				fixture: newEmptyFixture(t), random: rand.New(rand.NewPCG(seed, 1)),
+				fixture: newEmptyFixture(t), random: rand.New(rand.NewPCG(seed, 1)), queuePath: t.TempDir(),
 				meters: map[keys.Public]*modelMeter{}, isEnrolled: map[string]bool{},
+				signingTimes: map[uint16]time.Time{}, baseEpochs: map[*enrollmentpb.RosterProposal]uint16{},
 			}
 			meterCount := []int{15, 60}[seed%2]
 			m.standingExceptions = []string{"size:n", "peers:n", "holders:n", "draws:n"}
@@ -168,7 +205,7 @@ func TestRandomQueuesKeepEveryChangeAndListUsableKeys(t *testing.T) {
 			}
 			m.now = m.now.Add(4 * day)
 			m.syncMeters(100)
-			m.applyProposal(m.proposeRotation("n"))
+			m.applyProposal(m.proposeRotation("n"), m.listStaleKeyException(m.findRoster("n").Epoch)...)
 			m.syncMeters(100)
 			m.requireMembers("n", len(m.isEnrolled), slices.Collect(maps.Keys(m.isEnrolled))...)
 		})

@@ -67,9 +67,12 @@ func listStepsAfter(history *enrollmentpb.NeighborhoodHistory, baseVersion uint3
 	})
 }
 
-// canCenterCatchUp reports whether the center, as the operator saw it, could accept every later roster.
+// canCenterCatchUp reports whether the center, as the operator last saw it, could accept every later roster.
 func (c *change) canCenterCatchUp() bool {
-	base := c.proposed.BaseVersion
+	base := c.centerVersion
+	if base == uint32(c.previous.Version) {
+		return true
+	}
 	steps := listStepsAfter(c.history, base)
 	if len(steps) == 0 || steps[0].BaseVersion > base || steps[0].IsReplacement && steps[0].BaseVersion < base {
 		return false
@@ -79,6 +82,18 @@ func (c *change) canCenterCatchUp() bool {
 	})
 }
 
+// updateCenterVersion prefers the base version of a proposal that was planned later and signed
+// earlier. Otherwise a proposal that arrives late would abandon rosters that the center has applied.
+func (c *change) updateCenterVersion() {
+	c.centerVersion = c.proposed.BaseVersion
+	if planned := c.review.proposal.PlannedInterval; planned <= c.history.CenterInterval {
+		c.centerVersion = max(c.centerVersion, c.history.CenterVersion)
+	} else {
+		c.history.CenterInterval = min(planned, c.review.currentInterval)
+	}
+	c.history.CenterVersion = c.centerVersion
+}
+
 // enqueue finds the members, the first interval and the kind of the next roster.
 func (c *change) enqueue() error {
 	if c.proposed.IsReset {
@@ -86,6 +101,7 @@ func (c *change) enqueue() error {
 	}
 	r, base := c.review, c.proposed.BaseVersion
 	c.history = r.advanceHistory(c.proposed.Neighborhood, base)
+	c.updateCenterVersion()
 	c.isAbandoning = c.isBehind() && !c.canCenterCatchUp()
 	if c.firstInterval, _ = r.proposal.GetPeriod(c.proposed); c.isAbandoning && c.proposed.IsRenewal {
 		c.firstInterval = r.proposal.EffectiveInterval
@@ -102,16 +118,19 @@ func (c *change) enqueue() error {
 // changes, so it follows them if the operator could not know of the conflict.
 func (c *change) resolveAt(firstInterval uint32) error {
 	c.firstInterval = firstInterval
+	if c.isBehind() { // The archive has no members to merge with before its first roster.
+		c.firstInterval = max(firstInterval, c.schedule[0].FirstInterval)
+	}
 	if err := c.compareMembers(); err != nil {
 		return err
 	}
 	switch c.epochReason = c.findEpochReason(); {
 	case !c.isPreceding || c.epochReason == "" || c.isRedundant():
 		return nil
-	case c.schedule.FindRoster(firstInterval) == nil:
+	case c.schedule.FindRoster(c.firstInterval) == nil:
 		return c.resolveAt(c.schedule[0].FirstInterval)
 	case c.isBehind() || c.isPostponed() || c.proposed.IsReset:
-		return c.resolveAt(c.schedule.FindLastChange(firstInterval))
+		return c.resolveAt(c.schedule.FindLastChange(c.firstInterval))
 	}
 	return c.describeConflict()
 }
@@ -137,11 +156,17 @@ func (c *change) mergeChanges() error {
 	members := c.schedule.ListMembers(interval)
 	isClosed := len(members) == 0 && c.schedule.FindRoster(interval) != nil &&
 		c.proposed.BaseVersion < uint32(c.schedule.FindRoster(interval).Version)
-	archived := indexByID(members)
+	archived, final := indexByID(members), indexByID(c.schedule.ListMembers(c.schedule.FindLastChange(interval)))
 	for _, step := range c.proposed.ListChanges() {
 		joining, hasJoining := proposedByID[step.JoiningId]
 		present, isIDTaken := archived[step.JoiningId]
-		switch _, hasLeaving := archived[step.LeavingId]; {
+		_, hasLeaving := archived[step.LeavingId]
+		// A later removal conflicts too, or the verdict would depend on how far the swap is postponed.
+		if _, isStaying := final[step.LeavingId]; !isStaying && !c.proposed.CancelsScheduled &&
+			final[step.JoiningId].Key != joining.Key && step.LeavingId != step.JoiningId {
+			hasLeaving = false
+		}
+		switch {
 		case !hasJoining:
 		case isIDTaken && present.Key == joining.Key:
 			if step.LeavingId == step.JoiningId {
@@ -153,7 +178,7 @@ func (c *change) mergeChanges() error {
 		case isIDTaken && step.LeavingId != step.JoiningId:
 			return fmt.Errorf("meter %q is in a signed roster with another key", joining.ID)
 		case step.LeavingId != "" && !hasLeaving:
-			return fmt.Errorf("meter %q cannot replace %q, which a signed roster removes", joining.ID, step.LeavingId)
+			return fmt.Errorf("meter %q cannot replace %q, which another change removes", joining.ID, step.LeavingId)
 		}
 		members = slices.DeleteFunc(members, func(member roster.Member) bool { return member.ID == step.LeavingId })
 		if hasJoining {
@@ -221,7 +246,7 @@ func (c *change) recordStep() {
 		IsReplacement: c.isAbandoning,
 	}
 	if c.isAbandoning {
-		step.BaseVersion = c.proposed.BaseVersion
+		step.BaseVersion = c.centerVersion
 	}
 	c.history.Steps = append(slices.DeleteFunc(c.history.Steps, func(earlier *enrollmentpb.SigningStep) bool {
 		return earlier.Version > step.BaseVersion ||

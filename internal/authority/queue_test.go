@@ -197,21 +197,24 @@ func TestRepeatedSignatureWritesTheArchiveAgain(t *testing.T) {
 func TestPlannerRefusesWhatTheAuthorityWould(t *testing.T) {
 	f := newFixture(t)
 	f.applyProposal(f.scheduleLater(f.proposeChanges, "add,later,small"))
-	archivePath := filepath.Join(f.authorityPath, "archive")
-	_, err := authority.CheckAgainstRosters(f.proposeChanges("swap,a,,small-1"), f.fleet.Rosters, f.now)
+	checkWithArchive := func(proposal *enrollmentpb.RosterProposal) ([]authority.Violation, error) {
+		check := authority.Check{ArchivePath: filepath.Join(f.authorityPath, "archive"), Now: f.now}
+		return check.ReviewProposal(proposal)
+	}
+	_, err := f.newCheck().ReviewProposal(f.proposeChanges("swap,a,,small-1"))
 	f.requireText(err, "--cancel-scheduled")
-	violations, err := authority.CheckAgainstRosters(f.proposeChanges(f.listSwaps(7, true)...), f.fleet.Rosters, f.now)
+	violations, err := f.newCheck().ReviewProposal(f.proposeChanges(f.listSwaps(7, true)...))
 	f.requireSuccess(err)
 	f.requireText(violations, "holders:large")
 	f.darkIDs = repeatRow(30, "large-%d")
-	_, err = authority.CheckAgainstRosters(f.proposeChanges(repeatRow(11, "add,b%d,large")...), f.fleet.Rosters, f.now)
+	_, err = f.newCheck().ReviewProposal(f.proposeChanges(repeatRow(11, "add,b%d,large")...))
 	f.requireText(err, roster.ErrTooFewKeys.Error())
 
-	_, err = authority.CheckAgainstArchive(f.proposeChanges("add,fake,large"), archivePath, f.now)
+	_, err = checkWithArchive(f.proposeChanges("add,fake,large"))
 	f.requireText(err, "no manufacturer has registered")
 	f.darkIDs = nil
 	f.applyChanges("retire,large-1")
-	violations, err = authority.CheckAgainstArchive(f.proposeChanges("add,large-1,large"), archivePath, f.now)
+	violations, err = checkWithArchive(f.proposeChanges("add,large-1,large"))
 	f.requireSuccess(err)
 	f.requireText(violations, "retired:large")
 }

@@ -47,12 +47,7 @@ func (r *Review) signAndArchive() error {
 	}); err != nil {
 		return err
 	}
-	for _, c := range r.changes {
-		c.updateRegistry()
-	}
-	for _, c := range r.changes {
-		c.updateHistory()
-	}
+	r.recordChanges()
 	for number, schedule := range a.signed {
 		if r.changeByNumber[number] == nil {
 			a.signed[number] = schedule.SelectFrom(r.currentInterval)
@@ -68,4 +63,14 @@ func (r *Review) signAndArchive() error {
 		lines = append(lines, fmt.Sprintf("exception %s: %q", violation, r.decisions.Reason))
 	}
 	return a.commit(lines...)
+}
+
+// recordChanges adds the rosters to the archive in memory.
+func (r *Review) recordChanges() {
+	for _, c := range r.changes {
+		c.updateRegistry()
+	}
+	for _, c := range r.changes {
+		c.updateHistory()
+	}
 }

@@ -226,11 +226,19 @@ func (p *planner) listChanges(n *neighborhood) (changes []*enrollmentpb.MeterCha
 		return nil
 	}
 	base := p.listBaseMembers(n)
-	leaving := roster.SubtractMembers(base, n.members)
+	leaving, isRemaining := roster.SubtractMembers(base, n.members), map[string]bool{}
+	for _, member := range n.previous.ListRemainingMembers() {
+		isRemaining[member.ID] = true
+	}
 	for _, member := range roster.SubtractMembers(n.members, base) {
 		change := &enrollmentpb.MeterChange{JoiningId: member.ID}
 		// An ID that gets another key replaces itself, whatever the rows say.
-		for _, id := range []string{member.ID, n.replacedIDs[member.ID]} {
+		replacedIDs := []string{member.ID}
+		// A meter that is scheduled to leave may be gone when a postponed swap takes effect, which is no conflict.
+		if id := n.replacedIDs[member.ID]; isRemaining[id] {
+			replacedIDs = append(replacedIDs, id)
+		}
+		for _, id := range replacedIDs {
 			index := slices.IndexFunc(leaving, func(other roster.Member) bool { return other.ID == id })
 			if index >= 0 && change.LeavingId == "" {
 				change.LeavingId, leaving = id, slices.Delete(leaving, index, index+1)

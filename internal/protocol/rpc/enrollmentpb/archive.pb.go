@@ -280,8 +280,11 @@ type NeighborhoodHistory struct {
 	Steps []*SigningStep `protobuf:"bytes,7,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The first interval of the first epoch that has had the last epoch's keys, or zero for that epoch's own.
 	KeyOriginInterval uint32 `protobuf:"varint,8,opt,name=key_origin_interval,json=keyOriginInterval,proto3" json:"key_origin_interval,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The base version and the planned interval of the signed proposal that was planned last.
+	CenterVersion  uint32 `protobuf:"varint,9,opt,name=center_version,json=centerVersion,proto3" json:"center_version,omitempty"`
+	CenterInterval uint32 `protobuf:"varint,10,opt,name=center_interval,json=centerInterval,proto3" json:"center_interval,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NeighborhoodHistory) Reset() {
@@ -366,6 +369,20 @@ func (x *NeighborhoodHistory) GetSteps() []*SigningStep {
 func (x *NeighborhoodHistory) GetKeyOriginInterval() uint32 {
 	if x != nil {
 		return x.KeyOriginInterval
+	}
+	return 0
+}
+
+func (x *NeighborhoodHistory) GetCenterVersion() uint32 {
+	if x != nil {
+		return x.CenterVersion
+	}
+	return 0
+}
+
+func (x *NeighborhoodHistory) GetCenterInterval() uint32 {
+	if x != nil {
+		return x.CenterInterval
 	}
 	return 0
 }
@@ -705,7 +722,7 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\fjoin_version\x18\x02 \x01(\rR\vjoinVersion\x12#\n" +
 	"\rfrom_interval\x18\x03 \x01(\rR\ffromInterval\x12%\n" +
 	"\x0euntil_interval\x18\x04 \x01(\rR\runtilInterval\x12.\n" +
-	"\x13live_until_interval\x18\x05 \x01(\rR\x11liveUntilInterval\"\x84\x03\n" +
+	"\x13live_until_interval\x18\x05 \x01(\rR\x11liveUntilInterval\"\xd4\x03\n" +
 	"\x13NeighborhoodHistory\x12.\n" +
 	"\x05draws\x18\x01 \x03(\v2\x18.fogsum.v1.CommitteeDrawR\x05draws\x127\n" +
 	"\vmemberships\x18\x02 \x03(\v2\x15.fogsum.v1.MembershipR\vmemberships\x12.\n" +
@@ -717,7 +734,10 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"committees\x18\x06 \x03(\v2\x14.fogsum.v1.CommitteeR\n" +
 	"committees\x12,\n" +
 	"\x05steps\x18\a \x03(\v2\x16.fogsum.v1.SigningStepR\x05steps\x12.\n" +
-	"\x13key_origin_interval\x18\b \x01(\rR\x11keyOriginInterval\"k\n" +
+	"\x13key_origin_interval\x18\b \x01(\rR\x11keyOriginInterval\x12%\n" +
+	"\x0ecenter_version\x18\t \x01(\rR\rcenterVersion\x12'\n" +
+	"\x0fcenter_interval\x18\n" +
+	" \x01(\rR\x0ecenterInterval\"k\n" +
 	"\tCommittee\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12'\n" +
 	"\x0fexpiry_interval\x18\x02 \x01(\rR\x0eexpiryInterval\x12\x1f\n" +
