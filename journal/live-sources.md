@@ -32,3 +32,13 @@ can separate them. The timer is `CLOCK_MONOTONIC_RAW`: Go's monotonic clock foll
 
 The parser agreed with `dsmr-parser` 2.1.1 from npm on the verdict, time, registers and failure counts of 10,003 telegrams: 10,000 generated, of which 2,000 had a flipped bit, and three published
 examples of versions 4.0, 4.2 and 5.0. That parser ignores the DST flag, so `TestTimestampsAcrossDSTChanges` checks the repeated hour against the time zone database. No physical meter was tested.
+
+The Python library of that name (ndokter/dsmr_parser) was read, and not run. This reader was given the DSMR 4.2 and 5.0 telegrams of its tests, and returned the times, registers, identifiers and
+failure counts that those tests assert. It also has their verdict on a removed line, a missing checksum, three malformed empty failure logs, Latin-1 text and padding. Its OBIS codes and CRC are the same. For each
+15 minutes of 2027, the time equals that of Python's `zoneinfo`, which the library uses. Three things differed:
+
+| Difference | Decision |
+| --- | --- |
+| The library opens a DSMR 4 port as 7E1, and users report Kaifa meters that need it. The standard says 8N1. | The reader now strips the parity bit of a line whose carriage return has one. No flag is needed, and the checksum still applies. |
+| If a checksum line loses its line feed, the library keeps the next telegram. | Left. This reader skips both, and the next one closes the interval. |
+| The library uses the DST flag only in the repeated hour. | Left. A flag that contradicts the date puts the time an hour from the system clock, so the telegram is refused. |

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"reflect"
 	"slices"
 	"strings"
@@ -118,6 +119,18 @@ func TestReaderContinuesAfterInvalidInput(t *testing.T) {
 			t.Errorf("%d telegrams and errors %v, expected 2 and %q without a value", len(telegrams), failures,
 				expected)
 		}
+	}
+}
+
+func TestParityBitsAndNonASCIIText(t *testing.T) {
+	withParity := []byte(dsmrtest.AppendChecksum(baseLines...))
+	for index, character := range withParity {
+		withParity[index] |= byte(bits.OnesCount8(character)%2) << 7
+	}
+	withText := dsmrtest.AppendChecksum(append(slices.Clone(baseLines), "0-0:96.13.0(\xe9\x8d)")...)
+	actual, failures := readAll(t, string(withParity)+withText)
+	if expected := slices.Repeat([]dsmr.Telegram{makeBaseTelegram()}, 2); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the telegrams are %+v and the errors %v, expected %+v", actual, failures, expected)
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 // MaxTelegramSize exceeds a telegram with the longest text message and four M-Bus devices.
 const MaxTelegramSize = 16 << 10
 
+const parityBit = 0x80
+
 // ErrInvalid is wrapped by each error after which a Reader can continue.
 var ErrInvalid = errors.New("invalid P1 telegram")
 
@@ -42,7 +44,7 @@ func (r *Reader) ReadTelegram() (Telegram, error) {
 		if err != nil && !errors.Is(err, bufio.ErrBufferFull) && (len(line) == 0 || !errors.Is(err, io.EOF)) {
 			return Telegram{}, err
 		}
-		line = bytes.TrimRight(line, "\r\n")
+		line = bytes.TrimRight(stripParity(line), "\r\n")
 		checksum, isEnd := bytes.CutPrefix(line, []byte("!"))
 		if !isEnd {
 			text = append(append(text, line...), "\r\n"...)
@@ -58,6 +60,19 @@ func (r *Reader) ReadTelegram() (Telegram, error) {
 	}
 	return Telegram{}, fmt.Errorf("%w: no end within %d bytes; expected 115,200 baud, 8N1 and an inverting cable",
 		ErrInvalid, MaxTelegramSize)
+}
+
+// stripParity decodes a line of a meter that sends 7E1, as some of DSMR 4 do. Such a frame is as
+// long as one of 8N1, and its parity arrives as bit 7, which a carriage return has set.
+func stripParity(line []byte) []byte {
+	if !bytes.HasSuffix(line, []byte{'\r' | parityBit, '\n'}) {
+		return line
+	}
+	stripped := make([]byte, len(line))
+	for index, character := range line {
+		stripped[index] = character &^ parityBit
+	}
+	return stripped
 }
 
 func decodeTelegram(text []byte, checksum string) (Telegram, error) {
