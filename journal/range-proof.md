@@ -95,7 +95,9 @@ so that small fractions of either sign do no harm. A larger denominator survives
 
 **A faulty meter could select the holders that test it.** A meter that fails is tested again with only the holders that match its pad digests. If it is a holder, it can forge the
 digests so that exactly a threshold match, and shift its own response to cancel its excess. It was then cleared, and the other holders were named. With slightly fewer matches,
-it had no result for ever. The second test now needs one match more, and anything undecided counts as an ignored pass. Two colluding holders could still do it.
+it had no result for ever. The second test now needs one match more, and anything undecided counts as an ignored pass. That exempted committees with at most one spare
+holder answering, where the attack still worked: the meter was cleared, and an honest holder named. Now no test clears a holder unless `threshold` others have responded. With one spare, a
+meter that accuses a holder cannot be told from a holder that lies about that meter, so the meter is left out in both cases. The liar gains nothing, since its silence would block the total. Two colluding holders can still pass.
 
 **Request IDs were the nonces.** They count up, so a meter could predict its challenge and cancel any excess. Nonces now come from a PRF under a key of the fog node.
 

@@ -177,3 +177,38 @@ func TestAttackerThatForgesItsDigestsIsQuarantined(t *testing.T) {
 		})
 	}
 }
+
+// With 12 holders the attacker leaves one out by its digests. The other 11 include its shifted response.
+func TestHolderCannotPassItsOwnTestWithOneSpareHolder(t *testing.T) {
+	h, attacker := newHarness(t, scheme.ElGamal, 20), slotset.New(attackerSlot)
+	h.dark = schemetest.NewSlotRange(12, 16)
+	h.forgeDigests(11)
+	h.failTotal()
+	h.runUntilIdle()
+	h.checkRecord(&rpc.Diagnosis{Suspects: slotset.Unite(attacker, h.dark)})
+	h.addReports()
+	h.runUntilIdle()
+	h.addReports()
+	h.checkRecord(&rpc.Diagnosis{Suspects: h.dark, Unresponsive: attacker})
+}
+
+// With 11 holders no response can be checked, so only the meters without a seat get a result.
+func TestHolderCannotEndItsQuarantineWithoutASpareHolder(t *testing.T) {
+	h, attacker := newHarness(t, scheme.ElGamal, 20), slotset.New(attackerSlot)
+	h.dark = schemetest.NewSlotRange(11, 16)
+	h.forgeDigests(11)
+	h.startSession(&rpc.Diagnosis{Failed: attacker})
+	h.addReports()
+	h.runUntilIdle()
+	h.checkRecord(&rpc.Diagnosis{Failed: attacker})
+
+	h.failTotal()
+	h.rewriteAnswer, h.inflating = nil, nil
+	h.addReports()
+	h.runUntilIdle()
+	h.checkRecord(&rpc.Diagnosis{Suspects: slotset.NewFull(11).Subtract(attacker), Failed: attacker})
+	h.dark = nil
+	h.addReports()
+	h.runUntilIdle()
+	h.checkRecord(&rpc.Diagnosis{})
+}

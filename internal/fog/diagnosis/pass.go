@@ -150,9 +150,9 @@ func (p *pass) startRound() {
 		}
 		var tests []groupTest
 		for index, group := range round.ListGroups() {
-			tests = append(tests, groupTest{group, p.listResponses(received, index, received.listSlots())})
+			tests = append(tests, groupTest{group, received.listSlots(), index})
 		}
-		p.testGroups(tests, func(failing slotset.Set) {
+		p.testGroups(received, tests, func(failing slotset.Set) {
 			if round.GroupSize == 1 {
 				p.attributeFailures(round, received, failing)
 				return
@@ -163,13 +163,14 @@ func (p *pass) startRound() {
 	})
 }
 
+// groupTest unmasks slots, which are the group at groupIndex of a round, with the responses of holders.
 type groupTest struct {
-	slots     slotset.Set
-	responses []scheme.Response
+	slots, holders slotset.Set
+	groupIndex     int
 }
 
 // testGroups releases the groups that match their range proofs, and passes the union of the others to finish.
-func (p *pass) testGroups(tests []groupTest, finish func(failing slotset.Set)) {
+func (p *pass) testGroups(received shares, tests []groupTest, finish func(failing slotset.Set)) {
 	var failing slotset.Set
 	for _, test := range tests {
 		var samples []scheme.Sample
@@ -179,7 +180,7 @@ func (p *pass) testGroups(tests []groupTest, finish func(failing slotset.Set)) {
 				Slot: slot, Report: m.Payload, Diagnostic: m.diagnostic, Offsets: m.offsets, Opened: m.opened,
 			})
 		}
-		unmasked, err := p.diagnostic.Unmask(samples, test.responses)
+		unmasked, err := p.diagnostic.Unmask(samples, p.listResponses(received, test.groupIndex, test.holders))
 		if failing = slotset.Unite(failing, test.slots); err != nil {
 			continue // A response is malformed.
 		}
@@ -190,7 +191,7 @@ func (p *pass) testGroups(tests []groupTest, finish func(failing slotset.Set)) {
 		p.checks = append(p.checks, &Check{ID: p.drawID(), CheckDiagnostic: request, finish: func(isZero bool) {
 			if isZero {
 				failing = failing.Subtract(test.slots)
-				p.recordResult(test.slots, true)
+				p.recordResult(p.omitUncheckedHolders(test), true)
 			}
 			if len(p.checks) == 0 {
 				finish(failing)
@@ -202,19 +203,28 @@ func (p *pass) testGroups(tests []groupTest, finish func(failing slotset.Set)) {
 	}
 }
 
+// omitUncheckedHolders returns the meters that test clears if it passes. Among exactly a threshold of
+// responses, a holder could shift its own so that its report passes. The next pass then looks for more.
+func (p *pass) omitUncheckedHolders(test groupTest) slotset.Set {
+	if test.holders.Count() > p.config.Threshold {
+		return test.slots
+	}
+	p.verifiedHolders = nil
+	return test.slots.Subtract(test.holders)
+}
+
 // attributeFailures decides between each failing meter and the holders, by comparing their pads. A
 // meter is faulty if it differs from most holders, or fails with only those that match it.
 func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, failing slotset.Set) {
-	// The meter selects the matches, and may be one of them. Among exactly a threshold, it could
-	// shift its own response so that its report passes.
+	// The meter selects the matches. Among exactly a threshold, one colluding holder could make it pass.
 	requiredCount := p.config.Threshold
 	if len(received) > requiredCount+1 {
 		requiredCount++
 	}
 	p.requestDigests(failing, p.challenge, failing.Count(), func(digests replies) {
 		var tests []groupTest
-		mismatches := map[int]slotset.Set{}
-		for index, slot := range slices.Collect(round.Slots.All()) {
+		slots := slices.Collect(round.Slots.All())
+		for index, slot := range slots {
 			if !failing.Contains(slot) {
 				continue
 			} else if digests[slot] == nil {
@@ -222,19 +232,20 @@ func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, f
 				continue
 			}
 			if matches := p.listMatches(received, index, digests[slot]); matches.Count() >= requiredCount {
-				mismatches[slot] = received.listSlots().Subtract(matches)
-				tests = append(tests, groupTest{slotset.New(slot), p.listResponses(received, index, matches)})
+				tests = append(tests, groupTest{slotset.New(slot), matches, index})
 			} else if 2*matches.Count() <= len(received) {
 				p.recordResult(slotset.New(slot), false)
 			} else {
 				p.recordSilence(slot)
 			}
 		}
-		p.testGroups(tests, func(faulty slotset.Set) {
+		p.testGroups(received, tests, func(faulty slotset.Set) {
 			p.recordResult(faulty, false)
-			for slot, holders := range mismatches {
-				if !faulty.Contains(slot) {
-					p.ExcludeHolders(holders)
+			for _, test := range tests {
+				if slot := slots[test.groupIndex]; p.untested[slot] != nil {
+					p.recordSilence(slot)
+				} else if !faulty.Contains(slot) {
+					p.ExcludeHolders(received.listSlots().Subtract(test.holders))
 				}
 			}
 			p.startRound()
