@@ -43,7 +43,7 @@ func search(random *rand.Rand, c conditions) (lostCount, intervalCount int) {
 		block := drawSlots(random, slices.Collect(candidates.Subtract(missing).All()), blockSize)
 		excluded := slotset.Unite(missing, slotset.New(block...))
 		if len(faulty.Subtract(excluded)) == 0 {
-			candidates, hasResumed = candidates.Subtract(candidates.Subtract(excluded)), true
+			candidates, hasResumed = candidates.Intersect(excluded), true
 		} else if candidates = candidates.Subtract(excluded); !hasResumed {
 			lostCount++
 		}

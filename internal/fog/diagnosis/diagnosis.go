@@ -111,12 +111,16 @@ func (s *Session) HandleFailure(included, enrolled slotset.Set) {
 	s.record.Suspects, s.verifiedHolders = slotset.Unite(s.record.Suspects, included).Subtract(quarantined), nil
 }
 
+// NeedsTest reports whether the meter in slot is excluded or a suspect.
+func (s *Session) NeedsTest(slot int) bool {
+	return s.IsExcluded(slot) || slotset.Set(s.record.Suspects).Contains(slot)
+}
+
 // AddReport schedules a test if the meter needs one, and report is its newest.
 func (s *Session) AddReport(report Report) {
 	s.applyProbation(report)
 	previous := cmp.Or(s.subjects[report.Slot], &subject{})
-	needsTest := s.IsExcluded(report.Slot) || slotset.Set(s.record.Suspects).Contains(report.Slot)
-	if !needsTest || report.Interval <= previous.Interval {
+	if !s.NeedsTest(report.Slot) || report.Interval <= previous.Interval {
 		return
 	}
 	if previous.ignoredCount >= maxIgnoredCount {
@@ -192,8 +196,7 @@ func (s *Session) releaseMeter(report Report, offsets []byte) {
 func removeSlot(slot int, sets ...*[]byte) {
 	for _, set := range sets {
 		if slots := slotset.Set(*set); slots.Contains(slot) {
-			slots.Remove(slot)
-			*set = bytes.TrimRight(slots, "\x00")
+			*set = slots.Subtract(slotset.New(slot))
 		}
 	}
 }

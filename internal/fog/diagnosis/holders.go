@@ -134,8 +134,7 @@ func (s *Session) IsConfirming() bool { return s.isConfirming }
 func (s *Session) RetestHolders(
 	interval uint32, buildRequest func(holder int) []byte, isCorrect func(scheme.Response) bool,
 ) {
-	committee := slotset.New(s.config.Committee...)
-	s.startExchange(committee.Subtract(committee.Subtract(s.record.WrongHolders)), &exchange{
+	s.startExchange(slotset.New(s.config.Committee...).Intersect(s.record.WrongHolders), &exchange{
 		id: interval, requestType: wire.TypeShareRequest,
 		buildRequest: func(slot int) ([]byte, int) {
 			return buildRequest(slices.Index(s.config.Committee, slot)), s.config.Scheme.Sizes().Response

@@ -3,7 +3,6 @@ package node
 import (
 	"encoding/binary"
 	"hash/fnv"
-	"iter"
 	"slices"
 	"time"
 
@@ -38,12 +37,12 @@ func (d *activeDiagnosis) getRecord() *rpc.Diagnosis {
 	return d.GetRecord()
 }
 
-// selectOffsets returns stored if d is nil.
-func (d *activeDiagnosis) selectOffsets(slot int, stored []byte) []byte {
+// selectOffsets returns the offsets with which the report of slot joins a total, if it does. d may be nil.
+func (d *activeDiagnosis) selectOffsets(slot int, stored []byte) (offsets []byte, isIncluded bool) {
 	if d == nil {
-		return stored
+		return stored, true
 	}
-	return d.SelectOffsets(slot, stored)
+	return d.SelectOffsets(slot, stored), !d.IsExcluded(slot)
 }
 
 func (d *activeDiagnosis) isRecorded() bool {
@@ -126,25 +125,17 @@ func (l *leader) startDiagnosis(g *group, e *epoch, record *rpc.Diagnosis) *acti
 		GetGrant: func(slot int) []byte { return d.epoch.grants[slot*centerlink.GrantSize:][:centerlink.GrantSize] },
 	}, record)
 	l.diagnoses = append(l.diagnoses, d)
-	l.submitStoredReports(d)
+	l.submitStoredReports(d, l.totals...)
 	return d
 }
 
-// iterateTotals yields the open totals of the epoch of d.
-func (l *leader) iterateTotals(d *activeDiagnosis) iter.Seq[*total] {
-	return func(yield func(*total) bool) {
-		for _, t := range l.totals {
-			if l.findDiagnosis(t.group, t.epoch) == d && !yield(t) {
-				return
+// submitStoredReports submits the reports of those of totals that are in the epoch of d.
+func (l *leader) submitStoredReports(d *activeDiagnosis, totals ...*total) {
+	for _, t := range totals {
+		if l.findDiagnosis(t.group, t.epoch) == d {
+			for report := range l.iterateStoredReports(t) {
+				d.AddReport(report)
 			}
-		}
-	}
-}
-
-func (l *leader) submitStoredReports(d *activeDiagnosis) {
-	for t := range l.iterateTotals(d) {
-		for report := range l.iterateStoredReports(t) {
-			d.AddReport(report)
 		}
 	}
 }
@@ -153,12 +144,9 @@ func (l *leader) submitStoredReports(d *activeDiagnosis) {
 // supply their reports at any time.
 func (l *leader) submitRetainedReports(d *activeDiagnosis) {
 	t := &total{group: d.group, epoch: d.epoch, interval: d.group.getFirstRetained()}
-	if count := t.getReports().Count(); count != d.retainedCount &&
-		d.group.state.IsSettled(t.interval) {
+	if count := t.getReports().Count(); count != d.retainedCount && d.group.state.IsSettled(t.interval) {
 		d.retainedCount = count
-		for report := range l.iterateStoredReports(t) {
-			d.AddReport(report)
-		}
+		l.submitStoredReports(d, t)
 	}
 }
 

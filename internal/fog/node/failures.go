@@ -16,7 +16,7 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 	if !r.isFailureReported {
 		r.isFailureReported = true
 		d.HandleFailure(r.included, t.epoch.roster.Enrolled(t.interval))
-		l.submitStoredReports(d)
+		l.submitStoredReports(d, l.totals...)
 	}
 	closeAt := t.GetCloseTime()
 	if r.IsExhausted() && !d.IsConfirming() {

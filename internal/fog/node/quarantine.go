@@ -22,10 +22,11 @@ func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (i
 		payload = stored // A meter must not have one report tested and another aggregated.
 	}
 	d := l.findDiagnosis(t.group, t.epoch)
-	switch isIncluded = d == nil || !d.IsExcluded(slot); {
+	selected, isIncluded := d.selectOffsets(slot, offsets)
+	switch {
 	case t.aggregator == nil:
 	case isIncluded:
-		err = t.aggregator.Add(payload, d.selectOffsets(slot, offsets))
+		err = t.aggregator.Add(payload, selected)
 	default:
 		// The stored offsets may be what is malformed, and the test asks for them again.
 		err = t.epoch.scheme.NewAggregator().Add(payload, make([]byte, len(offsets)))
@@ -47,7 +48,7 @@ func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (i
 // isInDoubt reports whether m is a suspect or excluded. Its report may be left out, and so gets no receipt.
 func (l *leader) isInDoubt(m meter) bool {
 	d := l.findDiagnosis(m.group, m.epoch)
-	return d != nil && (d.IsExcluded(m.slot) || slotset.Set(d.getRecord().GetSuspects()).Contains(m.slot))
+	return d != nil && d.NeedsTest(m.slot)
 }
 
 // applyQuarantine updates the open totals after a change of the excluded meters.
@@ -68,7 +69,7 @@ func (l *leader) applyQuarantine(d *activeDiagnosis) {
 
 // removeReports leaves out the reports of slots.
 func (l *leader) removeReports(t *total, slots slotset.Set) {
-	if removed := t.GetReported().Subtract(t.GetReported().Subtract(slots)); len(removed) > 0 {
+	if removed := t.GetReported().Intersect(slots); len(removed) > 0 {
 		if t.RemoveReports(removed); t.aggregator != nil {
 			l.aggregateAgain(t)
 		}
@@ -87,8 +88,8 @@ func (l *leader) aggregateAgain(t *total) {
 func (l *leader) combineStoredReports(t *total, slots slotset.Set) (_ scheme.Aggregator, aggregated slotset.Set) {
 	aggregator, d := t.epoch.scheme.NewAggregator(), l.findDiagnosis(t.group, t.epoch)
 	for report := range l.iterateStoredReports(t) {
-		if slots.Contains(report.Slot) && (d == nil || !d.IsExcluded(report.Slot)) &&
-			aggregator.Add(report.Payload, d.selectOffsets(report.Slot, report.Offsets)) == nil {
+		offsets, isIncluded := d.selectOffsets(report.Slot, report.Offsets)
+		if isIncluded && slots.Contains(report.Slot) && aggregator.Add(report.Payload, offsets) == nil {
 			aggregated.Add(report.Slot)
 		}
 	}

@@ -18,6 +18,9 @@ func (s Set) Subtract(other Set) (difference Set) {
 	return difference
 }
 
+// Intersect returns a new set of the slots that are in both sets, without trailing zero bytes.
+func (s Set) Intersect(other Set) Set { return s.Subtract(s.Subtract(other)) }
+
 // Intersects reports whether a slot is in both sets.
 func (s Set) Intersects(other Set) bool {
 	for index := range min(len(s), len(other)) {
