@@ -35,3 +35,9 @@ of 5, so the smallest total must also have 5 of them.
 
 A pool of idle meters looks like a neighborhood, and a home that joins it looks like a swap. A note for joins without a removal would miss it, because the pool can retire a meter too. The review names
 every neighborhood that gains a meter instead, and picks its three examples at random, so that inspecting them is a sample that the operator cannot arrange.
+
+## Scheduled changes
+
+A removal or closure that takes effect after the erasure needs no exception. A later review used that in three ways, each without any exception: it brought a scheduled removal of
+7 holders forward with a cancellation, it cancelled a closure and left out 43, and it retired holders of the previous epoch before a closure. The first two compared the proposal with the
+last signed roster, which no longer had those meters. The third skipped the rule. Removals now also count from the members at the change's own interval.

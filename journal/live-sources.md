@@ -14,7 +14,7 @@ homes was one home's reading.
 | Time the arrival of lines | A pipe buffers, and a backlog arrives at once. It says nothing about when the source reset its counter. Rejected. |
 | **Require `duration_s`** | Chosen. It deleted the clock monitor. |
 | Require `outage_s` too | It would refuse every source that followed the manual and left blackouts out. |
-| **Without `outage_s`, require a mean of 40 W** | Chosen. A blackout's zeros fail it. To pass it in 90% of the homes, the operator must leave the supply on long enough for the others' readings to be unknown. The bound is a judgment, not a measurement. |
+| **Without `outage_s`, require a mean of 40 W** | Chosen. A blackout's zeros fail it. To pass it in 90% of the homes, the operator must leave the supply on long enough for the others' readings to be unknown. The bound is a judgment, not a measurement, and is weak where most homes draw kilowatts. |
 
 A file stays exempt: it is read once, before any clock matters, and data sets have no such columns. Whoever feeds files from a live logger must add them.
 

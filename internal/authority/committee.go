@@ -40,12 +40,12 @@ func (r *Review) findErasureInterval(expiry uint32) uint32 {
 
 // checkHolders counts the holders that a committee has lost over all proposals. A new epoch
 // is no remedy: the operator can withhold it, and has recorded the traffic of the old one.
-func (c *change) checkHolders() {
+func (c *change) checkHolders(staying []roster.Member) {
 	if len(c.isLeaving) == 0 {
 		return
 	}
 	isStaying := map[keys.Public]bool{}
-	for _, member := range c.finalMembers {
+	for _, member := range staying {
 		isStaying[member.Key] = true
 	}
 	for _, committee := range c.history.Committees {

@@ -3,6 +3,11 @@ package authority_test
 import (
 	"slices"
 	"testing"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/identity"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 func TestRetiredHoldersAreCountedUntilTheirRosterIsErased(t *testing.T) {
@@ -10,16 +15,8 @@ func TestRetiredHoldersAreCountedUntilTheirRosterIsErased(t *testing.T) {
 	f.applyChanges(f.listSwaps(3, true)...)
 	f.applyProposal(f.proposeRotation("large"))
 	// The second committee is random, so this retires none of its holders.
-	first, second := f.findSchedule("large")[0], f.findRoster("large")
-	var rows []string
-	for _, slot := range first.Committee {
-		member := first.Members[slot]
-		if member.Until == 0 && !slices.ContainsFunc(second.Committee, func(holder int) bool {
-			return second.Members[holder].ID == member.ID
-		}) {
-			rows = append(rows, "retire,"+member.ID)
-		}
-	}
+	first := f.findSchedule("large")[0]
+	rows := f.listRetirements(first, 4)
 	f.applyChanges(rows[:3]...)
 	f.requireRefusal(f.proposeChanges(rows[3]), "holders:large")
 	erasure := f.fleet.Deployment.Timing.StartTime(first.ExpiryInterval).Add(7 * day)
@@ -27,6 +24,54 @@ func TestRetiredHoldersAreCountedUntilTheirRosterIsErased(t *testing.T) {
 	f.requireRefusal(f.proposeChanges(rows[3]), "holders:large")
 	f.now = erasure
 	f.applyChanges(rows[3])
+}
+
+// listRetirements returns rows that retire count holders of first that hold no seat in the latest roster, or
+// any holders if that is first.
+func (f *fixture) listRetirements(first *roster.Roster, count int) (rows []string) {
+	latest := f.findRoster("large")
+	for _, slot := range first.Committee {
+		member := first.Members[slot]
+		if member.Until == 0 && (latest == first || !slices.ContainsFunc(latest.Committee, func(holder int) bool {
+			return latest.Members[holder].ID == member.ID
+		})) {
+			rows = append(rows, "retire,"+member.ID)
+		}
+	}
+	return rows[:count]
+}
+
+// A change after the erasure needs no exception, and must not hide one that takes effect before it.
+func TestLaterChangeHidesNoRetiredHolder(t *testing.T) {
+	t.Run("removal brought forward", func(t *testing.T) {
+		f := newFixture(t)
+		rows := f.listRetirements(f.findRoster("large"), 7)
+		f.extraLead = 60 * day
+		f.applyChanges(rows...)
+		f.extraLead, f.options.CancelsScheduled = 0, true
+		f.requireRefusal(f.proposeChanges(rows...), "holders:large")
+	})
+	t.Run("closure cancelled", func(t *testing.T) {
+		f := newFixture(t)
+		rows := f.listRetirements(f.findRoster("large"), 43)
+		uploaded := schemetest.Must(f.signEpochKeys([]uint32{f.findRoster("large").Neighborhood}))
+		f.fleet.FetchEpochKeys = func([]uint32) (map[keys.Public]identity.EpochKey, error) { return uploaded, nil }
+		f.extraLead = 60 * day
+		f.applyProposal(f.proposeMerge("", "large"))
+		f.extraLead, f.options.CancelsScheduled = 0, true
+		f.requireRefusal(f.proposeChanges(rows...), "holders:large")
+	})
+	t.Run("closure preceded", func(t *testing.T) {
+		f := newFixture(t)
+		first := f.findRoster("large")
+		f.applyProposal(f.proposeRotation("large"))
+		rows := f.listRetirements(first, 7)
+		f.extraLead = 60 * day
+		f.applyProposal(f.proposeMerge("", "large"))
+		f.extraLead = 0
+		f.applyChanges(rows[:6]...)
+		f.requireRefusal(f.proposeChanges(rows[6]), "holders:large")
+	})
 }
 
 func TestSmallCommitteeHasALowerLimit(t *testing.T) {

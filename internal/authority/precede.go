@@ -18,10 +18,13 @@ func (c *change) isClosing() bool { return len(c.spec.Members) == 0 }
 // removed as of the effective interval, and finalMembers as of the last change.
 func (c *change) rebaseOnSchedule() {
 	c.isPreceding = !c.proposed.CancelsScheduled && c.schedule.FindNextChange(c.spec.FirstInterval) != 0
+	current := c.schedule.ListMembers(c.spec.FirstInterval)
 	if !c.isPreceding {
+		// A cancellation can bring a scheduled removal forward, which the rules must see.
+		c.removed = append(c.removed, roster.SubtractMembers(current, slices.Concat(c.spec.Members, c.removed))...)
 		return
 	}
-	current, remaining := c.schedule.ListMembers(c.spec.FirstInterval), c.previous.ListRemainingMembers()
+	remaining := c.previous.ListRemainingMembers()
 	c.added = roster.SubtractMembers(c.spec.Members, current)
 	c.removed = roster.SubtractMembers(current, c.spec.Members)
 	c.finalMembers = append(roster.SubtractMembers(remaining, slices.Concat(c.removed, c.added)), c.added...)

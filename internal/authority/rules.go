@@ -59,7 +59,9 @@ func (c *change) checkRules() {
 	if c.epochReason != "" || !c.previous.IsClosing() {
 		c.checkPeers()
 		c.checkSize(c.finalMembers)
-		c.checkHolders()
+		c.checkHolders(c.finalMembers)
+	} else { // The amendment precedes a closure, which has a rule of its own.
+		c.checkHolders(roster.SubtractMembers(c.schedule.ListMembers(c.previous.FirstInterval-1), c.removed))
 	}
 	if c.isPreceding {
 		c.checkInterim()
