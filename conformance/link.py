@@ -44,7 +44,7 @@ class Status(IntEnum):
 
 
 class Flag(IntFlag):
-    NEEDS_REPLY = 0x01
+    RETRY_DELAY = 0x01
     AWAITS_ROSTER = 0x02
     TIME = 0x04
     PREVIOUS = 0x08

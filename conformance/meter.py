@@ -28,6 +28,7 @@ from relay import HANDOFF, HANDOFF_ACK_BYTE, HANDOFF_BYTE, Relay
 from roster import ELGAMAL, NO_KEY, Roster, decode_enrollment, encode_key_fields, encode_key_message
 from state import State
 
+RETRY_TICKS = 4
 OUTCOME_STATUSES = (Status.INCLUDED, Status.EXCLUDED, Status.WITHHELD)
 
 
@@ -137,7 +138,7 @@ class Meter:
         self.link.send_message(self.preferred_index, poll)
 
     def announce_address(self, epoch: Epoch, interval: int) -> None:
-        fields = {Flag.NEEDS_REPLY: b"", Flag.TIME: encode_wall_time()}
+        fields = {Flag.RETRY_DELAY: struct.pack(">H", RETRY_TICKS), Flag.TIME: encode_wall_time()}
         body = encode_answer(0, interval, fields, [bytes(1) + epoch.reports[interval].payload])
         self.link.send_message(self.preferred_index, epoch.build_message(Type.ANSWER, body))
 

@@ -93,7 +93,9 @@ func (m *Meter) sendAnnouncement(now Time, n *neighborhood, out *Output) {
 	}
 	replica := m.startAttempt(now, &a.timer, n)
 	a.timer.due = max(a.timer.due, now.Monotonic+a.minBackoff+m.drawJitter(a.minBackoff))
-	answer := wire.Answer{Interval: max(m.getOpenInterval(now), 2) - 1, NeedsReply: true, Time: now.Wall}
+	answer := wire.Answer{
+		Interval: max(m.getOpenInterval(now), 2) - 1, RetryDelay: m.getRetryDelay(now, a.timer), Time: now.Wall,
+	}
 	index, found := m.findPendingReport(answer.Interval)
 	if found && slices.Contains(n.epochs, m.pending[index].epoch) {
 		m.pending[index].stage = max(m.pending[index].stage, stageSent)

@@ -282,7 +282,7 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 		}
 		return []message{makeMessage(header, wire.TypeSyncReply, body)}
 	case wire.TypeAnswer:
-		if answer := g.parseAnswer(datagram); answer.NeedsReply && len(answer.Reports) == 0 {
+		if answer := g.parseAnswer(datagram); answer.RetryDelay > 0 && len(answer.Reports) == 0 {
 			return []message{g.makeAck(header, answer.Interval, wire.StatusPending)}
 		}
 	case wire.TypeOffsets:

@@ -36,8 +36,7 @@ func (m *Meter) startPoll(now Time, n *neighborhood) {
 // and in an interval in which no report of it reaches n.
 func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	timing, p := m.getTiming(), &n.poll
-	// Readings are due within the burst, so an interval counts as closed only after it.
-	closed := max(timing.IntervalAt(now.Wall.Add(-timing.Burst())), 2) - 1
+	closed := m.getLastDueInterval(now)
 	e, isFormer := n.findHolderEpoch(closed)
 	if e != nil && p.checkedThrough != closed {
 		_, hasReading := m.findReading(closed)
@@ -52,7 +51,9 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 		m.scheduleWakeup(min(max(nextAt, now.Monotonic+1), now.Monotonic+timing.Interval))
 	}
 	if e = cmp.Or(e, n.getLatestEpoch()); p.isActive && e.hasSlot() && m.expireOrArmTimer(now, p.timer.due) {
-		m.emitPoll(e, m.startAttempt(now, &p.timer, n), max(m.getOpenInterval(now), 2)-1, out)
+		interval := max(m.getOpenInterval(now), 2) - 1
+		m.emitPoll(e, m.startAttempt(now, &p.timer, n), interval, out)
+		m.limitBackoff(now, &p.timer, interval)
 		p.timer.due = max(p.timer.due, now.Monotonic+m.drawJitter(m.getFallbackSpread()/4))
 		p.isActive = p.timer.attemptCount < maxPollCount
 	}

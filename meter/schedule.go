@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -32,8 +33,6 @@ const never = time.Duration(math.MaxInt64)
 const fastAttemptCount = 3
 
 const (
-	// timeoutsPerRound is the ratio of the assigned round time to the first backoff.
-	timeoutsPerRound = 6
 	// urgentBackoffTimeouts bounds the backoff before the deadline, in units of RadioTimeout.
 	urgentBackoffTimeouts = 6
 	attemptsPerFollower   = 3
@@ -111,7 +110,7 @@ func (m *Meter) getRetryTimeout() time.Duration {
 	if m.link.roundTime == 0 {
 		return 2 * m.getTiming().RadioTimeout()
 	}
-	return max(m.getTiming().RadioTimeout(), m.link.roundTime/timeoutsPerRound)
+	return max(m.getTiming().RadioTimeout(), m.link.roundTime/deployment.TimeoutsPerRound)
 }
 
 // retryTimer schedules the transmissions of one message. The zero value is due.
@@ -133,6 +132,12 @@ func (m *Meter) getLink() (link roster.Link) {
 func (m *Meter) getTiming() Timing { return m.getLink().ApplyTiming(m.deployment.Timing) }
 
 func (m *Meter) getOpenInterval(now Time) uint32 { return m.deployment.Timing.IntervalAt(now.Wall) }
+
+// getLastDueInterval returns the last interval whose burst has ended, so that its reading is due.
+func (m *Meter) getLastDueInterval(now Time) uint32 {
+	timing := m.getTiming()
+	return max(timing.IntervalAt(now.Wall.Add(-timing.Burst())), 2) - 1
+}
 
 // drawRetryTime returns a time after the deadline of interval by which its acks have been sent.
 func (m *Meter) drawRetryTime(now Time, interval uint32) time.Duration {
@@ -168,23 +173,50 @@ func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
 	if attemptCount <= 1 {
 		return delay + m.drawJitter(delay/4)
 	}
-	delay = min(delay<<min(attemptCount-1, maxDoublingCount), max(timing.Interval/2, timing.MaxBackoff()))
-	return delay - m.drawJitter(delay/3)
+	return m.drawUpTo(min(delay<<min(attemptCount-1, maxDoublingCount), max(timing.Interval/2, timing.MaxBackoff())))
 }
 
-// drawOverdueBackoff returns the delay of a report that no quick retry can help. Without a NAT the fog
-// asks for it anyway, so the retries of a whole collector may take only a small part of the link.
-func (m *Meter) drawOverdueBackoff(now Time, interval uint32) time.Duration {
+// getOverdueBackoff returns the longest delay of a report that no quick retry can help. It grows with the age,
+// so that the load falls for as long as there is no reply. Without a NAT the fog asks for the report anyway, so
+// the retries of a whole collector may take only a small part of the link. Behind a NAT they may take all of it,
+// because late totals wait for them, unless the meter has stopped taking readings.
+func (m *Meter) getOverdueBackoff(now Time, interval uint32) time.Duration {
 	timing := m.getTiming()
-	delay := max(timing.RetryPeriod(now.Wall.Sub(timing.CloseTime(interval)).Abs()), 2*m.getRetryTimeout(),
-		3*m.getFallbackSpread())
-	return delay - m.drawJitter(delay/3)
+	delay := min(now.Wall.Sub(timing.CloseTime(interval)).Abs(), timing.Interval) / 4
+	if m.getLink().HasNAT && m.link.roundTime > 0 && !m.isFuture(now, interval) {
+		delay = min(delay, m.link.roundTime)
+		if _, isRecording := m.findReading(m.getLastDueInterval(now)); !isRecording {
+			delay = min(now.Wall.Sub(timing.CloseTime(interval)), timing.Interval) / 2
+		}
+	}
+	return max(delay, timing.MaxBackoff(), 2*m.getRetryTimeout(), 3*m.getFallbackSpread())
+}
+
+func (m *Meter) drawOverdueBackoff(now Time, interval uint32) time.Duration {
+	return m.drawUpTo(m.getOverdueBackoff(now, interval))
+}
+
+// drawUpTo returns limit, less up to a third.
+func (m *Meter) drawUpTo(limit time.Duration) time.Duration { return limit - m.drawJitter(limit/3) }
+
+// limitBackoff shortens timer behind a NAT, where only a meter's own attempts can bring it into the total of
+// interval. The backoff shrinks again toward RetryLimit, as fewer meters are left to share the link. After that
+// the link is left to the shares.
+func (m *Meter) limitBackoff(now Time, timer *retryTimer, interval uint32) {
+	if !m.getLink().HasNAT {
+		return
+	}
+	timing, limit := m.getTiming(), m.getOverdueBackoff(now, interval)
+	if remaining := timing.CloseTime(interval).Add(timing.RetryLimit()).Sub(now.Wall); remaining > 0 {
+		limit = max(remaining*3/5, 3*timing.RadioTimeout())
+	}
+	timer.due = min(timer.due, now.Monotonic+m.drawUpTo(limit))
+	m.scheduleWakeup(timer.due)
 }
 
 // drawUrgentBackoff returns the longest delay of a report that can still meet its deadline.
 func (m *Meter) drawUrgentBackoff() time.Duration {
-	delay := max(urgentBackoffTimeouts*m.getTiming().RadioTimeout(), 2*m.getRetryTimeout())
-	return delay - m.drawJitter(delay/3)
+	return m.drawUpTo(max(urgentBackoffTimeouts*m.getTiming().RadioTimeout(), 2*m.getRetryTimeout()))
 }
 
 // startAttempt arms timer for the next retry, and returns the route index of the replica for this attempt.
@@ -194,6 +226,11 @@ func (m *Meter) startAttempt(now Time, timer *retryTimer, n *neighborhood) int {
 	timer.due = now.Monotonic + m.drawBackoff(timer.attemptCount)
 	m.scheduleWakeup(timer.due)
 	return replica
+}
+
+// getRetryDelay returns the Answer.RetryDelay of timer, from which the fog knows how long to wait for other meters.
+func (m *Meter) getRetryDelay(now Time, timer retryTimer) uint16 {
+	return uint16(min((timer.due-now.Monotonic)/m.getTiming().Tick()+1, math.MaxUint16))
 }
 
 // selectReplica returns the preferred replica for attempt 0. Each of the others then gets several attempts

@@ -10,7 +10,6 @@ package meter
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rostersync"
@@ -206,8 +205,7 @@ func (m *Meter) isConfirmationDue(now Time, s *syncSession) bool {
 	if s.confirmAt == 0 {
 		s.confirmAt = now.Monotonic + m.drawJitter(m.getFallbackSpread())
 	}
-	isRetrying := slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch != nil })
-	return (m.link.isAnswered || !isRetrying) && m.expireOrArmTimer(now, s.confirmAt)
+	return !m.isRetrying() && m.expireOrArmTimer(now, s.confirmAt)
 }
 
 func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
@@ -215,8 +213,10 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	if s == nil || s.download.IsComplete() {
 		return
 	}
-	isFallback := s.onlyConfirms && s.manifest == nil && !s.hasProgress && m.getFallbackSpread() > 0
-	if isFallback && !m.isConfirmationDue(now, s) {
+	onlyConfirms := s.onlyConfirms && s.manifest == nil && !s.hasProgress
+	isFallback := onlyConfirms && m.getFallbackSpread() > 0
+	if isFallback && !m.isConfirmationDue(now, s) ||
+		onlyConfirms && n.route.Link.HasNAT && m.isRetrying() && m.isOverdue(now, m.pending[len(m.pending)-1].interval) {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0

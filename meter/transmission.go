@@ -55,6 +55,12 @@ func (m *Meter) isUrgent(now Time, interval uint32) bool {
 // needsReply reports whether the fog may be unable to ask for a lost report.
 func (m *Meter) needsReply() bool { return m.getLink().HasNAT || !m.link.isAnswered }
 
+// isRetrying reports whether the attempts of a report go unanswered.
+func (m *Meter) isRetrying() bool {
+	return !m.link.isAnswered &&
+		slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch != nil })
+}
+
 func (m *Meter) sendReports(now Time, out *Output) {
 	var retried *pendingReport
 	for index := len(m.pending) - 1; index >= 0 && (retried == nil || m.isFuture(now, retried.interval)); index-- {
@@ -75,15 +81,15 @@ func (m *Meter) sendReports(now Time, out *Output) {
 	replica := m.startAttempt(now, timer, e.neighborhood)
 	if !m.isUrgent(now, retried.interval) {
 		timer.due = now.Monotonic + m.drawOverdueBackoff(now, retried.interval)
-	} else if m.getLink().HasNAT {
-		timer.due = min(timer.due, now.Monotonic+m.drawUrgentBackoff())
+	} else {
+		m.limitBackoff(now, timer, retried.interval)
 	}
 	m.scheduleWakeup(timer.due)
 	if retried.stage == stageKnown {
 		m.emitPoll(e, replica, retried.interval, out)
 		return
 	}
-	m.emitOwnAnswer(retried, replica, wire.Answer{NeedsReply: true}, out)
+	m.emitOwnAnswer(retried, replica, wire.Answer{RetryDelay: m.getRetryDelay(now, *timer)}, out)
 }
 
 func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
@@ -91,12 +97,13 @@ func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
 	if report.stage = stageSent; m.needsReply() {
 		m.link.retries = retryTimer{}
 		m.startAttempt(now, &m.link.retries, e.neighborhood)
+		m.limitBackoff(now, &m.link.retries, report.interval)
 	} else {
 		report.due = m.drawRetryTime(now, report.interval)
 		m.scheduleWakeup(report.due)
 	}
 	if m.needsReply() && !m.getLink().HasNAT {
-		m.emitOwnAnswer(report, replica, wire.Answer{NeedsReply: true}, out)
+		m.emitOwnAnswer(report, replica, wire.Answer{RetryDelay: m.getRetryDelay(now, m.link.retries)}, out)
 		return
 	}
 	body := m.loadReport(report)

@@ -72,6 +72,7 @@ func (meter *Meter) FinishExchange(sequence uint32) (isFresh bool) {
 // reports have been added.
 func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	m := meter.Epoch.mesh
+	m.retries.period = max(m.retries.period, time.Duration(answer.RetryDelay)*m.Timing.Tick())
 	r, sentAt, isFresh := meter.finishRequest(answer.Sequence, false)
 	if isFresh && r.kind != requestReports {
 		if r.kind == requestClock && !answer.Time.IsZero() {

@@ -55,8 +55,7 @@ type Mesh struct {
 	rotatedAt time.Duration
 	// No leader could hear the meters from downSince, which is longAgo if unknown, until upSince.
 	downSince, upSince time.Duration
-	// movedAt is the last time at which a meter's address was new.
-	movedAt time.Duration
+	retries            retries
 	// reportedAt is the time of the last new report.
 	reportedAt time.Duration
 	// recoveryTime is the time that the current totals need from their seals on.
@@ -66,8 +65,8 @@ type Mesh struct {
 // NewMesh returns a mesh without epochs, whose leader starts at now.
 func NewMesh(config Config, now time.Duration) *Mesh {
 	return &Mesh{
-		Config: config, now: now, downSince: longAgo, upSince: now,
-		reportedAt: longAgo, movedAt: longAgo, answeredAt: longAgo, clockReadAt: longAgo,
+		Config: config, now: now, downSince: longAgo, upSince: now, retries: newRetries(),
+		reportedAt: longAgo, answeredAt: longAgo, clockReadAt: longAgo,
 	}
 }
 
@@ -86,6 +85,7 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 		c.window.StartInterval()
 		c.Completion = 0
 	}
+	m.retries.period = 0
 	m.locateMeters()
 	m.expectHeads()
 }

@@ -58,7 +58,7 @@ func (meter *Meter) GetCollector() *Collector { return meter.collector }
 
 // HandleMove follows a change of the meter's stored address.
 func (meter *Meter) HandleMove() {
-	meter.Epoch.mesh.movedAt = meter.Epoch.mesh.now
+	meter.Epoch.mesh.retries.addMove(meter)
 	meter.Locate()
 }
 

@@ -36,36 +36,6 @@ func (t *Total) getQuietTime() time.Duration {
 	return max(min(t.arrivedAt+max(quiet, m.GetTimeout()), latest), closeAt+m.Timing.Cutoff)
 }
 
-// getRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
-func (t *Total) getRetryEnd() time.Duration {
-	const retryCount = 3
-	m := t.epoch.mesh
-	burstEnd := m.getSpreadEnd() + m.getRetryTime()
-	if !t.isLate() {
-		// A meter's backoff has grown with the part of the outage in which it still had attempts to make.
-		retryEnd := t.GetCloseTime() + burstEnd
-		overlap := min(retryEnd, m.upSince) - m.downSince
-		return max(retryEnd, m.upSince+min(overlap, m.getRetryTime())*3/2)
-	}
-	// A meter that has returned sends within its backoff, and at the latest with its next reading.
-	since := max(t.floorMetAt, m.upSince)
-	closeAt := m.GetCloseTime(m.Timing.IntervalAt(m.origin.Add(since - burstEnd)))
-	if !m.HasNAT && !m.areAddressesChanging(t) {
-		return since + m.Timing.Cutoff
-	}
-	backoff := retryCount * max(m.Timing.RetryPeriod(since-closeAt+m.Timing.Interval), m.getRetryTime()/2)
-	if !m.HasNAT {
-		backoff = m.Timing.Interval
-	}
-	return max(since+m.Timing.Cutoff, min(since+backoff+m.GetTimeout(), closeAt+burstEnd))
-}
-
-// areAddressesChanging reports whether some meter has returned with a new address since t became overdue.
-// Others may then be silent only because they are asked at an old one.
-func (m *Mesh) areAddressesChanging(t *Total) bool {
-	return m.movedAt >= t.GetCloseTime()+m.Timing.Cutoff
-}
-
 // advanceSeal seals a total that meets its floor if that is due, and otherwise returns the time of the next call.
 func (t *Total) advanceSeal() (wakeAt time.Duration) {
 	m := t.epoch.mesh
@@ -105,7 +75,9 @@ func (t *Total) advanceSeal() (wakeAt time.Duration) {
 func (t *Total) startLastRound() {
 	m := t.epoch.mesh
 	t.lastRoundAt, t.isRoundInherited = m.now, false
-	m.confirmLink()
+	if t.getQuietTime() < t.GetLastSealTime() { // The last moment needs none.
+		m.confirmLink()
+	}
 	for meter := range t.iterateMissing {
 		meter.schedule(m.now)
 	}
@@ -133,7 +105,7 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 		meter.heardAt > max(t.GetCloseTime(), m.now-m.Timing.Interval):
 		return false // A congested mesh loses four requests in a row to some live meters.
 	case meter.isSilent() && meter.checkedAt >= since:
-		return !t.isLate() || !m.HasNAT && !m.areAddressesChanging(t) || m.now >= t.getRetryEnd()
+		return !t.isLate() || !t.awaitsRetries() || m.now >= t.getRetryEnd()
 	}
 	return (!meter.IsReachable() || meter.collector.monitor.IsDown()) && m.now >= t.getRetryEnd()
 }

@@ -3,14 +3,14 @@ package collection
 // When meters send unasked. Nothing slows those datagrams, and a mesh that gets more of them than it
 // can carry delivers a tenth of that. See journal/unasked-reports.md.
 
-import "time"
+import (
+	"time"
 
-const (
-	// headroom is the factor by which a link must exceed the mean rate of unasked reports.
-	headroom = 3
-	// timeoutsPerRound makes a meter's first backoff, which is that part of the round time, at least a timeout.
-	timeoutsPerRound = 6
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
+
+// headroom is the factor by which a link must exceed the mean rate of unasked reports.
+const headroom = 3
 
 // GetRoundTime returns the time that the link needs for one report of each meter. While the link has
 // never been congested, that is unknown, and assumed to fit the burst.
@@ -27,14 +27,15 @@ func (c *Collector) GetRoundTime() time.Duration {
 
 // getSpread returns the period after the close in which the meters send unasked. If the link cannot
 // carry their reports within the burst, they send at once: what it drops is then dropped early, and
-// requests take over sooner. Behind a NAT nothing can take over.
+// requests take over sooner. Behind a NAT nothing can take over, and the spread leaves time for retries
+// whatever the rate: one that missed the deadline could not show that the capacity has returned.
 func (c *Collector) getSpread() time.Duration {
 	burst, roundTime := c.mesh.Timing.Burst(), c.GetRoundTime()
 	switch {
 	case headroom*roundTime <= burst:
 		return headroom * roundTime
 	case c.mesh.HasNAT:
-		return max(burst, roundTime)
+		return max(burst, min(roundTime, c.mesh.Timing.RetryLimit()*3/4))
 	}
 	return 0
 }
@@ -49,7 +50,7 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 		sendDelay = spread * time.Duration(meter.rank) / time.Duration(max(c.MeterCount, int(meter.rank)+1))
 		sendDelay = max(sendDelay, c.mesh.Timing.Tick())
 	}
-	return max(c.GetRoundTime(), timeoutsPerRound*c.window.GetTimeout()), sendDelay
+	return max(c.GetRoundTime(), deployment.TimeoutsPerRound*c.window.GetTimeout()), sendDelay
 }
 
 // getSpreadEnd returns the time after the close by which every meter has sent once.
@@ -59,13 +60,4 @@ func (m *Mesh) getSpreadEnd() time.Duration {
 		end = max(end, c.getSpread())
 	}
 	return end
-}
-
-// getRetryTime returns the time in which a meter that needs a reply makes three attempts.
-func (m *Mesh) getRetryTime() time.Duration {
-	backoff := max(m.Timing.RadioTimeout(), m.GetTimeout())
-	for _, c := range m.collectors {
-		backoff = max(backoff, c.GetRoundTime()/timeoutsPerRound)
-	}
-	return 4 * backoff
 }

@@ -234,15 +234,6 @@ func (t *Total) SetCounted(reportedCount int) {
 	t.countedCount, t.countedAt = reportedCount, t.epoch.mesh.now
 }
 
-// NeedsHolders reports whether a recovery may begin soon. Behind a NAT the holders then keep polling.
-func (t *Total) NeedsHolders() bool {
-	m := t.epoch.mesh
-	isWithinDeadline, previous := !m.IsOverdue(m.closedInterval), t.epoch.FindTotal(t.Interval-1)
-	isWithheldAgain := t.countedCount >= 0 && !t.MeetsFloor() && previous != nil && previous.state == Suspended
-	return !m.IsOverdue(t.Interval) && !isWithheldAgain || m.now < t.epoch.resumedUntil+m.Timing.Cutoff ||
-		(t.MeetsFloor() || t.state == Frozen) && (isWithinDeadline || !m.IsBacklog(t.Interval) && t.state == Frozen)
-}
-
 // IsBehind reports whether the link, as opposed to dark meters, keeps the total from being published.
 func (t *Total) IsBehind() bool {
 	m := t.epoch.mesh

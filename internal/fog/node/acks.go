@@ -225,10 +225,32 @@ func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
 	roundTime, sendDelay := m.getState().GetSchedule()
 	ack.RoundTime = uint16(min(roundTime/tick, math.MaxUint16))
 	ack.SendDelay = uint16(min(sendDelay/tick, math.MaxUint16))
-	if !l.isStoredAddress(m, to.address) || l.collection.HasNAT && l.needsHolder(m, ack.Interval) {
+	if l.collection.HasNAT {
+		ack.PollDelay = uint8(min((l.getPollDelay(m, ack)+tick-1)/tick, math.MaxUint8))
+	} else if !l.isStoredAddress(m, to.address) {
 		ack.PollDelay = uint8(max(l.timing.KeepalivePeriod()/tick, 1))
 	}
 	var buffer [wire.AckSize]byte
 	m.send(to, m.makeHeader(wire.TypeAck), ack.Append(buffer[:0]))
 	l.node.stats.Acks++
+}
+
+// getPollDelay returns the time after ack at which a meter behind a NAT should poll, or 0. The meter's clock may
+// have closed ack.Interval early.
+func (l *leader) getPollDelay(m meter, ack wire.Ack) (delay time.Duration) {
+	isEarly := ack.Interval == l.openInterval
+	if !isEarly && l.node.isCenterUnreachable() && l.collection.IsOverdue(l.openInterval-1) {
+		return 0
+	}
+	for alias := range m.iterateActiveAliases {
+		if !slices.Contains(alias.epoch.roster.Committee, alias.slot) {
+			continue
+		} else if isEarly {
+			return l.timing.KeepalivePeriod()
+		}
+		if holderDelay := alias.getState().GetHolderDelay(); holderDelay > 0 && (delay == 0 || holderDelay < delay) {
+			delay = holderDelay
+		}
+	}
+	return delay
 }

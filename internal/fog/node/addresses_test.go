@@ -10,7 +10,7 @@ import (
 
 func (h *harness) buildAnnouncement(header wire.Header, sentAt time.Time) []byte {
 	header.Type = wire.TypeAnswer
-	return h.authenticate(header, (&wire.Answer{Interval: interval - 1, NeedsReply: true, Time: sentAt}).Append(nil))
+	return h.authenticate(header, (&wire.Answer{Interval: interval - 1, RetryDelay: 3, Time: sentAt}).Append(nil))
 }
 
 // The meters answer only at meterAddress, so a total is complete only if that is the stored address.

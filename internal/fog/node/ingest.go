@@ -70,14 +70,14 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Disposition, isFresh bool) {
 	disposition = Replayed
 	isFresh = answer.Sequence == 0 && l.handleAnnouncement(u, answer.Time)
-	if answer.NeedsReply && len(answer.Reports) == 0 {
+	if answer.RetryDelay > 0 && len(answer.Reports) == 0 {
 		l.replyWithStatus(u.meter, u.from, answer.Interval)
 	}
 	for index, report := range answer.Reports {
 		result := l.acceptReport(u.meter, report, false)
 		if isFresh = isFresh || result == Accepted; index == 0 {
 			disposition = result
-			needsReply := answer.NeedsReply || l.collection.HasNAT && !l.collection.IsOverdue(report.Interval)
+			needsReply := answer.RetryDelay > 0 || l.collection.HasNAT && !l.collection.IsOverdue(report.Interval)
 			l.replyToReport(u, report.Interval, result, needsReply)
 		}
 	}

@@ -135,7 +135,7 @@ func FuzzInputs(f *testing.F) {
 		{Kind: &rpc.GroupMessage_Downlink{Downlink: relay}},
 	}
 	answer := wire.Answer{
-		Interval: interval, NeedsReply: true, Previous: interval - 1, Parent: header, HeldCount: 2,
+		Interval: interval, RetryDelay: 3, Previous: interval - 1, Parent: header, HeldCount: 2,
 		Relayed: append(slices.Clone(relay.Datagram), make([]byte, keys.TagSize)...),
 		Reports: []wire.Report{{Interval: interval, Payload: make([]byte, 32)}},
 	}

@@ -49,7 +49,7 @@ func (r *randomInputs) sendDatagram() {
 	case wire.TypeAnswer:
 		body = (&wire.Answer{
 			Sequence: r.sequences[slot], Interval: report.Interval, Previous: r.drawInterval(),
-			NeedsReply: drawOne(r, false, true), AwaitsRoster: drawOne(r, false, true),
+			RetryDelay: drawOne[uint16](r, 0, 1, 65535), AwaitsRoster: drawOne(r, false, true),
 			Time:   drawOne(r, r.getWallTime(), time.UnixMilli(math.MinInt64), time.UnixMilli(math.MaxInt64)),
 			Parent: r.drawHeader(wire.TypeReport), HeldCount: drawOne[uint16](r, 0, 5, math.MaxUint16),
 			Cursor: drawOne[uint16](r, 0, math.MaxUint16), Reports: drawOne(r, nil, []wire.Report{report}),

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/recovery"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -148,19 +147,4 @@ func (l *leader) expediteHolder(m meter) {
 			}
 		}
 	}
-}
-
-// needsHolder reports whether m is a holder that a total may soon need. It has sent about interval, which its
-// clock may have closed early.
-func (l *leader) needsHolder(m meter, interval uint32) bool {
-	if interval != l.openInterval && l.node.isCenterUnreachable() && l.collection.IsOverdue(l.openInterval-1) {
-		return false
-	}
-	for alias := range m.iterateActiveAliases {
-		if slices.Contains(alias.epoch.roster.Committee, alias.slot) && (interval == l.openInterval ||
-			slices.ContainsFunc(alias.epoch.served.Totals, (*collection.Total).NeedsHolders)) {
-			return true
-		}
-	}
-	return false
 }

@@ -14,6 +14,9 @@ const RetainedIntervals = 672
 // told of it, one to fetch it, and one to spare.
 const RouteDelayIntervals = 3
 
+// TimeoutsPerRound is the ratio of the round time in an ack to a meter's first backoff.
+const TimeoutsPerRound = 6
+
 // Timing fixes the interval grid, and every protocol timeout scales with it.
 // Interval n covers [n*Interval, (n+1)*Interval) since the Unix epoch.
 type Timing struct {
@@ -80,11 +83,9 @@ func (t Timing) KeepalivePeriod() time.Duration { return t.Burst() * 2 / 3 }
 // MaxBackoff is the longest delay between two attempts near the deadline: 30 s by default.
 func (t Timing) MaxBackoff() time.Duration { return t.Deadline / 4 }
 
-// RetryPeriod is the longest delay between two attempts of an overdue report, age after the close.
-// A mesh's load therefore falls for as long as it gets no reply.
-func (t Timing) RetryPeriod(age time.Duration) time.Duration {
-	return max(min(age, t.Interval)/4, t.MaxBackoff())
-}
+// RetryLimit is the time after the close from which a report would probably miss the last seal that meets the
+// deadline: 95 s by default.
+func (t Timing) RetryLimit() time.Duration { return t.Deadline - (t.Deadline-t.Cutoff)/3 }
 
 // WithholdDelay is the time after the close at which a total below the privacy
 // floor is withheld. It leaves time to commit the outcome by the deadline:

@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// The flags of an Answer. Each of the last four adds a field, in this order.
+// The flags of an Answer. Each but flagAwaitsRoster adds a field, in this order.
 const (
-	flagNeedsReply = 1 << iota
+	flagRetry = 1 << iota
 	flagAwaitsRoster
 	flagTime
 	flagPrevious
@@ -29,8 +29,9 @@ var errTruncatedAnswer = errors.New("answer body is shorter than its flags requi
 // ReportRequest, or is sent unasked with Sequence 0.
 type Answer struct {
 	Sequence, Interval uint32
-	// NeedsReply means that the meter sends again until it has an Ack.
-	NeedsReply bool
+	// RetryDelay, unless 0, means that the meter sends again until it has an Ack. It is the
+	// time until the next attempt, in units of Timing.Tick.
+	RetryDelay uint16
 	// AwaitsRoster means that the meter has a reading, of Interval or earlier, that it can
 	// encrypt only after a sync.
 	AwaitsRoster bool
@@ -48,11 +49,6 @@ type Answer struct {
 	Reports []Report
 }
 
-// GetAnswerSize returns the length of a datagram with an Answer that has only own reports.
-func GetAnswerSize(ownCount, payloadSize int) int {
-	return Overhead + answerPrefixSize + ownCount*(1+payloadSize)
-}
-
 // GetMaxOwnCount returns the number of a meter's own reports that one Answer may carry.
 func GetMaxOwnCount(payloadSize int) int {
 	return max(MaxBundleCount*RelayedReportSize/(1+payloadSize), 1)
@@ -67,10 +63,13 @@ func selectFlag(flag byte, isSet bool) byte {
 
 // Append appends the encoded body to dst.
 func (a *Answer) Append(dst []byte) []byte {
-	flags := selectFlag(flagNeedsReply, a.NeedsReply) | selectFlag(flagAwaitsRoster, a.AwaitsRoster) |
+	flags := selectFlag(flagRetry, a.RetryDelay != 0) | selectFlag(flagAwaitsRoster, a.AwaitsRoster) |
 		selectFlag(flagTime, !a.Time.IsZero()) | selectFlag(flagPrevious, a.Previous != 0) |
 		selectFlag(flagParent, a.Parent.Type != 0) | selectFlag(flagHeld, a.HeldCount != 0)
 	dst = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(dst, a.Sequence), a.Interval), flags)
+	if flags&flagRetry != 0 {
+		dst = binary.BigEndian.AppendUint16(dst, a.RetryDelay)
+	}
 	if flags&flagTime != 0 {
 		dst = binary.BigEndian.AppendUint64(dst, uint64(a.Time.UnixMilli()))
 	}
@@ -108,7 +107,10 @@ func ParseAnswer(body []byte, payloadSize int) (a Answer, err error) {
 		field, rest = rest[:size:size], rest[size:]
 		return field
 	}
-	a.NeedsReply, a.AwaitsRoster = flags&flagNeedsReply != 0, flags&flagAwaitsRoster != 0
+	a.AwaitsRoster = flags&flagAwaitsRoster != 0
+	if flags&flagRetry != 0 {
+		a.RetryDelay = binary.BigEndian.Uint16(take(2))
+	}
 	if flags&flagTime != 0 {
 		a.Time = time.UnixMilli(int64(binary.BigEndian.Uint64(take(8))))
 	}

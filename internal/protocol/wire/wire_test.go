@@ -59,9 +59,9 @@ var bodyCases = []bodyCase{
 	newAnswerCase(Answer{Sequence: 1, Interval: 7}, 9, "00"),
 	newAnswerCase(Answer{Sequence: 1, Interval: 7, Time: time.UnixMilli(258)}, 17, "04"+"0000000000000102"),
 	newAnswerCase(Answer{
-		Sequence: 1, Interval: 7, NeedsReply: true, Previous: 3,
+		Sequence: 1, Interval: 7, RetryDelay: 300, Previous: 3,
 		Reports: []Report{{7, []byte{0xaa, 0xbb}}, {5, []byte{0xcc, 0xdd}}},
-	}, 13, "09"+"00000003"+"00aabb"+"02ccdd"),
+	}, 15, "09"+"012c"+"00000003"+"00aabb"+"02ccdd"),
 	newAnswerCase(Answer{Sequence: 1, Interval: 7, AwaitsRoster: true, Parent: Header{TypeHandoffAck, 4, 5, 6}}, 18,
 		"12"+"380000000400050006"),
 	newAnswerCase(Answer{Sequence: 1, Interval: 7, HeldCount: 0x0102, Cursor: 20, Relayed: makeBundle(2)},
@@ -164,7 +164,7 @@ func TestLargestAnswersAndHandoffsFitOneDatagram(t *testing.T) {
 			answer.Reports = append(answer.Reports, Report{1000 - age, make([]byte, payloadSize)})
 		}
 		ownSize := Overhead + len((&Answer{Interval: 1000, Reports: answer.Reports}).Append(nil))
-		if expected := GetAnswerSize(len(answer.Reports), payloadSize); ownSize != expected {
+		if expected := Overhead + 9 + len(answer.Reports)*(1+payloadSize); ownSize != expected {
 			t.Errorf("payload size %d: the datagram has %d bytes, expected %d", payloadSize, ownSize, expected)
 		}
 		if GetReportSize(payloadSize) == RelayedReportSize {

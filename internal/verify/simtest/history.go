@@ -225,8 +225,8 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 }
 
 func describeAnswer(a wire.Answer) string {
-	return fmt.Sprintf("sequence %d, interval %d, %d own and %d relayed reports, previous %d, needs reply %t, "+
-		"awaits roster %t", a.Sequence, a.Interval, len(a.Reports), a.Relayed.Count(), a.Previous, a.NeedsReply,
+	return fmt.Sprintf("sequence %d, interval %d, %d own and %d relayed reports, previous %d, retry delay %d, "+
+		"awaits roster %t", a.Sequence, a.Interval, len(a.Reports), a.Relayed.Count(), a.Previous, a.RetryDelay,
 		a.AwaitsRoster)
 }
 

@@ -220,6 +220,10 @@ var radioCases = []radioCase{
 		name: "congested-cell-first", plan: newMeshPlan(250, useCongestedCell, useFirstInterval),
 		faults: []radioFault{congestCell, failLeader},
 	},
+	{
+		name: "congested-cell-new-limit", plan: newMeshPlan(250, useCongestedCell, useFirstInterval),
+		faults: []radioFault{congestCell, killLeaderInBurst}, hasOwnKeySetup: true,
+	},
 	{name: "cellular", plan: newMeshPlan(0, useCellular), faults: storm},
 	{name: "cellular-addresses", plan: newMeshPlan(0, useCellular), faults: changedAddresses},
 	{name: "lossy", plan: newMeshPlan(0, useLossyLink), faults: storm},

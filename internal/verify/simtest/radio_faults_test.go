@@ -51,6 +51,13 @@ func failLeader(s *simulation, closeTime time.Duration) {
 	})
 }
 
+// killLeaderInBurst makes the first attempts of the remaining meters go to a dead replica.
+func killLeaderInBurst(s *simulation, closeTime time.Duration) {
+	afterClose := drawDuration(s.random, s.Burst)
+	s.counts["fault_ms"] = int(afterClose.Milliseconds())
+	s.scheduleAt(closeTime+afterClose, func() { killProcess(s.findFogLeader()) })
+}
+
 // drawMeters returns percent of the meters of each neighborhood.
 func (s *simulation) drawMeters(percent int) (meters []*meterNode) {
 	for _, n := range s.operator.neighborhoods {
