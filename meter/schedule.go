@@ -173,7 +173,11 @@ func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
 	if attemptCount <= 1 {
 		return delay + m.drawJitter(delay/4)
 	}
-	return m.drawUpTo(min(delay<<min(attemptCount-1, maxDoublingCount), max(timing.Interval/2, timing.MaxBackoff())))
+	limit := timing.Interval / 2
+	if m.hasUnencryptedReading() { // Each reading restarts the backoff of the sync, so this adds one attempt.
+		limit /= 2
+	}
+	return m.drawUpTo(min(delay<<min(attemptCount-1, maxDoublingCount), max(limit, timing.MaxBackoff())))
 }
 
 // getOverdueBackoff returns the longest delay of a report that no quick retry can help. It grows with the age,

@@ -215,8 +215,8 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	}
 	onlyConfirms := s.onlyConfirms && s.manifest == nil && !s.hasProgress
 	isFallback := onlyConfirms && m.getFallbackSpread() > 0
-	if isFallback && !m.isConfirmationDue(now, s) ||
-		onlyConfirms && n.route.Link.HasNAT && m.isRetrying() && m.isOverdue(now, m.pending[len(m.pending)-1].interval) {
+	if isFallback && !m.isConfirmationDue(now, s) || onlyConfirms && n.route.Link.HasNAT && m.isRetrying() &&
+		m.isOverdue(now, m.pending[len(m.pending)-1].interval) {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
