@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -81,6 +82,27 @@ func (e *Epoch) FindTotal(interval uint32) *Total {
 		return nil
 	}
 	return e.Totals[index]
+}
+
+// iterateByUrgency yields Totals with their indexes: the current ones, those that meters will soon
+// evict, and the rest. A week's backlog can take hours on a slow link.
+func (e *Epoch) iterateByUrgency(yield func(int, *Total) bool) {
+	const expiringCount = 16
+	backlogStart, expiringStart := 0, len(e.Totals)
+	for backlogStart < len(e.Totals) && !e.mesh.IsBacklog(e.Totals[backlogStart].Interval) {
+		backlogStart++
+	}
+	for expiringStart > backlogStart &&
+		e.Totals[expiringStart-1].Interval+deployment.RetainedIntervals <= e.mesh.closedInterval+expiringCount {
+		expiringStart--
+	}
+	for _, bounds := range [][2]int{{0, backlogStart}, {expiringStart, len(e.Totals)}, {backlogStart, expiringStart}} {
+		for index := bounds[0]; index < bounds[1]; index++ {
+			if !yield(index, e.Totals[index]) {
+				return
+			}
+		}
+	}
 }
 
 // resume follows a report that is overdue, or from a silent meter. Others have probably returned too.

@@ -117,12 +117,12 @@ func (meter *Meter) Wake() {
 	}
 }
 
-// findMissingTotal returns the newest total for which to ask the meter, and its position. One
+// findMissingTotal returns the most urgent total for which to ask the meter, and its position. One
 // for which the meter has said that it has no report yet comes last.
 func (meter *Meter) findMissingTotal() (found *Total, position int) {
 	e, slot := meter.Epoch, int(meter.Slot)
 	isAnswering := meter.isHeard || meter.missCount < deadMissCount || e.mesh.now < e.resumedUntil
-	for index, t := range e.Totals {
+	for index, t := range e.iterateByUrgency {
 		switch {
 		case !t.isAsking || !t.isMissing(slot) || !isAnswering && !t.awaitsSilent(meter):
 		case !t.lacking.Contains(slot) && (!e.mesh.IsBacklog(t.Interval) || e.source.CanStore(t.Interval)):
