@@ -34,8 +34,11 @@ rows were readable, the second fsync wrote nothing, and the cursor passed rows t
 | Option | Why not |
 | --- | --- |
 | Truncate to the last synced size, and fetch the rest again | After a restore of the center, those rows may be the only copy. |
-| Copy the file and rename it, as the fog's log does | A day of the fleet is gigabytes, and the usual cause of the failure is a full disk. |
-| **Record each file's synced size in the cursor file, and write the rest again in place** | |
+| Record each file's synced size in the cursor file, and write the rest again in place | Built first. It passed on a model of the page cache, and fails on ext4. |
+| **Copy the file and rename it, as the fog's log does, unless it has its synced size** | A day of the fleet is gigabytes, so a restart after a crash needs that much free space. |
+
+The model was wrong. On a loop device whose backing store refused new blocks for one batch, the rewrite in place and its fsync succeeded, and 10 of 20 rows were NUL bytes after a remount
+(`511d4af`: 9 of 20). The probable cause is that ext4 allocates an appended extent as unwritten, and converts it only when its first write completes. With the copy, no row is lost.
 
 A line with NUL bytes is removed, and the feed is read again from its start. Pebble needed no change: it flushes the log that it replays, and
 writes a new manifest, which a test now checks for a failed fsync of each kind of file.

@@ -159,30 +159,3 @@ func (a *archive) appendTotals(name string, totals []*client.Total) error {
 	a.SyncedSizes[name], err = file.Seek(0, io.SeekCurrent)
 	return err
 }
-
-// recoverFile returns the rows of a day file, and makes them durable. After errLostPages,
-// the caller reads the feed from the rewound cursor, to fetch the lost rows again.
-func (a *archive) recoverFile(name string) (rowSet, error) {
-	file, err := os.OpenFile(a.getPath(name), os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return rowSet{}, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	rows, size, err := recoverRows(file, a.SyncedSizes[name])
-	a.SyncedSizes[name] = size
-	if errors.Is(err, errLostPages) {
-		// The cursor comes first, because the NUL bytes are the only evidence of the loss.
-		if err := a.rewindCursor(); err != nil {
-			return nil, err
-		}
-		if err := removeLostLines(file.Name()); err != nil {
-			return nil, err
-		}
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file.Name(), err)
-	}
-	return rows, nil
-}

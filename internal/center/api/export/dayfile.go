@@ -1,8 +1,8 @@
 package export
 
-// After a failed fsync, ext4 marks the pages clean: they stay readable, and a later fsync
-// succeeds without writing them. So a row is durable only once it has been written and
-// synced by the same process.
+// After a failed fsync on ext4, the pages stay readable, and a later fsync succeeds without
+// writing them. Even if they are written again in place and synced, they read as NUL
+// bytes after the next mount. Only a new file makes them durable.
 
 import (
 	"bufio"
@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 
@@ -21,65 +22,86 @@ import (
 // errLostPages reports NUL bytes in a day file, which pages that never reached the disk leave.
 var errLostPages = errors.New("the file has NUL bytes in place of rows")
 
-// dayFile is the part of os.File that recoverRows uses.
-type dayFile interface {
-	io.ReaderAt
-	io.WriterAt
-	Truncate(size int64) error
-	Sync() error
+// dayFile describes the intact lines of a day file.
+type dayFile struct {
+	rows rowSet
+	size int64
+	// hasLostPages means that other lines have NUL bytes.
+	hasLostPages bool
 }
 
-// recoverRows returns the rows of file and its new size, and makes them durable. The first
-// syncedSize bytes already are. It removes a last line that a crash left incomplete.
-func recoverRows(file dayFile, syncedSize int64) (rows rowSet, size int64, err error) {
-	rows, reader := rowSet{}, bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))
+// copyRows writes the intact lines of input to output. It omits a last line that a crash left incomplete.
+func copyRows(input io.ReaderAt, output io.Writer) (dayFile, error) {
+	copied := dayFile{rows: rowSet{}}
+	reader, writer := bufio.NewReader(io.NewSectionReader(input, 0, math.MaxInt64)), bufio.NewWriter(output)
 	for lineNumber := 1; ; lineNumber++ {
 		line, err := reader.ReadBytes('\n')
-		if bytes.IndexByte(line, 0) >= 0 {
-			return nil, 0, errLostPages
-		} else if errors.Is(err, io.EOF) {
-			break
+		isLost := bytes.IndexByte(line, 0) >= 0
+		copied.hasLostPages = copied.hasLostPages || isLost
+		switch {
+		case errors.Is(err, io.EOF):
+			return copied, writer.Flush()
+		case err != nil:
+			return copied, err
+		case isLost:
+			continue
 		}
 		var key struct {
 			Neighborhood string `json:"neighborhood"`
 			Interval     uint32 `json:"interval"`
 		}
-		if err == nil {
-			err = json.Unmarshal(line, &key)
-		}
-		if err != nil {
-			return nil, 0, fmt.Errorf("line %d: %w; delete that line and %s to fetch the row again",
+		if err := json.Unmarshal(line, &key); err != nil {
+			return copied, fmt.Errorf("line %d: %w; delete that line and %s to fetch the row again",
 				lineNumber, err, checkpointName)
 		}
-		rows.add(key.Neighborhood, key.Interval)
-		size += int64(len(line))
+		copied.rows.add(key.Neighborhood, key.Interval)
+		copied.size += int64(len(line))
+		_, _ = writer.Write(line) // Flush reports the error.
 	}
-	if syncedSize > size {
-		syncedSize = 0 // It is the size of a file that the user has replaced.
-	}
-	_, err = io.Copy(io.NewOffsetWriter(file, syncedSize), io.NewSectionReader(file, syncedSize, size-syncedSize))
-	return rows, size, errors.Join(err, file.Truncate(size), file.Sync())
 }
 
-// removeLostLines replaces the file at path by one without the lines that have a NUL byte.
-func removeLostLines(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
+// recoverFile returns the rows of a day file, and makes them durable. After errLostPages,
+// the caller reads the feed from the rewound cursor, to fetch the lost rows again.
+func (a *archive) recoverFile(name string) (rowSet, error) {
+	file, err := os.Open(a.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return rowSet{}, nil
+	} else if err != nil {
+		return nil, err
 	}
 	defer file.Close()
-	return atomicfile.Stream(path, dayFileMode, func(output io.Writer) error {
-		reader, writer := bufio.NewReader(file), bufio.NewWriter(output)
-		for {
-			line, err := reader.ReadBytes('\n')
-			if errors.Is(err, io.EOF) {
-				return writer.Flush()
-			} else if err != nil {
-				return err
+	var content dayFile
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil && size == a.SyncedSizes[name] {
+		content, err = copyRows(file, io.Discard)
+	}
+	if err == nil && content.size == size && content.rows != nil {
+		return content.rows, nil
+	}
+	if err == nil {
+		delete(a.SyncedSizes, name)
+		err = atomicfile.Stream(file.Name(), dayFileMode, func(output io.Writer) (err error) {
+			if content, err = copyRows(file, output); err == nil && content.hasLostPages {
+				// The cursor comes first, because the NUL bytes are the only evidence of the loss.
+				return a.rewindCursor()
 			}
-			if bytes.IndexByte(line, 0) < 0 {
-				_, _ = writer.Write(line) // Flush reports the error.
-			}
-		}
-	})
+			return err
+		})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	if a.SyncedSizes[name] = content.size; content.hasLostPages {
+		return nil, fmt.Errorf("%s: %w", file.Name(), errLostPages)
+	}
+	return content.rows, nil
+}
+
+// removeInterruptedCopies deletes the temporary files that a crash in recoverFile has left.
+func (a *archive) removeInterruptedCopies() error {
+	names, err := fs.Glob(os.DirFS(a.directory.Name()), ".????-??-??.jsonl[0-9]*")
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(a.getPath(name)))
+	}
+	return err
 }

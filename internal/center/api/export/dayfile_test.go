@@ -1,53 +1,42 @@
 package export
 
 import (
-	"bytes"
+	"os"
 	"testing"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 )
 
-// cachedFile is a file on ext4: Sync writes only the bytes that are dirty.
-type cachedFile struct {
-	cache, disk []byte
-	isDirty     map[int]bool
-}
-
-func (f *cachedFile) ReadAt(data []byte, offset int64) (int, error) {
-	return bytes.NewReader(f.cache).ReadAt(data, offset)
-}
-
-func (f *cachedFile) WriteAt(data []byte, offset int64) (int, error) {
-	for index := range data {
-		f.isDirty[int(offset)+index] = true
-	}
-	return copy(f.cache[offset:], data), nil
-}
-
-func (f *cachedFile) Truncate(size int64) error {
-	f.cache, f.disk = f.cache[:size], f.disk[:size]
-	return nil
-}
-
-func (f *cachedFile) Sync() error {
-	for index := range f.isDirty {
-		f.disk[index] = f.cache[index]
-	}
-	return nil
-}
-
-func TestRowsOfAFailedSyncAreWrittenAgain(t *testing.T) {
+// Only a new file is sure to be written: see the head of dayfile.go.
+func TestRowsOfAFailedSyncAreCopiedToANewFile(t *testing.T) {
+	const name, leftoverName = "2027-01-04.jsonl", ".2027-01-04.jsonl4711"
 	const synced, unsynced = `{"neighborhood":"a","interval":1}` + "\n", `{"neighborhood":"a","interval":2}` + "\n"
-	for syncedSize, expectedWriteSize := range map[int]int{
-		len(synced): len(unsynced), 0: len(synced + unsynced), 1000: len(synced + unsynced),
+	for _, c := range []struct {
+		incompleteLine string
+		syncedSize     int
+		expectsCopy    bool
+	}{
+		{"", len(synced + unsynced), false},
+		{"", len(synced), true},
+		{"", 0, true},
+		{"", 1000, true},
+		{`{"neigh`, len(synced + unsynced), true},
 	} {
-		file := &cachedFile{cache: []byte(synced + unsynced + `{"neigh`), isDirty: map[int]bool{}}
-		file.disk = append([]byte(synced), make([]byte, len(file.cache)-len(synced))...)
-		rows, size, err := recoverRows(file, int64(syncedSize))
-		if err != nil || rows.add("a", 2) || size != int64(len(file.disk)) {
-			t.Fatalf("with %d synced bytes: rows are %v in %d bytes, with error %v", syncedSize, rows, size, err)
+		a := &archive{directory: schemetest.Must(os.Open(t.TempDir()))}
+		defer a.directory.Close()
+		a.SyncedSizes = map[string]int64{name: int64(c.syncedSize)}
+		schemetest.Must(0, os.WriteFile(a.getPath(name), []byte(synced+unsynced+c.incompleteLine), dayFileMode))
+		schemetest.Must(0, os.WriteFile(a.getPath(leftoverName), nil, dayFileMode))
+		previous := schemetest.Must(os.Stat(a.getPath(name)))
+		schemetest.Must(0, a.removeInterruptedCopies())
+		rows := schemetest.Must(a.recoverFile(name))
+		content := string(schemetest.Must(os.ReadFile(a.getPath(name))))
+		if rows.add("a", 2) || content != synced+unsynced || a.SyncedSizes[name] != int64(len(content)) {
+			t.Errorf("%+v: the file has %q with %d synced bytes, expected both rows", c, content, a.SyncedSizes[name])
 		}
-		if string(file.disk) != synced+unsynced || len(file.isDirty) != expectedWriteSize {
-			t.Errorf("with %d synced bytes: the disk has %q after a write of %d bytes, expected both rows after %d",
-				syncedSize, file.disk, len(file.isDirty), expectedWriteSize)
+		isCopied := !os.SameFile(previous, schemetest.Must(os.Stat(a.getPath(name))))
+		if entries := schemetest.Must(a.directory.ReadDir(0)); isCopied != c.expectsCopy || len(entries) != 1 {
+			t.Errorf("%+v: copied is %t, and the directory has %v", c, isCopied, entries)
 		}
 	}
 }

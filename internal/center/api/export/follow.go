@@ -25,7 +25,7 @@ func FollowFeed(ctx context.Context, c *client.Client, directory string, logger 
 		return err
 	}
 	defer a.directory.Close()
-	for err = a.readCheckpoint(); err == nil; {
+	for err = errors.Join(a.readCheckpoint(), a.removeInterruptedCopies()); err == nil; {
 		err = a.copyFeed(ctx, c, logger)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "cursor_expired" {
 			logger.Warn("the cursor has expired, as after a restore; reading the feed from its start")
