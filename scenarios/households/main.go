@@ -73,6 +73,9 @@ func convertFile(arguments []string, output io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if len(homes) == 0 {
+		return fmt.Errorf("%s has no rows below its header", arguments[1])
+	}
 	// The simulator uses only the order of the times.
 	dayStart := time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 	rows := [][]string{{"meter", "interval_start", "wh"}}
