@@ -42,7 +42,8 @@ func TestConformanceMeter(test *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	output := t.runScript(fmt.Sprintf("CONFORMANCE_DIRECTORY=%q\n%s", directory, t.readFile("testdata/conformance.sh")))
+	output := t.runScript(fmt.Sprintf("CONFORMANCE_DIRECTORY=%q\n%s%s", directory,
+		t.readFile("testdata/single-neighborhood.sh"), t.readFile("testdata/conformance.sh")))
 	const expectedEvents = `(?s)set_up 1 elgamal\n.*set_up 2 paillier\n.*answered `
 	if !regexp.MustCompile(expectedEvents).MatchString(output) {
 		t.Errorf("the output has no match for %q:\n%s", expectedEvents, output)

@@ -66,7 +66,7 @@ func TestP1TelegramsGiveExactTotals(test *testing.T) {
 	for home := 1; home <= 6; home++ {
 		ports[home] = dsmrtest.CreatePort(test, filepath.Join(t.directory, fmt.Sprintf("m-%d.p1", home)), home <= 2)
 	}
-	t.runScript(string(t.readFile("testdata/p1.sh")))
+	t.runScript(string(t.readFile("testdata/single-neighborhood.sh")) + string(t.readFile("testdata/p1.sh")))
 	ctx, cancel := context.WithCancel(t.Context())
 	var senders sync.WaitGroup
 	defer senders.Wait()

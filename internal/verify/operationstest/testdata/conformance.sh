@@ -47,18 +47,7 @@ exec 3> >(exec python3 -B "$CONFORMANCE_DIRECTORY/main.py" "$root_id" deployment
 trap 'cat run/python.log' EXIT
 wait_until test -s run/python.log
 echo "python,$(<run/python.log)" >>keys.csv
-fogsum authority register authority keys.csv --manufacturer trial
-printf '%s\n' meter,neighborhood,feeder,substation {go-{1..6},python},elm,feeder-1,north >meters.csv
-printf '%s\n' substation,ip_address north,127.0.74.20 south,127.0.74.21 east,127.0.74.22 >substations.csv
-fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv \
-  --root authority/root.yaml --centers=127.0.74.{10..12} \
-  --interval 8s --cutoff 4s --deadline 7s --scheme elgamal --from "$(format_start $first_interval)"
-for node in center-{0..2}; do fogsum center bootstrap --config "deployment/$node/config.yaml"; done
-fogsum-trial start center-{0..2} fog-{0..2}
-export FOGSUM_CONFIG=deployment/operator-0/config.yaml
-fogsum authority sign authority deployment/initial.proposal --output initial.signed --yes --except size:elm --reason trial
-fogsum roster apply initial.signed
-fogsum neighborhood routes routes
+start_single_neighborhood --interval 8s --cutoff 4s --deadline 7s --scheme elgamal --from "$(format_start $first_interval)"
 FOGSUM_TOKEN=$(fogsum token create conformance --scopes totals,meters)
 export FOGSUM_TOKEN
 

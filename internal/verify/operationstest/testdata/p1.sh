@@ -3,17 +3,7 @@
 # m-1.p1 and m-2.p1, m-3 and m-4 from named pipes, and m-5 and m-6 from standard input.
 fogsum authority init authority --trial
 fogsum-trial keygen m-{1..6} >keys.csv
-fogsum authority register authority keys.csv --manufacturer trial
-printf '%s\n' meter,neighborhood,feeder,substation m-{1..6},elm,feeder-1,north >meters.csv
-printf '%s\n' substation,ip_address north,127.0.74.20 south,127.0.74.21 east,127.0.74.22 >substations.csv
-fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv --root authority/root.yaml \
-  --centers=127.0.74.{10..12} --interval 8s --cutoff 5s --deadline 7s --from 16s
-for node in center-{0..2}; do fogsum center bootstrap --config "deployment/$node/config.yaml"; done
-fogsum-trial start center-{0..2} fog-{0..2}
-export FOGSUM_CONFIG=deployment/operator-0/config.yaml
-fogsum authority sign authority deployment/initial.proposal --output initial.signed --yes --except size:elm --reason trial
-fogsum roster apply initial.signed
-fogsum neighborhood routes routes
+start_single_neighborhood --interval 8s --cutoff 5s --deadline 7s --from 16s
 fogsum token create p1 --scopes totals,meters >api.token
 
 start_meter() {
