@@ -45,6 +45,30 @@ The planner calls the authority's review, on an archive derived from the center'
 center's old rosters would still miss the registry and every unapplied roster. A violation that has an exception is a warning, because the operator may have a
 reason. For a rotation of 100,000 meters the check takes 6.1 s on 3 cores of a loaded machine, against 6.7 s for signing.
 
+## The planner's queue
+
+The planner passed those 79 because it knew nothing of a proposal until it was applied.
+
+| Option | Verdict |
+| --- | --- |
+| The authority accepts the second swap of a meter as a join | Not built. It commutes, but a mistyped row would enroll both meters without a word. |
+| Every change must have the keys for a new epoch | Not built. It needs no state, and blocks the retirement of one meter wherever 11% are dark. |
+| The archive keeps uploaded keys for later proposals | Not built. About 100 bytes for each meter, and it mends only the 9. |
+| The center stores the outstanding proposals | Not built. It would serve several operator machines, for a new ledger command and format. |
+| **The planner stores them, and replays the authority's review with the new one first and last** | No rule is written twice. Two orders cover every pair. If a replay starts an epoch, each proposal must have the keys for it. |
+
+With retirements added to the model, and any refusal by the authority a failure, the first version still failed 86 of 1,000 sequences. Most were faults of the
+merge, and the first has the message of a second swap:
+
+- A swap that preceded a replacement roster found no members in the archive, and was refused.
+- Two swaps of one meter were both signed if the second took effect earlier, and refused if it was postponed.
+- A proposal that arrived after later ones abandoned rosters that the center had applied. The history now keeps the newest known version of the center.
+
+Now the authority refuses no proposal in the first 200 sequences, and 2 in 1,000. In those, a signed file missed its time after the queue had taken its change for
+applied, and under 90% of the keys were uploaded. Two more needed the exception `stale-key`, 30 days after an epoch was signed. Planning again mends each. The exact remedy
+would be a signed file that names every proposal in it. The price is caution: in the 1,000 sequences the planner refused 420 proposals because they might need keys together,
+in a model whose meters often lag by days.
+
 ## Timers
 
 [routine-rotation](routine-rotation.md) chose a horizon of 7 days because the authority "signs daily anyway". A horizon of 31 days is not enough for monthly

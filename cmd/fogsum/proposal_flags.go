@@ -115,8 +115,9 @@ func (f *proposalFlags) checkPlan(plan *enrollment.Plan, rosters []*roster.Roste
 			ids = append(ids, queue.IDs[index])
 		}
 		return fmt.Errorf("the authority could not sign both this and the outstanding proposal %s: %w\n"+
-			"Have that one signed and applied first or, if it is not signed, withdraw it and plan its rows again "+
-			"(fogsum roster queue, fogsum roster withdraw)", strings.Join(ids, ", "), err)
+			"fogsum roster queue lists its changes. Correct this one, plan it after that one is applied or, if that "+
+			"one is not signed, withdraw it (fogsum roster withdraw) and plan both in one file",
+			strings.Join(ids, ", "), err)
 	} else if err != nil {
 		return fmt.Errorf("the authority would refuse this proposal: %w", err)
 	}
