@@ -84,7 +84,7 @@ class Meter:
             replica_index, message = self.link.decode_datagram(datagram)
             if message.type in (Type.ACK, Type.REPORT_REQUEST, Type.SYNC_REPLY):
                 self.preferred_index = replica_index
-            if reply := self.handle_message(message):
+            for reply in self.handle_message(message):
                 self.link.send_message(replica_index, reply)
             return message
         except (ProtocolError, struct.error) as error:
@@ -93,17 +93,17 @@ class Meter:
             pass
         return None
 
-    def handle_message(self, message: Message) -> Message | None:
+    def handle_message(self, message: Message) -> list[Message]:
         match message.type:
             case Type.REPORT_REQUEST:
                 return self.answer_report_request(message)
             case Type.SHARE_REQUEST:
-                return self.answer_share_request(message)
+                return [response] if (response := self.answer_share_request(message)) else []
             case Type.DIAGNOSIS_REQUEST:
-                return self.answer_diagnosis_request(message)
+                return [self.answer_diagnosis_request(message)]
             case Type.ACK:
                 self.handle_ack(message)
-        return None
+        return []
 
     def select_relay(self, interval: int) -> Relay | None:
         """Returns the relay state if the meter relays interval now."""
@@ -129,7 +129,7 @@ class Meter:
 
     def send_handoff(self) -> None:
         relay = self.relay and self.select_relay(self.relay.interval)
-        if relay and relay.parent and relay.acked_count < len(relay.held):
+        if relay and relay.parent and (relay.acked_count < len(relay.held) or not relay.ancestor):
             self.socket.sendto(relay.build_handoff(self.encode_own_header(relay.interval, Type.HANDOFF)), relay.parent)
 
     def send_poll(self) -> None:
@@ -146,7 +146,7 @@ class Meter:
         require(message.epoch in self.state.epochs, f"epoch {message.epoch} is not installed")
         return self.state.epochs[message.epoch]
 
-    def answer_report_request(self, request: Message) -> Message:
+    def answer_report_request(self, request: Message) -> list[Message]:
         sequence, interval, generation, own_count, relayed_count, cursor = struct.unpack(">IIBBBH", request.body)
         epoch = self.state.epochs.get(request.epoch)
         unacked = (
@@ -165,9 +165,11 @@ class Meter:
                     fields[Flag.PREVIOUS] = encode_u32(other)
                     break
                 own_reports.append(bytes([interval - other]) + payload)
-        if relayed_count > 0 and (relay := self.select_relay(interval)):
-            fields |= relay.build_answer_fields(relayed_count, cursor, len(own_reports))
-        return request._replace(type=Type.ANSWER, body=encode_answer(sequence, interval, fields, own_reports))
+        relay = self.select_relay(interval) if relayed_count > 0 else None
+        first, *rest = relay.build_answer_fields(relayed_count, cursor, len(own_reports)) if relay else [{}]
+        bodies = [encode_answer(sequence, interval, fields | first, own_reports)]
+        bodies += [encode_answer(0, interval, held, []) for held in rest]
+        return [request._replace(type=Type.ANSWER, body=body) for body in bodies]
 
     def handle_ack(self, ack: Message) -> None:
         interval, status, earlier_count, generation, leader, poll_delay = struct.unpack(">IBHBB4xB", ack.body)

@@ -7,6 +7,7 @@ from primitives import require, split_bytes
 
 RELAYED_REPORT_SIZE = 57
 MAX_BUNDLE_COUNT = 10
+MAX_FETCH_COUNT = 40
 MAX_HELD_COUNT = 280
 HEAD_ATTEMPT_COUNT = 2
 HANDOFF = struct.Struct(f">{DATAGRAM_HEADER.size}sIH")
@@ -49,15 +50,21 @@ class Relay:
         require(len(reports) <= MAX_BUNDLE_COUNT, f"the handoff has {len(reports)} reports")
         if header.startswith(HANDOFF_BYTE) and self.hold_reports(reports):
             return HANDOFF.pack(self.ancestor if self.ancestor and not self.is_head() else own_header, interval, end)
-        if header.startswith(HANDOFF_ACK_BYTE) and source == self.parent and self.acked_count < end <= len(self.held):
+        is_new = end <= len(self.held) and (end > self.acked_count or not self.ancestor)
+        if header.startswith(HANDOFF_ACK_BYTE) and source == self.parent and is_new:
             self.ancestor, self.acked_count, self.attempt_count = header, end, 0
         return None
 
-    def build_answer_fields(self, relayed_count: int, cursor: int, own_report_count: int) -> dict[Flag, bytes]:
+    def build_answer_fields(self, relayed_count: int, cursor: int, own_report_count: int) -> list[dict[Flag, bytes]]:
+        """Returns the fields of the answer, and of each further one."""
         if not self.is_head():
-            return {Flag.PARENT: self.ancestor} if self.ancestor else {}
-        if len(self.held) <= own_report_count:
-            return {}
-        cursor = max(cursor, self.acked_count)
-        reports = self.held[cursor:][: min(relayed_count, MAX_BUNDLE_COUNT)]
-        return {Flag.HELD: struct.pack(">HHB", len(self.held), cursor, len(reports)) + b"".join(reports)}
+            return [{Flag.PARENT: self.ancestor} if self.ancestor else {}]
+        if not self.held:
+            return [{}]
+        cursor = len(self.held) if len(self.held) == own_report_count else max(cursor, self.acked_count)
+        end = min(cursor + min(relayed_count, MAX_FETCH_COUNT), len(self.held))
+        answers = []
+        for start in range(cursor, max(end, cursor + 1), MAX_BUNDLE_COUNT):
+            reports = self.held[start:end][:MAX_BUNDLE_COUNT]
+            answers.append({Flag.HELD: struct.pack(">HHB", len(self.held), start, len(reports)) + b"".join(reports)})
+        return answers

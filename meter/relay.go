@@ -32,16 +32,20 @@ const (
 	routedCount = 2
 
 	// The least delays, in ticks, before a handoff, its retry, and a head's notice to the fog.
-	holdTicks, handoffRetryTicks, noticeTicks = 0.5, 2, 8
+	holdTicks, handoffRetryTicks, noticeTicks = 0.5, 2, 4
+	// probeTicks after the close, a meter that has no report yet sends an empty handoff. The repair of a dead
+	// parent then does not wait for the reading.
+	probeTicks = 2
 )
 
 // relay is the volatile state of one interval. It is nil in a meter without a Topology.
 type relay struct {
 	topology Topology
 	interval uint32
-	// held only grows. The parent has acked ackedCount reports, and the fog knows of announcedCount.
-	held                       wire.Bundle
-	ackedCount, announcedCount int
+	// held only grows. The parent has acked ackedCount reports. The fog knows of announcedCount, and
+	// has been sent fetchedCount.
+	held                                     wire.Bundle
+	ackedCount, announcedCount, fetchedCount int
 	// parent is not valid if the meter has none. parentName is set by its ack, and names the
 	// highest ancestor that it knows of.
 	parent     netip.AddrPort
@@ -51,11 +55,13 @@ type relay struct {
 	handoffCount, noticeCount int
 	// routedSentCount rotates the routed datagrams through the replicas.
 	routedSentCount int
-	// wasAsked means that the fog has asked. It finds the other heads through their children.
+	// wasAsked means that the fog has asked.
 	wasAsked bool
 }
 
 func (r *relay) isHead() bool { return !r.parent.IsValid() || r.handoffCount >= headAttemptCount }
+
+func (r *relay) isAcked() bool { return r.parentName.Type != 0 }
 
 // selectInterval reports whether reports of interval are relayed now. A neighbor's clock may be a little ahead.
 func (r *relay) selectInterval(m *Meter, now Time, interval uint32) bool {
@@ -149,11 +155,12 @@ func (m *Meter) ReceiveFrom(now Time, source netip.AddrPort, datagram []byte, ou
 	case header.Type == wire.TypeHandoff && r.hold(handoff.Reports):
 		handoff.Reports = nil
 		name := e.makeHeader(wire.TypeHandoffAck)
-		if !r.isHead() && r.parentName.Type != 0 {
+		if !r.isHead() && r.isAcked() {
 			name = r.parentName
 		}
 		out.addLinkLocal(source, name, handoff)
-	case header.Type == wire.TypeHandoffAck && source == r.parent && end > r.ackedCount && end <= r.held.Count():
+	case header.Type == wire.TypeHandoffAck && source == r.parent && end <= r.held.Count() &&
+		(end > r.ackedCount || !r.isAcked()):
 		r.parentName, r.ackedCount, r.handoffAt, r.handoffCount = header, end, 0, 0
 		if r.held.Count()-end >= wire.MaxBundleCount {
 			r.handoffAt = now.Monotonic
@@ -176,15 +183,21 @@ func (m *Meter) drawTicks(ticks float64, doublingCount int) time.Duration {
 
 // send sends the handoff and the notice that are due.
 func (r *relay) send(m *Meter, now Time, out *Output) {
-	if r == nil || r.held == nil {
+	if r == nil {
 		return
+	}
+	timing := m.getTiming()
+	closed := timing.IntervalAt(now.Wall.Add(-probeTicks*timing.Tick())) - 1
+	m.scheduleWakeup(now.convertToMonotonic(timing.CloseTime(closed+1)) + probeTicks*timing.Tick())
+	if m.findEpoch(closed).canRelay() {
+		r.selectInterval(m, now, closed)
 	}
 	e := m.findEpoch(r.interval)
 	if e == nil || m.isOverdue(now, r.interval) {
 		r.held = nil
 		return
 	}
-	if r.followParent(); r.parent.IsValid() && r.ackedCount < r.held.Count() {
+	if r.followParent(); r.parent.IsValid() && (r.ackedCount < r.held.Count() || !r.isAcked()) {
 		if r.handoffAt == 0 {
 			r.handoffAt = now.Monotonic + m.drawTicks(holdTicks, 0)
 		}
@@ -192,7 +205,7 @@ func (r *relay) send(m *Meter, now Time, out *Output) {
 			r.sendHandoff(m, now, e, out)
 		}
 	}
-	if !r.isHead() || !r.wasAsked || r.held.Count() <= max(r.announcedCount, r.ackedCount, 1) {
+	if !r.needsNotice() {
 		r.noticeAt = 0
 		return
 	}
@@ -206,9 +219,19 @@ func (r *relay) send(m *Meter, now Time, out *Output) {
 	m.scheduleWakeup(r.noticeAt)
 }
 
+// needsNotice reports whether the meter is a head with reports that the fog will not ask for by itself.
+func (r *relay) needsNotice() bool {
+	// The fog finds a child of the border router through the last interval, or through that meter's own children.
+	isExpected := !r.wasAsked && (!r.parent.IsValid() || r.held.Count() == 1) || r.fetchedCount < r.announcedCount
+	return r.isHead() && !isExpected && r.held.Count() > max(r.announcedCount, r.ackedCount)
+}
+
 // sendHandoff is stop-and-wait with exponential backoff.
 func (r *relay) sendHandoff(m *Meter, now Time, e *epoch, out *Output) {
 	reports := r.held.Slice(r.ackedCount, wire.MaxBundleCount)
+	if r.handoffCount++; r.isHead() && r.handoffCount < headAttemptCount+routedCount {
+		r.sendRouted(m, e, out)
+	}
 	out.addLinkLocal(r.parent, e.makeHeader(wire.TypeHandoff),
 		wire.Handoff{Interval: r.interval, End: uint16(r.ackedCount + reports.Count()), Reports: reports})
 	if index, found := m.findPendingReport(r.interval); found && m.pending[index].epoch == e &&
@@ -216,17 +239,14 @@ func (r *relay) sendHandoff(m *Meter, now Time, e *epoch, out *Output) {
 		datagram := &out.Datagrams[len(out.Datagrams)-1]
 		datagram.IsReport, datagram.Interval = true, r.interval
 	}
-	r.handoffAt = now.Monotonic + m.drawTicks(handoffRetryTicks, r.handoffCount)
+	r.handoffAt = now.Monotonic + m.drawTicks(handoffRetryTicks, r.handoffCount-1)
 	m.scheduleWakeup(r.handoffAt)
-	if r.handoffCount++; r.isHead() && r.handoffCount < headAttemptCount+routedCount {
-		r.sendRouted(m, e, out)
-	}
 }
 
 // sendRouted sends the meter's own report, if it has one, and the number that it holds.
 func (r *relay) sendRouted(m *Meter, e *epoch, out *Output) {
 	n, answer := e.neighborhood, wire.Answer{Interval: r.interval}
-	if r.held.Count() > 1 {
+	if r.held.Count() > 1 || r.wasAsked {
 		answer.HeldCount = uint16(r.held.Count())
 	}
 	replica := n.selectReplica(r.routedSentCount)
@@ -238,7 +258,7 @@ func (r *relay) sendRouted(m *Meter, e *epoch, out *Output) {
 	}
 }
 
-// addToAnswer adds a head's next reports, or any other meter's parent.
+// addToAnswer adds a head's next reports, which may need several datagrams, or any other meter's parent.
 func (r *relay) addToAnswer(m *Meter, now Time, request wire.ReportRequest, answer *wire.Answer) {
 	if request.RelayedCount == 0 || !r.selectInterval(m, now, request.Interval) {
 		return
@@ -246,9 +266,13 @@ func (r *relay) addToAnswer(m *Meter, now Time, request wire.ReportRequest, answ
 	r.wasAsked, r.noticeCount, r.routedSentCount = true, 0, 0
 	if !r.isHead() {
 		answer.Parent = r.parentName
-	} else if r.announcedCount = r.held.Count(); r.held.Count() > len(answer.Reports) {
-		cursor := max(int(request.Cursor), r.ackedCount)
-		answer.HeldCount, answer.Cursor = uint16(r.held.Count()), uint16(cursor)
-		answer.Relayed = r.held.Slice(cursor, min(int(request.RelayedCount), wire.MaxBundleCount))
+		return
 	}
+	cursor := max(int(request.Cursor), r.ackedCount)
+	if r.announcedCount = r.held.Count(); r.announcedCount == len(answer.Reports) {
+		cursor = r.announcedCount // It holds only its own report.
+	}
+	answer.HeldCount, answer.Cursor = uint16(r.held.Count()), uint16(cursor)
+	answer.Relayed = r.held.Slice(cursor, min(int(request.RelayedCount), wire.MaxFetchCount))
+	r.fetchedCount = cursor + answer.Relayed.Count()
 }

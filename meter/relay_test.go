@@ -252,6 +252,49 @@ func TestMeterWhoseParentIsSilentSendsRoutedAndBecomesAHead(t *testing.T) {
 	}
 }
 
+func TestSilentParentIsFoundBeforeTheReading(t *testing.T) {
+	for _, isParentDark := range []bool{false, true} {
+		n := newNetwork(t)
+		n.startRelays(-1, 0)
+		n.devices[0].isDark = isParentDark
+		output := n.devices[1].logOutput()
+		n.runFor(settleTime)
+		hasRouted := slices.ContainsFunc(*output, func(datagram meter.Datagram) bool {
+			header, _, _ := wire.Split(datagram.Data)
+			return header.Type == wire.TypeAnswer
+		})
+		if hasRouted != isParentDark {
+			t.Errorf("isParentDark is %t, and the meter sent %v", isParentDark, *output)
+		}
+	}
+}
+
+func TestHeadSendsSeveralBundlesAndNoNoticeWhileMoreAreLeft(t *testing.T) {
+	n := newNetwork(t)
+	g, head := n.startRelays(-1, 0), n.devices[0]
+	for first := 0; first < 50; first += wire.MaxBundleCount {
+		head.offerReports(firstInterval, inventReports(first, wire.MaxBundleCount))
+	}
+	request := wire.ReportRequest{Interval: firstInterval, RelayedCount: 255, Cursor: 5}
+	var fetched wire.Bundle
+	for index, datagram := range head.receiveFrom(netip.AddrPort{}, g.makeRequestDatagram(head, request)) {
+		answer := g.parseAnswer(datagram.Data)
+		if (answer.Sequence == 0) != (index > 0) || int(answer.Cursor) != 5+index*wire.MaxBundleCount {
+			t.Errorf("answer %d has sequence %d and cursor %d", index, answer.Sequence, answer.Cursor)
+		}
+		fetched = append(fetched, answer.Relayed...)
+	}
+	if !bytes.Equal(fetched, inventReports(5, wire.MaxFetchCount)) {
+		t.Errorf("the head sent %d reports, expected the %d from index 5", fetched.Count(), wire.MaxFetchCount)
+	}
+	head.offerReports(firstInterval, inventReports(50, 3))
+	output := head.logOutput()
+	n.runFor(settleTime)
+	if slices.ContainsFunc(*output, func(datagram meter.Datagram) bool { return !datagram.IsLinkLocal }) {
+		t.Errorf("the head sent %v, although the fog has yet to fetch reports that it knows of", *output)
+	}
+}
+
 func TestLateHeadSkipsTheReportsThatItsParentHasAcked(t *testing.T) {
 	n := newNetwork(t)
 	g := n.startRelays(-1, 0)

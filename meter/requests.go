@@ -1,9 +1,13 @@
 package meter
 
 // The fog asks for the reports that it lacks. A request only selects the time and the
-// replica for bytes that are already stored, so a replayed one costs one datagram.
+// replica for bytes that are already stored, so a replayed one costs only its answer.
 
-import "fogsum.example/fogsum/internal/protocol/wire"
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
 
 // handleReportRequest answers at once, whether or not the meter has a report.
 func (m *Meter) handleReportRequest(
@@ -28,7 +32,16 @@ func (m *Meter) handleReportRequest(
 		m.postponeRetries(now, false)
 	}
 	header.Type = wire.TypeAnswer
+	rest := answer.Relayed.Slice(wire.MaxBundleCount, wire.MaxHeldCount)
+	answer.Relayed = answer.Relayed.Slice(0, wire.MaxBundleCount)
 	m.emitAnswer(n, replica, header, &answer, out)
+	for bundle := range slices.Chunk(rest, wire.MaxBundleCount*wire.RelayedReportSize) {
+		answer = wire.Answer{
+			Interval: answer.Interval, HeldCount: answer.HeldCount, Cursor: answer.Cursor + wire.MaxBundleCount,
+			Relayed: bundle,
+		}
+		m.emitAnswer(n, replica, header, &answer, out)
+	}
 	return nil
 }
 

@@ -150,8 +150,8 @@ func (m *Meter) drawRetryTime(now Time, interval uint32) time.Duration {
 		roundTime = 0 // Acks are prompt, so the fog has probably lost the meter's address.
 	default:
 		// The fog asks for what it lacks, so this is a last resort.
-		if window = timing.Deadline; m.relay != nil {
-			roundTime = max(roundTime, timing.Deadline/2)
+		if window = timing.Deadline; m.relay != nil && !m.link.isMeasured {
+			roundTime = max(roundTime, timing.Deadline*4/3) // The acks of a large mesh take minutes.
 		}
 	}
 	return now.Monotonic + remaining + 2*timing.RadioTimeout() + roundTime + m.drawJitter(window+3*roundTime)

@@ -32,7 +32,7 @@ func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
 		slices.ContainsFunc(m.pending, func(other pendingReport) bool { return other.stage == stageSent }) {
 		m.link.isAnswered = false
 	}
-	if m.relay.addOwnReport(m, now, report) && !m.needsReply() {
+	if m.relay.addOwnReport(m, now, report) {
 		report.stage, report.due = stageSent, m.drawRetryTime(now, report.interval)
 	}
 }

@@ -177,6 +177,8 @@ func (r *recorder) runRelay(parent, child *device, reports wire.Bundle) {
 	r.deliverRequest(request)
 	request.OwnCount, request.Cursor = 0, 10
 	r.deliverRequest(request)
+	request.RelayedCount, request.Cursor = wire.MaxFetchCount, 0
+	r.deliverRequest(request)
 	r.deliverAck(wire.StatusIncluded, 0)
 }
 

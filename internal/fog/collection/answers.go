@@ -110,7 +110,7 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 		}
 		isMiss = isMiss || isRequested && (hasReading || !t.isOverdue)
 	}
-	if next, _ := meter.findMissingTotal(); isMiss && meter.countExpected() == 0 &&
+	if next, _ := meter.findMissingTotal(); isMiss && !meter.isHead() &&
 		(answer.AwaitsRoster || next == nil || next.Interval == r.interval) {
 		if answer.AwaitsRoster { // It sends by itself after its sync, which requests would only delay.
 			meter.missCount = max(meter.missCount, silentMissCount)

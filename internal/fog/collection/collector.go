@@ -19,10 +19,10 @@ const (
 	ClassHeads Class = iota
 	// ClassReports is a first request for a current report.
 	ClassReports
-	// ClassUrgentSetup continues a sync that has begun, or that a total waits for.
-	ClassUrgentSetup
 	// ClassRetries asks for a current report again.
 	ClassRetries
+	// ClassUrgentSetup continues a sync that has begun, or that a total waits for.
+	ClassUrgentSetup
 	ClassBacklog
 	ClassAcks
 	ClassSetup
@@ -49,11 +49,14 @@ type Collector struct {
 	// replyCount is the number of replies since the last echo that they caused.
 	replyCount int
 	monitor    link.Monitor
+	// reservedUntil is the time until which the rest of a head's answer is expected.
+	reservedUntil time.Duration
 	// candidates holds the meters heard last, of which addedCount have been added.
 	candidates [16]*Meter
 	addedCount int
 	// cursor rotates through the meters to which echoes go.
-	cursor int
+	cursor          int
+	skipsCandidates bool
 }
 
 // request is what the fog has asked of a meter.
@@ -83,7 +86,9 @@ func (m *Mesh) addCollector(prefix netip.Prefix, inherited *rpc.CollectorState) 
 
 // IsOpen reports whether a datagram may be sent. None may while echoes go unanswered, because
 // every further datagram would prolong the collapse of a mesh.
-func (c *Collector) IsOpen() bool { return c.window.IsOpen(c.mesh.now) && !c.monitor.IsSilent() }
+func (c *Collector) IsOpen() bool {
+	return c.window.IsOpen(c.mesh.now) && c.mesh.now >= c.reservedUntil && !c.monitor.IsSilent()
+}
 
 // IsCongested reports whether live meters answer late or not at all, while the leader reaches the link.
 func (c *Collector) IsCongested() bool {
@@ -129,6 +134,9 @@ func (c *Collector) getWakeTime() time.Duration {
 	wakeAt := c.window.GetWakeTime(c.mesh.now)
 	if len(c.replies) > 0 {
 		wakeAt = min(wakeAt, c.replies[0].sendAt)
+	}
+	if c.reservedUntil > c.mesh.now {
+		wakeAt = min(wakeAt, c.reservedUntil)
 	}
 	if c.IsOpen() {
 		for _, due := range c.due {

@@ -94,8 +94,13 @@ func (m *Mesh) sendEchoes(count int) {
 	}
 }
 
-// sendEcho selects a reachable meter that was heard since its last timeout, or else any reachable one.
+// sendEcho selects a reachable meter that was heard since its last timeout, or else any reachable one. On a silent
+// link the two alternate, because the candidates may all be dark, and seem heard through replays.
 func (c *Collector) sendEcho() {
+	if c.skipsCandidates = c.monitor.IsSilent() && !c.skipsCandidates; c.skipsCandidates {
+		c.sendEchoToAnyMeter()
+		return
+	}
 	for range c.candidates {
 		c.cursor++
 		meter := c.candidates[c.cursor%len(c.candidates)]

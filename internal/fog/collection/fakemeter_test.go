@@ -1,6 +1,7 @@
 package collection_test
 
 import (
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/collection"
@@ -79,7 +80,18 @@ func (h *harness) answerRequest(slot int, request wire.ReportRequest) {
 	default:
 		relayedSlots = m.fillAnswer(answer, request)
 	}
-	h.sendAnswer(slot, answer, relayedSlots)
+	if len(relayedSlots) == 0 {
+		h.sendAnswer(slot, answer, nil)
+	}
+	for bundle := range slices.Chunk(relayedSlots, wire.MaxBundleCount) {
+		answer.Relayed = make([]byte, len(bundle)*wire.RelayedReportSize)
+		if answer.Sequence != 0 || m.behavior != "lose-bundles" {
+			h.sendAnswer(slot, answer, bundle)
+		}
+		answer = &wire.Answer{
+			Interval: answer.Interval, HeldCount: answer.HeldCount, Cursor: answer.Cursor + wire.MaxBundleCount,
+		}
+	}
 }
 
 // fillAnswer is the answer of a correct meter.
@@ -97,7 +109,6 @@ func (m *fakeMeter) fillAnswer(answer *wire.Answer, request wire.ReportRequest) 
 		start := min(int(request.Cursor), len(m.held))
 		relayedSlots = m.held[start:min(start+int(request.RelayedCount), len(m.held))]
 		answer.HeldCount, answer.Cursor = uint16(len(m.held)), request.Cursor
-		answer.Relayed = make([]byte, len(relayedSlots)*wire.RelayedReportSize)
 	}
 	return relayedSlots
 }

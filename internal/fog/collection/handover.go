@@ -39,7 +39,7 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 			t.addAbsence(status)
 		}
 	}
-	if stated, found := m.Clock.GetTime(m.now); found && len(status.Absences) > 0 {
+	if stated, found := m.Clock.GetTime(m.now); found && m.isCollecting() {
 		status.MeterTimeUnixMs = stated.UnixMilli()
 	}
 }
@@ -70,7 +70,7 @@ func decodeWindowState(state *rpc.CollectorState) congestion.State {
 func (e *Epoch) addHeads(status *rpc.LeaderStatus) {
 	var entries []uint32
 	for _, meter := range e.mesh.heads {
-		if h := meter.head; meter.Epoch == e && max(h.heldCount, h.expectedCount) > 1 {
+		if h := meter.head; meter.Epoch == e && (h.heldCount > 0 || h.expectedCount > 0 && meter.missCount == 0) {
 			entries = append(entries, uint32(meter.Slot), uint32(h.cursor), uint32(max(h.heldCount, h.expectedCount)))
 		}
 	}
@@ -142,7 +142,7 @@ func (e *Epoch) inheritHeads(heads *rpc.Heads) {
 			continue
 		}
 		h, heldCount := meter.ensureHead(), uint16(min(entry[2], wire.MaxHeldCount))
-		if heads.Interval == h.interval {
+		if heads.Interval == h.interval && entry[1] > 0 { // Without a cursor the count may be a guess.
 			h.cursor, h.heldCount = min(uint16(entry[1]), heldCount), heldCount
 		}
 		h.expectedCount = heldCount - h.cursor

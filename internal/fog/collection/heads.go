@@ -15,12 +15,12 @@ const headDelayTicks = 5
 // head is a meter's part in the relaying of one interval.
 type head struct {
 	interval uint32
-	// cursor is the number of reports fetched, of heldCount.
-	cursor, heldCount uint16
+	// cursor is the number of reports fetched, of heldCount. Those before requestedEnd have been requested.
+	cursor, requestedEnd, heldCount uint16
 	// expectedCount is a guess until the meter has answered.
 	expectedCount uint16
-	// isNamed means that a child has caused a request.
-	isNamed bool
+	// isInterrupted means that the rest of an answer has not arrived. The head is then asked for single bundles.
+	isInterrupted bool
 }
 
 func (meter *Meter) findHead() *head {
@@ -41,20 +41,27 @@ func (meter *Meter) ensureHead() *head {
 	return meter.head
 }
 
-func (meter *Meter) getCursor() uint16 {
-	if h := meter.findHead(); h != nil {
-		return h.cursor
-	}
-	return 0
+// isHead reports whether a request would probably bring relayed reports that a total can use.
+func (meter *Meter) isHead() bool {
+	h := meter.findHead()
+	return h != nil && h.expectedCount > 0 && meter.Epoch.mesh.isCollecting()
 }
 
-// countExpected returns the number of relayed reports that a request would probably bring.
-func (meter *Meter) countExpected() int {
-	h := meter.findHead()
-	if h == nil || h.expectedCount == 0 || !meter.Epoch.mesh.isCollecting() {
-		return 0
+// isLiveHead reports whether the meter is a head, and probably alive. One that has answered in this
+// interval may have met a collision.
+func (meter *Meter) isLiveHead() bool {
+	return meter.isHead() && (meter.missCount == 0 || meter.head.heldCount > 0 && !meter.isSilent())
+}
+
+// addRelayedRange lets a request for the last interval fetch what the meter holds, if it is a head.
+func (meter *Meter) addRelayedRange(body *wire.ReportRequest) {
+	body.RelayedCount = wire.MaxBundleCount
+	if h := meter.findHead(); h != nil {
+		if meter.isLiveHead() && !h.isInterrupted {
+			body.RelayedCount = wire.MaxFetchCount
+		}
+		body.Cursor, h.requestedEnd = h.cursor, h.cursor+uint16(body.RelayedCount)
 	}
-	return min(int(h.expectedCount), wire.MaxBundleCount)
 }
 
 // isCollecting reports whether a total of the last interval can still use a relayed report.
@@ -67,7 +74,7 @@ func (m *Mesh) isCollecting() bool {
 // expectHeads assumes that the heads of the previous interval hold as much again.
 func (m *Mesh) expectHeads() {
 	m.heads = slices.DeleteFunc(m.heads, func(meter *Meter) bool {
-		if heldCount := meter.head.heldCount; heldCount > 1 {
+		if heldCount := meter.head.heldCount; heldCount > 0 {
 			meter.head = &head{interval: m.closedInterval, expectedCount: heldCount}
 		} else {
 			meter.head = nil
@@ -86,7 +93,7 @@ func (m *Mesh) scheduleHeads() {
 	}
 }
 
-// updateHead follows an answer, or a head's notice that it holds more.
+// updateHead follows an answer, one of the datagrams that continue it, or a head's notice that it holds more.
 func (meter *Meter) updateHead(answer *wire.Answer, isRequested bool) {
 	m := meter.Epoch.mesh
 	if answer.Interval != m.closedInterval {
@@ -98,31 +105,38 @@ func (meter *Meter) updateHead(answer *wire.Answer, isRequested bool) {
 	if answer.HeldCount == 0 && meter.findHead() == nil {
 		return
 	}
-	h := meter.ensureHead()
-	if isRequested && answer.Relayed.Count() == 0 {
-		h.expectedCount = 0
+	h, heldCount := meter.ensureHead(), min(answer.HeldCount, wire.MaxHeldCount)
+	count := uint16(answer.Relayed.Count())
+	isFetched := isRequested || count > 0 && answer.Cursor == h.cursor && h.cursor < h.requestedEnd
+	if !isFetched && heldCount <= h.heldCount {
 		return
 	}
-	heldCount := min(answer.HeldCount, wire.MaxHeldCount)
-	if isRequested {
-		h.cursor = max(h.cursor, min(answer.Cursor, heldCount)) + uint16(answer.Relayed.Count())
-	} else if heldCount <= h.heldCount {
-		return
+	if isFetched {
+		h.cursor = max(h.cursor, min(answer.Cursor, heldCount)) + count
 	}
-	h.heldCount = max(h.heldCount, heldCount)
-	if h.expectedCount = h.heldCount - min(h.cursor, h.heldCount); !isRequested {
+	if count > 0 || !isFetched || heldCount == 1 {
+		h.heldCount = max(h.heldCount, heldCount)
+	}
+	if h.expectedCount = h.heldCount - min(h.cursor, h.heldCount); isFetched {
+		if count < wire.MaxBundleCount {
+			h.expectedCount = 0 // Only the last bundle of a correct head is short.
+		}
+		hasRest := h.expectedCount > 0 && h.cursor < h.requestedEnd
+		if meter.collector.reservedUntil, h.isInterrupted = 0, hasRest || h.isInterrupted && isRequested; hasRest {
+			meter.collector.reservedUntil = meter.GetExpiry()
+		}
+	}
+	if !isRequested {
 		meter.missCount = 0
 		meter.schedule(m.now)
-	} else if answer.Relayed.Count() < wire.MaxBundleCount && h.cursor < heldCount {
-		h.expectedCount = 0 // Only the last bundle of a correct head is short.
 	}
 }
 
 // expectAsParent follows a child's word that the meter has its report, which has therefore not been
 // fetched. The meter is a head, or leads to one.
 func (meter *Meter) expectAsParent() {
-	if h := meter.ensureHead(); h.expectedCount == 0 && !h.isNamed {
-		h.expectedCount, h.isNamed, meter.missCount = 1, true, 0
+	if h := meter.ensureHead(); h.expectedCount == 0 || meter.missCount > 0 {
+		h.expectedCount, meter.missCount = max(h.expectedCount, 1), 0
 		meter.schedule(meter.Epoch.mesh.now)
 	}
 }

@@ -137,6 +137,7 @@ func (m *Mesh) GetTimeout() (timeout time.Duration) {
 // Advance handles the timeouts. currentCount is the number of unsettled totals that are not backlog.
 func (m *Mesh) Advance(currentCount int) {
 	for _, c := range m.collectors {
+		c.window.MeterCount = c.MeterCount
 		c.window.Expire(m.now, m.handleTimeout)
 		c.sendReplies()
 	}

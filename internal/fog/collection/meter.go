@@ -98,6 +98,9 @@ func (meter *Meter) isSilent() bool { return meter.missCount >= silentMissCount 
 // reports have been added. isFresh means that it cannot be a replay.
 func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 	m := meter.Epoch.mesh
+	if meter.findHead() != nil {
+		size = min(size, wire.RelayedReportSize) // The rate is that of single reports and shares.
+	}
 	// A flood of replays need not have crossed the link. A meter's own retries are seconds apart.
 	if meter.collector != nil && (isFresh || m.now-meter.heardAt >= m.Timing.Tick()/2) {
 		meter.collector.window.CountTraffic(m.now, congestion.GetCost(size))
@@ -142,10 +145,10 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 	}
 	t, _ := meter.findMissingTotal()
 	class := ClassRetries
-	switch isHead := meter.countExpected() > 0; {
+	switch isHead := meter.isHead(); {
 	case t == nil && (!isHead || meter.missCount >= darkMissCount) || !meter.IsReachable():
 		return
-	case isHead && meter.missCount == 0:
+	case meter.isLiveHead():
 		class = ClassHeads
 	case !isHead && meter.Epoch.mesh.IsBacklog(t.Interval):
 		class = ClassBacklog
@@ -160,21 +163,24 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 func (meter *Meter) ask() {
 	e, m := meter.Epoch, meter.Epoch.mesh
 	t, position := meter.findMissingTotal()
-	relayedCount := meter.countExpected()
-	if t == nil && relayedCount == 0 || !meter.IsReachable() {
+	isHead := meter.isHead()
+	if t == nil && !isHead || !meter.IsReachable() {
 		return
 	}
 	body := wire.ReportRequest{Interval: m.closedInterval}
-	if t != nil && (relayedCount == 0 || t.Interval == body.Interval) {
+	if t != nil && (!isHead || t.Interval == body.Interval) {
 		body.Interval, body.OwnCount = t.Interval, uint8(meter.countMissingRun(e.Totals[position:]))
 	} else if current := e.FindTotal(body.Interval); current != nil && current.isMissing(int(meter.Slot)) {
 		body.OwnCount = 1
 	}
 	if body.Interval == m.closedInterval {
-		body.RelayedCount, body.Cursor = wire.MaxBundleCount, meter.getCursor()
+		meter.addRelayedRange(&body)
 	}
-	// A bundle counts as its reports, because long frames collide far more often than short ones.
-	cost := max(float64(int(body.OwnCount)+relayedCount-1), 1)
+	// A run counts as its reports, because long frames collide far more often than short ones.
+	cost := max(float64(body.OwnCount)-1, 1)
+	if meter.isLiveHead() { // Heads cannot hear each other, so two answers at once take longer than in turn.
+		cost = congestion.WholeWindow
+	}
 	meter.isAsked = true
 	meter.sendRequest(request{kind: requestReports, interval: body.Interval, ownCount: body.OwnCount}, body, cost)
 }

@@ -19,7 +19,7 @@ func (t *Total) GetLastSealTime() time.Duration {
 	if t.isLate() {
 		return max(t.floorMetAt, t.arrivedAt, m.upSince) + m.Timing.Interval
 	}
-	delay := max(m.Timing.Deadline-m.recoveryTime, (m.Timing.Cutoff+m.Timing.Deadline)/2)
+	delay := max(m.Timing.Deadline-m.recoveryTime, (2*m.Timing.Cutoff+m.Timing.Deadline)/3)
 	delay = min(delay, m.Timing.WithholdDelay())
 	return max(t.GetCloseTime()+delay, min(t.floorMetAt+m.GetTimeout(), t.getCountTime()))
 }
@@ -98,13 +98,14 @@ func (t *Total) areMissingSilent() bool {
 // isSilent reports whether waiting for meter is useless, by evidence no older than since.
 func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	m := t.epoch.mesh
-	switch {
+	// A slow link needs minutes to ask every dark meter silentMissCount times.
+	switch isQuiet := t.isLate() && m.now-m.reportedAt > maxQuietTicks*m.Timing.Tick(); {
 	case t.lacking.Contains(int(meter.Slot)) && meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst():
 		return true
 	case t.isLate() && meter.missCount < darkMissCount &&
 		meter.heardAt > max(t.GetCloseTime(), m.now-m.Timing.Interval):
 		return false // A congested mesh loses four requests in a row to some live meters.
-	case meter.isSilent() && meter.checkedAt >= since:
+	case meter.checkedAt >= since && (meter.isSilent() || meter.missCount > 0 && isQuiet):
 		return !t.isLate() || !t.awaitsRetries() || m.now >= t.getRetryEnd()
 	}
 	return (!meter.IsReachable() || meter.collector.monitor.IsDown()) && m.now >= t.getRetryEnd()

@@ -15,6 +15,8 @@ const minSlack = 25 * time.Millisecond
 type RoundTrip struct {
 	// Base is the round trip without queues. All three are 0 before the first sample.
 	Base, Smoothed, Deviation time.Duration
+	// MeterCount is the number of meters on the link. The caller sets it.
+	MeterCount int
 
 	// least is the lowest of the sampleCount samples of this interval.
 	least       time.Duration
@@ -23,15 +25,19 @@ type RoundTrip struct {
 
 func (r *RoundTrip) addSample(sample time.Duration, timing deployment.Timing) {
 	if sample = max(sample, 1); r.Smoothed == 0 {
-		*r = RoundTrip{Base: sample, Smoothed: sample, Deviation: sample / 2}
+		r.restart(sample)
 	}
 	if r.sampleCount++; r.sampleCount == 1 || sample < r.least {
 		r.least = sample
 	}
 	r.Base = min(r.Base, sample)
-	sample = min(sample, 3*r.getTarget(timing)) // the backlog of a collapsed mesh says nothing of the next request
+	sample = min(sample, 3*r.getLimit(timing)) // the backlog of a collapsed mesh says nothing of the next request
 	r.Deviation += ((sample - r.Smoothed).Abs() - r.Deviation) / 8
 	r.Smoothed += (sample - r.Smoothed) / 8
+}
+
+func (r *RoundTrip) restart(sample time.Duration) {
+	r.Base, r.Smoothed, r.Deviation, r.sampleCount = sample, sample, sample/2, 0
 }
 
 // startInterval forgets a base that the last interval has not confirmed.
@@ -47,10 +53,17 @@ func getSlack(timing deployment.Timing) time.Duration {
 	return max(timing.Tick()/4, minSlack)
 }
 
-// getTarget returns the round trip at which the window holds the link. The factor allows for
-// jitter, and for meters that are more hops away than the nearest.
+// getTarget returns the round trip at which the window holds the link. The factor allows for jitter. The base is that
+// of the nearest meter, and the more meters a mesh has, the more hops away are the others.
 func (r *RoundTrip) getTarget(timing deployment.Timing) time.Duration {
-	return 3*r.Base + getSlack(timing)
+	const metersPerTick, minCount, maxCount = 5000, 500, 2750
+	depth := timing.Tick() * time.Duration(min(max(r.MeterCount, minCount), maxCount)) / metersPerTick
+	return 3*r.Base + max(depth, minSlack)
+}
+
+// getLimit returns a round trip that few answers exceed at the target.
+func (r *RoundTrip) getLimit(timing deployment.Timing) time.Duration {
+	return max(r.getTarget(timing), 3*r.Base+getSlack(timing))
 }
 
 // isQueueing reports whether the round trip is near or above its target.
@@ -63,5 +76,5 @@ func (r *RoundTrip) getTimeout(timing deployment.Timing) time.Duration {
 	if r.Smoothed == 0 {
 		return timing.RadioTimeout()
 	}
-	return min(r.Smoothed+4*r.Deviation, 2*r.getTarget(timing)) + getSlack(timing)
+	return min(r.Smoothed+4*r.Deviation, 2*r.getLimit(timing)) + getSlack(timing)
 }

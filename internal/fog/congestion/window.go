@@ -15,6 +15,8 @@ const (
 	minSize     = 1
 	// maxSize keeps the answers within a socket's buffer.
 	maxSize = 2048
+	// WholeWindow is the cost of a request that nothing may follow until its answer. It does not change the size.
+	WholeWindow = maxSize
 	// step is the change of the size for an answer near the target.
 	step = 1.0 / 8
 	// growth is the part of the size that an answer adds on a link without queues, up to one request.
@@ -121,8 +123,8 @@ func (w *Window[Owner]) ReserveReply(now time.Duration) (sendAt time.Duration) {
 func (w *Window[Owner]) IsIdle() bool { return w.openIndex == len(w.requests) }
 
 func (w *Window[Owner]) charge(now time.Duration, cost float64) {
-	w.pacedAt = max(w.pacedAt, now) + time.Duration(cost/w.Size*float64(w.Base))
-	if w.inFlight += cost; w.inFlight >= w.Size {
+	w.pacedAt = max(w.pacedAt, now) + time.Duration(min(cost/w.Size, 1)*float64(w.Base))
+	if w.inFlight += cost; w.inFlight >= w.Size && w.inFlight < WholeWindow {
 		w.limitedAt = now
 	}
 }
@@ -179,6 +181,7 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	previousSize := w.Size
 	w.followPath(now, request, sample)
 	switch {
+	case request.cost >= WholeWindow:
 	case sample > w.getTarget(w.timing) && request.isExpired:
 		w.Size = min(w.Size, max(w.Size-max(w.Size*step, step), request.windowSize/2))
 	case sample > w.getTarget(w.timing):
@@ -212,12 +215,13 @@ func (w *Window[Owner]) followPath(now time.Duration, request *Request[Owner], s
 	const sampleCount = 8
 	p := &w.path
 	switch {
-	case sample <= w.getTarget(w.timing):
+	case sample <= w.getLimit(w.timing):
 		*p = pathChange{}
 	case request.windowSize <= minSize && request.SentAt >= p.sampledAt:
 		*p = pathChange{count: p.count + 1, least: min(cmp.Or(p.least, never), sample), sampledAt: now}
 		if p.count == sampleCount {
-			w.RoundTrip, *p = RoundTrip{Base: p.least, Smoothed: p.least, Deviation: p.least / 2}, pathChange{}
+			w.restart(p.least)
+			*p = pathChange{}
 		}
 	}
 }

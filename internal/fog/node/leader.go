@@ -96,6 +96,7 @@ func (l *leader) advance() {
 	}
 	l.advanceTotals()
 	l.advanceAcks()
+	l.checkLink() // An echo that is due takes the place of a request.
 	l.sendDue()
 	l.checkLink()
 	l.reportMeasurement()
@@ -114,15 +115,18 @@ func (l *leader) isReplaced() bool {
 
 // sendDue offers the open windows to each kind of traffic, in order of priority.
 func (l *leader) sendDue() {
-	// A holder may need a roster before it can answer. Taking turns keeps replayed syncs from starving the shares.
+	// A holder may need a roster before it can answer. Taking turns keeps replayed syncs from starving the requests.
 	l.setup.hasTurn = !l.setup.hasTurn
 	if l.setup.hasTurn && slices.ContainsFunc(l.totals[:l.currentCount], (*total).isRecovering) {
 		l.collection.Send(collection.ClassUrgentSetup, collection.ClassUrgentSetup)
 	}
 	l.requestShares(l.totals[:l.currentCount])
-	l.collection.Send(collection.ClassHeads, collection.ClassUrgentSetup)
+	l.collection.Send(collection.ClassHeads, collection.ClassReports)
+	if l.setup.hasTurn {
+		l.collection.Send(collection.ClassUrgentSetup, collection.ClassUrgentSetup)
+	}
 	l.sendDiagnoses(true)
-	l.collection.Send(collection.ClassRetries, collection.ClassRetries)
+	l.collection.Send(collection.ClassRetries, collection.ClassUrgentSetup)
 	l.requestShares(l.totals[l.currentCount:])
 	l.collection.Send(collection.ClassBacklog, collection.ClassAcks)
 	l.sendDiagnoses(false)

@@ -18,6 +18,8 @@ const (
 	RelayedReportSize = Overhead + intervalSize + 32
 	// MaxBundleCount is the largest number of reports in a Handoff or an Answer.
 	MaxBundleCount = 10
+	// MaxFetchCount is the largest number of reports that a head sends for one ReportRequest, in consecutive Answers.
+	MaxFetchCount = 4 * MaxBundleCount
 	// MaxHeldCount is the largest number of reports that a meter holds, which take under 16 KB.
 	MaxHeldCount = 16_000 / RelayedReportSize
 
