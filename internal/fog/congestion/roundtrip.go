@@ -56,9 +56,9 @@ func getSlack(timing deployment.Timing) time.Duration {
 // getTarget returns the round trip at which the window holds the link. The factor allows for jitter. The base is that
 // of the nearest meter, and the more meters a mesh has, the more hops away are the others.
 func (r *RoundTrip) getTarget(timing deployment.Timing) time.Duration {
-	const metersPerTick, minCount, maxCount = 5000, 500, 2750
-	depth := timing.Tick() * time.Duration(min(max(r.MeterCount, minCount), maxCount)) / metersPerTick
-	return 3*r.Base + max(depth, minSlack)
+	const metersPerTick, maxCount = 4000, 2700
+	pathTime := timing.Tick() * time.Duration(min(r.MeterCount, maxCount)) / metersPerTick
+	return max(3*r.Base+max(timing.Tick()/10, minSlack), pathTime)
 }
 
 // getLimit returns a round trip that few answers exceed at the target.
