@@ -25,7 +25,7 @@ type RoundTrip struct {
 
 func (r *RoundTrip) addSample(sample time.Duration, timing deployment.Timing) {
 	if sample = max(sample, 1); r.Smoothed == 0 {
-		r.restart(sample)
+		r.restart(min(sample, timing.RadioTimeout())) // One from a collapsed mesh would make a timeout of minutes.
 	}
 	if r.sampleCount++; r.sampleCount == 1 || sample < r.least {
 		r.least = sample

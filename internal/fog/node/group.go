@@ -29,8 +29,8 @@ type group struct {
 	state                 *rpc.GroupState
 	// stateReadAt is the time of the center's last answer for this group.
 	stateReadAt time.Duration
-	// backlogCheckedAt is the time of the last check in pollSettledReports.
-	backlogCheckedAt time.Duration
+	// polledTableCount is the lowest number of report tables since the last poll of pollSettledReports.
+	polledTableCount int
 }
 
 func newGroup(n *Node, neighborhood uint32) *group {
@@ -58,10 +58,11 @@ func (g *group) advance() {
 // Its leader sends only the watermark, which one withheld total holds back for 7 days.
 func (g *group) pollSettledReports() {
 	const maxUnpolledCount = 2
-	if period := g.node.Deployment.Timing.Interval; g.mesh.leader == nil && g.node.now >= g.backlogCheckedAt+period {
-		if g.backlogCheckedAt = g.node.now; g.Records.CountReportTables() > maxUnpolledCount {
-			g.refreshState(0)
-		}
+	count := g.Records.CountReportTables()
+	if g.polledTableCount = min(g.polledTableCount, count); g.mesh.leader == nil &&
+		count > g.polledTableCount+maxUnpolledCount {
+		g.polledTableCount = count
+		g.refreshState(0)
 	}
 }
 
