@@ -8,3 +8,31 @@ the echo's answer moved the address: four datagrams, of which the echo waited fo
 ## Choice
 
 An announcement is an unasked answer with the meter's time. The fog keeps that time as the version of the replicated address, so one datagram moves it, and no replica accepts it twice.
+It carries the pending report, and then costs what a request and its answer would. The echo, the leader's contacts and their alternation with the stored address are gone.
+
+A meter stores the address that the fog has reached, announces only another one, and reuses its port. `fogsum meter run` used to take a new port at each start, which was the usual cause of a new address.
+
+## What each rule gained
+
+Totals passing with a restart of all meters, half at new ports, on 6 to 10 seeds. The first delay is in round times.
+
+| Variant | Multi-hop | Channel |
+| --- | --- | --- |
+| A poll with the time, after 0 to 0.5 | 0% | 37% |
+| An answer with the report, and the other meters quiet for longer | 12% | 53% |
+| After 0 to 1, with retries at least half of that apart | 50% | 41% |
+| The same without the report in it | 50% | 37% |
+| The same without the longer quiet time | 12% | 25% |
+| With the schedule stored whenever the send delay changes from or to 0 | 70% | 45% |
+| The same, but its ack does not confirm the roster | 70% | 17% |
+| After 0 to 1.5, without that confirmation | 60% | 0% |
+
+Both links do best at about 35 s, so the delay is the round time up to a third of the deadline. The same delay for a change while the meter runs fell from 100% to 50% on the mesh,
+because it moved the announcements into the burst of reports. Those wait one timeout at most.
+
+## What went wrong
+
+- A meter without a slot cannot announce. If it was its collector's only meter, the echoes to its old address kept the window closed for its sync replies, for ever. One seed of 6,000 found it.
+- Firmware that does not tell the meter its address still misses one total after a change, if the unasked report is lost. The meter's only sign is silence, which is also what it hears when the report has arrived.
+  Resending on silence would add a datagram for every such meter in every interval, so it was not built.
+- A mass restart at new ports during a collection still misses. Every moved meter must announce, because it cannot know that the fog has its report: 1,000 announcements and acks take 33 s of a channel that has 30 s to spare.

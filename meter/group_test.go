@@ -88,10 +88,7 @@ func (n *network) startGroup(id scheme.ID, meterCount int) *group {
 	for _, d := range devices {
 		d.startMeter()
 	}
-	if n.runFor(n.timing.Interval / 3); n.loss > 0 {
-		// Backoff is exponential, so six lost round trips in a row take longer. Setup must end before the first close.
-		n.runUntil(firstInterval, -n.timing.Burst())
-	}
+	n.runFor(n.timing.Interval / 3)
 	for _, d := range devices {
 		if !d.IsSetUp() {
 			n.t.Fatalf("meter %s is not set up; events: %v", d.id, d.events)

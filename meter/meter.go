@@ -102,6 +102,8 @@ type Meter struct {
 	holder holderState
 	link   linkState
 	relay  *relay
+	// setupLossScore is that of startSetupAttempt.
+	setupLossScore uint16
 	// address is not valid before SetLocalAddress.
 	address netip.AddrPort
 

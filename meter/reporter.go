@@ -169,7 +169,7 @@ func (m *Meter) sendOffsets(now Time, e *epoch, out *Output) {
 	}
 	payload := m.storage.Get(kindOffsets.makeKey(e.getID()))
 	untagged := wire.Offsets{Payload: payload}.Append(startDatagram(e.makeHeader(wire.TypeOffsets), len(payload)))
-	replica := m.startAttempt(now, &e.offsetsTimer.retryTimer, e.neighborhood)
+	replica := m.startSetupAttempt(now, &e.offsetsTimer, e.neighborhood)
 	out.Datagrams = append(out.Datagrams, m.finishDatagram(e.neighborhood, replica, untagged))
 }
 
@@ -237,7 +237,11 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		m.awaitOutcome(now, e, ack)
 	}
 	if found {
-		m.postponeRetries(now, ack.Status.IsFinal())
+		// The acks of each new interval must not keep postponing the retry of an older report.
+		previous := m.link.retries
+		if m.postponeRetries(now, ack.Status.IsFinal()); previous.attemptCount == 0 && previous.due > now.Monotonic {
+			m.link.retries.due = min(m.link.retries.due, previous.due)
+		}
 	}
 	return err
 }

@@ -99,6 +99,9 @@ func (m *Meter) getFallbackSpread() time.Duration {
 	if m.getLink().HasNAT || m.link.sendDelay > 0 && m.relay == nil && len(m.pending) <= 2 {
 		return 0
 	}
+	if !m.link.isMeasured && len(m.pending) > 2 { // The outage began before the fog could measure the link.
+		roundTime = max(roundTime, timing.Burst())
+	}
 	if m.relay != nil && roundTime > 0 { // Its round time is that of bundles.
 		roundTime = max(roundTime, timing.Deadline/2)
 	}
@@ -168,16 +171,20 @@ func (m *Meter) drawJitter(limit time.Duration) time.Duration {
 // drawBackoff returns the delay after attemptCount unanswered attempts. It doubles until it is about an
 // interval, because a congested mesh delivers only a tenth of its capacity until the load is below that.
 func (m *Meter) drawBackoff(attemptCount uint16) time.Duration {
-	timing := m.getTiming()
 	delay := m.getRetryTimeout()
 	if attemptCount <= 1 {
 		return delay + m.drawJitter(delay/4)
 	}
+	return m.drawUpTo(min(delay<<min(attemptCount-1, maxDoublingCount), m.getBackoffLimit()))
+}
+
+func (m *Meter) getBackoffLimit() time.Duration {
+	timing := m.getTiming()
 	limit := timing.Interval / 2
 	if m.hasUnencryptedReading() { // Each reading restarts the backoff of the sync, so this adds one attempt.
 		limit /= 2
 	}
-	return m.drawUpTo(min(delay<<min(attemptCount-1, maxDoublingCount), max(limit, timing.MaxBackoff())))
+	return max(limit, timing.MaxBackoff())
 }
 
 // getOverdueBackoff returns the longest delay of a report that no quick retry can help. It grows with the age,
@@ -223,10 +230,16 @@ func (m *Meter) drawUrgentBackoff() time.Duration {
 	return m.drawUpTo(max(urgentBackoffTimeouts*m.getTiming().RadioTimeout(), 2*m.getRetryTimeout()))
 }
 
+// countAttempt returns the route index of the replica for the attempt.
+func (t *retryTimer) countAttempt(n *neighborhood) int {
+	replica := n.selectReplica(int(t.attemptCount))
+	t.attemptCount = min(t.attemptCount, math.MaxUint16-1) + 1
+	return replica
+}
+
 // startAttempt arms timer for the next retry, and returns the route index of the replica for this attempt.
 func (m *Meter) startAttempt(now Time, timer *retryTimer, n *neighborhood) int {
-	replica := n.selectReplica(int(timer.attemptCount))
-	timer.attemptCount = min(timer.attemptCount, math.MaxUint16-1) + 1
+	replica := timer.countAttempt(n)
 	timer.due = now.Monotonic + m.drawBackoff(timer.attemptCount)
 	m.scheduleWakeup(timer.due)
 	return replica

@@ -23,23 +23,6 @@ const maxPacingIntervals = 96
 // maxUrgentAttemptCount bounds the requests of a sync behind a NAT whose backoff stays short.
 const maxUrgentAttemptCount = 24
 
-// setupTimer is a retryTimer that is confined to the setup window until its
-// message becomes urgent.
-type setupTimer struct {
-	retryTimer
-	isUrgent bool
-}
-
-func (m *Meter) expireOrArmSetupTimer(now Time, timer *setupTimer, isUrgent bool) bool {
-	if isUrgent && !timer.isUrgent {
-		timer.retryTimer = retryTimer{}
-	}
-	if timer.isUrgent = isUrgent; isUrgent {
-		return m.expireOrArmTimer(now, timer.due)
-	}
-	return m.expireOrArmIdleTimer(now, &timer.due)
-}
-
 type syncSession struct {
 	download *rostersync.Download
 	timer    setupTimer
@@ -235,7 +218,7 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	if s.hasProgress = false; isFallback {
 		s.confirmAt = now.Monotonic + m.drawOverdueBackoff(now, m.getOpenInterval(now)-1)
 	}
-	replica := m.startAttempt(now, &s.timer.retryTimer, n)
+	replica := m.startSetupAttempt(now, &s.timer, n)
 	if isUrgent && n.route.Link.HasNAT && s.timer.attemptCount <= maxUrgentAttemptCount {
 		// A queued reply is lost once the NAT's binding has expired.
 		s.timer.due = min(s.timer.due, now.Monotonic+m.drawUrgentBackoff()+m.getTiming().RadioTimeout())

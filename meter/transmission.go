@@ -63,14 +63,15 @@ func (m *Meter) isRetrying() bool {
 
 func (m *Meter) sendReports(now Time, out *Output) {
 	var retried *pendingReport
-	for index := len(m.pending) - 1; index >= 0 && (retried == nil || m.isFuture(now, retried.interval)); index-- {
+	for index := len(m.pending) - 1; index >= 0 && (retried == nil || retried.stage == stageKnown ||
+		m.isFuture(now, retried.interval)); index-- {
 		report := &m.pending[index]
 		switch {
 		case report.epoch == nil || !m.expireOrArmTimer(now, report.due):
 		case report.stage == stageUnsent && !m.isOverdue(now, report.interval):
 			m.sendFirstAttempt(now, report, out)
-		default:
-			retried = report
+		case retried == nil || report.due < retried.due || m.isFuture(now, retried.interval):
+			retried = report // The polls for totals without an outcome recur, and must not starve older reports.
 		}
 	}
 	if retried == nil || !m.expireOrArmTimer(now, m.link.retries.due) {

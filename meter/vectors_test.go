@@ -249,7 +249,8 @@ func recordTranscripts(t *testing.T) object {
 	reports := g.makeRelayedReports(n.devices[58:69])
 	parent.isDark, child.isDark = true, true
 	relay.runRelay(parent, child, reports)
-	recorders[n.devices[slots[1]]].runRequests(true) // It comes last, because its poll follows the deadline.
+	n.runUntil(secondInterval, n.timing.Burst()) // The holder comes last, because its poll follows the deadline.
+	recorders[n.devices[slots[1]]].runRequests(true)
 
 	var meters []object
 	for _, slot := range slots {

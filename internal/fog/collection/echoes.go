@@ -15,6 +15,9 @@ import (
 // repliesPerEcho lets a link on which meters speak first be measured too.
 const repliesPerEcho = 32
 
+// IsSilent reports whether an echo has gone unanswered.
+func (c *Collector) IsSilent() bool { return c.monitor.IsSilent() }
+
 func (c *Collector) addCandidate(meter *Meter) {
 	if !slices.Contains(c.candidates[:], meter) {
 		c.candidates[c.addedCount%len(c.candidates)] = meter

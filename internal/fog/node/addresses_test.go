@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -39,5 +40,21 @@ func TestOnlyTheNewestAnnouncementMovesAnAddress(t *testing.T) {
 			h.respond = h.answerDatagram
 			h.requireTimelyFreeze(meterCount, nil)
 		})
+	}
+}
+
+func TestSyncFromANewAddressIsAnsweredWhileTheOldOnesAreSilent(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	for slot := range uint16(meterCount) {
+		header := wire.Header{Neighborhood: neighborhood, Epoch: 1, Slot: slot}
+		h.HandleDatagram(otherAddress, h.buildAnnouncement(header, h.getWallTime()))
+	}
+	h.advanceTime(closeAt + h.timing.Cutoff - h.now)
+	isAnswered := false
+	h.respond = func(header wire.Header, _ []byte) { isAnswered = isAnswered || header.Type == wire.TypeSyncReply }
+	request := rostersync.NewDownload(rostersync.SectionManifest, 0, nil).AppendRequest(nil, h.members[0].Key)
+	h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeSyncRequest, 0, request))
+	if h.advanceTime(h.timing.RadioTimeout()); !isAnswered {
+		t.Errorf("no sync reply within %s", h.timing.RadioTimeout())
 	}
 }

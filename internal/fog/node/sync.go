@@ -32,13 +32,19 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 		l.isAwaited(u.meter) {
 		queue = &state.GetCollector().UrgentSetup
 	}
-	queue.Add(string(u.body), func() {
+	serve := func() {
 		u.group.serveRoster(u, func(header wire.Header, body []byte) {
 			u.send(u.from, header, body)
 			state.AddOneWay(wire.Overhead + len(body))
 			l.setup.servedAt[u.getID()] = l.node.now
 		})
-	})
+	}
+	// A meter without a slot cannot announce its address, and echoes to the old one may be keeping the window closed.
+	if state.GetCollector().IsSilent() && !l.isStoredAddress(u.meter, u.from.address) {
+		state.Reply(0, serve)
+	} else {
+		queue.Add(string(u.body), serve)
+	}
 	return Accepted
 }
 

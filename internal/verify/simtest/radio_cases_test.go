@@ -30,6 +30,8 @@ type radioCase struct {
 	bestGoodput float64
 	// isKeySetup measures the first key setup, and no total.
 	isKeySetup bool
+	// maxSetupDuration, if not 0, bounds it. On a single channel the bound is 1.5 times its airtime.
+	maxSetupDuration time.Duration
 	// hasOwnKeySetup runs key setup in each seed, on a link that is limited only afterwards, as
 	// `fogsum sim run` does. All that the fog has learned from it is then wrong.
 	hasOwnKeySetup bool
@@ -228,6 +230,10 @@ var radioCases = []radioCase{
 	{name: "cellular-addresses", plan: newMeshPlan(0, useCellular), faults: changedAddresses},
 	{name: "lossy", plan: newMeshPlan(0, useLossyLink), faults: storm},
 	{name: "lossy-dark-after-report", plan: newMeshPlan(0, useLossyLink), faults: darkAfterReport},
+	{
+		name: "lossy-setup", plan: newMeshPlan(0, useLossyLink, useMeters(500), useLongKeySetup), isKeySetup: true,
+		maxSetupDuration: 5 * time.Minute,
+	},
 	{name: "fast", plan: newMeshPlan(0, useFastLink), faults: storm, maxAddedLatency: 3500 * time.Millisecond},
 	{name: "return", plan: newMeshPlan(0), faults: newLateReturn(2000), liveBy: latestReturn},
 }

@@ -123,9 +123,12 @@ func (r *radioRun) measureKeySetup() {
 		r.minSetupAirtime += time.Duration(counted.firstCount) * r.network.collectors[0].ComputeAirtime(meanSize)
 	}
 	r.minSetupAirtime /= time.Duration(len(r.network.collectors))
-	if !r.Mesh.isMultihop() && r.setupDuration > r.minSetupAirtime*3/2 {
-		r.addFailure("key setup took %s, expected at most 1.5 times its airtime of %s",
-			r.setupDuration, r.minSetupAirtime)
+	limit := r.maxSetupDuration
+	if r.Mesh.BitsPerSecond > 0 {
+		limit = r.minSetupAirtime * 3 / 2
+	}
+	if limit > 0 && r.setupDuration > limit {
+		r.addFailure("key setup took %s, expected at most %s", r.setupDuration, limit)
 	}
 }
 

@@ -15,8 +15,9 @@ import (
 	"time"
 )
 
-// defaultCases has one quick case for each kind of link.
-const defaultCases = "multihop-150|relays-150|channel-halved|cellular|lossy"
+// defaultCases has one quick case for each kind of link, and for each other kind of fault.
+const defaultCases = "multihop-150|relays-150|channel-halved|cellular|lossy|" +
+	"relays-addresses|multihop-reboot-same-ports|multihop-setup|multihop-rotation|channel-power-cut"
 
 var (
 	casePattern    = flag.String("case", defaultCases, "regular expression for the whole case names of TestRadio")

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -20,6 +21,7 @@ var (
 	firstSeed      = flag.Uint64("seed", 0, "first seed of TestSeeds and TestRadio")
 	seedCount      = flag.Uint64("seeds", 200, "number of seeds of TestSeeds")
 	isTraceEnabled = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
+	linkPattern    = flag.String("link", ".*", "regular expression for the links of TestSeeds, such as channel_nat")
 	stopProperty   = flag.String("stop-at", "", "stop TestSeeds at the first violation of this property")
 )
 
@@ -42,13 +44,18 @@ func TestSeeds(t *testing.T) {
 	if *isTraceEnabled {
 		*seedCount = 1
 	}
+	kinds := regexp.MustCompile("^(" + *linkPattern + ")$")
 	var mutex sync.Mutex
 	counts := map[string]int{}
 	workers, ctx := errgroup.WithContext(t.Context())
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
 		workers.Go(func() error {
-			result := Run(DrawPlan(seed), getTraceOutput())
+			plan := DrawPlan(seed)
+			if !kinds.MatchString(plan.Mesh.getKind()) {
+				return nil
+			}
+			result := Run(plan, getTraceOutput())
 			mutex.Lock()
 			defer mutex.Unlock()
 			counts["seeds"]++
@@ -56,7 +63,8 @@ func TestSeeds(t *testing.T) {
 				counts[name] += count
 			}
 			if result.Violation != nil {
-				t.Errorf("seed %d: %v", seed, result.Violation)
+				t.Errorf("seed %d (%s, %d kbit/s, meters %v): %v", seed, plan.Mesh.getKind(),
+					plan.Mesh.Multihop.PHYKbps+plan.Mesh.BitsPerSecond/1000, plan.MeterCounts, result.Violation)
 				if result.Violation.Property == Property(*stopProperty) {
 					return result.Violation
 				}
