@@ -70,3 +70,7 @@ and so waited as for a late total. It now inherits that time.
 | --- | --- | --- |
 | 2.8 to 3.1 times a calm interval's airtime on the multi-hop mesh | Requests to 15 dark meters block the mesh for seconds, which looks like an outage. Its end reset every meter's misses, so each dark meter got 37 requests in that interval instead of 3. | After an outage, a meter that was dark before it is asked once more. |
 | Followers exceeded the memory cap after one withheld total | They learned only the watermark, and kept the reports of every later, published total for 7 days. No test had reached the cap. | A follower with more than two intervals of reports reads the group's state once per interval. |
+| With `paillier` on a slow link, the oldest totals expired after their meters had returned | The week's backlog took an hour, newest first. | The 16 totals nearest to eviction are fetched first. |
+| During that hour a current total on the multi-hop mesh took 110 to 114 s instead of 74, without up to 4 of 99 meters | Meters polled for their backlog's outcomes during the burst. A lost poll made the next report need a reply, and those retries collapsed the mesh. | A meter with over 16 pending reports polls only after the deadline: 74 to 87 s in 6 seeds. |
+
+For the last I first paused the fog's backlog requests during a collection. That alone left 106 to 115 s, and with the meter's change it gained nothing.

@@ -20,6 +20,9 @@ const (
 	stageKnown
 )
 
+// longBacklogCount is the number of reports without an outcome that a slow link can settle within an interval.
+const longBacklogCount = 16
+
 // scheduleFirstAttempt follows the encryption of report.
 func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
 	timing := m.getTiming()
@@ -78,7 +81,13 @@ func (m *Meter) sendReports(now Time, out *Output) {
 		return
 	}
 	e, timer := retried.epoch, &m.link.retries
-	m.link.isAnswered = false
+	// The outcomes of a long backlog are merely slow. Polls for them must not collide with the
+	// current reports, or make the next report need a reply.
+	if retried.stage != stageKnown || m.getLink().HasNAT || len(m.pending) <= longBacklogCount {
+		m.link.isAnswered = false
+	} else if !m.expireOrArmIdleTimer(now, &timer.due) {
+		return
+	}
 	replica := m.startAttempt(now, timer, e.neighborhood)
 	if !m.isUrgent(now, retried.interval) {
 		timer.due = now.Monotonic + m.drawOverdueBackoff(now, retried.interval)
