@@ -39,15 +39,8 @@ func (l *leader) rotateGateway() {
 	for offset := range replicas {
 		node := replicas[(slices.Index(replicas, l.gateway)+1+offset)%len(replicas)]
 		if node == l.node.Node || l.node.findPeer(node).IsReachable() {
-			l.setGateway(node)
+			l.gateway = node
 			return
 		}
 	}
-}
-
-func (l *leader) setGateway(node uint32) {
-	if node != l.gateway {
-		l.node.center.requestPoll() // the same fault may have cut this node off from the center
-	}
-	l.gateway = node
 }

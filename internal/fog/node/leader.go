@@ -86,9 +86,6 @@ func (l *leader) advance() {
 	if l.isReplaced() {
 		return
 	}
-	if !l.mesh.reachesMajority() && l.isCollecting() {
-		n.center.pollAt = min(n.center.pollAt, n.center.respondedAt+n.tuning.stallTimeout)
-	}
 	l.collection.Advance(l.currentCount)
 	l.updateDiagnoses()
 	for _, d := range l.diagnoses {
@@ -99,6 +96,10 @@ func (l *leader) advance() {
 	l.checkLink() // An echo that is due takes the place of a request.
 	l.sendDue()
 	l.checkLink()
+	// What has cut this node off from its peers or its meters may have cut it off from the center too.
+	if l.isCollecting() && (!l.mesh.reachesMajority() || l.collection.IsPaused()) {
+		n.center.pollAt = min(n.center.pollAt, n.center.respondedAt+n.tuning.stallTimeout)
+	}
 	l.reportMeasurement()
 	for _, d := range l.diagnoses {
 		l.recordDiagnosis(d)
@@ -161,11 +162,11 @@ func (l *leader) updateTime() {
 	l.collection.SetTime(n.now, l.origin, n.getCenterTimeout())
 	if interval := l.timing.IntervalAt(l.origin.Add(n.now)); interval != l.openInterval {
 		l.openInterval, l.areTotalsStale = interval, true
-		l.setGateway(l.selectDefaultGateway())
+		l.gateway = l.selectDefaultGateway()
 		clear(l.setup.servedAt)
 	}
 	if l.gateway != n.Node && !n.findPeer(l.gateway).IsReachable() {
-		l.setGateway(l.selectDefaultGateway())
+		l.gateway = l.selectDefaultGateway()
 	}
 	if closeAt := l.collection.GetCloseTime(l.openInterval); closeAt > n.now {
 		n.wakeBy(closeAt)
