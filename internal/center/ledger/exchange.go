@@ -78,6 +78,8 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 		result = u.setDiagnosis(group, caller, kind.SetDiagnosis)
 	case *ledgerpb.Write_StoreEpochKey:
 		result = u.storeEpochKey(group, kind.StoreEpochKey)
+	case *ledgerpb.Write_StoreAddresses:
+		result = u.storeAddresses(group, kind.StoreAddresses)
 	case *ledgerpb.Write_Settle:
 		result = u.settleFrozen(group, caller, kind.Settle)
 	default:

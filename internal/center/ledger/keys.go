@@ -24,6 +24,7 @@ const (
 	prefixNextKey   = 0x22 // neighborhood, slot: the signed epoch key last uploaded for a next epoch
 	// neighborhood, epoch, first interval: a roster that has outcomes, and that a later certificate has replaced
 	prefixRevokedRoster = 0x23
+	prefixAddresses     = 0x28 // neighborhood, first slot: rpc.AddressBackup
 	prefixOutcome       = 0x30 // block, neighborhood, interval within the block: outcome record
 	prefixFeed          = 0x31 // sequence of the last entry: neighborhood and interval of each
 )

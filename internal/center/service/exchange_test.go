@@ -37,6 +37,7 @@ func TestOperationOutsideTheCallersGroupsRevealsNothing(t *testing.T) {
 	kinds := []proto.Message{
 		&rpc.SetDiagnosis{}, &rpc.CheckDiagnostic{Epoch: 1},
 		&rpc.GetState{}, &rpc.GetConfig{}, &rpc.GetFrozen{Interval: 100}, &rpc.LocateMeter{}, &rpc.StoreEpochKey{},
+		&rpc.AddressBackup{},
 		freeze, &rpc.Count{Fence: 1, Interval: 100, Epoch: 1}, publish,
 	}
 	lead := &rpc.Lead{Mesh: 1, Members: c.ListMembers(3)}

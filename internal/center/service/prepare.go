@@ -153,6 +153,8 @@ func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
 	case *rpc.Operation_StoreEpochKey:
 		unverified := &rpc.StoreEpochKey{MeterKey: kind.StoreEpochKey.GetMeterKey()}
 		write.Kind = &ledgerpb.Write_StoreEpochKey{StoreEpochKey: unverified}
+	case *rpc.Operation_StoreAddresses:
+		write.Kind = &ledgerpb.Write_StoreAddresses{StoreAddresses: kind.StoreAddresses}
 	case *rpc.Operation_Publish:
 		settle := &ledgerpb.Settle{Interval: kind.Publish.GetInterval(), Fence: kind.Publish.GetFence()}
 		write.Kind = &ledgerpb.Write_Settle{Settle: settle}

@@ -172,6 +172,9 @@ func (s *Service) buildConfig(
 		return nil, err
 	}
 	config := &rpc.NeighborhoodConfig{Version: group.ConfigVersion, Route: route, MeshPrivateKey: meshKey.Bytes()}
+	if config.AddressBackups, err = ledger.ReadAddressBackups(reader, group.Number); err != nil {
+		return nil, err
+	}
 	for _, r := range group.Rosters {
 		k, err := s.getKeys(r)
 		if err != nil {

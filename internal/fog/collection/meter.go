@@ -150,7 +150,7 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 		return
 	case meter.isLiveHead():
 		class = ClassHeads
-	case !isHead && meter.Epoch.mesh.IsBacklog(t.Interval):
+	case !isHead && (meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter)):
 		class = ClassBacklog
 	case meter.missCount == 0:
 		class = ClassReports
@@ -228,6 +228,12 @@ func (meter *Meter) QueueAck() {
 	if !meter.isAckQueued && meter.IsReachable() {
 		meter.isAckQueued, meter.collector.acks = true, append(meter.collector.acks, meter)
 	}
+}
+
+// AwaitOffsets follows a request for the meter's share offsets, without which a report is of no use.
+func (meter *Meter) AwaitOffsets() {
+	meter.isHeard, meter.missCount = true, max(meter.missCount, 2)
+	meter.addMiss(true)
 }
 
 // addMiss records a request that brought no report, and schedules the next. hasAnswered means that

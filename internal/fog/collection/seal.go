@@ -95,12 +95,17 @@ func (t *Total) areMissingSilent() bool {
 	return true
 }
 
+// hasNoReading reports whether meter has said, after the burst, that it has no report.
+func (t *Total) hasNoReading(meter *Meter) bool {
+	return t.lacking.Contains(int(meter.Slot)) && meter.checkedAt >= t.GetCloseTime()+t.epoch.mesh.Timing.Burst()
+}
+
 // isSilent reports whether waiting for meter is useless, by evidence no older than since.
 func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	m := t.epoch.mesh
 	// A slow link needs minutes to ask every dark meter silentMissCount times.
 	switch isQuiet := t.isLate() && m.now-m.reportedAt > maxQuietTicks*m.Timing.Tick(); {
-	case t.lacking.Contains(int(meter.Slot)) && meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst():
+	case t.hasNoReading(meter):
 		return true
 	case t.isLate() && meter.missCount < darkMissCount &&
 		meter.heardAt > max(t.GetCloseTime(), m.now-m.Timing.Interval):

@@ -26,6 +26,8 @@ type neighborhoodConfig struct {
 	syncServer *rostersync.Server
 	// located holds the leaving meters whose next neighborhood has been looked up.
 	located map[keys.Public]bool
+	// addressBackups holds what the center is known to have, by first slot.
+	addressBackups map[uint32]*rpc.AddressBackup
 }
 
 type epoch struct {
@@ -136,6 +138,7 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 	}
 	g.config = config
 	g.Records.Reserve(len(config.getLatestEpoch().roster.Members))
+	g.restoreAddresses(encoded.AddressBackups)
 	g.node.hasUnderivedLinkKeys = true
 	g.handleChange()
 }

@@ -20,6 +20,7 @@ const (
 	operationSetDiagnosis
 	operationCheckDiagnostic
 	operationStoreEpochKey
+	operationStoreAddresses
 )
 
 // operationKey identifies an operation that is in flight at most once.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -187,7 +189,7 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 		}
 	case disposition == Unavailable && len(l.getOffsets(u.meter)) != u.epoch.sizes.Offsets:
 		if g.GetMergeTime() <= l.node.now {
-			l.reply(u.meter, u.from, interval, wire.StatusNeedOffsets)
+			l.requestOffsets(u, interval)
 		}
 	case !needsReply && !g.state.IsSettled(interval):
 	case disposition != Accepted && disposition != Replayed || t != nil && t.volatile != nil || l.isInDoubt(u.meter):
@@ -197,6 +199,19 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 	case l.collection.IsOverdue(interval): // Until then the meter's retries may find a better leader.
 		l.replyWithStatus(u.meter, u.from, interval)
 	}
+}
+
+// requestOffsets waits for the window, which it charges for the upload. After the loss of every disk, the
+// uploads of a whole mesh would otherwise fill its queue.
+func (l *leader) requestOffsets(u uplink, interval uint32) {
+	state := u.getState()
+	state.AwaitOffsets()
+	state.GetCollector().UrgentSetup.Add(fmt.Sprint(u.getID()), func() {
+		l.sendAck(u.meter, u.from, wire.Ack{Interval: interval, Status: wire.StatusNeedOffsets})
+		state.AddOneWay(wire.Overhead + wire.AckSize)
+		state.AddOneWay(wire.Overhead + u.epoch.sizes.Offsets)
+		state.AwaitOffsets()
+	})
 }
 
 // handleOffsets replies without waiting for an fsync: a leader that lacks them asks again.

@@ -2,6 +2,7 @@ package node
 
 // A NAT admits datagrams only from the replicas to which a meter has recently sent. A holder therefore sends
 // keepalives to the leader's successor, which could otherwise not ask for a share until the holder's next poll.
+// See journal/nat-failover.md.
 
 import (
 	"time"

@@ -44,6 +44,8 @@ type leader struct {
 	diagnoses      []*activeDiagnosis
 	// measuredInterval is the last whose link measurement the center has been sent.
 	measuredInterval uint32
+	// backedUpAt is the time of the last comparison of the addresses with the center's.
+	backedUpAt time.Duration
 
 	acks  acks
 	setup setup
@@ -52,7 +54,7 @@ type leader struct {
 func newLeader(m *mesh) *leader {
 	n := m.node
 	l := &leader{
-		node: n, mesh: m, timing: m.timing, fence: m.state.Fence, since: n.now, gateway: n.Node,
+		node: n, mesh: m, timing: m.timing, fence: m.state.Fence, since: n.now, backedUpAt: n.now, gateway: n.Node,
 		predecessor: m.leaderStatus, predecessorAt: m.leaderStatusAt,
 		areTotalsStale: true,
 		acks:           acks{outcomes: map[totalID]outcome{}, isHandoverPending: !m.leaderStatus.GetIdle()},
@@ -101,6 +103,7 @@ func (l *leader) advance() {
 		n.center.pollAt = min(n.center.pollAt, n.center.respondedAt+n.tuning.stallTimeout)
 	}
 	l.reportMeasurement()
+	l.backUpAddresses()
 	for _, d := range l.diagnoses {
 		l.recordDiagnosis(d)
 		n.wakeBy(d.GetWakeTime())

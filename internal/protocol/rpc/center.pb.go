@@ -672,6 +672,7 @@ type Operation struct {
 	//	*Operation_Publish
 	//	*Operation_Count
 	//	*Operation_StoreEpochKey
+	//	*Operation_StoreAddresses
 	//	*Operation_LocateMeter
 	//	*Operation_Lead
 	//	*Operation_SetDiagnosis
@@ -788,6 +789,15 @@ func (x *Operation) GetStoreEpochKey() *StoreEpochKey {
 	return nil
 }
 
+func (x *Operation) GetStoreAddresses() *AddressBackup {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_StoreAddresses); ok {
+			return x.StoreAddresses
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetLocateMeter() *LocateMeter {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_LocateMeter); ok {
@@ -858,6 +868,10 @@ type Operation_StoreEpochKey struct {
 	StoreEpochKey *StoreEpochKey `protobuf:"bytes,30,opt,name=store_epoch_key,json=storeEpochKey,proto3,oneof"`
 }
 
+type Operation_StoreAddresses struct {
+	StoreAddresses *AddressBackup `protobuf:"bytes,40,opt,name=store_addresses,json=storeAddresses,proto3,oneof"`
+}
+
 type Operation_LocateMeter struct {
 	// A read.
 	LocateMeter *LocateMeter `protobuf:"bytes,11,opt,name=locate_meter,json=locateMeter,proto3,oneof"`
@@ -891,6 +905,8 @@ func (*Operation_Publish) isOperation_Kind() {}
 func (*Operation_Count) isOperation_Kind() {}
 
 func (*Operation_StoreEpochKey) isOperation_Kind() {}
+
+func (*Operation_StoreAddresses) isOperation_Kind() {}
 
 func (*Operation_LocateMeter) isOperation_Kind() {}
 
@@ -1136,6 +1152,69 @@ func (x *StoreEpochKey) GetSignedKey() []byte {
 	return nil
 }
 
+// AddressBackup has the addresses of consecutive slots, with which replicas that have all lost their
+// disks can reach the meters. It replaces the one with the same first_slot, of any epoch.
+type AddressBackup struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Epoch     uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FirstSlot uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	// As encoded by netip.AddrPort.MarshalBinary. An unknown address has no IP address.
+	Addresses     [][]byte `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddressBackup) Reset() {
+	*x = AddressBackup{}
+	mi := &file_center_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressBackup) ProtoMessage() {}
+
+func (x *AddressBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressBackup.ProtoReflect.Descriptor instead.
+func (*AddressBackup) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AddressBackup) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AddressBackup) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
+func (x *AddressBackup) GetAddresses() [][]byte {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // LocateMeter finds the route of the neighborhood to which a meter has moved.
 type LocateMeter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1146,7 +1225,7 @@ type LocateMeter struct {
 
 func (x *LocateMeter) Reset() {
 	*x = LocateMeter{}
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1237,7 @@ func (x *LocateMeter) String() string {
 func (*LocateMeter) ProtoMessage() {}
 
 func (x *LocateMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1250,7 @@ func (x *LocateMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMeter.ProtoReflect.Descriptor instead.
 func (*LocateMeter) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{14}
+	return file_center_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LocateMeter) GetMeterKey() []byte {
@@ -1197,7 +1276,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1288,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1301,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{15}
+	return file_center_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Freeze) GetInterval() uint32 {
@@ -1278,7 +1357,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1369,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1382,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{16}
+	return file_center_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Count) GetInterval() uint32 {
@@ -1352,7 +1431,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1443,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1456,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{17}
+	return file_center_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Publish) GetInterval() uint32 {
@@ -1436,7 +1515,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1527,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1540,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{18}
+	return file_center_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetCode() Code {
@@ -1523,7 +1602,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1614,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1627,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{19}
+	return file_center_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -1584,7 +1663,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1675,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1688,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{20}
+	return file_center_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -1657,13 +1736,15 @@ type NeighborhoodConfig struct {
 	Epochs []*EpochConfig `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// The X25519 private key that matches the route's mesh key, for current replicas only.
 	MeshPrivateKey []byte `protobuf:"bytes,4,opt,name=mesh_private_key,json=meshPrivateKey,proto3" json:"mesh_private_key,omitempty"`
+	// A change of these does not raise the version.
+	AddressBackups []*AddressBackup `protobuf:"bytes,40,rep,name=address_backups,json=addressBackups,proto3" json:"address_backups,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1756,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1769,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -1719,6 +1800,13 @@ func (x *NeighborhoodConfig) GetMeshPrivateKey() []byte {
 	return nil
 }
 
+func (x *NeighborhoodConfig) GetAddressBackups() []*AddressBackup {
+	if x != nil {
+		return x.AddressBackups
+	}
+	return nil
+}
+
 type EpochConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed roster, as encoded by package roster.
@@ -1733,7 +1821,7 @@ type EpochConfig struct {
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1833,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1846,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -1799,7 +1887,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1899,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1912,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -1921,7 +2009,7 @@ const file_center_proto_rawDesc = "" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\x9d\x05\n" +
+	"rpcAddress\"\xe2\x05\n" +
 	"\tOperation\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x122\n" +
 	"\tget_state\x18\x02 \x01(\v2\x13.fogsum.v1.GetStateH\x00R\bgetState\x125\n" +
@@ -1933,7 +2021,8 @@ const file_center_proto_rawDesc = "" +
 	"\apublish\x18\n" +
 	" \x01(\v2\x12.fogsum.v1.PublishH\x00R\apublish\x12(\n" +
 	"\x05count\x18\r \x01(\v2\x10.fogsum.v1.CountH\x00R\x05count\x12B\n" +
-	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKey\x12;\n" +
+	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKey\x12C\n" +
+	"\x0fstore_addresses\x18( \x01(\v2\x18.fogsum.v1.AddressBackupH\x00R\x0estoreAddresses\x12;\n" +
 	"\flocate_meter\x18\v \x01(\v2\x16.fogsum.v1.LocateMeterH\x00R\vlocateMeter\x12%\n" +
 	"\x04lead\x18\f \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
 	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12G\n" +
@@ -1952,7 +2041,12 @@ const file_center_proto_rawDesc = "" +
 	"\rStoreEpochKey\x12\x1b\n" +
 	"\tmeter_key\x18\x01 \x01(\fR\bmeterKey\x12\x1d\n" +
 	"\n" +
-	"signed_key\x18\x02 \x01(\fR\tsignedKey\"*\n" +
+	"signed_key\x18\x02 \x01(\fR\tsignedKey\"b\n" +
+	"\rAddressBackup\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1c\n" +
+	"\taddresses\x18\x03 \x03(\fR\taddresses\"*\n" +
 	"\vLocateMeter\x12\x1b\n" +
 	"\tmeter_key\x18\x01 \x01(\fR\bmeterKey\"\x96\x01\n" +
 	"\x06Freeze\x12\x1a\n" +
@@ -1991,12 +2085,13 @@ const file_center_proto_rawDesc = "" +
 	"\x0esettled_before\x18\a \x01(\rR\rsettledBefore\x12\x18\n" +
 	"\asettled\x18\b \x03(\rR\asettled\x12\x16\n" +
 	"\x06frozen\x18\t \x03(\rR\x06frozen\x122\n" +
-	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"\x9e\x01\n" +
+	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"\xe1\x01\n" +
 	"\x12NeighborhoodConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05route\x18\x02 \x01(\fR\x05route\x12.\n" +
 	"\x06epochs\x18\x03 \x03(\v2\x16.fogsum.v1.EpochConfigR\x06epochs\x12(\n" +
-	"\x10mesh_private_key\x18\x04 \x01(\fR\x0emeshPrivateKey\"c\n" +
+	"\x10mesh_private_key\x18\x04 \x01(\fR\x0emeshPrivateKey\x12A\n" +
+	"\x0faddress_backups\x18( \x03(\v2\x18.fogsum.v1.AddressBackupR\x0eaddressBackups\"c\n" +
 	"\vEpochConfig\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x16\n" +
 	"\x06grants\x18\x02 \x01(\fR\x06grants\x12$\n" +
@@ -2031,7 +2126,7 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
@@ -2048,55 +2143,58 @@ var file_center_proto_goTypes = []any{
 	(*GetConfig)(nil),            // 12: fogsum.v1.GetConfig
 	(*GetFrozen)(nil),            // 13: fogsum.v1.GetFrozen
 	(*StoreEpochKey)(nil),        // 14: fogsum.v1.StoreEpochKey
-	(*LocateMeter)(nil),          // 15: fogsum.v1.LocateMeter
-	(*Freeze)(nil),               // 16: fogsum.v1.Freeze
-	(*Count)(nil),                // 17: fogsum.v1.Count
-	(*Publish)(nil),              // 18: fogsum.v1.Publish
-	(*Result)(nil),               // 19: fogsum.v1.Result
-	(*Member)(nil),               // 20: fogsum.v1.Member
-	(*GroupState)(nil),           // 21: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 22: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 23: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 24: fogsum.v1.Frozen
-	(*LinkMeasurement)(nil),      // 25: fogsum.v1.LinkMeasurement
-	(*SetDiagnosis)(nil),         // 26: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 27: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 28: fogsum.v1.Diagnosis
+	(*AddressBackup)(nil),        // 15: fogsum.v1.AddressBackup
+	(*LocateMeter)(nil),          // 16: fogsum.v1.LocateMeter
+	(*Freeze)(nil),               // 17: fogsum.v1.Freeze
+	(*Count)(nil),                // 18: fogsum.v1.Count
+	(*Publish)(nil),              // 19: fogsum.v1.Publish
+	(*Result)(nil),               // 20: fogsum.v1.Result
+	(*Member)(nil),               // 21: fogsum.v1.Member
+	(*GroupState)(nil),           // 22: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 23: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 24: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 25: fogsum.v1.Frozen
+	(*LinkMeasurement)(nil),      // 26: fogsum.v1.LinkMeasurement
+	(*SetDiagnosis)(nil),         // 27: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 28: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 29: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	9,  // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
-	25, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
+	26, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
 	3,  // 2: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	19, // 3: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	20, // 3: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
 	7,  // 4: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
 	8,  // 5: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
 	6,  // 6: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
 	5,  // 7: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
 	4,  // 8: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	20, // 9: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	21, // 9: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
 	11, // 10: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
 	12, // 11: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
 	13, // 12: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	16, // 13: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	18, // 14: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	17, // 15: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	17, // 13: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	19, // 14: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	18, // 15: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
 	14, // 16: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	15, // 17: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	10, // 18: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	26, // 19: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	27, // 20: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	20, // 21: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	0,  // 22: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	21, // 23: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	22, // 24: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	24, // 25: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	28, // 26: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	23, // 27: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 17: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	16, // 18: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	10, // 19: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	27, // 20: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	28, // 21: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	21, // 22: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	0,  // 23: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	22, // 24: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	23, // 25: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	25, // 26: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	29, // 27: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	24, // 28: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	15, // 29: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2114,6 +2212,7 @@ func file_center_proto_init() {
 		(*Operation_Publish)(nil),
 		(*Operation_Count)(nil),
 		(*Operation_StoreEpochKey)(nil),
+		(*Operation_StoreAddresses)(nil),
 		(*Operation_LocateMeter)(nil),
 		(*Operation_Lead)(nil),
 		(*Operation_SetDiagnosis)(nil),
@@ -2125,7 +2224,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,7 +43,7 @@ func TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds(t *testing.
 				requireAllPublished(t, s)
 				for id, published := range s.history.totals {
 					if published.record != nil && published.settledAt-s.findReadyTime(id) > 3*time.Second {
-						failTarget(t, "%s is published %s after it was ready, expected at most 3s",
+						t.Errorf("%s is published %s after it was ready, expected at most 3s",
 							id, published.settledAt-s.findReadyTime(id))
 					}
 				}

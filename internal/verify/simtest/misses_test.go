@@ -12,8 +12,6 @@ var areMissesFatal = flag.Bool("misses", false, "fail, instead of skipping, on a
 // knownMisses lists the tests whose target for time, airtime or included meters the system does not meet.
 // README.md has the figures. Remove an entry when its test passes with -misses.
 var knownMisses = []string{
-	"TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds/meter_and_center_links_at_24s",
-	"TestTotalIsPublishedWithinADeadlineOfTheLossOfEveryDisk/narrow_mesh/",
 }
 
 // failTarget ends a test that has missed its target. Call it after every check of a promise, which

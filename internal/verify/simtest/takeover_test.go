@@ -69,7 +69,7 @@ func TestTotalIsPublishedWithinADeadlineOfTheLossOfEveryDisk(t *testing.T) {
 		s.scheduleFault(FogEmptyDisk, closeTime, outageEnd, 0, 1, 2)
 		requireAllPublished(t, s)
 		if delay := s.history.totals[totalID{0, firstInterval}].settledAt - outageEnd; delay > s.Timing.Deadline {
-			failTarget(t, "published %s after the outage, expected at most %s", delay, s.Timing.Deadline)
+			t.Errorf("published %s after the outage, expected at most %s", delay, s.Timing.Deadline)
 		}
 	})
 }

@@ -262,6 +262,7 @@ type Write struct {
 	//	*Write_Count
 	//	*Write_SetDiagnosis
 	//	*Write_StoreEpochKey
+	//	*Write_StoreAddresses
 	Kind          isWrite_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -374,6 +375,15 @@ func (x *Write) GetStoreEpochKey() *rpc.StoreEpochKey {
 	return nil
 }
 
+func (x *Write) GetStoreAddresses() *rpc.AddressBackup {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_StoreAddresses); ok {
+			return x.StoreAddresses
+		}
+	}
+	return nil
+}
+
 type isWrite_Kind interface {
 	isWrite_Kind()
 }
@@ -407,6 +417,10 @@ type Write_StoreEpochKey struct {
 	StoreEpochKey *rpc.StoreEpochKey `protobuf:"bytes,30,opt,name=store_epoch_key,json=storeEpochKey,proto3,oneof"`
 }
 
+type Write_StoreAddresses struct {
+	StoreAddresses *rpc.AddressBackup `protobuf:"bytes,40,opt,name=store_addresses,json=storeAddresses,proto3,oneof"`
+}
+
 func (*Write_Freeze) isWrite_Kind() {}
 
 func (*Write_Format2Withhold) isWrite_Kind() {}
@@ -420,6 +434,8 @@ func (*Write_Count) isWrite_Kind() {}
 func (*Write_SetDiagnosis) isWrite_Kind() {}
 
 func (*Write_StoreEpochKey) isWrite_Kind() {}
+
+func (*Write_StoreAddresses) isWrite_Kind() {}
 
 // Settle is a Publish that the proposer has decrypted.
 type Settle struct {
@@ -1551,7 +1567,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06writes\x18\x03 \x03(\v2\x17.fogsum.ledger.v1.WriteR\x06writes\x12-\n" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12.\n" +
 	"\x13format2_signing_key\x18\x05 \x01(\fR\x11format2SigningKey\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\xc0\x03\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\"\x85\x04\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12+\n" +
 	"\x06freeze\x18\x05 \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x12O\n" +
@@ -1560,7 +1576,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04lead\x18\b \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12(\n" +
 	"\x05count\x18\t \x01(\v2\x10.fogsum.v1.CountH\x00R\x05count\x12>\n" +
 	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12B\n" +
-	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKeyB\x06\n" +
+	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKey\x12C\n" +
+	"\x0fstore_addresses\x18( \x01(\v2\x18.fogsum.v1.AddressBackupH\x00R\x0estoreAddressesB\x06\n" +
 	"\x04kindJ\x04\b\x02\x10\x05\"\x7f\n" +
 	"\x06Settle\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
@@ -1699,13 +1716,14 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*rpc.Count)(nil),          // 19: fogsum.v1.Count
 	(*rpc.SetDiagnosis)(nil),   // 20: fogsum.v1.SetDiagnosis
 	(*rpc.StoreEpochKey)(nil),  // 21: fogsum.v1.StoreEpochKey
-	(*Format1_Clock)(nil),      // 22: fogsum.ledger.v1.Format1.Clock
-	(*rpc.FogNode)(nil),        // 23: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),           // 24: fogsum.v1.Mesh
-	(*rpc.Member)(nil),         // 25: fogsum.v1.Member
-	(*rpc.GroupState)(nil),     // 26: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil), // 27: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),     // 28: fogsum.v1.SiteChange
+	(*rpc.AddressBackup)(nil),  // 22: fogsum.v1.AddressBackup
+	(*Format1_Clock)(nil),      // 23: fogsum.ledger.v1.Format1.Clock
+	(*rpc.FogNode)(nil),        // 24: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),           // 25: fogsum.v1.Mesh
+	(*rpc.Member)(nil),         // 26: fogsum.v1.Member
+	(*rpc.GroupState)(nil),     // 27: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil), // 28: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),     // 29: fogsum.v1.SiteChange
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	1,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -1721,21 +1739,22 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	19, // 10: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
 	20, // 11: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
 	21, // 12: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	7,  // 13: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	22, // 14: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	23, // 15: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	24, // 16: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	25, // 17: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	26, // 18: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	14, // 19: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	27, // 20: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	28, // 21: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	13, // 22: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 13: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
+	7,  // 14: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	23, // 15: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	24, // 16: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	25, // 17: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	26, // 18: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	27, // 19: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	14, // 20: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	28, // 21: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	29, // 22: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	13, // 23: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -1759,6 +1778,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Write_Count)(nil),
 		(*Write_SetDiagnosis)(nil),
 		(*Write_StoreEpochKey)(nil),
+		(*Write_StoreAddresses)(nil),
 	}
 	file_ledgerpb_ledger_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

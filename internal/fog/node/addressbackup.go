@@ -1,0 +1,62 @@
+package node
+
+// The center keeps a copy of the meters' addresses. Without it, replicas that have all lost their disks could ask
+// no meter, and would wait for retries that are up to an interval apart. See journal/loss-of-every-disk.md.
+
+import (
+	"net/netip"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// backUpAddresses sends the center the addresses that have changed, twice per interval.
+func (l *leader) backUpAddresses() {
+	if l.collection.HasNAT || l.node.now < l.backedUpAt+l.timing.Interval/2 {
+		return
+	}
+	l.backedUpAt = l.node.now
+	for _, s := range l.epochs {
+		if !s.IsInForce(l.openInterval) {
+			continue
+		}
+		for firstSlot := 0; firstSlot < len(s.epoch.roster.Members); firstSlot += rpc.AddressBackupLength {
+			s.backUpAddresses(firstSlot)
+		}
+	}
+}
+
+func (s *servedEpoch) backUpAddresses(firstSlot int) {
+	backup := &rpc.AddressBackup{Epoch: uint32(s.Number), FirstSlot: uint32(firstSlot)}
+	for slot := firstSlot; slot < min(firstSlot+rpc.AddressBackupLength, len(s.epoch.roster.Members)); slot++ {
+		address, _ := s.GetAddress(slot).MarshalBinary() // it never fails
+		backup.Addresses = append(backup.Addresses, address)
+	}
+	stored := s.group.config.addressBackups
+	if proto.Equal(backup, stored[backup.FirstSlot]) {
+		return
+	}
+	s.group.request(operationKey{kind: operationStoreAddresses, subject: backup.FirstSlot}, func() *rpc.Operation {
+		return &rpc.Operation{Kind: &rpc.Operation_StoreAddresses{StoreAddresses: backup}}
+	}, func(result *rpc.Result) {
+		if result.Code == rpc.Code_CODE_OK {
+			stored[backup.FirstSlot] = backup
+		}
+	})
+}
+
+// restoreAddresses follows a new config, and gives each meter without an address the one in backups.
+func (g *group) restoreAddresses(backups []*rpc.AddressBackup) {
+	g.config.addressBackups = map[uint32]*rpc.AddressBackup{}
+	for _, backup := range backups {
+		g.config.addressBackups[backup.FirstSlot] = backup
+		for index, encoded := range backup.Addresses {
+			var address netip.AddrPort
+			m, found := g.findSlot(uint16(backup.Epoch), int(backup.FirstSlot)+index)
+			if found && address.UnmarshalBinary(encoded) == nil && address.IsValid() {
+				m.storeFirstAddress(address)
+			}
+		}
+	}
+}
