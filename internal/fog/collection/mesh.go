@@ -123,10 +123,12 @@ func (m *Mesh) SetEpochs(epochs []*Epoch) {
 	m.locateMeters()
 }
 
-// GetTimeout returns the request timeout of the slowest collector.
+// GetTimeout returns the request timeout of the slowest collector. One that its meters have left has a stale one.
 func (m *Mesh) GetTimeout() (timeout time.Duration) {
 	for _, c := range m.collectors {
-		timeout = max(timeout, c.window.GetTimeout())
+		if c.MeterCount > 0 {
+			timeout = max(timeout, c.window.GetTimeout())
+		}
 	}
 	if timeout == 0 {
 		return m.Timing.RadioTimeout()

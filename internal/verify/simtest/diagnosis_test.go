@@ -104,9 +104,7 @@ func runDiagnosisSeeds(t *testing.T, name string, plan Plan, intervalCount int, 
 
 // buildTemplate runs key setup, in which the first offsetsCount meters upload damaged offsets.
 func (c diagnosisCase) buildTemplate() *simulation {
-	plan := NewFaultFreePlan(0)
-	plan.Timing, plan.MeterCounts, plan.MeshCount, plan.Scheme = c.plan.Timing, c.plan.MeterCounts, 1, c.plan.Scheme
-	s := newSimulation(plan, nil)
+	s := newSimulation(newIdealPlan(c.plan), nil)
 	rewriteBodies(s, func(header wire.Header, body []byte) {
 		if header.Type == wire.TypeOffsets && header.Neighborhood == 0 && int(header.Slot) < c.offsetsCount {
 			flipScalars(body, int(header.Slot))

@@ -67,15 +67,20 @@ func (s *simulation) takeTraffic(start time.Duration) trafficPeriod {
 
 var templates sync.Map
 
-// loadTemplate returns a cluster with the topology and the addresses of plan, after its key
-// setup on a link without loss or limit.
-func loadTemplate(plan Plan) *simulation {
+// newIdealPlan has the topology and the addresses of plan, and a link without loss or limit.
+func newIdealPlan(plan Plan) Plan {
 	ideal := NewFaultFreePlan(0)
 	ideal.Timing, ideal.MeterCounts, ideal.MeshCount = plan.Timing, plan.MeterCounts, plan.MeshCount
 	ideal.FogCount, ideal.CenterCount, ideal.Scheme = plan.FogCount, plan.CenterCount, plan.Scheme
 	if ideal.LinkLimitTime = permanent; plan.Mesh.isMultihop() {
 		ideal.Mesh.Multihop = radio.Multihop{PHYKbps: 1, Collectors: plan.Mesh.Multihop.Collectors}
 	}
+	return ideal
+}
+
+// loadTemplate returns the cluster of newIdealPlan after its key setup.
+func loadTemplate(plan Plan) *simulation {
+	ideal := newIdealPlan(plan)
 	load, _ := templates.LoadOrStore(fmt.Sprint(ideal), sync.OnceValue(func() *simulation {
 		s := newSimulation(ideal, nil)
 		s.runKeySetup()
