@@ -11,9 +11,10 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// backUpAddresses sends the center the addresses that have changed, twice per interval.
+// backUpAddresses sends the center the addresses that have changed, twice per interval. The times do not
+// count from the start of the leadership, or frequent failovers would postpone them for ever.
 func (l *leader) backUpAddresses() {
-	if l.collection.HasNAT || l.node.now < l.backedUpAt+l.timing.Interval/2 {
+	if period := l.timing.Interval / 2; l.collection.HasNAT || l.node.now/period == l.backedUpAt/period {
 		return
 	}
 	l.backedUpAt = l.node.now
