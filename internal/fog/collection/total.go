@@ -123,7 +123,9 @@ func (t *Total) AddReport(slot int, isFirstAttempt bool) {
 	if t.isOverdue && t.lacking.Contains(slot) { // The meter has recorded its backlog since it was asked.
 		t.epoch.forgetLacking(slot)
 	}
-	if !isFirstAttempt || t.isOverdue || meter.checkedAt > t.GetCloseTime() && !t.lacking.Contains(slot) {
+	// Behind a NAT, a meter that returns from an outage has not been asked, and makes its first attempt.
+	isDelayed := !isFirstAttempt || t.isOverdue || m.now-t.GetCloseTime() > max(m.Timing.Cutoff, m.getSpreadEnd())
+	if isDelayed || meter.checkedAt > t.GetCloseTime() && !t.lacking.Contains(slot) {
 		sealAt := t.getQuietTime()
 		if t.arrivedAt = m.now; t.getQuietTime() > sealAt {
 			t.lastRoundAt = never
