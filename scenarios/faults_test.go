@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/semaphore"
+
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
@@ -21,6 +23,23 @@ const (
 )
 
 var allSchemes = flag.Bool("all-schemes", runtime.GOMAXPROCS(0) >= 8, "run the fault scenarios with every scheme")
+
+// freeCores counts in the share of a core that a usual run needs.
+var freeCores = semaphore.NewWeighted(int64(runsPerCore * runtime.GOMAXPROCS(0)))
+
+// reserveCores waits until the scenario name has its share of the CPU, for the rest of t. The diagnosis in
+// wrong-holders takes 8 core-seconds between the cutoff and the deadline, which a short timing does not reduce.
+func reserveCores(t *testing.T, name string) {
+	t.Helper()
+	weight := int64(1)
+	if name == "wrong-holders" {
+		weight = int64(runsPerCore * min(runtime.GOMAXPROCS(0), 2))
+	}
+	if err := freeCores.Acquire(t.Context(), weight); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { freeCores.Release(weight) })
+}
 
 func listScenarios(t *testing.T, pattern string) []string {
 	t.Helper()
@@ -56,6 +75,7 @@ func TestFaults(t *testing.T) {
 					t.Skipf("the scenario is for %s only", s.Scheme)
 				}
 				t.Parallel()
+				reserveCores(t, name)
 				directory := createOutputDirectory(t)
 				startScenario(t, path, directory, "--scheme", schemeName, "--sample-period", "4s").expectExitCode(t, 0)
 				summary := readSummary(t, directory)
@@ -80,8 +100,10 @@ func TestFaults(t *testing.T) {
 func TestLinks(t *testing.T) {
 	markClusterTest(t)
 	for _, path := range listScenarios(t, "links/*.yaml") {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
+		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			reserveCores(t, name)
 			startScenario(t, path, createOutputDirectory(t)).expectExitCode(t, 0)
 		})
 	}
