@@ -33,19 +33,21 @@ func (r *run) runIntervals(ctx context.Context) (usage record.Usage, err error) 
 	}
 	r.printProgress("key setup is complete; interval 0 closes at %s (Unix ms %d)",
 		r.firstClose.Format(time.TimeOnly), r.firstClose.UnixMilli())
+	stopSampling := func() {}
 	if r.SamplePeriod > 0 {
 		samples, createErr := record.NewWriter[record.Sample](r.OutputDirectory, record.SamplesFile, false)
 		if createErr != nil {
 			return usage, createErr
 		}
 		defer func() { err = errors.Join(err, samples.Close()) }()
-		defer runPeriodically(ctx, r.SamplePeriod, func() { samples.Write(r.launcher.TakeSamples()...) })()
+		stopSampling = runPeriodically(ctx, r.SamplePeriod, func() { samples.Write(r.launcher.TakeSamples()...) })
 	}
 	if len(r.neighborhoods) > 0 {
 		usage, err = r.runMeterHost(ctx, lastEvent, latestEnd)
 	} else {
 		usage, err = r.runNodeHost(ctx, latestEnd)
 	}
+	stopSampling() // A node that is shutting down would have a sample without memory.
 	if err = errors.Join(err, r.faults.close(), context.Cause(ctx)); err != nil {
 		return usage, err
 	}
