@@ -10,7 +10,8 @@ import (
 // Nearly half of the round trips exceed three times the lowest, although the link has no queue.
 func TestJitterAndLossDoNotDelayTotalsDuringAChangeOfScheme(t *testing.T) {
 	runForSeeds(t, "unlimited link", 2, func(t *testing.T, plan Plan) {
-		plan.Timing = deployment.Timing{Interval: 70 * time.Second, Cutoff: 45 * time.Second, Deadline: 120 * time.Second}
+		plan.Timing = deployment.DefaultTiming()
+		plan.Timing.Interval = 70 * time.Second
 		plan.MeterCounts, plan.MeshCount, plan.SkipsReceiptChecks = []int{400, 80, 80}, 1, true
 		plan.SetupIntervalCount, plan.IntervalCount, plan.DropoutPermille = 5, 14, 3
 		plan.Radio = Link{BaseDelay: -200 * time.Millisecond, MaxDelay: 1600 * time.Millisecond, LossPercent: 5}

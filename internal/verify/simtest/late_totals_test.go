@@ -84,7 +84,7 @@ func requirePublishedBy(t *testing.T, s *simulation, ids []totalID, limit time.D
 			}
 		}
 		if published.settledAt > limit || 200*omittedCount > liveCount {
-			failTarget(t, "%s is published at %s without %d of %d live meters, expected 99.5%% of them by %s",
+			t.Errorf("%s is published at %s without %d of %d live meters, expected 99.5%% of them by %s",
 				id, published.settledAt, omittedCount, liveCount, limit)
 		}
 		latest = max(latest, published.settledAt)
@@ -156,7 +156,7 @@ func TestDeadMetersDoNotSlowTheDrainOfABacklog(t *testing.T) {
 			t.Logf("drained in %.0f s with 1%% dead meters, and in %.0f s with none",
 				withDead.Seconds(), withNone.Seconds())
 			if withDead > withNone+withNone/10+timeout {
-				failTarget(t, "expected at most 10%% and %s more than with none", timeout)
+				t.Errorf("expected at most 10%% and %s more than with none", timeout)
 			}
 		})
 	}

@@ -45,6 +45,6 @@ func TestDarkMetersRejoinWithoutDelayingATotal(t *testing.T) {
 		}
 	}
 	if len(missedCounts) > 0 {
-		failTarget(t, "expected at least %v meters within %s", missedCounts, maxDelay)
+		t.Errorf("expected at least %v meters within %s", missedCounts, maxDelay)
 	}
 }
