@@ -74,3 +74,6 @@ and so waited as for a late total. It now inherits that time.
 | During that hour a current total on the multi-hop mesh took 110 to 114 s instead of 74, without up to 4 of 99 meters | Meters polled for their backlog's outcomes during the burst. A lost poll made the next report need a reply, and those retries collapsed the mesh. | A meter with over 16 pending reports polls only after the deadline: 74 to 87 s in 6 seeds. |
 
 For the last I first paused the fog's backlog requests during a collection. That alone left 106 to 115 s, and with the meter's change it gained nothing.
+
+With 128 MiB of reports, a process that only opened the fog's log peaked at 339 MB: it held the file, the state and a snapshot. It now reads one frame at a time,
+and a snapshot shares the reports with the state. The peak is 155 MB.

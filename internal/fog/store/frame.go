@@ -1,9 +1,12 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"io"
+	"slices"
 )
 
 // A frame is a payload length, the payload's CRC-32C, the CRC-32C of those 8
@@ -58,13 +61,45 @@ func parseFrame(data []byte) (payload []byte, size int, valid bool) {
 	return payload, int(frameSize), valid && crc32.Checksum(payload, castagnoli) == binary.BigEndian.Uint32(data[4:])
 }
 
-// splitFrames returns the payload of every valid frame of file. It reports
+// readFrames is splitFrames for a file of size bytes, of which it keeps one frame in memory for as long
+// as they are valid. A payload is valid only during the call of visit.
+func readFrames(file io.ReaderAt, size int64, visit func(payload []byte)) (damaged bool, err error) {
+	reader, offset := bufio.NewReader(io.NewSectionReader(file, 0, size)), int64(0)
+	for frame := []byte(nil); ; offset += int64(len(frame)) {
+		header, _ := reader.Peek(frameHeaderSize) // The read of the tail reports an error.
+		frameSize, valid := parseFrameHeader(header)
+		if !valid || frameSize > size-offset {
+			break
+		}
+		frame = slices.Grow(frame[:0], int(frameSize))[:frameSize]
+		if _, err := io.ReadFull(reader, frame); err != nil {
+			return false, err
+		}
+		payload, _, valid := parseFrame(frame)
+		if !valid {
+			break
+		}
+		visit(payload)
+	}
+	start := offset % sectorSize
+	tail := make([]byte, size-offset+start)
+	if _, err := io.ReadFull(io.NewSectionReader(file, offset-start, size), tail); err != nil {
+		return false, err
+	}
+	payloads, damaged := splitFrames(tail, int(start))
+	for _, payload := range payloads {
+		visit(payload)
+	}
+	return damaged, nil
+}
+
+// splitFrames returns the payload of every valid frame of file from offset start on. It reports
 // damage unless the only invalid bytes are a last frame that a crash interrupted.
 // Only the last frame can be interrupted, because each append is synced before
 // the next begins.
-func splitFrames(file []byte) (payloads [][]byte, damaged bool) {
-	validEnd := 0
-	for offset := 0; offset < len(file); {
+func splitFrames(file []byte, start int) (payloads [][]byte, damaged bool) {
+	validEnd := start
+	for offset := start; offset < len(file); {
 		payload, frameSize, valid := parseFrame(file[offset:])
 		if !valid {
 			offset += measureInvalidFrame(file[offset:])

@@ -3,17 +3,26 @@ package store
 import (
 	"bytes"
 	"testing"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 )
 
 // A meter chooses the bytes of its record, so they can be a valid frame.
+func readAllFrames(file []byte) (payloads [][]byte, damaged bool) {
+	damaged, err := readFrames(bytes.NewReader(file), int64(len(file)), func(payload []byte) {
+		payloads = append(payloads, bytes.Clone(payload))
+	})
+	return payloads, schemetest.Must(damaged, err)
+}
+
 func TestFrameWithinAPayloadIsNeverReplayed(t *testing.T) {
 	payload := append(appendFrame(nil, []byte("inner")), "rest of the batch"...)
 	file := appendFrame(appendFrame(nil, []byte("first")), payload)
-	if payloads, damaged := splitFrames(file[:len(file)-1]); len(payloads) != 1 || damaged {
+	if payloads, damaged := readAllFrames(file[:len(file)-1]); len(payloads) != 1 || damaged {
 		t.Errorf("interrupted write: payloads %q and damaged %t, expected the first only and false", payloads, damaged)
 	}
 	file[len(file)-1] ^= 1
-	if payloads, damaged := splitFrames(appendFrame(file, []byte("last"))); len(payloads) != 2 || !damaged {
+	if payloads, damaged := readAllFrames(appendFrame(file, []byte("last"))); len(payloads) != 2 || !damaged {
 		t.Errorf("flipped bit: payloads %q and damaged %t, expected the first, the last and true", payloads, damaged)
 	}
 }
@@ -33,7 +42,7 @@ func TestFlippedBitInTheLastFrameIsDamageAtEveryAlignment(t *testing.T) {
 	visitAlignments(func(file []byte, frameOffset int) {
 		for bit := 8 * frameOffset; bit < 8*len(file); bit++ {
 			file[bit/8] ^= 1 << (bit % 8)
-			if _, damaged := splitFrames(file); !damaged {
+			if _, damaged := readAllFrames(file); !damaged {
 				t.Errorf("frame at offset %d: a flipped bit at offset %d counts as an interrupted write",
 					frameOffset, bit/8)
 				return
@@ -49,7 +58,7 @@ func TestInterruptedWriteIsNotDamageAtAnyAlignment(t *testing.T) {
 			unwritten, sectorStart := bytes.Clone(file), offset/sectorSize*sectorSize
 			clear(unwritten[max(frameOffset, sectorStart):min(len(file), sectorStart+sectorSize)])
 			for _, interrupted := range [][]byte{file[:offset], unwritten} {
-				if payloads, damaged := splitFrames(interrupted); len(payloads) != 1 || damaged {
+				if payloads, damaged := readAllFrames(interrupted); len(payloads) != 1 || damaged {
 					t.Fatalf("frame at offset %d, interrupted at %d: %d payloads and damaged %t, expected 1 and false",
 						frameOffset, offset, len(payloads), damaged)
 				}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -78,31 +79,24 @@ func (l *Log) load() (*State, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	defer file.Close()
 	info, err := file.Stat()
-	var content []byte
-	if err == nil {
-		content = make([]byte, info.Size())
-		_, err = io.ReadFull(file, content)
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	frames, damaged := splitFrames(content)
-	switch {
-	case len(frames) == 0 || !bytes.HasPrefix(frames[0], []byte(headerPrefix)):
-		damaged = true
-	case !l.isOwnHeader(frames[0]):
-		return nil, fmt.Errorf("header is %q, expected %q", frames[0], l.formatHeader(formatVersion))
-	default:
-		frames = frames[1:]
-	}
-	for _, frame := range frames {
-		if state.replayFrame(frame) != nil {
-			damaged = true
+	var headerError error
+	isFirstFrame, hasInvalidFrame := true, false
+	isDamaged, err := readFrames(file, info.Size(), func(frame []byte) {
+		switch isHeader := isFirstFrame && bytes.HasPrefix(frame, []byte(headerPrefix)); {
+		case isHeader && !l.isOwnHeader(frame):
+			headerError = fmt.Errorf("header is %q, expected %q", frame, l.formatHeader(formatVersion))
+		case !isHeader && headerError == nil:
+			hasInvalidFrame = state.replayFrame(frame) != nil || isFirstFrame || hasInvalidFrame
 		}
-	}
-	l.damaged = damaged
-	return state, nil
+		isFirstFrame = false
+	})
+	l.damaged = isDamaged || hasInvalidFrame || isFirstFrame
+	return state, errors.Join(err, headerError)
 }
 
 // WasDamaged reports whether Open found damage that a crash does not explain.
@@ -135,8 +129,8 @@ func (l *Log) Apply(write *Write) error {
 	return l.syncDirectory(l.directory)
 }
 
-func (l *Log) writeFrames(payloads [][]byte) error {
-	for _, payload := range payloads {
+func (l *Log) writeFrames(payloads iter.Seq[[]byte]) error {
+	for payload := range payloads {
 		l.buffer = appendFrame(l.buffer[:0], payload)
 		if _, err := l.file.Write(l.buffer); err != nil {
 			return err

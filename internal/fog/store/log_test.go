@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 )
 
 const (
@@ -206,9 +208,28 @@ func FuzzForEachRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, records []byte) {
 		state, replayed := NewState(), NewState()
 		_ = ForEachRecord(records, state.Group(1).Put)
-		requireNoError(t, replayed.replayFrame(state.TakeChanges().Frames[0]))
+		requireNoError(t, replayed.replayFrame(slices.Collect(state.TakeChanges().Frames)[0]))
 		if replayed.Size() != state.Size() {
 			t.Errorf("replayed size is %d, expected %d", replayed.Size(), state.Size())
 		}
 	})
+}
+
+func TestSnapshotIgnoresLaterChanges(t *testing.T) {
+	state, replayed := NewState(), NewState()
+	group := state.Group(1)
+	group.Reserve(10)
+	schemetest.Must(group.Put(newRecord(3)))
+	snapshot, expectedSize := state.TakeSnapshot(), state.Size()
+	schemetest.Must(group.Put(newRecord(2)))
+	schemetest.Must(group.Put(newRecord(500)))
+	group.DeleteTables(func(TableKey) bool { return true })
+	for frame := range snapshot.Frames {
+		requireNoError(t, replayed.replayFrame(frame))
+	}
+	record := newRecord(3)
+	if value := replayed.Group(1).Table(record.TableKey).Get(3); replayed.Size() != expectedSize ||
+		!bytes.Equal(value, record.Value) {
+		t.Errorf("the snapshot has %d bytes and the value %x, expected only %v", replayed.Size(), value, record)
+	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 )
@@ -64,34 +65,51 @@ func (s *State) ChangeSize() int { return len(s.changes) }
 
 // Write is a unit of work for a Log.
 type Write struct {
-	Frames [][]byte
+	// Frames may be read by another goroutine than that of the State. Each is valid until the next.
+	Frames iter.Seq[[]byte]
 	// Replace means that Frames are a snapshot, which replaces the log.
 	Replace bool
 }
 
 // TakeChanges returns the Write that makes every change so far durable.
 func (s *State) TakeChanges() *Write {
-	write := &Write{Frames: [][]byte{s.changes}}
+	write := &Write{Frames: slices.Values([][]byte{s.changes})}
 	s.changes = make([]byte, 0, len(s.changes)*5/4)
 	return write
 }
 
-// TakeSnapshot is TakeChanges, but also drops deleted records from the log.
+// TakeSnapshot is TakeChanges, but also drops deleted records from the log. It shares the
+// values that never change with s, because a copy would double the memory of a long backlog.
 func (s *State) TakeSnapshot() *Write {
-	s.changes = nil
-	write := &Write{Replace: true}
+	type tableSnapshot struct {
+		*Table
+		group *Group
+		key   TableKey
+	}
+	var tables []tableSnapshot
 	for _, neighborhood := range slices.Sorted(maps.Keys(s.groups)) {
 		group := s.groups[neighborhood]
 		for _, key := range group.ListTableKeys() {
-			table := group.tables[key]
-			frame := make([]byte, 0, table.count*computeEntrySize(table.valueSize))
-			for slot := range table.slots.All() {
-				frame = group.appendEntry(frame, Record{TableKey: key, Slot: slot, Value: table.Get(slot)})
+			table := *group.tables[key]
+			if table.slots = slices.Clone(table.slots); key.Kind == KindAddress {
+				table.values = slices.Clone(table.values)
 			}
-			write.Frames = append(write.Frames, frame)
+			tables = append(tables, tableSnapshot{&table, group, key})
 		}
 	}
-	return write
+	s.changes = nil
+	return &Write{Replace: true, Frames: func(yield func([]byte) bool) {
+		var frame []byte
+		for _, table := range tables {
+			frame = frame[:0]
+			for slot := range table.slots.All() {
+				frame = table.group.appendEntry(frame, Record{TableKey: table.key, Slot: slot, Value: table.Get(slot)})
+			}
+			if !yield(frame) {
+				return
+			}
+		}
+	}}
 }
 
 // replayFrame applies one frame of a Write.
