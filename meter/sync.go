@@ -188,7 +188,7 @@ func (m *Meter) isConfirmationDue(now Time, s *syncSession) bool {
 	if s.confirmAt == 0 {
 		s.confirmAt = now.Monotonic + m.drawJitter(m.getFallbackSpread())
 	}
-	return !m.isRetrying() && m.expireOrArmTimer(now, s.confirmAt)
+	return !m.isRetrying() && m.expireOrArmTimer(now, s.confirmAt) && !m.deferWhileRelaying(now, &s.confirmAt)
 }
 
 func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {

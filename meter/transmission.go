@@ -81,6 +81,9 @@ func (m *Meter) sendReports(now Time, out *Output) {
 		return
 	}
 	e, timer := retried.epoch, &m.link.retries
+	if m.isOverdue(now, retried.interval) && m.deferWhileRelaying(now, &timer.due) {
+		return
+	}
 	// The outcomes of a long backlog are merely slow. Polls for them must not collide with the
 	// current reports, or make the next report need a reply.
 	if retried.stage != stageKnown || m.getLink().HasNAT || len(m.pending) <= longBacklogCount {

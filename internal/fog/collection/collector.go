@@ -25,6 +25,9 @@ const (
 	ClassUrgentSetup
 	ClassBacklog
 	ClassAcks
+	// ClassProbes looks for the return of meters that keep an overdue total below its floor. They can fill the
+	// window for as long as they are dark, and live meters that get no ack send unasked.
+	ClassProbes
 	ClassSetup
 )
 
@@ -41,7 +44,7 @@ type Collector struct {
 	mesh   *Mesh
 	window *congestion.Window[request]
 	// due holds the meters to ask, by class.
-	due     [ClassBacklog + 1]meterHeap
+	due     [ClassProbes + 1]meterHeap
 	acks    []*Meter
 	replies []reply
 	// excessReplies wait for the window like acks.

@@ -105,9 +105,11 @@ func (e *Epoch) iterateByUrgency(yield func(int, *Total) bool) {
 	}
 }
 
+func (e *Epoch) isResumed() bool { return e.mesh.now < e.resumedUntil }
+
 // resume follows a report that is overdue, or from a silent meter. Others have probably returned too.
 func (e *Epoch) resume() {
-	wasSuspended := e.mesh.now >= e.resumedUntil
+	wasSuspended := !e.isResumed()
 	if e.resumedUntil = e.mesh.now + e.mesh.Timing.Cutoff; wasSuspended {
 		e.forgetSilence(nil)
 	}
@@ -118,8 +120,8 @@ func (e *Epoch) resume() {
 // meters can block a multi-hop mesh for seconds, which looks like the next outage.
 func (e *Epoch) forgetSilence(c *Collector) {
 	for _, meter := range e.meters {
-		switch {
-		case meter.missCount == 0 || c != nil && meter.collector != c:
+		switch isProbed := meter.heap != nil && meter.heap == &meter.collector.due[ClassProbes]; {
+		case meter.missCount == 0 && !isProbed || c != nil && meter.collector != c:
 			continue
 		case c != nil && meter.missCount >= darkMissCount:
 			meter.missCount = min(meter.missCount, deadMissCount-1)

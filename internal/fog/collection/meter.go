@@ -124,7 +124,7 @@ func (meter *Meter) Wake() {
 // for which the meter has said that it has no report yet comes last.
 func (meter *Meter) findMissingTotal() (found *Total, position int) {
 	e, slot := meter.Epoch, int(meter.Slot)
-	isAnswering := meter.isHeard || meter.missCount < deadMissCount || e.mesh.now < e.resumedUntil
+	isAnswering := meter.isHeard || meter.missCount < deadMissCount || e.isResumed()
 	for index, t := range e.iterateByUrgency {
 		switch {
 		case !t.isAsking || !t.isMissing(slot) || !isAnswering && !t.awaitsSilent(meter):
@@ -150,6 +150,8 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 		return
 	case meter.isLiveHead():
 		class = ClassHeads
+	case !isHead && !meter.isHeard && t.isOverdue && !t.MeetsFloor() && !meter.Epoch.isResumed():
+		class = ClassProbes
 	case !isHead && (meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter)):
 		class = ClassBacklog
 	case meter.missCount == 0:
@@ -246,7 +248,7 @@ func (meter *Meter) addMiss(hasAnswered bool) {
 		doublingCount = int(meter.missCount) - 1
 	}
 	backoff := time.Duration(0)
-	if doublingCount >= 0 && m.now < meter.Epoch.resumedUntil {
+	if doublingCount >= 0 && meter.Epoch.isResumed() {
 		backoff = time.Duration(min(minBackoffTicks<<doublingCount, resumedBackoffTicks)) * m.Timing.Tick()
 	} else if meter.missCount >= darkMissCount {
 		// The slot varies it, so that the first of many meters that return is noticed early.

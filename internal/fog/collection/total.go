@@ -196,6 +196,8 @@ func (t *Total) askMissing() {
 	for meter := range t.iterateMissing {
 		if !t.isOverdue || meter.heap == nil {
 			meter.schedule(min(t.GetCloseTime()+time.Duration(meter.rank), t.epoch.mesh.now))
+		} else {
+			meter.schedule(meter.dueAt) // Its class may have changed.
 		}
 	}
 }

@@ -132,7 +132,7 @@ func (l *leader) sendDue() {
 	l.sendDiagnoses(true)
 	l.collection.Send(collection.ClassRetries, collection.ClassUrgentSetup)
 	l.requestShares(l.totals[l.currentCount:])
-	l.collection.Send(collection.ClassBacklog, collection.ClassAcks)
+	l.collection.Send(collection.ClassBacklog, collection.ClassProbes)
 	l.sendDiagnoses(false)
 	l.collection.Send(collection.ClassSetup, collection.ClassSetup)
 }

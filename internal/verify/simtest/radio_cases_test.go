@@ -168,6 +168,7 @@ var radioCases = []radioCase{
 		name: "multihop-rotation", plan: newMultihopPlan(150, 400, useRotationIntervals),
 		faults: []radioFault{rotateAllEpochs},
 	},
+	newRegionalStormCase("multihop-regional", newMultihopPlan(150, 400)),
 	newOutageCase("multihop-backlog", newMultihopPlan(150, 400, useOutageIntervals)),
 	// At 50 kbit/s the model delivers at best 4.5 requested reports per second.
 	newOverloadCase("multihop-overload", newMultihopPlan(300, 1200), 1.0/6, 4.5),
@@ -195,6 +196,7 @@ var radioCases = []radioCase{
 		name: "relays-rotation", plan: newMultihopPlan(150, 1000, useRelays, useRotationIntervals),
 		faults: []radioFault{rotateAllEpochs},
 	},
+	newRegionalStormCase("relays-regional", newMultihopPlan(150, 1000, useRelays)),
 	newOutageCase("relays-backlog", newMultihopPlan(150, 1000, useRelays, useOutageIntervals)),
 
 	{name: "channel", plan: newMeshPlan(100), faults: storm},
