@@ -151,11 +151,10 @@ func (m *Meter) drawRetryTime(now Time, interval uint32) time.Duration {
 	case m.getLink().HasNAT:
 	case m.link.isMeasured && m.getFallbackSpread() == 0:
 		roundTime = 0 // Acks are prompt, so the fog has probably lost the meter's address.
-	default:
-		// The fog asks for what it lacks, so this is a last resort.
-		if window = timing.Deadline; m.relay != nil && !m.link.isMeasured {
-			roundTime = max(roundTime, timing.Deadline*4/3) // The acks of a large mesh take minutes.
-		}
+	case m.relay != nil && !m.link.isMeasured: // The acks of a large mesh take minutes.
+		window, roundTime = timing.Deadline, max(roundTime, timing.Deadline*4/3)
+	default: // The fog asks for what it lacks, so this is a last resort. It would collapse an overloaded link.
+		window, remaining = timing.Deadline, remaining+m.getFallbackSpread()
 	}
 	return now.Monotonic + remaining + 2*timing.RadioTimeout() + roundTime + m.drawJitter(window+3*roundTime)
 }
