@@ -42,10 +42,9 @@ const (
 type relay struct {
 	topology Topology
 	interval uint32
-	// held only grows. The parent has acked ackedCount reports. The fog knows of announcedCount, and
-	// has been sent fetchedCount.
-	held                                     wire.Bundle
-	ackedCount, announcedCount, fetchedCount int
+	// held only grows. The parent has acked ackedCount reports, and the fog knows of announcedCount.
+	held                       wire.Bundle
+	ackedCount, announcedCount int
 	// parent is not valid if the meter has none. parentName is set by its ack, and names the
 	// highest ancestor that it knows of.
 	parent     netip.AddrPort
@@ -55,8 +54,8 @@ type relay struct {
 	handoffCount, noticeCount int
 	// routedSentCount rotates the routed datagrams through the replicas.
 	routedSentCount int
-	// wasAsked means that the fog has asked.
-	wasAsked bool
+	// awaitsRequest means that the fog will ask again: for the rest, or because it asked during the burst.
+	wasAsked, awaitsRequest bool
 }
 
 func (r *relay) isHead() bool { return !r.parent.IsValid() || r.handoffCount >= headAttemptCount }
@@ -222,7 +221,7 @@ func (r *relay) send(m *Meter, now Time, out *Output) {
 // needsNotice reports whether the meter is a head with reports that the fog will not ask for by itself.
 func (r *relay) needsNotice() bool {
 	// The fog finds a child of the border router through the last interval, or through that meter's own children.
-	isExpected := !r.wasAsked && (!r.parent.IsValid() || r.held.Count() == 1) || r.fetchedCount < r.announcedCount
+	isExpected := !r.wasAsked && (!r.parent.IsValid() || r.held.Count() == 1) || r.awaitsRequest
 	return r.isHead() && !isExpected && r.held.Count() > max(r.announcedCount, r.ackedCount)
 }
 
@@ -274,5 +273,6 @@ func (r *relay) addToAnswer(m *Meter, now Time, request wire.ReportRequest, answ
 	}
 	answer.HeldCount, answer.Cursor = uint16(r.held.Count()), uint16(cursor)
 	answer.Relayed = r.held.Slice(cursor, min(int(request.RelayedCount), wire.MaxFetchCount))
-	r.fetchedCount = cursor + answer.Relayed.Count()
+	r.awaitsRequest = cursor+answer.Relayed.Count() < r.held.Count() ||
+		r.held.Count() != 1 && now.Wall.Sub(m.getTiming().CloseTime(r.interval)) < m.getTiming().Burst()
 }

@@ -18,6 +18,7 @@ func (m *Mesh) handleTimeout(r request) {
 	}
 	if meter.isHeard = false; r.kind == requestReports {
 		meter.isAsked = false
+		meter.missHead()
 		meter.addMiss(false)
 	}
 }
@@ -87,6 +88,9 @@ func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	if isFresh {
 		meter.isHeard = true
 		meter.noteMissingReports(r, answer)
+	}
+	if isFresh || answer.Relayed.Count() > 0 {
+		meter.scheduleSecondFetch(answer)
 	}
 	return isFresh
 }

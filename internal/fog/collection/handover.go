@@ -70,8 +70,8 @@ func decodeWindowState(state *rpc.CollectorState) congestion.State {
 func (e *Epoch) addHeads(status *rpc.LeaderStatus) {
 	var entries []uint32
 	for _, meter := range e.mesh.heads {
-		if h := meter.head; meter.Epoch == e && (h.heldCount > 0 || h.expectedCount > 0 && meter.missCount == 0) {
-			entries = append(entries, uint32(meter.Slot), uint32(h.cursor), uint32(max(h.heldCount, h.expectedCount)))
+		if h := meter.head; meter.Epoch == e && h.heldCount+h.expectedCount > 0 {
+			entries = append(entries, uint32(meter.Slot), uint32(h.cursor), uint32(max(h.heldCount, h.cursor+h.expectedCount)))
 		}
 	}
 	if entries != nil {

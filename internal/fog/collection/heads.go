@@ -21,6 +21,7 @@ type head struct {
 	expectedCount uint16
 	// isInterrupted means that the rest of an answer has not arrived. The head is then asked for single bundles.
 	isInterrupted bool
+	hasAnswered   bool
 }
 
 func (meter *Meter) findHead() *head {
@@ -47,17 +48,19 @@ func (meter *Meter) isHead() bool {
 	return h != nil && h.expectedCount > 0 && meter.Epoch.mesh.isCollecting()
 }
 
-// isLiveHead reports whether the meter is a head, and probably alive. One that has answered in this
-// interval may have met a collision.
-func (meter *Meter) isLiveHead() bool {
-	return meter.isHead() && (meter.missCount == 0 || meter.head.heldCount > 0 && !meter.isSilent())
+// missHead follows a timeout. A head that has answered in this interval has probably met a collision,
+// and any other is probably dark.
+func (meter *Meter) missHead() {
+	if h := meter.findHead(); h != nil && (!h.hasAnswered || meter.isSilent()) {
+		h.expectedCount = 0
+	}
 }
 
 // addRelayedRange lets a request for the last interval fetch what the meter holds, if it is a head.
 func (meter *Meter) addRelayedRange(body *wire.ReportRequest) {
 	body.RelayedCount = wire.MaxBundleCount
 	if h := meter.findHead(); h != nil {
-		if meter.isLiveHead() && !h.isInterrupted {
+		if meter.isHead() && !h.isInterrupted {
 			body.RelayedCount = wire.MaxFetchCount
 		}
 		body.Cursor, h.requestedEnd = h.cursor, h.cursor+uint16(body.RelayedCount)
@@ -111,7 +114,7 @@ func (meter *Meter) updateHead(answer *wire.Answer, isRequested bool) {
 	if !isFetched && heldCount <= h.heldCount {
 		return
 	}
-	if isFetched {
+	if h.hasAnswered = true; isFetched {
 		h.cursor = max(h.cursor, min(answer.Cursor, heldCount)) + count
 	}
 	if count > 0 || !isFetched || heldCount == 1 {
@@ -132,11 +135,23 @@ func (meter *Meter) updateHead(answer *wire.Answer, isRequested bool) {
 	}
 }
 
+// scheduleSecondFetch asks a head again after the burst if it was emptied during it. The notices that it would
+// otherwise send collide with other heads' bundles.
+func (meter *Meter) scheduleSecondFetch(answer *wire.Answer) {
+	m, h := meter.Epoch.mesh, meter.findHead()
+	dueAt := m.GetCloseTime(m.closedInterval) + m.Timing.Burst() + headDelayTicks*m.Timing.Tick()
+	if h != nil && h.expectedCount == 0 && m.now < dueAt && answer.HeldCount != 1 && answer.Parent.Type == 0 {
+		h.expectedCount, meter.missCount = 1, 0
+		meter.schedule(dueAt)
+	}
+}
+
 // expectAsParent follows a child's word that the meter has its report, which has therefore not been
 // fetched. The meter is a head, or leads to one.
 func (meter *Meter) expectAsParent() {
-	if h := meter.ensureHead(); h.expectedCount == 0 || meter.missCount > 0 {
-		h.expectedCount, meter.missCount = max(h.expectedCount, 1), 0
+	h := meter.ensureHead()
+	h.expectedCount, meter.missCount = max(h.expectedCount, 1), 0
+	if meter.heap == nil || meter.dueAt > meter.Epoch.mesh.now || meter.heap != &meter.collector.due[ClassHeads] {
 		meter.schedule(meter.Epoch.mesh.now)
 	}
 }

@@ -156,7 +156,11 @@ func (m *Mesh) estimateRecoveryTime(totalCount int) time.Duration {
 		meterCount += c.MeterCount
 	}
 	for _, c := range m.collectors {
-		if rate := c.GetRate(); rate > 0 && c.window.Rate.IsLimit() && c.MeterCount > 0 {
+		rate := c.GetRate()
+		if len(m.heads) > 0 { // The bundles of this interval do not show how many shares the link carries.
+			rate = max(rate, c.window.Rate.Previous)
+		}
+		if rate > 0 && c.window.Rate.IsLimit() && c.MeterCount > 0 {
 			seconds = max(seconds, float64(totalCount*exchangeCount*c.MeterCount)/float64(meterCount)/rate)
 		}
 	}

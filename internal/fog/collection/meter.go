@@ -148,7 +148,7 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 	switch isHead := meter.isHead(); {
 	case t == nil && (!isHead || meter.missCount >= darkMissCount) || !meter.IsReachable():
 		return
-	case meter.isLiveHead():
+	case isHead:
 		class = ClassHeads
 	case !isHead && !meter.isHeard && t.isOverdue && !t.MeetsFloor() && !meter.Epoch.isResumed():
 		class = ClassProbes
@@ -180,7 +180,7 @@ func (meter *Meter) ask() {
 	}
 	// A run counts as its reports, because long frames collide far more often than short ones.
 	cost := max(float64(body.OwnCount)-1, 1)
-	if meter.isLiveHead() { // Heads cannot hear each other, so two answers at once take longer than in turn.
+	if isHead { // Heads cannot hear each other, so two answers at once take longer than in turn.
 		cost = congestion.WholeWindow
 	}
 	meter.isAsked = true

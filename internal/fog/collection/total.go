@@ -144,8 +144,16 @@ func (t *Total) RemoveReports(slots slotset.Set) {
 	}
 }
 
-// Freeze records that the center has fixed the included set.
-func (t *Total) Freeze() { t.state = Frozen }
+// Freeze records that the center has fixed the included set. Requests to dark meters may have let the window
+// grow far beyond the number of shares that the link carries.
+func (t *Total) Freeze() {
+	for _, c := range t.epoch.collectors {
+		if t.state != Frozen && c.window.Rate.IsLimit() {
+			c.window.Size = c.window.GetProvenSize()
+		}
+	}
+	t.state = Frozen
+}
 
 // Advance changes the state if that is due, and returns the next time at which it may change without
 // any input.

@@ -56,7 +56,7 @@ func getSlack(timing deployment.Timing) time.Duration {
 // getTarget returns the round trip at which the window holds the link. The factor allows for jitter. The base is that
 // of the nearest meter, and the more meters a mesh has, the more hops away are the others.
 func (r *RoundTrip) getTarget(timing deployment.Timing) time.Duration {
-	const metersPerTick, maxCount = 4000, 2700
+	const metersPerTick, maxCount = 4000, 2200
 	pathTime := timing.Tick() * time.Duration(min(r.MeterCount, maxCount)) / metersPerTick
 	return max(3*r.Base+max(timing.Tick()/10, minSlack), pathTime)
 }
