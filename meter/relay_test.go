@@ -330,17 +330,23 @@ func TestHeadAnnouncesReportsThatArriveAfterARequest(t *testing.T) {
 	head := n.devices[0]
 	n.recordAndSettle(firstInterval)
 	g.fetchHeld(head, firstInterval)
+	head.offerReports(firstInterval, inventReports(10, 1))
 	output := head.logOutput()
+	if n.runFor(2 * settleTime); len(*output) != 0 {
+		t.Errorf("the head sent %v, although the fog asks again after the burst", *output)
+	}
+	g.fetchHeld(head, firstInterval)
+	*output = nil
 	if n.runFor(settleTime); len(*output) != 0 {
 		t.Errorf("without new reports, the head sent %v", *output)
 	}
 	head.offerReports(firstInterval, inventReports(0, 3))
 	*output = nil
-	if n.runFor(settleTime); len(*output) == 0 || g.parseAnswer((*output)[0].Data).HeldCount != 5 {
-		t.Fatalf("the head sent %v, expected an answer with a held count of 5", *output)
+	if n.runFor(settleTime); len(*output) == 0 || g.parseAnswer((*output)[0].Data).HeldCount != 6 {
+		t.Fatalf("the head sent %v, expected an answer with a held count of 6", *output)
 	}
-	if answer := g.requestRelayed(head, firstInterval, 2); !bytes.Equal(answer.Relayed, inventReports(0, 3)) {
-		t.Errorf("from cursor 2 the head has %x, expected the 3 new reports", answer.Relayed)
+	if answer := g.requestRelayed(head, firstInterval, 3); !bytes.Equal(answer.Relayed, inventReports(0, 3)) {
+		t.Errorf("from cursor 3 the head has %x, expected the 3 new reports", answer.Relayed)
 	}
 }
 

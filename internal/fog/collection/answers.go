@@ -69,6 +69,15 @@ func (meter *Meter) FinishExchange(sequence uint32) (isFresh bool) {
 	return isFresh
 }
 
+// CancelExchange follows a sync request. A holder that lacks a roster answers only after the sync, whose
+// replies need the window.
+func (meter *Meter) CancelExchange() {
+	window := meter.collector.window
+	if sent := window.FindRequest(meter.exchangeSequence); sent != nil && sent.Owner.meter == meter {
+		window.Cancel(sent)
+	}
+}
+
 // HandleAnswer reports whether answer is the first to some request. Call it after the answer's
 // reports have been added.
 func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {

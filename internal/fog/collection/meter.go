@@ -35,6 +35,8 @@ type Meter struct {
 	isHeard     bool
 	isAsked     bool
 	isAckQueued bool
+	// exchangeSequence is that of the last share or diagnosis request.
+	exchangeSequence uint32
 	// heapIndex is the meter's position in heap, which is nil unless a request is due at dueAt.
 	heapIndex int32
 	heap      *meterHeap
@@ -213,8 +215,9 @@ func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
 
 // StartExchange records a share or diagnosis request to a reachable meter, and returns its sequence number.
 func (meter *Meter) StartExchange(requestSize, answerSize int) (sequence uint32) {
-	return meter.startRequest(request{kind: requestShare},
+	meter.exchangeSequence = meter.startRequest(request{kind: requestShare},
 		math.Round(congestion.GetCost(requestSize)+congestion.GetCost(answerSize)))
+	return meter.exchangeSequence
 }
 
 // GetExpiry returns the time at which a request sent now counts as lost.

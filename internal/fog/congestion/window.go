@@ -197,10 +197,17 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 		w.provenSize = min(w.Size, max(w.provenSize+w.Size-previousSize, w.Rate.Peak*w.Base.Seconds(), initialSize))
 	}
 	w.Rate.IsCongested = w.Rate.IsCongested || w.Smoothed > w.getTarget(w.timing)
-	if request.isAnswered = true; !request.isExpired {
-		w.inFlight, w.answeredAt = w.inFlight-request.cost, now
+	if w.Cancel(request); !request.isExpired {
+		w.answeredAt = now
 	}
 	return !request.isExpired
+}
+
+// Cancel ends a result of FindRequest without a sample.
+func (w *Window[Owner]) Cancel(request *Request[Owner]) {
+	if request.isAnswered = true; !request.isExpired {
+		w.inFlight -= request.cost
+	}
 }
 
 // pathChange collects the round trips that are above the target with nothing else in flight.

@@ -27,6 +27,7 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 	u.body = slices.Clone(u.body)
 	l.announceLateKeys(u.meter)
 	state := u.getState()
+	state.CancelExchange()
 	queue := &state.GetCollector().Setup
 	if servedAt, found := l.setup.servedAt[u.getID()]; found && l.node.now < servedAt+l.timing.MaxBackoff() ||
 		l.isAwaited(u.meter) {
