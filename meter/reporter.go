@@ -214,7 +214,9 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 	var err error
 	switch {
 	case ack.Status.IsFinal():
-		m.link.isMeasured = m.link.isMeasured || found
+		if found && !m.link.isMeasured {
+			m.endMeasurement(now)
+		}
 		err = m.settleReports(e, ack, out)
 	case !found:
 	case ack.Status == wire.StatusWrongEpoch:

@@ -146,6 +146,16 @@ func (m *Meter) postponeRetries(now Time, isFinal bool) {
 	m.link.retries = retryTimer{due: now.Monotonic + delay + m.drawJitter(2*delay)}
 }
 
+// endMeasurement follows the first final ack since the start. Earlier retry times allowed for any link.
+func (m *Meter) endMeasurement(now Time) {
+	m.link.isMeasured = true
+	for index := range m.pending {
+		if report := &m.pending[index]; m.relay != nil && report.stage == stageSent {
+			report.due = min(report.due, m.drawRetryTime(now, report.interval))
+		}
+	}
+}
+
 // awaitOutcome follows an ack without an outcome. It covers the earlier intervals that have none
 // either, so a neighborhood that stays below its floor causes no polls.
 func (m *Meter) awaitOutcome(now Time, e *epoch, ack wire.Ack) {

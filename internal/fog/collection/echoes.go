@@ -25,15 +25,6 @@ func (c *Collector) addCandidate(meter *Meter) {
 	}
 }
 
-func (c *Collector) countAnsweringCandidates() (count int) {
-	for _, meter := range c.candidates {
-		if meter != nil && meter.IsAnswering() {
-			count++
-		}
-	}
-	return count
-}
-
 // CheckLink sends echoes where requests go unanswered, and returns the time of the next call.
 func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 	wakeAt = never
@@ -48,7 +39,7 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 			default:
 				m.sendEchoes(1) // The other collectors show whether the gateway works.
 			}
-			c.sendEcho()
+			c.sendEchoes(1)
 		}
 		wakeAt = min(wakeAt, c.monitor.GetEchoTime(timeout, maxPeriod))
 	}
@@ -68,13 +59,6 @@ func (m *Mesh) ReadClocks(maxAge time.Duration) (wakeAt time.Duration) {
 	if m.now >= getDueTime() {
 		m.clockReadAt = m.now
 		m.sendEchoes(link.ClockSampleCount)
-		for _, c := range m.collectors {
-			// The few meters that have answered since an outage cannot correct the median alone.
-			if count := c.countAnsweringCandidates(); count > 0 && count < link.ClockSampleCount &&
-				maxAge <= m.Timing.RadioTimeout() {
-				c.sendEchoToAnyMeter()
-			}
-		}
 	}
 	return getDueTime()
 }
@@ -87,32 +71,32 @@ func (m *Mesh) confirmLink() {
 	}
 }
 
-// sendEchoes lets the collectors take turns.
+// sendEchoes divides at least count echoes evenly among the collectors.
 func (m *Mesh) sendEchoes(count int) {
-	for index := range min(len(m.collectors), 1) * max(count, len(m.collectors)) {
-		if c := m.collectors[index%len(m.collectors)]; !c.monitor.IsSilent() {
+	for _, c := range m.collectors {
+		if !c.monitor.IsSilent() {
 			c.monitor.AddRequest(m.now) // even if no meter is reachable
-			c.sendEcho()
+			c.sendEchoes((count-1)/len(m.collectors) + 1)
 		}
 	}
 }
 
-// sendEcho selects a reachable meter that was heard since its last timeout, or else any reachable one. On a silent
-// link the two alternate, because the candidates may all be dark, and seem heard through replays.
-func (c *Collector) sendEcho() {
-	if c.skipsCandidates = c.monitor.IsSilent() && !c.skipsCandidates; c.skipsCandidates {
-		c.sendEchoToAnyMeter()
-		return
-	}
-	for range c.candidates {
+// sendEchoes selects count meters, because the clocks of a few cannot correct a median. It prefers those
+// that were heard since their last timeout. On a silent link every other call does not, because the candidates
+// may all be dark, and seem heard through replays.
+func (c *Collector) sendEchoes(count int) {
+	c.skipsCandidates = c.monitor.IsSilent() && !c.skipsCandidates
+	for index := 0; index < len(c.candidates) && count > 0 && !c.skipsCandidates; index++ {
 		c.cursor++
 		meter := c.candidates[c.cursor%len(c.candidates)]
 		if meter != nil && meter.IsAnswering() && meter.collector == c {
 			meter.sendEcho(requestClock)
-			return
+			count--
 		}
 	}
-	c.sendEchoToAnyMeter()
+	for range count {
+		c.sendEchoToAnyMeter()
+	}
 }
 
 // sendEchoToAnyMeter selects distant slots in consecutive calls, because a dark street has adjacent ones.
@@ -144,19 +128,27 @@ func (meter *Meter) AddOneWay(size int) {
 	}
 }
 
+// CanReply reports whether Reply would need no window.
+func (meter *Meter) CanReply() bool {
+	const burstCount = 4
+	m := meter.Epoch.mesh
+	return meter.replyDueAt <= m.now+(burstCount-1)*m.getReplyPeriod()
+}
+
+func (m *Mesh) getReplyPeriod() time.Duration { return m.Timing.MaxBackoff() / 2 }
+
 // Reply calls send, now or when the link has room, for a reply of size bytes to the meter's own datagram.
 // Replays can cause any number of replies, so those beyond the rate of a meter's retries need the window.
 func (meter *Meter) Reply(size int, send func()) {
-	const burstCount = 4
-	c, now, period := meter.collector, meter.Epoch.mesh.now, meter.Epoch.mesh.Timing.MaxBackoff()/2
-	if meter.replyDueAt > now+(burstCount-1)*period {
+	c, now := meter.collector, meter.Epoch.mesh.now
+	if !meter.CanReply() {
 		c.excessReplies.Add(meter, func() {
 			send()
 			meter.AddOneWay(size)
 		})
 		return
 	}
-	meter.replyDueAt = max(meter.replyDueAt, now) + period
+	meter.replyDueAt = max(meter.replyDueAt, now) + c.mesh.getReplyPeriod()
 	if sendAt := c.window.ReserveReply(now); sendAt <= now {
 		send()
 	} else if len(c.replies) < maxQueueLength {

@@ -56,8 +56,8 @@ type Mesh struct {
 	// No leader could hear the meters from downSince, which is longAgo if unknown, until upSince.
 	downSince, upSince time.Duration
 	retries            retries
-	// reportedAt is the time of the last new report.
-	reportedAt time.Duration
+	// reportedAt is the time of the last new report, and currentReportedAt that of the last that was not overdue.
+	reportedAt, currentReportedAt time.Duration
 	// recoveryTime is the time that the current totals need from their seals on.
 	recoveryTime time.Duration
 }

@@ -116,7 +116,9 @@ func (t *Total) AddReport(slot int, isFirstAttempt bool) {
 	m, meter := t.epoch.mesh, t.epoch.meters[slot]
 	hasReturned := meter.missCount > silentMissCount && !t.MeetsFloor()
 	t.AddStoredReport(slot)
-	m.reportedAt, meter.missCount = m.now, 0
+	if m.reportedAt, meter.missCount = m.now, 0; !t.isOverdue {
+		m.currentReportedAt = m.now
+	}
 	if t.isOverdue || hasReturned {
 		t.epoch.resume()
 	}
@@ -194,7 +196,7 @@ func (t *Total) Advance() (wakeAt time.Duration) {
 // nearly all have arrived, or none arrives, as when they go to a failed leader.
 func (t *Total) getRequestTime() time.Duration {
 	m, closeAt := t.epoch.mesh, t.GetCloseTime()
-	gapEnd := max(m.reportedAt, closeAt+m.Timing.RadioTimeout()) + max(m.GetTimeout(), m.Timing.RadioTimeout())
+	gapEnd := max(m.currentReportedAt, closeAt+m.Timing.RadioTimeout()) + max(m.GetTimeout(), m.Timing.RadioTimeout())
 	return min(closeAt+m.Timing.Burst(), t.floorMetAt, gapEnd)
 }
 

@@ -58,7 +58,9 @@ func TestSeeds(t *testing.T) {
 			result := Run(plan, getTraceOutput())
 			mutex.Lock()
 			defer mutex.Unlock()
-			counts["seeds"]++
+			if counts["seeds"]++; plan.IsOverloaded {
+				counts["overloaded_seeds"]++
+			}
 			for name, count := range result.Counts {
 				counts[name] += count
 			}
