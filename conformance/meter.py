@@ -28,7 +28,7 @@ from relay import HANDOFF, HANDOFF_ACK_BYTE, HANDOFF_BYTE, Relay
 from roster import ELGAMAL, NO_KEY, Roster, decode_enrollment, encode_key_fields, encode_key_message
 from state import State
 
-RETRY_TICKS = 4
+RETRY_TICKS = 7
 OUTCOME_STATUSES = (Status.INCLUDED, Status.EXCLUDED, Status.WITHHELD)
 
 

@@ -34,6 +34,9 @@ type neighborhood struct {
 	generation uint8
 	// leader is the route index for first attempts.
 	leader uint8
+	// statedLeader is that of the last ack or request. A sync changes only leader, to whichever replica has replied.
+	statedLeader    uint8
+	hasStatedLeader bool
 }
 
 func (n *neighborhood) getID() uint64 { return uint64(n.route.Neighborhood) }
@@ -42,9 +45,13 @@ func (n *neighborhood) makeContactRecord() Entry {
 	return makeIntegerRecord(kindContact, n.getID(), 0, uint32(n.generation))
 }
 
+func (n *neighborhood) setLeader(replica uint8) {
+	n.leader, n.statedLeader, n.hasStatedLeader = replica, replica, true
+}
+
 func (n *neighborhood) setRoute(route *verifiedRoute) {
 	n.route, n.linkKeys, n.leader = route, make([]keys.Symmetric, len(route.Replicas)), 0
-	n.relayKey = nil
+	n.relayKey, n.hasStatedLeader = nil, false
 }
 
 func (m *Meter) findNeighborhood(number uint32) *neighborhood {

@@ -63,8 +63,8 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 // binding to the replica that would replace the leader, unless the link is near its capacity.
 func (m *Meter) sendKeepalive(now Time, e *epoch, interval uint32, out *Output) {
 	n, timing := e.neighborhood, m.getTiming()
-	if !n.poll.isActive || !n.route.Link.HasNAT || len(n.route.Replicas) == 1 || m.getCongestedTime() > 0 ||
-		now.Wall.Sub(timing.CloseTime(interval)) >= timing.Cutoff {
+	if !n.poll.isActive || !e.isHolder() || !n.route.Link.HasNAT || len(n.route.Replicas) == 1 ||
+		m.getCongestedTime() > 0 || now.Wall.Sub(timing.CloseTime(interval)) >= timing.Cutoff {
 		return
 	}
 	successor := 0

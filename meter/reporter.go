@@ -179,8 +179,8 @@ var finalEvents = map[wire.Status]EventKind{
 
 func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Output) error {
 	n, tick := e.neighborhood, m.getTiming().Tick()
-	if n.leader = uint8(replica); int(ack.Leader) < len(n.route.Replicas) && ack.Generation == n.generation {
-		n.leader = ack.Leader
+	if n.setLeader(uint8(replica)); int(ack.Leader) < len(n.route.Replicas) && ack.Generation == n.generation {
+		n.setLeader(ack.Leader)
 	}
 	index, found := m.findPendingReport(ack.Interval)
 	found = found && m.pending[index].epoch == e

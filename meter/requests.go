@@ -13,7 +13,7 @@ import (
 func (m *Meter) handleReportRequest(
 	now Time, n *neighborhood, replica int, header wire.Header, request wire.ReportRequest, out *Output,
 ) error {
-	n.leader = uint8(replica)
+	n.setLeader(uint8(replica))
 	m.observeRoster(now, n, header, request)
 	if err := m.observeAddress(n, true); err != nil {
 		return err

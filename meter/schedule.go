@@ -35,7 +35,8 @@ const fastAttemptCount = 3
 const (
 	// urgentBackoffTimeouts bounds the backoff before the deadline, in units of RadioTimeout.
 	urgentBackoffTimeouts = 6
-	attemptsPerFollower   = 3
+	// replicaCycleLength is the number of attempts of which one goes to the preferred replica.
+	replicaCycleLength = 8
 )
 
 // maxDoublingCount keeps a backoff from overflowing.
@@ -148,7 +149,8 @@ func (m *Meter) drawRetryTime(now Time, interval uint32) time.Duration {
 	remaining := min(max(timing.CloseTime(interval).Add(timing.Deadline).Sub(now.Wall), 0), 2*timing.Deadline)
 	roundTime, window := m.link.roundTime, timing.MaxBackoff()
 	switch {
-	case m.getLink().HasNAT:
+	case m.getLink().HasNAT: // The fog has no acks to send first, so the polls may take most of the link.
+		roundTime, window = 0, window+roundTime*3/2
 	case m.link.isMeasured && m.getFallbackSpread() == 0:
 		roundTime = 0 // Acks are prompt, so the fog has probably lost the meter's address.
 	case m.relay != nil && !m.link.isMeasured: // The acks of a large mesh take minutes.
@@ -192,14 +194,36 @@ func (m *Meter) getBackoffLimit() time.Duration {
 // because late totals wait for them, unless the meter has stopped taking readings.
 func (m *Meter) getOverdueBackoff(now Time, interval uint32) time.Duration {
 	timing := m.getTiming()
-	delay := min(now.Wall.Sub(timing.CloseTime(interval)).Abs(), timing.Interval) / 4
-	if m.getLink().HasNAT && m.link.roundTime > 0 && !m.isFuture(now, interval) {
+	age := min(now.Wall.Sub(timing.CloseTime(interval)).Abs(), timing.Interval)
+	delay := age / 4
+	if m.isAwaited(now, interval) {
 		delay = min(delay, m.link.roundTime)
-		if _, isRecording := m.findReading(m.getLastDueInterval(now)); !isRecording {
-			delay = min(now.Wall.Sub(timing.CloseTime(interval)), timing.Interval) / 2
-		}
+	} else if m.getLink().HasNAT {
+		delay = age / 2
 	}
 	return max(delay, timing.MaxBackoff(), 2*m.getRetryTimeout(), 3*m.getFallbackSpread())
+}
+
+// isAwaited reports whether the totals of a meter behind a NAT wait for its retries of interval.
+func (m *Meter) isAwaited(now Time, interval uint32) bool {
+	_, isRecording := m.findReading(m.getLastDueInterval(now))
+	return m.getLink().HasNAT && isRecording && !m.isFuture(now, interval)
+}
+
+// scheduleOverdueRetry arms timer, and returns the Answer.RetryDelay. An awaited meter groups its attempts, so
+// that after an outage all meters have had several within one period, and the fog can tell the dead ones.
+func (m *Meter) scheduleOverdueRetry(now Time, timer *retryTimer, interval uint32) uint16 {
+	const groupSize = 3
+	backoff, timeout := m.getOverdueBackoff(now, interval), m.getRetryTimeout()
+	if !m.isAwaited(now, interval) {
+		timer.due = now.Monotonic + m.drawUpTo(backoff)
+		return m.getRetryDelay(now, *timer)
+	}
+	pause := backoff * (2*groupSize - 1) / 2
+	if timer.due = now.Monotonic + timeout; timer.attemptCount%groupSize == 0 {
+		timer.due = now.Monotonic + m.drawUpTo(pause)
+	}
+	return m.countTicks(pause + (groupSize-1)*timeout)
 }
 
 func (m *Meter) drawOverdueBackoff(now Time, interval uint32) time.Duration {
@@ -246,14 +270,18 @@ func (m *Meter) startAttempt(now Time, timer *retryTimer, n *neighborhood) int {
 
 // getRetryDelay returns the Answer.RetryDelay of timer, from which the fog knows how long to wait for other meters.
 func (m *Meter) getRetryDelay(now Time, timer retryTimer) uint16 {
-	return uint16(min((timer.due-now.Monotonic)/m.getTiming().Tick()+1, math.MaxUint16))
+	return m.countTicks(2 * (timer.due - now.Monotonic))
 }
 
-// selectReplica returns the preferred replica for attempt 0. Each of the others then gets several attempts
+func (m *Meter) countTicks(duration time.Duration) uint16 {
+	return uint16(min(duration/m.getTiming().Tick()+1, math.MaxUint16))
+}
+
+// selectReplica returns the preferred replica for attempt 0. The others then take turns for several attempts
 // before that one gets another, because they pass datagrams on to it if it is alive.
 func (n *neighborhood) selectReplica(attempt int) int {
 	otherCount := len(n.route.Replicas) - 1
-	if position := attempt % (1 + attemptsPerFollower*otherCount); position > 0 {
+	if position := attempt % replicaCycleLength; position > 0 && otherCount > 0 {
 		return (int(n.leader) + 1 + (position-1)%otherCount) % len(n.route.Replicas)
 	}
 	return int(n.leader)

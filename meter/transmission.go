@@ -92,20 +92,28 @@ func (m *Meter) sendReports(now Time, out *Output) {
 		return
 	}
 	replica := m.startAttempt(now, timer, e.neighborhood)
-	if !m.isUrgent(now, retried.interval) {
-		timer.due = now.Monotonic + m.drawOverdueBackoff(now, retried.interval)
-	} else {
+	var retryDelay uint16
+	if m.isUrgent(now, retried.interval) {
 		m.limitBackoff(now, timer, retried.interval)
+		retryDelay = m.getRetryDelay(now, *timer)
+	} else {
+		retryDelay = m.scheduleOverdueRetry(now, timer, retried.interval)
 	}
 	m.scheduleWakeup(timer.due)
 	if retried.stage == stageKnown {
 		m.emitPoll(e, replica, retried.interval, out)
 		return
 	}
-	m.emitOwnAnswer(retried, replica, wire.Answer{RetryDelay: m.getRetryDelay(now, *timer)}, out)
+	m.emitOwnAnswer(retried, replica, wire.Answer{RetryDelay: retryDelay}, out)
 }
 
 func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
+	if n := report.epoch.neighborhood; m.getLink().HasNAT {
+		n.poll.isActive = false // The reply says when to poll.
+		if n.hasStatedLeader {  // If the leader is dead and not preferred, it gets half of the retries.
+			n.leader = n.statedLeader
+		}
+	}
 	e, replica := report.epoch, int(report.epoch.neighborhood.leader)
 	if report.stage = stageSent; m.needsReply() {
 		m.link.retries = retryTimer{}
@@ -166,6 +174,9 @@ func (m *Meter) awaitOutcome(now Time, e *epoch, ack wire.Ack) {
 		isCovered := ack.Interval-report.interval <= uint32(ack.EarlierCount) && report.stage != stageUnsent
 		if report.epoch != e || report.interval != ack.Interval && !isCovered {
 			continue
+		}
+		if report.stage == stageUnsent && m.getLink().HasNAT && m.isUrgent(now, report.interval) {
+			continue // The ack has answered a poll, and the binding may expire before the fog asks.
 		}
 		if report.stage, report.due = stageKnown, nextContactAt; !m.isOverdue(now, report.interval) {
 			report.due = m.drawRetryTime(now, report.interval)

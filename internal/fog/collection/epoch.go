@@ -110,6 +110,7 @@ func (e *Epoch) isResumed() bool { return e.mesh.now < e.resumedUntil }
 // resume follows a report that is overdue, or from a silent meter. Others have probably returned too.
 func (e *Epoch) resume() {
 	wasSuspended := !e.isResumed()
+	e.mesh.retries.arrivedAt = e.mesh.now
 	if e.resumedUntil = e.mesh.now + e.mesh.Timing.Cutoff; wasSuspended {
 		e.forgetSilence(nil)
 	}

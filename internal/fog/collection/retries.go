@@ -11,14 +11,18 @@ import (
 
 // retries is what the meters that have come by themselves show of those that have yet to.
 type retries struct {
-	// period is the longest delay between two attempts that a meter has stated in this interval.
+	// period is the longest Answer.RetryDelay of this interval.
 	period time.Duration
+	// arrivedAt is the time of the last overdue report.
+	arrivedAt time.Duration
 	// mover got a new address at movedAt, and another meter at earlierMovedAt.
 	mover                   *Meter
 	movedAt, earlierMovedAt time.Duration
 }
 
-func newRetries() retries { return retries{movedAt: longAgo, earlierMovedAt: longAgo} }
+func newRetries() retries {
+	return retries{arrivedAt: longAgo, movedAt: longAgo, earlierMovedAt: longAgo}
+}
 
 func (r *retries) addMove(meter *Meter) {
 	if meter != r.mover {
@@ -46,21 +50,28 @@ func (t *Total) awaitsRetries() bool {
 // getRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
 func (t *Total) getRetryEnd() time.Duration {
 	m := t.epoch.mesh
-	burstEnd := m.getSpreadEnd() + m.getRetryTime()
+	burstEnd, period := m.getSpreadEnd()+m.getRetryTime(), max(m.retries.period, m.Timing.MaxBackoff())
+	since := max(min(t.floorMetAt, m.now), m.upSince)
 	if !t.isLate() {
 		// A meter's backoff has grown with the part of the outage in which it still had attempts to make.
 		retryEnd := t.GetCloseTime() + burstEnd
 		overlap := min(retryEnd, m.upSince) - m.downSince
+		if m.HasNAT && t.floorMetAt > max(retryEnd, m.upSince) { // Meters are returning.
+			retryEnd = t.floorMetAt + period
+		}
 		return max(retryEnd, m.upSince+min(overlap, max(m.getRetryTime(), m.retries.period))*3/2)
-	}
-	since := max(min(t.floorMetAt, m.now), m.upSince)
-	if !t.awaitsRetries() {
+	} else if !t.awaitsRetries() {
 		return since + m.Timing.Cutoff
 	}
-	// Each meter that has returned gets about two attempts, and sends at the latest with its next reading.
-	period := max(m.retries.period, m.Timing.MaxBackoff())
+	// Meters may return one by one, but the end of an outage is the same for all.
+	retryEnd := since + period
+	if m.upSince > t.GetCloseTime() && m.upSince-m.downSince > period {
+		retryEnd = max(m.upSince+period, since+period/4)
+	}
+	// It is longer while reports keep coming, but each meter sends at the latest with its next reading.
+	retryEnd = max(retryEnd, m.retries.arrivedAt+period/8)
 	closeAt := m.GetCloseTime(m.Timing.IntervalAt(m.origin.Add(since - burstEnd)))
-	return min(max(since+period*4/3, t.arrivedAt+period/2), max(closeAt+burstEnd, since+m.Timing.Cutoff))
+	return min(retryEnd, max(closeAt+burstEnd, since+m.Timing.Cutoff))
 }
 
 // needsHolders reports whether a recovery may begin soon.
@@ -77,25 +88,49 @@ func (t *Total) needsHolders() bool {
 		t.MeetsFloor() && m.now < t.getRetryEnd()+m.Timing.Cutoff
 }
 
-// estimateSealTime returns a time before which the total is unlikely to need its holders.
+// countMissing returns the number of reports of interval that all totals still wait for.
+func (m *Mesh) countMissing(interval uint32) (count int) {
+	for _, e := range m.epochs {
+		if t := e.FindTotal(interval); t != nil && t.state == Collecting {
+			count += t.CountMissing()
+		}
+	}
+	return count
+}
+
+// GetOutcomeDelay returns the time after a receipt for interval at which the meter should poll for its ack. It is 0
+// unless the reports arrive about as fast as meters send them, and the meter then waits for the deadline.
+func (meter *Meter) GetOutcomeDelay(interval uint32) time.Duration {
+	const minFraction = 0.8
+	m := meter.Epoch.mesh
+	age := m.now - m.GetCloseTime(interval)
+	// A meter sends at the later of two times within the burst: that of its reading, and the assigned one.
+	progress := min(max((age-m.Timing.RadioTimeout()).Seconds()/m.Timing.Burst().Seconds(), 0), 1)
+	if c := meter.collector; c == nil || age > m.Timing.Cutoff || c.getSpread() > m.Timing.Cutoff ||
+		float64(m.countMissing(interval)) > float64(c.MeterCount)*(1-minFraction*progress*progress) {
+		return 0
+	}
+	return m.Timing.Cutoff + m.recoveryTime
+}
+
+// estimateSealTime returns a time before which the total is unlikely to need its holders. It uses only this
+// interval's rate, because a short queue behind much jitter can be full without counting as congested.
 func (t *Total) estimateSealTime(c *Collector) time.Duration {
 	m := t.epoch.mesh
-	closeAt := m.GetCloseTime(m.closedInterval)
+	twiceTheAge := 2*m.now - m.GetCloseTime(m.closedInterval)
 	switch limit := t.GetCloseTime() + m.Timing.RetryLimit(); {
-	case t.state >= Sealed || !c.window.Rate.IsCongested && !c.monitor.IsSilent():
+	case t.state >= Sealed:
 		return m.now
 	case m.now < limit || !t.isLate():
-		missingCount := 0
-		for _, e := range m.epochs {
-			if other := e.FindTotal(t.Interval); other != nil && other.state == Collecting {
-				missingCount += other.CountMissing()
-			}
-		}
-		return min(m.now+time.Duration(float64(missingCount)/max(c.GetRate(), 1)*float64(time.Second)), limit)
+		const attemptsPerReport = 1.5
+		seconds := attemptsPerReport * float64(m.countMissing(t.Interval)) / max(c.window.Rate.Peak, 1)
+		return min(m.now+time.Duration(seconds*float64(time.Second)), twiceTheAge, limit)
+	case !c.window.Rate.IsCongested && !c.monitor.IsSilent():
+		return m.now
 	case !t.MeetsFloor():
-		return 2*m.now - closeAt
+		return twiceTheAge
 	}
-	return max(t.getRetryEnd(), t.arrivedAt+m.retries.period)
+	return max(t.getRetryEnd(), m.retries.arrivedAt+m.retries.period/3)
 }
 
 // GetHolderDelay returns the time after which a holder behind a NAT should poll, or 0 if no total needs it. On a
@@ -104,7 +139,11 @@ func (meter *Meter) GetHolderDelay() time.Duration {
 	m, neededAt := meter.Epoch.mesh, never
 	for _, t := range meter.Epoch.Totals {
 		if meter.collector != nil && neededAt > m.now && t.needsHolders() {
-			neededAt = min(neededAt, t.estimateSealTime(meter.collector))
+			sealAt := t.estimateSealTime(meter.collector)
+			if t.isMissing(int(meter.Slot)) { // Its own report comes first, and cancels the poll.
+				sealAt = max(sealAt, t.GetCloseTime()+m.Timing.Cutoff)
+			}
+			neededAt = min(neededAt, sealAt)
 		}
 	}
 	if neededAt == never {

@@ -19,7 +19,11 @@ func (t *Total) GetLastSealTime() time.Duration {
 	if t.isLate() {
 		return max(t.floorMetAt, t.arrivedAt, m.upSince) + m.Timing.Interval
 	}
-	delay := max(m.Timing.Deadline-m.recoveryTime, (2*m.Timing.Cutoff+m.Timing.Deadline)/3)
+	recoveryTime := m.recoveryTime
+	if m.HasNAT { // It was measured under the meters' retries, which stop at Timing.RetryLimit.
+		recoveryTime = recoveryTime * 2 / 3
+	}
+	delay := max(m.Timing.Deadline-recoveryTime, (2*m.Timing.Cutoff+m.Timing.Deadline)/3)
 	delay = min(delay, m.Timing.WithholdDelay())
 	return max(t.GetCloseTime()+delay, min(t.floorMetAt+m.GetTimeout(), t.getCountTime()))
 }
@@ -32,6 +36,9 @@ func (t *Total) getQuietTime() time.Duration {
 	latest := never
 	if t.MeetsFloor() && t.isLate() {
 		quiet, latest = min(quiet, lateQuietTicks*m.Timing.Tick()), t.floorMetAt+m.Timing.Cutoff
+		if m.HasNAT { // getRetryEnd says when they have stopped.
+			quiet = 0
+		}
 	}
 	return max(min(t.arrivedAt+max(quiet, m.GetTimeout()), latest), closeAt+m.Timing.Cutoff)
 }

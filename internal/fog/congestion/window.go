@@ -107,10 +107,7 @@ func (w *Window[Owner]) getSendTime() time.Duration {
 // window, because each is no larger than what it answers, and ends that meter's retries. They
 // are paced while the link queues or loses echoes, because a full queue drops a burst.
 func (w *Window[Owner]) ReserveReply(now time.Duration) (sendAt time.Duration) {
-	rate, isLosing := w.Rate.Get(), w.expiredAt > w.answeredAt
-	if isLosing {
-		rate = w.Rate.Peak
-	}
+	rate, isLosing := w.Rate.Peak, w.expiredAt > w.answeredAt
 	if !isLosing && !w.isQueueing(w.timing) || rate == 0 {
 		return now
 	}

@@ -121,7 +121,7 @@ func TestInheritedSizeIsBounded(t *testing.T) {
 
 func TestRepliesArePacedOnlyWhileTheLinkQueues(t *testing.T) {
 	w := newWindow(8, 100*time.Millisecond)
-	w.Rate.Previous = 10
+	w.Rate.Previous, w.Rate.Peak = 1000, 10 // Key setup may have run on a faster link.
 	first, second := w.ReserveReply(time.Hour), w.ReserveReply(time.Hour)
 	if first != time.Hour || second != time.Hour {
 		t.Errorf("replies on an idle link are sent at %s and %s, expected at once", first, second)

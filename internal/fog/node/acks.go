@@ -252,5 +252,8 @@ func (l *leader) getPollDelay(m meter, ack wire.Ack) (delay time.Duration) {
 			delay = holderDelay
 		}
 	}
+	if delay == 0 && ack.Status == wire.StatusReceipt && ack.EarlierCount == 0 {
+		return m.getState().GetOutcomeDelay(ack.Interval)
+	}
 	return delay
 }

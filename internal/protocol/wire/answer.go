@@ -29,8 +29,8 @@ var errTruncatedAnswer = errors.New("answer body is shorter than its flags requi
 // ReportRequest, or is sent unasked with Sequence 0.
 type Answer struct {
 	Sequence, Interval uint32
-	// RetryDelay, unless 0, means that the meter sends again until it has an Ack. It is the
-	// time until the next attempt, in units of Timing.Tick.
+	// RetryDelay, unless 0, means that the meter sends again until it has an Ack. It is the time in which
+	// it makes at least two more attempts, in units of Timing.Tick.
 	RetryDelay uint16
 	// AwaitsRoster means that the meter has a reading, of Interval or earlier, that it can
 	// encrypt only after a sync.

@@ -41,7 +41,7 @@ func (s *simulation) observeMeterEvent(m *meterNode, event meter.Event) {
 		return
 	}
 	r := m.readings[event.Interval]
-	if r.isFinished = true; isFinal && r.report != nil {
+	if r.isFinished, r.finishedAt = true, s.now; isFinal && r.report != nil {
 		s.checkFinalAck(m, totalID{r.neighborhood, event.Interval}, status)
 	} else if event.Kind == meter.EventAcked {
 		s.failf(DurableAcks, "%s has an ack for interval %d, which it never reported", m.name, event.Interval)

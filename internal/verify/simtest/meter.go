@@ -57,6 +57,7 @@ type reading struct {
 	receiptFence uint64
 	// isFinished means that the meter has stopped sending it.
 	isFinished bool
+	finishedAt time.Duration
 }
 
 // createMeter creates a meter with a new key. It does not run until installMeter.

@@ -226,7 +226,7 @@ var radioCases = []radioCase{
 	},
 	{
 		name: "congested-cell-new-limit", plan: newMeshPlan(250, useCongestedCell, useFirstInterval),
-		faults: []radioFault{congestCell, killLeaderInBurst}, hasOwnKeySetup: true,
+		faults: []radioFault{restartHolders, congestCell, killLeaderInBurst}, hasOwnKeySetup: true,
 	},
 	{name: "cellular", plan: newMeshPlan(0, useCellular), faults: storm},
 	{name: "cellular-addresses", plan: newMeshPlan(0, useCellular), faults: changedAddresses},

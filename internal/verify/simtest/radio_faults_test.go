@@ -58,6 +58,17 @@ func killLeaderInBurst(s *simulation, closeTime time.Duration) {
 	s.scheduleAt(closeTime+afterClose, func() { killProcess(s.findFogLeader()) })
 }
 
+// restartHolders makes every holder poll around the close, as the clock step of `fogsum sim run` does.
+func restartHolders(s *simulation, closeTime time.Duration) {
+	s.scheduleAt(closeTime-5*time.Second, func() {
+		for _, n := range s.operator.neighborhoods {
+			for _, slot := range n.roster.Committee {
+				s.applyFault(MeterReboot, &n.meters[slot].process, time.Second)
+			}
+		}
+	})
+}
+
 // drawMeters returns percent of the meters of each neighborhood.
 func (s *simulation) drawMeters(percent int) (meters []*meterNode) {
 	for _, n := range s.operator.neighborhoods {

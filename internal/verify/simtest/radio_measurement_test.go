@@ -30,6 +30,8 @@ type measurement struct {
 	first, backlog, current []totalResult
 	// unansweredCount is the number of live readings, before the last interval, without a final ack.
 	unansweredCount int
+	// ackDelays holds the times from an outcome to the final acks of the other such readings.
+	ackDelays []time.Duration
 	// collection runs from just before the last close to its last outcome, and earlier covers the time before it.
 	earlier, collection trafficPeriod
 	// setupDuration and minSetupAirtime are for a key setup, and goodputFraction for an overload.
@@ -196,6 +198,8 @@ func (r *radioRun) measureTotal(id totalID, isLast bool) totalResult {
 		}
 		if !isLast && !taken.isFinished && !m.isDark() {
 			r.unansweredCount++
+		} else if !isLast && taken.isFinished {
+			r.ackDelays = append(r.ackDelays, taken.finishedAt-t.settledAt)
 		}
 	}
 	return result

@@ -123,11 +123,11 @@ func (c radioCase) reportSeed(t *testing.T, seed uint64) measurement {
 func (c radioCase) formatSummary(measurements []measurement) (summary string, current []totalResult) {
 	var first, backlog []totalResult
 	var earlier, collection []trafficPeriod
-	var setupDurations []time.Duration
+	var setupDurations, ackDelays []time.Duration
 	passedCount, failedCount, unansweredCount, meterCount, minGoodput := 0, 0, 0, 0, measurements[0].goodputFraction
 	for _, m := range measurements {
 		first, backlog = append(first, m.first...), append(backlog, m.backlog...)
-		current = append(current, m.current...)
+		current, ackDelays = append(current, m.current...), append(ackDelays, m.ackDelays...)
 		earlier, collection = append(earlier, m.earlier), append(collection, m.collection)
 		setupDurations, minGoodput = append(setupDurations, m.setupDuration), min(minGoodput, m.goodputFraction)
 		if unansweredCount += m.unansweredCount; len(m.failures) > 0 {
@@ -149,6 +149,10 @@ func (c radioCase) formatSummary(measurements []measurement) (summary string, cu
 			measurements[0].minSetupAirtime.Seconds())
 	} else if c.bestGoodput > 0 {
 		summary += fmt.Sprintf(" | goodput at least %.0f%% of %.1f/s", 100*minGoodput, c.bestGoodput)
+	}
+	if slices.Sort(ackDelays); len(ackDelays) > 0 {
+		summary += fmt.Sprintf(" | acks after the outcome: median %.0f s, p99 %.0f s",
+			ackDelays[len(ackDelays)/2].Seconds(), ackDelays[len(ackDelays)*99/100].Seconds())
 	}
 	summary += fmt.Sprintf(" | unacked %d | %s", unansweredCount/len(measurements), sumTraffic(collection).formatLine())
 	if *hasTrafficTables {
