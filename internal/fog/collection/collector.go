@@ -31,6 +31,9 @@ const (
 	ClassSetup
 )
 
+// probeTimeouts is the period, in request timeouts, of the probes that precede acks.
+const probeTimeouts = 2
+
 // Collector is the meters behind one border router, which share a congestion window.
 type Collector struct {
 	// Prefix is that of the meters' addresses. It is not valid behind a NAT.
@@ -54,6 +57,8 @@ type Collector struct {
 	monitor    link.Monitor
 	// reservedUntil is the time until which the rest of a head's answer is expected.
 	reservedUntil time.Duration
+	// probedAt is the time of the last probe that preceded an ack.
+	probedAt time.Duration
 	// candidates holds the meters heard last, of which addedCount have been added.
 	candidates [16]*Meter
 	addedCount int
@@ -115,6 +120,11 @@ func (c *Collector) sendNext(class Class) bool {
 	case ClassSetup:
 		return c.Setup.SendNext()
 	case ClassAcks:
+		// The acks of a large mesh take minutes, in which the dark meters may return.
+		if now := c.mesh.now; now >= c.probedAt+probeTimeouts*c.window.GetTimeout() && c.sendNext(ClassProbes) {
+			c.probedAt = now
+			return true
+		}
 		if len(c.acks) == 0 {
 			return c.excessReplies.SendNext()
 		}

@@ -1,6 +1,9 @@
 package simtest
 
-import "time"
+import (
+	"testing"
+	"time"
+)
 
 const regionalStormPercent, regionalStormIntervalCount = 30, 3
 
@@ -23,4 +26,29 @@ func startRegionalStorm(s *simulation, closeTime time.Duration) {
 			s.applyFault(MeterDark, &m.process, duration)
 		}
 	})
+}
+
+// The meters return just after the deadline, when the live ones are still waiting for their acks.
+func TestAcksOfAWithheldTotalDoNotDelayItsRecovery(t *testing.T) {
+	t.Parallel()
+	const darkPercent, returnDelay, maxRecoveryTime = 20, 130 * time.Second, 45 * time.Second
+	c := radioCase{plan: newMultihopPlan(150, 1000, useRelays), lateIntervalCount: 1, liveBy: permanent}
+	c.faults = []radioFault{func(s *simulation, closeTime time.Duration) {
+		s.scheduleAt(closeTime-s.Timing.Interval, func() {
+			for _, m := range s.drawMeters(darkPercent) {
+				s.applyFault(MeterDark, &m.process, returnDelay)
+			}
+		})
+	}}
+	m, _ := c.measureSeed(*firstSeed)
+	if len(m.failures) > 0 || len(m.backlog) != len(c.plan.MeterCounts) {
+		t.Fatalf("%d totals are late with failures %q, expected %d and none", len(m.backlog), m.failures,
+			len(c.plan.MeterCounts))
+	}
+	for _, total := range m.backlog {
+		if recoveryTime := total.delay - returnDelay; recoveryTime > maxRecoveryTime {
+			t.Errorf("neighborhood %d is published %s after the return, expected at most %s",
+				total.neighborhood, recoveryTime, maxRecoveryTime)
+		}
+	}
 }
