@@ -184,7 +184,7 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	case sample > w.getTarget(w.timing):
 		w.Size -= step
 	case w.limitedAt < request.SentAt-request.detour || request.isBundle: // An unused window proves nothing.
-	case isQueueing && sample > 2*w.Base: // A faster answer shows that the other delays are jitter, not a queue.
+	case isQueueing && sample > w.Base*3/2: // A faster answer shows that the other delays are jitter.
 		w.Size += step
 	default:
 		w.Size += request.cost * min(max(w.Size*growth, step), 1)
