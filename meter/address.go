@@ -47,6 +47,9 @@ func (m *Meter) SetLocalAddress(now Time, address netip.AddrPort, out *Output) e
 	known, spread := m.address, m.getRetryTimeout()
 	if !known.IsValid() { // A blackout restarts a whole mesh at once.
 		known, spread = loadAddress(m.storage), max(spread, min(m.link.roundTime, m.getTiming().Deadline/3))
+		if m.relay != nil { // Its round time is that of bundles.
+			spread = max(spread, m.getFallbackSpread())
+		}
 	}
 	if m.address = address; address != known && m.stopErr == nil {
 		m.scheduleAnnouncements(now, spread)

@@ -120,7 +120,7 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	case meter.checkedAt >= since && (meter.isSilent() || meter.missCount > 0 && isQuiet):
 		return !t.isLate() || !t.awaitsRetries() || m.now >= t.getRetryEnd()
 	}
-	return (!meter.IsReachable() || meter.collector.monitor.IsDown()) && m.now >= t.getRetryEnd()
+	return meter.IsCutOff() && m.now >= t.getRetryEnd()
 }
 
 // hasEnoughHolders reports whether a recovery would probably finish. A late total stays withheld
