@@ -128,27 +128,19 @@ func (meter *Meter) AddOneWay(size int) {
 	}
 }
 
-// CanReply reports whether Reply would need no window.
-func (meter *Meter) CanReply() bool {
-	const burstCount = 4
-	m := meter.Epoch.mesh
-	return meter.replyDueAt <= m.now+(burstCount-1)*m.getReplyPeriod()
-}
-
-func (m *Mesh) getReplyPeriod() time.Duration { return m.Timing.MaxBackoff() / 2 }
-
 // Reply calls send, now or when the link has room, for a reply of size bytes to the meter's own datagram.
 // Replays can cause any number of replies, so those beyond the rate of a meter's retries need the window.
 func (meter *Meter) Reply(size int, send func()) {
-	c, now := meter.collector, meter.Epoch.mesh.now
-	if !meter.CanReply() {
+	const burstCount = 4
+	c, now, period := meter.collector, meter.Epoch.mesh.now, meter.Epoch.mesh.Timing.MaxBackoff()/2
+	if meter.replyDueAt > now+(burstCount-1)*period {
 		c.excessReplies.Add(meter, func() {
 			send()
 			meter.AddOneWay(size)
 		})
 		return
 	}
-	meter.replyDueAt = max(meter.replyDueAt, now) + c.mesh.getReplyPeriod()
+	meter.replyDueAt = max(meter.replyDueAt, now) + period
 	if sendAt := c.window.ReserveReply(now); sendAt <= now {
 		send()
 	} else if len(c.replies) < maxQueueLength {

@@ -40,10 +40,8 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 			l.setup.servedAt[u.getID()] = l.node.now
 		})
 	}
-	// The window may be waiting for this sync: it holds share requests that the holder cannot answer yet, or echoes
-	// to the old address of a meter that has no slot with which to announce its new one.
-	isMoved := state.GetCollector().IsSilent() && !l.isStoredAddress(u.meter, u.from.address)
-	if state.CanReply() && (isMoved || l.isAwaitedHolder(u.meter)) {
+	// A meter without a slot cannot announce its address, and echoes to the old one may be keeping the window closed.
+	if state.GetCollector().IsSilent() && !l.isStoredAddress(u.meter, u.from.address) {
 		state.Reply(0, serve)
 	} else {
 		queue.Add(string(u.body), serve)
@@ -59,17 +57,12 @@ func (l *leader) isAwaited(m meter) bool {
 		len(e.served.Totals) > 0 && !e.served.Totals[0].GetReported().Contains(e.findSlot(key)) {
 		return true
 	}
-	return l.isAwaitedHolder(m) || slices.ContainsFunc(l.totals[:l.currentCount], func(t *total) bool {
-		return t.group == m.group && (t.isRecovering() || 2*t.CountMissing() <= len(t.epoch.roster.Members)) &&
-			!t.GetReported().Contains(t.epoch.findSlot(key))
-	})
-}
-
-// isAwaitedHolder reports whether the recovery of a current total may ask m for its share.
-func (l *leader) isAwaitedHolder(m meter) bool {
 	return slices.ContainsFunc(l.totals[:l.currentCount], func(t *total) bool {
-		return t.group == m.group && t.isRecovering() &&
-			slices.Contains(t.epoch.roster.Committee, t.epoch.findSlot(m.epoch.roster.Members[m.slot].Key))
+		if t.group != m.group || t.recovery == nil && 2*t.CountMissing() > len(t.epoch.roster.Members) {
+			return false
+		}
+		slot := t.epoch.findSlot(key)
+		return !t.GetReported().Contains(slot) || t.recovery != nil && slices.Contains(t.epoch.roster.Committee, slot)
 	})
 }
 
