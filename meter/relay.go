@@ -36,6 +36,9 @@ const (
 	// probeTicks after the close, a meter that has no report yet sends an empty handoff. The repair of a dead
 	// parent then does not wait for the reading.
 	probeTicks = 2
+	// One to two times recheckTicks after each ack, it sends another. A parent may die with the reports that it has
+	// acked, and the fog cannot ask for them until the route is repaired.
+	recheckTicks = 8
 )
 
 // relay is the volatile state of one interval. It is nil in a meter without a Topology.
@@ -49,9 +52,9 @@ type relay struct {
 	// highest ancestor that it knows of.
 	parent     netip.AddrPort
 	parentName wire.Header
-	// handoffAt and noticeAt are 0 while not scheduled. The counts are of unanswered attempts.
-	handoffAt, noticeAt       time.Duration
-	handoffCount, noticeCount int
+	// handoffAt, noticeAt and recheckAt are 0 while not scheduled. The counts are of unanswered attempts.
+	handoffAt, noticeAt, recheckAt time.Duration
+	handoffCount, noticeCount      int
 	// routedSentCount rotates the routed datagrams through the replicas.
 	routedSentCount int
 	// awaitsRequest means that the fog will ask again: for the rest, or because it asked during the burst.
@@ -161,11 +164,21 @@ func (m *Meter) ReceiveFrom(now Time, source netip.AddrPort, datagram []byte, ou
 	case header.Type == wire.TypeHandoffAck && source == r.parent && end <= r.held.Count() &&
 		(end > r.ackedCount || !r.isAcked()):
 		r.parentName, r.ackedCount, r.handoffAt, r.handoffCount = header, end, 0, 0
+		r.scheduleRecheck(m, now)
 		if r.held.Count()-end >= wire.MaxBundleCount {
 			r.handoffAt = now.Monotonic
 		}
 	}
 	return m.performDueWork(now, out)
+}
+
+// scheduleRecheck follows the parent's ack. Near the cutoff a repair would come too late.
+func (r *relay) scheduleRecheck(m *Meter, now Time) {
+	timing := m.getTiming()
+	latest := timing.CloseTime(r.interval).Add(timing.Cutoff - 2*recheckTicks*timing.Tick())
+	if r.recheckAt = now.Monotonic + m.drawTicks(recheckTicks, 0); r.recheckAt >= now.convertToMonotonic(latest) {
+		r.recheckAt = 0
+	}
 }
 
 func (o *Output) addLinkLocal(neighbor netip.AddrPort, header wire.Header, handoff wire.Handoff) {
@@ -195,6 +208,9 @@ func (r *relay) send(m *Meter, now Time, out *Output) {
 	if e == nil || m.isOverdue(now, r.interval) {
 		r.held = nil
 		return
+	}
+	if r.recheckAt != 0 && r.isAcked() && r.handoffAt == 0 && m.expireOrArmTimer(now, r.recheckAt) {
+		r.parentName, r.handoffAt, r.recheckAt = wire.Header{}, now.Monotonic, 0
 	}
 	if r.followParent(); r.parent.IsValid() && (r.ackedCount < r.held.Count() || !r.isAcked()) {
 		if r.handoffAt == 0 {

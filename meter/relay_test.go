@@ -219,8 +219,24 @@ func TestHandoffIsRepeatedUntilTheParentAcksIt(t *testing.T) {
 	}
 	sendAck(outsider, firstInterval, 11)
 	sendAck(outsider, firstInterval, 10)
-	if datagram, _ := takeHandoff(); datagram.Data != nil {
-		t.Errorf("the meter sent %+v after the last ack", datagram)
+	for datagram, handoff := takeHandoff(); datagram.Data != nil; datagram, handoff = takeHandoff() {
+		if handoff.End != 11 || len(handoff.Reports) > 0 || n.elapsed > n.timing.Interval+n.timing.Cutoff {
+			t.Fatalf("the meter sent %+v after the last ack, expected only empty handoffs before the cutoff", datagram)
+		}
+		sendAck(outsider, firstInterval, 11)
+	}
+}
+
+func TestParentThatDiesAfterItsAckIsFound(t *testing.T) {
+	n := newNetwork(t)
+	n.startRelays(-1, 0)
+	requireNoError(n.devices[1].recordReading(n.devices[1].makeReading(firstInterval)))
+	n.runFor(settleTime / 3)
+	n.devices[0].isDark = true
+	output := n.devices[1].logOutput()
+	n.runFor(2 * settleTime)
+	if !slices.ContainsFunc(*output, func(d meter.Datagram) bool { return !d.IsLinkLocal && d.IsReport }) {
+		t.Errorf("the meter sent %v, expected its report routed", *output)
 	}
 }
 
@@ -329,6 +345,7 @@ func TestHeadAnnouncesReportsThatArriveAfterARequest(t *testing.T) {
 	g := n.startRelays(-1, 0)
 	head := n.devices[0]
 	n.recordAndSettle(firstInterval)
+	n.devices[1].isDark = true // The head would ack its empty handoffs.
 	g.fetchHeld(head, firstInterval)
 	head.offerReports(firstInterval, inventReports(10, 1))
 	output := head.logOutput()
