@@ -39,9 +39,11 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	closed := m.getLastDueInterval(now)
 	e, isFormer := n.findHolderEpoch(closed)
 	if e != nil && p.checkedThrough != closed {
+		// After a clock step, the next report may be due sooner than any total needs this holder.
 		_, hasReading := m.findReading(closed)
+		isAbsent := !hasReading && !m.isOverdue(now, closed)
 		hasStarted := p.checkedThrough == 0 && len(m.pending) == 0 && n.route.Link.HasNAT
-		if !p.isActive && (hasStarted || isFormer || n.route.Link.HasNAT && !hasReading) {
+		if !p.isActive && (hasStarted || isFormer || n.route.Link.HasNAT && isAbsent) {
 			m.startPoll(now, n)
 		}
 	}

@@ -152,7 +152,7 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 		return
 	case isHead:
 		class = ClassHeads
-	case !isHead && !meter.isHeard && t.isOverdue && !t.MeetsFloor() && !meter.Epoch.isResumed():
+	case !meter.isHeard && meter.missCount > 0 && t.isOverdue && !t.MeetsFloor() && !meter.Epoch.isResumed():
 		class = ClassProbes
 	case !isHead && (meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter)):
 		class = ClassBacklog

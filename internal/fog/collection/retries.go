@@ -118,7 +118,7 @@ func (meter *Meter) GetOutcomeDelay(interval uint32) time.Duration {
 func (t *Total) estimateSealTime(c *Collector) time.Duration {
 	m := t.epoch.mesh
 	twiceTheAge := 2*m.now - m.GetCloseTime(m.closedInterval)
-	switch limit := t.GetCloseTime() + m.Timing.RetryLimit(); {
+	switch limit := t.GetCloseTime() + m.Timing.RetryLimit() + 2*m.Timing.RadioTimeout(); {
 	case t.state >= Sealed:
 		return m.now
 	case m.now < limit || !t.isLate():
