@@ -215,7 +215,7 @@ func (m *Meter) isAwaited(now Time, interval uint32) bool {
 func (m *Meter) scheduleOverdueRetry(now Time, timer *retryTimer, interval uint32) uint16 {
 	const groupSize = 3
 	backoff, timeout := m.getOverdueBackoff(now, interval), m.getRetryTimeout()
-	if !m.isAwaited(now, interval) {
+	if !m.isAwaited(now, interval) || m.getCongestedTime() > 0 { // On a full link a group is lost as a whole.
 		timer.due = now.Monotonic + m.drawUpTo(backoff)
 		return m.getRetryDelay(now, *timer)
 	}

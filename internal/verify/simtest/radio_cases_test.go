@@ -226,7 +226,7 @@ var radioCases = []radioCase{
 		faults: []radioFault{congestCell, failLeader},
 	},
 	{
-		name: "congested-cell-new-limit", plan: newMeshPlan(250, useCongestedCell, useFirstInterval),
+		name: "congested-cell-new-limit", plan: newMeshPlan(250, useCongestedCell, useRealIntervals(1)),
 		faults: []radioFault{restartHolders, congestCell, killLeaderInBurst}, hasOwnKeySetup: true,
 	},
 	{name: "cellular", plan: newMeshPlan(0, useCellular), faults: storm},

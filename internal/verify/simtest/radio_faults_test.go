@@ -58,7 +58,7 @@ func killLeaderInBurst(s *simulation, closeTime time.Duration) {
 	s.scheduleAt(closeTime+afterClose, func() { killProcess(s.findFogLeader()) })
 }
 
-// restartHolders makes every holder poll around the close, as the clock step of `fogsum sim run` does.
+// restartHolders makes every holder poll and sync around the close.
 func restartHolders(s *simulation, closeTime time.Duration) {
 	s.scheduleAt(closeTime-5*time.Second, func() {
 		for _, n := range s.operator.neighborhoods {
