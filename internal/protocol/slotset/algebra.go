@@ -1,5 +1,7 @@
 package slotset
 
+import "bytes"
+
 // New returns the set of slots.
 func New(slots ...int) (s Set) {
 	for _, slot := range slots {
@@ -10,10 +12,12 @@ func New(slots ...int) (s Set) {
 
 // Subtract returns a new set of the slots of s that other lacks, without trailing zero bytes.
 func (s Set) Subtract(other Set) (difference Set) {
-	for slot := range s.All() {
-		if !other.Contains(slot) {
-			difference.Add(slot)
-		}
+	difference = bytes.Clone(s)
+	for index := range min(len(s), len(other)) {
+		difference[index] &^= other[index]
+	}
+	if difference = bytes.TrimRight(difference, "\x00"); len(difference) == 0 {
+		return nil
 	}
 	return difference
 }
