@@ -126,8 +126,12 @@ func (t *Total) AddReport(slot int, isFirstAttempt bool) {
 		t.epoch.forgetLacking(slot)
 	}
 	// Behind a NAT, a meter that returns from an outage has not been asked, and makes its first attempt.
-	isDelayed := !isFirstAttempt || t.isOverdue || m.now-t.GetCloseTime() > max(m.Timing.Cutoff, m.getSpreadEnd())
-	if isDelayed || meter.checkedAt > t.GetCloseTime() && !t.lacking.Contains(slot) {
+	isDelayed := !isFirstAttempt || meter.checkedAt > t.GetCloseTime() ||
+		m.now-t.GetCloseTime() > max(m.Timing.Cutoff, m.getSpreadEnd())
+	// A reading that was taken late says nothing of the link, so the seal waits for no others like it.
+	isLateReading := t.lacking.Contains(slot) &&
+		(isFirstAttempt || meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst())
+	if t.isOverdue || isDelayed && !isLateReading {
 		sealAt := t.getQuietTime()
 		if t.arrivedAt = m.now; t.getQuietTime() > sealAt {
 			t.lastRoundAt = never
