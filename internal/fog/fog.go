@@ -25,11 +25,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
-const (
-	eventQueueLength = 64
-	// maxSleep bounds the time for which a step of the wall clock is unnoticed.
-	maxSleep = time.Second
-)
+const eventQueueLength = 64
 
 // server is the I/O shell of one fog node.
 type server struct {
@@ -129,9 +125,8 @@ func (s *server) runEventLoop(ctx context.Context, machine *node.Node) {
 	start := time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	// The socket is read when readable is closed or, if that is nil, at receiveAt.
+	// readable is nil while datagrams can wait.
 	var readable <-chan struct{}
-	var receiveAt time.Duration
 	for {
 		var event func(*node.Node)
 		select {
@@ -139,6 +134,7 @@ func (s *server) runEventLoop(ctx context.Context, machine *node.Node) {
 			return
 		case event = <-s.events:
 		case <-readable:
+		case <-s.host.ClockSteps:
 		case <-timer.C:
 		}
 		now := time.Since(start)
@@ -149,23 +145,16 @@ func (s *server) runEventLoop(ctx context.Context, machine *node.Node) {
 		for range len(s.events) {
 			(<-s.events)(machine)
 		}
-		receivedCount, maxDelay := 0, receiveAt-now
-		if readable != nil || now >= receiveAt {
-			receivedCount, maxDelay = s.socket.deliverDatagrams(machine)
-		}
+		maxDelay := s.socket.deliverDatagrams(machine)
 		output := machine.Step()
 		s.dispatch(ctx, &output)
 
-		delay := min(output.WakeAt-time.Since(start), maxSleep)
-		switch {
-		case output.DatagramsCanWait:
+		delay := output.WakeAt - time.Since(start)
+		if output.DatagramsCanWait {
 			delay, readable = min(delay, maxDelay), nil
-		case receivedCount > 0:
-			delay, readable = min(delay, maxDelay, output.ReadDelay), nil
-		default:
+		} else {
 			readable = s.socket.Watch()
 		}
-		receiveAt = now + delay
 		timer.Reset(delay)
 	}
 }

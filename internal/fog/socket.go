@@ -31,7 +31,7 @@ func (s *meterSocket) mapAddress(address netip.AddrPort, outbound bool) netip.Ad
 
 // deliverDatagrams passes the waiting datagrams to node. maxDelay is the time in
 // which, at the present rate, a quarter of the socket's buffer fills again.
-func (s *meterSocket) deliverDatagrams(machine *node.Node) (receivedCount int, maxDelay time.Duration) {
+func (s *meterSocket) deliverDatagrams(machine *node.Node) (maxDelay time.Duration) {
 	receivedCount, drained := s.Receive(func(source netip.AddrPort, datagram []byte) {
 		if !s.isDropped(false) {
 			machine.HandleDatagram(s.mapAddress(source, false), datagram)
@@ -46,9 +46,9 @@ func (s *meterSocket) deliverDatagrams(machine *node.Node) (receivedCount int, m
 		machine.HandleOverload()
 	}
 	if !drained {
-		return receivedCount, 0
+		return 0
 	}
-	return receivedCount, s.pollDelay
+	return s.pollDelay
 }
 
 func (s *meterSocket) sendDatagrams(datagrams []node.Datagram) {

@@ -215,8 +215,9 @@ func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
 
 // StartExchange records a share or diagnosis request to a reachable meter, and returns its sequence number.
 func (meter *Meter) StartExchange(requestSize, answerSize int) (sequence uint32) {
+	cost := math.Round(congestion.GetCost(requestSize) + congestion.GetCost(answerSize))
 	meter.exchangeSequence = meter.startRequest(request{kind: requestShare},
-		math.Round(congestion.GetCost(requestSize)+congestion.GetCost(answerSize)))
+		meter.collector.window.DiscountUrgent(cost))
 	return meter.exchangeSequence
 }
 

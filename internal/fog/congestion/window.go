@@ -94,14 +94,8 @@ func (w *Window[Owner]) IsOpen(now time.Duration) bool {
 	return w.inFlight < w.Size && now >= w.getSendTime()
 }
 
-// getSendTime spreads a window over the round trip, because the link's queue may be much shorter
-// than its delay. A queue that is nearly full takes only the first datagram of a burst.
-func (w *Window[Owner]) getSendTime() time.Duration {
-	if w.isQueueing(w.timing) {
-		return w.pacedAt
-	}
-	return w.pacedAt - w.Base/4
-}
+// getSendTime spreads a window over the round trip, because the link's queue may be much shorter than its delay.
+func (w *Window[Owner]) getSendTime() time.Duration { return w.pacedAt - w.getBurstTime() }
 
 // ReserveReply returns the time at which to send a reply to a meter's own datagram. Replies need no
 // window, because each is no larger than what it answers, and ends that meter's retries. They
@@ -130,7 +124,7 @@ func (w *Window[Owner]) charge(now time.Duration, cost float64) {
 // for an echo. detour is the part of the round trip that is not the link's.
 func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64, detour time.Duration) uint32 {
 	isEcho, isBundle := cost == 0, cost > 1
-	cost = max(cost, 1)
+	cost = cmp.Or(cost, 1)
 	w.charge(now, cost)
 	w.requests = append(w.requests, Request[Owner]{
 		Owner: owner, SentAt: now + detour, detour: detour, cost: cost + w.unconfirmed, windowSize: w.Size,

@@ -1,25 +1,67 @@
 package node
 
-import "time"
+// At a fog node's usual load a wake-up costs as much as ten reports, so work that can wait shares one
+// (journal/fog-cpu.md).
+
+import (
+	"slices"
+	"time"
+)
 
 const (
-	// readsPerTimeout makes the batching of awaited datagrams add about 1% to a round trip.
+	// readsPerTimeout makes the batching of urgent datagrams add about 1% to a round trip.
 	readsPerTimeout = 64
 	minReadDelay    = 2 * time.Millisecond
 )
 
-// getReadDelay follows the fastest radio of which this node is the leader.
+// alignDelay returns the time until the next multiple of period on the center's clock. The envelopes of
+// all peers then arrive together, and share a wake-up and an fsync.
+func (n *Node) alignDelay(period time.Duration) time.Duration {
+	now := n.clock.origin.Add(n.now)
+	return period - now.Sub(now.Truncate(period))
+}
+
+// scheduleRead reports whether datagrams can wait for the next Step, and makes that early enough. While they
+// are rare, each is read as it arrives.
+func (n *Node) scheduleRead() (canWait bool) {
+	hasNewDatagrams := n.hasNewDatagrams
+	if n.hasNewDatagrams = false; n.canDatagramsWait() {
+		return true
+	}
+	readAt := n.now + n.getReadDelay()
+	if hasNewDatagrams {
+		n.wakeBy(readAt)
+	}
+	return n.output.WakeAt <= readAt
+}
+
+// getReadDelay follows the most urgent mesh that this node leads.
 func (n *Node) getReadDelay() time.Duration {
-	timeout := never
+	delay := never
 	for _, m := range n.meshes {
-		if m.leader != nil {
-			timeout = min(timeout, m.leader.collection.GetTimeout())
+		if l := m.leader; l != nil {
+			delay = min(delay, max(l.collection.GetTimeout()/readsPerTimeout, l.getTolerance(), minReadDelay))
 		}
 	}
-	if timeout == never {
+	if delay == never {
 		return minReadDelay
 	}
-	return max(timeout/readsPerTimeout, minReadDelay)
+	return delay
+}
+
+// getTolerance returns how late the link may be served. A total waits for each delay of its recovery.
+func (l *leader) getTolerance() time.Duration {
+	tolerance := l.collection.GetTolerance()
+	if slices.ContainsFunc(l.totals, (*total).isRecovering) {
+		return min(tolerance, 2*l.collection.GetTimeout()/readsPerTimeout)
+	}
+	return tolerance
+}
+
+// canDatagramsWait reports whether no total would be delayed by leaving datagrams
+// unread until the next heartbeat.
+func (n *Node) canDatagramsWait() bool {
+	return n.isCollecting() && !n.hasLeader((*leader).awaitsDatagram) && n.now >= n.relaysUntil
 }
 
 func (m *mesh) isCollecting() bool { return m.leader != nil && m.leader.isCollecting() }

@@ -49,6 +49,7 @@ type uplink struct {
 // HandleDatagram processes a datagram from the meter link. It keeps no reference
 // to datagram.
 func (n *Node) HandleDatagram(source netip.AddrPort, datagram []byte) {
+	n.hasNewDatagrams = true
 	n.stats.Datagrams[n.routeDatagram(source, datagram)]++
 }
 
@@ -142,7 +143,9 @@ func (g *group) handleRelayedDownlink(relay *rpc.Relay) {
 	if !ok || header.Type.IsFromMeter() || header.Neighborhood != g.neighborhood {
 		return
 	}
-	n.relaysUntil = n.now + 3*g.mesh.timing.RadioTimeout()
+	if header.Type != wire.TypeAck && header.Type != wire.TypeSyncReply { // The others are timed requests.
+		n.relaysUntil = n.now + 3*g.mesh.timing.RadioTimeout()
+	}
 	if receiver, found := g.findSlot(uint16(relay.Epoch), int(uint16(relay.Slot))); found {
 		receiver.send(path{address, n.Node}, header, body)
 	}

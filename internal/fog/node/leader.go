@@ -108,7 +108,7 @@ func (l *leader) advance() {
 		l.recordDiagnosis(d)
 		n.wakeBy(d.GetWakeTime())
 	}
-	n.wakeBy(l.collection.GetWakeTime())
+	n.wakeBy(max(l.collection.GetWakeTime(), n.now+l.getTolerance()))
 }
 
 // isReplaced reports whether another replica leads, or probably does because this one reaches neither the

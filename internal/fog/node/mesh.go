@@ -137,7 +137,7 @@ func (m *mesh) advance() {
 	case m.leader == nil && !m.leaderStatus.GetIdle():
 		m.heartbeatPeriod = 2 * n.tuning.stallTimeout
 	default:
-		m.heartbeatPeriod = min(max(closeAt-n.now, 0), n.tuning.idlePeriod) + n.tuning.heartbeat
+		m.heartbeatPeriod = min(max(closeAt-n.now, 0), n.alignDelay(n.tuning.idlePeriod)) + n.tuning.heartbeat
 	}
 }
 

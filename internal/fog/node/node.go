@@ -64,8 +64,6 @@ type Output struct {
 	// DatagramsCanWait means that datagrams may be left in the socket until WakeAt,
 	// to be handled as one batch.
 	DatagramsCanWait bool
-	// ReadDelay is the time for which they may wait otherwise, while they keep arriving.
-	ReadDelay time.Duration
 }
 
 // Node is the state of one fog node. It is not safe for concurrent use.
@@ -97,6 +95,8 @@ type Node struct {
 	flushAt time.Duration
 	// relaysUntil is the time until which a leader awaits answers to datagrams relayed here.
 	relaysUntil time.Duration
+	// hasNewDatagrams means that one has arrived since the last Step.
+	hasNewDatagrams bool
 	// hasUnderivedLinkKeys means that some link key may not have been derived yet.
 	hasUnderivedLinkKeys bool
 	// datagramBuffer is the unused end of the array behind output.Datagrams.
@@ -147,12 +147,14 @@ func (n *Node) Step() Output {
 	}
 	n.emitExchanges()
 	n.emitEnvelopes(isFlushDue)
-	n.wakeBy(min(n.flushAt, n.log.GetWriteTime()))
+	if n.wakeBy(n.flushAt); n.flushAt == never { // Otherwise the write shares the wake-up of a flush.
+		n.wakeBy(n.log.GetWriteTime())
+	}
 	if n.deriveLinkKeys() {
 		n.wakeBy(n.now)
 	}
+	n.output.DatagramsCanWait = n.scheduleRead()
 	output := n.output
-	output.DatagramsCanWait, output.ReadDelay = n.canDatagramsWait(), n.getReadDelay()
 	n.output = Output{WakeAt: output.WakeAt}
 	return output
 }
@@ -161,7 +163,9 @@ func (n *Node) Step() Output {
 func (n *Node) wakeBy(at time.Duration) { n.output.WakeAt = min(n.output.WakeAt, at) }
 
 // scheduleFlush ends the open batch within delay.
-func (n *Node) scheduleFlush(delay time.Duration) { n.flushAt = min(n.flushAt, n.now+delay) }
+func (n *Node) scheduleFlush(delay time.Duration) {
+	n.flushAt = min(n.flushAt, n.now+min(delay, n.alignDelay(n.tuning.heartbeat)))
+}
 
 func (n *Node) flush() {
 	n.log.Flush()
@@ -174,13 +178,10 @@ func (n *Node) flush() {
 
 // scheduleWrite lets changes accumulate unless something waits for them. No total does.
 func (n *Node) scheduleWrite(isAwaited bool) {
-	writeAt := n.now + 2*n.tuning.heartbeat
 	if isAwaited {
-		writeAt = n.now
-	} else if n.flushAt != never {
-		writeAt = max(writeAt, n.flushAt) // they share a wake-up
+		n.log.ScheduleWrite(n.now)
 	}
-	n.log.ScheduleWrite(writeAt)
+	n.log.ScheduleWrite(n.now + n.tuning.writeDelay)
 }
 
 // HandleSynced records that the last Write is durable.
@@ -197,9 +198,3 @@ func (n *Node) hasLeader(isCounted func(*leader) bool) bool {
 }
 
 func (n *Node) isCollecting() bool { return n.hasLeader((*leader).isCollecting) }
-
-// canDatagramsWait reports whether no total would be delayed by leaving datagrams
-// unread until the next heartbeat.
-func (n *Node) canDatagramsWait() bool {
-	return n.isCollecting() && !n.hasLeader((*leader).awaitsDatagram) && n.now >= n.relaysUntil
-}

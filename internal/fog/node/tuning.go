@@ -42,6 +42,8 @@ type tuning struct {
 	// stallTimeout is the time that a disk or the center may take to respond.
 	stallTimeout time.Duration
 	centerRetry  time.Duration
+	// writeDelay is the time for which records may stay unwritten while no receipt waits for them.
+	writeDelay time.Duration
 }
 
 // GetFailureTimeout returns the silence after which a collecting leader counts as failed,
@@ -59,5 +61,6 @@ func newTuning(timing deployment.Timing) tuning {
 		idlePeriod:         max(failureTimeout, timing.Interval/30),
 		stallTimeout:       3 * failureTimeout / 2,
 		centerRetry:        failureTimeout / 16,
+		writeDelay:         8 * heartbeat,
 	}
 }

@@ -16,6 +16,9 @@ import (
 type Host struct {
 	// Now returns the wall clock, which may step. Timeouts do not use it.
 	Now func() time.Time
+	// ClockSteps announces a step of the wall clock. If it is nil, a node notices the step when
+	// it next has work.
+	ClockSteps <-chan struct{}
 	// Dial opens every outgoing TCP connection.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// FS holds the node's data directory.

@@ -63,11 +63,16 @@ type conditionState struct {
 
 type environment struct {
 	current atomic.Pointer[conditionState]
+	// clockSteps has room for one announcement.
+	clockSteps chan struct{}
 }
 
 func (e *environment) setConditions(conditions Conditions) {
 	if previous := e.current.Swap(&conditionState{conditions, make(chan struct{})}); previous != nil {
 		close(previous.replaced)
+		if previous.ClockOffset != conditions.ClockOffset && len(e.clockSteps) < cap(e.clockSteps) {
+			e.clockSteps <- struct{}{}
+		}
 	}
 }
 
@@ -77,7 +82,7 @@ func (e *environment) newHost(system host.Host) host.Host {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return e.dialLink(ctx, system, address)
 		},
-		FS: e.wrapDisk(system.FS), MapAddress: system.MapAddress,
+		FS: e.wrapDisk(system.FS), MapAddress: system.MapAddress, ClockSteps: e.clockSteps,
 		DropDatagram: func(outbound bool) bool {
 			blockage := e.current.Load().MeterLink
 			return outbound && blockage.Send || !outbound && blockage.Receive
@@ -104,7 +109,7 @@ func Run(ctx context.Context, control io.Reader, logger *slog.Logger) error {
 	if parameters.HasCollectors {
 		system.MapAddress = mapCollectorAddress
 	}
-	var e environment
+	e := environment{clockSteps: make(chan struct{}, 1)}
 	readConditions := func() error {
 		var conditions Conditions
 		if err := decoder.Decode(&conditions); err != nil {

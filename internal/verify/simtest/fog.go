@@ -34,6 +34,9 @@ type fogNode struct {
 	// pendingWrite has been issued, and has not reached the disk.
 	pendingWrite    *store.Write
 	preferredCenter int
+	// unread delivers the datagrams in the socket, which stay there while canDatagramsWait.
+	unread           []func()
+	canDatagramsWait bool
 	// rosterVersions holds the latest version received, by neighborhood.
 	rosterVersions map[uint32]uint16
 }
@@ -70,6 +73,7 @@ func (f *fogNode) stopProgram() {
 		}
 	}
 	f.machine, f.log, f.pendingWrite, f.unavailableUntil = nil, nil, nil, never
+	f.unread = nil
 	f.disk.dropUnsyncedData()
 	// A killed process closes its connections. A machine that loses power does not.
 	if drawChance(s.random, 50) {
@@ -93,9 +97,21 @@ func (f *fogNode) handleInput(input func()) {
 	}
 }
 
+func (f *fogNode) receiveDatagram(deliver func()) {
+	if f.canDatagramsWait {
+		f.unread = append(f.unread, deliver)
+	} else {
+		f.handleInput(deliver)
+	}
+}
+
 func (f *fogNode) stepMachine() {
 	f.machine.SetTime(f.getWallTime(), f.getMonotonicTime())
+	for _, deliver := range f.unread {
+		deliver()
+	}
 	output := f.machine.Step()
+	f.unread, f.canDatagramsWait = nil, output.DatagramsCanWait
 	for _, exchange := range output.Exchanges {
 		f.startExchange(exchange)
 	}
