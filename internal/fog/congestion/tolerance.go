@@ -29,7 +29,8 @@ func (w *Window[Owner]) GetTolerance(now time.Duration) time.Duration {
 	}
 	tolerance := w.getBurstTime() * 4 / 5
 	if w.hasSpareCapacity() && w.IsOpen(now) {
-		return max(tolerance, getSlack(w.timing)/2) // A sample that is this late does not count as queueing.
+		// Nothing waits for the window. A late read lengthens the sample, which must stay below the target.
+		return max(tolerance, min(getSlack(w.timing), w.getTarget(w.timing)-w.Smoothed)/2)
 	}
 	return tolerance
 }

@@ -43,3 +43,15 @@ func TestOnlyALinkThatHasNeverQueuedGetsBursts(t *testing.T) {
 		}
 	}
 }
+
+func TestLateReadsDoNotMakeAFastLinkCongested(t *testing.T) {
+	const roundTrip = time.Millisecond
+	w := newWindow(64, roundTrip)
+	for now := time.Second; now < time.Minute; now += time.Second {
+		sequence := w.SendRequest(now, 0, 1, 0)
+		w.HandleAnswer(now+roundTrip+w.GetTolerance(now), w.FindRequest(sequence))
+		if w.Rate.IsLimit() || w.isQueueing(timing) {
+			t.Fatalf("the link counts as queueing at a smoothed round trip of %s, expected no queue", w.Smoothed)
+		}
+	}
+}
