@@ -103,3 +103,57 @@ Three alternating runs on a quiet 32-core machine, in µs per report:
 Both goals, a fifth of Prio3Sum and half of `cd17f01`, are missed. From the end of the burst on, the profile at the natural load is flat: 20% in
 `Step`, 15% in the runtime's monitor thread, 12% in its scheduler, 10% each in receiving and sending datagrams, and 7% in sending envelopes.
 Not tried: slower heartbeats from the end of the burst to the last request (an estimated 4 µs), and dropping the wake-up that looks for a clock step every second.
+
+## After protocol version 3
+
+The feedback loop doubled the cost at the usual load. The suspects were timers that scan all meters, and allocation. Neither mattered: the profile was flat,
+with a fifth in the runtime's monitor thread. A trace of every `Step` showed the cause. On a tenth of `stand-in`, 10 nodes woke 10,400 times in the 55 s after one close,
+for 22,000 datagrams, and each wake-up of a process with cold caches cost 100 to 300 µs.
+
+| Cause | Change |
+| --- | --- |
+| Each paced datagram and each timeout had its own wake-up | A link that has never been congested has a tolerance of a fifth of its round trip |
+| On loopback, pacing asked for wake-ups microseconds apart: 56,000 steps for one interval's acks | Pacing has a granularity of 1 ms, as in quic-go. The same acks take 340 steps. |
+| Answers were read every 1/64 of a timeout, although nothing waited for the window | Up to 125 ms, and at most half of what the round trip lacks to its target |
+| Any relayed ack or sync reply stopped a follower's batching for 9 s | Only relayed requests do |
+| A node woke for its own heartbeat, and for each of two leaders' | All are aligned on the center's clock |
+| Records that no receipt waits for were fsynced every 0.8 s | Every 3.2 s. The release waited up to 3 s. |
+| An idle node woke every second to look for a step of its clock | It notices at its next work. Its wall clock decides nothing. |
+| Each heartbeat subtracted slot sets bit by bit: 2% when saturated | By bytes |
+
+The versions of one row ran at the same time on an overloaded machine, once each, so compare within a row. Figures are µs per report.
+
+| Change | Scenario | Before | After |
+| --- | --- | --- | --- |
+| Tolerance, fsync period and idle wake-up, not measured apart | A tenth of `stand-in` | 286 | 212 |
+| Those, the granularity and the 125 ms | The same | 329 | 232 |
+| Alignment, relayed replies and slot sets, not measured apart | The same | 240 | 182 |
+| All | `cellular` | 1,103 | 673 |
+
+The granularity and the 125 ms took a third of `saturation` from 38 to 31 µs, in consecutive runs. Alignment cut the wake-ups of the burst
+from about 900 to 580 in 10 s.
+
+The simulation delivered each datagram at once, so it had never tested the batching. `Output` now says only whether datagrams can wait, and both shells follow it. Nine radio cases
+of 16 seeds were no worse, and `TestSeeds` had 6 failures in 1,200 seeds against 5.
+
+### What failed
+
+- Reading every 2 ms while a follower relays requests, to keep their round trips exact. Behind a NAT some request is always relayed, and `cellular` was back at 950 µs.
+- Batching only while the smoothed round trip is low. With jitter, the last answers to a burst are the slowest, so the link seemed to queue just when its acks were due,
+  and they went out three at a time. Such a link now gets bursts of 1/16 of its round trip.
+- Asking for no report while reports keep arriving. A saturated leader requests the last tenth needlessly, at an estimated 1.3 µs per report. But a total is sealed only
+  once it asks, so complete totals were 0.25 s later, and two scripts failed.
+
+### What remains
+
+Saturated, in µs on a busy machine: 5.8 to decode a point, 5.7 in `sendmmsg`, 2.1 to receive, 2.1 for tags, 1.4 to interpolate and 1 for offsets. That is already the target of 18.
+Going below it takes our own field arithmetic or HMAC ([library-cryptography](library-cryptography.md)), or a longer report.
+
+At the usual load, most wake-ups are now heartbeats. A period above 0.4 s would lose more reports with a leader, and was not tried.
+
+`cellular` is not the simulator's fault, although its delayed backhaul runs inside the fog process and takes 4 to 5% of the profile. Each report needs a receipt, so
+the four nodes fsync 30 to 50 times a second instead of 1, and confirm each batch. Each meter also polls for its ack, at a time of its own. The figure is further raised by its
+divisor, the acked reports, which are 5 to 7% fewer than the included ones when the run ends.
+
+The 100 MB in `stand-in` is its busiest node. Two thirds of a large node's heap are the store's tables, mostly 672 B of share offsets per meter. In a tenth of that fleet the median
+node had 60 MB, of which 39 MB are shared pages, mostly the binary's.

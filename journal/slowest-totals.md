@@ -39,3 +39,24 @@ requests never caused it: 60 of 60 totals had an outcome by 112.5 s even before 
 
 After all three replicas returned, totals took 13.6 s with 250 meters each, and 21.8 s in `majority-return`, against a goal of 15 s. The wait for
 meters to stop returning is 12 s of that. The cause of the rest was not found.
+
+## With the feedback loop
+
+The added p99 of `stand-in` rose from 2.3 to 4.7 s. The first guess was the failovers. There were two other causes, and both show without a crash.
+
+- **A straggler restarted the wait for delayed reports.** A reading taken at 43 s that a request fetched counted as a healing route, and held its total for a third of the time since
+  the burst. A meter that has answered without a reading after the burst no longer counts.
+- **The window was too small for the shares.** Unasked reports prove only their own rate. A mesh's first total took one round trip, and its last took three. On a link that has never
+  queued, a share request now costs a third, if the window is 32 or more. Smaller windows may be those of multi-hop meshes.
+
+Added latency in simulated time, with the radio, stragglers and storm of `stand-in`, for 2,000 meters and 40 to 60 seeds:
+
+| | First interval, p95 / p99 (s) | Storm interval, p95 / p99 (s) |
+| --- | --- | --- |
+| Before | 2.73 / 2.86 | 1.71 / 2.18 |
+| Stragglers do not count | 2.73 / 2.86 | 1.70 / 1.76 |
+| Also the discount | 1.70 / 2.21 | 1.59 / 1.65 |
+
+With the leader killed at the cutoff, the p99 is 2.6 s. In half of those seeds its connections stay open, and detection takes 1 s.
+
+Not built: growing the window with echoes before the cutoff. It would be safe on every link, but costs about twice the airtime of the shares.
