@@ -2,7 +2,10 @@ package scenarios
 
 import (
 	"flag"
+	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -71,9 +74,7 @@ func TestFaults(t *testing.T) {
 				if schemeName != scheme.Default.String() && !*allSchemes {
 					t.Skip("with under 8 cores, only -all-schemes runs this, because it doubles the time")
 				}
-				if s, err := scenario.Load(path); err == nil && s.Scheme != "" && s.Scheme != schemeName {
-					t.Skipf("the scenario is for %s only", s.Scheme)
-				}
+				path := adaptScenario(t, path, schemeName)
 				t.Parallel()
 				reserveCores(t, name)
 				directory := createOutputDirectory(t)
@@ -94,6 +95,30 @@ func TestFaults(t *testing.T) {
 			})
 		}
 	}
+}
+
+// adaptScenario returns the path of a scenario for schemeName. One that names ElGamal because its bandwidth is
+// chosen for those reports gets as much more as a Paillier report's frame is larger, rounded down.
+func adaptScenario(t *testing.T, path, schemeName string) string {
+	t.Helper()
+	const frameSizeRatio = 4
+	s, err := scenario.Load(path)
+	if err != nil || s.Scheme == "" || s.Scheme == schemeName {
+		return path
+	} else if s.Radio.BandwidthKbps == 0 {
+		t.Skipf("the scenario is for %s only", s.Scheme)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	content = regexp.MustCompile(`bandwidth_kbps: \d+`).ReplaceAll(content,
+		fmt.Append(nil, "bandwidth_kbps: ", frameSizeRatio*s.Radio.BandwidthKbps))
+	path = filepath.Join(t.TempDir(), filepath.Base(path))
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
 }
 
 // TestLinks uses the default scheme, for whose report size the scenarios' bandwidths are chosen.

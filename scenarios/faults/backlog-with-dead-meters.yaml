@@ -1,7 +1,7 @@
 # The fog cannot reach its meters for eight intervals, and 1% of them are dead. No backlog total can be complete,
 # and all must be published within two deadlines. Fifteen times as fast as real time, without the idle time.
 seed: 18
-scheme: elgamal # The bandwidth is chosen for its report size.
+scheme: elgamal # The bandwidth is chosen for its report size. TestFaults scales it for paillier.
 neighborhoods: [{count: 2, meters: 100}]
 fog_nodes: 3
 placement_skew: 100

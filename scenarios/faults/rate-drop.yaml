@@ -2,7 +2,7 @@
 # again. Meanwhile an epoch rotates, leaders fail, and about 10% of the meters are dark until near the deadline.
 # Ten times as fast as real time.
 seed: 123
-scheme: elgamal # The bandwidth is chosen for its report size.
+scheme: elgamal # The bandwidth is chosen for its report size. TestFaults scales it for paillier.
 neighborhoods: [{count: 1, meters: 500}, {count: 1, meters: 150}, {count: 1, meters: 30}, {count: 1, meters: 11}]
 fog_nodes: 3
 center_nodes: 6
