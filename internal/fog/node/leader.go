@@ -100,7 +100,7 @@ func (l *leader) advance() {
 	l.checkLink()
 	// What has cut this node off from its peers or its meters may have cut it off from the center too.
 	if l.isCollecting() && (!l.mesh.reachesMajority() || l.collection.IsPaused()) {
-		n.center.pollAt = min(n.center.pollAt, n.center.respondedAt+n.tuning.stallTimeout)
+		n.center.pollAt = min(n.center.pollAt, n.center.respondedAt+n.tuning.stallTimeout/3)
 	}
 	l.reportMeasurement()
 	l.backUpAddresses()

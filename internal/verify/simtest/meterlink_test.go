@@ -32,7 +32,9 @@ func TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds(t *testing.
 			s.addPartition(partition{senders: 1 << s.fogs[0].endpoint, receivers: meterEndpoints, end: s.getHealTime()})
 		},
 	} {
-		for _, afterClose := range []time.Duration{10 * time.Second, 24 * time.Second, 44990 * time.Millisecond} {
+		for _, afterClose := range []time.Duration{
+			10 * time.Second, 24 * time.Second, 44990 * time.Millisecond, 45020 * time.Millisecond,
+		} {
 			t.Run(fmt.Sprintf("%s at %s", name, afterClose), func(t *testing.T) {
 				t.Parallel()
 				s, closeTime := newDefaultCutoffRun(1, 15*time.Minute)
