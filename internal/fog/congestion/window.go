@@ -169,7 +169,7 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	}
 	w.addSample(sample, w.timing)
 	isQueueing := w.isQueueing(w.timing)
-	previousSize := w.Size
+	previousSize, increase := w.Size, min(max(w.Size*growth, step), 1)
 	w.followPath(now, request, sample)
 	switch {
 	case request.cost >= WholeWindow:
@@ -178,10 +178,12 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	case sample > w.getTarget(w.timing):
 		w.Size -= step
 	case w.limitedAt < request.SentAt-request.detour || request.isBundle: // An unused window proves nothing.
-	case isQueueing && sample > w.Base*3/2: // A faster answer shows that the other delays are jitter.
+	case isQueueing && sample > 2*w.Base:
 		w.Size += step
+	case isQueueing: // So fast an answer shows that the other delays are jitter.
+		w.Size += increase
 	default:
-		w.Size += request.cost * min(max(w.Size*growth, step), 1)
+		w.Size += request.cost * increase
 	}
 	w.Size = min(max(w.Size, minSize), maxSize)
 	if !request.isEcho {
