@@ -20,8 +20,9 @@ func (t *Total) GetLastSealTime() time.Duration {
 		return max(t.floorMetAt, t.arrivedAt, m.upSince) + m.Timing.Interval
 	}
 	recoveryTime := m.recoveryTime
-	if m.HasNAT { // It was measured under the meters' retries, which stop at Timing.RetryLimit.
-		recoveryTime = recoveryTime * 2 / 3
+	if m.HasNAT { // It was measured under the meters' retries, which stop soon after Timing.RetryLimit.
+		remaining := m.Timing.Deadline - m.Timing.RetryLimit() - 3*m.Timing.RadioTimeout()
+		recoveryTime = min(recoveryTime, max(recoveryTime*2/3, remaining))
 	}
 	delay := max(m.Timing.Deadline-recoveryTime, (2*m.Timing.Cutoff+m.Timing.Deadline)/3)
 	delay = min(delay, m.Timing.WithholdDelay())
