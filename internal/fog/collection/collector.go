@@ -8,6 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/congestion"
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // Class is a kind of traffic that waits for a window. Share requests precede them all.
@@ -131,6 +132,7 @@ func (c *Collector) sendNext(class Class) bool {
 		meter := c.acks[0]
 		c.acks, meter.isAckQueued = c.acks[1:], false
 		meter.Epoch.source.SendAck(meter)
+		c.window.LimitRate(c.mesh.now, congestion.GetCost(wire.Overhead+wire.AckSize))
 	default:
 		due := &c.due[class]
 		if len(*due) == 0 || (*due)[0].dueAt > c.mesh.now {

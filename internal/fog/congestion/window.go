@@ -143,6 +143,15 @@ func (w *Window[Owner]) SendOneWay(now time.Duration, cost float64) (needsReques
 	return w.unconfirmed >= w.Size/2
 }
 
+// LimitRate holds the next datagram until a link whose capacity is known has carried cost. Acks need that, because
+// a short queue drops them before their few echoes show any delay.
+func (w *Window[Owner]) LimitRate(now time.Duration, cost float64) {
+	if rate := w.Rate.Get(); w.Rate.IsLimit() && rate > 0 {
+		seconds := cost/rate - cost/w.Size*w.Base.Seconds() // SendOneWay has charged the rest.
+		w.pacedAt = max(w.pacedAt, now) + time.Duration(max(seconds, 0)*float64(time.Second))
+	}
+}
+
 // CountTraffic adds the cost of a datagram to the rate. What the link carries without requests shows how
 // many of them it can hold.
 func (w *Window[Owner]) CountTraffic(now time.Duration, cost float64) {
