@@ -54,5 +54,5 @@ The first two rows have 6 seeds, and the last has 100. No variant meets the targ
 
 ## What is left
 
-- The loop controls only what the fog sends. Behind a NAT the meters' retries are most of the load, and at twice the capacity the goodput falls to a fifth of the best.
+- The loop controls only what the fog sends. Behind a NAT the meters' retries are most of the load, and at twice the capacity the goodput falls to [two fifths of the best](meters-behind-a-nat.md).
 - A dark meter occupies the window for a whole timeout, four times. At 50 kbit/s that is most of the time after the cutoff.

@@ -18,12 +18,10 @@ It has no deadline, so the only risk is to leave out a meter that is about to re
 | --- | --- | --- |
 | Four misses make a meter silent | A congested mesh loses four in a row | A meter heard since the close needs two minutes of misses |
 | The last moment is one interval after the floor | A long backlog needs more | It is one interval after the last report |
-| Behind a NAT, wait one retry period | One lost retry left out 1.5 to 2.5% | Three periods, or until the next burst |
+| Behind a NAT, wait one retry period | One lost retry left out 1.5 to 2.5% | [The time that the meters state](meters-behind-a-nat.md#late-totals) |
 
 With the first two, the late totals after a four-hour outage of 1,000 meters with relays went from 97.5% of their meters to 100.00%.
 
 The last moment cannot be dropped. Without it, one meter that answers every request with the wrong type keeps a total open for ever.
 
-## What is left
-
-One meter with a new address, anywhere in the mesh, and one dead meter hold a late total until the next burst.
+Without a NAT, a total waits for retries only once two meters have shown a new address. One such meter and one dead meter used to hold it until the next burst.
