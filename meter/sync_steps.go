@@ -88,6 +88,7 @@ func (m *Meter) installCandidate(now Time, n *neighborhood, peers []byte, out *O
 		return err
 	}
 	s.candidate, s.manifest.Epochs = nil, s.manifest.Epochs[1:]
+	m.setupLossScore = 0 // It counted the time in the fog's queue of sync replies, which offsets bypass.
 	return m.startNextDownload(now, n, out)
 }
 
