@@ -12,6 +12,17 @@ It carries the pending report, and then costs what a request and its answer woul
 
 A meter stores the address that the fog has reached, announces only another one, and reuses its port. `fogsum meter run` used to take a new port at each start, which was the usual cause of a new address.
 
+Totals on time with 99.5% of their live meters. The first row has a leader failure and 50 fresh seeds, and the others 20.
+
+| Fault | Multi-hop, 400 meters | Channel, 2,000 | Relays, 1,000 |
+| --- | --- | --- | --- |
+| A fifth move in the minute before the close | 100% (79% before) | 98% (71%) | 100% (2%) |
+| All restart within a minute of the close, at their ports | 100% | 100% | 45% |
+| The same, half at new ports | 75% (0%) | 62% (0%) | 17% |
+| A fifth move without being told (8 seeds, an earlier commit) | 0% | 0% | 0% |
+
+With relays, a restart before the close leaves every roster unconfirmed, so each meter must be asked singly.
+
 ## What each rule gained
 
 Totals passing with a restart of all meters, half at new ports, on 6 to 10 seeds. The first delay is in round times.
@@ -33,6 +44,6 @@ because it moved the announcements into the burst of reports. Those wait one tim
 ## What went wrong
 
 - A meter without a slot cannot announce. If it was its collector's only meter, the echoes to its old address kept the window closed for its sync replies, for ever. One seed of 6,000 found it.
-- Firmware that does not tell the meter its address still misses one total after a change, if the unasked report is lost. The meter's only sign is silence, which is also what it hears when the report has arrived.
+- Firmware that does not tell the meter its address misses the next total after a change if the unasked report is lost, and with a fifth of the meters that total stays withheld until they retry. The meter's only sign is silence, which is also what it hears when the report has arrived.
   Resending on silence would add a datagram for every such meter in every interval, so it was not built.
 - A mass restart at new ports during a collection still misses. Every moved meter must announce, because it cannot know that the fog has its report: 1,000 announcements and acks take 33 s of a channel that has 30 s to spare.

@@ -21,7 +21,7 @@ Median seconds until the last meter is set up, 2 to 5 seeds each, so differences
 | **The score, with four** | **90** | **2,072** | **1,271** |
 
 No function of one exchange's attempts suits both links: quick retries are most of a saturated channel's waste. What tells them apart is the share of attempts that fail, 23% against about 60%.
-The score drifts up only above a third. It costs the mesh 18%, and the channel is still at 1.53 times its airtime, for a target of 1.5.
+The score drifts up only above a third. The final code takes 95, 2,216 and 1,175 s on 8 fresh seeds. That costs the mesh 9%, and the channel is still at 1.6 times its airtime, for a target of 1.5.
 
 The score at first also applied to the offsets. 6,000 meters on a cell wait in the fog's queue long enough to raise it, and one lost upload then cost 120 s:
 529 s against 223 s before. With a reset once the roster is installed it is 250 s, and the channel is unchanged (2 seeds).
