@@ -267,7 +267,7 @@ A NAT on a 50 kbit/s mesh can still stay congested after its faults have healed.
 | `meters-return-late.yaml` | A new `published_late: 0` failed and was removed. The promise allows a provisional outcome there. |
 | The center's unapplied Raft log of a release | **Weaker:** it is refused, and used to open. |
 | `TestDiagnosis`; the fog's test of an 800 s burst | **Easier:** a faster link than 60 kbit/s, which needed multicast; 190 of 200 meters, in place of all. |
-| `rate-drop.yaml`, `backlog-with-dead-meters.yaml` | **Changed after they failed with Paillier:** they run with ElGamal only, for which their bandwidth was chosen. |
+| `rate-drop.yaml`, `backlog-with-dead-meters.yaml` | **Changed after they failed with Paillier:** they ran with ElGamal only. At that bandwidth Paillier exceeds the link in the first, and needs 22 s of 16 in the second. **Restored** at four times the bandwidth, for a frame that is over four times as large. |
 | `TestRadio` | Its default cases no longer include a rotation, key setup, reboot or power cut. |
 | Privacy attacks, ledger scripts, the leadership model, the meter's retries | They follow intended changes. Read as diffs, in part. The operator's tools were not read. |
 

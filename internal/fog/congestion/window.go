@@ -189,7 +189,7 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	case w.limitedAt < request.SentAt-request.detour || request.isBundle: // An unused window proves nothing.
 	case isQueueing && sample > 2*w.Base:
 		w.Size += step
-	case isQueueing: // So fast an answer shows that the other delays are jitter.
+	case isQueueing: // So fast an answer shows that the other delays are jitter. See journal/jitter.md.
 		w.Size += increase
 	default:
 		w.Size += request.cost * increase
