@@ -71,7 +71,8 @@ func (e *Epoch) addHeads(status *rpc.LeaderStatus) {
 	var entries []uint32
 	for _, meter := range e.mesh.heads {
 		if h := meter.head; meter.Epoch == e && h.heldCount+h.expectedCount > 0 {
-			entries = append(entries, uint32(meter.Slot), uint32(h.cursor), uint32(max(h.heldCount, h.cursor+h.expectedCount)))
+			heldCount := max(h.heldCount, h.cursor+h.expectedCount)
+			entries = append(entries, uint32(meter.Slot), uint32(h.cursor), uint32(heldCount))
 		}
 	}
 	if entries != nil {
