@@ -136,6 +136,16 @@ from about 900 to 580 in 10 s.
 The simulation delivered each datagram at once, so it had never tested the batching. `Output` now says only whether datagrams can wait, and both shells follow it. Nine radio cases
 of 16 seeds were no worse, and `TestSeeds` had 6 failures in 1,200 seeds against 5.
 
+Three alternating runs on a 32-core machine that ran nothing else, in µs per report. They precede the last changes to the radio rules, and the bound on the 125 ms.
+
+| | `511d4af` | With these changes | Target |
+| --- | --- | --- | --- |
+| A third of `saturation` | 24, 24, 29 | 28, 32, 33 | 18 |
+| `stand-in` | 168, 166, 169 | 182, 168, 140 | 70 |
+| `cellular`, at the same time as `stand-in` | 1,680, 1,728, 1,745 | 745, 353, 374 | |
+
+The host was contended in the third pair of `saturation`, and in the first run of the other two with these changes. One later run of `cellular` on an overloaded machine took 867 µs.
+
 ### What failed
 
 - Reading every 2 ms while a follower relays requests, to keep their round trips exact. Behind a NAT some request is always relayed, and `cellular` was back at 950 µs.

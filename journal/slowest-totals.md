@@ -42,7 +42,7 @@ meters to stop returning is 12 s of that. The cause of the rest was not found.
 
 ## With the feedback loop
 
-The added p99 of `stand-in` rose from 2.3 to 4.7 s. The first guess was the failovers. There were two other causes, and both show without a crash.
+The added p99 of `stand-in` rose from 2.3 to 4.7 s. The first guess was the failovers. Two other causes show without a crash, and are removed. The target of 2 s is still missed.
 
 - **A straggler restarted the wait for delayed reports.** A reading taken at 43 s that a request fetched counted as a healing route, and held its total for a third of the time since
   the burst. A meter that has answered without a reading after the burst no longer counts.
@@ -58,5 +58,8 @@ Added latency in simulated time, with the radio, stragglers and storm of `stand-
 | Also the discount | 1.70 / 2.21 | 1.59 / 1.65 |
 
 With the leader killed at the cutoff, the p99 is 2.6 s. In half of those seeds its connections stay open, and detection takes 1 s.
+
+Real processes do worse. In three alternating runs of `stand-in` the p99 was 4.5, 4.3 and 2.9 s, against 2.3, 2.3 and 2.4 s at `511d4af`. Among the totals whose replica was killed
+it was 12 to 13 s, against 2.3 to 4.2 s. In a tenth of `uneven-peak-failure`, the five totals of the leader that was killed at the cutoff took 14 to 15 s. The cause of that was not found.
 
 Not built: growing the window with echoes before the cutoff. It would be safe on every link, but costs about twice the airtime of the shares.
