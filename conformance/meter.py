@@ -129,7 +129,7 @@ class Meter:
 
     def send_handoff(self) -> None:
         relay = self.relay and self.select_relay(self.relay.interval)
-        if relay and relay.parent and (relay.acked_count < len(relay.held) or not relay.ancestor):
+        if relay and relay.parent:
             self.socket.sendto(relay.build_handoff(self.encode_own_header(relay.interval, Type.HANDOFF)), relay.parent)
 
     def send_poll(self) -> None:

@@ -50,7 +50,7 @@ class Relay:
         require(len(reports) <= MAX_BUNDLE_COUNT, f"the handoff has {len(reports)} reports")
         if header.startswith(HANDOFF_BYTE) and self.hold_reports(reports):
             return HANDOFF.pack(self.ancestor if self.ancestor and not self.is_head() else own_header, interval, end)
-        is_new = end <= len(self.held) and (end > self.acked_count or not self.ancestor)
+        is_new = self.acked_count < end <= len(self.held) or (end == self.acked_count and self.attempt_count > 0)
         if header.startswith(HANDOFF_ACK_BYTE) and source == self.parent and is_new:
             self.ancestor, self.acked_count, self.attempt_count = header, end, 0
         return None

@@ -38,6 +38,10 @@ Faults that only a timeline showed:
 - A leader that had read the meters' clocks as hours behind opened no total, and so sent no echo to a silent collector. After an outage it never read them again, and refused every report as future.
 - Receipts sent in a burst met a full queue, and 1% were delivered. They are now paced.
 - A replaced leader kept replying, and held meters away from its successor. It is now silent when it reaches neither the center nor a majority.
+- A new leader's first sample came from a collapsed mesh, and was 38 s. Its timeout of 104 s stopped all requests for several intervals. The first sample is now bounded.
+- Share requests to holders that first needed a sync held the window until their timeouts, and starved those syncs. After 40 late keys a total took up to 250 s, and now 72 s.
+- At twice the capacity of a multi-hop mesh, three unasked retries per second kept it collapsed for four minutes. Delaying them by the fallback spread raised the goodput from 30% to about 50%.
+  The burst of unasked reports still wastes the first 65 s, because the meters cannot know that the rate has fallen.
 - Behind a gateway, a sample was never allowed below the base. A base learned during a collapse then paced an idle link at 0.8 requests per second.
 
 ## New addresses

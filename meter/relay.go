@@ -33,12 +33,9 @@ const (
 
 	// The least delays, in ticks, before a handoff, its retry, and a head's notice to the fog.
 	holdTicks, handoffRetryTicks, noticeTicks = 0.5, 2, 4
-	// probeTicks after the close, a meter that has no report yet sends an empty handoff. The repair of a dead
-	// parent then does not wait for the reading.
-	probeTicks = 2
-	// One to two times recheckTicks after each ack, it sends another. A parent may die with the reports that it has
-	// acked, and the fog cannot ask for them until the route is repaired.
-	recheckTicks = 8
+	// A meter with nothing to hand over sends an empty handoff probeTicks after the close, and reprobeTicks or more
+	// after each ack until the cutoff. A parent can die before the meter's reading, or before passing it on.
+	probeTicks, reprobeTicks = 2, 8
 )
 
 // relay is the volatile state of one interval. It is nil in a meter without a Topology.
@@ -52,9 +49,11 @@ type relay struct {
 	// highest ancestor that it knows of.
 	parent     netip.AddrPort
 	parentName wire.Header
-	// handoffAt, noticeAt and recheckAt are 0 while not scheduled. The counts are of unanswered attempts.
-	handoffAt, noticeAt, recheckAt time.Duration
-	handoffCount, noticeCount      int
+	// handoffAt and noticeAt are 0 while not scheduled. The counts are of unanswered attempts.
+	handoffAt, noticeAt       time.Duration
+	handoffCount, noticeCount int
+	// probeAt is the time from which a handoff is due even without new reports.
+	probeAt time.Duration
 	// routedSentCount rotates the routed datagrams through the replicas.
 	routedSentCount int
 	// awaitsRequest means that the fog will ask again: for the rest, or because it asked during the burst.
@@ -62,8 +61,6 @@ type relay struct {
 }
 
 func (r *relay) isHead() bool { return !r.parent.IsValid() || r.handoffCount >= headAttemptCount }
-
-func (r *relay) isAcked() bool { return r.parentName.Type != 0 }
 
 // selectInterval reports whether reports of interval are relayed now. A neighbor's clock may be a little ahead.
 func (r *relay) selectInterval(m *Meter, now Time, interval uint32) bool {
@@ -87,6 +84,7 @@ func (r *relay) followParent() {
 	}
 	if parent != r.parent {
 		r.parent, r.parentName, r.ackedCount, r.handoffAt, r.handoffCount = parent, wire.Header{}, 0, 0, 0
+		r.probeAt = 0
 	}
 }
 
@@ -157,28 +155,22 @@ func (m *Meter) ReceiveFrom(now Time, source netip.AddrPort, datagram []byte, ou
 	case header.Type == wire.TypeHandoff && r.hold(handoff.Reports):
 		handoff.Reports = nil
 		name := e.makeHeader(wire.TypeHandoffAck)
-		if !r.isHead() && r.isAcked() {
+		if !r.isHead() && r.parentName.Type != 0 {
 			name = r.parentName
 		}
 		out.addLinkLocal(source, name, handoff)
 	case header.Type == wire.TypeHandoffAck && source == r.parent && end <= r.held.Count() &&
-		(end > r.ackedCount || !r.isAcked()):
+		(end > r.ackedCount || end == r.ackedCount && r.handoffCount > 0):
 		r.parentName, r.ackedCount, r.handoffAt, r.handoffCount = header, end, 0, 0
-		r.scheduleRecheck(m, now)
+		r.probeAt = now.Monotonic + m.drawTicks(reprobeTicks, 0)
+		if timing := m.getTiming(); r.probeAt > now.convertToMonotonic(timing.CloseTime(r.interval))+timing.Cutoff {
+			r.probeAt = never
+		}
 		if r.held.Count()-end >= wire.MaxBundleCount {
 			r.handoffAt = now.Monotonic
 		}
 	}
 	return m.performDueWork(now, out)
-}
-
-// scheduleRecheck follows the parent's ack. Near the cutoff a repair would come too late.
-func (r *relay) scheduleRecheck(m *Meter, now Time) {
-	timing := m.getTiming()
-	latest := timing.CloseTime(r.interval).Add(timing.Cutoff - 2*recheckTicks*timing.Tick())
-	if r.recheckAt = now.Monotonic + m.drawTicks(recheckTicks, 0); r.recheckAt >= now.convertToMonotonic(latest) {
-		r.recheckAt = 0
-	}
 }
 
 func (o *Output) addLinkLocal(neighbor netip.AddrPort, header wire.Header, handoff wire.Handoff) {
@@ -209,10 +201,7 @@ func (r *relay) send(m *Meter, now Time, out *Output) {
 		r.held = nil
 		return
 	}
-	if r.recheckAt != 0 && r.isAcked() && r.handoffAt == 0 && m.expireOrArmTimer(now, r.recheckAt) {
-		r.parentName, r.handoffAt, r.recheckAt = wire.Header{}, now.Monotonic, 0
-	}
-	if r.followParent(); r.parent.IsValid() && (r.ackedCount < r.held.Count() || !r.isAcked()) {
+	if r.followParent(); r.parent.IsValid() && (r.ackedCount < r.held.Count() || m.expireOrArmTimer(now, r.probeAt)) {
 		if r.handoffAt == 0 {
 			r.handoffAt = now.Monotonic + m.drawTicks(holdTicks, 0)
 		}

@@ -72,6 +72,13 @@ func (d *device) logOutput() *[]meter.Datagram {
 	return &datagrams
 }
 
+// isRouted and hasRelayedReports are false for the empty handoffs that probe a parent, and for their acks.
+func isRouted(datagram meter.Datagram) bool { return !datagram.IsLinkLocal }
+
+func hasRelayedReports(datagram meter.Datagram) bool {
+	return datagram.IsLinkLocal && len(datagram.Data) > wire.RelayedReportSize
+}
+
 func parseHandoff(datagram []byte) (wire.Header, wire.Handoff) {
 	header, body, err := wire.ParseHeader(datagram)
 	requireNoError(err)
@@ -219,24 +226,8 @@ func TestHandoffIsRepeatedUntilTheParentAcksIt(t *testing.T) {
 	}
 	sendAck(outsider, firstInterval, 11)
 	sendAck(outsider, firstInterval, 10)
-	for datagram, handoff := takeHandoff(); datagram.Data != nil; datagram, handoff = takeHandoff() {
-		if handoff.End != 11 || len(handoff.Reports) > 0 || n.elapsed > n.timing.Interval+n.timing.Cutoff {
-			t.Fatalf("the meter sent %+v after the last ack, expected only empty handoffs before the cutoff", datagram)
-		}
-		sendAck(outsider, firstInterval, 11)
-	}
-}
-
-func TestParentThatDiesAfterItsAckIsFound(t *testing.T) {
-	n := newNetwork(t)
-	n.startRelays(-1, 0)
-	requireNoError(n.devices[1].recordReading(n.devices[1].makeReading(firstInterval)))
-	n.runFor(settleTime / 3)
-	n.devices[0].isDark = true
-	output := n.devices[1].logOutput()
-	n.runFor(2 * settleTime)
-	if !slices.ContainsFunc(*output, func(d meter.Datagram) bool { return !d.IsLinkLocal && d.IsReport }) {
-		t.Errorf("the meter sent %v, expected its report routed", *output)
+	if datagram, _ := takeHandoff(); hasRelayedReports(datagram) {
+		t.Errorf("the meter sent %+v after the last ack", datagram)
 	}
 }
 
@@ -285,6 +276,25 @@ func TestSilentParentIsFoundBeforeTheReading(t *testing.T) {
 	}
 }
 
+func TestParentThatDiesAfterItsAckIsFoundUntilTheCutoff(t *testing.T) {
+	for _, isBeforeCutoff := range []bool{true, false} {
+		n := newNetwork(t)
+		g := n.startRelays(-1, 0)
+		if n.recordAndSettle(firstInterval); !isBeforeCutoff {
+			n.runFor(n.deployment.Timing.Cutoff)
+		}
+		n.devices[0].isDark = true
+		output := n.devices[1].logOutput()
+		n.runFor(2 * settleTime)
+		hasRouted := slices.ContainsFunc(*output, func(datagram meter.Datagram) bool {
+			return !datagram.IsLinkLocal && datagram.IsReport && len(g.parseAnswer(datagram.Data).Reports) == 1
+		})
+		if hasRouted != isBeforeCutoff {
+			t.Errorf("isBeforeCutoff is %t, and the meter sent %v", isBeforeCutoff, *output)
+		}
+	}
+}
+
 func TestHeadSendsSeveralBundlesAndNoNoticeWhileMoreAreLeft(t *testing.T) {
 	n := newNetwork(t)
 	g, head := n.startRelays(-1, 0), n.devices[0]
@@ -306,7 +316,7 @@ func TestHeadSendsSeveralBundlesAndNoNoticeWhileMoreAreLeft(t *testing.T) {
 	head.offerReports(firstInterval, inventReports(50, 3))
 	output := head.logOutput()
 	n.runFor(settleTime)
-	if slices.ContainsFunc(*output, func(datagram meter.Datagram) bool { return !datagram.IsLinkLocal }) {
+	if slices.ContainsFunc(*output, isRouted) {
 		t.Errorf("the head sent %v, although the fog has yet to fetch reports that it knows of", *output)
 	}
 }
@@ -345,16 +355,15 @@ func TestHeadAnnouncesReportsThatArriveAfterARequest(t *testing.T) {
 	g := n.startRelays(-1, 0)
 	head := n.devices[0]
 	n.recordAndSettle(firstInterval)
-	n.devices[1].isDark = true // The head would ack its empty handoffs.
 	g.fetchHeld(head, firstInterval)
 	head.offerReports(firstInterval, inventReports(10, 1))
 	output := head.logOutput()
-	if n.runFor(2 * settleTime); len(*output) != 0 {
+	if n.runFor(2 * settleTime); slices.ContainsFunc(*output, isRouted) {
 		t.Errorf("the head sent %v, although the fog asks again after the burst", *output)
 	}
 	g.fetchHeld(head, firstInterval)
 	*output = nil
-	if n.runFor(settleTime); len(*output) != 0 {
+	if n.runFor(settleTime); slices.ContainsFunc(*output, isRouted) {
 		t.Errorf("without new reports, the head sent %v", *output)
 	}
 	head.offerReports(firstInterval, inventReports(0, 3))
@@ -431,10 +440,12 @@ func TestRelaysThatLoseReportsCostOnlyTime(t *testing.T) {
 	for name, parents := range map[string][]int{"reboot": {-1, 0, 1, 2, 3}, "loop": {4, 0, 1, 2, 3}} {
 		n := newNetwork(t)
 		g := n.startRelays(parents...)
-		handoffCount := 0
+		handoffCount, emptyCount := 0, 0
 		n.observeOutput = func(_ *device, datagram meter.Datagram) {
-			if datagram.IsLinkLocal {
+			if hasRelayedReports(datagram) {
 				handoffCount++
+			} else if datagram.IsLinkLocal {
+				emptyCount++
 			}
 		}
 		n.recordAndSettle(firstInterval)
@@ -448,8 +459,10 @@ func TestRelaysThatLoseReportsCostOnlyTime(t *testing.T) {
 		g.isDown = [4]bool{}
 		n.runUntil(firstInterval+1, -time.Second)
 		g.checkTotal(firstInterval, 5)
-		if handoffCount > 60 {
-			t.Errorf("%s: %d link-local datagrams, expected at most 60", name, handoffCount)
+		// Each of 5 meters may probe 5 times before the cutoff, and every handoff has an ack.
+		if handoffCount > 30 || emptyCount > handoffCount+2*5*5 {
+			t.Errorf("%s: %d handoffs with reports and %d other link-local datagrams, expected at most 30, and 50 more",
+				name, handoffCount, emptyCount)
 		}
 	}
 }

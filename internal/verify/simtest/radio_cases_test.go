@@ -176,8 +176,9 @@ var radioCases = []radioCase{
 	{name: "relays", plan: newMultihopPlan(150, 2000, useRelays, useQuadrants), faults: storm},
 	{name: "relays-50", plan: newMultihopPlan(50, 500, useRelays, useQuadrants), faults: storm},
 	{name: "relays-150", plan: newMultihopPlan(150, 1000, useRelays), faults: storm},
-	{name: "relays-dark-after-report", plan: newMultihopPlan(150, 1000, useRelays), faults: darkAfterReport},
 	{name: "relays-300", plan: newMultihopPlan(300, 2000, useRelays), faults: storm},
+	{name: "relays-dark-after-report", plan: newMultihopPlan(150, 1000, useRelays), faults: darkAfterReport},
+	{name: "multihop-dark-after-report", plan: newMultihopPlan(150, 400), faults: darkAfterReport},
 	{name: "relays-mixed", plan: newMultihopPlan(150, 400, useMixedRelays), faults: storm},
 	{name: "relays-first", plan: newMultihopPlan(150, 400, useRelays, useFirstInterval), faults: storm},
 	{
