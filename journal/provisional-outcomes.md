@@ -77,3 +77,7 @@ For the last I first paused the fog's backlog requests during a collection. That
 
 With 128 MiB of reports, a process that only opened the fog's log peaked at 339 MB: it held the file, the state and a snapshot. It now reads one frame at a time,
 and a snapshot shares the reports with the state. The peak is 155 MB.
+
+The first run at the cap (500 `paillier` meters, 50 minutes) found three more faults. From the eighth day on, each expiry freed one interval's memory, and the fog fetched
+a backlog into it: 2.12 times the airtime. A backlog now needs a margin that a current total does not. A leader that had dropped an interval's reports replaced
+its count by 0, so the center now ignores an empty count after another. And a current total got no report if a backlog took the last memory between its close and its first report.

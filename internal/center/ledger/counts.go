@@ -99,6 +99,9 @@ func (u *update) storeCount(group *Group, request *rpc.Count) *rpc.Result {
 	if !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).Cutoff) {
 		return u.failTooEarly(interval, "cutoff")
 	}
+	if len(reported) == 0 && group.IsProvisional(interval) && current.Covers(interval) {
+		return nil // A leader that had no room for the reports has forgotten them, and the meters have not.
+	}
 	enrolledCount := group.FindEnrolled(current, interval).Count()
 	if current.Limits.Permit(reported.Count(), enrolledCount) {
 		u.deleteCount(group, interval)

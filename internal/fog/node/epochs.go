@@ -67,7 +67,12 @@ func (s *servedEpoch) getReportKey(interval uint32) store.TableKey {
 func (s *servedEpoch) CanStore(interval uint32) bool {
 	records, size := s.group.Records, s.leader.node.log.State.ReportSize()
 	maxReportSize := cmp.Or(s.leader.node.MaxReportSize, defaultMaxReportSize)
-	canStore := size < maxReportSize/2 || records.Table(s.getReportKey(interval)) != nil ||
+	sharedSize := maxReportSize / 2
+	if s.leader.collection.IsBacklog(interval) {
+		// What an expiry frees goes to the next current total. Fetching a backlog into it would double the airtime.
+		sharedSize -= maxReportSize / 16
+	}
+	canStore := size < sharedSize || records.Table(s.getReportKey(interval)) != nil ||
 		size < maxReportSize && records.CountReportTables() < shortBacklogCount
 	s.hasRefusedStore = s.hasRefusedStore || !canStore
 	return canStore

@@ -138,7 +138,7 @@ func (l *leader) acceptReport(m meter, report wire.Report, isFirstAttempt bool) 
 		return Unavailable
 	case t != nil && t.GetReported().Contains(m.slot):
 		return Replayed
-	case (t == nil || t.volatile == nil) && !s.CanStore(report.Interval):
+	case !s.reserveMemory(t, report.Interval):
 		return Unavailable
 	}
 	record := store.Record{TableKey: s.getReportKey(report.Interval), Slot: m.slot, Value: report.Payload}

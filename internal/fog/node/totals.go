@@ -58,11 +58,22 @@ func (l *leader) newTotal(s *servedEpoch, interval uint32) *total {
 		group: s.group, epoch: s.epoch, interval: interval,
 	}
 	if !l.collection.IsBacklog(interval) {
-		if t.aggregator = s.epoch.scheme.NewAggregator(); !s.CanStore(interval) {
-			t.volatile = store.NewState().Group(0)
-		}
+		t.aggregator = s.epoch.scheme.NewAggregator()
 	}
 	return t
+}
+
+// reserveMemory reports whether there is room for a report of interval, whose total t may be nil. A current
+// total always has room: it becomes volatile if the store is full at its first report.
+func (s *servedEpoch) reserveMemory(t *total, interval uint32) bool {
+	if t != nil && t.volatile != nil || s.CanStore(interval) {
+		return true
+	}
+	if t == nil || s.leader.collection.IsBacklog(interval) {
+		return false
+	}
+	t.volatile = store.NewState().Group(0)
+	return true
 }
 
 // updateTotals lists the totals to work on: the newest interval first.

@@ -54,6 +54,9 @@ func TestEightDaysBelowTheFloor(t *testing.T) {
 					if plan.Scheme, plan.Radio.LossPercent = id, 0; isAlone {
 						plan.MeterCounts = plan.MeterCounts[:1]
 					}
+					if id == scheme.ElGamal { // As with 500 paillier meters, the cap is reached on the fourth day.
+						plan.MaxReportSize = 700 * plan.MeterCounts[0] * elGamalReportSize
+					}
 					if *dropoutMeterCount == 0 {
 						plan.Timing.Interval /= 5
 						plan.LinkLimitTime /= 5

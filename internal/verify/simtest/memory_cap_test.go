@@ -7,13 +7,12 @@ import (
 	"time"
 )
 
-// reportTableSize is the memory for one interval of 20 meters with elgamal.
-const reportTableSize = 20 * 32
+const elGamalReportSize = 32
 
 func newCappedSimulation(link namedLink, seed uint64, intervalCount int) *simulation {
 	plan := link.newPlan(seed, intervalCount, 20, 20)
 	plan.Timing.Interval, plan.LinkLimitTime = plan.Timing.Interval/5, plan.LinkLimitTime/5
-	plan.MaxReportSize, plan.HasScriptedFailure = 40*reportTableSize, true
+	plan.MaxReportSize, plan.HasScriptedFailure = 40*20*elGamalReportSize, true
 	return newLinkSimulation(plan)
 }
 
@@ -40,6 +39,13 @@ func TestBacklogBeyondTheMemoryCapIsFetchedAgain(t *testing.T) {
 			s.scheduleFault(MeterDark, s.getCloseTime(firstInterval+1)-time.Second, returnTime, 0, 1, 2)
 			s.scheduleAt(s.getCloseTime(firstInterval+darkIntervalCount/2)+s.Timing.Cutoff, func() {
 				s.applyFault(FogEmptyDisk, s.findFogLeader(), s.Timing.Interval/3)
+			})
+			s.scheduleAt(returnTime-time.Second, func() {
+				for _, id := range s.listTotalIDs(firstInterval + darkIntervalCount/2) {
+					if w := s.history.withholdings[id]; w != nil && w.record.ReportedCount == 0 {
+						t.Fatalf("the count of %s is 0, expected that of the reports that did not fit", id)
+					}
+				}
 			})
 			scheduleCapChecks(t, s)
 			requireNoViolation(t, s)
