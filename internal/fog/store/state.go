@@ -30,6 +30,7 @@ type Group struct {
 	state        *State
 	neighborhood uint32
 	tables       map[TableKey]*Table
+	tableCounts  [kindMarkers]int
 	// slotCount is the number of slots for which a new table has capacity.
 	slotCount int
 }
@@ -145,14 +146,7 @@ func (g *Group) Reserve(slotCount int) { g.slotCount = slotCount }
 func (g *Group) Table(key TableKey) *Table { return g.tables[key] }
 
 // CountReportTables returns the number of intervals that have a report.
-func (g *Group) CountReportTables() (count int) {
-	for key := range g.tables {
-		if key.Kind == KindReport {
-			count++
-		}
-	}
-	return count
-}
+func (g *Group) CountReportTables() int { return g.tableCounts[KindReport] }
 
 // ListTableKeys returns the keys of all tables, in ascending order.
 func (g *Group) ListTableKeys() []TableKey {
@@ -164,6 +158,7 @@ func (g *Group) insert(record Record) (changed bool, err error) {
 	if table == nil {
 		table = &Table{valueSize: len(record.Value)}
 		g.tables[record.TableKey] = table
+		g.tableCounts[record.Kind]++
 	}
 	previousCount, previousCapacity := table.count, cap(table.values)
 	if table.values == nil {
@@ -192,6 +187,7 @@ func (g *Group) DeleteTables(isObsolete func(TableKey) bool) {
 	for key, table := range g.tables {
 		if isObsolete(key) {
 			g.state.sizes[key.Kind] -= table.count * computeEntrySize(table.valueSize)
+			g.tableCounts[key.Kind]--
 			if delete(g.tables, key); key.Kind == KindReport {
 				g.state.reportSize -= cap(table.values)
 			}

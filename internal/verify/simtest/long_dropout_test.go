@@ -54,7 +54,9 @@ func TestEightDaysBelowTheFloor(t *testing.T) {
 					if plan.Scheme, plan.Radio.LossPercent = id, 0; isAlone {
 						plan.MeterCounts = plan.MeterCounts[:1]
 					}
-					if id == scheme.ElGamal { // As with 500 paillier meters, the cap is reached on the fourth day.
+					// As with 500 paillier meters, the cap is reached on the fourth day. Behind a NAT, what
+					// did not fit can only be fetched as meters send, which takes past the next deadline.
+					if id == scheme.ElGamal && link != natLink {
 						plan.MaxReportSize = 700 * plan.MeterCounts[0] * elGamalReportSize
 					}
 					if *dropoutMeterCount == 0 {
