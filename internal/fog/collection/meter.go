@@ -188,7 +188,14 @@ func (meter *Meter) ask() {
 		cost = congestion.WholeWindow
 	}
 	meter.isAsked = true
-	meter.sendRequest(request{kind: requestReports, interval: body.Interval, ownCount: body.OwnCount}, body, cost)
+	r := request{kind: requestReports, interval: body.Interval, ownCount: body.OwnCount}
+	body.Sequence = meter.startRequest(r, cost)
+	e.source.SendRequest(meter, body)
+	// So near the cutoff, this request decides whether the meter is left out. Outside a storm a copy costs little.
+	if !isHead && meter.missCount == silentMissCount-1 && !t.isOverdue && 50*t.CountMissing() <= t.enrolledCount &&
+		m.now+2*m.GetTimeout() >= t.GetCloseTime()+m.Timing.Cutoff {
+		e.source.SendRequest(meter, body)
+	}
 }
 
 // countMissingRun returns for how many consecutive intervals, from that of totals[0] backward, one
