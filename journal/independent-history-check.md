@@ -236,8 +236,11 @@ The same command ran twice more, with one or two scenarios on each of several id
 | --- | --- | --- |
 | `2759129` | 31 of 35 | `all-disks-lost` left one total unpublished. `churn` published 6 and 4 late, and lost none. `failover-cutoff` with Paillier had one slow failover. |
 | `e3fda41` | 32 of 35 | `all-disks-lost` left five unpublished. `churn` with ElGamal published 7 late. `failover-cutoff` with ElGamal had published all 126 totals, and was stopped after 300 s before its check. |
+| `e8e8904`, on one loaded machine | 32 of 35 | `churn` with ElGamal published two late. In `failover-cutoff`, a leader that lost its meters and the center just after its freeze added 3.2 s with both schemes, and three more totals added 3.1 s with Paillier. |
+| `3684dc9`, on the same machine | 35 of 35 | |
 
-`power-cuts` passes since a meter on a link with spare capacity retries soon after the deadline. `all-disks-lost` does not: on a link near its capacity, a fog without addresses still waits for the meters' rare retries.
+`power-cuts` passes since a meter on a link with spare capacity retries soon after the deadline, `all-disks-lost` since [the center keeps the addresses](loss-of-every-disk.md), and `churn` since
+[the window tells jitter from a queue](jitter.md). `failover-cutoff` passes since a leader polls the center every 0.5 s while its meter link is silent. One of its neighborhoods can still wait five minutes for its acks.
 
 ### Faults found and fixed
 
