@@ -10,6 +10,14 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [closed-loop-collection](closed-loop-collection.md) | The fog paces its requests by a congestion window for each collector, and has no link settings. |
 | [unasked-reports](unasked-reports.md) | A meter sends each report once unasked, at a time that the fog assigns. |
 | [relays](relays.md) | Meters bundle reports along the mesh, and a relay needs no trust. |
+| [meters-behind-a-nat](meters-behind-a-nat.md) | Behind a NAT, retries shrink toward the seal, and holders stay away until then. |
+| [nat-failover](nat-failover.md) | Holders behind a NAT also keep a binding to the leader's successor. |
+| [address-changes](address-changes.md) | One timestamped announcement moves a meter's address. |
+| [loss-of-every-disk](loss-of-every-disk.md) | The center keeps a copy of the meters' addresses. |
+| [jitter](jitter.md) | The window tells jitter from a queue by its fastest answers. |
+| [setup-backoff](setup-backoff.md) | A first key setup tells random loss from congestion. |
+| [totals-after-an-outage](totals-after-an-outage.md) | A backlog delays neither current totals nor final acks. |
+| [fleet-on-relayed-meshes](fleet-on-relayed-meshes.md) | The whole fleet, a regional storm and real faults on protocol version 3. |
 | [acks](acks.md) | Acks are datagrams of their own, and do not ride on the next request. |
 | [multicast](multicast.md) | No multicast: a flood takes seconds and hundreds of frames, and one unasked report repairs a route as well. |
 | [acks-after-freeze](acks-after-freeze.md) | Acks follow the center's freeze, so one replica can publish alone. Its multicast acks are superseded by acks. |

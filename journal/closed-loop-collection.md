@@ -8,7 +8,7 @@ reports per second, and a tenth of that when it is offered more. Each counterexa
 ## Design
 
 One window for each collector follows the delay of answers ([architecture](../docs/architecture.md#the-feedback-loop)). The scheduler, probes, multicast and the probability
-of absence are gone. The fog did not become smaller: `internal/fog` has about 9,500 lines without tests, against 8,637, with relays and the range proof's diagnosis.
+of absence are gone. The fog did not become smaller: `internal/fog` has about 10,200 lines without tests, against 8,637, with relays and the range proof's diagnosis.
 
 ## What each rule gained
 
@@ -46,6 +46,7 @@ Faults that only a timeline showed:
 
 ## New addresses
 
+This design was replaced by [one announcement](address-changes.md).
 Only a datagram that cannot be a replay moves a stored address, so a poll from a new address gets an echo. With a fifth of the meters renumbered in the minute before the close:
 
 | The meter | Channel | Multi-hop | Relays |
