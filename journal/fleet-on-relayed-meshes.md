@@ -48,6 +48,7 @@ the network stack repairs an unused route only after 44 to 423 s. A child now se
 | **8 to 16 s** | 55 s | 48 of 48; 39 of 40 |
 
 `relays`, `relays-50`, `relays-150` and `relays-300` passed every total with and without it. If the leader fails too (`relays-dark-after-report`), it raises 32 of 48 only to 40.
+The form that was kept goes on until the cutoff: see [relays](relays.md).
 
 ## The whole fleet
 

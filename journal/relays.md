@@ -61,6 +61,8 @@ Without relays the same fault passes 17% at 400 meters, and we found no remedy: 
 | One target round trip for all meshes | With 0.55 s of slack, 500 meters without relays pass 17%. With 0.25 s, 3,000 with relays pass 50%. |
 | A target from the lower quartile of the round trips, or from that quartile's minimum | 23 to 75% at 500 meters, against 100%. The quartile rises with the load that it should limit. |
 
+A review found that a meter that sent notices and ignored the requests held the whole window, and stopped all others. A head now loses its priority after ten requests without a full bundle.
+
 The number of meters is only a proxy for the length of the paths, and is fitted to the model's density. A sparse mesh with many hops gets a window that is too small.
 
 ## The next bottlenecks

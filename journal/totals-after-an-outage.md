@@ -26,5 +26,6 @@ Such failures fell from 12 of 6,000 seeds to none of 10,000, apart from overload
 
 ## Seeds beyond the link
 
-30 holders behind a NAT send 4 datagrams per second in the burst, and a mesh of 50 kbit/s delivers 2.8. A fifth of such seeds missed a deadline with no fault at all, so they are now judged without one.
+30 holders behind a NAT send 4 datagrams per second in the burst, and a mesh of 50 kbit/s delivers 2.8. A fifth of such seeds missed a deadline with no fault at all, so we judged them without one.
 That exposed a collapse which the deadline check had hidden: in 19 of 10,000 seeds the holders' polls keep the backlog from draining. It is not fixed.
+A review removed the exemption again: half of those failures come from the keepalive to the leader's successor, which is the product's own load.

@@ -22,6 +22,8 @@ type head struct {
 	// isInterrupted means that the rest of an answer has not arrived. The head is then asked for single bundles.
 	isInterrupted bool
 	hasAnswered   bool
+	// unproductiveCount is the number of requests as a head, less the full bundles that brought a new report.
+	unproductiveCount int
 }
 
 func (meter *Meter) findHead() *head {
@@ -48,6 +50,13 @@ func (meter *Meter) isHead() bool {
 	return h != nil && h.expectedCount > 0 && meter.Epoch.mesh.isCollecting()
 }
 
+// isPreferredHead reports whether the meter is a head that precedes other requests, and has the link to itself.
+// One that lies about its count would otherwise stop them all.
+func (meter *Meter) isPreferredHead() bool {
+	const maxUnproductiveCount = 10
+	return meter.isHead() && meter.head.unproductiveCount < maxUnproductiveCount
+}
+
 // missHead follows a timeout. A head that has answered in this interval has probably met a collision,
 // and any other is probably dark.
 func (meter *Meter) missHead() {
@@ -60,7 +69,7 @@ func (meter *Meter) missHead() {
 func (meter *Meter) addRelayedRange(body *wire.ReportRequest) {
 	body.RelayedCount = wire.MaxBundleCount
 	if h := meter.findHead(); h != nil {
-		if meter.isHead() && !h.isInterrupted {
+		if meter.isPreferredHead() && !h.isInterrupted {
 			body.RelayedCount = wire.MaxFetchCount
 		}
 		body.Cursor, h.requestedEnd = h.cursor, h.cursor+uint16(body.RelayedCount)
@@ -116,6 +125,9 @@ func (meter *Meter) updateHead(answer *wire.Answer, isRequested bool) {
 	}
 	if h.hasAnswered = true; isFetched {
 		h.cursor = max(h.cursor, min(answer.Cursor, heldCount)) + count
+		if count == wire.MaxBundleCount && m.reportedAt == m.now {
+			h.unproductiveCount--
+		}
 	}
 	if count > 0 || !isFetched || heldCount == 1 {
 		h.heldCount = max(h.heldCount, heldCount)

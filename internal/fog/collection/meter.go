@@ -152,8 +152,9 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 	switch isHead := meter.isHead(); {
 	case t == nil && (!isHead || meter.missCount >= darkMissCount) || !meter.IsReachable():
 		return
-	case isHead:
+	case meter.isPreferredHead():
 		class = ClassHeads
+	case isHead:
 	case !meter.isHeard && meter.missCount > 0 && t.isOverdue && !t.MeetsFloor() && !meter.Epoch.isResumed():
 		class = ClassProbes
 	case !isHead && (meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter)):
@@ -184,8 +185,9 @@ func (meter *Meter) ask() {
 	}
 	// A run counts as its reports, because long frames collide far more often than short ones.
 	cost := max(float64(body.OwnCount)-1, 1)
-	if isHead { // Heads cannot hear each other, so two answers at once take longer than in turn.
+	if meter.isPreferredHead() { // Heads cannot hear each other, so two answers at once take longer than in turn.
 		cost = congestion.WholeWindow
+		meter.head.unproductiveCount++
 	}
 	meter.isAsked = true
 	r := request{kind: requestReports, interval: body.Interval, ownCount: body.OwnCount}

@@ -12,8 +12,8 @@ import (
 // isPromised reports whether the deadline applies to interval: it closed a deadline or more
 // after the faults healed, or at most a minority of the fog nodes has faults.
 func (s *simulation) isPromised(interval uint32) bool {
-	return !s.IsOverloaded && (s.getCloseTime(interval) >= s.getHealTime()+s.Timing.Deadline || s.HasHealthyMajority ||
-		s.EpisodeCount == 0 && !s.HasScriptedOutage)
+	return s.getCloseTime(interval) >= s.getHealTime()+s.Timing.Deadline || s.HasHealthyMajority ||
+		s.EpisodeCount == 0 && !s.HasScriptedOutage
 }
 
 // scheduleDeadlineChecks checks each interval from interval on, just after its deadline.

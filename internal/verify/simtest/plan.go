@@ -2,7 +2,6 @@ package simtest
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -54,8 +53,6 @@ type Plan struct {
 	// HasScriptedOutage exempts a plan without episodes from the deadline, until the
 	// faults that its test schedules have healed.
 	HasScriptedOutage bool
-	// IsOverloaded replaces the deadline by the promise that every total is published in the end.
-	IsOverloaded bool
 	// HasScriptedFailure allows a plan without episodes to change leaders.
 	HasScriptedFailure bool
 	// MaxAddedLatency, if not 0, limits each episode to one fault of one fog node or of a
@@ -119,25 +116,7 @@ func DrawPlan(seed uint64) Plan {
 	default:
 		p.drawMixedFaults(random)
 	}
-	p.IsOverloaded = p.exceedsMeshCapacity()
 	return p
-}
-
-// exceedsMeshCapacity reports whether the meters behind a NAT must send more in the burst than a multi-hop mesh
-// delivers. Each sends a report. In a drawn plan each is also a holder, and keeps bindings to two replicas open.
-func (p *Plan) exceedsMeshCapacity() bool {
-	// The model delivers at most 8.5 unasked datagrams per second at 150 kbit/s: see journal/unasked-reports.md.
-	const datagramsPerKilobit = 8.5 / 150
-	link, meterCounts := p.Mesh.Multihop, make([]int, p.MeshCount)
-	if p.Mesh.NATTimeout == 0 || !p.Mesh.isMultihop() {
-		return false
-	}
-	for index, count := range p.MeterCounts {
-		meterCounts[index%p.MeshCount] += count
-	}
-	ratePerMeter := 1/p.Timing.Burst().Seconds() + 2/p.Timing.KeepalivePeriod().Seconds()
-	return float64(slices.Max(meterCounts))*ratePerMeter >
-		datagramsPerKilobit*float64(link.PHYKbps*link.Speedup*link.Collectors)
 }
 
 func (p *Plan) drawMixedFaults(random *rand.Rand) {

@@ -170,8 +170,8 @@ var radioCases = []radioCase{
 	},
 	newRegionalStormCase("multihop-regional", newMultihopPlan(150, 400)),
 	newOutageCase("multihop-backlog", newMultihopPlan(150, 400, useOutageIntervals)),
-	// At 50 kbit/s the model delivers at best 4.5 requested reports per second.
-	newOverloadCase("multihop-overload", newMultihopPlan(300, 900), 1.0/6, 4.5),
+	// At 50 kbit/s the model delivers at best 4.5 requested reports per second, which scales to 3.4 at 37.5 kbit/s.
+	newOverloadCase("multihop-overload", newMultihopPlan(300, 900), 1.0/8, 3.4),
 
 	{name: "relays", plan: newMultihopPlan(150, 2000, useRelays, useQuadrants), faults: storm},
 	{name: "relays-50", plan: newMultihopPlan(50, 500, useRelays, useQuadrants), faults: storm},

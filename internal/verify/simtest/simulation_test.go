@@ -58,9 +58,7 @@ func TestSeeds(t *testing.T) {
 			result := Run(plan, getTraceOutput())
 			mutex.Lock()
 			defer mutex.Unlock()
-			if counts["seeds"]++; plan.IsOverloaded {
-				counts["overloaded_seeds"]++
-			}
+			counts["seeds"]++
 			for name, count := range result.Counts {
 				counts[name] += count
 			}
