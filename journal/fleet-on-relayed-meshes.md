@@ -67,6 +67,10 @@ The region's 1,440 totals were published within 101 s of the return, each with a
 - 75,347 of the 192,000 readings that the 8% storm had kept out of their totals still had no final ack 24 minutes after their meters' return. From the code, each later ack postpones the retry
   that would fetch it, and the deferral above makes that worse: on the slice, without it, 238 of 3,200 had none. Every included reading had its ack.
 
+`full-fleet-multihop` at `3684dc9` passed 9,600 of 9,600, and left out one live meter. Its storm interval took 109 / 113 / 119 s, so the 18 short totals were gone, and so was
+most of the margin: the slowest total had 1.4 s. Fog CPU was 896 µs per report, against 320 for the release's single channel. We did not profile it at this size. On the slice the
+largest parts were the scheduler's wake-ups and system calls.
+
 ## Real faults
 
 Two deployments of 12,000 meters shared 12 one-core machines, as in fleet-on-real-links.md. In each interval, a fifth of the meters of half the neighborhoods were dark until 130 s, so that
@@ -76,3 +80,6 @@ The first run, at `6bbf190`, published 384 of 384 totals without a wrong, change
 against the list of faults, so that is the meter host's own verdict. The second had no violation in either checker, and all 85,163 reports with a receipt by the cutoff were included.
 On the mesh it showed the slow recovery above, of up to 316 s, and one total with only 450 of its 500 meters, after a power cut of both tiers with 3% of the meters dark after their report.
 Behind the NAT, a late total took 2 to 2.5 minutes after the return, with or without a fault: most meters came only with their next reading.
+
+A third run at `3684dc9` repeated only the power cuts of both tiers, and never replaced the two destroyed machines. All 144 totals were published with at least 499 meters, without a violation.
+The mesh's late totals took 28 s without a fault and 57 s with one. Those behind the NAT still took up to 140 s.
