@@ -205,3 +205,12 @@ func TestFloodOfReplaysDoesNotInflateTheWindow(t *testing.T) {
 		t.Errorf("the radio's queue held %d datagrams, expected at most 30", maxQueueLength)
 	}
 }
+
+func TestLeaderResignsWhenItsFenceHasNoLeaderAnyMore(t *testing.T) {
+	h := newHarness(t, 10, nil)
+	if count := len(h.GetStats().Collectors); count != 1 {
+		t.Fatalf("the node leads %d collectors, expected 1", count)
+	}
+	h.mesh.Members = nil
+	h.runUntil(func() bool { return len(h.GetStats().Collectors) == 0 }, func() {})
+}

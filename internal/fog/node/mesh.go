@@ -58,7 +58,7 @@ func (n *Node) isSelf(member *rpc.Member) bool {
 func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
 	n, previous := m.node, m.state
 	m.state = state
-	isSameFence := state.Fence == previous.GetFence()
+	isSameFence := state.Fence == previous.GetFence() && (m.leader == nil || n.isSelf(m.getRecordedLeader()))
 	if isSameFence && proto.Equal(state.Mesh, previous.GetMesh()) && slices.Equal(groups, m.groups) {
 		return
 	}
