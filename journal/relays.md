@@ -63,6 +63,9 @@ Without relays the same fault passes 17% at 400 meters, and we found no remedy: 
 
 A review found that a meter that sent notices and ignored the requests held the whole window, and stopped all others. A head now loses its priority after ten requests without a full bundle.
 
+The lower target of small meshes has a cost: in a link's first interval, whose base comes from an uncapped key setup, 400 meters without relays fell from 100% to 89%, nearly always with a
+leader failure after 70 s.
+
 The number of meters is only a proxy for the length of the paths, and is fitted to the model's density. A sparse mesh with many hops gets a window that is too small.
 
 ## The next bottlenecks
