@@ -119,7 +119,9 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 		hasReading := answer.AwaitsRoster ||
 			slices.ContainsFunc(answer.Reports, func(report wire.Report) bool { return report.Interval == t.Interval })
 		if !hasReading {
-			t.lacking.Add(slot)
+			if t.lacking.Add(slot); t.hasBurstEnded() {
+				t.rechecked.Add(slot)
+			}
 		}
 		isMiss = isMiss || isRequested && (hasReading || !t.isOverdue)
 	}

@@ -96,7 +96,12 @@ func (h *harness) answerRequest(slot int, request wire.ReportRequest) {
 
 // fillAnswer is the answer of a correct meter.
 func (m *fakeMeter) fillAnswer(answer *wire.Answer, request wire.ReportRequest) (relayedSlots []int) {
-	hasReport := func(interval uint32) bool { return m.behavior != "no-backlog" || interval >= firstInterval }
+	hasReport := func(interval uint32) bool {
+		if interval >= firstInterval {
+			return m.behavior != "only-backlog"
+		}
+		return m.behavior != "no-backlog"
+	}
 	for age := range uint32(request.OwnCount) {
 		if hasReport(request.Interval - age) {
 			answer.Reports = append(answer.Reports, wire.Report{Interval: request.Interval - age})

@@ -123,14 +123,14 @@ func (meter *Meter) Wake() {
 }
 
 // findMissingTotal returns the most urgent total for which to ask the meter, and its position. One
-// for which the meter has said that it has no report yet comes last, until the burst is over.
+// for which the meter has said that it has no report yet comes last, except for one request after the burst.
 func (meter *Meter) findMissingTotal() (found *Total, position int) {
 	e, slot := meter.Epoch, int(meter.Slot)
 	isAnswering := meter.isHeard || meter.missCount < deadMissCount || e.isResumed()
 	for index, t := range e.iterateByUrgency {
 		switch {
 		case !t.isAsking || !t.isMissing(slot) || !isAnswering && !t.awaitsSilent(meter):
-		case found != nil && e.mesh.IsBacklog(t.Interval) && e.mesh.now >= found.GetCloseTime()+e.mesh.Timing.Burst():
+		case found != nil && e.mesh.IsBacklog(t.Interval) && found.hasBurstEnded() && !found.rechecked.Contains(slot):
 			return found, position // Its answers for the backlog would pass for having no current reading.
 		case !t.lacking.Contains(slot) && (!e.mesh.IsBacklog(t.Interval) || e.source.CanStore(t.Interval)):
 			return t, index

@@ -16,7 +16,7 @@ package collection_test
 // The meters and the link:
 //
 //	live | dark SLOTS               how they answer from now on, as do the commands on the next two lines
-//	no-reading | no-backlog | no-roster | no-clock SLOTS
+//	no-reading | no-backlog | only-backlog | no-roster | no-clock SLOTS
 //	wrong-type | wrong-interval | invent-bundles | invent-reports | lose-bundles SLOTS
 //	drop SLOTS COUNT                that many report requests to each are lost
 //	head SLOT SLOTS                 it holds their reports, and they name it as their parent
@@ -125,7 +125,7 @@ func (s *script) applySetting(command string, arguments []string) (isKnown bool)
 		updateMeters(arguments[0], func(m *fakeMeter) { m.hasNoAddress = true })
 	case "collector":
 		updateMeters(arguments[0], func(m *fakeMeter) { m.collector = uint8(parseInteger(arguments[1])) })
-	case "live", "dark", "no-reading", "no-backlog", "no-roster", "no-clock",
+	case "live", "dark", "no-reading", "no-backlog", "only-backlog", "no-roster", "no-clock",
 		"wrong-type", "wrong-interval", "invent-bundles", "invent-reports", "lose-bundles":
 		updateMeters(arguments[0], func(m *fakeMeter) { m.behavior = command })
 	case "drop":

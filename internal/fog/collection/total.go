@@ -37,6 +37,9 @@ type Total struct {
 	enrolledCount, reportedCount          int
 	requiredCount                         int
 
+	// rechecked holds the meters that still had no report after the burst.
+	rechecked slotset.Set
+
 	// floorMetAt is never below the floor. arrivedAt is the time of the last delayed report.
 	floorMetAt, arrivedAt time.Duration
 	// lastRoundAt is the start of the last requests before the seal, or never.
@@ -85,6 +88,10 @@ func (t *Total) IsAsking() bool { return t.isAsking }
 
 // GetCloseTime returns the time at which the interval closes.
 func (t *Total) GetCloseTime() time.Duration { return t.epoch.mesh.GetCloseTime(t.Interval) }
+
+func (t *Total) hasBurstEnded() bool {
+	return t.epoch.mesh.now >= t.GetCloseTime()+t.epoch.mesh.Timing.Burst()
+}
 
 func (t *Total) isMissing(slot int) bool {
 	return !t.reported.Contains(slot) && t.enrolled.Contains(slot) && !t.unusable.Contains(slot) && t.state != Frozen
