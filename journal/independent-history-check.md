@@ -238,6 +238,9 @@ The same command ran twice more, with one or two scenarios on each of several id
 | `e3fda41` | 32 of 35 | `all-disks-lost` left five unpublished. `churn` with ElGamal published 7 late. `failover-cutoff` with ElGamal had published all 126 totals, and was stopped after 300 s before its check. |
 | `e8e8904`, on one loaded machine | 32 of 35 | `churn` with ElGamal published two late. In `failover-cutoff`, a leader that lost its meters and the center just after its freeze added 3.2 s with both schemes, and three more totals added 3.1 s with Paillier. |
 | `3684dc9`, on the same machine | 35 of 35 | |
+| `e3b3275`, with `-seed-offset 200` | 32 of 35 | `all-disks-lost` published five totals up to 7 s too late. In `failover-burst`, three failovers added 3.05 to 3.4 s. |
+| `eab3d3c` | 34 of 35 | `all-disks-lost` left three totals withheld. Bisection found `839f524`: a meter without a current reading was no longer asked for its backlog. |
+| `4dfd313`, which asks it again | 35 of 35 | None. On a loaded machine, three of four runs of `all-disks-lost` with different seeds were still 1.4 to 4.6 s too late. |
 
 `power-cuts` passes since a meter on a link with spare capacity retries soon after the deadline, `all-disks-lost` since [the center keeps the addresses](loss-of-every-disk.md), and `churn` since
 [the window tells jitter from a queue](jitter.md). `failover-cutoff` passes since a leader polls the center every 0.5 s while its meter link is silent. One of its neighborhoods can still wait five minutes for its acks.
