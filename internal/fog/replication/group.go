@@ -8,6 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // Group is one replica's records of one neighborhood.
@@ -32,8 +33,11 @@ type Group struct {
 type follower struct {
 	*peer.Peer
 	// session is the peer's session in which the last Sync was sent.
-	session    uint64
-	syncSentAt time.Duration
+	session uint64
+	// progressAt is the time of the first Sync of that session, or of the last reply with further records.
+	progressAt time.Duration
+	// received lists the records of the truncated replies so far. The leader may have deleted them as obsolete.
+	received map[store.TableKey]slotset.Set
 	// syncedBatch is the first batch with which the follower has all records, or 0.
 	syncedBatch uint64
 	// isMerged means that the leader has every record that the follower confirmed to another.
@@ -41,6 +45,21 @@ type follower struct {
 }
 
 func (f *follower) isSynced() bool { return f.syncedBatch != 0 && f.session == f.GetSession() }
+
+// addReceived adds well-formed records to f.received, and reports whether that lacked any.
+func (f *follower) addReceived(records []byte) (hasGrown bool) {
+	if f.received == nil {
+		f.received = map[store.TableKey]slotset.Set{}
+	}
+	_ = store.ForEachRecord(records, func(record store.Record) (bool, error) {
+		slots := f.received[record.TableKey]
+		hasGrown = hasGrown || !slots.Contains(record.Slot)
+		slots.Add(record.Slot)
+		f.received[record.TableKey] = slots
+		return false, nil
+	})
+	return hasGrown
+}
 
 // NewGroup returns the group of neighborhood, as a follower.
 func (l *Log) NewGroup(neighborhood uint32) *Group {
@@ -118,14 +137,15 @@ func (g *Group) sendAppend(p *peer.Peer, records []byte) {
 func (g *Group) SyncFollowers(now time.Duration) {
 	for index := range g.followers {
 		if f := &g.followers[index]; f.IsReachable() && f.session != f.GetSession() {
-			g.sendSync(now, f)
+			f.progressAt = now
+			g.sendSync(f)
 		}
 	}
 }
 
-func (g *Group) sendSync(now time.Duration, f *follower) {
-	f.session, f.syncSentAt, f.syncedBatch = f.GetSession(), now, 0
-	sync := &rpc.Sync{Fence: g.fence, Inventory: listInventory(g.Records)}
+func (g *Group) sendSync(f *follower) {
+	f.session, f.syncedBatch = f.GetSession(), 0
+	sync := &rpc.Sync{Fence: g.fence, Inventory: listInventory(g.Records, f.received)}
 	f.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_Sync{Sync: sync}})
 	f.Expedite()
 }
@@ -150,7 +170,7 @@ func (g *Group) handleSync(p *peer.Peer, sync *rpc.Sync) {
 	}
 	g.RaiseFence(sync.GetFence())
 	g.leader = p
-	reply := &rpc.SyncReply{Fence: g.fence, Inventory: listInventory(g.Records)}
+	reply := &rpc.SyncReply{Fence: g.fence, Inventory: listInventory(g.Records, nil)}
 	for reply.Records, reply.Truncated = range encodeMissingRecords(g.Records, sync.GetInventory()) {
 		break
 	}
@@ -168,13 +188,16 @@ func (g *Group) handleSyncReply(now time.Duration, p *peer.Peer, reply *rpc.Sync
 		return err
 	}
 	if reply.Truncated {
-		g.sendSync(now, f)
+		if f.addReceived(reply.Records) {
+			f.progressAt = now
+		}
+		g.sendSync(f)
 		return nil
 	}
 	for records := range encodeMissingRecords(g.Records, reply.Inventory) {
 		g.sendAppend(p, records)
 	}
-	f.syncedBatch, f.isMerged = g.log.batch+1, true
+	f.syncedBatch, f.isMerged, f.received = g.log.batch+1, true, nil
 	return nil
 }
 
@@ -198,7 +221,7 @@ func (g *Group) handleAppend(p *peer.Peer, message *rpc.Append) error {
 func (g *Group) GetMergeTime() (at time.Duration) {
 	for index := range g.followers {
 		if f := &g.followers[index]; f.IsReachable() && !f.isMerged {
-			at = max(at, f.syncSentAt+4*f.GetTimeout())
+			at = max(at, f.progressAt+4*f.GetTimeout())
 		}
 	}
 	return at

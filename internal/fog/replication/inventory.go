@@ -2,6 +2,7 @@ package replication
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"fogsum.example/fogsum/internal/fog/store"
@@ -12,13 +13,16 @@ import (
 // maxRecordsSize bounds the records of one message.
 const maxRecordsSize = 1 << 20
 
-func listInventory(records *store.Group) []*rpc.Inventory {
+// listInventory lists the slots of records and those of received, which may be nil.
+func listInventory(records *store.Group, received map[store.TableKey]slotset.Set) []*rpc.Inventory {
 	var inventory []*rpc.Inventory
-	for _, key := range records.ListTableKeys() {
+	keys := slices.AppendSeq(records.ListTableKeys(), maps.Keys(received))
+	slices.SortFunc(keys, store.CompareTableKeys)
+	for _, key := range slices.Compact(keys) {
 		table := records.Table(key)
 		entry := &rpc.Inventory{
 			Kind: uint32(key.Kind), Epoch: uint32(key.Epoch), Interval: key.Interval,
-			Slots: slices.Clone(table.Slots()),
+			Slots: slotset.Unite(table.Slots(), received[key]),
 		}
 		if key.Kind == store.KindAddress {
 			entry.Checksum = table.ComputeChecksum()

@@ -181,3 +181,21 @@ func TestFollowersDeleteSettledReports(t *testing.T) {
 	c.exchange(0, 1)
 	c.requireReportCount(1, 0)
 }
+
+func TestSyncEndsAlthoughTheLeaderDeletesWhatItReceives(t *testing.T) {
+	const reportCount = 4000
+	c := newCluster(t)
+	for slot := range reportCount {
+		c.putReport(0, slot)
+	}
+	c.exchange(0, 2)
+	c.lead(1, 2)
+	for range 8 {
+		c.send(1, 2)()
+		c.send(2, 1)()
+		c.replicas[1].Records.DeleteTables(func(store.TableKey) bool { return true })
+	}
+	if !c.replicas[1].HasMergedMajority() {
+		t.Fatal("the sync of 4 chunks of settled reports has not ended after 8 round trips")
+	}
+}

@@ -39,7 +39,8 @@ type TableKey struct {
 	Interval uint32
 }
 
-func compareTableKeys(a, b TableKey) int {
+// CompareTableKeys orders tables by kind, epoch and interval.
+func CompareTableKeys(a, b TableKey) int {
 	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Interval, b.Interval))
 }
 

@@ -150,7 +150,7 @@ func (g *Group) CountReportTables() int { return g.tableCounts[KindReport] }
 
 // ListTableKeys returns the keys of all tables, in ascending order.
 func (g *Group) ListTableKeys() []TableKey {
-	return slices.SortedFunc(maps.Keys(g.tables), compareTableKeys)
+	return slices.SortedFunc(maps.Keys(g.tables), CompareTableKeys)
 }
 
 func (g *Group) insert(record Record) (changed bool, err error) {
