@@ -9,8 +9,6 @@
 package diagnosis
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -40,6 +38,14 @@ type Config struct {
 	// Committee lists the holders' slots by committee index.
 	Committee []int
 	GetGrant  func(slot int) []byte
+	// IsReachable reports whether a request to the meter in slot would be sent now.
+	IsReachable func(slot int) bool
+	// HasNAT means that an unreachable meter may soon send a datagram, and be reachable again.
+	HasNAT bool
+	// IsSettled reports whether the total of interval has a final outcome.
+	IsSettled func(interval uint32) bool
+	// PollTimeout is the time without a new subject or verdict after which NeedsPolls is false.
+	PollTimeout time.Duration
 	// RetryDelay separates the passes for one report.
 	RetryDelay time.Duration
 	// FirstID starts the request IDs. No other session may use the IDs that follow it,
@@ -56,30 +62,31 @@ type Report struct {
 	Payload, Offsets []byte
 }
 
-// subject is the newest report of a meter that needs a test.
-type subject struct {
-	Report
-	// dueAt is the time of its next pass, or of the one that is running.
-	dueAt     time.Duration
-	passCount int
-	// ignoredCount includes the passes for the meter's earlier reports.
-	ignoredCount int
-}
-
 // Session is the diagnosis of one epoch. Only its record survives a change of leader.
 type Session struct {
-	config   Config
-	record   *rpc.Diagnosis
-	now      time.Duration
-	lastID   uint64
-	subjects map[int]*subject
+	config Config
+	record *rpc.Diagnosis
+	now    time.Duration
+	lastID uint64
+	meters map[int]*meterState
+	// subjectSlots holds the meters that have a subject.
+	subjectSlots slotset.Set
+	// verdicts and failures are by interval.
+	verdicts map[uint32]verdicts
+	failures map[uint32]*failure
+	revision int
+	// progressedAt is the time of the last new subject or verdict, unless hasProgressed shows a later one.
+	progressedAt  time.Duration
+	hasProgressed bool
+	// partialPassAt is the earliest time of a pass that leaves out unreachable meters.
+	partialPassAt time.Duration
 	// verifiedHolders holds the holders whose pads have matched a meter's, or is nil if that is unknown.
 	verifiedHolders slotset.Set
 	// witnessIndex is the committee index of the last witness.
 	witnessIndex int
-	// newestInterval is that of any report so far. provenIntervals holds, by slot, that of the last to pass.
-	newestInterval  uint32
-	provenIntervals map[int]uint32
+	// newestInterval is that of any report so far, and intervalCount the number of its changes.
+	newestInterval uint32
+	intervalCount  int
 	// testedOffsets holds, by slot, those that replace stale ones.
 	testedOffsets map[int][]byte
 
@@ -90,62 +97,40 @@ type Session struct {
 
 // NewSession continues from record, and does not modify it.
 func NewSession(config Config, record *rpc.Diagnosis) *Session {
-	return &Session{
+	s := &Session{
 		config: config, record: migrateRecord(record, config.SlotCount), lastID: config.FirstID,
-		subjects: map[int]*subject{}, provenIntervals: map[int]uint32{}, testedOffsets: map[int][]byte{},
+		meters: map[int]*meterState{}, verdicts: map[uint32]verdicts{}, failures: map[uint32]*failure{},
+		testedOffsets: map[int][]byte{},
 	}
+	for slot := range slotset.Set(record.Probation).All() {
+		s.ensureMeter(slot).probationCount = min(record.ProbationIntervals, probationIntervals)
+	}
+	return s
 }
 
 // GetRecord returns the findings so far. The caller must not modify or retain it.
 func (s *Session) GetRecord() *rpc.Diagnosis { return s.record }
 
-// HandleFailure records that the total of included did not decrypt. Call AddReport next.
-//
-// The meters that were missing may have the same fault, so they are suspects too, unless a
-// suspect or a quarantined meter in included already explains the failure.
-func (s *Session) HandleFailure(included, enrolled slotset.Set) {
-	quarantined := s.record.ListQuarantined()
-	if !included.Intersects(slotset.Unite(s.record.Suspects, quarantined)) {
-		included = enrolled
-	}
-	s.record.Suspects, s.verifiedHolders = slotset.Unite(s.record.Suspects, included).Subtract(quarantined), nil
-}
-
-// NeedsTest reports whether the meter in slot is excluded or a suspect.
+// NeedsTest reports whether the meter in slot is excluded, a suspect or on probation.
 func (s *Session) NeedsTest(slot int) bool {
-	return s.IsExcluded(slot) || slotset.Set(s.record.Suspects).Contains(slot)
+	return s.IsExcluded(slot) || slotset.Set(s.record.Suspects).Contains(slot) ||
+		slotset.Set(s.record.Probation).Contains(slot)
 }
 
-// AddReport schedules a test if the meter needs one, and report is its newest.
-func (s *Session) AddReport(report Report) {
-	s.applyProbation(report)
-	previous := cmp.Or(s.subjects[report.Slot], &subject{})
-	if !s.NeedsTest(report.Slot) || report.Interval <= previous.Interval {
-		return
+// AddMalformedReport quarantines the meter whose authentic report cannot be aggregated, unless a newer
+// one has a verdict.
+func (s *Session) AddMalformedReport(slot int, interval uint32) {
+	if m := s.ensureMeter(slot); interval >= m.judgedInterval {
+		m.judgedInterval = interval
+		s.quarantineMeter(slot, &s.record.Malformed)
 	}
-	if previous.ignoredCount >= maxIgnoredCount {
-		s.quarantineMeter(report.Slot, &s.record.Unresponsive)
-	}
-	report.Payload, report.Offsets = bytes.Clone(report.Payload), bytes.Clone(report.Offsets)
-	s.subjects[report.Slot] = &subject{Report: report, ignoredCount: previous.ignoredCount}
-}
-
-// AddMalformedReport quarantines the meter whose authentic report cannot be aggregated.
-func (s *Session) AddMalformedReport(slot int) { s.quarantineMeter(slot, &s.record.Malformed) }
-
-// IsTesting reports whether the first pass for the newest report of one of slots is unfinished.
-func (s *Session) IsTesting(slots slotset.Set) bool {
-	for slot := range slots.All() {
-		if subject := s.subjects[slot]; subject != nil && subject.passCount == 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // Advance handles the timeouts up to now. Call it before SendNext.
 func (s *Session) Advance(now time.Duration) {
-	s.now = now
+	if s.now = now; s.hasProgressed {
+		s.progressedAt, s.hasProgressed = now, false
+	}
 	for _, e := range slices.Clone(s.exchanges) {
 		if e.expireRequests(now); e.isFinished() {
 			s.exchanges = slices.DeleteFunc(s.exchanges, func(other *exchange) bool { return other == e })
@@ -162,7 +147,10 @@ func (s *Session) GetWakeTime() time.Duration {
 			wakeAt = min(wakeAt, request.expiresAt)
 		}
 	}
-	for _, subject := range s.subjects {
+	if s.partialPassAt > s.now {
+		wakeAt = min(wakeAt, s.partialPassAt)
+	}
+	for subject := range s.iterateScheduled {
 		if subject.dueAt > s.now {
 			wakeAt = min(wakeAt, subject.dueAt)
 		}
@@ -178,18 +166,6 @@ func (s *Session) quarantineMeter(slot int, reason *[]byte) {
 	if !s.record.IsQuarantined(slot) {
 		removeSlot(slot, &s.record.Suspects)
 		(*slotset.Set)(reason).Add(slot)
-	}
-}
-
-// releaseMeter records that a meter has passed with offsets.
-func (s *Session) releaseMeter(report Report, offsets []byte) {
-	r := s.record
-	s.recordOffsets(report, offsets)
-	removeSlot(report.Slot, &r.Suspects, &r.Failed, &r.Malformed, &r.Unresponsive)
-	newest := s.subjects[report.Slot]
-	delete(s.subjects, report.Slot)
-	if s.provenIntervals[report.Slot] = report.Interval; newest != nil {
-		s.AddReport(newest.Report) // It may have arrived during the pass.
 	}
 }
 

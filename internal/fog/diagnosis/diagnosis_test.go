@@ -27,7 +27,7 @@ func TestFaultyMetersAreQuarantinedUntilTheyAreRepaired(t *testing.T) {
 
 		returning := h.dark
 		h.dark = nil
-		if h.addReports(); !h.session.IsTesting(returning) {
+		if h.addReports(); !h.session.IsTesting(returning, h.interval) {
 			h.t.Error("returning suspects are not being tested")
 		}
 		h.runUntilIdle()
@@ -101,7 +101,7 @@ func TestFullWindowDelaysOnlyItsOwnMeters(t *testing.T) {
 
 func TestMalformedReportQuarantinesUntilTheNextPasses(t *testing.T) {
 	runScript(t, 20, func(h *harness) {
-		h.session.AddMalformedReport(3)
+		h.session.AddMalformedReport(3, h.interval)
 		h.checkRecord(&rpc.Diagnosis{Malformed: slotset.New(3)})
 		h.addReports()
 		h.runUntilIdle()

@@ -60,9 +60,12 @@ type exchange struct {
 	// unanswered holds the meters that have been asked.
 	unanswered map[int]pendingQuery
 	replies    replies
+	// refused holds the meters whose answer was empty or had a wrong length.
+	refused slotset.Set
 }
 
-type pendingQuery struct{ attemptCount, payloadSize int }
+// pendingQuery counts in sentCount the attempts at which the meter was reachable.
+type pendingQuery struct{ attemptCount, sentCount, payloadSize int }
 
 type sentRequest struct {
 	slot      int
@@ -100,9 +103,7 @@ func (s *Session) startQuery(
 // includes every meter that became due while the link was busy.
 func (s *Session) SendNext(canSend func(slot int) bool, send func(Request) (expiresAt time.Duration)) bool {
 	if !s.isPassRunning {
-		if slots, interval := s.listDueSlots(); slices.ContainsFunc(slices.Collect(slots.All()), canSend) {
-			s.startPass(slots, interval)
-		}
+		s.startDuePass(canSend)
 	}
 	// The newest goes first: it is short, and an older one may be for all meters.
 	for _, e := range slices.Backward(s.exchanges) {
@@ -111,7 +112,11 @@ func (s *Session) SendNext(canSend func(slot int) bool, send func(Request) (expi
 			body, payloadSize := e.buildRequest(slot)
 			expiresAt := send(Request{slot, e.requestType, body, wire.DiagnosisResponseOverhead + payloadSize})
 			e.due, e.inFlight = slices.Delete(e.due, index, index+1), append(e.inFlight, sentRequest{slot, expiresAt})
-			e.unanswered[slot] = pendingQuery{e.unanswered[slot].attemptCount + 1, payloadSize}
+			query := e.unanswered[slot]
+			if s.config.IsReachable(slot) {
+				query.sentCount++
+			}
+			e.unanswered[slot] = pendingQuery{query.attemptCount + 1, query.sentCount, payloadSize}
 			return true
 		}
 	}
@@ -136,6 +141,8 @@ func (s *Session) addReply(requestType wire.Type, id uint32, slot int, payload [
 			if e.replies[slot] = bytes.Clone(payload); e.accept != nil {
 				e.accept(slot, e.replies[slot])
 			}
+		} else {
+			e.refused.Add(slot)
 		}
 		return true
 	}
@@ -153,6 +160,11 @@ func (e *exchange) expireRequests(now time.Duration) {
 		}
 	}
 	e.inFlight = slices.DeleteFunc(e.inFlight, func(request sentRequest) bool { return request.expiresAt <= now })
+}
+
+// isIgnoredBy reports whether the meter in slot has refused, or has not answered requests that were sent.
+func (e *exchange) isIgnoredBy(slot int) bool {
+	return e.refused.Contains(slot) || e.unanswered[slot].sentCount >= minAttemptCount
 }
 
 func (e *exchange) isFinished() bool { return len(e.due) == 0 && len(e.inFlight) == 0 }

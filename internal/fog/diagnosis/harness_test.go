@@ -28,6 +28,7 @@ const (
 	excessWh      = 1 << 50
 	timeout       = time.Second
 	retryDelay    = 30 * time.Second
+	pollTimeout   = 4 * time.Minute
 )
 
 // harness plays the meters, the radio and the center around one session.
@@ -44,6 +45,9 @@ type harness struct {
 
 	// dark meters neither report nor answer, and evading ones only report.
 	dark, evading, corruptingReports slotset.Set
+	// unreachable meters are behind a NAT without a binding, and refusing ones send empty answers for their proofs.
+	unreachable, refusing slotset.Set
+	settledBefore         uint32
 	// congested meters are behind a full window.
 	congested slotset.Set
 	// inflating meters add excessWh to their reports, and otherwise follow the protocol.
@@ -70,6 +74,8 @@ func (h *harness) startSession(record *rpc.Diagnosis) {
 		Scheme: h.Epoch, Threshold: h.Params.Threshold, RetryDelay: retryDelay, FirstID: h.random.Uint64() >> 33,
 		Committee: slices.Collect(slotset.NewFull(len(h.Params.Committee)).All()),
 		GetGrant:  func(int) []byte { return nil }, NonceKey: h.nonceKey, SlotCount: len(h.Meters),
+		IsReachable: func(slot int) bool { return !h.unreachable.Contains(slot) }, PollTimeout: pollTimeout,
+		IsSettled: func(interval uint32) bool { return interval < h.settledBefore }, HasNAT: true,
 	}, record)
 }
 
@@ -88,7 +94,7 @@ func (h *harness) damagePads(holder int, slots slotset.Set) {
 // failTotal starts an interval whose total does not decrypt.
 func (h *harness) failTotal() {
 	enrolled := slotset.NewFull(len(h.Meters))
-	h.session.HandleFailure(enrolled.Subtract(h.dark), enrolled)
+	h.session.HandleFailure(h.interval+1, enrolled.Subtract(h.dark), enrolled)
 	h.addReports()
 }
 
@@ -136,7 +142,9 @@ func (h *harness) runUntil(isDone func() bool) {
 }
 
 func (h *harness) deliverRequest(sent diagnosis.Request) {
-	h.requestCount++
+	if h.requestCount++; h.unreachable.Contains(sent.Slot) {
+		return
+	}
 	if h.dark.Contains(sent.Slot) || h.evading.Contains(sent.Slot) || h.random.Uint64()%100 < h.lossPercent {
 		return
 	}
@@ -170,6 +178,9 @@ func (h *harness) deliverRequest(sent diagnosis.Request) {
 	}
 	if h.rewriteAnswer != nil {
 		h.rewriteAnswer(sent.Slot, request, payload)
+	}
+	if h.refusing.Contains(sent.Slot) && request.Query == wire.QueryDiagnostic {
+		payload = nil
 	}
 	response := wire.DiagnosisResponse{ID: request.ID, Payload: payload}
 	if !h.session.HandleResponse(sent.Slot, response) || h.session.HandleResponse(sent.Slot, response) {

@@ -33,8 +33,26 @@ func (s *Session) countEnoughHolders(holders slotset.Set) int {
 	return holders.Count() - (holders.Count()-s.config.Threshold)/3
 }
 
-func (s *Session) requestDigests(slots slotset.Set, challenge scheme.Challenge, enoughCount int, finish func(replies)) {
-	s.startQuery(slots, &exchange{enoughCount: enoughCount, finish: finish},
+func (s *Session) countReachable(slots slotset.Set) (count int) {
+	for slot := range slots.All() {
+		if s.config.IsReachable(slot) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Session) countReachableHolders() int {
+	return s.countReachable(slotset.New(s.config.Committee...))
+}
+
+// AwaitsHolders reports whether too few holders have a binding in the NAT for a question to the committee.
+func (s *Session) AwaitsHolders() bool {
+	return s.config.HasNAT && s.countReachableHolders() < s.config.Threshold
+}
+
+func (s *Session) requestDigests(slots slotset.Set, challenge scheme.Challenge, e *exchange) {
+	s.startQuery(slots, e,
 		func(slot int) (wire.DiagnosisRequest, int) {
 			request := newRequest(wire.QueryPadDigests, challenge)
 			request.Grant = s.config.GetGrant(slot)
@@ -74,11 +92,12 @@ func (s *Session) verifyHolders(remainingCount int, finish func(hasThreshold boo
 	}
 	committee, challenge := s.config.Committee, s.drawChallenge(s.newestInterval)
 	var witnesses slotset.Set
-	for range witnessCount {
-		s.witnessIndex = (s.witnessIndex + 1) % len(committee)
-		witnesses.Add(committee[s.witnessIndex])
+	for index := 0; index < len(committee) && witnesses.Count() < witnessCount; index++ {
+		if s.witnessIndex = (s.witnessIndex + 1) % len(committee); s.config.IsReachable(committee[s.witnessIndex]) {
+			witnesses.Add(committee[s.witnessIndex])
+		}
 	}
-	s.requestDigests(witnesses, challenge, witnessCount/2, func(digests replies) {
+	s.requestDigests(witnesses, challenge, &exchange{enoughCount: witnessCount / 2, finish: func(digests replies) {
 		if len(digests) == 0 {
 			s.verifyHolders(remainingCount-1, finish)
 			return
@@ -100,7 +119,7 @@ func (s *Session) verifyHolders(remainingCount int, finish func(hasThreshold boo
 				finish(true)
 			}
 		})
-	})
+	}})
 }
 
 // ConfirmResponses asks holders to compute their responses for a frozen set again, and excludes

@@ -28,6 +28,8 @@ type pass struct {
 	untested map[int]*sample
 	// holders is the value of verifiedHolders at the start of the search.
 	holders slotset.Set
+	// reachableCount is the number of holders that were reachable at the start of the pass.
+	reachableCount int
 	// rounds holds the sets still to be tested, each with its group size.
 	rounds []wire.DiagnosisRequest
 }
@@ -38,29 +40,33 @@ type sample struct {
 	diagnostic, commitment, offsets []byte
 	// opened is nil until the meter has proven the range.
 	opened *big.Int
+	// isSilent means that the meter has not answered for its proof, and hasIgnored that the pass counts against it.
+	isSilent, hasIgnored bool
+	// isUnprovable means that the meter has refused a report that its final ack may have made it forget.
+	isUnprovable bool
 }
 
-// listDueSlots returns the subjects of the newest interval that has any due.
-func (s *Session) listDueSlots() (slots slotset.Set, interval uint32) {
-	for slot, subject := range s.subjects {
-		if subject.dueAt > s.now || subject.Interval < interval {
-			continue
-		} else if subject.Interval > interval {
-			slots, interval = nil, subject.Interval
-		}
-		slots.Add(slot)
+func (s *Session) startDuePass(canSend func(slot int) bool) {
+	slots, interval, isPartial := s.listDueSlots()
+	if isPartial && s.now < s.partialPassAt || !slices.ContainsFunc(slices.Collect(slots.All()), canSend) ||
+		s.AwaitsHolders() {
+		return
 	}
-	return slots, interval
+	if isPartial { // Behind a NAT the meters come one by one, and each pass costs a request to every holder.
+		s.partialPassAt = s.now + s.config.RetryDelay/8
+	}
+	s.startPass(slots, interval)
 }
 
 func (s *Session) startPass(slots slotset.Set, interval uint32) {
 	p := &pass{Session: s, challenge: s.drawChallenge(interval), untested: map[int]*sample{}}
 	p.diagnostic, s.isPassRunning = s.config.Scheme.NewDiagnostic(p.challenge), true
+	p.reachableCount = s.countReachableHolders()
 	for slot := range slots.All() {
-		p.untested[slot] = &sample{subject: s.subjects[slot]}
+		p.untested[slot] = &sample{subject: s.findSubject(slot, interval)}
 	}
 	sizes, excluded, input := s.config.Scheme.Sizes(), s.ListExcluded(), p.challenge.ComputeInput()
-	e := &exchange{enoughCount: len(p.untested), accept: p.addCommitment, finish: p.requestOpenings}
+	e := p.newProofExchange(len(p.untested), p.addCommitment, p.requestOpenings)
 	s.startQuery(slots, e, func(slot int) (wire.DiagnosisRequest, int) {
 		request := wire.DiagnosisRequest{Query: wire.QueryDiagnostic, Interval: interval, NonceHash: input.NonceHash}
 		if excluded.Contains(slot) {
@@ -69,6 +75,22 @@ func (s *Session) startPass(slots slotset.Set, interval uint32) {
 		}
 		return request, sizes.Report + rangeproof.CommitmentSize
 	})
+}
+
+// newProofExchange returns an exchange that records why a meter has not answered.
+func (p *pass) newProofExchange(meterCount int, accept func(int, []byte), finish func(replies)) *exchange {
+	e := &exchange{enoughCount: meterCount, accept: accept}
+	e.finish = func(answers replies) {
+		for slot, m := range p.untested {
+			if e.refused.Contains(slot) && p.config.IsSettled(m.Interval) {
+				m.isUnprovable = true
+			} else if e.isIgnoredBy(slot) {
+				m.isSilent = true
+			}
+		}
+		finish(answers)
+	}
+	return e
 }
 
 func (p *pass) addCommitment(slot int, payload []byte) {
@@ -85,7 +107,7 @@ func (p *pass) addCommitment(slot int, payload []byte) {
 
 func (p *pass) requestOpenings(commitments replies) {
 	maps.DeleteFunc(commitments, func(slot int, _ []byte) bool { return p.untested[slot] == nil })
-	e := &exchange{enoughCount: len(commitments), accept: p.addOpening, finish: p.startSearch}
+	e := p.newProofExchange(len(commitments), p.addOpening, p.startSearch)
 	p.startQuery(commitments.listSlots(), e, func(int) (wire.DiagnosisRequest, int) {
 		return newRequest(wire.QueryOpening, p.challenge), rangeproof.OpeningSize
 	})
@@ -105,9 +127,8 @@ func (p *pass) startSearch(answers replies) {
 		for slot, m := range p.untested {
 			if m.opened != nil {
 				sampled.Add(slot)
-			} else if hasThreshold {
-				p.recordSilence(slot)
 			}
+			m.hasIgnored = m.isSilent && hasThreshold
 		}
 		if hasThreshold && len(sampled) > 0 {
 			// A few meters probably all pass, and one group shows that.
@@ -119,6 +140,10 @@ func (p *pass) startSearch(answers replies) {
 			p.addRounds(sampled, groupSize)
 		}
 		p.startRound()
+	}
+	if count := p.countReachable(p.verifiedHolders); count < p.countEnoughHolders(p.verifiedHolders) ||
+		count <= p.config.Threshold {
+		p.verifiedHolders = nil // Other holders may have become reachable.
 	}
 	if len(p.untested) > 0 && (len(answers) == 0 || p.verifiedHolders == nil) {
 		p.verifyHolders(maxVerificationRounds, search)
@@ -221,14 +246,15 @@ func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, f
 	if len(received) > requiredCount+1 {
 		requiredCount++
 	}
-	p.requestDigests(failing, p.challenge, failing.Count(), func(digests replies) {
+	e := &exchange{enoughCount: failing.Count()}
+	e.finish = func(digests replies) {
 		var tests []groupTest
 		slots := slices.Collect(round.Slots.All())
 		for index, slot := range slots {
 			if !failing.Contains(slot) {
 				continue
 			} else if digests[slot] == nil {
-				p.recordSilence(slot)
+				p.untested[slot].hasIgnored = e.isIgnoredBy(slot)
 				continue
 			}
 			if matches := p.listMatches(received, index, digests[slot]); matches.Count() >= requiredCount {
@@ -236,47 +262,64 @@ func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, f
 			} else if 2*matches.Count() <= len(received) {
 				p.recordResult(slotset.New(slot), false)
 			} else {
-				p.recordSilence(slot)
+				p.untested[slot].hasIgnored = true
 			}
 		}
 		p.testGroups(received, tests, func(faulty slotset.Set) {
 			p.recordResult(faulty, false)
 			for _, test := range tests {
 				if slot := slots[test.groupIndex]; p.untested[slot] != nil {
-					p.recordSilence(slot)
+					p.untested[slot].hasIgnored = true
 				} else if !faulty.Contains(slot) {
 					p.ExcludeHolders(received.listSlots().Subtract(test.holders))
 				}
 			}
 			p.startRound()
 		})
-	})
+	}
+	p.requestDigests(failing, p.challenge, e)
 }
 
 func (p *pass) recordResult(slots slotset.Set, hasPassed bool) {
 	for slot := range slots.All() {
 		m := p.untested[slot]
 		delete(p.untested, slot)
-		if m.passCount, m.dueAt = maxPassCount, never; hasPassed {
-			p.releaseMeter(m.Report, m.offsets)
+		p.removeSubjects(slot, func(tested *subject) bool { return tested.Interval == m.Interval })
+		if p.hasProgressed = true; hasPassed {
+			p.recordPassedTest(m.Report, m.offsets)
 		} else {
-			p.quarantineMeter(slot, &p.record.Failed)
-			p.startProbation(slot)
+			p.recordFailedTest(m.Report)
 		}
 	}
 }
 
-// recordSilence tolerates single passes, which healthy meters miss on a congested link.
-func (p *pass) recordSilence(slot int) {
-	if p.untested[slot].ignoredCount++; p.untested[slot].ignoredCount >= maxPassCount {
-		p.startProbation(slot)
+// recordSilence tolerates single passes, which healthy meters miss on a congested link, and any number for a
+// total that another report has spoiled.
+func (p *pass) recordSilence(ignored *subject) {
+	m := p.meters[ignored.Slot]
+	// However many of its reports are tested, a meter that has gone dark counts as for one.
+	if ignored.isIgnored = true; m.ignoredCount < m.ignoredLimit {
+		m.ignoredCount++
+	}
+	if m.ignoredCount >= maxPassCount && !p.HasFailedReport(ignored.Interval) {
+		p.startProbation(ignored.Slot)
 	}
 }
 
 func (p *pass) finishPass() {
 	p.isPassRunning = false
-	for _, m := range p.untested {
-		if m.passCount, m.dueAt = m.passCount+1, p.now+p.config.RetryDelay; m.passCount == maxPassCount {
+	hasMoreHolders := p.countReachableHolders() > p.reachableCount
+	for slot, m := range p.untested {
+		switch {
+		case p.findSubject(slot, m.Interval) == nil && !p.NeedsTest(slot):
+			continue
+		case m.hasIgnored:
+			p.recordSilence(m.subject)
+		case !m.isUnprovable && (hasMoreHolders || !p.config.IsReachable(slot)):
+			continue // The pass does not count, and the subject stays due.
+		}
+		m.passCount, m.dueAt = m.passCount+1, p.now+p.config.RetryDelay
+		if m.passCount == maxPassCount || m.isUnprovable {
 			m.dueAt = never
 		}
 	}

@@ -5,29 +5,31 @@ package diagnosis
 
 import "fogsum.example/fogsum/internal/protocol/slotset"
 
-// probationIntervals counts from the last test that any meter of the epoch has failed or ignored.
+// probationIntervals counts from the last test that a meter has failed or ignored. The record has only the
+// longest remainder, which a new leader applies to every meter on probation.
 const probationIntervals = 96
 
 func (s *Session) startProbation(slot int) {
 	(*slotset.Set)(&s.record.Probation).Add(slot)
-	s.record.ProbationIntervals = probationIntervals
+	s.record.ProbationIntervals, s.ensureMeter(slot).probationCount = probationIntervals, probationIntervals
 }
 
-// applyProbation makes a meter on probation a suspect, unless report has passed. It counts down by the
+// advanceProbation makes the meters on probation suspects if interval is new. It counts down by the
 // intervals that have reports, so neither a clock nor the previous leader can prolong a probation.
-func (s *Session) applyProbation(report Report) {
+func (s *Session) advanceProbation(interval uint32) {
+	if interval <= s.newestInterval {
+		return
+	}
 	r := s.record
-	if report.Interval > s.newestInterval {
-		if s.newestInterval = report.Interval; r.ProbationIntervals == 0 {
-			r.Probation = nil
+	s.newestInterval, s.intervalCount, r.ProbationIntervals = interval, s.intervalCount+1, 0
+	for slot := range slotset.Set(r.Probation).All() {
+		if m := s.meters[slot]; m.probationCount == 0 {
+			removeSlot(slot, &r.Probation)
 		} else {
-			r.ProbationIntervals = min(r.ProbationIntervals, probationIntervals) - 1
-			// All at once, so that the record does not change with each report.
-			r.Suspects = slotset.Unite(r.Suspects, slotset.Set(r.Probation).Subtract(r.ListQuarantined()))
+			m.probationCount--
+			r.ProbationIntervals = max(r.ProbationIntervals, m.probationCount)
 		}
 	}
-	if slotset.Set(r.Probation).Contains(report.Slot) && !r.IsQuarantined(report.Slot) &&
-		s.provenIntervals[report.Slot] != report.Interval {
-		(*slotset.Set)(&r.Suspects).Add(report.Slot)
-	}
+	// All at once, so that the record does not change with each report.
+	r.Suspects = slotset.Unite(r.Suspects, slotset.Set(r.Probation).Subtract(r.ListQuarantined()))
 }

@@ -116,7 +116,7 @@ func (s *servedEpoch) SendAck(state *collection.Meter) {
 	l, m := s.leader, s.getMeter(int(state.Slot))
 	var ack wire.Ack
 	for _, a := range s.announcements {
-		if !a.slots.Contains(m.slot) {
+		if !a.slots.Contains(m.slot) || l.deferFinalAck(m, a.interval) {
 			continue
 		}
 		if status, _ := l.findMeterStatus(m, a.interval); ack.Status == 0 {
@@ -185,6 +185,9 @@ func (l *leader) replyWithStatus(m meter, to path, interval uint32) {
 
 func (l *leader) tryReplyWithStatus(reply waitingReply) (isSent bool) {
 	status, isKnown := l.findMeterStatus(reply.meter, reply.interval)
+	if l.deferFinalAck(reply.meter, reply.interval) {
+		status = wire.StatusPending
+	}
 	if !reply.meter.isInForce(reply.interval) && reply.meter.group.hasCurrentConfig() {
 		status, isKnown = wire.StatusWrongEpoch, true
 	}
@@ -243,7 +246,9 @@ func (l *leader) getPollDelay(m meter, ack wire.Ack) (delay time.Duration) {
 		return 0
 	}
 	for alias := range m.iterateActiveAliases {
-		if !slices.Contains(alias.epoch.roster.Committee, alias.slot) {
+		if l.needsPolls(alias) {
+			return l.timing.KeepalivePeriod()
+		} else if !slices.Contains(alias.epoch.roster.Committee, alias.slot) {
 			continue
 		} else if isEarly {
 			return l.timing.KeepalivePeriod()

@@ -63,7 +63,9 @@ func (m meter) iterateAliases(yield func(meter) bool) {
 
 // iterateActiveAliases is iterateAliases without the other epochs of which a leader has no total.
 func (m meter) iterateActiveAliases(yield func(meter) bool) {
-	isOtherActive := func(e *epoch) bool { return e != m.epoch && len(e.served.Totals) > 0 }
+	isOtherActive := func(e *epoch) bool {
+		return e != m.epoch && (len(e.served.Totals) > 0 || e.served.leader.findDiagnosis(m.group, e) != nil)
+	}
 	if !slices.ContainsFunc(m.group.config.epochs, isOtherActive) {
 		yield(m)
 		return

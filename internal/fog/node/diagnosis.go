@@ -23,8 +23,13 @@ type activeDiagnosis struct {
 	*diagnosis.Session
 	group *group
 	epoch *epoch
-	// excluded is the set that the open totals reflect.
+	// excluded and revision are those that the open totals reflect.
 	excluded slotset.Set
+	revision int
+	// state is the group's state at the last call of DiscardSettled.
+	state *rpc.GroupState
+	// deferredAcks holds, by slot, the interval of a final ack that waits for a test.
+	deferredAcks map[int]uint32
 	// retainedCount is the number of reports of a settled interval that were last submitted.
 	retainedCount int
 }
@@ -38,11 +43,47 @@ func (d *activeDiagnosis) getRecord() *rpc.Diagnosis {
 }
 
 // selectOffsets returns the offsets with which the report of slot joins a total, if it does. d may be nil.
-func (d *activeDiagnosis) selectOffsets(slot int, stored []byte) (offsets []byte, isIncluded bool) {
+func (d *activeDiagnosis) selectOffsets(slot int, interval uint32, stored []byte) (offsets []byte, isIncluded bool) {
 	if d == nil {
 		return stored, true
 	}
-	return d.SelectOffsets(slot, stored), !d.IsExcluded(slot)
+	return d.SelectOffsets(slot, stored), !d.IsReportExcluded(slot, interval)
+}
+
+func (d *activeDiagnosis) isReachable(slot int) bool {
+	state := meter{d.group, d.epoch, slot}.getState()
+	return state != nil && !state.IsCutOff()
+}
+
+// needsPolls reports whether m must keep its binding in a NAT open for a test.
+func (l *leader) needsPolls(m meter) bool {
+	d := l.findDiagnosis(m.group, m.epoch)
+	return d != nil && d.NeedsPolls(m.slot)
+}
+
+// deferFinalAck reports whether m must keep its report of a late total for a test, because a meter proves no
+// acked report but its newest. queueDeferredAcks then follows up.
+func (l *leader) deferFinalAck(m meter, interval uint32) bool {
+	d := l.findDiagnosis(m.group, m.epoch)
+	if d == nil || !l.collection.IsOverdue(interval) || !m.group.state.IsSettled(interval) ||
+		!d.NeedsProof(m.slot, interval) {
+		return false
+	}
+	d.deferredAcks[m.slot] = interval
+	return true
+}
+
+func (d *activeDiagnosis) queueDeferredAcks() {
+	var released slotset.Set
+	for slot, interval := range d.deferredAcks {
+		if !d.NeedsProof(slot, interval) {
+			released.Add(slot)
+		}
+	}
+	for slot := range released.All() {
+		delete(d.deferredAcks, slot)
+		meter{d.group, d.epoch, slot}.getState().QueueAck()
+	}
 }
 
 func (d *activeDiagnosis) isRecorded() bool {
@@ -117,11 +158,13 @@ func (l *leader) drawSeed(scope ...uint64) uint64 {
 }
 
 func (l *leader) startDiagnosis(g *group, e *epoch, record *rpc.Diagnosis) *activeDiagnosis {
-	d := &activeDiagnosis{group: g, epoch: e}
+	d := &activeDiagnosis{group: g, epoch: e, deferredAcks: map[int]uint32{}}
 	d.Session = diagnosis.NewSession(diagnosis.Config{
 		Scheme: e.scheme, Threshold: e.roster.Threshold, Committee: e.roster.Committee,
 		SlotCount: len(e.roster.Members), NonceKey: keys.Secret(l.node.Key.Bytes()).DeriveKey(nonceKeyLabel, nil),
 		RetryDelay: l.timing.MaxBackoff(), FirstID: l.drawSeed(uint64(g.neighborhood), uint64(e.roster.Epoch)),
+		IsReachable: d.isReachable, IsSettled: func(interval uint32) bool { return g.state.IsSettled(interval) },
+		PollTimeout: 2 * l.timing.Deadline, HasNAT: l.collection.HasNAT,
 		GetGrant: func(slot int) []byte { return d.epoch.grants[slot*centerlink.GrantSize:][:centerlink.GrantSize] },
 	}, record)
 	l.diagnoses = append(l.diagnoses, d)
@@ -152,6 +195,10 @@ func (l *leader) submitRetainedReports(d *activeDiagnosis) {
 
 // advanceDiagnosis does whatever is due in d, without using airtime.
 func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
+	if d.state != d.group.state {
+		d.state = d.group.state
+		d.DiscardSettled()
+	}
 	l.submitRetainedReports(d)
 	d.Advance(l.node.now)
 	for _, check := range d.ListChecks() {
@@ -164,6 +211,7 @@ func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
 		})
 	}
 	l.applyQuarantine(d)
+	d.queueDeferredAcks()
 }
 
 func (l *leader) recordDiagnosis(d *activeDiagnosis) {

@@ -15,15 +15,20 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 	n, r, d := l.node, t.recovery, l.ensureDiagnosis(t)
 	if !r.isFailureReported {
 		r.isFailureReported = true
-		d.HandleFailure(r.included, t.epoch.roster.Enrolled(t.interval))
+		d.HandleFailure(t.interval, r.included, t.epoch.roster.Enrolled(t.interval))
 		l.submitStoredReports(d, l.totals...)
 	}
 	closeAt := t.GetCloseTime()
 	if r.IsExhausted() && !d.IsConfirming() {
-		if r.confirmAt > 0 && (r.included.Intersects(d.GetRecord().ListQuarantined()) || r.isAggregateWrong) {
+		if r.confirmAt > 0 && (d.HasFailedReport(t.interval) || r.isAggregateWrong) {
 			attempt = &recovery.Attempt{Conclusive: true}
 		} else if n.now >= r.confirmAt {
 			r.isAggregateWrong = l.differsFromStoredReports(t)
+			for report := range l.iterateStoredReports(t) {
+				if r.included.Contains(report.Slot) {
+					d.RepeatTest(report)
+				}
+			}
 			d.ConfirmResponses(t.interval, r.included, r.ListResponses())
 			r.confirmAt = n.now + max((n.now-closeAt)/2, l.timing.RadioTimeout())
 		}
@@ -49,6 +54,7 @@ func (l *leader) updateWrongHolders(t *total, attempt *recovery.Attempt) {
 	if d == nil {
 		return
 	}
+	d.HandlePublication(t.interval)
 	isCorrect := func(response scheme.Response) bool { return r.IsConsistent(attempt, response) }
 	d.RetestHolders(t.interval, r.buildRequest, isCorrect)
 	wrongHolders := slices.Clone(attempt.FaultyHolders)

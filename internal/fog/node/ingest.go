@@ -192,7 +192,8 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 			l.requestOffsets(u, interval)
 		}
 	case !needsReply && !g.state.IsSettled(interval):
-	case disposition != Accepted && disposition != Replayed || t != nil && t.volatile != nil || l.isInDoubt(u.meter):
+	case disposition != Accepted && disposition != Replayed || t != nil && t.volatile != nil ||
+		l.isInDoubt(u.meter, interval):
 		l.replyWithStatus(u.meter, u.from, interval)
 	case g.HasMergedMajority():
 		l.queueReceipt(waitingReply{meter: u.meter, to: u.from, interval: interval})

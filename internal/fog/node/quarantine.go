@@ -9,8 +9,9 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// An excluded meter's report is stored and tested, but joins a total only if the meter
-// passes before the seal. A suspect's report joins at once, and may be removed before the seal.
+// An excluded meter's report is stored and tested, but joins a total only if that report
+// passes, or the meter is released, before the seal.
+// A suspect's report joins at once, and may be removed before the seal.
 
 // getOffsets returns the stored share offsets of m, or nil.
 func (l *leader) getOffsets(m meter) []byte { return m.group.getOffsets(m.epoch).Get(m.slot) }
@@ -22,7 +23,7 @@ func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (i
 		payload = stored // A meter must not have one report tested and another aggregated.
 	}
 	d := l.findDiagnosis(t.group, t.epoch)
-	selected, isIncluded := d.selectOffsets(slot, offsets)
+	selected, isIncluded := d.selectOffsets(slot, t.interval, offsets)
 	switch {
 	case t.aggregator == nil:
 	case isIncluded:
@@ -35,7 +36,7 @@ func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (i
 		t.group.logger.Warn("malformed report", "interval", t.interval, "meter", t.epoch.roster.Members[slot].ID,
 			"error", err)
 		if l.hasCurrentDiagnoses(t.group) {
-			l.ensureDiagnosis(t).AddMalformedReport(slot)
+			l.ensureDiagnosis(t).AddMalformedReport(slot, t.interval)
 		}
 		return false, err
 	}
@@ -45,23 +46,25 @@ func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (i
 	return isIncluded, nil
 }
 
-// isInDoubt reports whether m is a suspect or excluded. Its report may be left out, and so gets no receipt.
-func (l *leader) isInDoubt(m meter) bool {
+// isInDoubt reports whether the report of m for interval may be left out, and so gets no receipt.
+func (l *leader) isInDoubt(m meter, interval uint32) bool {
 	d := l.findDiagnosis(m.group, m.epoch)
-	return d != nil && d.NeedsTest(m.slot)
+	return d != nil && (d.IsReportExcluded(m.slot, interval) || d.ListSuspects(interval).Contains(m.slot))
 }
 
 // applyQuarantine updates the open totals after a change of the excluded meters.
 func (l *leader) applyQuarantine(d *activeDiagnosis) {
 	excluded := d.ListExcluded()
-	if bytes.Equal(excluded, d.excluded) {
+	if !bytes.Equal(excluded, d.excluded) {
+		d.group.logger.Warn("quarantine changed", "epoch", d.epoch.roster.Epoch,
+			"slots", slices.Collect(excluded.All()))
+	} else if d.revision == d.GetRevision() {
 		return
 	}
-	d.excluded = excluded
-	d.group.logger.Warn("quarantine changed", "epoch", d.epoch.roster.Epoch, "slots", slices.Collect(excluded.All()))
+	d.excluded, d.revision = excluded, d.GetRevision()
 	for _, state := range d.epoch.served.Totals {
 		t := d.epoch.served.totals[state.Interval]
-		l.removeReports(t, excluded)
+		l.removeReports(t, d.ListExcludedReports(t.interval))
 		t.examinedCount, l.areTotalsStale = 0, true
 	}
 	l.node.wakeBy(l.node.now)
@@ -88,7 +91,7 @@ func (l *leader) aggregateAgain(t *total) {
 func (l *leader) combineStoredReports(t *total, slots slotset.Set) (_ scheme.Aggregator, aggregated slotset.Set) {
 	aggregator, d := t.epoch.scheme.NewAggregator(), l.findDiagnosis(t.group, t.epoch)
 	for report := range l.iterateStoredReports(t) {
-		offsets, isIncluded := d.selectOffsets(report.Slot, report.Offsets)
+		offsets, isIncluded := d.selectOffsets(report.Slot, t.interval, report.Offsets)
 		if isIncluded && slots.Contains(report.Slot) && aggregator.Add(report.Payload, offsets) == nil {
 			aggregated.Add(report.Slot)
 		}
@@ -101,13 +104,20 @@ func (l *leader) combineStoredReports(t *total, slots slotset.Set) (_ scheme.Agg
 // has failed its test since t was complete.
 func (l *leader) awaitsTests(t *total) bool {
 	d, now := l.findDiagnosis(t.group, t.epoch), l.node.now
-	suspects := slotset.Set(d.getRecord().GetSuspects())
-	hasSuspects := t.GetReported().Intersects(suspects)
-	if d == nil || !hasSuspects && t.CountMissing() == 0 {
+	if d == nil {
 		return false
 	}
+	suspects := t.GetReported().Intersect(d.ListSuspects(t.interval))
+	if len(suspects) == 0 && t.CountMissing() == 0 {
+		return false
+	}
+	for slot := range suspects.All() {
+		d.RequireTest(diagnosis.Report{
+			Slot: slot, Interval: t.interval, Payload: t.getReports().Get(slot), Offsets: l.getOffsets(t.getMeter(slot)),
+		})
+	}
 	endAt := t.GetCloseTime() + l.timing.Cutoff
-	if hasSuspects && d.IsTesting(suspects) {
+	if d.IsTesting(suspects, t.interval) {
 		endAt = t.GetLastSealTime()
 	}
 	if now < endAt {
@@ -116,10 +126,17 @@ func (l *leader) awaitsTests(t *total) bool {
 	return now < endAt
 }
 
-// removeSuspects leaves out the meters that have not passed, unless t needs them.
+// removeSuspects leaves out the reports that have not passed. If t needs some, it leaves out those on probation.
 func (l *leader) removeSuspects(t *total) {
-	suspects := l.findDiagnosis(t.group, t.epoch).getRecord().GetSuspects()
-	if len(suspects) > 0 && t.MeetsFloorWithout(suspects) {
+	d := l.findDiagnosis(t.group, t.epoch)
+	if d == nil {
+		return
+	}
+	suspects := d.ListSuspects(t.interval)
+	if !t.MeetsFloorWithout(suspects) {
+		suspects = suspects.Intersect(d.GetRecord().Probation)
+	}
+	if t.MeetsFloorWithout(suspects) {
 		l.removeReports(t, suspects)
 	}
 }
