@@ -16,6 +16,7 @@ func (m *Mesh) handleTimeout(r request) {
 		r.kind != requestEcho && meter.isHeard && m.now-meter.heardAt < m.Timing.Cutoff {
 		meter.collector.window.HandleLoss()
 	}
+	meter.timeoutCount++
 	if meter.isHeard = false; r.kind == requestReports {
 		meter.isAsked = false
 		meter.missHead()
@@ -33,6 +34,7 @@ func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sen
 			continue
 		}
 		r, sentAt = sent.Owner, sent.SentAt
+		meter.confirmGateway(r.gatewayIndex)
 		isInTime := c.window.HandleAnswer(m.now, sent)
 		if isInTime && r.kind == requestReports {
 			meter.isAsked = false
@@ -85,9 +87,7 @@ func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	m.retries.period = max(m.retries.period, time.Duration(answer.RetryDelay)*m.Timing.Tick())
 	r, sentAt, isFresh := meter.finishRequest(answer.Sequence, false)
 	if isFresh && r.kind != requestReports {
-		if r.kind == requestClock && !answer.Time.IsZero() {
-			m.Clock.AddSample(meter.GetID(), sentAt+(m.now-sentAt)/2, answer.Time)
-		}
+		m.addClockSample(r, sentAt+(m.now-sentAt)/2, answer.Time)
 		return true
 	}
 	if isFresh {

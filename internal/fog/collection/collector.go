@@ -56,6 +56,7 @@ type Collector struct {
 	// replyCount is the number of replies since the last echo that they caused.
 	replyCount int
 	monitor    link.Monitor
+	gateway    collectorGateway
 	// reservedUntil is the time until which the rest of a head's answer is expected.
 	reservedUntil time.Duration
 	// probedAt is the time of the last probe that preceded an ack.
@@ -70,8 +71,9 @@ type Collector struct {
 
 // request is what the fog has asked of a meter.
 type request struct {
-	meter *Meter
-	kind  requestKind
+	meter        *Meter
+	kind         requestKind
+	gatewayIndex uint8
 	// ownCount is the number of intervals whose report was requested, from interval backward.
 	ownCount uint8
 	interval uint32
@@ -83,7 +85,9 @@ const (
 	requestReports requestKind = iota
 	requestShare
 	requestEcho
-	// requestClock is an echo to a meter of the leader's choice. A meter can cause other echoes to itself.
+	// requestLinkCheck is an echo to a meter of the leader's choice. A meter can cause other echoes to itself.
+	requestLinkCheck
+	// requestClock is an echo to a random meter.
 	requestClock
 )
 

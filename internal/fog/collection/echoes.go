@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/congestion"
-	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -31,36 +30,16 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 	for _, c := range m.collectors {
 		timeout, maxPeriod := c.window.GetTimeout(), m.Timing.MaxBackoff()/4
 		if m.now >= c.monitor.GetEchoTime(timeout, maxPeriod) {
-			switch {
-			case !c.monitor.AddEcho(m.now) || m.now < max(m.rotatedAt, m.answeredAt)+2*timeout:
-			case m.IsPaused():
-				m.rotatedAt = m.now
-				m.RotateGateway()
-			default:
-				m.sendEchoes(1) // The other collectors show whether the gateway works.
+			if c.monitor.AddEcho(m.now) {
+				if c.rotateGateway(); m.now >= m.answeredAt+2*timeout {
+					m.sendEchoes(1) // The other collectors show whether the whole link is down.
+				}
 			}
 			c.sendEchoes(1)
 		}
 		wakeAt = min(wakeAt, c.monitor.GetEchoTime(timeout, maxPeriod))
 	}
 	return wakeAt
-}
-
-// ReadClocks sends a round of echoes once the last sample of the meters' time is older than maxAge, and
-// returns the time of the next call.
-func (m *Mesh) ReadClocks(maxAge time.Duration) (wakeAt time.Duration) {
-	getDueTime := func() time.Duration {
-		dueAt := m.clockReadAt + m.GetTimeout()
-		if sampledAt, found := m.Clock.GetSampleTime(); found {
-			dueAt = max(dueAt, sampledAt+maxAge)
-		}
-		return dueAt
-	}
-	if m.now >= getDueTime() {
-		m.clockReadAt = m.now
-		m.sendEchoes(link.ClockSampleCount)
-	}
-	return getDueTime()
 }
 
 // confirmLink calls for an answer from now on. The totals that need one at the same time share it.
@@ -81,16 +60,15 @@ func (m *Mesh) sendEchoes(count int) {
 	}
 }
 
-// sendEchoes selects count meters, because the clocks of a few cannot correct a median. It prefers those
-// that were heard since their last timeout. On a silent link every other call does not, because the candidates
-// may all be dark, and seem heard through replays.
+// sendEchoes selects count meters. It prefers those that were heard since their last timeout. On a silent link
+// every other call does not, because the candidates may all be dark, and seem heard through replays.
 func (c *Collector) sendEchoes(count int) {
 	c.skipsCandidates = c.monitor.IsSilent() && !c.skipsCandidates
 	for index := 0; index < len(c.candidates) && count > 0 && !c.skipsCandidates; index++ {
 		c.cursor++
 		meter := c.candidates[c.cursor%len(c.candidates)]
 		if meter != nil && meter.IsAnswering() && meter.collector == c {
-			meter.sendEcho(requestClock)
+			meter.sendEcho(requestLinkCheck)
 			count--
 		}
 	}
@@ -108,7 +86,7 @@ func (c *Collector) sendEchoToAnyMeter() {
 		meters := m.epochs[c.cursor%len(m.epochs)].meters
 		for offset := range meters {
 			if meter := meters[(c.cursor*primeStride+offset)%len(meters)]; meter.collector == c && meter.IsReachable() {
-				meter.sendEcho(requestClock)
+				meter.sendEcho(requestLinkCheck)
 				return
 			}
 		}

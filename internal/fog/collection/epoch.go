@@ -121,6 +121,9 @@ func (e *Epoch) resume() {
 // meters can block a multi-hop mesh for seconds, which looks like the next outage.
 func (e *Epoch) forgetSilence(c *Collector) {
 	for _, meter := range e.meters {
+		if meter.collector == c {
+			meter.timeoutCount = 0
+		}
 		switch isProbed := meter.heap != nil && meter.heap == &meter.collector.due[ClassProbes]; {
 		case meter.missCount == 0 && !isProbed || c != nil && meter.collector != c:
 			continue

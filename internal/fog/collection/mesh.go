@@ -6,6 +6,7 @@ package collection
 
 import (
 	"math"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -27,8 +28,6 @@ type Config struct {
 	HasNAT bool
 	// Seed makes the sequence numbers differ from those of other leaders.
 	Seed uint32
-	// RotateGateway makes the next replica send the requests.
-	RotateGateway func()
 }
 
 // Mesh is the collection state of one leader. Its successor needs none of it.
@@ -51,8 +50,9 @@ type Mesh struct {
 	answeredAt time.Duration
 	// clockReadAt is the time of the last round of ReadClocks, and confirmedAt that of confirmLink.
 	clockReadAt, confirmedAt time.Duration
-	// rotatedAt is the last time at which the gateway was changed.
-	rotatedAt time.Duration
+	// isClockDisputed means that a meter outside the sample has stated another time than Clock.
+	isClockDisputed bool
+	random          *rand.Rand
 	// No leader could hear the meters from downSince, which is longAgo if unknown, until upSince.
 	downSince, upSince time.Duration
 	retries            retries
@@ -67,6 +67,7 @@ func NewMesh(config Config, now time.Duration) *Mesh {
 	return &Mesh{
 		Config: config, now: now, downSince: longAgo, upSince: now, retries: newRetries(),
 		reportedAt: longAgo, answeredAt: longAgo, clockReadAt: longAgo,
+		random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
 	}
 }
 
@@ -86,6 +87,7 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 		c.Completion = 0
 	}
 	m.retries.period = 0
+	m.resetGateways()
 	m.locateMeters()
 	m.expectHeads()
 }

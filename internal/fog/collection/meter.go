@@ -31,6 +31,11 @@ type Meter struct {
 
 	// missCount is the number of consecutive requests that brought no report.
 	missCount uint8
+	// timeoutCount is the number of consecutive requests of any kind without an answer.
+	timeoutCount uint8
+	// hasOwnGateway means that the meter has answered through gatewayIndex, which was not that of its collector.
+	hasOwnGateway bool
+	gatewayIndex  uint8
 	// isHeard means that a datagram has arrived since the last timeout. It may be a replay.
 	isHeard     bool
 	isAsked     bool
@@ -108,6 +113,7 @@ func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 		meter.collector.window.CountTraffic(m.now, congestion.GetCost(size))
 	}
 	if isFresh && meter.collector != nil {
+		meter.timeoutCount = 0
 		meter.collector.addCandidate(meter)
 	}
 	meter.Wake()
@@ -219,7 +225,7 @@ func (meter *Meter) sendRequest(r request, body wire.ReportRequest, cost float64
 
 func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
 	m := meter.Epoch.mesh
-	r.meter = meter
+	r.meter, r.gatewayIndex = meter, uint8(meter.GetNextGatewayIndex())
 	meter.collector.monitor.AddRequest(m.now)
 	return meter.collector.window.SendRequest(m.now, r, cost, meter.Epoch.source.GetDetour(meter))
 }

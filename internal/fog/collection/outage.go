@@ -15,8 +15,8 @@ func (m *Mesh) IsPaused() bool {
 }
 
 // IsCutOff reports whether a request to the meter should count as lost without being sent: it is not
-// reachable, or its collector is down while another is not silent. Waiting for that collector's window
+// reachable, or its collector is down through two gateways while another is not silent. Waiting for its window
 // would block the questions that need an answer or a timeout from every meter.
 func (meter *Meter) IsCutOff() bool {
-	return !meter.IsReachable() || meter.collector.monitor.IsDown() && !meter.Epoch.mesh.IsPaused()
+	return !meter.IsReachable() || meter.collector.monitor.HasNextGatewayFailed() && !meter.Epoch.mesh.IsPaused()
 }

@@ -46,6 +46,9 @@ func (c *MeterClock) GetSampleTime() (at time.Duration, found bool) {
 	return c.sampledAt, len(c.samples) > 0
 }
 
+// HasAllSamples reports whether the median is that of ClockSampleCount meters.
+func (c *MeterClock) HasAllSamples() bool { return len(c.samples) == ClockSampleCount }
+
 // GetTime returns the meters' time at the monotonic time now.
 func (c *MeterClock) GetTime(now time.Duration) (stated time.Time, found bool) {
 	stated = c.median.Add(now)

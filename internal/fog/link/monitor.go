@@ -44,6 +44,9 @@ func (m *Monitor) AddAnswer(isInTime bool) (wasDown bool) {
 // IsDown reports whether several echoes in a row have gone unanswered.
 func (m *Monitor) IsDown() bool { return m.echoCount > maxEchoCount }
 
+// HasNextGatewayFailed reports whether the link is down, and an echo through another gateway has gone unanswered.
+func (m *Monitor) HasNextGatewayFailed() bool { return m.echoCount > maxEchoCount+1 }
+
 // IsSilent reports whether an echo has gone unanswered.
 func (m *Monitor) IsSilent() bool { return m.echoCount > silentCount }
 

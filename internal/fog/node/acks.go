@@ -222,8 +222,9 @@ func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
 		ack.EarlierCount = uint16(min(m.group.state.CountUnsettledBefore(ack.Interval), math.MaxUint16))
 	}
 	ack.Generation = config.syncServer.Generation()
+	gateway := l.findGateway(m.getState().GetGatewayIndex())
 	ack.Leader = uint8(max(slices.IndexFunc(config.route.Replicas, func(e roster.Endpoint) bool {
-		return e.Node == l.gateway
+		return e.Node == gateway
 	}), 0))
 	roundTime, sendDelay := m.getState().GetSchedule()
 	ack.RoundTime = uint16(min(roundTime/tick, math.MaxUint16))

@@ -139,7 +139,7 @@ func (l *leader) selectPath(m meter) path {
 	if source, found := m.epoch.served.sources[m.slot]; found {
 		return source
 	}
-	return path{m.getStoredAddress().AddrPort, l.gateway}
+	return path{m.getStoredAddress().AddrPort, l.findGateway(m.getState().GetNextGatewayIndex())}
 }
 
 // send sends a datagram to a reachable meter.

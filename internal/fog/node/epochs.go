@@ -80,11 +80,7 @@ func (s *servedEpoch) CanStore(interval uint32) bool {
 
 // GetDetour implements collection.Source.
 func (s *servedEpoch) GetDetour(state *collection.Meter) time.Duration {
-	gateway := s.leader.gateway
-	if source, found := s.sources[int(state.Slot)]; found {
-		gateway = source.gateway
-	}
-	return s.leader.node.findPeer(gateway).GetRoundTrip()
+	return s.leader.node.findPeer(s.leader.selectPath(s.getMeter(int(state.Slot))).gateway).GetRoundTrip()
 }
 
 // SendRequest implements collection.Source.

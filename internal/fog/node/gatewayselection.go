@@ -34,13 +34,14 @@ func (l *leader) getRouteAge(replica uint32) uint32 {
 	return l.openInterval - min(since, l.openInterval)
 }
 
-func (l *leader) rotateGateway() {
-	replicas := l.mesh.state.Mesh.Replicas
-	for offset := range replicas {
-		node := replicas[(slices.Index(replicas, l.gateway)+1+offset)%len(replicas)]
-		if node == l.node.Node || l.node.findPeer(node).IsReachable() {
-			l.gateway = node
-			return
+// findGateway returns the replica with the given index in the cycle of the reachable ones that begins at l.gateway.
+func (l *leader) findGateway(index int) uint32 {
+	replicas, gateway := l.mesh.state.Mesh.Replicas, l.gateway
+	for position := slices.Index(replicas, gateway) + 1; index > 0; position++ {
+		if gateway = replicas[position%len(replicas)]; gateway == l.gateway || gateway == l.node.Node ||
+			l.node.findPeer(gateway).IsReachable() {
+			index--
 		}
 	}
+	return gateway
 }

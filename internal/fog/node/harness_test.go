@@ -41,8 +41,9 @@ const (
 )
 
 var (
-	meterAddress = netip.MustParseAddrPort("192.0.2.1:9")
-	signingKey   = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	meterAddress           = netip.MustParseAddrPort("192.0.2.1:9")
+	secondCollectorAddress = netip.MustParseAddrPort("198.51.100.1:9")
+	signingKey             = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 )
 
 // harness is a mesh of three replicas with one neighborhood. The embedded node is the leader.
@@ -57,6 +58,8 @@ type harness struct {
 	// linkKeys serve all replicas, which share one key.
 	linkKeys []keys.Symmetric
 	now      time.Duration
+	// secondCollectorSize is the number of slots, from 0, at secondCollectorAddress.
+	secondCollectorSize int
 
 	// The center's state.
 	mesh   *rpc.MeshState
@@ -72,6 +75,8 @@ type harness struct {
 	// The radio is one queue without a limit, which each datagram to meterAddress occupies for datagramTime.
 	datagramTime time.Duration
 	deliveries   []delivery
+	// isCutOff reports whether the datagrams of a replica to a slot are lost. It may be nil.
+	isCutOff func(replica uint32, slot int) bool
 	// respond gets each datagram that the radio delivers. It may be nil.
 	respond func(header wire.Header, body []byte)
 
@@ -87,11 +92,14 @@ type delivery struct {
 }
 
 // newHarness returns a mesh at the close of interval, with every meter's offsets stored.
-func newHarness(tb testing.TB, meterCount int, radio *rpc.Radio) *harness {
+func newHarness(tb testing.TB, meterCount int, radio *rpc.Radio, options ...func(*harness)) *harness {
 	random := rand.NewChaCha8([32]byte{})
 	fogKey := schemetest.Must(keys.Generate(random))
 	h := &harness{
 		TB: tb, timing: deployment.DefaultTiming(), state: &rpc.GroupState{Revision: 1, SettledBefore: interval},
+	}
+	for _, apply := range options {
+		apply(h)
 	}
 	h.deployment = &deployment.Deployment{
 		ID: make([]byte, deployment.IDSize), Timing: h.timing,
@@ -122,7 +130,7 @@ func newHarness(tb testing.TB, meterCount int, radio *rpc.Radio) *harness {
 	h.Node = h.nodes[0]
 	h.advanceTime(time.Second)
 	for slot := range meterCount {
-		h.HandleDatagram(meterAddress, h.buildOffsets(slot))
+		h.HandleDatagram(h.getAddress(slot), h.buildOffsets(slot))
 	}
 	h.advanceTime(closeAt - h.now)
 	h.requireAcks(slices.Repeat([]wire.Status{wire.StatusOffsetsStored}, meterCount)...)
@@ -199,7 +207,10 @@ func (h *harness) applyOutput(n *node.Node, output node.Output) {
 		if ack, err := wire.ParseAck(body); header.Type == wire.TypeAck && err == nil {
 			h.acks = append(h.acks, ack.Status)
 		}
-		if startAt := h.now; datagram.Address == meterAddress {
+		if h.isCutOff != nil && h.isCutOff(n.Node, int(header.Slot)) {
+			continue
+		}
+		if startAt := h.now; datagram.Address == meterAddress || datagram.Address == secondCollectorAddress {
 			if len(h.deliveries) > 0 {
 				startAt = h.deliveries[len(h.deliveries)-1].at
 			}
@@ -283,7 +294,14 @@ func (h *harness) answerDatagram(header wire.Header, body []byte) {
 		answer.Reports = []wire.Report{{Interval: request.Interval, Payload: make([]byte, h.sizes.Report)}}
 	}
 	header.Type = wire.TypeAnswer
-	h.HandleDatagram(meterAddress, h.authenticate(header, answer.Append(nil)))
+	h.HandleDatagram(h.getAddress(int(header.Slot)), h.authenticate(header, answer.Append(nil)))
+}
+
+func (h *harness) getAddress(slot int) netip.AddrPort {
+	if slot < h.secondCollectorSize {
+		return secondCollectorAddress
+	}
+	return meterAddress
 }
 
 // answerSlotsBelow returns a value of respond under which the meters from slot end on are dark.

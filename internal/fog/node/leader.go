@@ -28,7 +28,7 @@ type leader struct {
 	// predecessor is the previous leader's last status, until the totals have taken it over.
 	predecessor   *rpc.LeaderStatus
 	predecessorAt time.Duration
-	// gateway is the replica through which requests are sent.
+	// gateway is the replica through which requests are sent first.
 	gateway uint32
 
 	// origin is the mesh's time at monotonic time 0, and openInterval contains that time now.
@@ -61,8 +61,7 @@ func newLeader(m *mesh) *leader {
 		setup:          setup{servedAt: map[link.Meter]time.Duration{}},
 	}
 	l.collection = collection.NewMesh(collection.Config{
-		Timing: m.timing, HasNAT: m.state.Mesh.GetRadio().GetNat(), RotateGateway: l.rotateGateway,
-		Seed: uint32(l.drawSeed()),
+		Timing: m.timing, HasNAT: m.state.Mesh.GetRadio().GetNat(), Seed: uint32(l.drawSeed()),
 	}, n.now)
 	for _, g := range m.groups {
 		g.Lead(l.fence, m.peers)

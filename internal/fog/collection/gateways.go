@@ -1,0 +1,57 @@
+package collection
+
+// A route can fail between one replica and the whole mesh, one collector or one meter. A gateway index selects the
+// replica that sends: 0 is the leader's default, and higher ones cycle through the others. Each close resets them.
+
+import "time"
+
+// defaultGatewayAttempts is the number of consecutive timeouts after which a meter is asked through other replicas.
+const defaultGatewayAttempts = 2
+
+// collectorGateway is the state of a collector's search for a replica that reaches it.
+type collectorGateway struct {
+	index uint8
+	// activeAt is the time of the last answer or change of index.
+	activeAt time.Duration
+}
+
+// rotateGateway selects the next replica, unless the current one has had less than two timeouts.
+func (c *Collector) rotateGateway() {
+	if now := c.mesh.now; now >= c.gateway.activeAt+2*c.window.GetTimeout() {
+		c.gateway = collectorGateway{index: c.gateway.index + 1, activeAt: now}
+	}
+}
+
+// GetGatewayIndex returns the index of the replica that is expected to reach the meter.
+func (meter *Meter) GetGatewayIndex() int {
+	if c := meter.collector; c != nil && (!meter.hasOwnGateway || c.monitor.IsSilent()) {
+		return int(c.gateway.index)
+	}
+	return int(meter.gatewayIndex)
+}
+
+// GetNextGatewayIndex returns the index of the replica that sends the next datagram to the meter.
+func (meter *Meter) GetNextGatewayIndex() int {
+	if meter.collector == nil || meter.collector.monitor.IsSilent() {
+		return meter.GetGatewayIndex()
+	}
+	return int(uint8(meter.GetGatewayIndex() + max(int(meter.timeoutCount)+1-defaultGatewayAttempts, 0)))
+}
+
+// confirmGateway follows the answer to a request that the replica with gatewayIndex has sent.
+func (meter *Meter) confirmGateway(gatewayIndex uint8) {
+	c := meter.collector
+	meter.gatewayIndex, meter.hasOwnGateway, meter.timeoutCount = gatewayIndex, gatewayIndex != c.gateway.index, 0
+	c.gateway.activeAt = c.mesh.now
+}
+
+func (m *Mesh) resetGateways() {
+	for _, c := range m.collectors {
+		c.gateway.index = 0
+	}
+	for _, e := range m.epochs {
+		for _, meter := range e.meters {
+			meter.hasOwnGateway = false
+		}
+	}
+}
