@@ -133,7 +133,7 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	if group.Mesh != neighborhood.Mesh || !slices.Equal(group.Replicas, neighborhood.Replicas) {
 		u.fenceMove(group.Mesh, neighborhood.Mesh)
 		group.Mesh = neighborhood.Mesh
-		group.setReplicas(neighborhood.Replicas, u.timing.IntervalAt(u.now))
+		u.changeReplicas(group, neighborhood.Replicas)
 		group.RouteVersion++
 		group.ConfigVersion++
 	}

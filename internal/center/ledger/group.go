@@ -147,6 +147,7 @@ func (g *Group) advanceWatermark(minimum uint32) {
 // dropObsolete removes the cached set of a settled interval, and
 // the epochs before the last fully settled one.
 func (g *Group) dropObsolete() {
+	g.dropFormerReplicas()
 	if !g.State.IsFrozen(g.latestFrozen.GetInterval()) {
 		g.latestFrozen = nil
 	}

@@ -179,7 +179,7 @@ func (u *update) raiseRouteVersions(groups []*Group) {
 	for _, group := range groups {
 		group = group.clone()
 		if mesh := u.GetMesh(group.Mesh); mesh != nil {
-			group.setReplicas(mesh.Definition.Replicas, u.timing.IntervalAt(u.now))
+			u.changeReplicas(group, mesh.Definition.Replicas)
 		}
 		group.RouteVersion++
 		group.ConfigVersion++

@@ -27,6 +27,8 @@ type update struct {
 	timing deployment.Timing
 	// now is the center's time at the proposer.
 	now time.Time
+	// recordsFormerReplicas is that of the command's Upload.
+	recordsFormerReplicas bool
 
 	writes []write
 	// feedEntries lists the outcomes of this command, in feed record format.
@@ -74,6 +76,7 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 		u.setValue(makeUploadKey(kind.Stage.Id, kind.Stage.Index), kind.Stage.Part)
 		return nil
 	case *ledgerpb.Command_Change:
+		u.recordsFormerReplicas = kind.Change.GetRecordsFormerReplicas()
 		change, err := u.assembleChange(kind.Change)
 		if err != nil {
 			return err
@@ -152,6 +155,7 @@ func (u *update) storeGroup(group *Group) {
 
 	nodes := group.listAssignedNodes()
 	if previous != nil {
+		u.announceFormerReplicas(previous, group)
 		previousNodes := previous.listAssignedNodes()
 		if previous.ConfigVersion == group.ConfigVersion && slices.Equal(previousNodes, nodes) {
 			return

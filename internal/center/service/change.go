@@ -20,7 +20,9 @@ const partSize = 1 << 20
 func (s *Service) ApplyChange(
 	ctx context.Context, propose ProposeFunc, change *rpc.ApplyRequest, uploadID uint64,
 ) (int, error) {
-	upload := &ledgerpb.Upload{Id: uploadID, ExpectedChangeCount: new(s.ledger.GetState().Metadata.ChangeCount)}
+	upload := &ledgerpb.Upload{
+		Id: uploadID, ExpectedChangeCount: new(s.ledger.GetState().Metadata.ChangeCount), RecordsFormerReplicas: true,
+	}
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return 0, err
 	}

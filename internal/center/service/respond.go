@@ -84,10 +84,19 @@ func buildAssignment(state *ledger.State, node uint32) *rpc.Assignment {
 	assignment := &rpc.Assignment{Version: state.GetFogNode(node).AssignmentVersion}
 	var peers []uint32
 	for _, group := range state.ListAssignedGroups(node) {
+		formerReplicas := state.SelectFogNodes(group.FormerReplicas)
 		assignment.Neighborhoods = append(assignment.Neighborhoods, &rpc.AssignedNeighborhood{
 			Neighborhood: group.Number, ConfigVersion: group.ConfigVersion, Mesh: group.Mesh,
-			ReplicaSince: group.ReplicaSince,
+			ReplicaSince: group.ReplicaSince, FormerReplicas: formerReplicas,
 		})
+		peers = append(peers, formerReplicas...)
+	}
+	for number, group := range state.Groups() {
+		if slices.Contains(group.FormerReplicas, node) {
+			assignment.FormerNeighborhoods = append(assignment.FormerNeighborhoods,
+				&rpc.FormerNeighborhood{Neighborhood: number, Replicas: group.Replicas})
+			peers = append(peers, group.Replicas...)
+		}
 	}
 	for _, mesh := range state.ListAssignedMeshes(node) {
 		assignment.Meshes = append(assignment.Meshes, &rpc.MeshState{

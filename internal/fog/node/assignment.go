@@ -20,6 +20,7 @@ func (n *Node) applyAssignment(assignment *rpc.Assignment) {
 			g = newGroup(n, assigned.Neighborhood)
 		}
 		g.latestConfigVersion, g.replicaSince = assigned.ConfigVersion, assigned.ReplicaSince
+		g.assignFormerReplicas(assigned.FormerReplicas)
 		groupsByMesh[assigned.Mesh] = append(groupsByMesh[assigned.Mesh], g)
 	}
 	var meshes []*mesh
@@ -43,7 +44,13 @@ func (n *Node) applyAssignment(assignment *rpc.Assignment) {
 	}
 	slices.SortFunc(meshes, func(a, b *mesh) int { return cmp.Compare(a.getNumber(), b.getNumber()) })
 	n.meshes, n.groups = meshes, groups
-	n.log.State.DeleteGroups(func(neighborhood uint32) bool { return groups[neighborhood] == nil })
+	n.successors = map[uint32][]uint32{}
+	for _, former := range assignment.FormerNeighborhoods {
+		n.successors[former.Neighborhood] = former.Replicas
+	}
+	n.log.State.DeleteGroups(func(neighborhood uint32) bool {
+		return groups[neighborhood] == nil && n.successors[neighborhood] == nil
+	})
 }
 
 func (n *Node) assignPeers(assigned []*rpc.FogPeer) {
@@ -81,6 +88,6 @@ func findSorted[T any](sorted []*T, key uint32, getKey func(*T) uint32) *T {
 	return sorted[index]
 }
 
-// HasPeer reports whether node shares a mesh with this node. Only HandleExchange
+// HasPeer reports whether the assignment names node. Only HandleExchange
 // changes the result.
 func (n *Node) HasPeer(node uint32) bool { return n.findPeer(node) != nil }

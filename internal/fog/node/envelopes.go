@@ -33,6 +33,9 @@ func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 }
 
 func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
+	if n.serveFormerGroup(p, message) {
+		return
+	}
 	g := n.groups[message.Neighborhood]
 	if g == nil || !g.mesh.hasReplica(p.Node) {
 		n.stats.RefusedMessages++

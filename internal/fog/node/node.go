@@ -84,6 +84,8 @@ type Node struct {
 	meshes []*mesh
 	peers  []*peer.Peer
 	groups map[uint32]*group
+	// successors holds the replicas of each neighborhood of which this node is a former replica.
+	successors map[uint32][]uint32
 	// unassignedSenders holds the peers whose messages this node has dropped for lack of
 	// an assignment.
 	unassignedSenders map[uint32]bool

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/peer"
@@ -25,6 +24,7 @@ type Group struct {
 	// The leader's fields.
 	isLeader    bool
 	followers   []follower
+	former      []*formerReplica
 	batch       []byte
 	isUnflushed bool
 }
@@ -87,7 +87,12 @@ func (g *Group) Lead(fence uint64, peers []*peer.Peer) {
 }
 
 // Resign ends this node's leadership.
-func (g *Group) Resign() { g.isLeader, g.followers, g.batch = false, nil, nil }
+func (g *Group) Resign() {
+	g.isLeader, g.followers, g.batch = false, nil, nil
+	for _, f := range g.former {
+		f.follower = follower{Peer: f.Peer}
+	}
+}
 
 // Put stores a record at the leader, and reports whether it is new.
 func (g *Group) Put(record store.Record) (isNew bool, err error) {
@@ -136,10 +141,15 @@ func (g *Group) sendAppend(p *peer.Peer, records []byte) {
 // SyncFollowers starts a sync with each reachable follower that may have missed a message.
 func (g *Group) SyncFollowers(now time.Duration) {
 	for index := range g.followers {
-		if f := &g.followers[index]; f.IsReachable() && f.session != f.GetSession() {
-			f.progressAt = now
-			g.sendSync(f)
-		}
+		g.startSync(now, &g.followers[index])
+	}
+	g.syncFormerReplicas(now)
+}
+
+func (g *Group) startSync(now time.Duration, f *follower) {
+	if f.IsReachable() && f.session != f.GetSession() {
+		f.progressAt = now
+		g.sendSync(f)
 	}
 }
 
@@ -170,7 +180,12 @@ func (g *Group) handleSync(p *peer.Peer, sync *rpc.Sync) {
 	}
 	g.RaiseFence(sync.GetFence())
 	g.leader = p
-	reply := &rpc.SyncReply{Fence: g.fence, Inventory: listInventory(g.Records, nil)}
+	g.ReplyToSync(p, sync)
+}
+
+// ReplyToSync sends p the first chunk of the records that sync lacks, without taking p as the leader.
+func (g *Group) ReplyToSync(p *peer.Peer, sync *rpc.Sync) {
+	reply := &rpc.SyncReply{Fence: sync.GetFence(), Inventory: listInventory(g.Records, nil)}
 	for reply.Records, reply.Truncated = range encodeMissingRecords(g.Records, sync.GetInventory()) {
 		break
 	}
@@ -179,11 +194,10 @@ func (g *Group) handleSync(p *peer.Peer, sync *rpc.Sync) {
 }
 
 func (g *Group) handleSyncReply(now time.Duration, p *peer.Peer, reply *rpc.SyncReply) error {
-	index := slices.IndexFunc(g.followers, func(f follower) bool { return f.Peer == p })
-	if index < 0 || reply.GetFence() != g.fence || g.followers[index].syncedBatch != 0 {
+	f, isFormer := g.findSource(p)
+	if f == nil || reply.GetFence() != g.fence || f.syncedBatch != 0 {
 		return nil
 	}
-	f := &g.followers[index]
 	if err := store.ForEachRecord(reply.Records, g.Put); err != nil {
 		return err
 	}
@@ -194,8 +208,10 @@ func (g *Group) handleSyncReply(now time.Duration, p *peer.Peer, reply *rpc.Sync
 		g.sendSync(f)
 		return nil
 	}
-	for records := range encodeMissingRecords(g.Records, reply.Inventory) {
-		g.sendAppend(p, records)
+	if !isFormer {
+		for records := range encodeMissingRecords(g.Records, reply.Inventory) {
+			g.sendAppend(p, records)
+		}
 	}
 	f.syncedBatch, f.isMerged, f.received = g.log.batch+1, true, nil
 	return nil
@@ -220,11 +236,16 @@ func (g *Group) handleAppend(p *peer.Peer, message *rpc.Append) error {
 // every reachable replica. One that ignores a Sync is not awaited for long.
 func (g *Group) GetMergeTime() (at time.Duration) {
 	for index := range g.followers {
-		if f := &g.followers[index]; f.IsReachable() && !f.isMerged {
-			at = max(at, f.progressAt+4*f.GetTimeout())
-		}
+		at = max(at, g.followers[index].getMergeTime())
 	}
-	return at
+	return max(at, g.getFormerMergeTime())
+}
+
+func (f *follower) getMergeTime() time.Duration {
+	if !f.IsReachable() || f.isMerged {
+		return 0
+	}
+	return f.progressAt + 4*f.GetTimeout()
 }
 
 // HasMergedMajority reports whether the leader has the records of a majority of the

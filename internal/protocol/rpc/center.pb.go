@@ -275,12 +275,13 @@ type Assignment struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Version       uint64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Neighborhoods []*AssignedNeighborhood `protobuf:"bytes,2,rep,name=neighborhoods,proto3" json:"neighborhoods,omitempty"`
-	// The other replicas of those meshes.
+	// Every other node that the assignment names.
 	Peers []*FogPeer `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Every change of one of these raises version.
-	Meshes        []*MeshState `protobuf:"bytes,4,rep,name=meshes,proto3" json:"meshes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Meshes              []*MeshState          `protobuf:"bytes,4,rep,name=meshes,proto3" json:"meshes,omitempty"`
+	FormerNeighborhoods []*FormerNeighborhood `protobuf:"bytes,5,rep,name=former_neighborhoods,json=formerNeighborhoods,proto3" json:"former_neighborhoods,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -341,6 +342,66 @@ func (x *Assignment) GetMeshes() []*MeshState {
 	return nil
 }
 
+func (x *Assignment) GetFormerNeighborhoods() []*FormerNeighborhood {
+	if x != nil {
+		return x.FormerNeighborhoods
+	}
+	return nil
+}
+
+// FormerNeighborhood is one whose records a former replica keeps for the current ones.
+type FormerNeighborhood struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood  uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	Replicas      []uint32               `protobuf:"varint,2,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerNeighborhood) Reset() {
+	*x = FormerNeighborhood{}
+	mi := &file_center_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerNeighborhood) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerNeighborhood) ProtoMessage() {}
+
+func (x *FormerNeighborhood) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerNeighborhood.ProtoReflect.Descriptor instead.
+func (*FormerNeighborhood) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FormerNeighborhood) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *FormerNeighborhood) GetReplicas() []uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 // Mesh is the meters of one substation. They share fog replicas and a leader.
 type Mesh struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -359,7 +420,7 @@ type Mesh struct {
 
 func (x *Mesh) Reset() {
 	*x = Mesh{}
-	mi := &file_center_proto_msgTypes[3]
+	mi := &file_center_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +432,7 @@ func (x *Mesh) String() string {
 func (*Mesh) ProtoMessage() {}
 
 func (x *Mesh) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[3]
+	mi := &file_center_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +445,7 @@ func (x *Mesh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mesh.ProtoReflect.Descriptor instead.
 func (*Mesh) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{3}
+	return file_center_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mesh) GetNumber() uint32 {
@@ -440,7 +501,7 @@ type Radio struct {
 
 func (x *Radio) Reset() {
 	*x = Radio{}
-	mi := &file_center_proto_msgTypes[4]
+	mi := &file_center_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +513,7 @@ func (x *Radio) String() string {
 func (*Radio) ProtoMessage() {}
 
 func (x *Radio) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[4]
+	mi := &file_center_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +526,7 @@ func (x *Radio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Radio.ProtoReflect.Descriptor instead.
 func (*Radio) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{4}
+	return file_center_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Radio) GetNat() bool {
@@ -490,7 +551,7 @@ type MeshState struct {
 
 func (x *MeshState) Reset() {
 	*x = MeshState{}
-	mi := &file_center_proto_msgTypes[5]
+	mi := &file_center_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +563,7 @@ func (x *MeshState) String() string {
 func (*MeshState) ProtoMessage() {}
 
 func (x *MeshState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[5]
+	mi := &file_center_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +576,7 @@ func (x *MeshState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeshState.ProtoReflect.Descriptor instead.
 func (*MeshState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{5}
+	return file_center_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MeshState) GetMesh() *Mesh {
@@ -545,14 +606,16 @@ type AssignedNeighborhood struct {
 	ConfigVersion uint64                 `protobuf:"varint,2,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	Mesh          uint32                 `protobuf:"varint,3,opt,name=mesh,proto3" json:"mesh,omitempty"`
 	// For each replica of the mesh, the interval in which it joined the neighborhood's route.
-	ReplicaSince  []uint32 `protobuf:"varint,4,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaSince []uint32 `protobuf:"varint,4,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
+	// Nodes that are no longer replicas, and may hold receipted reports of unsettled intervals.
+	FormerReplicas []uint32 `protobuf:"varint,10,rep,packed,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AssignedNeighborhood) Reset() {
 	*x = AssignedNeighborhood{}
-	mi := &file_center_proto_msgTypes[6]
+	mi := &file_center_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +627,7 @@ func (x *AssignedNeighborhood) String() string {
 func (*AssignedNeighborhood) ProtoMessage() {}
 
 func (x *AssignedNeighborhood) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[6]
+	mi := &file_center_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +640,7 @@ func (x *AssignedNeighborhood) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignedNeighborhood.ProtoReflect.Descriptor instead.
 func (*AssignedNeighborhood) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{6}
+	return file_center_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AssignedNeighborhood) GetNeighborhood() uint32 {
@@ -608,6 +671,13 @@ func (x *AssignedNeighborhood) GetReplicaSince() []uint32 {
 	return nil
 }
 
+func (x *AssignedNeighborhood) GetFormerReplicas() []uint32 {
+	if x != nil {
+		return x.FormerReplicas
+	}
+	return nil
+}
+
 type FogPeer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -618,7 +688,7 @@ type FogPeer struct {
 
 func (x *FogPeer) Reset() {
 	*x = FogPeer{}
-	mi := &file_center_proto_msgTypes[7]
+	mi := &file_center_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +700,7 @@ func (x *FogPeer) String() string {
 func (*FogPeer) ProtoMessage() {}
 
 func (x *FogPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[7]
+	mi := &file_center_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +713,7 @@ func (x *FogPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogPeer.ProtoReflect.Descriptor instead.
 func (*FogPeer) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{7}
+	return file_center_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FogPeer) GetNode() uint32 {
@@ -684,7 +754,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_center_proto_msgTypes[8]
+	mi := &file_center_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +766,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[8]
+	mi := &file_center_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +779,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{8}
+	return file_center_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Operation) GetNeighborhood() uint32 {
@@ -930,7 +1000,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_center_proto_msgTypes[9]
+	mi := &file_center_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1012,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[9]
+	mi := &file_center_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1025,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{9}
+	return file_center_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lead) GetMesh() uint32 {
@@ -987,7 +1057,7 @@ type GetState struct {
 
 func (x *GetState) Reset() {
 	*x = GetState{}
-	mi := &file_center_proto_msgTypes[10]
+	mi := &file_center_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1069,7 @@ func (x *GetState) String() string {
 func (*GetState) ProtoMessage() {}
 
 func (x *GetState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[10]
+	mi := &file_center_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1082,7 @@ func (x *GetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetState.ProtoReflect.Descriptor instead.
 func (*GetState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{10}
+	return file_center_proto_rawDescGZIP(), []int{11}
 }
 
 type GetConfig struct {
@@ -1023,7 +1093,7 @@ type GetConfig struct {
 
 func (x *GetConfig) Reset() {
 	*x = GetConfig{}
-	mi := &file_center_proto_msgTypes[11]
+	mi := &file_center_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1105,7 @@ func (x *GetConfig) String() string {
 func (*GetConfig) ProtoMessage() {}
 
 func (x *GetConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[11]
+	mi := &file_center_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1118,7 @@ func (x *GetConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfig.ProtoReflect.Descriptor instead.
 func (*GetConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{11}
+	return file_center_proto_rawDescGZIP(), []int{12}
 }
 
 // GetFrozen reads the frozen set of a frozen or published interval. For a withheld
@@ -1062,7 +1132,7 @@ type GetFrozen struct {
 
 func (x *GetFrozen) Reset() {
 	*x = GetFrozen{}
-	mi := &file_center_proto_msgTypes[12]
+	mi := &file_center_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1144,7 @@ func (x *GetFrozen) String() string {
 func (*GetFrozen) ProtoMessage() {}
 
 func (x *GetFrozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[12]
+	mi := &file_center_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1157,7 @@ func (x *GetFrozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFrozen.ProtoReflect.Descriptor instead.
 func (*GetFrozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{12}
+	return file_center_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetFrozen) GetInterval() uint32 {
@@ -1110,7 +1180,7 @@ type StoreEpochKey struct {
 
 func (x *StoreEpochKey) Reset() {
 	*x = StoreEpochKey{}
-	mi := &file_center_proto_msgTypes[13]
+	mi := &file_center_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1192,7 @@ func (x *StoreEpochKey) String() string {
 func (*StoreEpochKey) ProtoMessage() {}
 
 func (x *StoreEpochKey) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[13]
+	mi := &file_center_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1205,7 @@ func (x *StoreEpochKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEpochKey.ProtoReflect.Descriptor instead.
 func (*StoreEpochKey) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{13}
+	return file_center_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreEpochKey) GetMeterKey() []byte {
@@ -1166,7 +1236,7 @@ type AddressBackup struct {
 
 func (x *AddressBackup) Reset() {
 	*x = AddressBackup{}
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1248,7 @@ func (x *AddressBackup) String() string {
 func (*AddressBackup) ProtoMessage() {}
 
 func (x *AddressBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1261,7 @@ func (x *AddressBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressBackup.ProtoReflect.Descriptor instead.
 func (*AddressBackup) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{14}
+	return file_center_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddressBackup) GetEpoch() uint32 {
@@ -1225,7 +1295,7 @@ type LocateMeter struct {
 
 func (x *LocateMeter) Reset() {
 	*x = LocateMeter{}
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1307,7 @@ func (x *LocateMeter) String() string {
 func (*LocateMeter) ProtoMessage() {}
 
 func (x *LocateMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1320,7 @@ func (x *LocateMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMeter.ProtoReflect.Descriptor instead.
 func (*LocateMeter) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{15}
+	return file_center_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LocateMeter) GetMeterKey() []byte {
@@ -1276,7 +1346,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1358,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1371,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{16}
+	return file_center_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Freeze) GetInterval() uint32 {
@@ -1357,7 +1427,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1439,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1452,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{17}
+	return file_center_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Count) GetInterval() uint32 {
@@ -1431,7 +1501,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1513,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1526,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{18}
+	return file_center_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Publish) GetInterval() uint32 {
@@ -1515,7 +1585,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1597,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1610,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{19}
+	return file_center_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Result) GetCode() Code {
@@ -1602,7 +1672,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1684,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1697,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{20}
+	return file_center_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -1663,7 +1733,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1745,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1758,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -1744,7 +1814,7 @@ type NeighborhoodConfig struct {
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1826,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1839,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -1821,7 +1891,7 @@ type EpochConfig struct {
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1903,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1916,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -1887,7 +1957,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1969,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1982,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{24}
+	return file_center_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -1980,13 +2050,17 @@ const file_center_proto_rawDesc = "" +
 	"assignment\x18\x03 \x01(\v2\x15.fogsum.v1.AssignmentR\n" +
 	"assignment\x12+\n" +
 	"\aresults\x18\x04 \x03(\v2\x11.fogsum.v1.ResultR\aresults\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\"\xc5\x01\n" +
+	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\"\x97\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x1f.fogsum.v1.AssignedNeighborhoodR\rneighborhoods\x12(\n" +
 	"\x05peers\x18\x03 \x03(\v2\x12.fogsum.v1.FogPeerR\x05peers\x12,\n" +
-	"\x06meshes\x18\x04 \x03(\v2\x14.fogsum.v1.MeshStateR\x06meshes\"\xb4\x01\n" +
+	"\x06meshes\x18\x04 \x03(\v2\x14.fogsum.v1.MeshStateR\x06meshes\x12P\n" +
+	"\x14former_neighborhoods\x18\x05 \x03(\v2\x1d.fogsum.v1.FormerNeighborhoodR\x13formerNeighborhoods\"T\n" +
+	"\x12FormerNeighborhood\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x1a\n" +
+	"\breplicas\x18\x02 \x03(\rR\breplicas\"\xb4\x01\n" +
 	"\x04Mesh\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -2000,12 +2074,14 @@ const file_center_proto_rawDesc = "" +
 	"\tMeshState\x12#\n" +
 	"\x04mesh\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
-	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"\x9a\x01\n" +
+	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"\xc3\x01\n" +
 	"\x14AssignedNeighborhood\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12\x12\n" +
 	"\x04mesh\x18\x03 \x01(\rR\x04mesh\x12#\n" +
-	"\rreplica_since\x18\x04 \x03(\rR\freplicaSince\">\n" +
+	"\rreplica_since\x18\x04 \x03(\rR\freplicaSince\x12'\n" +
+	"\x0fformer_replicas\x18\n" +
+	" \x03(\rR\x0eformerReplicas\">\n" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
@@ -2126,75 +2202,77 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
 	(*ExchangeResponse)(nil),     // 2: fogsum.v1.ExchangeResponse
 	(*Assignment)(nil),           // 3: fogsum.v1.Assignment
-	(*Mesh)(nil),                 // 4: fogsum.v1.Mesh
-	(*Radio)(nil),                // 5: fogsum.v1.Radio
-	(*MeshState)(nil),            // 6: fogsum.v1.MeshState
-	(*AssignedNeighborhood)(nil), // 7: fogsum.v1.AssignedNeighborhood
-	(*FogPeer)(nil),              // 8: fogsum.v1.FogPeer
-	(*Operation)(nil),            // 9: fogsum.v1.Operation
-	(*Lead)(nil),                 // 10: fogsum.v1.Lead
-	(*GetState)(nil),             // 11: fogsum.v1.GetState
-	(*GetConfig)(nil),            // 12: fogsum.v1.GetConfig
-	(*GetFrozen)(nil),            // 13: fogsum.v1.GetFrozen
-	(*StoreEpochKey)(nil),        // 14: fogsum.v1.StoreEpochKey
-	(*AddressBackup)(nil),        // 15: fogsum.v1.AddressBackup
-	(*LocateMeter)(nil),          // 16: fogsum.v1.LocateMeter
-	(*Freeze)(nil),               // 17: fogsum.v1.Freeze
-	(*Count)(nil),                // 18: fogsum.v1.Count
-	(*Publish)(nil),              // 19: fogsum.v1.Publish
-	(*Result)(nil),               // 20: fogsum.v1.Result
-	(*Member)(nil),               // 21: fogsum.v1.Member
-	(*GroupState)(nil),           // 22: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 23: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 24: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 25: fogsum.v1.Frozen
-	(*LinkMeasurement)(nil),      // 26: fogsum.v1.LinkMeasurement
-	(*SetDiagnosis)(nil),         // 27: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 28: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 29: fogsum.v1.Diagnosis
+	(*FormerNeighborhood)(nil),   // 4: fogsum.v1.FormerNeighborhood
+	(*Mesh)(nil),                 // 5: fogsum.v1.Mesh
+	(*Radio)(nil),                // 6: fogsum.v1.Radio
+	(*MeshState)(nil),            // 7: fogsum.v1.MeshState
+	(*AssignedNeighborhood)(nil), // 8: fogsum.v1.AssignedNeighborhood
+	(*FogPeer)(nil),              // 9: fogsum.v1.FogPeer
+	(*Operation)(nil),            // 10: fogsum.v1.Operation
+	(*Lead)(nil),                 // 11: fogsum.v1.Lead
+	(*GetState)(nil),             // 12: fogsum.v1.GetState
+	(*GetConfig)(nil),            // 13: fogsum.v1.GetConfig
+	(*GetFrozen)(nil),            // 14: fogsum.v1.GetFrozen
+	(*StoreEpochKey)(nil),        // 15: fogsum.v1.StoreEpochKey
+	(*AddressBackup)(nil),        // 16: fogsum.v1.AddressBackup
+	(*LocateMeter)(nil),          // 17: fogsum.v1.LocateMeter
+	(*Freeze)(nil),               // 18: fogsum.v1.Freeze
+	(*Count)(nil),                // 19: fogsum.v1.Count
+	(*Publish)(nil),              // 20: fogsum.v1.Publish
+	(*Result)(nil),               // 21: fogsum.v1.Result
+	(*Member)(nil),               // 22: fogsum.v1.Member
+	(*GroupState)(nil),           // 23: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 24: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 25: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 26: fogsum.v1.Frozen
+	(*LinkMeasurement)(nil),      // 27: fogsum.v1.LinkMeasurement
+	(*SetDiagnosis)(nil),         // 28: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 29: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 30: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
-	9,  // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
-	26, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
+	10, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
+	27, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
 	3,  // 2: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	20, // 3: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	7,  // 4: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
-	8,  // 5: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
-	6,  // 6: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
-	5,  // 7: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
-	4,  // 8: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	21, // 9: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
-	11, // 10: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	12, // 11: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	13, // 12: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	17, // 13: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	19, // 14: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	18, // 15: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	14, // 16: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	15, // 17: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	16, // 18: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	10, // 19: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	27, // 20: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	28, // 21: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	21, // 22: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	0,  // 23: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	22, // 24: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	23, // 25: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	25, // 26: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	29, // 27: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	24, // 28: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	15, // 29: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	21, // 3: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	8,  // 4: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
+	9,  // 5: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
+	7,  // 6: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
+	4,  // 7: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
+	6,  // 8: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
+	5,  // 9: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	22, // 10: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	12, // 11: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	13, // 12: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	14, // 13: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	18, // 14: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	20, // 15: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	19, // 16: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	15, // 17: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	16, // 18: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	17, // 19: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	11, // 20: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	28, // 21: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	29, // 22: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	22, // 23: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	0,  // 24: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	23, // 25: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	24, // 26: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	26, // 27: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	30, // 28: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	25, // 29: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	16, // 30: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2204,7 +2282,7 @@ func file_center_proto_init() {
 	}
 	file_diagnosis_proto_init()
 	file_link_proto_init()
-	file_center_proto_msgTypes[8].OneofWrappers = []any{
+	file_center_proto_msgTypes[9].OneofWrappers = []any{
 		(*Operation_GetState)(nil),
 		(*Operation_GetConfig)(nil),
 		(*Operation_GetFrozen)(nil),
@@ -2224,7 +2302,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -522,8 +522,10 @@ type Upload struct {
 	// If set, the change applies only while Metadata.change_count has this value.
 	// A delayed copy of a retried change would otherwise undo a later change.
 	ExpectedChangeCount *uint64 `protobuf:"varint,4,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// False in the entries of releases without Group.former_replicas, which must replay to the same state.
+	RecordsFormerReplicas bool `protobuf:"varint,20,opt,name=records_former_replicas,json=recordsFormerReplicas,proto3" json:"records_former_replicas,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
@@ -582,6 +584,13 @@ func (x *Upload) GetExpectedChangeCount() uint64 {
 		return *x.ExpectedChangeCount
 	}
 	return 0
+}
+
+func (x *Upload) GetRecordsFormerReplicas() bool {
+	if x != nil {
+		return x.RecordsFormerReplicas
+	}
+	return false
 }
 
 // Expire withholds intervals that can no longer be published.
@@ -1088,8 +1097,12 @@ type Group struct {
 	Provisional []uint32 `protobuf:"varint,32,rep,packed,name=provisional,proto3" json:"provisional,omitempty"`
 	// An operator has stated that no export has the held intervals. A restore that holds more clears it.
 	IsHoldDismissed bool `protobuf:"varint,33,opt,name=is_hold_dismissed,json=isHoldDismissed,proto3" json:"is_hold_dismissed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Ascending: the nodes that are no longer replicas, and may hold receipted reports.
+	// They are dropped once every interval up to former_through is settled.
+	FormerReplicas []uint32 `protobuf:"varint,50,rep,packed,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
+	FormerThrough  uint32   `protobuf:"varint,51,opt,name=former_through,json=formerThrough,proto3" json:"former_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -1267,6 +1280,20 @@ func (x *Group) GetIsHoldDismissed() bool {
 		return x.IsHoldDismissed
 	}
 	return false
+}
+
+func (x *Group) GetFormerReplicas() []uint32 {
+	if x != nil {
+		return x.FormerReplicas
+	}
+	return nil
+}
+
+func (x *Group) GetFormerThrough() uint32 {
+	if x != nil {
+		return x.FormerThrough
+	}
+	return 0
 }
 
 // Count is the leader's latest count of an interval, while that is below the privacy floor.
@@ -1583,12 +1610,13 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12+\n" +
 	"\x11decryption_failed\x18\x03 \x01(\bR\x10decryptionFailed\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\x95\x01\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\xcd\x01\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04part\x18\x03 \x01(\fR\x04part\x127\n" +
-	"\x15expected_change_count\x18\x04 \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01B\x18\n" +
+	"\x15expected_change_count\x18\x04 \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01\x126\n" +
+	"\x17records_former_replicas\x18\x14 \x01(\bR\x15recordsFormerReplicasB\x18\n" +
 	"\x16_expected_change_count\"\b\n" +
 	"\x06Expire\"O\n" +
 	"\x0eImportOutcomes\x12=\n" +
@@ -1632,7 +1660,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"definition\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12?\n" +
-	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\xc8\x06\n" +
+	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\x98\a\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1657,7 +1685,9 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12?\n" +
 	"\rlast_withheld\x18\x1f \x01(\v2\x1a.fogsum.ledger.v1.WithheldR\flastWithheld\x12 \n" +
 	"\vprovisional\x18  \x03(\rR\vprovisional\x12*\n" +
-	"\x11is_hold_dismissed\x18! \x01(\bR\x0fisHoldDismissed\"9\n" +
+	"\x11is_hold_dismissed\x18! \x01(\bR\x0fisHoldDismissed\x12'\n" +
+	"\x0fformer_replicas\x182 \x03(\rR\x0eformerReplicas\x12%\n" +
+	"\x0eformer_through\x183 \x01(\rR\rformerThrough\"9\n" +
 	"\x05Count\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\breported\x18\x02 \x01(\fR\breported\"f\n" +

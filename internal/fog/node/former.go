@@ -1,0 +1,29 @@
+package node
+
+// A node that is no longer a replica of a neighborhood keeps its records for as long as the center says, and gives
+// them to the current replicas, because they may include receipted reports.
+
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// connectRoundTripCount allows for two TLS connections, a former replica's poll of the center and two heartbeats.
+const connectRoundTripCount = 12
+
+func (g *group) assignFormerReplicas(nodes []uint32) {
+	n := g.node
+	peers := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer.Peer) bool { return !slices.Contains(nodes, p.Node) })
+	g.SetFormerReplicas(peers, n.now+n.tuning.stallTimeout+connectRoundTripCount*n.center.roundTrip)
+}
+
+// serveFormerGroup answers a Sync from a current replica of a former neighborhood, and reports whether message is one.
+func (n *Node) serveFormerGroup(p *peer.Peer, message *rpc.GroupMessage) bool {
+	if message.GetSync() == nil || !slices.Contains(n.successors[message.Neighborhood], p.Node) {
+		return false
+	}
+	n.log.NewGroup(message.Neighborhood).ReplyToSync(p, message.GetSync())
+	return true
+}

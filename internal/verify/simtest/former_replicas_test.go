@@ -1,0 +1,47 @@
+package simtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// Only fog0 and fog1 hold the report, and its meter is dark.
+func TestReceiptedReportSurvivesTheReplacementOfItsReplicas(t *testing.T) {
+	for name, restarted := range map[string][]int{"no restart": nil, "former replicas restart": {0, 1}} {
+		runForSeeds(t, name, 4, func(t *testing.T, plan Plan) {
+			plan.Timing, plan.FogCount, plan.Burst = longTiming, 5, time.Second
+			plan.Mesh.NATTimeout, plan.HasScriptedOutage = plan.Timing.Cutoff, true
+			s := newTestSimulation(plan)
+			closeTime := s.getCloseTime(firstInterval)
+			changeTime := closeTime + 40*time.Second
+			s.scheduleFault(MeterDark, closeTime, changeTime+time.Second, 1) // It keeps the total open.
+			s.scheduleFault(FogPartition, closeTime-3*time.Second, changeTime+2*time.Second, 2)
+			s.scheduleFault(FogCrash, changeTime+time.Millisecond, changeTime+time.Second, restarted...)
+			s.scheduleAt(changeTime, func() {
+				if holders := s.meters[0].readings[firstInterval].holders; !slices.Equal(holders, s.fogs[:2]) {
+					t.Fatalf("the report has %d holders, expected fog0 and fog1", len(holders))
+				}
+				s.applyFault(MeterDark, &s.meters[0].process, s.getHealTime()-s.now)
+				definition := proto.CloneOf(s.operator.meshes[0].definition)
+				definition.Replicas = []uint32{3, 4, 2}
+				request := &rpc.ApplyRequest{Meshes: []*rpc.Mesh{definition}}
+				s.submitChange(request, func(rejection error) {
+					requireNoError(rejection)
+					s.recordChange(request)
+				})
+			})
+			s.scheduleAt(s.getHealTime()-time.Second, func() {
+				first := s.history.totals[totalID{0, firstInterval}]
+				if first == nil || !slices.Contains(first.meters, s.meters[0]) {
+					t.Error("no total includes the receipted report while its meter is dark")
+				}
+			})
+			requireAllPublished(t, s)
+		})
+	}
+}
