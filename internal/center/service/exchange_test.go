@@ -173,6 +173,13 @@ func TestPollCarriesEachNewAssignmentWithoutALogEntry(t *testing.T) {
 	schemetest.Must(c.CommitChange(c.BuildReplicaChange(0, 0, 1, 2, 3)))
 	checkPoll("[config 5 127.0.0.1:9 127.0.0.1:2 127.0.0.1:4]")
 	schemetest.Must(c.CommitChange(c.BuildReplicaChange(0, 0, 1, 3)))
+	// A former replica keeps its peers until the intervals that were open at the change are settled.
+	checkPoll("[127.0.0.1:9 127.0.0.1:2 127.0.0.1:4]")
+	for _, interval := range []uint32{101, 102} {
+		checkPoll("unchanged")
+		c.SetClock(interval, 0)
+		c.PublishInterval(1, 0, interval, c.GetGroup(0).GetLatestRoster().Enrolled(interval))
+	}
 	checkPoll("[]")
 }
 

@@ -37,7 +37,7 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 		return
 	}
 	g := n.groups[message.Neighborhood]
-	if g == nil || !g.mesh.hasReplica(p.Node) {
+	if g == nil || !g.mesh.hasReplica(p.Node) && (message.GetSyncReply() == nil || !g.HasFormerReplica(p)) {
 		n.stats.RefusedMessages++
 		n.unassignedSenders[p.Node] = true
 		n.center.requestPoll()

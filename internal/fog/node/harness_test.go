@@ -51,6 +51,7 @@ type harness struct {
 	testing.TB
 	*node.Node
 	nodes      []*node.Node
+	stores     []*store.State
 	deployment *deployment.Deployment
 	timing     deployment.Timing
 	sizes      scheme.Sizes
@@ -75,6 +76,8 @@ type harness struct {
 	// The radio is one queue without a limit, which each datagram to meterAddress occupies for datagramTime.
 	datagramTime time.Duration
 	deliveries   []delivery
+	// alterEnvelope gets each envelope before its delivery. It may be nil.
+	alterEnvelope func(sender uint32, envelope node.Envelope)
 	// isCutOff reports whether the datagrams of a replica to a slot are lost. It may be nil.
 	isCutOff func(replica uint32, slot int) bool
 	// respond gets each datagram that the radio delivers. It may be nil.
@@ -125,7 +128,8 @@ func newHarness(tb testing.TB, meterCount int, radio *rpc.Radio, options ...func
 	}
 	for _, number := range h.mesh.Mesh.Replicas {
 		config := node.Config{Node: number, Deployment: h.deployment, Key: fogKey}
-		h.nodes = append(h.nodes, node.New(config, store.NewState()))
+		h.stores = append(h.stores, store.NewState())
+		h.nodes = append(h.nodes, node.New(config, h.stores[number]))
 	}
 	h.Node = h.nodes[0]
 	h.advanceTime(time.Second)
@@ -218,6 +222,9 @@ func (h *harness) applyOutput(n *node.Node, output node.Output) {
 		}
 	}
 	for _, envelope := range output.Envelopes {
+		if h.alterEnvelope != nil {
+			h.alterEnvelope(n.Node, envelope)
+		}
 		h.nodes[envelope.Node].HandleEnvelope(n.Node, proto.CloneOf(envelope.Message))
 	}
 	for _, exchange := range output.Exchanges {

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/store"
@@ -155,9 +157,22 @@ func (l *leader) acceptReport(m meter, report wire.Report, isFirstAttempt bool) 
 		t.RemoveReports(slotset.New(m.slot))
 		return selectDisposition(isNew)
 	}
-	l.areTotalsStale = l.areTotalsStale || t.GetState() == collection.Suspended
-	t.AddReport(m.slot, isFirstAttempt)
+	wasSuspended := t.GetState() == collection.Suspended
+	if t.AddReport(m.slot, isFirstAttempt); wasSuspended {
+		l.insertTotal(t)
+	}
 	return Accepted
+}
+
+// insertTotal adds a resumed total to l.totals. Listing them all again for each would make a drain quadratic.
+func (l *leader) insertTotal(t *total) {
+	index, found := slices.BinarySearchFunc(l.totals, t, func(a, b *total) int {
+		return cmp.Or(cmp.Compare(b.interval, a.interval), cmp.Compare(a.group.neighborhood, b.group.neighborhood))
+	})
+	if !found {
+		l.totals = slices.Insert(l.totals, index, t)
+		l.countCurrentTotals()
+	}
 }
 
 func (t *total) storeReport(record store.Record) (isNew bool) {
@@ -194,6 +209,8 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 	case !needsReply && !g.state.IsSettled(interval):
 	case disposition != Accepted && disposition != Replayed || t != nil && t.volatile != nil ||
 		l.isInDoubt(u.meter, interval):
+		l.replyWithStatus(u.meter, u.from, interval)
+	case t != nil && t.GetState() >= collection.Sealed: // A proposal without this report may still win.
 		l.replyWithStatus(u.meter, u.from, interval)
 	case g.HasMergedMajority():
 		l.queueReceipt(waitingReply{meter: u.meter, to: u.from, interval: interval})

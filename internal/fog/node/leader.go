@@ -113,7 +113,7 @@ func (l *leader) advance() {
 // isReplaced reports whether another replica leads, or probably does because this one reaches neither the
 // center nor a majority. Its datagrams would then waste airtime, and keep meters from their leader.
 func (l *leader) isReplaced() bool {
-	return l.mesh.leaderStatus.GetFence() > l.fence || l.node.isCenterUnreachable() && !l.mesh.reachesMajority()
+	return l.mesh.hasNewerLeader() || l.node.isCenterUnreachable() && !l.mesh.reachesMajority()
 }
 
 // sendDue offers the open windows to each kind of traffic, in order of priority.

@@ -95,10 +95,19 @@ func (m *mesh) resign() {
 	}
 }
 
+// hasNewerLeader reports whether a reachable peer still claims a fence that the center has yet to confirm to this node.
+func (m *mesh) hasNewerLeader() bool {
+	if m.leaderStatus.GetFence() <= m.state.Fence {
+		return false
+	}
+	p := m.node.findPeer(m.statusSender)
+	return p.IsReachable() && slices.Contains(p.Heartbeat.Meshes, m.leaderStatus)
+}
+
 // findLeader returns the peer that leads, or nil. A node that is cut off from the center learns of a
 // new leader only from its heartbeats.
 func (m *mesh) findLeader() *peer.Peer {
-	if m.leaderStatus.GetFence() > m.state.Fence {
+	if m.hasNewerLeader() {
 		return m.node.findPeer(m.statusSender)
 	} else if recorded := m.getRecordedLeader(); recorded != nil {
 		return m.node.findPeer(recorded.Node)

@@ -20,10 +20,15 @@ type formerReplica struct {
 func (g *Group) SetFormerReplicas(peers []*peer.Peer, connectDeadline time.Duration) {
 	g.former = slices.DeleteFunc(g.former, func(f *formerReplica) bool { return !slices.Contains(peers, f.Peer) })
 	for _, p := range peers {
-		if !slices.ContainsFunc(g.former, func(f *formerReplica) bool { return f.Peer == p }) {
+		if !g.HasFormerReplica(p) {
 			g.former = append(g.former, &formerReplica{follower{Peer: p}, connectDeadline})
 		}
 	}
+}
+
+// HasFormerReplica reports whether p is a former replica.
+func (g *Group) HasFormerReplica(p *peer.Peer) bool {
+	return slices.ContainsFunc(g.former, func(f *formerReplica) bool { return f.Peer == p })
 }
 
 func (g *Group) syncFormerReplicas(now time.Duration) {

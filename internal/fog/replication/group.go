@@ -103,6 +103,14 @@ func (g *Group) Put(record store.Record) (isNew bool, err error) {
 	return isNew, err
 }
 
+// mergeRecord is Put for a record of a follower, which replaces no table.
+func (g *Group) mergeRecord(record store.Record) (isNew bool, err error) {
+	if !g.Records.Table(record.TableKey).AcceptsSize(len(record.Value)) {
+		return false, nil
+	}
+	return g.Put(record)
+}
+
 // GetSettledBefore returns the interval below which a leader has seen every outcome.
 func (g *Group) GetSettledBefore() uint32 { return g.settledBefore }
 
@@ -175,7 +183,7 @@ func (g *Group) HandleMessage(now time.Duration, p *peer.Peer, message *rpc.Grou
 }
 
 func (g *Group) handleSync(p *peer.Peer, sync *rpc.Sync) {
-	if sync.GetFence() < g.fence {
+	if sync.GetFence() < g.fence || sync.GetFence() == g.fence && g.isLeader {
 		return
 	}
 	g.RaiseFence(sync.GetFence())
@@ -198,7 +206,7 @@ func (g *Group) handleSyncReply(now time.Duration, p *peer.Peer, reply *rpc.Sync
 	if f == nil || reply.GetFence() != g.fence || f.syncedBatch != 0 {
 		return nil
 	}
-	if err := store.ForEachRecord(reply.Records, g.Put); err != nil {
+	if err := store.ForEachRecord(reply.Records, g.mergeRecord); err != nil {
 		return err
 	}
 	if reply.Truncated {

@@ -102,7 +102,7 @@ func splitFrames(file []byte, start int) (payloads [][]byte, damaged bool) {
 	for offset := start; offset < len(file); {
 		payload, frameSize, valid := parseFrame(file[offset:])
 		if !valid {
-			offset += measureInvalidFrame(file[offset:])
+			offset += measureInvalidFrame(file[offset:], offset == validEnd)
 			continue
 		}
 		damaged = damaged || offset != validEnd
@@ -115,8 +115,14 @@ func splitFrames(file []byte, start int) (payloads [][]byte, damaged bool) {
 
 // measureInvalidFrame returns the number of bytes to skip at the start of data. A
 // payload of known length is never searched for frames: meters choose its bytes.
-func measureInvalidFrame(data []byte) int {
+// If isFrameStart, the header's checksum corrects one flipped bit.
+func measureInvalidFrame(data []byte, isFrameStart bool) int {
 	frameSize, valid := parseFrameHeader(data)
+	for bit := 0; !valid && isFrameStart && len(data) >= frameHeaderSize && bit < 8*frameHeaderSize; bit++ {
+		header := [frameHeaderSize]byte(data)
+		header[bit/8] ^= 1 << (bit % 8)
+		frameSize, valid = parseFrameHeader(header[:])
+	}
 	if !valid {
 		return 1
 	}

@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // A meter chooses the bytes of its record, so they can be a valid frame.
@@ -64,5 +66,30 @@ func TestInterruptedWriteIsNotDamageAtAnyAlignment(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// checkDamagedHeader applies damage to the header of a frame whose payload contains a frame.
+func checkDamagedHeader(damage func(header []byte)) error {
+	first := appendFrame(nil, []byte("first"))
+	file := appendFrame(appendFrame(bytes.Clone(first), appendFrame(nil, []byte("inner"))), []byte("last"))
+	damage(file[len(first):][:frameHeaderSize])
+	if payloads, damaged := readAllFrames(file); len(payloads) != 2 || !damaged {
+		return fmt.Errorf("payloads %q and damaged %t, expected the first, the last and true", payloads, damaged)
+	}
+	return nil
+}
+
+func TestFlippedBitInAHeaderReplaysNoFrameWithinItsPayload(t *testing.T) {
+	for bit := range 8 * frameHeaderSize {
+		if err := checkDamagedHeader(func(header []byte) { header[bit/8] ^= 1 << (bit % 8) }); err != nil {
+			t.Fatalf("bit %d: %v", bit, err)
+		}
+	}
+}
+
+func TestZeroedHeaderReplaysNoFrameWithinItsPayload(t *testing.T) {
+	knownbug.Expect(t, "guards/log-forged-frame", `"inner"`, func() error {
+		return checkDamagedHeader(func(header []byte) { clear(header) })
 	})
 }

@@ -124,9 +124,7 @@ func (s *State) replayFrame(frame []byte) error {
 			return err
 		}
 		if record.Kind != kindMarkers {
-			if _, err := s.Group(binary.BigEndian.Uint32(frame)).insert(record); err != nil {
-				return err
-			}
+			s.Group(binary.BigEndian.Uint32(frame)).insert(record)
 		}
 		frame = rest
 	}
@@ -153,7 +151,10 @@ func (g *Group) ListTableKeys() []TableKey {
 	return slices.SortedFunc(maps.Keys(g.tables), CompareTableKeys)
 }
 
-func (g *Group) insert(record Record) (changed bool, err error) {
+func (g *Group) insert(record Record) (changed bool) {
+	if !g.tables[record.TableKey].AcceptsSize(len(record.Value)) {
+		g.DeleteTables(func(key TableKey) bool { return key == record.TableKey })
+	}
 	table := g.tables[record.TableKey]
 	if table == nil {
 		table = &Table{valueSize: len(record.Value)}
@@ -164,22 +165,23 @@ func (g *Group) insert(record Record) (changed bool, err error) {
 	if table.values == nil {
 		table.values = make([]byte, 0, g.slotCount*len(record.Value))
 	}
-	if changed, err = table.put(record); record.Kind == KindReport {
+	if changed = table.put(record); record.Kind == KindReport {
 		g.state.reportSize += cap(table.values) - previousCapacity
 	}
 	g.state.sizes[record.Kind] += (table.count - previousCount) * computeEntrySize(table.valueSize)
-	return changed, err
+	return changed
 }
 
-// Put stores a copy of record, and reports whether that changed the table.
+// Put stores a copy of record, and reports whether that changed the table. It replaces a table whose
+// values have another size, so that one malformed record cannot block all later ones.
 func (g *Group) Put(record Record) (changed bool, err error) {
 	if record.Kind == kindMarkers {
 		return false, fmt.Errorf("unknown record kind %d", record.Kind)
 	}
-	if changed, err = g.insert(record); changed {
+	if changed = g.insert(record); changed {
 		g.state.changes = g.appendEntry(g.state.changes, record)
 	}
-	return changed, err
+	return changed, nil
 }
 
 // DeleteTables deletes each table for which isObsolete returns true.

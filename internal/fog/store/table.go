@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"hash/crc32"
 	"slices"
 
@@ -43,6 +42,9 @@ func (t *Table) Count() int {
 	return t.count
 }
 
+// AcceptsSize reports whether the table is nil, or has values of valueSize bytes.
+func (t *Table) AcceptsSize(valueSize int) bool { return t == nil || t.valueSize == valueSize }
+
 // ComputeChecksum returns a checksum of the values.
 func (t *Table) ComputeChecksum() uint32 {
 	if t == nil {
@@ -59,11 +61,7 @@ func isNewerAddress(value, previous []byte) bool {
 
 // put stores record. An address replaces an older one; for other kinds the
 // first value wins, which is what makes a retried report count once.
-func (t *Table) put(record Record) (changed bool, err error) {
-	if len(record.Value) != t.valueSize {
-		return false, fmt.Errorf("value of slot %d has %d bytes, expected %d",
-			record.Slot, len(record.Value), t.valueSize)
-	}
+func (t *Table) put(record Record) (changed bool) {
 	if previous := t.Get(record.Slot); previous == nil {
 		if missingBytes := (record.Slot+1)*t.valueSize - len(t.values); missingBytes > 0 {
 			t.values = slices.Grow(t.values, missingBytes)[:len(t.values)+missingBytes]
@@ -71,8 +69,8 @@ func (t *Table) put(record Record) (changed bool, err error) {
 		t.slots.Add(record.Slot)
 		t.count++
 	} else if record.Kind != KindAddress || !isNewerAddress(record.Value, previous) {
-		return false, nil
+		return false
 	}
 	copy(t.values[record.Slot*t.valueSize:], record.Value)
-	return true, nil
+	return true
 }

@@ -20,7 +20,7 @@ func TestReceiptedReportSurvivesTheReplacementOfItsReplicas(t *testing.T) {
 			closeTime := s.getCloseTime(firstInterval)
 			changeTime := closeTime + 40*time.Second
 			s.scheduleFault(MeterDark, closeTime, changeTime+time.Second, 1) // It keeps the total open.
-			s.scheduleFault(FogPartition, closeTime-3*time.Second, changeTime+2*time.Second, 2)
+			s.scheduleFault(FogPartition, closeTime-3*time.Second, changeTime+20*time.Second, 2)
 			s.scheduleFault(FogCrash, changeTime+time.Millisecond, changeTime+time.Second, restarted...)
 			s.scheduleAt(changeTime, func() {
 				if holders := s.meters[0].readings[firstInterval].holders; !slices.Equal(holders, s.fogs[:2]) {

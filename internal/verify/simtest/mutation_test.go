@@ -52,8 +52,8 @@ var mutations = []mutation{
 	},
 	{
 		"freeze_without_a_merge", "fog/replication/group.go",
-		"store.ForEachRecord(reply.Records, g.Put)",
-		"store.ForEachRecord(nil, g.Put)",
+		"store.ForEachRecord(reply.Records, g.mergeRecord)",
+		"store.ForEachRecord(nil, g.mergeRecord)",
 		DurableReceipts,
 	},
 	{

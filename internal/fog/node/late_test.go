@@ -1,0 +1,106 @@
+package node_test
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
+)
+
+func TestReportOutsideAProposedSetGetsNoReceipt(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	h.respond = h.answerSlotsBelow(meterCount - 1)
+	h.requireTimelyFreeze(meterCount-1, nil)
+	h.advanceTime(h.timing.Deadline)
+	h.acks = nil
+	h.HandleDatagram(meterAddress, h.buildReport(meterCount-1, interval))
+	h.advanceTime(time.Second)
+	h.requireAcks(wire.StatusPending)
+}
+
+func TestLateTotalWaitsForAMeterThatFetchesItsRoster(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	h.advanceTime(2 * h.timing.Deadline)
+	syncedAt := h.now + 5*time.Minute
+	h.respond = func(header wire.Header, body []byte) {
+		request, err := wire.ParseReportRequest(body)
+		if header.Slot != 0 || err != nil || request.IsEcho() || h.now >= syncedAt {
+			h.answerDatagram(header, body)
+			return
+		}
+		answer := wire.Answer{Sequence: request.Sequence, Interval: request.Interval, AwaitsRoster: true}
+		h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeAnswer, 0, answer.Append(nil)))
+	}
+	h.runUntil(h.hasFreeze, nil)
+	if count := slotset.Set(h.freezes[0].Included).Count(); count != meterCount {
+		t.Errorf("a freeze of %d meters, expected %d", count, meterCount)
+	}
+}
+
+func TestReplayBehindANATRedirectsNoRequest(t *testing.T) {
+	h := newHarness(t, meterCount, &rpc.Radio{Nat: true})
+	requestCount := 0
+	for slot := range meterCount - 1 {
+		h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
+		h.HandleDatagram(otherAddress, h.buildReport(slot, interval))
+	}
+	h.advanceTime(time.Second)
+	h.respond = func(header wire.Header, _ []byte) {
+		if header.Type == wire.TypeReportRequest {
+			requestCount++
+		}
+	}
+	h.advanceTime(h.timing.KeepalivePeriod())
+	knownbug.Expect(t, "guards/nat-replay-redirect", "got 0 requests", func() error {
+		if requestCount == 0 {
+			return fmt.Errorf("the meters got %d requests, expected the leader's echoes", requestCount)
+		}
+		return nil
+	})
+}
+
+func TestRetryDelayOfOneMeterDelaysNoLateTotal(t *testing.T) {
+	measureSealTime := func(retryDelay uint16) time.Duration {
+		h := newHarness(t, meterCount, &rpc.Radio{Nat: true})
+		h.advanceTime(h.timing.Deadline)
+		h.respond = h.answerSlotsBelow(meterCount - 1)
+		answer := wire.Answer{Interval: interval, RetryDelay: retryDelay}
+		h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeAnswer, 0, answer.Append(nil)))
+		return h.runUntil(h.hasFreeze, func() {
+			for slot := 0; slot < meterCount-1 && h.now%(10*time.Second) == 0; slot++ {
+				h.HandleDatagram(meterAddress, h.buildReport(slot, interval))
+			}
+		})
+	}
+	expected, actual := measureSealTime(7), measureSealTime(math.MaxUint16)
+	knownbug.Expect(t, "guards/nat-retry-delay", "the seal follows", func() error {
+		if actual > expected+time.Minute {
+			return fmt.Errorf("the seal follows the close by %s, expected about %s", actual, expected)
+		}
+		return nil
+	})
+}
+
+func TestResumingATotalTakesNoWorkForTheOthers(t *testing.T) {
+	measureBytesPerReport := func(totalCount uint32) uint64 {
+		h := newHarness(t, meterCount, &rpc.Radio{Nat: true})
+		h.now += time.Duration(totalCount) * h.timing.Interval
+		h.advanceTime(2 * h.timing.Deadline)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for offset := range totalCount {
+			h.HandleDatagram(meterAddress, h.buildReport(0, interval+offset))
+		}
+		runtime.ReadMemStats(&after)
+		return (after.TotalAlloc - before.TotalAlloc) / uint64(totalCount)
+	}
+	if short, long := measureBytesPerReport(8), measureBytesPerReport(96); long > short*3/2 {
+		t.Errorf("a report allocates %d bytes with 96 suspended totals, expected about %d as with 8", long, short)
+	}
+}
