@@ -157,7 +157,7 @@ func TestHolderWithWrongResponsesIsExcludedUntilItPassesARetest(t *testing.T) {
 		correct, received := h.CollectResponses(h.interval, included), h.CollectResponses(h.interval, included)
 		received[3].Value[8] ^= 1
 		received[12].Value = nil
-		h.session.ConfirmResponses(h.interval, included, received)
+		h.session.ConfirmResponses(h.interval, included, received, func(scheme.Response) {})
 		h.runUntilIdle()
 		h.checkRecord(&rpc.Diagnosis{WrongHolders: slotset.New(3, 12)})
 

@@ -125,7 +125,12 @@ func (s *Session) verifyHolders(remainingCount int, finish func(hasThreshold boo
 // ConfirmResponses asks holders to compute their responses for a frozen set again, and excludes
 // each that gets another value. That finds the faults that spare diagnostics. It then verifies the
 // holders, because an earlier round may have missed one. It requires !IsConfirming.
-func (s *Session) ConfirmResponses(interval uint32, included slotset.Set, responses []scheme.Response) {
+//
+// replace gets each other value, because the first may have been the damaged one. It does not get the zeros of
+// a holder that cannot compute its stored answer again.
+func (s *Session) ConfirmResponses(
+	interval uint32, included slotset.Set, responses []scheme.Response, replace func(scheme.Response),
+) {
 	values := replies{}
 	for _, response := range responses {
 		values[s.config.Committee[response.Holder]] = response.Value
@@ -134,8 +139,11 @@ func (s *Session) ConfirmResponses(interval uint32, included slotset.Set, respon
 	s.startQuery(values.listSlots(), &exchange{
 		enoughCount: len(values),
 		accept: func(slot int, payload []byte) {
-			if !bytes.Equal(payload, values[slot]) {
-				s.ExcludeHolders(slotset.New(slot))
+			if bytes.Equal(payload, values[slot]) {
+				return
+			}
+			if s.ExcludeHolders(slotset.New(slot)); slices.Max(payload) > 0 {
+				replace(scheme.Response{Holder: slices.Index(s.config.Committee, slot), Value: payload})
 			}
 		},
 		finish: func(replies) { s.verifyHolders(maxVerificationRounds, func(bool) { s.isConfirming = false }) },

@@ -9,6 +9,9 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
+// maxConfirmationIntervals bounds the time between two confirmations of the responses for one total.
+const maxConfirmationIntervals = 16
+
 // diagnoseFailure starts the diagnosis of a total that has failed to decrypt, and returns what
 // to submit in place of attempt. Either may be nil.
 func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.Attempt {
@@ -22,17 +25,18 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 	if r.IsExhausted() && !d.IsConfirming() {
 		if r.confirmAt > 0 && (d.HasFailedReport(t.interval) || r.isAggregateWrong) {
 			attempt = &recovery.Attempt{Conclusive: true}
-		} else if n.now >= r.confirmAt {
+		} else if n.now >= r.confirmAt && !d.AwaitsHolders() {
 			r.isAggregateWrong = l.differsFromStoredReports(t)
 			for report := range l.iterateStoredReports(t) {
 				if r.included.Contains(report.Slot) {
 					d.RepeatTest(report)
 				}
 			}
-			d.ConfirmResponses(t.interval, r.included, r.ListResponses())
-			r.confirmAt = n.now + max((n.now-closeAt)/2, l.timing.RadioTimeout())
+			d.ConfirmResponses(t.interval, r.included, r.ListAllResponses(), r.ReplaceResponse)
+			r.confirmAt = n.now +
+				min(max((n.now-closeAt)/2, l.timing.RadioTimeout()), maxConfirmationIntervals*l.timing.Interval)
 		}
-		if attempt == nil {
+		if attempt == nil && r.confirmAt > n.now {
 			n.wakeBy(r.confirmAt)
 		}
 	}

@@ -113,7 +113,8 @@ func (l *leader) awaitsTests(t *total) bool {
 	}
 	for slot := range suspects.All() {
 		d.RequireTest(diagnosis.Report{
-			Slot: slot, Interval: t.interval, Payload: t.getReports().Get(slot), Offsets: l.getOffsets(t.getMeter(slot)),
+			Slot: slot, Interval: t.interval, Payload: t.getReports().Get(slot),
+			Offsets: l.getOffsets(t.getMeter(slot)),
 		})
 	}
 	endAt := t.GetCloseTime() + l.timing.Cutoff

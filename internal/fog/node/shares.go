@@ -21,6 +21,8 @@ type activeRecovery struct {
 	aggregate   []byte
 	// confirmAt is the time from which the holders may be asked to confirm their responses.
 	confirmAt time.Duration
+	// retriedInterval is the open interval at the last retry of a stalled recovery beyond maxBacklogTotals.
+	retriedInterval uint32
 	// isFailureReported means that the diagnosis knows of the first failed attempt.
 	isFailureReported bool
 	isAggregateWrong  bool
@@ -66,6 +68,12 @@ func (l *leader) advanceRecovery(t *total) {
 		return
 	}
 	r.ExpireRequests(l.node.now)
+	l.submitAttempt(t)
+}
+
+// submitAttempt submits the result of the recovery of t if there is one, and diagnoses a failure.
+func (l *leader) submitAttempt(t *total) {
+	r := t.recovery
 	if d := l.findDiagnosis(t.group, t.epoch); d != nil {
 		wrongHolders := slotset.Set(d.GetRecord().WrongHolders)
 		r.SetWrongHolders(func(holder int) bool { return wrongHolders.Contains(t.epoch.roster.Committee[holder]) })

@@ -157,17 +157,13 @@ func (l *leader) iterateUnsettled(s *servedEpoch) iter.Seq[uint32] {
 
 // advanceTotals moves the totals toward their outcomes, without using airtime.
 func (l *leader) advanceTotals() {
-	var backlogCounts map[*group]int
+	var limit backlogLimit
 	for index, t := range l.totals {
-		if index >= l.currentCount && t.GetState() >= collection.Sealed {
-			if backlogCounts == nil {
-				backlogCounts = map[*group]int{}
-			}
-			if backlogCounts[t.group]++; backlogCounts[t.group] > maxBacklogTotals {
-				continue
-			}
+		if index < l.currentCount || t.GetState() < collection.Sealed || limit.admitTotal(t, l.openInterval) {
+			l.advanceTotal(t)
+		} else if t.recovery != nil && t.recovery.IsExhausted() {
+			l.submitAttempt(t) // Its confirmations have their own backoff.
 		}
-		l.advanceTotal(t)
 	}
 	l.totals = slices.DeleteFunc(l.totals, func(t *total) bool { return t.GetState() == collection.Suspended })
 	l.countCurrentTotals()

@@ -139,6 +139,9 @@ func (s *Session) ListResponses() []scheme.Response {
 	return removeResponses(s.responses, s.wrongHolders)
 }
 
+// ListAllResponses also returns those of the wrong holders.
+func (s *Session) ListAllResponses() []scheme.Response { return slices.Clone(s.responses) }
+
 // ListUnusedResponses returns those of ListResponses that attempt did not need.
 func (s *Session) ListUnusedResponses(attempt *Attempt) []scheme.Response {
 	return removeResponses(s.ListResponses(), listHolders(attempt.responses))

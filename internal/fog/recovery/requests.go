@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"iter"
 	"math"
 	"slices"
@@ -110,6 +111,21 @@ func (s *Session) AddResponse(index int, value []byte) (isNew bool) {
 	h.isAwaited, h.hasAnswered, s.isSearched = false, true, false
 	s.responses = append(s.responses, scheme.Response{Holder: index, Value: slices.Clone(value)})
 	return true
+}
+
+// ReplaceResponse stores a copy of the value that a holder has repeated, if its response was another.
+func (s *Session) ReplaceResponse(repeated scheme.Response) {
+	for position, response := range s.responses {
+		if response.Holder == repeated.Holder && !bytes.Equal(response.Value, repeated.Value) {
+			s.responses[position].Value, s.isSearched = slices.Clone(repeated.Value), false
+		}
+	}
+}
+
+// IsStalled reports whether the responses so far yield no attempt, and the other holders are probably dark.
+func (s *Session) IsStalled() bool {
+	return s.attempt == nil && s.hasAsked(false) && (!s.needsWrongHolders() || s.hasAsked(true)) &&
+		(len(s.responses) < s.config.Threshold || s.isSearched)
 }
 
 // hasAsked reports whether every holder with that value of isWrong has answered or is probably dark.

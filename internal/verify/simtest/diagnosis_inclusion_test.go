@@ -4,6 +4,7 @@ package simtest
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // faultScript is a run of one neighborhood in which the last meter without a seat is dead, so that no
@@ -72,11 +74,18 @@ func (f *faultScript) corruptReports(slot int, isWellFormed bool, offsets ...uin
 	})
 }
 
+// corruptResponses damages the share responses of slots for offset, and their confirmations.
 func (f *faultScript) corruptResponses(slots []int, offset uint32) {
+	correctValues := map[string]bool{}
 	f.rewriters = append(f.rewriters, func(header wire.Header, body []byte) {
 		if header.Type == wire.TypeShareResponse && slices.Contains(slots, int(header.Slot)) {
 			if response := requireValue(wire.ParseShareResponse(body)); response.Interval == firstInterval+offset {
+				correctValues[string(response.Value)] = true
 				corruptValue(f.Scheme, response.Value, true)
+			}
+		} else if header.Type == wire.TypeDiagnosisResponse {
+			if payload := requireValue(wire.ParseDiagnosisResponse(body)).Payload; correctValues[string(payload)] {
+				corruptValue(f.Scheme, payload, true)
 			}
 		}
 	})
@@ -176,6 +185,27 @@ func TestWrongReportsOfAQuarantinedMeterJoinNoLateTotal(t *testing.T) {
 	})
 }
 
+func TestWrongReportJoinsNoTotalThatOutlastsItsProbation(t *testing.T) {
+	const returnOffset = 102
+	runFaultScript(t, 76, func(f *faultScript) {
+		f.corruptReports(f.nonHolders[0], true, 0, 1)
+		f.disconnectSlots(f.nonHolders[1:10], 1, returnOffset)
+		f.runUntil(f.getCloseTime(firstInterval+4) - time.Minute)
+		killProcess(f.findFogLeader())
+		f.runUntilClose(returnOffset + 2)
+		id := totalID{0, firstInterval + 1}
+		if !f.history.isSettled(id) {
+			f.t.Fatal("total 1 is pending, expected an outcome")
+		}
+		knownbug.Expect(f.t, "fog/total-outlasts-probation", "undecodable", func() error {
+			if record := f.history.totals[id].record; record.Status != outcome.Published {
+				return fmt.Errorf("total 1 is %s (%s), expected published", record.Status, record.Reason)
+			}
+			return nil
+		})
+	})
+}
+
 func TestWrongReportInAProvisionalTotalKeepsNoRepairedMeterOut(t *testing.T) {
 	runFaultScript(t, 100, func(f *faultScript) {
 		f.corruptReports(f.nonHolders[0], true, 0, 1)
@@ -191,7 +221,7 @@ func TestWrongReportInAProvisionalTotalKeepsNoRepairedMeterOut(t *testing.T) {
 func TestMalformedReportMakesNoEarlierTotalUndecodable(t *testing.T) {
 	runFaultScript(t, 100, func(f *faultScript) {
 		f.corruptResponses(f.holders[:1], 1)
-		f.discardResponses(f.holders[1:22], func(offset uint32) bool {
+		f.discardResponses(f.holders[1:21], func(offset uint32) bool {
 			return offset == 1 && f.now < f.getCloseTime(firstInterval+3)
 		})
 		f.corruptReports(f.nonHolders[0], false, 2)

@@ -1,0 +1,27 @@
+package node
+
+// backlogLimit counts, in one step, the sealed and frozen backlog totals of each neighborhood. Stalled ones have
+// their own count, so that they never keep an older total from its recovery.
+type backlogLimit struct{ counts map[backlogClass]int }
+
+type backlogClass struct {
+	group     *group
+	isStalled bool
+}
+
+// admitTotal reports whether to advance t. Beyond the limit, a stalled total asks its silent holders
+// again only once in each interval.
+func (b *backlogLimit) admitTotal(t *total, openInterval uint32) bool {
+	if b.counts == nil {
+		b.counts = map[backlogClass]int{}
+	}
+	r := t.recovery
+	class := backlogClass{t.group, r != nil && r.IsStalled()}
+	if b.counts[class]++; b.counts[class] <= maxBacklogTotals {
+		return true
+	} else if !class.isStalled || r.retriedInterval == openInterval {
+		return false
+	}
+	r.retriedInterval = openInterval
+	return true
+}
