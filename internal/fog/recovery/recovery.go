@@ -43,6 +43,8 @@ type Session struct {
 	wrongHolders  []int
 	requiredCount int
 	responses     []scheme.Response
+	// replacedHolders have sent two different values, so every Attempt names them as faulty.
+	replacedHolders []int
 
 	attempt    *Attempt
 	isRejected bool
@@ -110,7 +112,9 @@ func (s *Session) unmask(responses []scheme.Response, faultyHolders []int) *Atte
 	if err != nil {
 		return nil
 	}
-	return &Attempt{Unmasked: unmasked, FaultyHolders: faultyHolders, responses: responses}
+	faultyHolders = slices.Concat(faultyHolders, s.replacedHolders)
+	slices.Sort(faultyHolders)
+	return &Attempt{Unmasked: unmasked, FaultyHolders: slices.Compact(faultyHolders), responses: responses}
 }
 
 // Reject records that the last Attempt did not decrypt. All holders are then asked.

@@ -118,6 +118,7 @@ func (s *Session) ReplaceResponse(repeated scheme.Response) {
 	for position, response := range s.responses {
 		if response.Holder == repeated.Holder && !bytes.Equal(response.Value, repeated.Value) {
 			s.responses[position].Value, s.isSearched = slices.Clone(repeated.Value), false
+			s.replacedHolders = append(s.replacedHolders, repeated.Holder)
 		}
 	}
 }
