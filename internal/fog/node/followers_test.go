@@ -89,7 +89,8 @@ func TestReportOfAMeterReplacesOneThatAFollowerInvented(t *testing.T) {
 	h.mergeFollowerRecords(store.Record{TableKey: key, Value: bytes.Repeat([]byte{1}, h.sizes.Report)})
 	h.HandleDatagram(meterAddress, h.buildReport(0, key.Interval))
 	knownbug.Expect(t, "guards/follower-report-injection", "stored report is 0101", func() error {
-		if stored := h.stores[0].Group(neighborhood).Table(key).Get(0); !bytes.Equal(stored, make([]byte, h.sizes.Report)) {
+		stored := h.stores[0].Group(neighborhood).Table(key).Get(0)
+		if !bytes.Equal(stored, make([]byte, h.sizes.Report)) {
 			return fmt.Errorf("the stored report is %x, expected the meter's", stored)
 		}
 		return nil

@@ -15,7 +15,9 @@ const connectRoundTripCount = 12
 
 func (g *group) assignFormerReplicas(nodes []uint32) {
 	n := g.node
-	peers := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer.Peer) bool { return !slices.Contains(nodes, p.Node) })
+	peers := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer.Peer) bool {
+		return !slices.Contains(nodes, p.Node)
+	})
 	g.SetFormerReplicas(peers, n.now+n.tuning.stallTimeout+connectRoundTripCount*n.center.roundTrip)
 }
 
