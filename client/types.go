@@ -81,8 +81,8 @@ type Rollup struct {
 	End   time.Time `json:"period_end" parquet:"period_end,timestamp(microsecond)"`
 	// IntervalCount is the number of intervals in the period.
 	IntervalCount int `json:"interval_count" parquet:"interval_count"`
-	// Complete reports whether Missing is empty: every total is published. Those
-	// totals may still lack meters: see CoveragePercent.
+	// Complete reports whether every total is published, so that Missing is empty, and no neighborhood
+	// can still join the group in the period. Those totals may still lack meters: see CoveragePercent.
 	Complete bool `json:"complete" parquet:"complete"`
 	// TotalWh is nil unless the roll-up is complete.
 	TotalWh *int64 `json:"total_wh" parquet:"total_wh"`
@@ -108,7 +108,8 @@ type Rollup struct {
 	CoveragePercent float64 `json:"coverage_percent" parquet:"coverage_percent"`
 	// ProvisionalCount is the part of WithheldCount that may still be published.
 	ProvisionalCount int64 `json:"provisional_count" parquet:"provisional_count"`
-	// Final reports whether every total of the period is final, so that the sums will not change.
+	// Final reports whether every total of the period is final, and no neighborhood can still join
+	// the group in it, so that the sums will not change.
 	Final bool `json:"final" parquet:"final"`
 }
 

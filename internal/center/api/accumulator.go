@@ -23,6 +23,8 @@ type accumulator struct {
 	emittedCount int
 	// omitMissing leaves only the counts of what each roll-up lacks.
 	omitMissing bool
+	// earliestChange is the first interval from which a neighborhood can still join a group.
+	earliestChange uint32
 }
 
 type group struct {
@@ -181,18 +183,20 @@ func hasSameCause(a, b *client.Gap) bool {
 
 // emitPeriod emits each group that has an interval in the current period.
 func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
+	// A group whose neighborhoods have all left has no gap, but others can join it.
+	isMembershipFinal := a.groupBy == "neighborhood" || a.to <= a.earliestChange
 	for _, g := range a.groups {
 		rollup := &g.rollup
 		rollup.ExpectedCount = rollup.PublishedCount + rollup.WithheldCount + rollup.PendingCount
 		if rollup.ExpectedCount == 0 {
 			continue
 		}
-		rollup.Final = rollup.PendingCount+rollup.ProvisionalCount == 0
+		rollup.Final = isMembershipFinal && rollup.PendingCount+rollup.ProvisionalCount == 0
 		rollup.CoveragePercent = outcome.ComputeCoveragePercent(rollup.IncludedCount, g.readingCount)
 		if rollup.PublishedCount > 0 {
 			rollup.PublishedWh = &g.sumWh
 		}
-		if rollup.Complete = len(rollup.Missing) == 0; rollup.Complete {
+		if rollup.Complete = isMembershipFinal && len(rollup.Missing) == 0; rollup.Complete {
 			rollup.TotalWh = &g.sumWh
 		}
 		if a.omitMissing {

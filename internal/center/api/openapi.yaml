@@ -361,7 +361,7 @@ components:
         period_start: {type: string, format: date-time}
         period_end: {type: string, format: date-time}
         interval_count: {type: integer, description: "92, 96 or 100 for a local day of 15-minute intervals."}
-        complete: {type: boolean, description: "Every total is published. They may still lack meters: see coverage_percent."}
+        complete: {type: boolean, description: "Every total is published, and no neighborhood can still join the group in the period. The totals may still lack meters: see coverage_percent."}
         total_wh: {type: integer, format: int64, nullable: true, description: Null unless complete.}
         published_wh: {type: integer, format: int64, nullable: true, description: The sum of the published totals. Null if there is none.}
         expected_count: {type: integer, format: int64, description: The sum of the next three counts.}

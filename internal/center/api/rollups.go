@@ -27,6 +27,8 @@ func (s *server) serveRollups(c *call) error {
 	if err != nil {
 		return err
 	}
+	// The head is read first, so that the directory has every site change up to latestInterval.
+	latestInterval := s.Store.GetFeedHead().LatestInterval
 	selected, err := s.parseSelection(c)
 	if err != nil {
 		return err
@@ -39,7 +41,7 @@ func (s *server) serveRollups(c *call) error {
 		}
 	}
 	sums := newAccumulator(selected.spans, groupBy, periods)
-	sums.omitMissing = withMissing == "false"
+	sums.omitMissing, sums.earliestChange = withMissing == "false", latestInterval+1
 	emitRollups := func(emit func(*client.Rollup) error) (string, error) {
 		return s.scanRollups(c, selected, sums, limit, emit)
 	}

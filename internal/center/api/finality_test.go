@@ -1,0 +1,32 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/center/site"
+)
+
+func TestRollupIsNotFinalWhileANeighborhoodCanJoinItsGroup(t *testing.T) {
+	for _, groupBy := range []string{"feeder", "substation", "fleet"} {
+		// The first hour has ended, but a site change may take effect after the latest settled interval.
+		state := apitest.NewState(2, 5, firstInterval)
+		state.Neighborhoods[0].ClosingInterval = firstInterval + 1
+		state.Neighborhoods[1].FirstInterval = firstInterval + 4
+		state.Neighborhoods[1].Sites = site.History{{Feeder: "other", Substation: "other"}}
+		state.Publish(0, firstInterval, 7)
+		checkFirstHour := func(expected string) {
+			t.Helper()
+			rollup := apitest.CollectRows(t, apitest.StartCluster(t, 1, state).Client.ListRollups(t.Context(),
+				client.Query{From: firstStart, To: firstStart.Add(time.Hour), Period: "hour", GroupBy: groupBy}))[0]
+			checkEqual(t, groupBy+": final, complete and total_wh", expected,
+				fmt.Sprintf("%t %t %s", rollup.Final, rollup.Complete, formatNullable(rollup.TotalWh)))
+		}
+		checkFirstHour("false false " + formatNullable((*int64)(nil)))
+		state.Publish(1, firstInterval+4, 1)
+		checkFirstHour("true true 7")
+	}
+}
