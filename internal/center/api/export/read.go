@@ -60,7 +60,17 @@ func readCSV(file *os.File, visit totalVisitor) error {
 		isUnsigned := slices.Contains(unsignedColumns, column.name)
 		columns = append(columns, table.Column{Name: column.name, Optional: isUnsigned})
 	}
-	return table.Format{Columns: columns}.Read(file.Name(), file, func(row table.Row) error {
+	// The bytes up to the first row are copied, because file may be a pipe.
+	var prefix bytes.Buffer
+	input := &struct{ io.Reader }{io.TeeReader(file, &prefix)}
+	isFirstRow := true
+	return table.Format{Columns: columns}.Read(file.Name(), input, func(row table.Row) error {
+		if isFirstRow {
+			isFirstRow, input.Reader = false, file
+			if err := checkTitle(file.Name(), prefix.Bytes(), row); err != nil {
+				return err
+			}
+		}
 		total, err := parseCSVRow(row)
 		if err != nil {
 			return err
