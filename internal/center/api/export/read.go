@@ -177,12 +177,8 @@ func readParquet(file *os.File, visit totalVisitor) (err error) {
 	if err != nil {
 		return fmt.Errorf("%s: not a Parquet export of totals: %w", file.Name(), err)
 	}
-	for _, field := range opened.Schema().Fields() {
-		if !slices.ContainsFunc(parquet.SchemaOf(client.Total{}).Fields(), func(known parquet.Field) bool {
-			return known.Name() == field.Name()
-		}) {
-			return fmt.Errorf("%s: %w", file.Name(), newUnknownColumnError(field.Name()))
-		}
+	if err := checkParquetColumns(opened); err != nil {
+		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	reader := parquet.NewGenericReader[client.Total](opened)
 	defer reader.Close()

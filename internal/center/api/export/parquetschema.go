@@ -1,0 +1,130 @@
+package export
+
+// Package parquet reads only the last column of a name, and converts types with loss: it
+// truncates, and ignores a decimal scale. Another reader would then see unverified values.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"fogsum.example/fogsum/client"
+)
+
+// checkParquetColumns fails unless each column of file converts exactly to its own field of client.Total.
+func checkParquetColumns(file *parquet.File) error {
+	schema, isPresent := parquet.SchemaOf(client.Total{}), map[string]bool{}
+	for _, field := range file.Schema().Fields() {
+		name := field.Name()
+		if !slices.ContainsFunc(schema.Fields(), func(known parquet.Field) bool { return known.Name() == name }) {
+			return newUnknownColumnError(name)
+		} else if isPresent[name] {
+			return fmt.Errorf("column %q occurs twice", name)
+		}
+		isPresent[name] = true
+	}
+	leaves := slices.DeleteFunc(slices.Clone(file.Metadata().Schema[1:]), func(element format.SchemaElement) bool {
+		return !element.Type.Valid
+	})
+	for index, path := range file.Schema().Columns() {
+		actual, _ := file.Schema().Lookup(path...)
+		expected, isKnown := schema.Lookup(path...)
+		var err error
+		switch {
+		case !isKnown || actual.ColumnIndex != index || actual.MaxRepetitionLevel != expected.MaxRepetitionLevel:
+			err = errors.New("its nesting differs from that of an export")
+		case !isDeclaredAs(&leaves[index], actual.Node.Type()):
+			err = errors.New("its type annotations contradict each other")
+		case !parquet.EqualTypes(actual.Node.Type(), expected.Node.Type()):
+			for _, rowGroup := range file.RowGroups() {
+				if err = checkColumnValues(rowGroup.ColumnChunks()[index], expected.Node.Type()); err != nil {
+					break
+				}
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("column %.60q: %w", strings.Join(path, "."), err)
+		}
+	}
+	return nil
+}
+
+// isDeclaredAs reports whether the physical and converted types of element agree with columnType.
+// Package parquet prefers the logical type, and other readers the converted type.
+func isDeclaredAs(element *format.SchemaElement, columnType parquet.Type) bool {
+	physical, converted := columnType.PhysicalType(), columnType.ConvertedType()
+	return (physical == nil || *physical == element.Type.V) &&
+		(!element.ConvertedType.Valid || converted != nil && *converted == element.ConvertedType.V)
+}
+
+func checkColumnValues(chunk parquet.ColumnChunk, expected parquet.Type) error {
+	reader := parquet.NewColumnChunkValueReader(chunk)
+	defer reader.Close()
+	for values := make([]parquet.Value, 256); ; {
+		count, err := reader.ReadValues(values)
+		for _, value := range values[:count] {
+			if !value.IsNull() && !isLossless(value, chunk.Type(), expected) {
+				return fmt.Errorf("the stored value %.60q of type %s is not an exact %s",
+					value.String(), chunk.Type(), expected)
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// isLossless reports whether value, of type actual, keeps its meaning as type expected.
+func isLossless(value parquet.Value, actual, expected parquet.Type) bool {
+	switch target := getLogicalType(expected).(type) {
+	case *format.TimestampType:
+		source, isTimestamp := getLogicalType(actual).(*format.TimestampType)
+		return isTimestamp && (source.Unit.String() != "NANOS" || value.Int64()%1000 == 0) &&
+			(source.Unit.String() != "MILLIS" || math.Abs(float64(value.Int64())) < math.MaxInt64/1e6)
+	case *format.IntType:
+		number := getNumber(value)
+		source, isInteger := getLogicalType(actual).(*format.IntType)
+		return fitsInteger(number, target) && (getLogicalType(actual) == nil || isInteger && fitsInteger(number, source))
+	}
+	return false
+}
+
+func getLogicalType(columnType parquet.Type) format.LogicalTypeValue {
+	if logical := columnType.LogicalType(); logical != nil {
+		return logical.Value
+	}
+	return nil
+}
+
+// getNumber returns the signed number that value stores, or NaN.
+func getNumber(value parquet.Value) float64 {
+	switch value.Kind() {
+	case parquet.Int32:
+		return float64(value.Int32())
+	case parquet.Int64:
+		return float64(value.Int64())
+	case parquet.Float:
+		return float64(value.Float())
+	case parquet.Double:
+		return value.Double()
+	default:
+		return math.NaN()
+	}
+}
+
+// fitsInteger reports whether number is whole, exact in a float64, and in the range of integerType.
+func fitsInteger(number float64, integerType *format.IntType) bool {
+	minimum, limit := 0.0, math.Ldexp(1, min(int(integerType.BitWidth), 53))
+	if integerType.IsSigned {
+		minimum, limit = -limit/2, limit/2
+	}
+	return number == math.Trunc(number) && minimum <= number && number < limit
+}
