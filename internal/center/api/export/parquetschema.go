@@ -92,7 +92,8 @@ func isLossless(value parquet.Value, actual, expected parquet.Type) bool {
 	case *format.IntType:
 		number := getNumber(value)
 		source, isInteger := getLogicalType(actual).(*format.IntType)
-		return fitsInteger(number, target) && (getLogicalType(actual) == nil || isInteger && fitsInteger(number, source))
+		return fitsInteger(number, target) &&
+			(getLogicalType(actual) == nil || isInteger && fitsInteger(number, source))
 	}
 	return false
 }
