@@ -49,15 +49,21 @@ type clockPeer struct {
 // updateClockPeers gives the current membership to the clock, and returns the peers.
 func (n *node) updateClockPeers() map[clockPeer]bool {
 	members, peers := n.raft.Status().Members, make(map[clockPeer]bool)
-	var numbers []uint32
+	var voters, learners []uint32
 	for _, member := range members {
-		if member.Node != n.config.Node {
-			numbers, peers[clockPeer{member.Node, member.Address}] = append(numbers, member.Node), true
+		if member.Node == n.config.Node {
+			continue
+		}
+		peers[clockPeer{member.Node, member.Address}] = true
+		if member.Voter {
+			voters = append(voters, member.Node)
+		} else {
+			learners = append(learners, member.Node)
 		}
 	}
 	// A node with an empty disk knows no members yet, and is no majority by itself.
 	if len(members) > 0 {
-		n.clock.SetPeers(numbers)
+		n.clock.SetPeers(voters, learners...)
 	}
 	return peers
 }

@@ -44,6 +44,7 @@ type Clock struct {
 	readMonotonic func() time.Duration
 
 	mutex sync.Mutex
+	// peers lists the other voters. The clock of a learner is read, and has no vote.
 	peers []uint32
 	// isSynchronized stays true once a majority of the center nodes has answered.
 	isSynchronized bool
@@ -63,9 +64,9 @@ func New(readWall func() time.Time, readMonotonic func() time.Duration) *Clock {
 	}
 }
 
-// SetPeers sets the other center nodes, and recomputes the median of the fog nodes'
-// clocks. The caller repeats it periodically.
-func (c *Clock) SetPeers(peers []uint32) {
+// SetPeers sets the other voters and learners, and recomputes the median of the fog
+// nodes' clocks. The caller repeats it periodically.
+func (c *Clock) SetPeers(peers []uint32, learners ...uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.readMonotonic()
@@ -73,8 +74,16 @@ func (c *Clock) SetPeers(peers []uint32) {
 	if values := slices.Collect(maps.Values(selectRecent(c.fogReadings, now, maxFogReadingAge))); len(values) > 0 {
 		c.fogMedian = &reading{findMedian(values), now}
 	}
-	maps.DeleteFunc(c.centerReadings, func(node uint32, _ reading) bool { return !slices.Contains(peers, node) })
-	c.isSynchronized = c.isSynchronized || 1+len(c.centerReadings) > (1+len(peers))/2
+	maps.DeleteFunc(c.centerReadings, func(node uint32, _ reading) bool {
+		return !slices.Contains(peers, node) && !slices.Contains(learners, node)
+	})
+	c.isSynchronized = c.isSynchronized || 1+len(c.selectVoterReadings()) > (1+len(peers))/2
+}
+
+func (c *Clock) selectVoterReadings() map[uint32]reading {
+	readings := maps.Clone(c.centerReadings)
+	maps.DeleteFunc(readings, func(node uint32, _ reading) bool { return !slices.Contains(c.peers, node) })
+	return readings
 }
 
 // IsSynchronized reports whether Now has had the votes of a majority of the center
@@ -91,7 +100,7 @@ func (c *Clock) Now() time.Time {
 	defer c.mutex.Unlock()
 	now := c.readMonotonic()
 	votes := slices.AppendSeq([]int64{c.readWall().UnixMilli()},
-		maps.Values(selectRecent(c.centerReadings, now, maxCenterReadingAge)))
+		maps.Values(selectRecent(c.selectVoterReadings(), now, maxCenterReadingAge)))
 	for oddCount := (1 + len(c.peers)) | 1; c.fogMedian != nil && len(votes) < oddCount; {
 		votes = append(votes, c.fogMedian.extrapolateUnixMs(now))
 	}

@@ -120,3 +120,20 @@ func TestEveryNodeKnowsTheOffsetsAndTheLastContact(t *testing.T) {
 		t.Errorf("the last contact of fog node 1 is %s old, expected 5s", age)
 	}
 }
+
+func TestLearnersHaveNoVote(t *testing.T) {
+	c := newCluster(4)
+	c.offsets[2], c.offsets[3] = -day, -day
+	c.recordFogRequests(-day, -day, -day)
+	for _, peer := range []uint32{1, 2, 3} {
+		c.clocks[0].RecordPeerResponse(peer, c.clocks[peer].ReadClocks(), 0)
+	}
+	// Voter 4 is down, and learner 5 has not started.
+	c.clocks[0].SetPeers([]uint32{1, 4}, 2, 3, 5)
+	if !c.isTimeCorrect(1) {
+		t.Errorf("the center's time is %s, expected %s", c.clocks[0].Now(), c.getTrueTime())
+	}
+	if offset := c.clocks[0].MeasureOffsets().Peers[2]; offset != -day.Milliseconds() {
+		t.Errorf("the offset of learner 2 is %d ms, expected %d", offset, -day.Milliseconds())
+	}
+}
