@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -73,7 +74,10 @@ func isMoreCurrent(a, b *rpc.GetStatusResponse) bool {
 	return cmp.Or(cmp.Compare(a.RestoredUnixMs, b.RestoredUnixMs), cmp.Compare(a.AppliedIndex, b.AppliedIndex)) > 0
 }
 
-const centerStateReady = "ready"
+const (
+	centerStateReady    = "ready"
+	centerStateNotReady = "not ready"
+)
 
 // probeMembers returns the state and the software version of each of members.
 func (c *Client) probeMembers(ctx context.Context, members []*rpc.CenterNode) (states, versions []string) {
@@ -88,7 +92,7 @@ func (c *Client) probeMembers(ctx context.Context, members []*rpc.CenterNode) (s
 		} else if members[index].Stale {
 			state = "stale"
 		} else if !probe.status.Ready || !members[index].Voter {
-			state = "not ready"
+			state = centerStateNotReady
 		}
 		states, versions = append(states, state), append(versions, probe.status.GetVersion())
 	}
@@ -104,15 +108,25 @@ func (c *Client) describeCenterStates(ctx context.Context, members []*rpc.Center
 // findUnreadyCenter describes a member that is not ready, among those for which
 // isRequired holds, or returns "".
 func (c *Client) findUnreadyCenter(ctx context.Context, isRequired func(*rpc.CenterNode) bool) string {
+	members, failure := c.fetchCenterMembers(ctx)
+	return cmp.Or(failure, describeUnreadyMember(members, c.describeCenterStates(ctx, members), isRequired))
+}
+
+// fetchCenterMembers returns the members of a center with a quorum, or describes the failure.
+func (c *Client) fetchCenterMembers(ctx context.Context) (members []*rpc.CenterNode, failure string) {
 	clusterStatus, err := c.FetchStatus(ctx, 0)
 	if err != nil {
-		return err.Error()
+		return nil, err.Error()
 	}
 	if !clusterStatus.Ready {
-		return DescribeMissingQuorum(clusterStatus)
+		return nil, DescribeMissingQuorum(clusterStatus)
 	}
-	for index, state := range c.describeCenterStates(ctx, clusterStatus.CenterNodes) {
-		if member := clusterStatus.CenterNodes[index]; state != centerStateReady && isRequired(member) {
+	return clusterStatus.CenterNodes, ""
+}
+
+func describeUnreadyMember(members []*rpc.CenterNode, states []string, isRequired func(*rpc.CenterNode) bool) string {
+	for index, state := range states {
+		if member := members[index]; state != centerStateReady && isRequired(member) {
 			return fmt.Sprintf("%s is %s", newCenterIdentity(member.Node), state)
 		}
 	}
@@ -162,12 +176,43 @@ func (c *Client) ReplaceCenterNode(
 	return fmt.Errorf("%s has no node %s", directory.Path, newCenterIdentity(node))
 }
 
-// DrainCenterNode removes node from the cluster, once every new member votes.
+// checkCenterRemoval fails if the remaining voters that answer are no majority. Otherwise
+// it returns the condition for which the removal of node must wait, or "".
+func checkCenterRemoval(members []*rpc.CenterNode, states []string, node uint32) (unmetCondition string, err error) {
+	if !slices.ContainsFunc(members, func(member *rpc.CenterNode) bool { return member.Node == node && member.Voter }) {
+		return "", nil
+	}
+	voterCount, countByState := 0, map[string]int{}
+	for index, member := range members {
+		if member.Voter && member.Node != node {
+			voterCount++
+			countByState[states[index]]++
+		}
+	}
+	isLearner := func(member *rpc.CenterNode) bool { return !member.Voter }
+	if condition := describeUnreadyMember(members, states, isLearner); condition != "" {
+		return condition, nil
+	}
+	readyCount := countByState[centerStateReady]
+	if connectedCount := readyCount + countByState[centerStateNotReady]; connectedCount <= voterCount/2 {
+		return "", fmt.Errorf("without node %d, %d of %d voters are connected, which is not a majority",
+			node, connectedCount, voterCount)
+	}
+	if readyCount <= voterCount/2 {
+		return fmt.Sprintf("without node %d, %d of %d voters are ready", node, readyCount, voterCount), nil
+	}
+	return "", nil
+}
+
+// DrainCenterNode removes node from the cluster. A voter is removed once every new member
+// votes, and a majority of the remaining voters is ready.
 func (c *Client) DrainCenterNode(ctx context.Context, directory *provision.Directory, node uint32) error {
 	err := c.waitUntil(ctx, func() (string, error) {
-		return c.findUnreadyCenter(ctx, func(member *rpc.CenterNode) bool {
-			return !member.Voter && member.Node != node
-		}), nil
+		members, failure := c.fetchCenterMembers(ctx)
+		if failure != "" {
+			return failure, nil
+		}
+		return checkCenterRemoval(members, c.describeCenterStates(ctx, members), node)
 	})
 	if err != nil {
 		return err

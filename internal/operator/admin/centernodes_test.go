@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"testing"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+func TestCheckCenterRemoval(t *testing.T) {
+	const ready, notReady, down = centerStateReady, centerStateNotReady, "unreachable"
+	for name, test := range map[string]struct {
+		// Nodes 0 to 2 are voters, and the others are learners.
+		states                    []string
+		node                      uint32
+		expectsWait, expectsError bool
+	}{
+		"healthy voter":       {[]string{ready, ready, ready}, 1, false, false},
+		"unreachable voter":   {[]string{ready, ready, down}, 2, false, false},
+		"voter of the quorum": {[]string{ready, ready, down}, 1, false, true},
+		"stale voter remains": {[]string{ready, ready, "stale"}, 1, false, true},
+		"voter catches up":    {[]string{ready, ready, notReady}, 1, true, false},
+		"unstarted successor": {[]string{ready, ready, ready, down}, 1, true, false},
+		"one of two learners": {[]string{ready, ready, ready, down, down}, 3, false, false},
+	} {
+		var members []*rpc.CenterNode
+		for node := range uint32(len(test.states)) {
+			members = append(members, &rpc.CenterNode{Node: node, Voter: node < 3})
+		}
+		condition, err := checkCenterRemoval(members, test.states, test.node)
+		if (condition != "") != test.expectsWait || (err != nil) != test.expectsError {
+			t.Errorf("%s: the unmet condition is %q, and the error is %v", name, condition, err)
+		}
+	}
+}
