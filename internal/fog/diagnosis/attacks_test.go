@@ -128,6 +128,12 @@ func TestProbationEndsAfter96IntervalsWhateverTheRecordStates(t *testing.T) {
 			t.Fatalf("interval %d has %d requests", index, h.requestCount)
 		}
 	}
+	endInterval := h.interval - 1
+	h.session.DiscardEndedProbation(endInterval - 1)
+	if len(h.session.ListSuspects(endInterval-100)) == 0 || len(h.session.ListSuspects(endInterval)) > 0 {
+		t.Errorf("the record is %v, expected a suspect only below interval %d", h.session.GetRecord(), endInterval)
+	}
+	h.session.DiscardEndedProbation(endInterval)
 	if slots := h.session.GetRecord().ListSlots(); len(slots) > 0 {
 		t.Errorf("the record still has the slots %08b", slots)
 	}

@@ -135,6 +135,9 @@ func (s *Session) ConfirmResponses(
 	for _, response := range responses {
 		values[s.config.Committee[response.Holder]] = response.Value
 	}
+	if f := s.failures[interval]; f != nil {
+		f.hasWrongResponses = true
+	}
 	s.isConfirming = true
 	s.startQuery(values.listSlots(), &exchange{
 		enoughCount: len(values),
@@ -151,6 +154,16 @@ func (s *Session) ConfirmResponses(
 		request := wire.DiagnosisRequest{Query: wire.QueryConfirmation, Interval: interval, Slots: included}
 		return request, s.config.Scheme.Sizes().Response
 	})
+}
+
+// hasWrongResponses reports whether a total is pending with wrong responses that the leader cannot locate.
+func (s *Session) hasWrongResponses() bool {
+	for interval, f := range s.failures {
+		if f.hasWrongResponses && !s.config.IsSettled(interval) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsConfirming reports whether a call of ConfirmResponses is in progress.

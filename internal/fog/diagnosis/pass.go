@@ -261,8 +261,8 @@ func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, f
 				tests = append(tests, groupTest{slotset.New(slot), matches, index})
 			} else if 2*matches.Count() <= len(received) {
 				p.recordResult(slotset.New(slot), false)
-			} else {
-				p.untested[slot].hasIgnored = true
+			} else { // Either the meter has forged its digests, or a minority of the holders their responses.
+				p.untested[slot].hasIgnored = !p.hasWrongResponses()
 			}
 		}
 		p.testGroups(received, tests, func(faulty slotset.Set) {

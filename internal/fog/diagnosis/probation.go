@@ -25,6 +25,8 @@ func (s *Session) advanceProbation(interval uint32) {
 	for slot := range slotset.Set(r.Probation).All() {
 		if m := s.meters[slot]; m.probationCount == 0 {
 			removeSlot(slot, &r.Probation)
+			(*slotset.Set)(&r.EndedProbation).Add(slot)
+			r.EndedProbationBefore = max(r.EndedProbationBefore, interval)
 		} else {
 			m.probationCount--
 			r.ProbationIntervals = max(r.ProbationIntervals, m.probationCount)
@@ -32,4 +34,19 @@ func (s *Session) advanceProbation(interval uint32) {
 	}
 	// All at once, so that the record does not change with each report.
 	r.Suspects = slotset.Unite(r.Suspects, slotset.Set(r.Probation).Subtract(r.ListQuarantined()))
+}
+
+// ListProbation returns the meters that were on probation at interval, or have been since.
+func (s *Session) ListProbation(interval uint32) slotset.Set {
+	if interval < s.record.EndedProbationBefore {
+		return slotset.Unite(s.record.Probation, s.record.EndedProbation)
+	}
+	return s.record.Probation
+}
+
+// DiscardEndedProbation forgets the ended probations if all of their intervals are below settledBefore.
+func (s *Session) DiscardEndedProbation(settledBefore uint32) {
+	if s.record.EndedProbationBefore <= settledBefore {
+		s.record.EndedProbation, s.record.EndedProbationBefore = nil, 0
+	}
 }

@@ -133,6 +133,13 @@ func (s *Session) RepeatTest(report Report) {
 	}
 }
 
+// RepeatEndedTests gives further passes to the reports of the meter in slot that have had theirs without a verdict.
+func (s *Session) RepeatEndedTests(slot int) {
+	for _, subject := range s.listSubjects(slot) {
+		s.reschedule(subject)
+	}
+}
+
 func (s *Session) reschedule(ended *subject) {
 	if !ended.isScheduled() {
 		ended.dueAt, ended.passCount, ended.isIgnored, s.hasProgressed = 0, 0, false, true

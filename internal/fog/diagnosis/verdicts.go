@@ -21,6 +21,8 @@ type failure struct {
 	suspected, unresolved slotset.Set
 	// isExplained means that one of its reports has failed a test.
 	isExplained bool
+	// hasWrongResponses means that the holders' responses for it contradict each other.
+	hasWrongResponses bool
 	// intervalCount is that of the session at the time of the failure.
 	intervalCount int
 }
@@ -73,7 +75,7 @@ func (s *Session) HasFailedReport(interval uint32) bool {
 
 // ListSuspects returns the meters whose report for interval needs a test before it is sealed into a total.
 func (s *Session) ListSuspects(interval uint32) slotset.Set {
-	return slotset.Unite(s.record.Suspects, s.record.Probation).Subtract(s.verdicts[interval].passed)
+	return slotset.Unite(s.record.Suspects, s.ListProbation(interval)).Subtract(s.verdicts[interval].passed)
 }
 
 // IsReportExcluded reports whether the report of slot for interval counts as missing.

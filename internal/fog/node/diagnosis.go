@@ -198,6 +198,7 @@ func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
 	if d.state != d.group.state {
 		d.state = d.group.state
 		d.DiscardSettled()
+		d.DiscardEndedProbation(d.state.SettledBefore)
 	}
 	l.submitRetainedReports(d)
 	d.Advance(l.node.now)

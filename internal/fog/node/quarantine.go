@@ -61,6 +61,7 @@ func (l *leader) applyQuarantine(d *activeDiagnosis) {
 	} else if d.revision == d.GetRevision() {
 		return
 	}
+	l.repeatEarlierTests(d, d.excluded.Subtract(excluded))
 	d.excluded, d.revision = excluded, d.GetRevision()
 	for _, state := range d.epoch.served.Totals {
 		t := d.epoch.served.totals[state.Interval]
@@ -68,6 +69,20 @@ func (l *leader) applyQuarantine(d *activeDiagnosis) {
 		t.examinedCount, l.areTotalsStale = 0, true
 	}
 	l.node.wakeBy(l.node.now)
+}
+
+// repeatEarlierTests follows the release of slots in d. In an earlier epoch, no new report would cause their test.
+func (l *leader) repeatEarlierTests(d *activeDiagnosis, slots slotset.Set) {
+	for _, earlier := range l.diagnoses {
+		if earlier.group != d.group || earlier.epoch.roster.Epoch >= d.epoch.roster.Epoch {
+			continue
+		}
+		for slot, member := range d.epoch.roster.Members {
+			if slots.Contains(slot) {
+				earlier.RepeatEndedTests(earlier.epoch.findSlot(member.Key))
+			}
+		}
+	}
 }
 
 // removeReports leaves out the reports of slots.
@@ -135,7 +150,7 @@ func (l *leader) removeSuspects(t *total) {
 	}
 	suspects := d.ListSuspects(t.interval)
 	if !t.MeetsFloorWithout(suspects) {
-		suspects = suspects.Intersect(d.GetRecord().Probation)
+		suspects = suspects.Intersect(d.ListProbation(t.interval))
 	}
 	if t.MeetsFloorWithout(suspects) {
 		l.removeReports(t, suspects)

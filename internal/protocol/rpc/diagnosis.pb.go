@@ -45,9 +45,13 @@ type Diagnosis struct {
 	ProbationIntervals uint32 `protobuf:"varint,9,opt,name=probation_intervals,json=probationIntervals,proto3" json:"probation_intervals,omitempty"`
 	// The meters that have passed a test with other share offsets than the fog has stored. The
 	// offsets are not recorded, because the next leader could not tell whether they are right.
-	StaleOffsets  []byte `protobuf:"bytes,10,opt,name=stale_offsets,json=staleOffsets,proto3" json:"stale_offsets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StaleOffsets []byte `protobuf:"bytes,10,opt,name=stale_offsets,json=staleOffsets,proto3" json:"stale_offsets,omitempty"`
+	// The meters whose probation has ended. Their reports of the intervals below ended_probation_before
+	// still need a test, until those totals are settled.
+	EndedProbation       []byte `protobuf:"bytes,11,opt,name=ended_probation,json=endedProbation,proto3" json:"ended_probation,omitempty"`
+	EndedProbationBefore uint32 `protobuf:"varint,12,opt,name=ended_probation_before,json=endedProbationBefore,proto3" json:"ended_probation_before,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Diagnosis) Reset() {
@@ -148,6 +152,20 @@ func (x *Diagnosis) GetStaleOffsets() []byte {
 		return x.StaleOffsets
 	}
 	return nil
+}
+
+func (x *Diagnosis) GetEndedProbation() []byte {
+	if x != nil {
+		return x.EndedProbation
+	}
+	return nil
+}
+
+func (x *Diagnosis) GetEndedProbationBefore() uint32 {
+	if x != nil {
+		return x.EndedProbationBefore
+	}
+	return 0
 }
 
 // RepairedOffsets names a meter whose stored share offsets are stale.
@@ -330,7 +348,7 @@ var File_diagnosis_proto protoreflect.FileDescriptor
 
 const file_diagnosis_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdiagnosis.proto\x12\tfogsum.v1\"\xf7\x02\n" +
+	"\x0fdiagnosis.proto\x12\tfogsum.v1\"\xd6\x03\n" +
 	"\tDiagnosis\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bsuspects\x18\x02 \x01(\fR\bsuspects\x12\x16\n" +
@@ -342,7 +360,9 @@ const file_diagnosis_proto_rawDesc = "" +
 	"\tprobation\x18\b \x01(\fR\tprobation\x12/\n" +
 	"\x13probation_intervals\x18\t \x01(\rR\x12probationIntervals\x12#\n" +
 	"\rstale_offsets\x18\n" +
-	" \x01(\fR\fstaleOffsets\"+\n" +
+	" \x01(\fR\fstaleOffsets\x12'\n" +
+	"\x0fended_probation\x18\v \x01(\fR\x0eendedProbation\x124\n" +
+	"\x16ended_probation_before\x18\f \x01(\rR\x14endedProbationBefore\"+\n" +
 	"\x0fRepairedOffsets\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slotJ\x04\b\x02\x10\x03\"X\n" +
 	"\fSetDiagnosis\x12\x14\n" +

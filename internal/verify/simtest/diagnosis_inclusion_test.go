@@ -4,7 +4,6 @@ package simtest
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // faultScript is a run of one neighborhood in which the last meter without a seat is dead, so that no
@@ -193,16 +191,34 @@ func TestWrongReportJoinsNoTotalThatOutlastsItsProbation(t *testing.T) {
 		f.runUntil(f.getCloseTime(firstInterval+4) - time.Minute)
 		killProcess(f.findFogLeader())
 		f.runUntilClose(returnOffset + 2)
-		id := totalID{0, firstInterval + 1}
-		if !f.history.isSettled(id) {
-			f.t.Fatal("total 1 is pending, expected an outcome")
+		f.expectPublished(1, 1)
+		f.expectPublished(0, 2, 50, returnOffset)
+		if d := f.getDiagnosis(); len(d.GetEndedProbation()) > 0 {
+			f.t.Errorf("the record is %v, expected no ended probation after the last late total", d)
 		}
-		knownbug.Expect(f.t, "fog/total-outlasts-probation", "undecodable", func() error {
-			if record := f.history.totals[id].record; record.Status != outcome.Published {
-				return fmt.Errorf("total 1 is %s (%s), expected published", record.Status, record.Reason)
+	})
+}
+
+func TestMeterThatIsReleasedInTheNextEpochJoinsTheLateTotalsOfTheLast(t *testing.T) {
+	const lateOffset, repairOffset = 3, rotationLeadIntervals + 6
+	runFaultScript(t, 100, func(f *faultScript) {
+		isRepaired := false
+		f.corruptReports(f.nonHolders[0], true, 0)
+		f.rewriters = append(f.rewriters, func(header wire.Header, body []byte) {
+			if header.Type == wire.TypeDiagnosisResponse && int(header.Slot) == f.nonHolders[1] && !isRepaired {
+				body[0]++ // The ID then matches no request.
 			}
-			return nil
 		})
+		f.disconnectSlots(f.nonHolders[2:14], lateOffset, repairOffset+3)
+		rotateAllEpochs(f.simulation, 0)
+		f.runUntilClose(repairOffset)
+		if !f.getDiagnosis().IsQuarantined(f.nonHolders[1]) ||
+			f.history.isSettled(totalID{0, firstInterval + lateOffset}) {
+			f.t.Fatalf("the record is %v, expected a quarantined meter and a pending total", f.getDiagnosis())
+		}
+		isRepaired = true
+		f.runUntilClose(repairOffset + 5)
+		f.expectPublished(0, lateOffset)
 	})
 }
 

@@ -1,13 +1,11 @@
 package simtest
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // With 22 of 64 holders silent, a total is frozen and lacks its threshold of 43.
@@ -50,12 +48,13 @@ func TestSelectivelyWrongHoldersPutNoMeterOnProbation(t *testing.T) {
 			}
 		})
 		f.runUntilClose(2)
-		knownbug.Expect(f.t, "fog/selective-holders-cause-probation", "on probation", func() error {
-			probation := slotset.Set(f.getDiagnosis().GetProbation())
-			if count := probation.Subtract(slotset.New(wrong...)).Count(); count > 0 {
-				return fmt.Errorf("%d healthy meters are on probation, expected 0", count)
-			}
-			return nil
-		})
+		probation := slotset.Set(f.getDiagnosis().GetProbation())
+		if count := probation.Subtract(slotset.New(wrong...)).Count(); count > 0 {
+			f.t.Errorf("%d healthy meters are on probation, expected 0", count)
+		}
+		f.rewriters = nil
+		f.runUntilClose(5)
+		f.expectPublished(0, 0, 3, 4)
+		f.expectProbation()
 	}, useNAT)
 }
