@@ -12,14 +12,14 @@ func init() {
 	rootCommand.AddCommand(cli.NewParentCommand("certificate",
 		"Rotate the nodes' certificates and their certificate authority (CA)",
 		newCertificateRotateCommand(),
-		addDirectoryFlags(&cobra.Command{
+		addOfflineFlags(&cobra.Command{
 			Use: "add-ca", Short: "Create the next CA, and trust it besides the current one", Args: cobra.NoArgs,
 		},
 			func(call operatorCall, directory *provision.Directory) error {
 				return call.confirmf(directory.AddCA(),
 					"Copy ca.pem to every node and API client. Then run: fogsum certificate rotate")
 			}),
-		addDirectoryFlags(&cobra.Command{
+		addOfflineFlags(&cobra.Command{
 			Use: "drop-old-cas", Short: "Trust only the newest CA, which revokes all certificates of the others",
 			Args: cobra.NoArgs,
 		},
@@ -34,7 +34,7 @@ func newCertificateRotateCommand() *cobra.Command {
 		Use: "rotate", Short: "Issue a new key and certificate to every node and operator", Args: cobra.NoArgs,
 	}
 	getValidity := addValidityFlag(command, pki.DefaultValidity)
-	return addDirectoryFlags(command, func(call operatorCall, directory *provision.Directory) error {
+	return addOfflineFlags(command, func(call operatorCall, directory *provision.Directory) error {
 		validity, err := getValidity()
 		if err != nil {
 			return err

@@ -28,6 +28,19 @@ type operatorCall struct {
 // addOperatorFlags gives command the flags that locate the center, and makes it
 // call run.
 func addOperatorFlags(command *cobra.Command, run func(operatorCall) error) *cobra.Command {
+	return addConfigFlags(command, func(call operatorCall, timeout time.Duration) error {
+		operator, err := config.LoadOperator(call.configPath)
+		if err != nil {
+			return err
+		}
+		call.client = admin.NewClient(operator, timeout)
+		defer call.client.Close()
+		return run(call)
+	})
+}
+
+// addConfigFlags is addOperatorFlags without loading the configuration, so the call has no client.
+func addConfigFlags(command *cobra.Command, run func(call operatorCall, timeout time.Duration) error) *cobra.Command {
 	configPath := command.Flags().String("config", os.Getenv(configVariable),
 		"operator configuration `file`; $"+configVariable+" sets the default")
 	timeout := command.Flags().Duration("timeout", time.Minute,
@@ -39,13 +52,7 @@ func addOperatorFlags(command *cobra.Command, run func(operatorCall) error) *cob
 		if *timeout <= 0 {
 			return fmt.Errorf("--timeout is %s, expected a positive duration", *timeout)
 		}
-		operator, err := config.LoadOperator(*configPath)
-		if err != nil {
-			return err
-		}
-		client := admin.NewClient(operator, *timeout)
-		defer client.Close()
-		return run(operatorCall{command, arguments, client, *configPath})
+		return run(operatorCall{Command: command, arguments: arguments, configPath: *configPath}, *timeout)
 	}
 	return command
 }
@@ -53,13 +60,24 @@ func addOperatorFlags(command *cobra.Command, run func(operatorCall) error) *cob
 // addDirectoryFlags is addOperatorFlags for a command that also needs the
 // deployment directory, which is the parent of the operator's own directory.
 func addDirectoryFlags(command *cobra.Command, run func(operatorCall, *provision.Directory) error) *cobra.Command {
-	return addOperatorFlags(command, func(call operatorCall) error {
-		directory, err := provision.Open(filepath.Join(filepath.Dir(call.configPath), ".."))
-		if err != nil {
-			return err
-		}
-		return run(call, directory)
-	})
+	return addOperatorFlags(command, func(call operatorCall) error { return call.runInDirectory(run) })
+}
+
+// addOfflineFlags is addDirectoryFlags for a command that does not call the center. It works
+// without a valid key and certificate of the operator, which it may have to replace.
+func addOfflineFlags(command *cobra.Command, run func(operatorCall, *provision.Directory) error) *cobra.Command {
+	return addConfigFlags(command, func(call operatorCall, _ time.Duration) error { return call.runInDirectory(run) })
+}
+
+func (c operatorCall) runInDirectory(run func(operatorCall, *provision.Directory) error) error {
+	if _, err := os.Stat(c.configPath); err != nil {
+		return err
+	}
+	directory, err := provision.Open(filepath.Join(filepath.Dir(c.configPath), ".."))
+	if err != nil {
+		return err
+	}
+	return run(c, directory)
 }
 
 // confirmf prints a line if err is nil, and returns err.

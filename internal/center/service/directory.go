@@ -87,7 +87,7 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 			},
 			EarliestChange: group.FindEarliestChange(timing, now),
 			ReplicaSince:   group.ListReplicaSince(), SiteChanges: siteChanges,
-			ClosingInterval: group.GetClosingInterval(),
+			ClosingInterval: group.GetClosingInterval(), PassedBefore: group.PassedBefore,
 		}
 		if latest := group.GetLatestRoster(); latest != nil {
 			interval := max(timing.IntervalAt(now), group.Rosters[0].FirstInterval)

@@ -74,9 +74,10 @@ func TestNeighborhoodJoinsItsSubstationsMesh(t *testing.T) {
 	}
 }
 
-func TestIsAnyReplicaKnown(t *testing.T) {
-	status := newRing(6).Neighborhoods[0]
-	status.ReplicaSince = []uint32{0, 100, 101}
+func TestRoutabilityNeedsAKnownReplica(t *testing.T) {
+	topology := newRing(6)
+	status := topology.Neighborhoods[0]
+	status.ReplicaSince, status.PassedBefore = []uint32{0, 100, 101}, 999
 	for _, test := range []struct {
 		replicas []uint32
 		interval uint32
@@ -87,8 +88,36 @@ func TestIsAnyReplicaKnown(t *testing.T) {
 		{[]uint32{3, 1, 2}, 103, true},
 		{[]uint32{3, 4, 5}, 999, false},
 	} {
-		if actual := isAnyReplicaKnown(status, test.replicas, test.interval); actual != test.expected {
+		if actual := topology.isRoutable(status, test.replicas, test.interval); actual != test.expected {
 			t.Errorf("replicas %v at interval %d give %t", test.replicas, test.interval, actual)
+		}
+	}
+}
+
+func TestRoutabilityNeedsARunningReplicaAndReports(t *testing.T) {
+	for name, test := range map[string]struct {
+		// Node 0 has been a replica since interval 100, and nodes 1 and 2 from the start.
+		down, replicas                []uint32
+		passedBefore, closingInterval uint32
+		isLeaderless, expected        bool
+	}{
+		"only a dead replica remains":  {down: []uint32{2}, replicas: []uint32{0, 4, 2}, passedBefore: 101},
+		"the same without a leader":    {down: []uint32{2}, replicas: []uint32{0, 4, 2}, isLeaderless: true},
+		"a dead replica is replaced":   {down: []uint32{2}, replicas: []uint32{0, 1, 4}, expected: true},
+		"all known replicas are dead":  {down: []uint32{1, 2}, replicas: []uint32{0, 4, 2}, expected: true},
+		"no reports since the change":  {replicas: []uint32{0, 4, 5}, passedBefore: 101},
+		"reports since the change":     {replicas: []uint32{0, 4, 5}, passedBefore: 102, expected: true},
+		"closed, so it has no reports": {replicas: []uint32{0, 4, 5}, closingInterval: 50, expected: true},
+	} {
+		topology := newRing(6, test.down...)
+		status := topology.Neighborhoods[0]
+		status.ReplicaSince = []uint32{100, 0, 0}
+		status.PassedBefore, status.ClosingInterval = test.passedBefore, test.closingInterval
+		if test.isLeaderless {
+			topology.Meshes[0].Members, topology.FogNodes[2].Silent = nil, true
+		}
+		if actual := topology.isRoutable(status, test.replicas, 110); actual != test.expected {
+			t.Errorf("%s: the result is %t, expected %t", name, actual, test.expected)
 		}
 	}
 }

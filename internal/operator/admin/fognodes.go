@@ -147,11 +147,15 @@ func (c *Client) DrainFogNode(
 		return err
 	}
 	if before.findFogNode(node) != nil {
+		replicasByMesh, err := directory.RecordDrain(node, before.mapReplicas(node))
+		if err != nil {
+			return err
+		}
 		if err := c.waitUntil(ctx, func() (string, error) { return c.moveReplicas(ctx, node, output) }); err != nil {
 			return err
 		}
 		if err := c.waitUntil(ctx, func() (string, error) {
-			return c.describeHandover(ctx, node, before)
+			return c.describeHandover(ctx, replicasByMesh)
 		}); err != nil {
 			return err
 		}
@@ -197,15 +201,26 @@ func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer
 	return "", nil
 }
 
-// describeHandover says what keeps node from being removed, or returns "".
+// mapReplicas returns the replicas of each mesh that lists node.
+func (t Topology) mapReplicas(node uint32) map[uint32][]uint32 {
+	replicasByMesh := map[uint32][]uint32{}
+	for _, status := range t.Meshes {
+		if slices.Contains(status.Mesh.Replicas, node) {
+			replicasByMesh[status.Mesh.Number] = status.Mesh.Replicas
+		}
+	}
+	return replicasByMesh
+}
+
+// describeHandover names a replica that has joined a mesh of previousByMesh and does not serve it, or returns "".
 func (c *Client) describeHandover(
-	ctx context.Context, node uint32, before Topology,
+	ctx context.Context, previousByMesh map[uint32][]uint32,
 ) (unmetCondition string, err error) {
 	after, err := c.FetchMeshes(ctx)
 	for _, status := range after.GetMeshes() {
-		previous := before.findMesh(status.Mesh.Number).GetMesh().GetReplicas()
+		previous, isDrained := previousByMesh[status.Mesh.Number]
 		for _, replica := range status.Mesh.Replicas {
-			if status.NeighborhoodCount > 0 && slices.Contains(previous, node) && !slices.Contains(previous, replica) &&
+			if status.NeighborhoodCount > 0 && isDrained && !slices.Contains(previous, replica) &&
 				!slices.Contains(status.Members, replica) {
 				return fmt.Sprintf("%s does not serve mesh %q yet", newFogIdentity(replica), status.Mesh.Name), nil
 			}

@@ -70,7 +70,7 @@ func (c *Client) applyMeshChanges(
 		request.Meshes = append(request.Meshes, change.Mesh)
 		for _, status := range topology.Neighborhoods {
 			if status.Neighborhood.Mesh == change.Mesh.Number {
-				if err := c.checkRoutable(status, change.Mesh.Replicas); err != nil {
+				if err := c.checkRoutable(topology, status, change.Mesh.Replicas); err != nil {
 					return nil, err
 				}
 			}

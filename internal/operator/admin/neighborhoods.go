@@ -143,5 +143,5 @@ func (c *Client) moveNeighborhood(
 	if warnings, err = topology.PlaceReplicas([]Unplaced{{n, int(status.EnrolledCount), replicaCount}}); err != nil {
 		return nil, err
 	}
-	return warnings, c.checkRoutable(status, n.Replicas)
+	return warnings, c.checkRoutable(topology, status, n.Replicas)
 }

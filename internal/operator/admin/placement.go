@@ -118,22 +118,38 @@ func describeSharedDomains(nodes []placement.Node, changes []meshChange) (warnin
 	return warnings
 }
 
-// checkRoutable fails if the meters of a neighborhood would know none of replicas.
-func (c *Client) checkRoutable(status *rpc.NeighborhoodStatus, replicas []uint32) error {
-	if c.ForcesPlacement || isAnyReplicaKnown(status, replicas, c.Deployment.Timing.IntervalAt(time.Now())) {
+// checkRoutable fails if the meters of a neighborhood could no longer learn a route from replicas.
+func (c *Client) checkRoutable(topology Topology, status *rpc.NeighborhoodStatus, replicas []uint32) error {
+	if c.ForcesPlacement || topology.isRoutable(status, replicas, c.Deployment.Timing.IntervalAt(time.Now())) {
 		return nil
 	}
-	return fmt.Errorf("neighborhood %q would keep no replica that its meters know, which takes %s; keep one of "+
-		"its older replicas (fogsum mesh set --nodes), or pass --force and give its meters a new route file",
-		status.Neighborhood.Id, deployment.RouteDelayIntervals*c.Deployment.Timing.Interval)
+	return fmt.Errorf("neighborhood %q would keep no running replica that its meters know, which takes %s of "+
+		"reports; keep one of its older replicas (fogsum mesh set --nodes), or pass --force and give its meters a "+
+		"new route file", status.Neighborhood.Id, deployment.RouteDelayIntervals*c.Deployment.Timing.Interval)
 }
 
-func isAnyReplicaKnown(status *rpc.NeighborhoodStatus, replicas []uint32, interval uint32) bool {
+// isRoutable reports whether replicas has a node that the meters know at interval. If any of the
+// known nodes runs, replicas must have one that does.
+func (t Topology) isRoutable(status *rpc.NeighborhoodStatus, replicas []uint32, interval uint32) bool {
+	if status.ClosingInterval == 0 || interval < status.ClosingInterval {
+		// Meters learn a route only while they reach the fog.
+		interval = min(interval, status.PassedBefore+1)
+	}
+	var known []uint32
 	for index, since := range status.ReplicaSince {
-		if since+deployment.RouteDelayIntervals <= interval &&
-			slices.Contains(replicas, status.Neighborhood.Replicas[index]) {
-			return true
+		if since == 0 || since+deployment.RouteDelayIntervals <= interval {
+			known = append(known, status.Neighborhood.Replicas[index])
 		}
 	}
-	return false
+	members := t.findMesh(status.Neighborhood.Mesh).GetMembers()
+	for _, hasFailed := range []func(node uint32) bool{
+		func(node uint32) bool { return t.findFogNode(node).GetSilent() },
+		// A leader notices a failure before the center does.
+		func(node uint32) bool { return !slices.Contains(members, node) },
+	} {
+		if running := slices.DeleteFunc(slices.Clone(known), hasFailed); len(running) > 0 {
+			known = running
+		}
+	}
+	return slices.ContainsFunc(known, func(node uint32) bool { return slices.Contains(replicas, node) })
 }

@@ -81,7 +81,13 @@ echo '# A dead node is replaced at its own address.'
 expect_result 1 'needs 3 replicas' node drain fog-0
 expect_result 0 'Registered fog-3' node replace fog-0 127.0.74.20
 expect_result 0 'Registered fog-3' node replace fog-0 127.0.74.20
+echo '# Each attempt of a drain waits for a replacement that its peers cannot reach.'
+sed -i.original 's/^rpc_listen:.*/rpc_listen: 127.0.74.20:7499/' deployment/fog-3/config.yaml
 fogsum-trial start fog-3
+wait_until_output 'fog-3 *up' node list
+for _ in 1 2; do expect_result 1 'fog-3 does not serve' node drain fog-0 --timeout 4s; done
+mv deployment/fog-3/config.yaml{.original,}
+fogsum-trial restart fog-3
 expect_result 0 'Removed fog-0' node drain fog-0
 expect_result 0 'fog-3 fog-1 fog-2  3' neighborhood list
 expect_result 0 'Removed fog-0' node drain fog-0
@@ -99,6 +105,11 @@ wait_until_output 'Status: *published' explain '../a b' "$cut_time"
 wait_until_output 'Status: *published' explain '../a b' "$(date -u -d '4 seconds' +%FT%TZ)"
 if fogsum totals --from "$cut_time" | grep withheld; then exit 1; fi
 fogsum-trial start fog-2
+
+echo "# A rotation that stopped between the operator's key and certificate can be repeated."
+cp deployment/{fog-1,operator-0}/key.pem
+expect_result 1 'does not match' status
+expect_result 0 'No restart is needed' certificate rotate
 
 echo '# A restore repeats the rosters that were applied after its backup.'
 fogsum backup create center.backup
