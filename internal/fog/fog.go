@@ -38,11 +38,12 @@ type server struct {
 	// events carries calls into the goroutine that owns node.
 	events chan func(*node.Node)
 	// stopped is closed when that goroutine has returned.
-	stopped chan struct{}
-	writes  chan *store.Write
-	socket  meterSocket
-	centers *centerPool
-	senders map[uint32]*peerSender
+	stopped  chan struct{}
+	writes   chan *store.Write
+	socket   meterSocket
+	centers  *centerPool
+	senders  map[uint32]*peerSender
+	receiver peerReceiver
 }
 
 // Run serves as a fog node until ctx is done or the disk fails. After a failed
@@ -62,7 +63,8 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 	if err != nil {
 		return err
 	}
-	rpcgrpc.RegisterFogServer(rpcServer, &peerReceiver{server: s})
+	s.receiver.server = s
+	rpcgrpc.RegisterFogServer(rpcServer, &s.receiver)
 
 	log, state, err := store.Open(h.FS, c.DataDirectory,
 		fmt.Sprintf("node %d of deployment %x", c.Node, []byte(c.Deployment.ID)))
@@ -145,6 +147,7 @@ func (s *server) runEventLoop(ctx context.Context, machine *node.Node) {
 		for range len(s.events) {
 			(<-s.events)(machine)
 		}
+		s.receiver.reportTraffic(machine)
 		maxDelay := s.socket.deliverDatagrams(machine)
 		output := machine.Step()
 		s.dispatch(ctx, &output)

@@ -108,9 +108,19 @@ func (p *peerSender) runStream(ctx context.Context, client rpcgrpc.FogClient) {
 type peerReceiver struct {
 	rpcgrpc.UnimplementedFogServer
 	server *server
-	// streams maps each node to its newest stream.
+	// streams maps each node to its newest peerStream.
 	streams sync.Map
 }
+
+// reportTraffic tells machine when each stream last carried anything.
+func (r *peerReceiver) reportTraffic(machine *node.Node) {
+	for sender, traffic := range r.streams.Range {
+		machine.HandleTraffic(sender.(uint32), traffic.(*peerStream).GetIdleTime())
+	}
+}
+
+// peerStream identifies one stream, of which a connection can have several.
+type peerStream struct{ *transport.Traffic }
 
 // Deliver passes one fog node's envelopes to the state machine.
 func (r *peerReceiver) Deliver(stream grpc.ClientStreamingServer[rpc.Envelope, rpc.DeliverResponse]) error {
@@ -118,9 +128,10 @@ func (r *peerReceiver) Deliver(stream grpc.ClientStreamingServer[rpc.Envelope, r
 	if err != nil {
 		return err
 	}
-	r.streams.Store(sender, stream)
+	current := &peerStream{transport.GetTraffic(stream.Context())}
+	r.streams.Store(sender, current)
 	defer func() {
-		if r.streams.CompareAndDelete(sender, stream) {
+		if r.streams.CompareAndDelete(sender, current) {
 			r.server.enqueueEvent(func(machine *node.Node) { machine.HandleDisconnect(sender) })
 		}
 	}()

@@ -38,12 +38,14 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 	}
 	g := n.groups[message.Neighborhood]
 	if g == nil || !g.mesh.hasReplica(p.Node) && (message.GetSyncReply() == nil || !g.HasFormerReplica(p)) {
-		n.stats.RefusedMessages++
-		n.unassignedSenders[p.Node] = true
-		n.center.requestPoll()
-		if message.GetAppend() != nil {
-			p.ResetSession()
-		}
+		n.refuseMessage(p, message)
+		return
+	}
+	if sync := message.GetSync(); g.hasUnconfirmedFence(sync) {
+		n.deferSync(p, message)
+		return
+	} else if sync != nil && !g.mesh.isLedBy(p, sync.Fence) {
+		n.refuseMessage(p, message)
 		return
 	}
 	switch kind := message.Kind.(type) {
@@ -59,6 +61,14 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 			n.scheduleFlush(0)
 			g.handleChange()
 		}
+	}
+}
+
+// HandleTraffic records that the last bytes from sender arrived age ago. On a slow backhaul, one
+// envelope can take longer than the time between two heartbeats.
+func (n *Node) HandleTraffic(sender uint32, age time.Duration) {
+	if p := n.findPeer(sender); p != nil {
+		p.HandleTraffic(n.now - age)
 	}
 }
 

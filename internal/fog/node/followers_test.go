@@ -4,17 +4,19 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
-// alterFollowerEnvelope applies alter to the next envelope from node 2 to the leader.
-func (h *harness) alterFollowerEnvelope(alter func(*rpc.Envelope)) {
+// alterEnvelopeTo applies alter to the next envelope from node 2 to receiver.
+func (h *harness) alterEnvelopeTo(receiver uint32, alter func(*rpc.Envelope)) {
 	h.alterEnvelope = func(sender uint32, envelope node.Envelope) {
-		if sender == 2 && envelope.Node == 0 {
+		if sender == 2 && envelope.Node == receiver {
 			alter(envelope.Message)
 			h.alterEnvelope = nil
 		}
@@ -22,14 +24,19 @@ func (h *harness) alterFollowerEnvelope(alter func(*rpc.Envelope)) {
 	h.runUntil(func() bool { return h.alterEnvelope == nil }, nil)
 }
 
+// alterFollowerEnvelope applies alter to the next envelope from node 2 to the leader.
+func (h *harness) alterFollowerEnvelope(alter func(*rpc.Envelope)) { h.alterEnvelopeTo(0, alter) }
+
+func buildSyncAndAppend(fence uint64, message *rpc.Append) []*rpc.GroupMessage {
+	return []*rpc.GroupMessage{
+		{Neighborhood: neighborhood, Kind: &rpc.GroupMessage_Sync{Sync: &rpc.Sync{Fence: fence}}},
+		{Neighborhood: neighborhood, Kind: &rpc.GroupMessage_Append{Append: message}},
+	}
+}
+
 // injectAppend makes node 2 send message to the leader, after a Sync under fence.
 func (h *harness) injectAppend(fence uint64, message *rpc.Append) {
-	h.alterFollowerEnvelope(func(envelope *rpc.Envelope) {
-		envelope.Messages = []*rpc.GroupMessage{
-			{Neighborhood: neighborhood, Kind: &rpc.GroupMessage_Sync{Sync: &rpc.Sync{Fence: fence}}},
-			{Neighborhood: neighborhood, Kind: &rpc.GroupMessage_Append{Append: message}},
-		}
-	})
+	h.alterFollowerEnvelope(func(envelope *rpc.Envelope) { envelope.Messages = buildSyncAndAppend(fence, message) })
 }
 
 // mergeFollowerRecords stores records on node 2, and makes the leader sync with it.
@@ -57,16 +64,47 @@ func TestLeaderTakesNoAppendUnderItsOwnFence(t *testing.T) {
 	}
 }
 
-func TestLeaderTakesNoAppendUnderAFenceThatWasNeverIssued(t *testing.T) {
-	h := newHarness(t, meterCount, nil)
+// checkInventedFence sends the leader a Sync and an Append under a fence that the center has not issued.
+func (h *harness) checkInventedFence() error {
 	h.HandleDatagram(meterAddress, h.buildReport(0, interval))
 	h.injectAppend(2, &rpc.Append{SettledBefore: interval + 100})
-	knownbug.Expect(t, "guards/follower-fence-stall", "has 0 tables", func() error {
-		if count := h.stores[0].Group(neighborhood).CountReportTables(); count != 1 {
-			return fmt.Errorf("the leader has %d tables of reports, expected 1", count)
+	if count := h.stores[0].Group(neighborhood).CountReportTables(); count != 1 {
+		return fmt.Errorf("the leader has %d tables of reports, expected 1", count)
+	}
+	return nil
+}
+
+func TestLeaderTakesNoAppendUnderAFenceThatWasNeverIssued(t *testing.T) {
+	h := newHarness(t, meterCount, &rpc.Radio{Nat: true})
+	if err := h.checkInventedFence(); err != nil {
+		t.Error(err)
+	}
+	h.advanceTime(10 * time.Second)
+	h.acks = nil
+	h.HandleDatagram(meterAddress, h.buildReport(1, interval))
+	h.advanceTime(time.Second)
+	h.requireAcks(wire.StatusReceipt)
+}
+
+func TestLeaderWithoutTheCenterTakesNoAppendUnderAnInventedFence(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	h.isCenterDown = true
+	h.advanceTime(40 * time.Second)
+	knownbug.Expect(t, "guards/follower-fence-stall", "has 0 tables", h.checkInventedFence)
+}
+
+func TestFollowerTakesNoAppendFromAnotherFollower(t *testing.T) {
+	for _, fence := range []uint64{1, 2} {
+		h := newHarness(t, meterCount, nil)
+		h.HandleDatagram(meterAddress, h.buildReport(0, interval))
+		h.advanceTime(time.Second)
+		h.alterEnvelopeTo(1, func(envelope *rpc.Envelope) {
+			envelope.Messages = buildSyncAndAppend(fence, &rpc.Append{SettledBefore: interval + 100})
+		})
+		if h.stores[1].ReportSize() == 0 {
+			t.Errorf("fence %d: the follower has deleted an unsettled report", fence)
 		}
-		return nil
-	})
+	}
 }
 
 func TestOffsetsReplaceATableOfTheWrongSize(t *testing.T) {
@@ -97,17 +135,27 @@ func TestReportOfAMeterReplacesOneThatAFollowerInvented(t *testing.T) {
 	})
 }
 
-func TestReplicatedRecordsStayWithinTheMemoryCap(t *testing.T) {
+func TestLeaderMergesNoRecordOutsideItsRosters(t *testing.T) {
 	h := newHarness(t, meterCount, nil)
-	h.MaxReportSize = 1 << 20
-	h.mergeFollowerRecords(store.Record{
-		TableKey: store.TableKey{Kind: store.KindReport, Epoch: 999, Interval: 2 * interval},
-		Slot:     1000, Value: make([]byte, 2048),
-	})
-	knownbug.Expect(t, "guards/follower-memory-cross-mesh", "reports take", func() error {
-		if size := h.stores[0].ReportSize(); size > h.MaxReportSize {
-			return fmt.Errorf("the reports take %d bytes, expected at most %d", size, h.MaxReportSize)
-		}
-		return nil
-	})
+	key, value := store.TableKey{Kind: store.KindReport, Epoch: 1, Interval: interval}, make([]byte, h.sizes.Report)
+	h.mergeFollowerRecords(
+		store.Record{TableKey: store.TableKey{Kind: key.Kind, Epoch: 999, Interval: interval}, Value: value},
+		store.Record{TableKey: store.TableKey{Kind: key.Kind, Epoch: 1, Interval: interval + 3}, Value: value},
+		store.Record{TableKey: store.TableKey{Kind: key.Kind, Epoch: 1, Interval: interval + 1}, Value: []byte{1}},
+		store.Record{TableKey: key, Slot: meterCount, Value: value},
+	)
+	if size := h.stores[0].ReportSize(); size > 0 {
+		t.Errorf("the reports take %d bytes, expected 0", size)
+	}
+}
+
+func TestLeaderMergesARejectedRecordOnceItHasItsRoster(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	key := store.TableKey{Kind: store.KindReport, Epoch: 2, Interval: interval + 1}
+	h.mergeFollowerRecords(store.Record{TableKey: key, Value: make([]byte, h.sizes.Report)})
+	h.addEpoch(interval + 1)
+	h.advanceTime(time.Minute)
+	if h.stores[0].Group(neighborhood).Table(key).Count() != 1 {
+		t.Error("the leader lacks the follower's report")
+	}
 }

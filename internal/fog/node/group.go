@@ -31,6 +31,7 @@ type group struct {
 	stateReadAt time.Duration
 	// polledTableCount is the lowest number of report tables since the last poll of pollSettledReports.
 	polledTableCount int
+	filterVersion    replication.FilterVersion
 }
 
 func newGroup(n *Node, neighborhood uint32) *group {

@@ -128,10 +128,11 @@ func (m *mesh) handleStatus(sender uint32, status *rpc.LeaderStatus) {
 func (m *mesh) advance() {
 	n := m.node
 	m.operations.expireRetries()
+	openInterval := m.timing.IntervalAt(n.clock.origin.Add(n.now))
 	for _, g := range m.groups {
+		g.updateFilter(openInterval)
 		g.advance()
 	}
-	openInterval := m.timing.IntervalAt(n.clock.origin.Add(n.now))
 	closeAt := m.timing.CloseTime(openInterval).Sub(n.clock.origin)
 	if m.leader != nil {
 		m.leader.advance()

@@ -89,6 +89,7 @@ type Node struct {
 	// unassignedSenders holds the peers whose messages this node has dropped for lack of
 	// an assignment.
 	unassignedSenders map[uint32]bool
+	deferredSyncs     []deferredSync
 	// announced is the part of a heartbeat whose change is sent at once.
 	announced health
 
@@ -137,6 +138,7 @@ func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
 func (n *Node) Step() Output {
 	n.output.WakeAt = never
 	n.expirePeers()
+	n.resumeSyncs()
 	for _, m := range n.meshes {
 		m.advance()
 	}

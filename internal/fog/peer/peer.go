@@ -133,6 +133,13 @@ func (p *Peer) ExtendExpiry(duration time.Duration) {
 	}
 }
 
+// HandleTraffic records that a part of an envelope arrived at receivedAt.
+func (p *Peer) HandleTraffic(receivedAt time.Duration) {
+	if p.isReachable {
+		p.expiresAt = max(p.expiresAt, receivedAt+p.GetTimeout())
+	}
+}
+
 // Send queues message for the next envelope, unless the peer is unreachable.
 func (p *Peer) Send(message *rpc.GroupMessage) {
 	if p.IsReachable() {

@@ -33,7 +33,7 @@ func (g *Group) HasFormerReplica(p *peer.Peer) bool {
 
 func (g *Group) syncFormerReplicas(now time.Duration) {
 	for _, f := range g.former {
-		if !f.isMerged {
+		if g.invalidateMerge(&f.follower); !f.isMerged {
 			g.startSync(now, &f.follower)
 		}
 	}

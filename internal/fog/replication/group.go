@@ -27,6 +27,9 @@ type Group struct {
 	former      []*formerReplica
 	batch       []byte
 	isUnflushed bool
+	filter      Filter
+	// rejectedCount is the number of records that filter has rejected.
+	rejectedCount int
 }
 
 // follower is the leader's knowledge of another replica.
@@ -42,6 +45,10 @@ type follower struct {
 	syncedBatch uint64
 	// isMerged means that the leader has every record that the follower confirmed to another.
 	isMerged bool
+	// hasRefused means that the follower has refused the last Sync.
+	hasRefused bool
+	// rejectedVersion is the version of the first filter that rejected one of its records, or nil.
+	rejectedVersion *FilterVersion
 }
 
 func (f *follower) isSynced() bool { return f.syncedBatch != 0 && f.session == f.GetSession() }
@@ -103,14 +110,6 @@ func (g *Group) Put(record store.Record) (isNew bool, err error) {
 	return isNew, err
 }
 
-// mergeRecord is Put for a record of a follower, which replaces no table.
-func (g *Group) mergeRecord(record store.Record) (isNew bool, err error) {
-	if !g.Records.Table(record.TableKey).AcceptsSize(len(record.Value)) {
-		return false, nil
-	}
-	return g.Put(record)
-}
-
 // GetSettledBefore returns the interval below which a leader has seen every outcome.
 func (g *Group) GetSettledBefore() uint32 { return g.settledBefore }
 
@@ -149,6 +148,7 @@ func (g *Group) sendAppend(p *peer.Peer, records []byte) {
 // SyncFollowers starts a sync with each reachable follower that may have missed a message.
 func (g *Group) SyncFollowers(now time.Duration) {
 	for index := range g.followers {
+		g.invalidateMerge(&g.followers[index])
 		g.startSync(now, &g.followers[index])
 	}
 	g.syncFormerReplicas(now)
@@ -162,7 +162,7 @@ func (g *Group) startSync(now time.Duration, f *follower) {
 }
 
 func (g *Group) sendSync(f *follower) {
-	f.session, f.syncedBatch = f.GetSession(), 0
+	f.session, f.syncedBatch, f.hasRefused = f.GetSession(), 0, false
 	sync := &rpc.Sync{Fence: g.fence, Inventory: listInventory(g.Records, f.received)}
 	f.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_Sync{Sync: sync}})
 	f.Expedite()
@@ -184,11 +184,18 @@ func (g *Group) HandleMessage(now time.Duration, p *peer.Peer, message *rpc.Grou
 
 func (g *Group) handleSync(p *peer.Peer, sync *rpc.Sync) {
 	if sync.GetFence() < g.fence || sync.GetFence() == g.fence && g.isLeader {
+		RefuseSync(p, g.neighborhood)
 		return
 	}
 	g.RaiseFence(sync.GetFence())
 	g.leader = p
 	g.ReplyToSync(p, sync)
+}
+
+// RefuseSync tells p not to wait for the records of neighborhood. No leader has the fence 0.
+func RefuseSync(p *peer.Peer, neighborhood uint32) {
+	p.Send(&rpc.GroupMessage{Neighborhood: neighborhood, Kind: &rpc.GroupMessage_SyncReply{SyncReply: &rpc.SyncReply{}}})
+	p.Expedite()
 }
 
 // ReplyToSync sends p the first chunk of the records that sync lacks, without taking p as the leader.
@@ -203,11 +210,19 @@ func (g *Group) ReplyToSync(p *peer.Peer, sync *rpc.Sync) {
 
 func (g *Group) handleSyncReply(now time.Duration, p *peer.Peer, reply *rpc.SyncReply) error {
 	f, isFormer := g.findSource(p)
-	if f == nil || reply.GetFence() != g.fence || f.syncedBatch != 0 {
+	if f == nil || f.syncedBatch != 0 {
 		return nil
 	}
+	if f.hasRefused = reply.GetFence() == 0; reply.GetFence() != g.fence {
+		return nil
+	}
+	rejectedCount := g.rejectedCount
 	if err := store.ForEachRecord(reply.Records, g.mergeRecord); err != nil {
+		f.hasRefused = true
 		return err
+	}
+	if g.rejectedCount != rejectedCount && f.rejectedVersion == nil {
+		f.rejectedVersion = new(g.filter.Version)
 	}
 	if reply.Truncated {
 		if f.addReceived(reply.Records) {
@@ -238,22 +253,6 @@ func (g *Group) handleAppend(p *peer.Peer, message *rpc.Append) error {
 	}
 	g.SetSettledBefore(message.GetSettledBefore())
 	return nil
-}
-
-// GetMergeTime returns the time from which the leader may act as if it had the records of
-// every reachable replica. One that ignores a Sync is not awaited for long.
-func (g *Group) GetMergeTime() (at time.Duration) {
-	for index := range g.followers {
-		at = max(at, g.followers[index].getMergeTime())
-	}
-	return max(at, g.getFormerMergeTime())
-}
-
-func (f *follower) getMergeTime() time.Duration {
-	if !f.IsReachable() || f.isMerged {
-		return 0
-	}
-	return f.progressAt + 4*f.GetTimeout()
 }
 
 // HasMergedMajority reports whether the leader has the records of a majority of the

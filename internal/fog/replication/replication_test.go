@@ -199,3 +199,18 @@ func TestSyncEndsAlthoughTheLeaderDeletesWhatItReceives(t *testing.T) {
 		t.Fatal("the sync of 4 chunks of settled reports has not ended after 8 round trips")
 	}
 }
+
+func TestLeaderAwaitsASlowReplyButNoRefusedOne(t *testing.T) {
+	c := newCluster(t)
+	c.replicas[1].peers[0].Disconnect()
+	c.lead(1, 2)
+	if c.send(1, 2)(); c.replicas[1].GetMergeTime() < 10*time.Minute {
+		t.Errorf("the merge time is %s while the reply is on its way, expected at least 10m", c.replicas[1].GetMergeTime())
+	}
+	c.send(2, 1)()
+	c.replicas[2].RaiseFence(9)
+	c.lead(1, 3)
+	if c.exchange(1, 2); c.replicas[1].GetMergeTime() != 4*time.Second || c.replicas[1].HasMergedMajority() {
+		t.Errorf("the merge time is %s after a refusal, expected 4s and no merge", c.replicas[1].GetMergeTime())
+	}
+}

@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -19,10 +18,7 @@ import (
 // RequireRole returns the node number in the caller's certificate, or a gRPC
 // status error unless the certificate has the given role.
 func RequireRole(ctx context.Context, role pki.Role) (node uint32, err error) {
-	var info credentials.TLSInfo
-	if caller, ok := peer.FromContext(ctx); ok {
-		info, _ = caller.AuthInfo.(credentials.TLSInfo)
-	}
+	info := getCallerInfo(ctx)
 	if len(info.State.VerifiedChains) == 0 {
 		return 0, status.Error(codes.Unauthenticated, "the caller has no verified certificate")
 	}

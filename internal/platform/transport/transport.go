@@ -65,7 +65,7 @@ func NewServer(files pki.Files, options ...grpc.ServerOption) (*grpc.Server, err
 		return nil, fmt.Errorf("load TLS files: %w", err)
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(credentials.NewTLS(source.NewServerConfig())),
+		grpc.Creds(serverCredentials{credentials.NewTLS(source.NewServerConfig())}),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxSendMsgSize(MaxMessageSize),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
