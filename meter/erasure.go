@@ -117,7 +117,7 @@ func (m *Meter) eraseExpired(now Time, out *Output) error {
 		if err := m.commitChanges(m.makeUptimeRecord()); err != nil {
 			return err
 		}
-		if err := m.evictReadings(out); err != nil {
+		if err := m.evictReadings(now, out); err != nil {
 			return err
 		}
 	}

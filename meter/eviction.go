@@ -1,6 +1,6 @@
 package meter
 
-// Readings are erased in the order in which they were recorded, by count and by uptime.
+// Readings are erased by count in the order of their intervals, and by the uptime since they were recorded.
 // The commit that erases an interval adds it to the evicted ranges, which the meter
 // refuses for ever. They are ranges and not one mark, so that readings under a clock
 // that was far ahead do not make it refuse the present.
@@ -67,17 +67,22 @@ func (m *Meter) loadEvictedRanges() error {
 	return nil
 }
 
-// evictReadings erases the oldest page while RetainedIntervals readings remain without
-// it, or its last reading is one retention period old.
-func (m *Meter) evictReadings(out *Output) error {
+// evictReadings erases each page whose last reading was recorded one retention period ago, and the
+// earliest page while RetainedIntervals readings remain without it. Pages of the future come first.
+func (m *Meter) evictReadings(now Time, out *Output) error {
 	for m.readingCount > 0 {
-		pageID := slices.MinFunc(listIDs(m.storage, kindReadings), func(a, b uint64) int {
+		pageIDs := listIDs(m.storage, kindReadings)
+		pageID := slices.MinFunc(pageIDs, func(a, b uint64) int {
 			return cmp.Compare(m.getPageUptime(a), m.getPageUptime(b))
 		})
-		remainingCount := m.readingCount - len(m.storage.Get(kindReadings.makeKey(pageID)))/readingEntrySize
-		if remainingCount < deployment.RetainedIntervals &&
-			m.countUptimeIntervals() < m.getPageUptime(pageID)+readingsPerPage+m.getRetention() {
-			break
+		if m.countUptimeIntervals() < m.getPageUptime(pageID)+readingsPerPage+m.getRetention() {
+			pageID = pageIDs[max(0, slices.IndexFunc(pageIDs, func(id uint64) bool {
+				return m.isFuture(now, getPageRange(id).first)
+			}))]
+			pageCount := len(m.storage.Get(kindReadings.makeKey(pageID))) / readingEntrySize
+			if m.readingCount-pageCount < deployment.RetainedIntervals {
+				break
+			}
 		}
 		if err := m.eraseReadings(getPageRange(pageID), out); err != nil {
 			return err

@@ -83,7 +83,7 @@ func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 		return err
 	}
 	m.readingCount++
-	if err := m.evictReadings(out); err != nil {
+	if err := m.evictReadings(now, out); err != nil {
 		return err
 	}
 	return m.performDueWork(now, out)

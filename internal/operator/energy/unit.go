@@ -8,12 +8,17 @@ import (
 // maxTypicalKWh is 40 kW for 15 minutes if a value is kWh, and 40 W if it is Wh.
 const maxTypicalKWh = 10
 
+// minKWhRunLength is the number of successive values below 1 Wh that show a part of a column to be kWh.
+const minKWhRunLength = 3
+
 // unitEvidence collects the signs that a column's values are kWh.
 type unitEvidence struct {
 	hasFraction, hasPrevious bool
 	previousWh               float64
 	// The counts omit zeros, which both units have.
 	smallCount, largeCount int
+	// runLength counts the values below 1 Wh since the last large value.
+	runLength, maxRunLength int
 }
 
 func (e *unitEvidence) addValue(wh float64, isRegister bool) {
@@ -24,9 +29,12 @@ func (e *unitEvidence) addValue(wh float64, isRegister bool) {
 	switch {
 	case magnitude == 0 || isRegister && !e.hasPrevious:
 	case magnitude < maxTypicalKWh:
-		e.smallCount++
+		if e.smallCount++; !isRegister && magnitude < 1 {
+			e.runLength++
+			e.maxRunLength = max(e.maxRunLength, e.runLength)
+		}
 	default:
-		e.largeCount++
+		e.largeCount, e.runLength = e.largeCount+1, 0
 	}
 	e.hasFraction, e.hasPrevious, e.previousWh = e.hasFraction || wh != math.Trunc(wh), true, wh
 }
@@ -34,8 +42,9 @@ func (e *unitEvidence) addValue(wh float64, isRegister bool) {
 // CheckUnits fails if the rows that ParseRow has read look like kWh in a column of Wh.
 func (l *Layout) CheckUnits() error {
 	for _, c := range l.columns {
-		if c.unit == "wh" && c.evidence.hasFraction && c.evidence.smallCount > c.evidence.largeCount {
-			return fmt.Errorf("the unit of column %q is Wh, but it has fractions and most readings are below %d, as "+
+		if c.unit == "wh" && c.evidence.hasFraction &&
+			(c.evidence.smallCount > c.evidence.largeCount || c.evidence.maxRunLength >= minKWhRunLength) {
+			return fmt.Errorf("the unit of column %q is Wh, but it has fractions and many readings are below %d, as "+
 				"kWh are; name the unit kwh, and divide the values by 1000 if they are Wh", c.header, maxTypicalKWh)
 		}
 	}

@@ -5,19 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"fogsum.example/fogsum/internal/operator/energy"
 	"fogsum.example/fogsum/meter"
 )
 
-const (
-	pollPeriod = 50 * time.Millisecond
-	// minSuppliedWatts is the mean power that shows a supply, if the source does not state
-	// outages. A short outage lets most homes pass it, and a long one fails them.
-	minSuppliedWatts = 40
-)
+const pollPeriod = 50 * time.Millisecond
 
 // Recorder is the part of meter.Client that takes readings.
 type Recorder interface {
@@ -69,10 +63,6 @@ func (p *Process) Feed(ctx context.Context, client Recorder, handleRefusal func(
 // recordSample records the reading of a live source's sample, or returns why there is none.
 func (f *feeder) recordSample(s sample, next []energy.Channel) error {
 	reading, err := f.convertSample(s, next)
-	minWh := minSuppliedWatts * f.timing.Interval.Hours()
-	if err == nil && s.isOutageUnknown && math.Abs(float64(reading.Wh)) < minWh {
-		err = fmt.Errorf("%w, or may: a reading near zero needs outage_s", meter.ErrNoSupply)
-	}
 	return f.storage.saveCheckpoint(f.encodeCheckpoint(), func() error {
 		if err != nil {
 			return err

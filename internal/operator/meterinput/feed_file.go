@@ -16,6 +16,9 @@ const (
 	rowsPerReset      = 10
 )
 
+var errSparseRow = errors.New("the rows here are several intervals apart, so each may have the energy of several; " +
+	"if not, add the column duration_s")
+
 // fileStep is what a row does once its interval has closed.
 type fileStep struct {
 	position   string
@@ -65,7 +68,8 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 		case errors.Is(step.err, errRegisterReset):
 			resetCount++
 			fallthrough
-		case errors.Is(step.err, errNoDifference), errors.Is(step.err, meter.ErrNoSupply):
+		case errors.Is(step.err, errNoDifference), errors.Is(step.err, meter.ErrNoSupply),
+			errors.Is(step.err, errSparseRow):
 			refusals = append(refusals, fmt.Errorf("%s: %w", step.position, step.err))
 		default:
 			rowErrors = append(rowErrors, fmt.Errorf("%s: %w", step.position, step.err))
@@ -85,7 +89,9 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 
 func (f *feeder) planStep(path string, s fileSample, next []energy.Channel) fileStep {
 	step := fileStep{position: fmt.Sprintf("%s row %d", path, s.rowNumber)}
-	if step.reading, step.err = f.convertSample(s.sample, next); step.err == nil {
+	if s.isSparse {
+		step.err = errSparseRow
+	} else if step.reading, step.err = f.convertSample(s.sample, next); step.err == nil {
 		step.err = addRemedy(f.client.CheckReading(step.reading))
 	}
 	if s.Interval >= f.savedInterval { // Reading a file again costs no write.

@@ -7,11 +7,17 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
+
+	"fogsum.example/fogsum/meter"
 )
 
 const maxLineSize = 4096
 
-var errLongLine = fmt.Errorf("longer than %d bytes", maxLineSize)
+var (
+	errLongLine     = fmt.Errorf("longer than %d bytes", maxLineSize)
+	errUnterminated = errors.New("the input ends without a line break, so its last value may be cut off")
+)
 
 // feedLines records one reading per line of input, until its end. It continues after a bad line.
 func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
@@ -22,7 +28,7 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 		switch {
 		case errors.Is(err, io.EOF):
 			return nil
-		case errors.Is(err, errLongLine):
+		case errors.Is(err, errLongLine), errors.Is(err, errUnterminated):
 		case err != nil:
 			return fmt.Errorf("%s: %w", position, err)
 		case isHeader(line):
@@ -32,7 +38,7 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 		case line != "":
 			var s sample
 			if s, err = f.parseLine(line); err == nil {
-				err = f.recordSample(s, nil)
+				err = f.recordLine(s)
 			}
 		}
 		if err := f.reportError(position, err); err != nil {
@@ -41,13 +47,26 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 	}
 }
 
+// recordLine refuses the reading of an interval that has only begun, by the clock that its source shares.
+func (f *feeder) recordLine(s sample) error {
+	remaining := f.timing.CloseTime(s.Interval).Sub(f.readClocks().Wall)
+	if !f.isRegister && remaining > f.timing.Interval/2 {
+		return fmt.Errorf("%w: it closes in %s; interval_start must be the start of an interval that has closed",
+			meter.ErrFuture, remaining.Round(time.Second))
+	}
+	return f.recordSample(s, nil)
+}
+
 // readLine returns the next line, trimmed. It observes ctx while it blocks.
 func readLine(ctx context.Context, reader *bufio.Reader) (string, error) {
 	var line string
 	result := make(chan error, 1)
 	go func() {
-		content, isPrefix, err := reader.ReadLine()
-		for line = string(content); isPrefix; err = errLongLine {
+		content, err := reader.ReadSlice('\n')
+		if line = string(content); errors.Is(err, io.EOF) && strings.TrimSpace(line) != "" {
+			err = errUnterminated
+		}
+		for isPrefix := errors.Is(err, bufio.ErrBufferFull); isPrefix; err = errLongLine {
 			_, isPrefix, _ = reader.ReadLine() // The next call gets any error again.
 		}
 		result <- err

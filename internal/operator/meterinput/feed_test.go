@@ -76,6 +76,7 @@ func feedInput(t *testing.T, p Process, client Recorder) (refusals []error, err 
 
 func feedText(t *testing.T, p Process, client Recorder, isFile bool, text string) (refusals []error, err error) {
 	t.Helper()
+	text += "\n"
 	if p.Input = strings.NewReader(text); isFile {
 		p.ReadingsPath = writeText(t, text)
 	}
@@ -100,9 +101,9 @@ func TestSources(t *testing.T) {
 		refusalCount                  int
 	}{
 		"bad lines": {
-			text: formatRows("\ufeff\"Interval_Start\", Wh", "410,900", "412 Wh,900", "0.4kWh",
+			text: formatRows("\ufeff\"Interval_Start\", Wh", "410,900,0", "412 Wh,900,0", "0.4kWh",
 				strings.Repeat("9", 9000),
-				"5310120,900", "415,900"),
+				"5310120,900,0", "415,900,0"),
 			readings: "0:410 5:415", refusalCount: 4,
 		},
 		"header with another unit": {text: formatRows("interval_start,kwh", "2,900"), expectedError: "header is"},
@@ -122,15 +123,15 @@ func TestSources(t *testing.T) {
 		},
 		"registers that roll over": {
 			process: register,
-			text: formatRows("read_at,import_wh,export_wh", "99999900,99999000,900", "50,99999000,900", "60,700,900",
-				"0,0,900", "-5,0,900", "100000000,0,900", "9,0,900", "20,1,900,0"),
+			text: formatRows("read_at,import_wh,export_wh", "99999900,99999000,900,0", "50,99999000,900,0", "60,700,900,0",
+				"0,0,900,0", "-5,0,900,0", "100000000,0,900,0", "9,0,900,0", "20,1,900,0"),
 			readings: "0:150 1:-1690 6:10", refusalCount: 4,
 		},
 		"lines without a duration": {
-			text: formatRows("interval_start,wh", "410", "411,", "415,900"), readings: "2:415", refusalCount: 2,
+			text: formatRows("interval_start,wh", "410", "411,", "415,900,0"), readings: "2:415", refusalCount: 2,
 		},
-		"near zero without a stated outage": {
-			text: formatRows("", "0,900", "-9,900,", "0,900,0", "10,900"), readings: "2:0 3:10", refusalCount: 2,
+		"lines without a stated outage": {
+			text: formatRows("", "0,900", "-9,900,", "0,900,0", "10,900"), readings: "2:0", refusalCount: 3,
 		},
 		"header with tariffs": {
 			process: register, text: "read_at,import_t1_wh,import_t2_wh,duration_s", expectedError: "header is",
@@ -142,8 +143,8 @@ func TestSources(t *testing.T) {
 		},
 		"two transient zeros": {
 			process: Process{IsRegister: true},
-			text: formatRows("", "2400,0,900", "2650,0,900", "0,0,900,0", "0,0,900,0", "3100,0,900",
-				"3400,0,900"),
+			text: formatRows("", "2400,0,900,0", "2650,0,900,0", "0,0,900,0", "0,0,900,0", "3100,0,900,0",
+				"3400,0,900,0"),
 			readings: "0:250 4:300", refusalCount: 3,
 		},
 		"zero as the first sample": {
@@ -151,7 +152,7 @@ func TestSources(t *testing.T) {
 			text: formatRows("read_at,kwh", "0", "183.1", "183.4"), readings: "1:300", refusalCount: 1,
 		},
 		"zero near the rollover": {
-			process: register, text: formatRows("", "99990000,0,900", "0,0,900", "99990600,0,900", "99990900,0,900"),
+			process: register, text: formatRows("", "99990000,0,900,0", "0,0,900,0", "99990600,0,900,0", "99990900,0,900,0"),
 			readings: "2:300", refusalCount: 2,
 		},
 		"dip that may be a spike before it": {
@@ -166,18 +167,18 @@ func TestSources(t *testing.T) {
 		},
 		"lower repeat": {
 			process:  Process{IsRegister: true},
-			text:     formatRows("", "51000,0,900", "51300,0,900") + formatRows("", "", "51100,0,900", "51600,0,900"),
+			text:     formatRows("", "51000,0,900,0", "51300,0,900,0") + formatRows("", "", "51100,0,900,0", "51600,0,900,0"),
 			readings: "0:300 1:300", refusalCount: 1,
 		},
 		"late samples": {
 			process: Process{IsRegister: true},
-			text: formatRows("", "", "", "900,0,900", "950,0,900") +
-				formatRows("", "100,0,900", "400,0,900", "900,0,900"),
+			text: formatRows("", "", "", "900,0,900,0", "950,0,900,0") +
+				formatRows("", "100,0,900,0", "400,0,900,0", "900,0,900,0"),
 			readings: "2:50 0:300 1:500",
 		},
 		"large customer": {
 			process:  Process{IsRegister: true},
-			text:     formatRows("", "1000,0,900", "81000,0,900", "171000,0,900", "371000,0,900"),
+			text:     formatRows("", "1000,0,900,0", "81000,0,900,0", "171000,0,900,0", "371000,0,900,0"),
 			readings: "1:90000 2:200000", refusalCount: 1,
 		},
 		"readings as a register": {

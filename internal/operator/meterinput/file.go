@@ -31,6 +31,8 @@ func (f format) listColumns() []table.Column {
 type fileSample struct {
 	sample
 	rowNumber int
+	// isSparse means that the row may have the energy of several intervals.
+	isSparse bool
 }
 
 // fileReader collects the rows of one CSV file.
@@ -66,6 +68,7 @@ func (f format) readFile(path string) (samples []fileSample, rowErrors []error, 
 			samples = append(samples, s)
 		}
 	}
+	r.markSparseSamples(samples)
 	if len(samples) == 0 && len(r.rowErrors) == 0 {
 		return nil, nil, fmt.Errorf("%s has no readings", path)
 	}
@@ -101,7 +104,10 @@ func (r *fileReader) addRow(row table.Row) (err error) {
 }
 
 func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
-	instant, err := row.ParseTime(r.listLineFields()[0], r.location)
+	if row.MayBeTruncated {
+		return s, row.Errorf("%w", errUnterminated)
+	}
+	instant, err := r.parseTime(row, r.listLineFields()[0])
 	if err != nil {
 		return s, err
 	}
@@ -112,7 +118,7 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 		return s, err
 	}
 	if row.Has("interval_end") {
-		if end, err := row.ParseTime("interval_end", r.location); err != nil {
+		if end, err := r.parseTime(row, "interval_end"); err != nil {
 			return s, err
 		} else if length := end.Sub(instant); length > r.timing.Interval || length < r.timing.Interval-time.Minute {
 			// Some exports end an interval at its last second or minute.
@@ -133,6 +139,27 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 		}
 	}
 	return s, nil
+}
+
+// parseTime quotes no field, because a shifted one can be a reading.
+func (r *fileReader) parseTime(row table.Row, column string) (time.Time, error) {
+	instant, err := row.ParseTimeUnquoted(column, r.location)
+	if err != nil {
+		return instant, row.Errorf("%s: %w", column, err)
+	}
+	return instant, nil
+}
+
+// markSparseSamples marks the rows before two equal gaps in succession, as in an hourly part of a file. The
+// row after those gaps is marked too, unless the next interval has a value.
+func (r *fileReader) markSparseSamples(samples []fileSample) {
+	for index := 2; index < len(samples) && !r.isRegister && !r.statesLength; index++ {
+		first, second, third := &samples[index-2], &samples[index-1], &samples[index]
+		if gap := second.Interval - first.Interval; gap > 1 && third.Interval-second.Interval == gap {
+			first.isSparse, second.isSparse = true, true
+			third.isSparse = index+1 == len(samples) || samples[index+1].Interval > third.Interval+1
+		}
+	}
 }
 
 // checkSpacing fails for hourly rows, for example, each of which has the energy of four intervals.

@@ -15,12 +15,15 @@ import (
 // wordsPattern matches a line with several fields, each of which starts with a letter.
 var wordsPattern = regexp.MustCompile(`^\W*\pL[^,;\t]*([,;\t]["' ]*(\pL[^,;\t]*)?)+$`)
 
+// unitPattern matches Wh or a multiple at the end of a word.
+var unitPattern = regexp.MustCompile(`(?i)kwh|wh(\PL|$)`)
+
 // isHeader reports whether line names a unit of energy and has no value.
 func isHeader(line string) bool {
-	return wordsPattern.MatchString(line) && strings.Contains(strings.ToLower(line), "wh")
+	return wordsPattern.MatchString(line) && unitPattern.MatchString(line)
 }
 
-// listLineFields returns the fields of a line. The last is optional.
+// listLineFields returns the fields of a line.
 func (f format) listLineFields() []string {
 	if f.isRegister {
 		return []string{"read_at", "import_wh", "export_wh", "duration_s", "outage_s"}
@@ -84,8 +87,10 @@ func (f format) parseLine(line string) (s sample, err error) {
 			return s, err
 		}
 	}
-	if s.isOutageUnknown = len(fields) < len(names); len(fields) == durationIndex {
+	if len(fields) == durationIndex {
 		return s, errNoDuration
+	} else if len(fields) < len(names) {
+		return s, errors.New("outage_s is missing; state the seconds without supply, or 0")
 	}
 	return s, nil
 }

@@ -43,9 +43,12 @@ type register struct {
 	Wh int64
 	// IncreaseWh is the increase from the previous close, or unknownWh.
 	IncreaseWh int64
-	// PeakWh is the value before a decrease until the register rises again, or else unknownWh.
+	// PeakWh is the value before a decrease or a jump until the register rises again, or else unknownWh.
 	PeakWh int64
 }
+
+// isSuspect reports whether the register has not risen since it took a value that may be bad.
+func (r register) isSuspect() bool { return r.PeakWh != unknownWh && r.IncreaseWh != 0 }
 
 // baselineStatus is the part of a baseline that all registers share.
 type baselineStatus struct {
@@ -129,7 +132,12 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 	isConsecutive := s.Interval == b.Interval+1
 	isStuck := !hasIncrease && !hasDecrease && b.FaultInterval == b.Interval &&
 		slices.ContainsFunc(b.registers, func(state register) bool { return state.PeakWh != unknownWh })
-	if b.IsDisputed || isStuck {
+	hasValue := slices.ContainsFunc(s.channels, func(channel energy.Channel) bool { return channel.Wh != 0 })
+	mayBeReplaced := !slices.ContainsFunc(b.registers, func(state register) bool {
+		return !state.isSuspect() && state.Wh != 0
+	})
+	intervalCount, isAnySuspectIdle := max(1, int64(s.Interval)-int64(b.Interval)), false
+	if b.IsDisputed || isStuck || !hasValue {
 		fault = errDoubtfulStart
 	}
 	increases := slices.Clone(s.channels)
@@ -139,8 +147,19 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 			nextWh = roundRegister(next[index])
 		}
 		state := &b.registers[index]
-		if err := r.advanceRegister(state, roundRegister(channel), nextWh); err != nil {
+		if err := r.advanceRegister(state, roundRegister(channel), nextWh, intervalCount); err != nil {
 			fault = err
+		}
+		isAnySuspectIdle = isAnySuspectIdle || state.isSuspect()
+	}
+	// All registers of a new meter start together, so the rise of one confirms the others.
+	if fault == nil && isAnySuspectIdle && (!mayBeReplaced || !hasIncrease) {
+		fault = errDoubtfulStart
+	}
+	for index := range b.registers {
+		state := &b.registers[index]
+		if fault == nil && state.isSuspect() {
+			state.IncreaseWh = 0
 		}
 		if increases[index].Wh = float64(state.IncreaseWh); !isConsecutive {
 			state.IncreaseWh = unknownWh
@@ -158,28 +177,33 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 }
 
 // advanceRegister moves state to wh, and fails if the step may not be consumption.
-func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh int64) error {
+func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh, intervalCount int64) error {
 	previous, increaseWh := *state, r.computeChange(state.Wh, wh)
 	nextIncreaseWh, peakDistanceWh := r.computeChange(wh, nextWh), r.computeChange(previous.Wh, previous.PeakWh)
 	*state = register{Wh: wh, IncreaseWh: unknownWh, PeakWh: unknownWh}
 	switch {
-	case increaseWh < 0 || increaseWh > r.maxReadingWh || wh == 0 && increaseWh > 0:
+	case increaseWh < 0 || increaseWh > r.maxReadingWh*intervalCount || wh == 0 && increaseWh > 0:
 		// A rollover to exactly 0 is far rarer than a failed read.
-		if increaseWh < 0 {
-			state.PeakWh = previous.Wh
+		endsJump := increaseWh < 0 && previous.PeakWh != unknownWh && wh > previous.PeakWh
+		if state.PeakWh = previous.Wh; endsJump || wh == previous.PeakWh || -increaseWh == previous.IncreaseWh {
+			state.IncreaseWh = 0 // An idle register is back from a bad value.
 		}
 		return errRegisterReset
 	case increaseWh == 0:
-		state.PeakWh = previous.PeakWh
+		if state.PeakWh = previous.PeakWh; previous.isSuspect() {
+			return nil
+		}
 	case peakDistanceWh > 0 && peakDistanceWh <= increaseWh:
 		return errDoubtfulStart // After a reset or a spike, the register would still be below its peak.
 	}
 	state.IncreaseWh = increaseWh
-	isConfirmed := previous.IncreaseWh != unknownWh && nextIncreaseWh >= 0
+	isConfirmed := previous.IncreaseWh > 0 && nextIncreaseWh > 0
+	maxIncreaseWh := max(maxUnconfirmedWh, maxJumpFactor*max(previous.IncreaseWh, nextIncreaseWh, 0))
 	switch {
 	case nextIncreaseWh < 0 && nextIncreaseWh >= -increaseWh:
 		return errDoubtfulEnd
-	case !isConfirmed && increaseWh > max(maxUnconfirmedWh, maxJumpFactor*max(previous.IncreaseWh, nextIncreaseWh, 0)):
+	case !isConfirmed && increaseWh > maxIncreaseWh*intervalCount:
+		state.PeakWh = previous.Wh
 		return errUnconfirmed
 	}
 	return nil

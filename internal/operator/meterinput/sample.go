@@ -26,8 +26,6 @@ type sample struct {
 	meter.Reading
 	// channels has the interval's energy, or the registers at its close.
 	channels []energy.Channel
-	// isOutageUnknown means that a live source did not state Outage.
-	isOutageUnknown bool
 	// isDisputed means that another row of the file has the same time and other values.
 	isDisputed bool
 }

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -10,6 +11,10 @@ import (
 
 // maxHeaderRow is the last non-empty row that may be the header.
 const maxHeaderRow = 50
+
+// qualifiedUnitPattern matches the symbols that NormalizeName drops although they change a header's
+// quantity: a price such as €/kWh, a percentage, or a negative direction.
+var qualifiedUnitPattern = regexp.MustCompile(`[\p{Sc}%]|[-−][ )\]]*$`)
 
 type header struct {
 	separator rune
@@ -41,12 +46,7 @@ func findHeader(sample []byte, columns []Column) (header, error) {
 			}
 		}
 	}
-	var missing []string
-	for _, column := range columns {
-		if _, ok := best.indexes[column.Name]; !ok && !column.Optional {
-			missing = append(missing, column.Name)
-		}
-	}
+	missing := best.listMissingColumns(columns)
 	switch {
 	case len(best.indexes) == 0:
 		return header{}, fmt.Errorf("none of the first %d rows is a header with the columns %s",
@@ -58,6 +58,16 @@ func findHeader(sample []byte, columns []Column) (header, error) {
 	return best, best.duplicateError
 }
 
+func (h header) listMissingColumns(columns []Column) []string {
+	var missing []string
+	for _, column := range columns {
+		if _, ok := h.indexes[column.Name]; !ok && !column.Optional {
+			missing = append(missing, column.Name)
+		}
+	}
+	return missing
+}
+
 func matchHeader(fields []string, columns []Column) header {
 	result := header{fields: slices.Clone(fields), indexes: map[string]int{}, matches: map[string][]string{}}
 	for index, field := range fields {
@@ -67,7 +77,8 @@ func matchHeader(fields []string, columns []Column) header {
 			name := column.Name
 			switch {
 			case isMatch(column.Name) || slices.ContainsFunc(column.Aliases, isMatch):
-			case column.Pattern != nil && column.Pattern.MatchString(normalized):
+			case column.Pattern != nil && column.Pattern.MatchString(normalized) &&
+				!qualifiedUnitPattern.MatchString(field):
 				matches := append(result.matches[column.Name], field)
 				name, result.matches[column.Name] = matches[slices.IndexFunc(matches, isMatch)], matches
 			default:

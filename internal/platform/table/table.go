@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding"
@@ -54,15 +53,18 @@ type Column struct {
 type Row struct {
 	// Number counts the file's lines from 1, as a spreadsheet numbers its rows.
 	Number int
-	fields []string
-	source *source
+	// MayBeTruncated means that the file ends without a line break, in or before a value of a known column.
+	MayBeTruncated bool
+	fields         []string
+	source         *source
 }
 
 // source holds what the rows of one file share.
 type source struct {
-	name   string
-	header header
-	sample []byte
+	name    string
+	header  header
+	columns []Column
+	sample  []byte
 	// decimalMarks and dateOrders cache the conventions inferred for each column.
 	decimalMarks map[string]rune
 	dateOrders   map[string]dateOrder
@@ -77,7 +79,8 @@ func (f Format) Read(name string, input io.Reader, visit func(Row) error) error 
 		return describeReadError(name, 1+bytes.Count(sample, []byte("\n")), err)
 	}
 	file := &source{
-		name: name, sample: bytes.Clone(sample), decimalMarks: map[string]rune{}, dateOrders: map[string]dateOrder{},
+		name: name, columns: f.Columns, sample: bytes.Clone(sample),
+		decimalMarks: map[string]rune{}, dateOrders: map[string]dateOrder{},
 	}
 	var lines io.Reader = text
 	if !bytes.Contains(sample, []byte("\n")) {
@@ -97,37 +100,6 @@ func (f Format) Read(name string, input io.Reader, visit func(Row) error) error 
 		}
 		return visit(row)
 	})
-}
-
-func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(Row) error) error {
-	limiter := &rowLimiter{reader: text}
-	reader := newCSVReader(limiter, s.header.separator)
-	for row := (Row{source: s}); ; {
-		limiter.remaining = MaxRowSize
-		// An unbalanced quote is harmless in a title, but would merge data rows.
-		reader.LazyQuotes = row.Number < s.header.rowNumber
-		fields, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return describeReadError(s.name, row.Number+1, err)
-		}
-		row.Number, _ = reader.FieldPos(0)
-		row.fields = trimFields(fields)
-		if row.Number <= s.header.rowNumber || len(row.fields) == 0 || slices.Equal(row.fields, s.header.fields) {
-			continue
-		}
-		if len(row.fields) > len(s.header.fields) {
-			err := row.Errorf("%d fields, but the header has %d; quote any value that contains %q",
-				len(row.fields), len(s.header.fields), s.header.separator)
-			if handleLongRow == nil {
-				return err
-			}
-			handleLongRow(err)
-		} else if err := visit(row); err != nil {
-			return err
-		}
-	}
 }
 
 // inferConvention returns the only nonzero result of classify over the sampled
@@ -207,19 +179,4 @@ func describeReadError(name string, rowNumber int, err error) error {
 		err = errors.New(`the text is not UTF-8; save the file as "CSV UTF-8"`)
 	}
 	return fmt.Errorf("%s row %d: %w", name, rowNumber, err)
-}
-
-// rowLimiter fails once remaining bytes have been read.
-type rowLimiter struct {
-	reader    io.Reader
-	remaining int
-}
-
-func (l *rowLimiter) Read(buffer []byte) (int, error) {
-	if l.remaining <= 0 {
-		return 0, fmt.Errorf("the row exceeds %d bytes, or a quote is not closed", MaxRowSize)
-	}
-	count, err := l.reader.Read(buffer)
-	l.remaining -= count
-	return count, err
 }

@@ -37,20 +37,36 @@ var (
 	errNotTime = errors.New("expected a date and time such as 2031-12-24 18:15")
 )
 
+// DaylightSavingError is the cause of the error for a local time that is skipped or repeated.
+type DaylightSavingError struct {
+	// Instants has the two meanings of a repeated time, in ascending order.
+	Instants []time.Time
+	location *time.Location
+}
+
+func (e *DaylightSavingError) Error() string {
+	return fmt.Sprintf("daylight saving in %s skips or repeats this time; add its UTC offset", e.location)
+}
+
 // ParseTime returns the value of column as an instant. A value without a UTC
 // offset is a time in location. A date such as 01/02/2024 is read in the order
 // that the column's other values use, and is an error if they do not tell.
 func (r Row) ParseTime(column string, location *time.Location) (time.Time, error) {
-	instant, err := parseTime(r.Text(column), location, func() dateOrder {
+	instant, err := r.ParseTimeUnquoted(column, location)
+	if err != nil {
+		return time.Time{}, r.Errorf("%s is %q: %w", column, r.Text(column), err)
+	}
+	return instant, nil
+}
+
+// ParseTimeUnquoted is ParseTime with only the cause as its error, for a row that must not reach a log.
+func (r Row) ParseTimeUnquoted(column string, location *time.Location) (time.Time, error) {
+	return parseTime(r.Text(column), location, func() dateOrder {
 		return inferConvention(r.source, r.source.dateOrders, column, func(text string) dateOrder {
 			dateText, _, _ := splitTime(text)
 			return findDateOrder(dateText)
 		})
 	})
-	if err != nil {
-		return time.Time{}, r.Errorf("%s is %q: %w", column, r.Text(column), err)
-	}
-	return instant, nil
 }
 
 // ParseTime is Row.ParseTime for a single value, such as a command's argument.
@@ -91,8 +107,13 @@ func parseTime(text string, location *time.Location, inferOrder func() dateOrder
 	instant := time.Date(date.Year(), date.Month(), date.Day(), clock.Hour(), clock.Minute(), clock.Second(),
 		clock.Nanosecond(), location)
 	matchesWallClock := func(shift time.Duration) bool { return instant.Add(shift).Hour() == clock.Hour() }
-	if !matchesWallClock(0) || matchesWallClock(time.Hour) || matchesWallClock(-time.Hour) {
-		return time.Time{}, fmt.Errorf("daylight saving in %s skips or repeats this time; add its UTC offset", location)
+	switch {
+	case !matchesWallClock(0):
+		return time.Time{}, &DaylightSavingError{location: location}
+	case matchesWallClock(time.Hour):
+		return time.Time{}, &DaylightSavingError{[]time.Time{instant, instant.Add(time.Hour)}, location}
+	case matchesWallClock(-time.Hour):
+		return time.Time{}, &DaylightSavingError{[]time.Time{instant.Add(-time.Hour), instant}, location}
 	}
 	return instant, nil
 }
@@ -148,7 +169,7 @@ func findDateOrder(text string) dateOrder {
 
 func parseLayouts(text string, layouts []string) (time.Time, bool) {
 	for _, layout := range layouts {
-		if parsed, err := time.Parse(layout, text); err == nil {
+		if parsed, err := time.ParseInLocation(layout, text, time.UTC); err == nil {
 			return parsed, true
 		}
 	}

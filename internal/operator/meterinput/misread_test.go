@@ -1,0 +1,64 @@
+package meterinput
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestInputCutAtAnyByteGivesNoWrongReading(t *testing.T) {
+	texts := map[bool]string{
+		true:  formatRows("interval_start,wh", "412", "412") + "\n",
+		false: formatRows("", "412,900,0", "412,900,0", "7,900,850") + "\n",
+	}
+	for isFile, text := range texts {
+		for size := range len(text) + 1 {
+			client, process := &fakeRecorder{}, Process{Input: strings.NewReader(text[:size])}
+			if isFile {
+				process.ReadingsPath = writeText(t, text[:size])
+			}
+			_, err := feedInput(t, process, client)
+			if actual := client.formatReadings(); !strings.HasPrefix("0:412 1:412 ", actual+" ") && actual != "" ||
+				size == len(text) && len(client.readings) != 2 {
+				t.Errorf("%q gave readings %q and error %v", text[:size], actual, err)
+			}
+		}
+	}
+}
+
+func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
+	for name, text := range map[string]string{
+		"leading zeros": formatRows("read_at,wh", "0", "0", "120824", "121236"),
+		"spike twice":   formatRows("read_at,wh", "9800000", "9800412", "9999999", "9999999", "9801648"),
+		"stuck import":  formatRows("read_at,import_wh,export_wh", "9000,30", "9442,60", "0,90", "0,120"),
+		"sentinel":      formatRows("read_at,wh", "9000", "9412", "4294967295", "4294967295"),
+		"comma":         formatRows("interval_start,wh,note", "412,", "1,412,"),
+		"second header": formatRows("interval_start,wh", "412") + formatRows("\ninterval_start,kwh", "", "2"),
+		"wider header": formatRows("interval_start,wh", "412") +
+			formatRows("\ninterval_start,wh,outage_s", "", "412,0"),
+		"price":         formatRows("interval_start,Import (kWh),Export (€/kWh)", "0.412,0.08"),
+		"hourly part":   formatRows("interval_start,wh", "824", "", "824", "", "412", "412"),
+		"sparse values": formatRows("interval_start,wh", "824", " ", "824", " ", "824", " "),
+		"part in kWh":   formatRows("interval_start,wh", "412", "412", "412", "0.412", "0.412", "0.412"),
+	} {
+		client := &fakeRecorder{}
+		refusals, err := feedText(t, Process{IsRegister: strings.HasPrefix(text, "read_at")}, client, true, text)
+		if actual := client.formatReadings(); strings.Count(actual+" ", ":412 ") != len(client.readings) ||
+			err == nil && refusals == nil {
+			t.Errorf("%s: readings are %q and refusals %v, expected only 412 and a refusal", name, actual, refusals)
+		}
+	}
+}
+
+func TestOneBadLineCostsOneEventWithoutItsValue(t *testing.T) {
+	for _, line := range []string{"timeout while reading, retrying", `1"0,5`, "2021-01-18T10:15:00Z;4127 Wh"} {
+		for _, isFile := range []bool{false, true} {
+			client := &fakeRecorder{}
+			text := "interval_start,wh,duration_s,outage_s\n" + line + formatRows("", "412,900,0")
+			refusals, err := feedText(t, Process{}, client, isFile, text)
+			if len(client.readings) != 1 || len(refusals) != 1 || strings.Contains(fmt.Sprint(refusals), ";4127") {
+				t.Errorf("%q gave %v, refusals %v and error %v", line, client.readings, refusals, err)
+			}
+		}
+	}
+}

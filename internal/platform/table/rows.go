@@ -1,0 +1,104 @@
+package table
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// splitNumberPattern matches fields, joined by line breaks, of which two can be one number with a comma.
+var splitNumberPattern = regexp.MustCompile(`(?m)^[+-]?[\d.]+\n[\d.]+$`)
+
+func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(Row) error) error {
+	limiter := &rowLimiter{reader: text}
+	reader := newCSVReader(limiter, s.header.separator)
+	var headerFieldCount int
+	for row := (Row{source: s}); ; {
+		limiter.remaining = MaxRowSize
+		// An unbalanced quote is harmless in a title, but would merge data rows.
+		reader.LazyQuotes = row.Number < s.header.rowNumber
+		fields, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if errors.Is(err, csv.ErrBareQuote) && handleLongRow != nil {
+			handleLongRow(describeReadError(s.name, row.Number+1, err))
+			continue
+		} else if err != nil {
+			return describeReadError(s.name, row.Number+1, err)
+		}
+		row.Number, _ = reader.FieldPos(0)
+		if row.fields = trimFields(fields); slices.EqualFunc(row.fields, s.header.fields, strings.EqualFold) {
+			headerFieldCount = len(fields)
+			continue
+		} else if row.isHeader() {
+			return row.Errorf("this header differs from the one in row %d; give all rows the same columns and "+
+				"units, under one header", s.header.rowNumber)
+		} else if row.Number <= s.header.rowNumber || len(row.fields) == 0 {
+			continue
+		}
+		row.MayBeTruncated = limiter.isUnterminated(reader.InputOffset()) && s.header.hasColumnFrom(len(fields)-1)
+		// A surplus field that is empty is a trailing separator, unless a number's comma can have added it.
+		if len(row.fields) > len(s.header.fields) || len(fields) > headerFieldCount && s.header.separator == ',' &&
+			splitNumberPattern.MatchString(strings.Join(row.fields, "\n")) {
+			err := row.Errorf("%d fields, but the header has %d; quote any value that contains %q",
+				len(fields), len(s.header.fields), s.header.separator)
+			if handleLongRow == nil {
+				return err
+			}
+			handleLongRow(err)
+		} else if err := visit(row); err != nil {
+			return err
+		}
+	}
+}
+
+// isHeader reports whether r names every required column, and has no number or date.
+func (r Row) isHeader() bool {
+	if len(r.fields) < 2 || slices.ContainsFunc(r.fields, func(field string) bool {
+		return field != "" && '0' <= field[0] && field[0] <= '9'
+	}) {
+		return false
+	}
+	candidate, minMatchCount := matchHeader(r.fields, r.source.columns), 1
+	if r.Number < r.source.header.rowNumber {
+		minMatchCount = 2 // A title such as "Meter, A17" names one column.
+	}
+	return len(candidate.indexes) >= minMatchCount && candidate.listMissingColumns(r.source.columns) == nil
+}
+
+func (h header) hasColumnFrom(firstIndex int) bool {
+	for _, index := range h.indexes {
+		if index >= firstIndex {
+			return true
+		}
+	}
+	return false
+}
+
+// rowLimiter fails once remaining bytes have been read.
+type rowLimiter struct {
+	reader    io.Reader
+	remaining int
+	byteCount int64
+	lastByte  byte
+}
+
+func (l *rowLimiter) Read(buffer []byte) (int, error) {
+	if l.remaining <= 0 {
+		return 0, fmt.Errorf("the row exceeds %d bytes, or a quote is not closed", MaxRowSize)
+	}
+	count, err := l.reader.Read(buffer)
+	if l.remaining -= count; count > 0 {
+		l.byteCount, l.lastByte = l.byteCount+int64(count), buffer[count-1]
+	}
+	return count, err
+}
+
+// isUnterminated reports whether the row that ends at endOffset lacks a line break.
+func (l *rowLimiter) isUnterminated(endOffset int64) bool {
+	return endOffset == l.byteCount && l.lastByte != '\n' && l.lastByte != '\r'
+}
