@@ -63,7 +63,9 @@ func (m meter) iterateAliases(yield func(meter) bool) {
 
 // iterateActiveAliases is iterateAliases without the other epochs of which a leader has no total.
 func (m meter) iterateActiveAliases(yield func(meter) bool) {
-	isOtherActive := func(e *epoch) bool { return e != m.epoch && len(e.served.Totals) > 0 }
+	isOtherActive := func(e *epoch) bool {
+		return e != m.epoch && (len(e.served.Totals) > 0 || e.served.leader.findDiagnosis(m.group, e) != nil)
+	}
 	if !slices.ContainsFunc(m.group.config.epochs, isOtherActive) {
 		yield(m)
 		return
@@ -137,7 +139,7 @@ func (l *leader) selectPath(m meter) path {
 	if source, found := m.epoch.served.sources[m.slot]; found {
 		return source
 	}
-	return path{m.getStoredAddress().AddrPort, l.gateway}
+	return path{m.getStoredAddress().AddrPort, l.findGateway(m.getState().GetNextGatewayIndex())}
 }
 
 // send sends a datagram to a reachable meter.

@@ -9,25 +9,34 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
+// maxConfirmationIntervals bounds the time between two confirmations of the responses for one total.
+const maxConfirmationIntervals = 16
+
 // diagnoseFailure starts the diagnosis of a total that has failed to decrypt, and returns what
 // to submit in place of attempt. Either may be nil.
 func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.Attempt {
 	n, r, d := l.node, t.recovery, l.ensureDiagnosis(t)
 	if !r.isFailureReported {
 		r.isFailureReported = true
-		d.HandleFailure(r.included, t.epoch.roster.Enrolled(t.interval))
+		d.HandleFailure(t.interval, r.included, t.epoch.roster.Enrolled(t.interval))
 		l.submitStoredReports(d, l.totals...)
 	}
 	closeAt := t.GetCloseTime()
 	if r.IsExhausted() && !d.IsConfirming() {
-		if r.confirmAt > 0 && (r.included.Intersects(d.GetRecord().ListQuarantined()) || r.isAggregateWrong) {
+		if r.confirmAt > 0 && (d.HasFailedReport(t.interval) || r.isAggregateWrong) {
 			attempt = &recovery.Attempt{Conclusive: true}
-		} else if n.now >= r.confirmAt {
+		} else if n.now >= r.confirmAt && !d.AwaitsHolders() {
 			r.isAggregateWrong = l.differsFromStoredReports(t)
-			d.ConfirmResponses(t.interval, r.included, r.ListResponses())
-			r.confirmAt = n.now + max((n.now-closeAt)/2, l.timing.RadioTimeout())
+			for report := range l.iterateStoredReports(t) {
+				if r.included.Contains(report.Slot) {
+					d.RepeatTest(report)
+				}
+			}
+			d.ConfirmResponses(t.interval, r.included, r.ListAllResponses(), r.ReplaceResponse)
+			r.confirmAt = n.now +
+				min(max((n.now-closeAt)/2, l.timing.RadioTimeout()), maxConfirmationIntervals*l.timing.Interval)
 		}
-		if attempt == nil {
+		if attempt == nil && r.confirmAt > n.now {
 			n.wakeBy(r.confirmAt)
 		}
 	}
@@ -49,6 +58,7 @@ func (l *leader) updateWrongHolders(t *total, attempt *recovery.Attempt) {
 	if d == nil {
 		return
 	}
+	d.HandlePublication(t.interval)
 	isCorrect := func(response scheme.Response) bool { return r.IsConsistent(attempt, response) }
 	d.RetestHolders(t.interval, r.buildRequest, isCorrect)
 	wrongHolders := slices.Clone(attempt.FaultyHolders)
