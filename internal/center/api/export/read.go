@@ -60,7 +60,17 @@ func readCSV(file *os.File, visit totalVisitor) error {
 		isUnsigned := slices.Contains(unsignedColumns, column.name)
 		columns = append(columns, table.Column{Name: column.name, Optional: isUnsigned})
 	}
-	return table.Format{Columns: columns}.Read(file.Name(), file, func(row table.Row) error {
+	// The bytes up to the first row are copied, because file may be a pipe.
+	var prefix bytes.Buffer
+	input := &struct{ io.Reader }{io.TeeReader(file, &prefix)}
+	isFirstRow := true
+	return table.Format{Columns: columns}.Read(file.Name(), input, func(row table.Row) error {
+		if isFirstRow {
+			isFirstRow, input.Reader = false, file
+			if err := checkTitle(file.Name(), prefix.Bytes(), row); err != nil {
+				return err
+			}
+		}
 		total, err := parseCSVRow(row)
 		if err != nil {
 			return err
@@ -167,12 +177,8 @@ func readParquet(file *os.File, visit totalVisitor) (err error) {
 	if err != nil {
 		return fmt.Errorf("%s: not a Parquet export of totals: %w", file.Name(), err)
 	}
-	for _, field := range opened.Schema().Fields() {
-		if !slices.ContainsFunc(parquet.SchemaOf(client.Total{}).Fields(), func(known parquet.Field) bool {
-			return known.Name() == field.Name()
-		}) {
-			return fmt.Errorf("%s: %w", file.Name(), newUnknownColumnError(field.Name()))
-		}
+	if err := checkParquetColumns(opened); err != nil {
+		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	reader := parquet.NewGenericReader[client.Total](opened)
 	defer reader.Close()
