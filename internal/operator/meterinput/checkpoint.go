@@ -12,8 +12,9 @@ import (
 )
 
 // A checkpoint is checkpointVersion, a baselineStatus and the registers, in big-endian order.
+// Version 1 has no BaseWh.
 const (
-	checkpointVersion = 1
+	checkpointVersion = 2
 	// checkpointKey is of a kind that package meter does not use.
 	checkpointKey = math.MaxUint64 - 1
 )
@@ -30,13 +31,19 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 	if data == nil {
 		return b, nil
 	}
-	if !bytes.HasPrefix(data, []byte{checkpointVersion}) {
-		return b, fmt.Errorf("%w: expected a register checkpoint of version %d", meter.ErrCorrupt, checkpointVersion)
+	if len(data) == 0 || data[0] == 0 || data[0] > checkpointVersion {
+		return b, fmt.Errorf("%w: expected a register checkpoint of version 1 to %d", meter.ErrCorrupt,
+			checkpointVersion)
 	}
-	size, err := binary.Decode(data[1:], binary.BigEndian, &b.baselineStatus)
-	if err == nil {
-		b.registers = make([]register, len(data[1+size:])/binary.Size(register{}))
-		_, err = binary.Decode(data[1+size:], binary.BigEndian, b.registers)
+	reader := bytes.NewReader(data[1:])
+	for err = binary.Read(reader, binary.BigEndian, &b.baselineStatus); err == nil && reader.Len() > 0; {
+		fields := []int64{3: unknownWh}
+		if data[0] == 1 {
+			err = binary.Read(reader, binary.BigEndian, fields[:3])
+		} else {
+			err = binary.Read(reader, binary.BigEndian, fields)
+		}
+		b.registers = append(b.registers, register{fields[0], fields[1], fields[2], fields[3]})
 	}
 	if err != nil {
 		return b, fmt.Errorf("%w: register checkpoint: %w", meter.ErrCorrupt, err)

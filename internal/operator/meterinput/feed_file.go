@@ -36,15 +36,22 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	if subtractor, isRegister := f.converter.(*registerSubtractor); isRegister {
+		subtractor.markContradictedSamples(samples)
+	}
 	steps := make([]fileStep, len(samples))
 	for index, s := range samples {
 		var next []energy.Channel
-		if index+1 < len(samples) && !samples[index+1].isDisputed {
+		f.detector.addSample(s.channels)
+		if index+1 < len(samples) && !samples[index+1].isDisputed && samples[index+1].err == nil {
 			next = samples[index+1].channels
 		}
 		steps[index] = f.planStep(path, s, next)
 	}
 	refusals, err := listRefusals(path, steps, rowErrors)
+	if err == nil && !f.isRegister && f.detector.isCumulative() {
+		err = fmt.Errorf("%s: %w", path, errCumulative)
+	}
 	if err != nil {
 		return fmt.Errorf("%w; nothing was recorded", err)
 	}
@@ -89,8 +96,8 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 
 func (f *feeder) planStep(path string, s fileSample, next []energy.Channel) fileStep {
 	step := fileStep{position: fmt.Sprintf("%s row %d", path, s.rowNumber)}
-	if s.isSparse {
-		step.err = errSparseRow
+	if s.err != nil {
+		step.err = s.err
 	} else if step.reading, step.err = f.convertSample(s.sample, next); step.err == nil {
 		step.err = addRemedy(f.client.CheckReading(step.reading))
 	}

@@ -54,6 +54,9 @@ func (f *feeder) recordLine(s sample) error {
 		return fmt.Errorf("%w: it closes in %s; interval_start must be the start of an interval that has closed",
 			meter.ErrFuture, remaining.Round(time.Second))
 	}
+	if f.detector.addSample(s.channels); !f.isRegister && f.detector.isCumulative() {
+		return errCumulative
+	}
 	return f.recordSample(s, nil)
 }
 

@@ -31,8 +31,8 @@ func (f format) listColumns() []table.Column {
 type fileSample struct {
 	sample
 	rowNumber int
-	// isSparse means that the row may have the energy of several intervals.
-	isSparse bool
+	// err is why the other rows make this one unusable.
+	err error
 }
 
 // fileReader collects the rows of one CSV file.
@@ -156,8 +156,10 @@ func (r *fileReader) markSparseSamples(samples []fileSample) {
 	for index := 2; index < len(samples) && !r.isRegister && !r.statesLength; index++ {
 		first, second, third := &samples[index-2], &samples[index-1], &samples[index]
 		if gap := second.Interval - first.Interval; gap > 1 && third.Interval-second.Interval == gap {
-			first.isSparse, second.isSparse = true, true
-			third.isSparse = index+1 == len(samples) || samples[index+1].Interval > third.Interval+1
+			first.err, second.err = errSparseRow, errSparseRow
+			if index+1 == len(samples) || samples[index+1].Interval > third.Interval+1 {
+				third.err = errSparseRow
+			}
 		}
 	}
 }

@@ -45,6 +45,8 @@ type register struct {
 	IncreaseWh int64
 	// PeakWh is the value before a decrease or a jump until the register rises again, or else unknownWh.
 	PeakWh int64
+	// BaseWh is the value before the latest rise, or unknownWh.
+	BaseWh int64
 }
 
 // isSuspect reports whether the register has not risen since it took a value that may be bad.
@@ -117,7 +119,7 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 	if len(b.registers) != len(s.channels) {
 		b.Interval, b.IsDisputed, b.registers = s.Interval, false, nil
 		for _, channel := range s.channels {
-			b.registers = append(b.registers, register{roundRegister(channel), unknownWh, unknownWh})
+			b.registers = append(b.registers, register{roundRegister(channel), unknownWh, unknownWh, unknownWh})
 		}
 		return s.Reading, errSkipped
 	}
@@ -180,12 +182,18 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh, intervalCount int64) error {
 	previous, increaseWh := *state, r.computeChange(state.Wh, wh)
 	nextIncreaseWh, peakDistanceWh := r.computeChange(wh, nextWh), r.computeChange(previous.Wh, previous.PeakWh)
-	*state = register{Wh: wh, IncreaseWh: unknownWh, PeakWh: unknownWh}
+	*state = register{Wh: wh, IncreaseWh: unknownWh, PeakWh: unknownWh, BaseWh: previous.Wh}
+	if increaseWh == 0 {
+		state.BaseWh = previous.BaseWh
+	} else if increaseWh < 0 || previous.isSuspect() {
+		state.BaseWh = unknownWh
+	}
 	switch {
 	case increaseWh < 0 || increaseWh > r.maxReadingWh*intervalCount || wh == 0 && increaseWh > 0:
 		// A rollover to exactly 0 is far rarer than a failed read.
 		endsJump := increaseWh < 0 && previous.PeakWh != unknownWh && wh > previous.PeakWh
-		if state.PeakWh = previous.Wh; endsJump || wh == previous.PeakWh || -increaseWh == previous.IncreaseWh {
+		endsSpike := increaseWh < 0 && previous.BaseWh != unknownWh && wh >= previous.BaseWh
+		if state.PeakWh = previous.Wh; endsJump || endsSpike || wh == previous.PeakWh {
 			state.IncreaseWh = 0 // An idle register is back from a bad value.
 		}
 		return errRegisterReset

@@ -1,0 +1,53 @@
+package meterinput
+
+// A file has later rows, so it can expose a run of bad register samples that agree with each other.
+
+import (
+	"fmt"
+	"slices"
+)
+
+// maxFaultyRunLength is a day of samples. A longer run below an earlier value is a replaced meter.
+const maxFaultyRunLength = 96
+
+var errContradicted = fmt.Errorf("%w: the rows around this one contradict it", errNoDifference)
+
+// markContradictedSamples sets the error of each sample in the shortest run that explains a decrease: the
+// samples before it that are too high, or those after it that are too low. It leaves a single bad sample
+// to advanceRegister.
+func (r *registerSubtractor) markContradictedSamples(samples []fileSample) {
+	for index := 1; index < len(samples); index++ {
+		for channel := range samples[index].channels {
+			getWh := func(s fileSample) int64 { return roundRegister(s.channels[channel]) }
+			peakWh, lowWh := getWh(samples[index-1]), getWh(samples[index])
+			if lowWh != 0 && r.computeChange(peakWh, lowWh) >= 0 || peakWh == lowWh {
+				continue
+			}
+			before := slices.Clone(samples[max(0, index-1-maxFaultyRunLength):index])
+			slices.Reverse(before)
+			highCount := slices.IndexFunc(before, func(s fileSample) bool {
+				return r.computeChange(getWh(s), lowWh) >= 0 && (lowWh != 0 || getWh(s) == 0)
+			})
+			after := samples[index:min(len(samples), index+1+maxFaultyRunLength)]
+			lowCount := slices.IndexFunc(after, func(s fileSample) bool {
+				return getWh(s) != 0 && r.computeChange(peakWh, getWh(s)) >= 0
+			})
+			if highCount > 1 && (lowCount < 0 || highCount <= lowCount) {
+				markRun(samples[index-highCount : index])
+			}
+			if lowCount > 1 && (highCount < 0 || lowCount <= highCount) {
+				markRun(samples[index : index+lowCount])
+			}
+		}
+	}
+}
+
+// markRun counts the run as one reset.
+func markRun(run []fileSample) {
+	for index := range run {
+		if run[index].err == nil {
+			run[index].err = errContradicted
+		}
+	}
+	run[0].err = errRegisterReset
+}
