@@ -3,6 +3,7 @@
 package meter
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -36,7 +37,18 @@ func (d lockedDirectory) readFile(name string) ([]byte, error) {
 }
 
 func (d lockedDirectory) createFile(name string) (durableFile, error) {
-	return os.OpenFile(filepath.Join(d.Name(), name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|unix.O_DSYNC, 0o600)
+	file, err := os.OpenFile(filepath.Join(d.Name(), name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|unix.O_DSYNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// A command that root runs must leave the state readable for the meter's own user.
+	var state unix.Stat_t
+	if os.Geteuid() == 0 && unix.Stat(filepath.Join(d.Name(), stateFileName), &state) == nil && state.Uid != 0 {
+		if err := file.Chown(int(state.Uid), int(state.Gid)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, nil
 }
 
 func (d lockedDirectory) renameFile(oldName, newName string) error {

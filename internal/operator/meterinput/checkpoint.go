@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"fogsum.example/fogsum/meter"
 )
@@ -17,6 +18,8 @@ const (
 	checkpointVersion = 2
 	// checkpointKey is of a kind that package meter does not use.
 	checkpointKey = math.MaxUint64 - 1
+	// maxCheckpointAge is the number of intervals after which a checkpoint is erased together with any reading.
+	maxCheckpointAge = 96
 )
 
 func (r *registerSubtractor) encodeCheckpoint() []byte {
@@ -40,6 +43,9 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 		fields := []int64{3: unknownWh}
 		if data[0] == 1 {
 			err = binary.Read(reader, binary.BigEndian, fields[:3])
+			if b.FaultInterval == b.Interval {
+				fields[1] = unknownWh // A register that is unchanged since a fault stays suspect.
+			}
 		} else {
 			err = binary.Read(reader, binary.BigEndian, fields)
 		}
@@ -57,7 +63,11 @@ type checkpointStorage struct {
 	mutex   sync.Mutex
 	storage meter.Storage
 	// staged is a checkpoint that is not committed yet.
-	staged []byte
+	staged     []byte
+	timing     meter.Timing
+	readClocks func() meter.Time
+	// firstPurgeTime is the monotonic time of the first erasure since the checkpoint has changed, or nil.
+	firstPurgeTime *time.Duration
 }
 
 func (s *checkpointStorage) Get(key uint64) []byte {
@@ -77,11 +87,28 @@ func (s *checkpointStorage) Commit(changes ...meter.Entry) error {
 	defer s.mutex.Unlock()
 	if s.staged != nil && !bytes.Equal(s.staged, s.storage.Get(checkpointKey)) {
 		changes = append(slices.Clip(changes), meter.Entry{Key: checkpointKey, Value: s.staged})
+		s.firstPurgeTime = nil
+	} else if slices.ContainsFunc(changes, func(change meter.Entry) bool { return change.Purge }) && s.isStale() {
+		changes = append(slices.Clip(changes), meter.Entry{Key: checkpointKey, Purge: true})
 	}
 	if s.staged = nil; len(changes) == 0 {
 		return nil
 	}
 	return s.storage.Commit(changes...)
+}
+
+// isStale reports whether the source of the checkpoint, which contains a reading, has ended.
+func (s *checkpointStorage) isStale() bool {
+	latest, err := decodeCheckpoint(s.storage.Get(checkpointKey))
+	if err != nil || latest.registers == nil {
+		return false
+	}
+	now := s.readClocks()
+	if s.firstPurgeTime == nil {
+		s.firstPurgeTime = &now.Monotonic
+	}
+	return int64(s.timing.IntervalAt(now.Wall))-int64(latest.Interval) > maxCheckpointAge ||
+		now.Monotonic-*s.firstPurgeTime > maxCheckpointAge*s.timing.Interval
 }
 
 // saveCheckpoint calls record, and returns its error unless the storage fails. The

@@ -14,8 +14,9 @@ var errContradicted = fmt.Errorf("%w: the rows around this one contradict it", e
 
 // markContradictedSamples sets the error of each sample in the shortest run that explains a decrease: the
 // samples before it that are too high, or those after it that are too low. It leaves a single bad sample
-// to advanceRegister.
-func (r *registerSubtractor) markContradictedSamples(samples []fileSample) {
+// to advanceRegister. It returns the number of samples with a decrease.
+func (r *registerSubtractor) markContradictedSamples(samples []fileSample) int {
+	decreases := map[int]bool{}
 	for index := 1; index < len(samples); index++ {
 		for channel := range samples[index].channels {
 			getWh := func(s fileSample) int64 { return roundRegister(s.channels[channel]) }
@@ -23,11 +24,15 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample) {
 			if lowWh != 0 && r.computeChange(peakWh, lowWh) >= 0 || peakWh == lowWh {
 				continue
 			}
+			decreases[index] = true
 			before := slices.Clone(samples[max(0, index-1-maxFaultyRunLength):index])
 			slices.Reverse(before)
 			highCount := slices.IndexFunc(before, func(s fileSample) bool {
 				return r.computeChange(getWh(s), lowWh) >= 0 && (lowWh != 0 || getWh(s) == 0)
 			})
+			if index == 1 {
+				highCount = 1
+			}
 			after := samples[index:min(len(samples), index+1+maxFaultyRunLength)]
 			lowCount := slices.IndexFunc(after, func(s fileSample) bool {
 				return getWh(s) != 0 && r.computeChange(peakWh, getWh(s)) >= 0
@@ -40,14 +45,11 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample) {
 			}
 		}
 	}
+	return len(decreases)
 }
 
-// markRun counts the run as one reset.
 func markRun(run []fileSample) {
 	for index := range run {
-		if run[index].err == nil {
-			run[index].err = errContradicted
-		}
+		run[index].err = errContradicted
 	}
-	run[0].err = errRegisterReset
 }

@@ -13,7 +13,7 @@ var errCumulative = errors.New("the values are large and have only risen, in sma
 // channelTrend summarizes the values of one channel so far.
 type channelTrend struct {
 	lastWh, maxStepWh float64
-	hasDecreased               bool
+	hasDecreased      bool
 }
 
 // cumulativeDetector recognizes registers in a source that should give readings.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"fogsum.example/fogsum/internal/operator/energy"
 	"fogsum.example/fogsum/meter"
@@ -36,8 +37,9 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	decreaseCount := 0
 	if subtractor, isRegister := f.converter.(*registerSubtractor); isRegister {
-		subtractor.markContradictedSamples(samples)
+		decreaseCount = subtractor.markContradictedSamples(samples)
 	}
 	steps := make([]fileStep, len(samples))
 	for index, s := range samples {
@@ -48,7 +50,7 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 		}
 		steps[index] = f.planStep(path, s, next)
 	}
-	refusals, err := listRefusals(path, steps, rowErrors)
+	refusals, err := listRefusals(path, steps, rowErrors, decreaseCount)
 	if err == nil && !f.isRegister && f.detector.isCumulative() {
 		err = fmt.Errorf("%s: %w", path, errCumulative)
 	}
@@ -62,9 +64,16 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 }
 
 // listRefusals returns an error for each row without a reading, or fails if there are too many.
-func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []error, err error) {
+func listRefusals(path string, steps []fileStep, rowErrors []error, decreaseCount int) (refusals []error, err error) {
 	rowCount := len(steps) + len(rowErrors)
 	var validCount, evictedCount, resetCount int
+	rowErrors = slices.DeleteFunc(rowErrors, func(err error) bool {
+		isRepeatedTime := listRepeatedInstants(err) != nil // It is no sign of a wrong layout.
+		if isRepeatedTime {
+			refusals = append(refusals, err)
+		}
+		return isRepeatedTime
+	})
 	for _, step := range steps {
 		switch {
 		case step.err == nil:
@@ -85,9 +94,9 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 	switch hasValidRow := validCount+evictedCount+len(refusals) > 0; {
 	case len(rowErrors) > 1+rowCount/rowsPerInvalidRow || len(rowErrors) > 0 && !hasValidRow:
 		return nil, fmt.Errorf("%w (invalid rows: %d of %d)", rowErrors[0], len(rowErrors), rowCount)
-	case resetCount > 2+rowCount/rowsPerReset:
+	case max(resetCount, decreaseCount) > 2+rowCount/rowsPerReset:
 		return nil, fmt.Errorf("%s: a register decreases or jumps in %d of %d rows, expected cumulative values",
-			path, resetCount, rowCount)
+			path, max(resetCount, decreaseCount), rowCount)
 	case evictedCount > 0:
 		refusals = append(refusals, fmt.Errorf("%s: skipped %d rows: %w", path, evictedCount, meter.ErrEvicted))
 	}

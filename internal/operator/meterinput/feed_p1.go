@@ -50,13 +50,16 @@ func (f *feeder) feedTelegrams(ctx context.Context, input io.Reader) error {
 // its cable is unplugged, because the meter must keep answering share requests.
 func (f *feeder) feedPort(ctx context.Context, path string) error {
 	p := &p1Feeder{feeder: f, sampler: telegramSampler{format: f.format}}
-	port, err := openPort(path)
+	port, opened, err := openPort(path)
 	if err != nil {
 		return fmt.Errorf("P1 port: %w", err)
 	}
-	for ; ctx.Err() == nil; port, err = openPort(path) {
+	for ; ctx.Err() == nil; port, opened, err = openPort(path) {
 		if err == nil {
-			err = p.feedStream(ctx, port)
+			portCtx, cancel := context.WithCancelCause(ctx)
+			go watchPath(portCtx, path, opened, cancel)
+			err = p.feedStream(portCtx, port)
+			cancel(nil)
 			_ = port.Close() // Nothing was written to it.
 		}
 		if ctx.Err() != nil || isStopped(err) {
@@ -68,20 +71,28 @@ func (f *feeder) feedPort(ctx context.Context, path string) error {
 	return ctx.Err()
 }
 
-func openPort(path string) (io.ReadCloser, error) {
-	switch info, err := os.Stat(path); {
+// watchPath calls cancel once path no longer names opened, as after a restart of a pipe's writer.
+func watchPath(ctx context.Context, path string, opened fs.FileInfo, cancel context.CancelCauseFunc) {
+	for ; ctx.Err() == nil; time.Sleep(reopenDelay) {
+		if current, err := os.Stat(path); err != nil || !os.SameFile(opened, current) {
+			cancel(errors.New("the port was removed or replaced"))
+		}
+	}
+}
+
+func openPort(path string) (port io.ReadCloser, info fs.FileInfo, err error) {
+	switch info, err = os.Stat(path); {
 	case err != nil:
-		return nil, err
 	case info.Mode()&fs.ModeNamedPipe != 0:
-		return os.OpenFile(path, os.O_RDWR, 0) // As a writer too, it neither waits for one nor ends with it.
+		port, err = os.OpenFile(path, os.O_RDWR, 0) // As a writer too, it neither waits for one nor ends with it.
 	case info.Mode()&fs.ModeCharDevice == 0:
-		return nil, fmt.Errorf("%s is neither a serial port nor a pipe; a recording has no arrival times", path)
+		err = fmt.Errorf("%s is neither a serial port nor a pipe; a recording has no arrival times", path)
+	default:
+		if port, err = serial.Open(path, &serial.Mode{BaudRate: p1BaudRate}); err != nil {
+			err = fmt.Errorf("open %s: %w", path, err)
+		}
 	}
-	port, err := serial.Open(path, &serial.Mode{BaudRate: p1BaudRate})
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", path, err)
-	}
-	return port, nil
+	return port, info, err
 }
 
 // feedStream records readings until input, ctx or the storage gives an error.
@@ -93,7 +104,7 @@ func (p *p1Feeder) feedStream(ctx context.Context, input io.Reader) error {
 	for {
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		case <-time.After(maxTelegramGap):
 			p.reportFault(p.readClocks(), fmt.Errorf("no telegram for %s; check the cable", maxTelegramGap))
 		case result := <-results:

@@ -45,6 +45,8 @@ type fileReader struct {
 	rowErrors []error
 	// statesLength means that a column has each row's duration or end.
 	statesLength bool
+	// repeatedTimes is the result of resolveRepeatedTimes.
+	repeatedTimes map[int]time.Time
 }
 
 // readFile returns the valid samples in the CSV file at path, in ascending order of interval,
@@ -52,11 +54,21 @@ type fileReader struct {
 // duration_s column each row covers its whole interval.
 func (f format) readFile(path string) (samples []fileSample, rowErrors []error, err error) {
 	r := &fileReader{format: f, path: path, samples: map[uint32]fileSample{}}
+	var rows []table.Row
 	if err := (table.Format{
 		Columns: f.listColumns(), Ignored: energy.HarmlessPattern,
 		HandleLongRow: func(err error) { r.rowErrors = append(r.rowErrors, err) },
-	}).ReadFile(path, r.addRow); err != nil {
+	}).ReadFile(path, func(row table.Row) error {
+		rows = append(rows, row.Clone())
+		return nil
+	}); err != nil {
 		return nil, nil, err
+	}
+	r.repeatedTimes = f.resolveRepeatedTimes(rows)
+	for _, row := range rows {
+		if err := r.addRow(row); err != nil {
+			return nil, nil, err
+		}
 	}
 	if r.layout != nil {
 		if err := cmp.Or(r.layout.CheckUnits(), r.checkSpacing()); err != nil {
@@ -107,9 +119,13 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 	if row.MayBeTruncated {
 		return s, row.Errorf("%w", errUnterminated)
 	}
-	instant, err := r.parseTime(row, r.listLineFields()[0])
-	if err != nil {
-		return s, err
+	instant, isResolved := r.repeatedTimes[row.Number]
+	if !isResolved {
+		instants, err := r.listInstants(row, r.listLineFields()[0])
+		if err != nil {
+			return s, err
+		}
+		instant = instants[0]
 	}
 	if s, err = r.newSample(instant); err != nil {
 		return s, row.Errorf("%w", err)
@@ -118,9 +134,12 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 		return s, err
 	}
 	if row.Has("interval_end") {
-		if end, err := r.parseTime(row, "interval_end"); err != nil {
+		ends, err := r.listInstants(row, "interval_end")
+		if len(ends) == 0 {
 			return s, err
-		} else if length := end.Sub(instant); length > r.timing.Interval || length < r.timing.Interval-time.Minute {
+		}
+		length := ends[max(0, slices.IndexFunc(ends, instant.Before))].Sub(instant)
+		if length > r.timing.Interval || length < r.timing.Interval-time.Minute {
 			// Some exports end an interval at its last second or minute.
 			return s, row.Errorf("interval_end is %s after interval_start, expected %s", length, r.timing.Interval)
 		}
@@ -129,7 +148,7 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 		var seconds float64 // An empty outage_s is none. The meter refuses an empty duration_s.
 		if row.Text(column) != "" {
 			if seconds, err = row.ParseNumber(column); err != nil {
-				return s, err
+				return s, row.Errorf("%s is not a number, or its separators are ambiguous", column)
 			}
 		}
 		if row.Has(column) {
@@ -139,15 +158,6 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 		}
 	}
 	return s, nil
-}
-
-// parseTime quotes no field, because a shifted one can be a reading.
-func (r *fileReader) parseTime(row table.Row, column string) (time.Time, error) {
-	instant, err := row.ParseTimeUnquoted(column, r.location)
-	if err != nil {
-		return instant, row.Errorf("%s: %w", column, err)
-	}
-	return instant, nil
 }
 
 // markSparseSamples marks the rows before two equal gaps in succession, as in an hourly part of a file. The

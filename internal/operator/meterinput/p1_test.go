@@ -52,12 +52,13 @@ func TestTelegrams(t *testing.T) {
 		changeEvent          func(*p1Event)
 		readings, refusal    string
 	}{
-		"no fault":            {readings: all},
-		"short silence":       {16, 23, nil, all, ""},
-		"long silence":        {16, 24, nil, withoutSecond, "outage"},
-		"silence at a close":  {29, 31, nil, "0:1800 3:1800", "not read at the start"},
-		"start after a close": {-1, 5, nil, "1:1800 2:1800 3:1800", ""},
-		"open breaker":        {16, 24, func(e *p1Event) { e.IsDisconnected = true }, withoutSecond, "outage"},
+		"no fault":                 {readings: all},
+		"short silence":            {16, 23, nil, all, ""},
+		"long silence":             {16, 24, nil, withoutSecond, "outage"},
+		"silence at a close":       {29, 31, nil, "0:1800 3:1800", "not read at the start"},
+		"start after a close":      {-1, 5, nil, "1:1800 2:1800 3:1800", ""},
+		"start just after a close": {-1, 0, nil, "1:1800 2:1800 3:1800", ""},
+		"open breaker":             {16, 24, func(e *p1Event) { e.IsDisconnected = true }, withoutSecond, "outage"},
 		"repeated short failures": {
 			16, 24, func(e *p1Event) { e.FailureCount = int(e.elapsed.Seconds()) }, withoutSecond, "outage",
 		},

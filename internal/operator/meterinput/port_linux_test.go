@@ -16,6 +16,14 @@ import (
 )
 
 func TestSerialPortIsReopenedAfterItFails(t *testing.T) {
+	checkReopening(t, func(path string) *os.File { return dsmrtest.CreatePort(t, path, true) })
+}
+
+func TestPipeIsReopenedAfterItIsReplaced(t *testing.T) {
+	checkReopening(t, func(path string) *os.File { return dsmrtest.CreatePort(t, path, false) })
+}
+
+func checkReopening(t *testing.T, createPort func(path string) *os.File) {
 	path, refusals, result := filepath.Join(t.TempDir(), "p1"), make(chan error, 1000), make(chan error, 1)
 	var timer atomic.Int64 // Each call advances it by an interval, so no refusal is suppressed.
 	process := Process{
@@ -42,12 +50,12 @@ func TestSerialPortIsReopenedAfterItFails(t *testing.T) {
 		}
 	}
 	ctx, cancel := context.WithCancel(t.Context())
-	port := dsmrtest.CreatePort(t, path, true)
+	port := createPort(path)
 	go func() { result <- process.Feed(ctx, &fakeRecorder{}, func(err error) { refusals <- err }) }()
 	waitForRefusal(port, "checksum")
 	schemetest.Must(0, errors.Join(os.Remove(path), port.Close()))
 	waitForRefusal(port, "read "+path)
-	waitForRefusal(dsmrtest.CreatePort(t, path, true), "checksum")
+	waitForRefusal(createPort(path), "checksum")
 	cancel()
 	if err := <-result; !errors.Is(err, context.Canceled) {
 		t.Errorf("Feed returned %v, expected context.Canceled", err)

@@ -132,14 +132,12 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 	}
 	var fault error
 	isConsecutive := s.Interval == b.Interval+1
-	isStuck := !hasIncrease && !hasDecrease && b.FaultInterval == b.Interval &&
-		slices.ContainsFunc(b.registers, func(state register) bool { return state.PeakWh != unknownWh })
 	hasValue := slices.ContainsFunc(s.channels, func(channel energy.Channel) bool { return channel.Wh != 0 })
 	mayBeReplaced := !slices.ContainsFunc(b.registers, func(state register) bool {
 		return !state.isSuspect() && state.Wh != 0
 	})
 	intervalCount, isAnySuspectIdle := max(1, int64(s.Interval)-int64(b.Interval)), false
-	if b.IsDisputed || isStuck || !hasValue {
+	if b.IsDisputed || !hasValue {
 		fault = errDoubtfulStart
 	}
 	increases := slices.Clone(s.channels)
@@ -191,9 +189,10 @@ func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh, interv
 	switch {
 	case increaseWh < 0 || increaseWh > r.maxReadingWh*intervalCount || wh == 0 && increaseWh > 0:
 		// A rollover to exactly 0 is far rarer than a failed read.
-		endsJump := increaseWh < 0 && previous.PeakWh != unknownWh && wh > previous.PeakWh
+		endsJump := previous.PeakWh != unknownWh && wh >= previous.PeakWh &&
+			(increaseWh < 0 || wh-previous.PeakWh <= maxUnconfirmedWh)
 		endsSpike := increaseWh < 0 && previous.BaseWh != unknownWh && wh >= previous.BaseWh
-		if state.PeakWh = previous.Wh; endsJump || endsSpike || wh == previous.PeakWh {
+		if state.PeakWh = previous.Wh; endsJump || endsSpike {
 			state.IncreaseWh = 0 // An idle register is back from a bad value.
 		}
 		return errRegisterReset

@@ -127,7 +127,7 @@ func TestCheckpointCostsNoFurtherCommit(t *testing.T) {
 		{0, [2]int64{900}}, {1, [2]int64{950}}, {2, [2]int64{0}}, {3, [2]int64{70}}, {4, [2]int64{90}},
 	}
 	storage, process := &countingStorage{}, Process{IsRegister: true}
-	process.Config.Storage = storage
+	process.Config = meter.Config{Storage: storage, Deployment: &meter.Deployment{Timing: timing}}
 	client := &committingRecorder{storage: process.wrapStorage()}
 	for range 2 {
 		if _, err := feedText(t, process, client, true, formatRegisterRows(rows)); err != nil ||

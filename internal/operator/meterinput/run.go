@@ -2,12 +2,9 @@ package meterinput
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
-	"log/slog"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,7 +47,9 @@ func ReadSystemClocks() meter.Time {
 func (p *Process) wrapStorage() *checkpointStorage {
 	storage, isWrapped := p.Config.Storage.(*checkpointStorage)
 	if !isWrapped {
-		storage = &checkpointStorage{storage: p.Config.Storage}
+		storage = &checkpointStorage{
+			storage: p.Config.Storage, timing: p.Config.Deployment.Timing, readClocks: p.ReadClocks,
+		}
 		p.Config.Storage = storage
 	}
 	return storage
@@ -58,7 +57,8 @@ func (p *Process) wrapStorage() *checkpointStorage {
 
 // Run runs the meter until ctx is done or an error occurs.
 func (p *Process) Run(ctx context.Context) (err error) {
-	log := &eventLog{encoder: json.NewEncoder(p.Output), timing: p.Config.Deployment.Timing}
+	log := &eventLog{output: p.Output, timing: p.Config.Deployment.Timing}
+	defer log.flush()
 	p.wrapStorage()
 	client, err := meter.NewClient(p.Config, p.Socket, log.writeEvent)
 	if err != nil {
@@ -93,29 +93,4 @@ func (p *Process) feedReadings(ctx context.Context, client *meter.Client, log *e
 		return err
 	}
 	return errors.Join(waitUntil(ctx, func() bool { return client.PendingCount() == 0 }), firstRefusal)
-}
-
-type eventLog struct {
-	mutex   sync.Mutex
-	encoder *json.Encoder
-	timing  meter.Timing
-}
-
-func (l *eventLog) writeEvent(event meter.Event) {
-	line := struct {
-		Event         string    `json:"event"`
-		IntervalStart time.Time `json:"interval_start,omitzero"`
-		Reason        string    `json:"reason,omitempty"`
-	}{Event: event.Kind.String()}
-	if event.Interval != 0 {
-		line.IntervalStart = l.timing.StartTime(event.Interval)
-	}
-	if event.Err != nil {
-		line.Reason = event.Err.Error()
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if err := l.encoder.Encode(line); err != nil {
-		slog.Error("write meter event", "event", line.Event, "error", err)
-	}
 }

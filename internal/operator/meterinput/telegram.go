@@ -63,6 +63,8 @@ type telegramSampler struct {
 	previous, candidate *arrival
 	// start is the selected telegram of the latest close.
 	start *arrival
+	// firstTime is that of the first telegram. An interval that had begun by then has no start.
+	firstTime time.Time
 }
 
 // addTelegram returns the sample of the telegram before next, if that is selected.
@@ -70,6 +72,8 @@ func (t *telegramSampler) addTelegram(next *arrival) (s sample, isSelected bool)
 	previous, candidate := t.previous, t.candidate
 	if t.previous, t.candidate = candidate, next; candidate != nil {
 		next.totalOutage = candidate.totalOutage + candidate.measureOutage(next)
+	} else {
+		t.firstTime = next.Time
 	}
 	if previous == nil || !previous.precedes(candidate) || !candidate.precedes(next) {
 		return s, false
@@ -78,7 +82,7 @@ func (t *telegramSampler) addTelegram(next *arrival) (s sample, isSelected bool)
 	closeTime := t.timing.StartTime(interval)
 	s, err := t.newSample(closeTime)
 	if err != nil || candidate.Time.Sub(closeTime) > min(maxTelegramGap, t.timing.Interval/2) ||
-		t.start != nil && t.timing.IntervalAt(t.start.Time) == interval {
+		t.firstTime.After(closeTime) || t.start != nil && t.timing.IntervalAt(t.start.Time) == interval {
 		return s, false
 	}
 	// The meter refuses a duration of 0: no timer of this process saw the interval start.

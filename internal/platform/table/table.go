@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding"
@@ -57,6 +58,12 @@ type Row struct {
 	MayBeTruncated bool
 	fields         []string
 	source         *source
+}
+
+// Clone returns a row that stays valid after the visit of r.
+func (r Row) Clone() Row {
+	r.fields = slices.Clone(r.fields)
+	return r
 }
 
 // source holds what the rows of one file share.

@@ -80,7 +80,7 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"purge", "meter", "«change.Purge»", "false"},
 	{"supply", "meter", "«reading.Outage > reading.Duration/2»", "false"},
 	{"stated-duration", "internal/operator/meterinput", "«len(fields) == durationIndex»", "false"},
-	{"stated-outage", "internal/operator/meterinput", "err == nil && «s.isOutageUnknown»", "false"},
+	{"stated-outage", "internal/operator/meterinput", "} else if «len(fields) < len(names)» {", "false"},
 	{
 		"raw-timer", "internal/operator/meterinput", "«candidate.clocks.Monotonic - t.start.clocks.Monotonic»",
 		"candidate.Time.Sub(t.start.Time)",
