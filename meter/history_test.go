@@ -166,3 +166,21 @@ func TestUndeliveredReadingsAreDroppedWhenEvicted(t *testing.T) {
 			droppedCount, d.PendingCount(), deployment.RetainedIntervals)
 	}
 }
+
+func TestOldRowsEvictNoNewerReading(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 5)
+	d := n.devices[0]
+	d.isDark = true
+	n.runInterval(firstInterval)
+	for age := uint32(2 * deployment.RetainedIntervals); age > 64; age-- {
+		if err := d.recordReading(d.makeReading(firstInterval - age)); !errors.Is(err, meter.ErrEvicted) {
+			d.checkError(err)
+		}
+	}
+	d.isDark = false
+	n.runInterval(firstInterval + 1)
+	n.runFor(n.timing.Interval / 2)
+	g.checkTotal(firstInterval, 5)
+}

@@ -3,8 +3,6 @@ package meterinput
 import (
 	"errors"
 	"slices"
-
-	"fogsum.example/fogsum/internal/operator/energy"
 )
 
 var errCumulative = errors.New("the values are large and have only risen, in small steps, as a cumulative " +
@@ -17,10 +15,18 @@ type channelTrend struct {
 }
 
 // cumulativeDetector recognizes registers in a source that should give readings.
-type cumulativeDetector struct{ trends []channelTrend }
+type cumulativeDetector struct {
+	trends         []channelTrend
+	latestInterval uint32
+}
 
-func (d *cumulativeDetector) addSample(channels []energy.Channel) {
-	for index, channel := range channels {
+// addSample ignores a sample that a source sends again or late.
+func (d *cumulativeDetector) addSample(s sample) {
+	if s.Interval <= d.latestInterval {
+		return
+	}
+	d.latestInterval = s.Interval
+	for index, channel := range s.channels {
 		if index == len(d.trends) {
 			d.trends = append(d.trends, channelTrend{lastWh: channel.Wh})
 		}

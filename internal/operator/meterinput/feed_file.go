@@ -44,7 +44,7 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 	steps := make([]fileStep, len(samples))
 	for index, s := range samples {
 		var next []energy.Channel
-		f.detector.addSample(s.channels)
+		f.detector.addSample(s.sample)
 		if index+1 < len(samples) && !samples[index+1].isDisputed && samples[index+1].err == nil {
 			next = samples[index+1].channels
 		}
