@@ -1,9 +1,13 @@
 package meterinput
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"fogsum.example/fogsum/meter"
 )
 
 func TestInputCutAtAnyByteGivesNoWrongReading(t *testing.T) {
@@ -37,6 +41,7 @@ func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 		"wider header": formatRows("interval_start,wh", "412") +
 			formatRows("\ninterval_start,wh,outage_s", "", "412,0"),
 		"price":         formatRows("interval_start,Import (kWh),Export (€/kWh)", "0.412,0.08"),
+		"minus sign":    formatRows("interval_start,T1 kWh+,T2 kWh-", "0.612,0.2"),
 		"hourly part":   formatRows("interval_start,wh", "824", "", "824", "", "412", "412"),
 		"sparse values": formatRows("interval_start,wh", "824", " ", "824", " ", "824", " "),
 		"part in kWh":   formatRows("interval_start,wh", "412", "412", "412", "0.412", "0.412", "0.412"),
@@ -60,5 +65,15 @@ func TestOneBadLineCostsOneEventWithoutItsValue(t *testing.T) {
 				t.Errorf("%q gave %v, refusals %v and error %v", line, client.readings, refusals, err)
 			}
 		}
+	}
+}
+
+func TestLineOfTheOpenIntervalIsRefused(t *testing.T) {
+	now, client := meter.Time{Wall: testStart.Add(timing.Interval + time.Second)}, &fakeRecorder{}
+	refusals, err := feedText(t, Process{ReadClocks: func() meter.Time { return now }}, client, false,
+		formatRows("", "412,900,0", "500,900,0"))
+	if client.formatReadings() != "0:412" || !errors.Is(errors.Join(refusals...), meter.ErrFuture) || err != nil {
+		t.Errorf("readings are %q with refusals %v and error %v, expected only the first", client.formatReadings(),
+			refusals, err)
 	}
 }

@@ -33,7 +33,7 @@ type Format struct {
 	// refused, or "" for the general message.
 	Explain func(header string) string
 	// HandleLongRow, if not nil, receives the error for a row with more fields than
-	// the header or with a stray quote, and reading continues.
+	// the header or with a stray quote, or for another header above it, and reading continues.
 	HandleLongRow func(error)
 }
 

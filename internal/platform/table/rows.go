@@ -34,6 +34,10 @@ func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(
 		if row.fields = trimFields(fields); slices.EqualFunc(row.fields, s.header.fields, strings.EqualFold) {
 			headerFieldCount = len(fields)
 			continue
+		} else if row.isHeader() && row.Number < s.header.rowNumber && handleLongRow != nil {
+			handleLongRow(row.Errorf("this header differs from the one in row %d, so the rows between them are "+
+				"skipped; give all rows the same columns and units", s.header.rowNumber))
+			continue
 		} else if row.isHeader() {
 			return row.Errorf("this header differs from the one in row %d; give all rows the same columns and "+
 				"units, under one header", s.header.rowNumber)

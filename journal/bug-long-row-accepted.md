@@ -1,0 +1,11 @@
+# A number with an unquoted comma was cut at the comma
+
+**Found by** the model that tested the meter. `1,412,` under `wh,note` was read as 1 Wh.
+
+**Cause.** Empty trailing fields were removed before the fields were counted.
+
+**Fix.** A row with more raw fields than the header is refused if two adjacent fields can be one number. Refusing every such row would reject files with trailing separators.
+
+**Cost.** None measured.
+
+**Test.** `TestMisleadingFileGivesOnlyTrueReadings` in `internal/operator/meterinput`.
