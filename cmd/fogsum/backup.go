@@ -30,14 +30,15 @@ func newBackupImportCommand() *cobra.Command {
 		Short: "Give a restored center the signed outcomes that its backup lacked",
 		Long: `Give a restored center the signed outcomes that its backup lacked, from JSON Lines or
 Parquet exports with meter lists. Each keeps the name, feeder and substation of its
-row. Pending and provisional rows are skipped.`,
+row. Pending and provisional rows are skipped. If a row or file is invalid, the command
+imports all others, names it, and fails.`,
 		Args: cobra.MinimumNArgs(1),
 	}, func(call operatorCall) error {
 		result, err := call.client.ImportOutcomes(call.Context(), call.arguments)
+		admin.WriteWarnings(call.ErrOrStderr(), result.Warnings)
 		if err != nil {
 			return fmt.Errorf("after %d imported outcomes: %w", result.NewCount, err)
 		}
-		admin.WriteWarnings(call.ErrOrStderr(), result.Warnings)
 		return call.confirmf(nil, "Outcomes imported: %d.", result.NewCount)
 	})
 }

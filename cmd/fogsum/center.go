@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -54,6 +55,9 @@ Never bootstrap a node of an existing center, even after the loss of its disk:
 start it with an empty data directory, and it copies the state of its peers.`,
 		Args: cobra.NoArgs,
 	}, func(command *cobra.Command, c *config.Center, _ []string) error {
+		if err := checkDirectoryOwner(c.DataDirectory, os.Geteuid()); err != nil {
+			return err
+		}
 		if err := center.Bootstrap(c, host.System()); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/internal/center"
+	"fogsum.example/fogsum/internal/center/consensus/core"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
@@ -39,13 +40,16 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 	// The clock of a rebuilt machine may be wrong, so it cannot be the default.
 	cobra.CheckErr(command.MarkFlagRequired("stopped-at"))
 	rosterPaths := command.Flags().StringArray("rosters", nil,
-		"a signed rosters `file` that was applied after the backup; may be repeated")
+		"a signed rosters `file` that was applied after the backup; may be repeated, in any order")
 	return addCenterConfig(command, func(command *cobra.Command, c *config.Center, arguments []string) error {
 		stopped, err := table.ParseTime(*stoppedText, time.UTC)
 		if err != nil {
 			return fmt.Errorf("--stopped-at: %w", err)
 		}
-		change, err := enrollment.ReadSignedFiles(*rosterPaths)
+		if err := checkDirectoryOwner(c.DataDirectory, os.Geteuid()); err != nil {
+			return err
+		}
+		files, err := enrollment.ReadSignedFiles(*rosterPaths)
 		if err != nil {
 			return err
 		}
@@ -54,7 +58,7 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 			return err
 		}
 		defer backup.Close()
-		result, err := center.Restore(c, host.System(), backup, change, stopped)
+		result, err := center.Restore(c, host.System(), backup, files.BuildRequest, stopped)
 		if err != nil {
 			return fmt.Errorf("restore %s: %w", arguments[0], err)
 		}
@@ -73,13 +77,22 @@ func newCenterBackupCommand() *cobra.Command {
 	return addCenterConfig(&cobra.Command{
 		Use:   "backup-offline FILE",
 		Short: "Write a backup from the data directory of a stopped center node",
-		Long: `Write a backup from the data directory of a stopped center node, which may lack
-the latest outcomes. Use it when the center has lost its quorum permanently.
-For a running center, use "fogsum backup create".`,
+		Long: `Write a backup from the data directory of a stopped center node, which stays unchanged.
+Use it when the center has lost its quorum permanently. For a running center, use
+"fogsum backup create".
+
+The backup has every command that the node has received. A node can lag, so back up
+each remaining one, and restore the backup with the highest term, and then index.`,
 		Args: cobra.ExactArgs(1),
-	}, func(_ *cobra.Command, c *config.Center, arguments []string) error {
-		return atomicfile.Stream(arguments[0], 0o600, func(output io.Writer) error {
-			return center.BackUpOffline(c, host.System(), output)
-		})
+	}, func(command *cobra.Command, c *config.Center, arguments []string) error {
+		var last core.Position
+		if err := atomicfile.Stream(arguments[0], 0o600, func(output io.Writer) (err error) {
+			last, err = center.BackUpOffline(c, host.System(), output)
+			return err
+		}); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s, up to term %d, index %d.\n", arguments[0], last.Term, last.Index)
+		return nil
 	})
 }

@@ -67,7 +67,7 @@ func (s *adminServer) ImportOutcomes(
 			}
 			exported = append(exported, service.ExportedOutcome{
 				NeighborhoodID: total.Neighborhood, Outcome: verified, IncludedIDs: total.Included,
-				Name: total.Name, Feeder: total.Feeder, Substation: total.Substation,
+				MissingIDs: total.MissingMeters, Name: total.Name, Feeder: total.Feeder, Substation: total.Substation,
 			})
 		}
 		count, err := s.service.ImportOutcomes(ctx, s.proposeCommand, s.raft.Reader(), exported)

@@ -17,6 +17,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/consensus/core"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/secretcache"
 	"fogsum.example/fogsum/internal/center/service"
@@ -52,22 +53,30 @@ func Bootstrap(c *config.Center, h host.Host) error {
 }
 
 // Restore initializes the data directory of one node of a new center from a backup.
-// The other nodes start empty. The remaining parameters and the result are those
-// of ledger.Restore.
+// The other nodes start empty. buildChange returns what the backup lacks of the signed
+// files. stopped and the result are those of ledger.Restore.
 func Restore(
-	c *config.Center, h host.Host, backup io.Reader, change *rpc.ApplyRequest, stopped time.Time,
+	c *config.Center, h host.Host, backup io.Reader, buildChange func(*ledger.State) (*rpc.ApplyRequest, error),
+	stopped time.Time,
 ) (result *ledger.Result, err error) {
-	err = consensus.Restore(newConsensusConfig(c, h, nil), backup,
-		func(tx consensus.Transaction, _ uint64) (err error) {
-			result, err = service.New(newServiceConfig(c)).Restore(tx, change, stopped, h.Now())
+	s := service.New(newServiceConfig(c))
+	err = consensus.Restore(newConsensusConfig(c, h, nil), backup, func(tx consensus.Transaction, _ uint64) error {
+		if err := s.Ledger().Reload(tx); err != nil {
 			return err
-		})
+		}
+		change, err := buildChange(s.Ledger().GetState())
+		if err != nil {
+			return err
+		}
+		result, err = s.Restore(tx, change, stopped, h.Now())
+		return err
+	})
 	return result, err
 }
 
-// BackUpOffline writes a backup from the data directory of a stopped node.
-func BackUpOffline(c *config.Center, h host.Host, output io.Writer) error {
-	return consensus.BackupOffline(newConsensusConfig(c, h, nil), output)
+// BackUpOffline writes a backup from the data directory of a stopped node, and returns its position in the log.
+func BackUpOffline(c *config.Center, h host.Host, output io.Writer) (core.Position, error) {
+	return consensus.BackupOffline(newConsensusConfig(c, h, nil), service.New(newServiceConfig(c)).Ledger(), output)
 }
 
 // Run serves until ctx is done, and then returns nil, or until a part of the node fails.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 
@@ -29,23 +30,51 @@ func (n *Node) Backup(ctx context.Context, destination io.Writer) error {
 	// once the node has stopped.
 	reader, writer := io.Pipe()
 	defer context.AfterFunc(n.database.health, func() { writer.CloseWithError(ErrStopped) })()
-	go func() { writer.CloseWithError(n.database.writeStream(writer)) }()
+	go func() { writer.CloseWithError(n.database.newReader().writeStream(writer)) }()
 	_, err := io.CopyBuffer(destination, reader, make([]byte, 2*targetFrameBytes))
 	reader.CloseWithError(err)
 	return err
 }
 
-// BackupOffline writes the state machine of a stopped node, which may lack the
-// latest commands. It is the last resort of a cluster that has lost its quorum.
-func BackupOffline(config Config, destination io.Writer) error {
-	if _, err := config.Host.FS.Stat(config.Directory); err != nil {
-		return err
-	}
-	d, err := openDatabase(config)
+// BackupOffline writes the state machine of a stopped node as of the end of its log, whose position
+// it returns. It is the last resort of a cluster that has lost its quorum, and writes nothing to the directory.
+//
+// Neither applying nor the commit index is synced, so any entry may have been confirmed. The node would
+// commit them all if it were elected.
+func BackupOffline(config Config, machine StateMachine, destination io.Writer) (last core.Position, err error) {
+	d, err := openPebble(config, true)
 	if err != nil {
-		return err
+		return last, err
 	}
-	return errors.Join(d.writeStream(destination), d.close())
+	defer func() { err = errors.Join(err, d.close()) }()
+	state, err := d.loadState()
+	if err != nil {
+		return last, err
+	}
+	if state.Applied.Membership == nil {
+		return last, fmt.Errorf("%s holds no center state", config.Directory)
+	}
+	batch := d.pebble.NewIndexedBatch() // It is never committed.
+	defer func() { err = errors.Join(err, batch.Close()) }()
+	tx := transaction{reader{d, batch}, batch}
+	if err := machine.Reload(tx); err != nil {
+		return last, err
+	}
+	checkpoint := state.Applied
+	for _, entry := range state.Entries {
+		if entry.GetIndex() <= checkpoint.Index {
+			continue
+		}
+		command := core.Command{Index: entry.GetIndex(), Data: core.GetCommand(entry)}
+		if _, err := ApplyCommands(machine, tx, []core.Command{command}); err != nil {
+			return last, err
+		}
+		checkpoint.Index, checkpoint.Term = entry.GetIndex(), entry.GetTerm()
+	}
+	if err := setRecord(batch, appliedKey, checkpoint); err != nil {
+		return last, err
+	}
+	return core.Position{Term: checkpoint.Term, Index: checkpoint.Index}, tx.writeStream(destination)
 }
 
 // BackupSummary describes a valid backup.

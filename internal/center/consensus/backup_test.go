@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -103,9 +104,42 @@ func TestBackupIgnoresConcurrentWrites(t *testing.T) {
 
 	c.stopNodes(n)
 	var offline bytes.Buffer
-	requireNoError(t, BackupOffline(n.config, &offline))
+	_, err = BackupOffline(n.config, &keyValueMachine{}, &offline)
+	requireNoError(t, err)
 	if summary, err := VerifyBackup(&offline); err != nil || summary.RecordCount != 1210 {
 		t.Errorf("VerifyBackup returned %+v and %v, expected 1210 records", summary, err)
+	}
+}
+
+func TestOfflineBackupHasEveryConfirmedCommand(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader, _ := c.waitForLeader()
+	c.writeKeys(leader, 0, 5)
+	c.writeKeys(leader, 5, 6)
+	var configs []Config
+	for _, n := range c.nodes {
+		config := n.config
+		config.Host.FS = n.copyDisk()
+		configs = append(configs, config)
+	}
+	completeCount := 0
+	for _, config := range configs {
+		before := fmt.Sprint(config.Host.FS)
+		var backup bytes.Buffer
+		last, err := BackupOffline(config, &keyValueMachine{}, &backup)
+		requireNoError(t, err)
+		summary, err := VerifyBackup(&backup)
+		requireNoError(t, err)
+		if summary.RecordCount == 6 && summary.Index == last.Index {
+			completeCount++
+		}
+		if after := fmt.Sprint(config.Host.FS); after != before {
+			t.Errorf("the backup changed the directory from\n%s\nto\n%s", before, after)
+		}
+	}
+	if completeCount < 2 {
+		t.Errorf("%d backups have all 6 commands, expected a majority", completeCount)
 	}
 }
 

@@ -87,7 +87,7 @@ func BenchmarkSnapshot(b *testing.B) {
 	b.SetBytes(recordCount * (9 + valueBytes))
 	for b.Loop() {
 		source, destination := io.Pipe()
-		go func() { destination.CloseWithError(databases[0].writeStream(destination)) }()
+		go func() { destination.CloseWithError(databases[0].newReader().writeStream(destination)) }()
 		tables, checkpoint, err := databases[1].stageStream(source)
 		requireNoError(b, err)
 		requireNoError(b, tables.install(checkpoint, &raftpb.HardState{}))

@@ -50,13 +50,16 @@ type database struct {
 	stuckOnce sync.Once
 }
 
-func openDatabase(config Config) (*database, error) {
+func openDatabase(config Config) (*database, error) { return openPebble(config, false) }
+
+func openPebble(config Config, isReadOnly bool) (*database, error) {
 	d := &database{
 		fs: config.Host.FS, directory: config.Directory, logger: config.getLogger(), stuck: make(chan struct{}),
 	}
 	d.health, d.fail = context.WithCancelCause(context.Background())
 	d.options = &pebble.Options{
 		FS:                          d.fs,
+		ReadOnly:                    isReadOnly,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Logger:                      pebbleLogger{d},
 		CacheSize:                   blockCacheBytes,
@@ -79,7 +82,10 @@ func openDatabase(config Config) (*database, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", d.directory, err)
 	}
-	if err := errors.Join(d.checkFormat(), d.fs.RemoveAll(d.getStagingDirectory())); err != nil {
+	if err = d.checkFormat(); err == nil && !isReadOnly {
+		err = d.fs.RemoveAll(d.getStagingDirectory())
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", d.directory, err), d.close())
 	}
 	return d, nil

@@ -184,7 +184,7 @@ func (s *sender) sendSnapshot() error {
 }
 
 func (s *sender) sendChunks(stream rpcgrpc.Raft_InstallSnapshotClient) error {
-	if err := s.node.database.writeStream(chunkWriter{stream}); err != nil {
+	if err := s.node.database.newReader().writeStream(chunkWriter{stream}); err != nil {
 		return err
 	}
 	encoded, err := encodeMessage(*s.snapshotRequest.Load())

@@ -65,18 +65,18 @@ func (w *frameWriter) flushFrame() error {
 
 // writeStream writes a point-in-time copy of the state machine. It uses one
 // iterator, because a pebble.Snapshot loses the keys that an ingestion excises.
-func (d *database) writeStream(destination io.Writer) error {
-	if _, found, err := d.newReader().Get(appliedKey); err != nil {
+func (r reader) writeStream(destination io.Writer) error {
+	if _, found, err := r.Get(appliedKey); err != nil {
 		return err
 	} else if !found {
-		return fmt.Errorf("%s holds no center state", d.directory)
+		return fmt.Errorf("%s holds no center state", r.database.directory)
 	}
 	_, err := destination.Write(append([]byte(streamMagic), streamVersion))
 	if err != nil {
 		return err
 	}
 	w := frameWriter{destination: destination, frame: make([]byte, frameHeaderBytes)}
-	scanErr := d.newReader().scanRange(appliedKey, stateUpperBound, func(key, value []byte) bool {
+	scanErr := r.scanRange(appliedKey, stateUpperBound, func(key, value []byte) bool {
 		if key[0] < keyvalue.MinKeyPrefix {
 			w.frame = append(w.frame, value...)
 			err = w.flushFrame()

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -120,4 +121,26 @@ func TestDismissedHoldSignsNothingAndCanStillBeFilled(t *testing.T) {
 	checkHold(0, 1)
 	c = restoreCenter(c, c.Now.Add(time.Hour))
 	checkHold(1, 1)
+}
+
+func TestImportKeepsTheMissingMeters(t *testing.T) {
+	original := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	original.LeadMesh(0, 0)
+	backup := centertest.NewCenter(original.Store.Clone())
+	original.SetClock(100, time.Minute)
+	centertest.RequireOK(original.RunOperation(0, 0, &rpc.Count{
+		Interval: 100, Epoch: 1, Fence: original.GetMesh(0).Fence, Reported: schemetest.NewSlotRange(0, 4),
+	}))
+	publishAtClose(original, 773)
+	original.SetClock(773, 3*time.Minute)
+	original.ExpireIntervals()
+	exported := exportOutcomes(original)[1:2]
+	for expected, missingIDs := range map[string][]string{"[n0-m4]": {"n0-m4"}, "[]": {"n0-m3", "n0-m4"}} {
+		c := restoreCenter(backup, original.Now)
+		exported[0].MissingIDs = missingIDs
+		schemetest.Must(c.ImportOutcomes(t.Context(), c.ProposeCommand, c.Store, exported))
+		if actual := fmt.Sprint(schemetest.Must(c.ListMissing(c.Store, 0, 100, c.Now))); actual != expected {
+			t.Errorf("missing meters after an import of %v are %s, expected %s", missingIDs, actual, expected)
+		}
+	}
 }

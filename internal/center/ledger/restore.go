@@ -9,6 +9,7 @@ package ledger
 //   - No token of the backup is valid, because any may have been revoked since.
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -63,14 +64,7 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 		u.storeFogNode(record)
 	}
 
-	// The previous center accepted these rosters at some time after the backup.
-	err := u.applyChange(u.selectMissing(change), func(group *Group) uint32 {
-		if len(group.Rosters) == 0 {
-			return 0
-		}
-		return group.findFirstUnusedInterval()
-	})
-	if err != nil {
+	if err := u.restoreChange(change); err != nil {
 		return err
 	}
 	u.result.RevokedTokens, u.Tokens = u.Tokens, nil
@@ -88,10 +82,31 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	return nil
 }
 
-// selectMissing returns the rosters of change, and the definitions that they need
+// restoreChange stores what the previous center accepted at some time after the backup.
+func (u *update) restoreChange(change *rpc.ApplyRequest) error {
+	findEarliestChange := func(group *Group) uint32 {
+		if len(group.Rosters) == 0 {
+			return 0
+		}
+		return group.findFirstUnusedInterval()
+	}
+	if err := u.applyChange(u.selectMissing(change), findEarliestChange); err != nil {
+		return err
+	}
+	for _, data := range change.Rosters {
+		// A reset reads the earlier rosters from tx, which a failed restore discards.
+		if err := errors.Join(u.putRoster(data, findEarliestChange), u.flushWrites()); err != nil {
+			return err
+		}
+		u.writes = nil
+	}
+	return u.checkRosterOrder()
+}
+
+// selectMissing returns the definitions that the rosters of change need
 // and s lacks. change may predate the backup, so it replaces no definition.
 func (s *State) selectMissing(change *rpc.ApplyRequest) *rpc.ApplyRequest {
-	missing, isReplica := &rpc.ApplyRequest{Rosters: change.Rosters}, make(map[uint32]bool)
+	missing, isReplica := &rpc.ApplyRequest{}, make(map[uint32]bool)
 	for _, neighborhood := range change.Neighborhoods {
 		if s.GetGroup(neighborhood.Number) == nil {
 			missing.Neighborhoods = append(missing.Neighborhoods, neighborhood)

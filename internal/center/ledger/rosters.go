@@ -91,7 +91,11 @@ func (u *update) putRosters(rosters [][]byte, findEarliestChange func(*Group) ui
 	if err != nil || len(rosters) == 0 {
 		return err
 	}
-	for _, group := range u.Groups() {
+	return u.checkRosterOrder()
+}
+
+func (s *State) checkRosterOrder() error {
+	for _, group := range s.Groups() {
 		if !slices.IsSortedFunc(group.Rosters, func(a, b *roster.Roster) int {
 			return cmp.Or(cmp.Compare(a.Certificate.GetRank(), b.Certificate.GetRank()),
 				cmp.Compare(a.Version, b.Version))

@@ -33,6 +33,8 @@ type ExportedOutcome struct {
 	NeighborhoodID string
 	Outcome        outcome.Outcome
 	IncludedIDs    []string
+	// MissingIDs, which is unsigned, lists the enrolled meters that did not report.
+	MissingIDs []string
 	// Name, Feeder and Substation are those of the outcome's interval, or empty.
 	Name, Feeder, Substation string
 }
@@ -88,8 +90,30 @@ func convertExported(
 			record.Slots, record.IsFrozen, record.IncludedIDs = slots, true, nil
 		}
 	}
+	if r != nil && record.Status != outcome.Published {
+		restoreReportedSlots(&record, r, exported.MissingIDs)
+	}
 	return &ledgerpb.ImportedOutcome{
 		Neighborhood: group.Number, Interval: record.Interval, Record: record.Encode(),
 		Name: exported.Name, Feeder: exported.Feeder, Substation: exported.Substation,
 	}, nil
+}
+
+// restoreReportedSlots gives a withheld record the slots of r that are not in missingIDs,
+// if they match its signed counts.
+func restoreReportedSlots(record *ledger.Record, r *roster.Roster, missingIDs []string) {
+	isMissing := make(map[string]bool, len(missingIDs))
+	for _, id := range missingIDs {
+		isMissing[id] = true
+	}
+	var slots slotset.Set
+	enrolled := r.Enrolled(record.Interval)
+	for slot := range enrolled.All() {
+		if !isMissing[r.Members[slot].ID] {
+			slots.Add(slot)
+		}
+	}
+	if slots.Count() == int(record.ReportedCount) && enrolled.Count() == int(record.EnrolledCount) {
+		record.Epoch, record.RosterVersion, record.Slots = uint32(r.Epoch), uint32(r.Version), slots
+	}
 }

@@ -61,6 +61,18 @@ type signedRoster struct {
 	parsed *roster.Roster
 }
 
+// checkNeeded reports whether a center whose latest roster has currentVersion lacks r. It fails if r cannot follow.
+func (r signedRoster) checkNeeded(currentVersion uint32) (bool, error) {
+	switch {
+	case currentVersion >= uint32(r.parsed.Version) && !r.IsReset:
+		return false, nil
+	case r.IsReset || currentVersion == r.BaseVersion || r.ResumeVersion != 0 && currentVersion >= r.ResumeVersion:
+		return true, nil
+	}
+	return false, fmt.Errorf("roster version %d of neighborhood %q was planned against version %d, but the center "+
+		"holds version %d", r.parsed.Version, r.parsed.NeighborhoodID, r.BaseVersion, currentVersion)
+}
+
 // decodeSigned returns the rosters of signed, and the Plan.Placement that the authority passed on.
 // The authority may have omitted a new neighborhood, or given it another number.
 func decodeSigned(signed *enrollmentpb.SignedRosters) (rosters []signedRoster, placement *rpc.ApplyRequest, err error) {
@@ -106,20 +118,17 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 		request.FogNodes = placement.FogNodes
 	}
 	for _, entry := range rosters {
-		switch r, current := entry.parsed, statusByNumber[entry.parsed.Neighborhood].GetRosterVersion(); {
-		case current >= uint32(r.Version) && !entry.IsReset:
-		case entry.IsReset || current == entry.BaseVersion ||
-			entry.ResumeVersion != 0 && current >= entry.ResumeVersion:
+		isNeeded, err := entry.checkNeeded(statusByNumber[entry.parsed.Neighborhood].GetRosterVersion())
+		if err != nil {
+			return nil, fmt.Errorf("%w; plan the change again", err)
+		}
+		if isNeeded {
 			request.Rosters = append(request.Rosters, entry.Roster)
-		default:
-			return nil, fmt.Errorf("roster version %d of neighborhood %q was planned against version %d, but the "+
-				"center holds version %d; plan the change again",
-				r.Version, r.NeighborhoodID, entry.BaseVersion, current)
 		}
 	}
 	for _, n := range placement.Neighborhoods {
 		if statusByNumber[n.Number] == nil {
-			request.Neighborhoods = append(request.Neighborhoods, n)
+			topology.AddNeighborhood(request, placement, n)
 		}
 	}
 	return request, nil
@@ -156,31 +165,4 @@ func ListThinCommittees(ctx context.Context, client *admin.Client, fleet *Fleet)
 		}
 	}
 	return ids, err
-}
-
-// ReadSignedFiles returns the rosters and new neighborhoods of the signed files
-// at paths, in any order, for the restore of a backup that predates them.
-func ReadSignedFiles(paths []string) (*rpc.ApplyRequest, error) {
-	request := &rpc.ApplyRequest{}
-	var all []signedRoster
-	for _, path := range paths {
-		signed := &enrollmentpb.SignedRosters{}
-		if _, err := enrollmentpb.ReadFile(path, signed); err != nil {
-			return nil, err
-		}
-		rosters, placement, err := decodeSigned(signed)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		proto.Merge(request, placement)
-		all = append(all, rosters...)
-	}
-	slices.SortFunc(all, func(a, b signedRoster) int {
-		return cmp.Or(cmp.Compare(a.parsed.Neighborhood, b.parsed.Neighborhood),
-			cmp.Compare(a.parsed.Version, b.parsed.Version))
-	})
-	for _, entry := range all {
-		request.Rosters = append(request.Rosters, entry.Roster)
-	}
-	return request, nil
 }

@@ -189,6 +189,7 @@ func (p *planner) buildPlan() (*Plan, error) {
 		return nil, err
 	}
 	warnings, err := p.Topology.PlaceReplicas(unplaced)
+	p.Topology.AttachDefinitions(plan.Placement)
 	plan.Warnings = append(plan.Warnings, warnings...)
 	return plan, err
 }

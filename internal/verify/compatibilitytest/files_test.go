@@ -37,11 +37,7 @@ func openFixture(t *testing.T) *fixture {
 	schemetest.Must(0, os.CopyFS(directory, os.DirFS("testdata/v1")))
 	t.Chdir(directory)
 	f := &fixture{Directory: schemetest.Must(provision.Open("deployment"))}
-	for _, encoded := range schemetest.Must(enrollment.ReadSignedFiles([]string{
-		"initial.signed", "rotation.signed",
-	})).Rosters {
-		f.rosters = append(f.rosters, schemetest.Must(roster.Parse(encoded)))
-	}
+	f.rosters = schemetest.Must(enrollment.ReadSignedFiles([]string{"initial.signed", "rotation.signed"})).ListRosters()
 	f.firstInterval = f.rosters[0].FirstInterval
 	return f
 }

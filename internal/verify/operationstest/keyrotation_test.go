@@ -11,7 +11,6 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/deployment"
-	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // The meters and fog nodes run throughout, with the first deployment file.
@@ -54,8 +53,7 @@ fogsum-trial stop
 	}
 	var schemes []scheme.ID
 	signed := schemetest.Must(enrollment.ReadSignedFiles([]string{filepath.Join(t.directory, "keys.signed")}))
-	for _, encoded := range signed.Rosters {
-		r := schemetest.Must(roster.Parse(encoded))
+	for _, r := range signed.ListRosters() {
 		schemes = append(schemes, r.Scheme)
 		if r.Certificate.Serial != 3 || r.Center.Signing == before.Signing || r.Center.Agreement == before.Agreement ||
 			r.Center.Paillier == before.Paillier {

@@ -3,6 +3,7 @@ package export
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -137,6 +138,8 @@ func readJSONLines(file *os.File, visit totalVisitor) error {
 	scanner := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, maxLineSize)
 	rowNumber := 1
+	// A malformed line does not hide the later ones from visit.
+	var firstRowErr error
 	for ; scanner.Scan(); rowNumber++ {
 		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
 			continue
@@ -150,16 +153,16 @@ func readJSONLines(file *os.File, visit totalVisitor) error {
 			err = newUnknownColumnError(failure.JSONPointer.LastToken())
 		}
 		if err != nil {
-			return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err)
-		}
-		if err := visit(rowNumber, &total); err != nil {
-			return err
+			firstRowErr = cmp.Or(firstRowErr, fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err))
+		} else if err := visit(rowNumber, &total); err != nil {
+			return errors.Join(firstRowErr, err)
 		}
 	}
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("%s: row %d is longer than %d bytes", file.Name(), rowNumber, maxLineSize)
+		return errors.Join(firstRowErr,
+			fmt.Errorf("%s: row %d is longer than %d bytes", file.Name(), rowNumber, maxLineSize))
 	}
-	return scanner.Err()
+	return errors.Join(firstRowErr, scanner.Err())
 }
 
 func readParquet(file *os.File, visit totalVisitor) (err error) {

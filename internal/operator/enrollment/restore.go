@@ -1,0 +1,145 @@
+package enrollment
+
+// A restore repeats the `roster apply` commands that its backup lacks. The files do not show the order of
+// those commands, but each order that the center accepted ends with the same rosters.
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+)
+
+// SignedFiles is the content of any number of signed files.
+type SignedFiles struct {
+	// entries ascend by neighborhood, certificate and version.
+	entries []fileEntry
+}
+
+// fileEntry is a roster with the placement of its file.
+type fileEntry struct {
+	signedRoster
+	placement *rpc.ApplyRequest
+}
+
+// ReadSignedFiles reads the signed files at paths, which may be in any order.
+func ReadSignedFiles(paths []string) (files SignedFiles, err error) {
+	for _, path := range paths {
+		signed := &enrollmentpb.SignedRosters{}
+		if _, err := enrollmentpb.ReadFile(path, signed); err != nil {
+			return files, err
+		}
+		rosters, placement, err := decodeSigned(signed)
+		if err != nil {
+			return files, fmt.Errorf("%s: %w", path, err)
+		}
+		for _, entry := range rosters {
+			files.entries = append(files.entries, fileEntry{entry, placement})
+		}
+	}
+	slices.SortStableFunc(files.entries, func(a, b fileEntry) int {
+		return cmp.Or(cmp.Compare(a.parsed.Neighborhood, b.parsed.Neighborhood), compareRosters(a.parsed, b.parsed),
+			cmp.Compare(a.BaseVersion, b.BaseVersion))
+	})
+	return files, nil
+}
+
+// ListRosters returns every roster of f.
+func (f SignedFiles) ListRosters() (rosters []*roster.Roster) {
+	for _, entry := range f.entries {
+		rosters = append(rosters, entry.parsed)
+	}
+	return rosters
+}
+
+func compareRosters(a, b *roster.Roster) int {
+	return cmp.Or(cmp.Compare(a.Certificate.GetRank(), b.Certificate.GetRank()), cmp.Compare(a.Version, b.Version))
+}
+
+// BuildRequest returns what backup lacks of f. It skips what `roster apply` has skipped, so a
+// file that predates backup adds nothing.
+func (f SignedFiles) BuildRequest(backup *ledger.State) (*rpc.ApplyRequest, error) {
+	request, topology := &rpc.ApplyRequest{}, extractTopology(backup)
+	var latest *roster.Roster
+	for index, entry := range f.entries {
+		number := entry.parsed.Neighborhood
+		if index == 0 || number != f.entries[index-1].parsed.Neighborhood {
+			latest = nil
+			if group := backup.GetGroup(number); group != nil {
+				latest = group.GetLatestRoster()
+			}
+		}
+		currentVersion := uint32(0)
+		if latest != nil {
+			currentVersion = uint32(latest.Version)
+		}
+		if f.isAbandoned(index) || latest != nil && compareRosters(entry.parsed, latest) <= 0 ||
+			latest == nil && entry.IsReset && entry.parsed.IsClosing() { // It closes what a stolen key has created.
+			continue
+		}
+		if isNeeded, err := entry.checkNeeded(currentVersion); err != nil {
+			return nil, fmt.Errorf("%w; pass every signed file that was applied after the backup, and none that "+
+				"was refused", err)
+		} else if !isNeeded {
+			continue
+		}
+		if latest == nil && backup.GetGroup(number) == nil {
+			entry.addPlacement(request, topology)
+		}
+		request.Rosters, latest = append(request.Rosters, entry.Roster), entry.parsed
+	}
+	return request, nil
+}
+
+// isAbandoned reports whether a later entry replaces entries[index], which the center therefore never had.
+func (f SignedFiles) isAbandoned(index int) bool {
+	r := f.entries[index].parsed
+	for _, later := range f.entries[index+1:] {
+		if later.parsed.Neighborhood != r.Neighborhood {
+			break
+		}
+		if later.BaseVersion < uint32(r.Version) && uint32(r.Version) < later.ResumeVersion &&
+			later.ResumeVersion <= uint32(later.parsed.Version) {
+			return true
+		}
+	}
+	return false
+}
+
+// addPlacement adds the neighborhood of e to request, with the replicas that were added after the backup.
+func (e fileEntry) addPlacement(request *rpc.ApplyRequest, backup admin.Topology) {
+	for _, n := range e.placement.Neighborhoods {
+		if n.Number != e.parsed.Neighborhood {
+			continue
+		}
+		for _, definition := range e.placement.FogNodes {
+			// A lower number is that of a node which was removed before the backup.
+			isLater := len(backup.FogNodes) == 0 || definition.Node > backup.FogNodes[len(backup.FogNodes)-1].Node.Node
+			if isLater && slices.Contains(n.Replicas, definition.Node) &&
+				len(backup.SelectKnownNodes(request, []uint32{definition.Node})) == 0 {
+				request.FogNodes = append(request.FogNodes, definition)
+			}
+		}
+		// The file of an earlier release has no fog nodes.
+		if known := backup.SelectKnownNodes(request, n.Replicas); len(known) > 0 {
+			n.Replicas = known
+		}
+		backup.AddNeighborhood(request, e.placement, n)
+	}
+}
+
+// extractTopology returns the definitions of the fog nodes and meshes of state, ascending.
+func extractTopology(state *ledger.State) (topology admin.Topology) {
+	for _, record := range state.FogNodes() {
+		topology.FogNodes = append(topology.FogNodes, &rpc.FogNodeStatus{Node: record.Definition})
+	}
+	for _, mesh := range state.Meshes() {
+		topology.Meshes = append(topology.Meshes, &rpc.MeshStatus{Mesh: mesh.Definition})
+	}
+	return topology
+}
