@@ -11,11 +11,13 @@ import (
 
 	"fogsum.example/fogsum/internal/center"
 	"fogsum.example/fogsum/internal/center/consensus/core"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/table"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func newCenterRestoreCommand() *cobra.Command {
@@ -58,7 +60,8 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 			return err
 		}
 		defer backup.Close()
-		result, err := center.Restore(c, host.System(), backup, files.BuildRequest, stopped)
+		buildChange := func(state *ledger.State) (*rpc.ApplyRequest, error) { return files.BuildRequest(state) }
+		result, err := center.Restore(c, host.System(), backup, buildChange, stopped)
 		if err != nil {
 			return fmt.Errorf("restore %s: %w", arguments[0], err)
 		}

@@ -53,24 +53,27 @@ func Bootstrap(c *config.Center, h host.Host) error {
 }
 
 // Restore initializes the data directory of one node of a new center from a backup.
-// The other nodes start empty. buildChange returns what the backup lacks of the signed
+// The other nodes start empty. buildChange, unless nil, returns what the backup lacks of the signed
 // files. stopped and the result are those of ledger.Restore.
 func Restore(
 	c *config.Center, h host.Host, backup io.Reader, buildChange func(*ledger.State) (*rpc.ApplyRequest, error),
 	stopped time.Time,
 ) (result *ledger.Result, err error) {
 	s := service.New(newServiceConfig(c))
-	err = consensus.Restore(newConsensusConfig(c, h, nil), backup, func(tx consensus.Transaction, _ uint64) error {
+	mark := func(tx consensus.Transaction, _ uint64) (err error) {
 		if err := s.Ledger().Reload(tx); err != nil {
 			return err
 		}
-		change, err := buildChange(s.Ledger().GetState())
-		if err != nil {
-			return err
+		change := &rpc.ApplyRequest{}
+		if buildChange != nil {
+			if change, err = buildChange(s.Ledger().GetState()); err != nil {
+				return err
+			}
 		}
 		result, err = s.Restore(tx, change, stopped, h.Now())
 		return err
-	})
+	}
+	err = consensus.Restore(newConsensusConfig(c, h, nil), backup, mark)
 	return result, err
 }
 

@@ -20,7 +20,6 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
@@ -305,7 +304,7 @@ func TestRestoreYieldsNoDifferentTotal(t *testing.T) {
 
 	c.stopNodes()
 	c.eraseDisks(0, 1, 2)
-	schemetest.Must(Restore(c.configs[2], c.newHost(), &backup, enrollment.SignedFiles{}.BuildRequest, c.newHost().Now()))
+	schemetest.Must(Restore(c.configs[2], c.newHost(), &backup, nil, c.newHost().Now()))
 	c.startNodes(0, 1, 2)
 	c.applyToken()
 	c.RegisterNodes(0, 1, 2)

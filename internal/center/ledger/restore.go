@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -27,6 +28,14 @@ const historyShift = 20
 
 // GetRestoreUnixMs returns the stop time that the latest restore was given, or 0.
 func (s *State) GetRestoreUnixMs() int64 { return 1000 * int64(s.Metadata.History>>historyShift) }
+
+// GetLatestRoster returns the latest roster of neighborhood, or nil.
+func (s *State) GetLatestRoster(neighborhood uint32) *roster.Roster {
+	if group := s.GetGroup(neighborhood); group != nil {
+		return group.GetLatestRoster()
+	}
+	return nil
+}
 
 // Restore turns the backup in tx into the initial state of a new center. The
 // previous center committed nothing after stopped. change has the verified rosters

@@ -7,6 +7,7 @@ import (
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 	"fogsum.example/fogsum/internal/protocol/slotset"

@@ -31,7 +31,7 @@ func TestImportTakesEveryValidRow(t *testing.T) {
 	}
 	i := &outcomeImport{isKnownID: map[string]bool{"elm": true}, lastRows: map[string]*client.Total{}}
 	i.sendRows = func(request *rpc.ImportOutcomesRequest) (int, string, error) {
-		if slices.ContainsFunc(request.Outcomes, func(line []byte) bool { return bytes.Contains(line, []byte("altered")) }) {
+		if bytes.Contains(slices.Concat(request.Outcomes...), []byte("altered")) {
 			return 0, "invalid signature", nil
 		}
 		return len(request.Outcomes), "", nil

@@ -70,6 +70,6 @@ func (t Topology) AddNeighborhood(request, placement *rpc.ApplyRequest, n *rpc.N
 func (t Topology) SelectKnownNodes(request *rpc.ApplyRequest, nodes []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node uint32) bool {
 		return t.findFogNode(node) == nil &&
-			!slices.ContainsFunc(request.FogNodes, func(definition *rpc.FogNode) bool { return definition.Node == node })
+			!slices.ContainsFunc(request.FogNodes, func(added *rpc.FogNode) bool { return added.Node == node })
 	})
 }

@@ -6,14 +6,23 @@ package enrollment
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
-	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
+
+// Backup is the state of a center that is being restored. Its iterators ascend.
+type Backup interface {
+	FogNodes() iter.Seq2[uint32, *ledgerpb.FogNode]
+	Meshes() iter.Seq2[uint32, *ledgerpb.Mesh]
+	// GetLatestRoster returns nil if neighborhood has no roster.
+	GetLatestRoster(neighborhood uint32) *roster.Roster
+}
 
 // SignedFiles is the content of any number of signed files.
 type SignedFiles struct {
@@ -63,16 +72,13 @@ func compareRosters(a, b *roster.Roster) int {
 
 // BuildRequest returns what backup lacks of f. It skips what `roster apply` has skipped, so a
 // file that predates backup adds nothing.
-func (f SignedFiles) BuildRequest(backup *ledger.State) (*rpc.ApplyRequest, error) {
+func (f SignedFiles) BuildRequest(backup Backup) (*rpc.ApplyRequest, error) {
 	request, topology := &rpc.ApplyRequest{}, extractTopology(backup)
 	var latest *roster.Roster
 	for index, entry := range f.entries {
 		number := entry.parsed.Neighborhood
 		if index == 0 || number != f.entries[index-1].parsed.Neighborhood {
-			latest = nil
-			if group := backup.GetGroup(number); group != nil {
-				latest = group.GetLatestRoster()
-			}
+			latest = backup.GetLatestRoster(number)
 		}
 		currentVersion := uint32(0)
 		if latest != nil {
@@ -88,7 +94,7 @@ func (f SignedFiles) BuildRequest(backup *ledger.State) (*rpc.ApplyRequest, erro
 		} else if !isNeeded {
 			continue
 		}
-		if latest == nil && backup.GetGroup(number) == nil {
+		if latest == nil {
 			entry.addPlacement(request, topology)
 		}
 		request.Rosters, latest = append(request.Rosters, entry.Roster), entry.parsed
@@ -134,7 +140,7 @@ func (e fileEntry) addPlacement(request *rpc.ApplyRequest, backup admin.Topology
 }
 
 // extractTopology returns the definitions of the fog nodes and meshes of state, ascending.
-func extractTopology(state *ledger.State) (topology admin.Topology) {
+func extractTopology(state Backup) (topology admin.Topology) {
 	for _, record := range state.FogNodes() {
 		topology.FogNodes = append(topology.FogNodes, &rpc.FogNodeStatus{Node: record.Definition})
 	}

@@ -38,7 +38,9 @@ func (f *restoreFixture) takeBackup() { f.backup = centertest.NewCenter(f.center
 func (f *restoreFixture) signEpoch(neighborhood, epoch, version, baseVersion uint32) *enrollmentpb.SignedRoster {
 	spec := centertest.NewSpec(neighborhood, 5)
 	spec.Epoch, spec.Version, spec.FirstInterval = uint16(epoch), uint16(version), centertest.FirstInterval+10*epoch
-	return &enrollmentpb.SignedRoster{Roster: f.center.SignRoster(spec), BaseVersion: baseVersion, ResumeVersion: version}
+	return &enrollmentpb.SignedRoster{
+		Roster: f.center.SignRoster(spec), BaseVersion: baseVersion, ResumeVersion: version,
+	}
 }
 
 // applyFile does what `roster apply` does.

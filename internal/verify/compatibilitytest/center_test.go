@@ -19,7 +19,6 @@ import (
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/admin"
-	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -124,8 +123,7 @@ func TestCenterBackup(t *testing.T) {
 	f := openCenterFixture(t)
 	f.config.DataDirectory = t.TempDir()
 	backup := bytes.NewReader(schemetest.Must(os.ReadFile("center.backup")))
-	result := schemetest.Must(center.Restore(f.config, f.host, backup,
-		enrollment.SignedFiles{}.BuildRequest, f.host.Now()))
+	result := schemetest.Must(center.Restore(f.config, f.host, backup, nil, f.host.Now()))
 	checkEqual(t, "token hash", result.RevokedTokens[0].Hash, api.HashToken(f.token))
 	f.startCenter(t)
 	f.token = schemetest.Must(f.admin.CreateToken(t.Context(), "reader", api.ListScopes(), 100*365*24*time.Hour))
