@@ -52,5 +52,6 @@ func DescribeMissingQuorum(status *rpc.GetStatusResponse) string {
 	if description := describeStaleMembers(status); description != "" {
 		return "the center has no quorum: " + description
 	}
-	return "the center has no quorum; start its nodes, all of them if a majority was stopped"
+	return "the center has no quorum; start its nodes, all of them if a majority was stopped, or " +
+		"restore it if most have lost their data"
 }

@@ -250,8 +250,10 @@ type GateReply struct {
 	Membership *RaftMembership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The index of the last membership change in the log that is not applied, or zero.
 	PendingChangeIndex uint64 `protobuf:"varint,8,opt,name=pending_change_index,json=pendingChangeIndex,proto3" json:"pending_change_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Whether the sender has applied an entry since the bootstrap or restore.
+	HasCommitted  bool `protobuf:"varint,9,opt,name=has_committed,json=hasCommitted,proto3" json:"has_committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateReply) Reset() {
@@ -338,6 +340,13 @@ func (x *GateReply) GetPendingChangeIndex() uint64 {
 		return x.PendingChangeIndex
 	}
 	return 0
+}
+
+func (x *GateReply) GetHasCommitted() bool {
+	if x != nil {
+		return x.HasCommitted
+	}
+	return false
 }
 
 type RaftSnapshotChunk struct {
@@ -665,7 +674,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x05reply\x18\x04 \x01(\v2\x14.fogsum.v1.GateReplyR\x05reply\";\n" +
 	"\bGatePoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x19\n" +
-	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\"\x8c\x02\n" +
+	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\"\xb1\x02\n" +
 	"\tGateReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x12\n" +
@@ -677,7 +686,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x19.fogsum.v1.RaftMembershipR\n" +
 	"membership\x120\n" +
-	"\x14pending_change_index\x18\b \x01(\x04R\x12pendingChangeIndex\"Y\n" +
+	"\x14pending_change_index\x18\b \x01(\x04R\x12pendingChangeIndex\x12#\n" +
+	"\rhas_committed\x18\t \x01(\bR\fhasCommitted\"Y\n" +
 	"\x11RaftSnapshotChunk\x120\n" +
 	"\amessage\x18\x01 \x01(\v2\x16.fogsum.v1.RaftMessageR\amessage\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"P\n" +

@@ -137,7 +137,7 @@ func (c *Core) Step(m Message) {
 	if m.From == c.node {
 		return
 	}
-	if c.isForeignCluster(m.Cluster) {
+	if c.gate.clusters[m.From] = m.Cluster; c.isForeignCluster(m.Cluster) {
 		c.logForeignCluster(m.From, m.Cluster)
 		return
 	}

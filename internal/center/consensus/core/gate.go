@@ -27,6 +27,8 @@ import (
 const (
 	pollTicks        = 2
 	gateWarningTicks = 200
+	// omitDelayTicks lets a running voter of another cluster be heard before a cold start omits it.
+	omitDelayTicks = 20
 )
 
 type gatePhase int
@@ -52,6 +54,10 @@ type gate struct {
 	replies map[uint32]*rpc.GateReply
 	// sessions holds each voter's latest session from the earlier rounds.
 	sessions map[uint32]uint64
+	// clusters holds the cluster in each peer's latest message.
+	clusters map[uint32]uint64
+	// hasLoggedLoss is set once the node has logged that most voters are empty.
+	hasLoggedLoss bool
 }
 
 func (g *gate) acceptsMessage(m *raftpb.Message) bool {
@@ -75,7 +81,7 @@ func (c *Core) getJoinedMembership() *rpc.RaftMembership {
 }
 
 func (c *Core) startGate(peers []uint32) {
-	c.gate.peers, c.gate.sessions = peers, map[uint32]uint64{}
+	c.gate.peers, c.gate.sessions, c.gate.clusters = peers, map[uint32]uint64{}, map[uint32]uint64{}
 	c.startRound(0)
 }
 
@@ -132,6 +138,7 @@ func (c *Core) handlePoll(from uint32, poll *rpc.GatePoll) {
 			Nonce: poll.Nonce, Session: c.session, Open: c.gate.phase == phaseOpen,
 			Term: c.log.hardState.GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
 			Membership: c.getJoinedMembership(), PendingChangeIndex: c.log.findPendingChange(),
+			HasCommitted: c.log.applied.GetTerm() > initialTerm,
 		}
 		if from == c.node {
 			c.handleReply(from, reply)
@@ -169,7 +176,7 @@ func (c *Core) evaluateRound() {
 	g := &c.gate
 	replies := []*rpc.GateReply{g.replies[c.node]}
 	sessions := map[uint32]uint64{}
-	voterCount, openCount, sameSessionCount := 0, 0, 0
+	voterCount, openCount, sameSessionCount, emptyDiskCount, foreignCount := 0, 0, 0, 0, 0
 	for _, member := range c.GetMembership().GetMembers() {
 		if !member.Voter {
 			continue
@@ -184,14 +191,30 @@ func (c *Core) evaluateRound() {
 			if reply.Session == g.sessions[member.Node] {
 				sameSessionCount++
 			}
+			if reply.LastIndex == 0 {
+				emptyDiskCount++
+			}
+		} else if cluster := g.clusters[member.Node]; cluster != 0 && cluster != c.GetMembership().Cluster {
+			foreignCount++ // A restore has replaced its disk.
 		}
 	}
 	coldStartCount := voterCount
-	if canOmitVoter(c.GetMembership(), voterCount, replies[1:]) {
+	if g.ticks >= omitDelayTicks &&
+		canOmitVoter(c.GetMembership(), voterCount, emptyDiskCount+foreignCount, replies[1:]) {
 		coldStartCount--
 	}
 	switch {
-	case openCount > voterCount/2, sameSessionCount >= coldStartCount:
+	case openCount > voterCount/2:
+		c.completeRound(replies)
+	case emptyDiskCount > voterCount/2 && slices.ContainsFunc(replies, (*rpc.GateReply).GetHasCommitted):
+		// The empty voters may have held the only copies of a committed entry.
+		if !g.hasLoggedLoss {
+			g.hasLoggedLoss = true
+			c.logger.Error("most voters have empty data directories, so the others may lack confirmed outcomes; "+
+				"stop all nodes, and use fogsum center backup-offline and fogsum center restore",
+				"empty_count", emptyDiskCount, "voter_count", voterCount)
+		}
+	case sameSessionCount >= coldStartCount:
 		c.completeRound(replies)
 	case len(sessions) >= coldStartCount:
 		// An entry could have moved to a peer that had already replied, from one
@@ -207,17 +230,13 @@ func (c *Core) evaluateRound() {
 // That needs every committed entry to be on a majority of these voters. Otherwise:
 // A, B and C commit among five, F joins, A is absent, and B and C are rolled back.
 // A pending change may have let a successor of membership commit in the same way.
-func canOmitVoter(membership *rpc.RaftMembership, voterCount int, voterReplies []*rpc.GateReply) bool {
-	emptyDiskCount := 0
-	for _, reply := range voterReplies {
-		if reply.PendingChangeIndex > membership.Index {
-			return false
-		}
-		if reply.LastIndex == 0 {
-			emptyDiskCount++
-		}
+func canOmitVoter(membership *rpc.RaftMembership, voterCount, lostDiskCount int, voterReplies []*rpc.GateReply) bool {
+	if slices.ContainsFunc(voterReplies, func(reply *rpc.GateReply) bool {
+		return reply.PendingChangeIndex > membership.Index
+	}) {
+		return false
 	}
-	return membership.Confirmed && voterCount > 2 && voterCount%2 == 0 && emptyDiskCount <= (voterCount-1)/2
+	return membership.Confirmed && voterCount > 2 && voterCount%2 == 0 && lostDiskCount <= (voterCount-1)/2
 }
 
 func (c *Core) completeRound(replies []*rpc.GateReply) {

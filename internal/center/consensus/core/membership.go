@@ -22,6 +22,9 @@ var (
 	ErrInvalidChange = errors.New("invalid membership change")
 )
 
+// initialTerm is that of an initial checkpoint, and of no entry.
+const initialTerm = 1
+
 // NewInitialCheckpoint returns the checkpoint from which a new cluster starts.
 // Every node in addresses is a voter, and index must be positive.
 func NewInitialCheckpoint(cluster, index uint64, addresses map[uint32]string) *rpc.RaftCheckpoint {
@@ -31,7 +34,7 @@ func NewInitialCheckpoint(cluster, index uint64, addresses map[uint32]string) *r
 			Node: node, Address: addresses[node], Voter: true,
 		})
 	}
-	return &rpc.RaftCheckpoint{Index: index, Term: 1, Membership: membership}
+	return &rpc.RaftCheckpoint{Index: index, Term: initialTerm, Membership: membership}
 }
 
 // FindMember returns the member with the given node number, or nil.

@@ -167,3 +167,64 @@ func TestColdStartWithAPendingChangeWaitsForAllVoters(t *testing.T) {
 	c.disks[order[1]] = NewDisk()
 	checkColdStartWaits(t, c, order[1:4], order[0], order[4])
 }
+
+func TestMajorityOfEmptyDisksNeverResumesFromASurvivor(t *testing.T) {
+	for _, size := range []int{3, 4, 5, 6} {
+		c, order := startCluster(t, 1, size)
+		c.requireCommit(t, order[0])
+		c.runTicks(5)
+		c.requireCommit(t, order[0])
+		majority := order[:size/2+1]
+		c.isolateNodes(majority...)
+		c.requireCommit(t, order[0])
+		for _, i := range majority {
+			c.disks[i] = NewDisk()
+		}
+		c.cutPower(order...)
+		if c.exerciseNodes(order...); c.findLeader() >= 0 || c.violation != nil {
+			t.Errorf("%d nodes: node %d leads without a confirmed entry; violation: %v",
+				size, c.findLeader(), c.violation)
+		}
+	}
+}
+
+func newRestoredDisk(size int) *Disk {
+	disk, addresses := NewDisk(), map[uint32]string{}
+	for node := range uint32(size) {
+		addresses[node] = ""
+	}
+	disk.resetLog(core.NewInitialCheckpoint(2, 100, addresses))
+	return disk
+}
+
+func TestRestoredClusterSurvivesAPowerCutBeforeItsFirstCommit(t *testing.T) {
+	c := newCluster(1, 3, 0)
+	c.disks = []*Disk{newRestoredDisk(3), NewDisk(), NewDisk()}
+	c.cutPower(0, 1, 2)
+	c.isBlocked = core.Message.NeedsSnapshot
+	if c.runUntil(200, func() bool { return c.findLeader() >= 0 }) < 0 {
+		t.Fatal("the restored node was not elected")
+	}
+	c.runTicks(5)
+	c.cutPower(0, 1, 2)
+	c.requireLiveness(t)
+}
+
+func TestEmptyNodesOfARestoreGiveTheOldClusterNoQuorum(t *testing.T) {
+	for _, size := range []int{4, 6} {
+		for seed := range uint64(10) {
+			c, order := startCluster(t, seed, size)
+			c.delayProbability, c.disks[order[0]] = 0.5, newRestoredDisk(size)
+			for _, i := range order[1 : size/2] {
+				c.disks[i] = NewDisk()
+			}
+			c.cutPower(order...)
+			if c.exerciseNodes(order...); c.findLeader() >= 0 {
+				t.Fatalf("%d nodes, seed %d: node %d leads the old cluster", size, seed, c.findLeader())
+			}
+			// The operator abandons the restore.
+			c.restartNode(order[0], NewDisk())
+			c.requireLiveness(t)
+		}
+	}
+}
