@@ -123,7 +123,7 @@ func TestCenterBackup(t *testing.T) {
 	f := openCenterFixture(t)
 	f.config.DataDirectory = t.TempDir()
 	backup := bytes.NewReader(schemetest.Must(os.ReadFile("center.backup")))
-	result := schemetest.Must(center.Restore(f.config, f.host, backup, &rpc.ApplyRequest{}, f.host.Now()))
+	result := schemetest.Must(center.Restore(f.config, f.host, backup, nil, f.host.Now()))
 	checkEqual(t, "token hash", result.RevokedTokens[0].Hash, api.HashToken(f.token))
 	f.startCenter(t)
 	f.token = schemetest.Must(f.admin.CreateToken(t.Context(), "reader", api.ListScopes(), 100*365*24*time.Hour))
