@@ -123,7 +123,8 @@ func TestSources(t *testing.T) {
 		},
 		"registers that roll over": {
 			process: register,
-			text: formatRows("read_at,import_wh,export_wh", "99999900,99999000,900,0", "50,99999000,900,0", "60,700,900,0",
+			text: formatRows("read_at,import_wh,export_wh", "99999900,99999000,900,0", "50,99999000,900,0",
+				"60,700,900,0",
 				"0,0,900,0", "-5,0,900,0", "100000000,0,900,0", "9,0,900,0", "20,1,900,0"),
 			readings: "0:150 1:-1690 6:10", refusalCount: 4,
 		},
@@ -152,7 +153,8 @@ func TestSources(t *testing.T) {
 			text: formatRows("read_at,kwh", "0", "183.1", "183.4"), readings: "1:300", refusalCount: 1,
 		},
 		"zero near the rollover": {
-			process: register, text: formatRows("", "99990000,0,900,0", "0,0,900,0", "99990600,0,900,0", "99990900,0,900,0"),
+			process:  register,
+			text:     formatRows("", "99990000,0,900,0", "0,0,900,0", "99990600,0,900,0", "99990900,0,900,0"),
 			readings: "2:300", refusalCount: 2,
 		},
 		"dip that may be a spike before it": {
@@ -166,8 +168,9 @@ func TestSources(t *testing.T) {
 			readings: "0:400 3:200", refusalCount: 2,
 		},
 		"lower repeat": {
-			process:  Process{IsRegister: true},
-			text:     formatRows("", "51000,0,900,0", "51300,0,900,0") + formatRows("", "", "51100,0,900,0", "51600,0,900,0"),
+			process: Process{IsRegister: true},
+			text: formatRows("", "51000,0,900,0", "51300,0,900,0") +
+				formatRows("", "", "51100,0,900,0", "51600,0,900,0"),
 			readings: "0:300 1:300", refusalCount: 1,
 		},
 		"late samples": {

@@ -26,7 +26,8 @@ func TestRepeatedHourIsResolvedByTheOrderOfTheRows(t *testing.T) {
 		rows           []string
 		ambiguousCount int
 	}{
-		"ascending": {rows, 0}, "descending": {descending, 0}, "sorted as text": {slices.Sorted(slices.Values(rows)), 8},
+		"ascending": {rows, 0}, "descending": {descending, 0},
+		"sorted as text":     {slices.Sorted(slices.Values(rows)), 8},
 		"first hour missing": {slices.Concat(rows[:4], rows[8:]), 4},
 	} {
 		path := writeText(t, "interval_start,interval_end,wh\n"+strings.Join(test.rows, ""))

@@ -91,10 +91,10 @@ func TestIndistinguishableInputs(t *testing.T) {
 		values     []string
 		expected   string
 	}{
-		"a car charges, or the newest sample spikes":      {true, []string{"9000,0", "9400,0", "14900,0"}, "0:400 1:5500"},
-		"a meter is replaced, or misread twice":           {true, []string{"900120,0", "14210,0", "14900,0"}, "1:690"},
-		"a home is vacant, or its logger is frozen":       {true, []string{"9000,0", "9400,0", "9400,0"}, "0:400 1:0"},
-		"a factory's reading, or a register's first line": {false, []string{"120000"}, "0:120000"},
+		"a car charges, or the newest sample spikes": {true, []string{"9000,0", "9400,0", "14900,0"}, "0:400 1:5500"},
+		"a meter is replaced, or misread twice":      {true, []string{"900120,0", "14210,0", "14900,0"}, "1:690"},
+		"a home is vacant, or its logger is frozen":  {true, []string{"9000,0", "9400,0", "9400,0"}, "0:400 1:0"},
+		"a factory, or a register's first line":      {false, []string{"120000"}, "0:120000"},
 	} {
 		for index := range test.values {
 			test.values[index] += ",900,0"
@@ -134,7 +134,8 @@ func TestCheckpointOfVersion1IsRead(t *testing.T) {
 	actual, err := decodeCheckpoint([]byte("\x01\x00\x00\x00\x09\x00\x00\x00\x05\x01" +
 		strings.Repeat(wh+increaseWh+unknown, 2)))
 	expected := slices.Repeat([]register{{256, 7, unknownWh, unknownWh}}, 2)
-	if err != nil || actual.baselineStatus != (baselineStatus{9, 5, true}) || !slices.Equal(actual.registers, expected) {
+	if err != nil || actual.baselineStatus != (baselineStatus{9, 5, true}) ||
+		!slices.Equal(actual.registers, expected) {
 		t.Errorf("checkpoint is %v with error %v, expected registers %v", actual, err, expected)
 	}
 }
