@@ -1,6 +1,8 @@
 package service
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 
@@ -8,24 +10,22 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 )
 
-// moveIndex maps the keys of leaving meters to their new neighborhoods. It is
+// moveIndex maps the keys of leaving meters to their enrollments, in order of time. It is
 // rebuilt on the first lookup after a roster change: an index of every meter would
 // take 150 MB for the fleet, to serve a few hundred lookups a day.
 type moveIndex struct {
 	mutex    sync.Mutex
 	revision uint64
-	moves    map[keys.Public]*move
+	moves    map[keys.Public][]enrollmentPeriod
 }
 
-type move struct {
-	sources []uint32
-	// destination is valid if enrolledFrom is not 0.
-	destination, enrolledFrom uint32
+// enrollmentPeriod is a meter's enrollment in consecutive epochs of one neighborhood.
+type enrollmentPeriod struct {
+	neighborhood, from, end uint32
 }
 
-// findDestination returns the group to which the meter with key has moved from
-// the neighborhood source, or nil.
-func (m *moveIndex) findDestination(state *ledger.State, source uint32, key []byte) *ledger.Group {
+// listPeriods returns the enrollments of the meter with key, if one of them ends.
+func (m *moveIndex) listPeriods(state *ledger.State, key []byte) []enrollmentPeriod {
 	if len(key) != keys.Size {
 		return nil
 	}
@@ -34,37 +34,68 @@ func (m *moveIndex) findDestination(state *ledger.State, source uint32, key []by
 	if m.revision < state.Metadata.DirectoryRevision {
 		m.revision, m.moves = state.Metadata.DirectoryRevision, findMoves(state)
 	}
-	found := m.moves[keys.Public(key)]
-	if found == nil || found.enrolledFrom == 0 || found.destination == source ||
-		!slices.Contains(found.sources, source) {
-		return nil
-	}
-	return state.GetGroup(found.destination)
+	return m.moves[keys.Public(key)]
 }
 
-func findMoves(state *ledger.State) map[keys.Public]*move {
-	moves := make(map[keys.Public]*move)
-	for number, group := range state.Groups() {
-		for key := range findLeavingKeys(group) {
-			if moves[key] == nil {
-				moves[key] = &move{}
-			}
-			moves[key].sources = append(moves[key].sources, number)
+// findDestination returns the group that enrolls the meter with key after its current
+// enrollment in the neighborhood source, or nil.
+func (m *moveIndex) findDestination(state *ledger.State, source uint32, key []byte) *ledger.Group {
+	periods, group, current := m.listPeriods(state, key), state.GetGroup(source), -1
+	// A scheduled return to source becomes the current enrollment when it begins.
+	for index, period := range periods {
+		if period.neighborhood == source &&
+			(current < 0 || period.from <= max(group.PassedBefore, group.State.SettledBefore)) {
+			current = index
 		}
 	}
-	for number, group := range state.Groups() {
-		latest := group.GetLatestRoster()
-		if latest == nil {
-			continue
+	for _, period := range periods[current+1:] {
+		if current >= 0 && period.neighborhood != source && period.from < period.end {
+			return state.GetGroup(period.neighborhood)
 		}
-		for _, member := range latest.Members {
-			enrolledFrom := max(member.From, latest.FirstInterval)
-			if found := moves[member.Key]; found != nil && member.Until == 0 && enrolledFrom > found.enrolledFrom {
-				found.destination, found.enrolledFrom = number, enrolledFrom
-			}
+	}
+	return nil
+}
+
+func findMoves(state *ledger.State) map[keys.Public][]enrollmentPeriod {
+	moves := make(map[keys.Public][]enrollmentPeriod)
+	for _, group := range state.Groups() {
+		for key := range findLeavingKeys(group) {
+			moves[key] = nil
 		}
+	}
+	for _, group := range state.Groups() {
+		appendPeriods(moves, group)
+	}
+	for _, periods := range moves {
+		slices.SortStableFunc(periods, func(a, b enrollmentPeriod) int {
+			return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.end, b.end))
+		})
 	}
 	return moves
+}
+
+// appendPeriods appends the enrollments in group to the keys that moves has.
+func appendPeriods(moves map[keys.Public][]enrollmentPeriod, group *ledger.Group) {
+	for index, r := range group.Rosters {
+		epochEnd := uint32(math.MaxUint32)
+		if index+1 < len(group.Rosters) {
+			epochEnd = group.Rosters[index+1].FirstInterval
+		}
+		for slot := range r.Members {
+			member := &r.Members[slot]
+			periods, found := moves[member.Key]
+			if !found {
+				continue
+			}
+			from, end := max(member.From, r.FirstInterval), min(cmp.Or(member.Until, epochEnd), epochEnd)
+			if last := len(periods) - 1; last < 0 || periods[last].neighborhood != group.Number ||
+				periods[last].end < from && from < end {
+				moves[member.Key] = append(periods, enrollmentPeriod{group.Number, min(from, end), end})
+			} else if from < end {
+				periods[last].end = end
+			}
+		}
+	}
 }
 
 // findLeavingKeys returns the keys in the group's rosters whose enrollment ends.
