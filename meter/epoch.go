@@ -76,7 +76,7 @@ func (e *epoch) getEnd() uint32 {
 // coversInterval reports whether e is in force for interval, has not expired by
 // then, and enrolls the meter for it.
 func (e *epoch) coversInterval(interval uint32) bool {
-	return e.header.Covers(interval) && e.from <= interval && interval < e.getEnd()
+	return e.header.Covers(interval) && max(e.from, e.neighborhood.servedFrom) <= interval && interval < e.getEnd()
 }
 
 // isConfirmed reports whether no unknown roster can replace e for interval. Even the
@@ -101,6 +101,11 @@ func (n *neighborhood) findEpochByNumber(number uint16) *epoch {
 
 func (n *neighborhood) hasOpenEnrollment() bool {
 	return len(n.epochs) > 0 && n.getLatestEpoch().getEnd() == noEnd
+}
+
+// hasEndingEnrollment reports whether the meter leaves n, even if a later epoch enrolls it again.
+func (n *neighborhood) hasEndingEnrollment() bool {
+	return slices.ContainsFunc(n.epochs, func(e *epoch) bool { return !e.hasSlot() || e.until != 0 })
 }
 
 func (m *Meter) iterateEpochs(yield func(*epoch) bool) {
@@ -164,7 +169,7 @@ func (m *Meter) hasOpenEnrollment() bool {
 // isBeforeEnrollment reports whether a known enrollment starts after interval.
 func (m *Meter) isBeforeEnrollment(interval uint32) bool {
 	for e := range m.iterateEpochs {
-		if e.from > interval {
+		if from := max(e.from, e.neighborhood.servedFrom); e.hasSlot() && interval < from && from < e.getEnd() {
 			return true
 		}
 	}

@@ -65,7 +65,9 @@ func (m *Meter) verifyEnrollment(n *neighborhood, section []byte, out *Output) (
 	if held.hasSlot() && (!enrollment.IsMember() || enrollment.Slot != held.slot) {
 		return nil, fmt.Errorf("amendment takes slot %d from the meter", held.slot)
 	}
-	if !enrollment.IsMember() {
+	// An epoch that was scheduled before the meter's removal lists it for no interval, and must not take its key.
+	if isEmpty := enrollment.Until != 0 && enrollment.Until <= enrollment.From; !enrollment.IsMember() ||
+		isEmpty && !held.hasSlot() {
 		return candidate, nil
 	}
 	if candidate.key, err = m.selectEpochKey(held); err != nil || held.hasSlot() {
@@ -106,8 +108,7 @@ func (m *Meter) installRoster(now Time, n *neighborhood, candidate *candidateRos
 		if changes, err = m.appendMemberRecords(changes, &next, candidate); err != nil {
 			return err
 		}
-		// The roster to which the meter moves may be older than the one that it leaves.
-		if next.until == 0 {
+		if n.revokesEverywhere(&next) {
 			changes = append(changes, m.makeTrustRecords(next.header)...)
 		}
 		// The roster may cancel a move, which only the other neighborhood can confirm.

@@ -28,6 +28,10 @@ type neighborhood struct {
 	// meter lacks can be in force. It is not stored, because it may come from a
 	// clock that was ahead, and was corrected while the meter was off.
 	confirmedThrough uint32
+	// syncedThrough is confirmedThrough as of the last complete sync, which includes the forward route.
+	syncedThrough uint32
+	// servedFrom is the first interval whose epoch the fog nodes still have, or 0 if they may have all.
+	servedFrom uint32
 	// rosterVersion is the highest version ever accepted.
 	rosterVersion uint16
 	// generation is that of the last complete sync.
@@ -78,12 +82,12 @@ func (m *Meter) acceptBootstrapRoute(encoded []byte) error {
 	if err := m.verifyRoute(route, true); err != nil {
 		return fmt.Errorf("%w: check id and center_signing_key in the deployment file", err)
 	}
-	_, err = m.storeRoute(route)
+	_, err = m.storeRoute(route, true)
 	return err
 }
 
 // storeRoute persists route, unless the meter holds that or a newer one.
-func (m *Meter) storeRoute(route *verifiedRoute) (*neighborhood, error) {
+func (m *Meter) storeRoute(route *verifiedRoute, isConfigured bool) (*neighborhood, error) {
 	n := m.findNeighborhood(route.Neighborhood)
 	if n != nil && !m.isRouteNewer(n, route) {
 		return n, nil
@@ -94,7 +98,9 @@ func (m *Meter) storeRoute(route *verifiedRoute) (*neighborhood, error) {
 	if n != nil {
 		// The generation includes the route version. Without this, a route from outside the
 		// meter link would make every meter of the mesh download a manifest.
-		n.generation = uint8(n.rosterVersion) + uint8(route.Version)
+		if isConfigured {
+			n.generation = uint8(n.rosterVersion) + uint8(route.Version)
+		}
 		n.setRoute(route)
 		return n, m.commitChanges(append(changes, n.makeContactRecord())...)
 	}

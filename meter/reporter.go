@@ -24,8 +24,9 @@ import (
 const reportPrefixSize = 8
 
 var (
-	errNotEnrolled = errors.New("meter is not enrolled for the interval")
-	errWrongEpoch  = errors.New("fog node holds another roster for the interval")
+	errNotEnrolled    = errors.New("meter is not enrolled for the interval")
+	errWrongEpoch     = errors.New("fog node holds another roster for the interval")
+	errEpochNotServed = errors.New("the interval's total is final, and the fog nodes no longer have its epoch")
 )
 
 // pendingReport is a reading that is neither acked nor given up.
@@ -108,7 +109,7 @@ func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 			err = m.encryptReading(now, report, e)
 		case e != nil:
 			m.confirmRoster(e.neighborhood)
-		case m.isBeforeEnrollment(report.interval):
+		case m.isBeforeEnrollment(report.interval) && m.ensureSyncedThrough(report.interval):
 			err = m.settleReport(index, EventDropped, errNotEnrolled, out)
 		}
 		if err != nil {
@@ -116,6 +117,19 @@ func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 		}
 	}
 	return nil
+}
+
+// ensureSyncedThrough reports whether the meter has every roster and forward route that
+// can enroll it for interval. Otherwise it starts the syncs that are missing.
+func (m *Meter) ensureSyncedThrough(interval uint32) bool {
+	isSynced := true
+	for _, n := range m.neighborhoods {
+		if n.syncedThrough < interval {
+			m.ensureSync(n)
+			isSynced = false
+		}
+	}
+	return isSynced
 }
 
 func (m *Meter) encryptReading(now Time, report *pendingReport, e *epoch) error {

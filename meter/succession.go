@@ -43,6 +43,18 @@ func (m *Meter) makeTrustRecords(header *verifiedHeader) []Entry {
 	return records
 }
 
+// revokesEverywhere reports whether e, which is being installed, revokes earlier certificates in all neighborhoods.
+// It does not if the meter leaves, because the destination's roster may be older. Only the unsigned manifest
+// shows that a later epoch ends the enrollment, so that claim holds only until the certificate's next rotation.
+func (n *neighborhood) revokesEverywhere(e *epoch) bool {
+	isNextRotation := !n.findEpochByNumber(e.header.Epoch).hasSlot() &&
+		slices.ContainsFunc(n.epochs, func(earlier *epoch) bool {
+			return earlier.header.certificateRank == e.header.certificateRank &&
+				earlier.header.IssuedInterval+maxPacingIntervals < e.header.IssuedInterval
+		})
+	return e.until == 0 && (!n.sync.isLeaving || isNextRotation)
+}
+
 // getPinnedSuccessor returns the ID of the root that has replaced the deployment's, or nil.
 func (m *Meter) getPinnedSuccessor() []byte {
 	first := m.deployment.Root.ComputeID()
@@ -170,7 +182,8 @@ func (m *Meter) checkSuccession(n *neighborhood, header *verifiedHeader) error {
 	return nil
 }
 
-// needsRoster reports whether entry enrolls the meter, ends its enrollment, or revokes a certificate.
+// needsRoster reports whether entry enrolls the meter, ends its enrollment, revokes a certificate,
+// or may name the signing key of a route.
 func (m *Meter) needsRoster(n *neighborhood, entry rostersync.ManifestEntry) bool {
 	held, latest, rank := n.findEpochByNumber(entry.Epoch), n.getLatestEpoch(), m.getCertificateRank(n)
 	switch {
@@ -187,5 +200,7 @@ func (m *Meter) needsRoster(n *neighborhood, entry rostersync.ManifestEntry) boo
 	case entry.Version <= n.getKnownVersion(entry.Epoch) || m.isSuperseded(n, entry.Epoch, entry.FirstInterval):
 		return false
 	}
-	return entry.IsMember || latest != nil && entry.Epoch > latest.header.Epoch && latest.getEnd() > entry.FirstInterval
+	return entry.IsMember || latest != nil && entry.Epoch > latest.header.Epoch &&
+		(latest.getEnd() > entry.FirstInterval || n.sync.lacksRouteKey) ||
+		latest == nil && n.sync.lacksRouteKey && len(n.sync.manifest.Epochs) == 1
 }

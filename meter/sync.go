@@ -1,8 +1,8 @@
 package meter
 
-// A sync brings one neighborhood up to date. It downloads the manifest, then each
-// newer roster in ascending order, the late keys that an answer needs, a newer route,
-// and the route to which the meter moves. Then it uploads the next epoch key.
+// A sync brings one neighborhood up to date. It downloads the manifest, the late keys that an
+// answer needs, a newer route, and each newer roster in ascending order. The route to which the meter
+// moves follows the roster that ends its enrollment. Then it uploads the next epoch key.
 // It runs in the setup window, unless a report or an answer
 // waits for it. A session is volatile: after a reboot, the generation in the next
 // ack starts another.
@@ -32,6 +32,8 @@ type syncSession struct {
 	onlyConfirms bool
 	// confirmAt is the earliest time of the next request of such a session, or 0 before the first.
 	confirmAt time.Duration
+	// suppressedUntil is the time at which it sends one despite unanswered reports, or 0.
+	suppressedUntil time.Duration
 	// failureCount counts the preceding sessions that ended without a result.
 	failureCount uint16
 
@@ -40,6 +42,12 @@ type syncSession struct {
 	// manifestHorizon is the highest interval for which the manifest is complete.
 	manifestHorizon uint32
 	candidate       *candidateRoster
+	// isLeaving is the manifest's HasForward, also after that download.
+	isLeaving bool
+	// lacksRouteKey means that a route waits for the roster that names its signing key.
+	lacksRouteKey bool
+	// lastEntry is that of the manifest's last epoch, unless a route has already waited for it.
+	lastEntry *rostersync.ManifestEntry
 	// request waits for the roster version that it names, or for a late key.
 	request *shareRequest
 	// announcedEpoch, if set, has late keys that the meter lacks.
@@ -124,6 +132,8 @@ func (m *Meter) observeGeneration(now Time, n *neighborhood, interval uint32, ge
 		if s != nil && s.onlyConfirms && n.confirmedThrough == horizon {
 			n.sync = nil
 		}
+	case !hasManifest && generation == n.generation^wire.UnconfirmedGenerationMask,
+		hasManifest && generation == s.manifest.Generation^wire.UnconfirmedGenerationMask:
 	case !hasManifest:
 		m.ensureSync(n)
 	case generation == s.manifest.Generation:
@@ -159,6 +169,7 @@ func (m *Meter) handleClockStep(now Time) {
 			s.manifestHorizon -= min(s.manifestHorizon, intervalCount)
 		}
 		n.confirmedThrough -= min(n.confirmedThrough, intervalCount)
+		n.syncedThrough -= min(n.syncedThrough, intervalCount)
 	}
 }
 
@@ -183,12 +194,25 @@ func (s *syncSession) isShortExchangeInProgress() bool {
 }
 
 // isConfirmationDue limits the requests of a session that the fog's next report request would end. After an
-// outage a whole mesh has one. The retries of an encrypted report already show that the meter is there.
+// outage a whole mesh has one.
 func (m *Meter) isConfirmationDue(now Time, s *syncSession) bool {
 	if s.confirmAt == 0 {
 		s.confirmAt = now.Monotonic + m.drawJitter(m.getFallbackSpread())
 	}
-	return !m.isRetrying() && m.expireOrArmTimer(now, s.confirmAt) && !m.deferWhileRelaying(now, &s.confirmAt)
+	return !m.suppressConfirmation(now, s) && m.expireOrArmTimer(now, s.confirmAt) &&
+		!m.deferWhileRelaying(now, &s.confirmAt)
+}
+
+// suppressConfirmation limits s to about one request per interval while the retries of a report show that the
+// meter is there. The fog ignores those for ever if it no longer has their epoch.
+func (m *Meter) suppressConfirmation(now Time, s *syncSession) (isSuppressed bool) {
+	if !m.isRetrying() {
+		return false
+	}
+	if interval := m.deployment.Timing.Interval; s.suppressedUntil == 0 {
+		s.suppressedUntil = now.Monotonic + interval/2 + m.drawJitter(interval)
+	}
+	return !m.expireOrArmIdleTimer(now, &s.suppressedUntil)
 }
 
 func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
@@ -199,7 +223,7 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	onlyConfirms := s.onlyConfirms && s.manifest == nil && !s.hasProgress
 	isFallback := onlyConfirms && m.getFallbackSpread() > 0
 	if isFallback && !m.isConfirmationDue(now, s) || onlyConfirms && n.route.Link.HasNAT && m.isRetrying() &&
-		m.isOverdue(now, m.pending[len(m.pending)-1].interval) {
+		m.isOverdue(now, m.pending[len(m.pending)-1].interval) && m.suppressConfirmation(now, s) {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
@@ -215,7 +239,8 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	if !s.hasProgress {
 		s.download.HandleTimeout()
 	}
-	if s.hasProgress = false; isFallback {
+	s.hasProgress, s.suppressedUntil, s.timer.isUrgent = false, 0, isUrgent
+	if isFallback && !m.isRetrying() {
 		s.confirmAt = now.Monotonic + m.drawOverdueBackoff(now, m.getOpenInterval(now)-1)
 	}
 	replica := m.startSetupAttempt(now, &s.timer, n)

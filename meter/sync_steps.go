@@ -19,8 +19,7 @@ func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error
 	}
 	switch s.download.Section() {
 	case rostersync.SectionManifest:
-		s.manifest, err = rostersync.ParseManifest(section)
-		s.manifestHorizon = m.getContactHorizon(now)
+		err = m.handleManifest(now, n, section, out)
 	case rostersync.SectionEnrollment:
 		if s.candidate, err = m.verifyEnrollment(n, section, out); err == nil {
 			return m.fetchPeers(now, n, out)
@@ -44,6 +43,29 @@ func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error
 	return m.startNextDownload(now, n, out)
 }
 
+func (m *Meter) handleManifest(now Time, n *neighborhood, section []byte, out *Output) (err error) {
+	s := n.sync
+	if s.manifest, err = rostersync.ParseManifest(section); err != nil {
+		return err
+	}
+	s.manifestHorizon, s.isLeaving, n.servedFrom = m.getContactHorizon(now), s.manifest.HasForward, 0
+	entries := s.manifest.Epochs
+	if len(entries) > 0 {
+		s.lastEntry = &entries[len(entries)-1]
+	}
+	// The center drops an epoch only once the next one has ended, and every total of both is final.
+	if len(entries) > 1 && entries[1].FirstInterval <= m.getOpenInterval(now) &&
+		(len(n.epochs) == 0 || n.epochs[0].header.Format != roster.LegacyFormat) {
+		n.servedFrom = min(entries[0].FirstInterval, entries[1].FirstInterval)
+	}
+	for index := len(m.pending) - 1; index >= 0 && err == nil; index-- {
+		if r := m.pending[index]; r.epoch != nil && r.epoch.neighborhood == n && r.interval < n.servedFrom {
+			err = m.settleReport(index, EventDropped, errEpochNotServed, out)
+		}
+	}
+	return err
+}
+
 // fetchPeers downloads the part of the candidate's peers that the meter lacks.
 func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
 	s := n.sync
@@ -62,11 +84,6 @@ func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
 		s.candidate = nil
 		return m.startUpload(n, epochNumber)
 	}
-	// Spread the neighborhood's key setup over half of the time that is left.
-	timing := m.deployment.Timing
-	spread := min(timing.StartTime(first).Sub(now.Wall)/2, maxPacingIntervals*timing.Interval)
-	s.timer = setupTimer{retryTimer: retryTimer{due: now.Monotonic + m.drawJitter(spread)}}
-
 	switch {
 	case !s.candidate.IsHolder && (!held.hasSlot() || held.isHolder()):
 		s.download = rostersync.NewDownload(rostersync.SectionCommittee, version, nil)
@@ -79,6 +96,13 @@ func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
 	default:
 		return m.installCandidate(now, n, held.encoded, out)
 	}
+	// Spread the neighborhood's key setup over half of the time that is left.
+	timing := m.deployment.Timing
+	spread := min(timing.StartTime(first).Sub(now.Wall)/2, maxPacingIntervals*timing.Interval)
+	if s.lacksRouteKey {
+		spread = min(spread, timing.Interval/2)
+	}
+	s.timer = setupTimer{retryTimer: retryTimer{due: now.Monotonic + m.drawJitter(spread)}}
 	return nil
 }
 
@@ -97,21 +121,37 @@ func (m *Meter) handleRoute(n *neighborhood, section []byte) error {
 	if err == nil {
 		err = m.verifyRoute(route, false)
 	}
-	if err != nil {
+	s := n.sync
+	if err != nil && s.lastEntry != nil {
+		// The center signs with the key of the latest roster, whether or not that lists the meter.
+		if len(s.manifest.Epochs) == 0 {
+			s.manifest.Epochs = []rostersync.ManifestEntry{*s.lastEntry}
+		}
+		s.lacksRouteKey, s.lastEntry = true, nil
+		return nil
+	} else if err != nil {
 		return err
 	}
-	s := n.sync
 	isForward := s.download.Section() == rostersync.SectionForward
 	if !isForward && route.Neighborhood != n.route.Neighborhood {
 		return fmt.Errorf("route is for neighborhood %d, expected %d", route.Neighborhood, n.route.Neighborhood)
 	}
-	target, err := m.storeRoute(route)
+	known := m.findNeighborhood(route.Neighborhood)
+	isNew := known == nil || len(known.epochs) == 0 || m.isRouteNewer(known, route)
+	target, err := m.storeRoute(route, false)
 	if err != nil {
 		return err
 	}
-	m.ensureSync(target)
-	target.sync.request = nil // its sender's index may have changed
-	s.manifest.RouteVersion, s.manifest.HasForward = 0, s.manifest.HasForward && !isForward
+	// Two neighborhoods forward to each other if the meter is scheduled to return.
+	if isNew || !m.hasOpenEnrollment() {
+		m.ensureSync(target)
+		target.sync.request = nil // its sender's index may have changed
+	}
+	if isForward {
+		s.manifest.HasForward = false
+	} else {
+		s.manifest.RouteVersion = 0
+	}
 	return nil
 }
 
@@ -142,6 +182,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 		s.manifest.Epochs = s.manifest.Epochs[1:]
 	}
 	n.confirmFromManifest()
+	hasAllRosters := len(s.manifest.Epochs) == 0
 	switch {
 	case s.request != nil && !n.lacksRoster(s.request) && s.lateKeyDownloadCount < 2:
 		s.lateKeyDownloadCount++
@@ -149,14 +190,15 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 	case s.announcedEpoch != nil:
 		s.fetchLateKeys(s.announcedEpoch, true)
 		s.announcedEpoch = nil
-	case len(s.manifest.Epochs) > 0 && n.hasLostKey(s.manifest.Epochs[0]):
-		return m.startUpload(n, s.manifest.Epochs[0].Epoch)
-	case len(s.manifest.Epochs) > 0:
-		s.download = rostersync.NewDownload(rostersync.SectionEnrollment, s.manifest.Epochs[0].Version, nil)
-	case n.needsRoute(s.manifest.RouteVersion):
+	case !s.lacksRouteKey && s.manifest.RouteVersion > n.route.Version,
+		hasAllRosters && n.needsRoute(s.manifest.RouteVersion):
 		s.download = m.newDownloadWithNonce(rostersync.SectionRoute)
-	case s.manifest.HasForward && len(n.epochs) > 0 && !m.hasOpenEnrollment():
+	case s.manifest.HasForward && n.hasEndingEnrollment() && (hasAllRosters || !s.lacksRouteKey):
 		s.download = m.newDownloadWithNonce(rostersync.SectionForward)
+	case !hasAllRosters && n.hasLostKey(s.manifest.Epochs[0]):
+		return m.startUpload(n, s.manifest.Epochs[0].Epoch)
+	case !hasAllRosters:
+		s.download = rostersync.NewDownload(rostersync.SectionEnrollment, s.manifest.Epochs[0].Version, nil)
 	case s.manifest.NextKeyEpoch != 0 && n.canSignNextKey(s.manifest.NextKeyEpoch):
 		return m.startUpload(n, s.manifest.NextKeyEpoch)
 	default:
@@ -168,7 +210,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 // finishSync ends the session. Acks do not announce an enrollment or a move, so
 // a meter that waits for one schedules another.
 func (m *Meter) finishSync(now Time, n *neighborhood) error {
-	m.connection.hasSynced = true
+	m.connection.hasSynced, n.syncedThrough = true, n.sync.manifestHorizon
 	n.generation, n.sync.request = n.sync.manifest.Generation, nil
 	switch {
 	case m.hasOpenEnrollment():

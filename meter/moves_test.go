@@ -1,0 +1,85 @@
+package meter_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/trust"
+)
+
+// renewalInterval starts an epoch whose key setup is spread over a whole day.
+const renewalInterval = firstInterval + 2000
+
+func TestRouteDoesNotWaitForAScheduledEpoch(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 6)
+	g.rotateEpoch(scheme.ElGamal, renewalInterval, n.devices)
+	g.setRoute(3, 1, 2)
+	n.runIntervals(firstInterval, firstInterval+1)
+	g.isDown = [4]bool{true, true, true, false}
+	n.runInterval(firstInterval + 2)
+	g.checkTotal(firstInterval+2, 6)
+}
+
+func TestMoveBeforeAScheduledEpochDropsNoReading(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	source, target := n.startGroup(scheme.ElGamal, 20), n.startGroup(scheme.ElGamal, 20)
+	mover := n.devices[0]
+	source.rotateEpoch(scheme.ElGamal, renewalInterval, n.devices[:20])
+	amended := requireValue(roster.Schedule(source.rosters).Amend(roster.Amendment{
+		Interval: firstInterval + 3, Remove: []string{mover.id},
+	}))
+	source.serveRosters(source.signRoster(amended[0], nil), source.signRoster(amended[1], nil))
+	target.amendRoster(roster.Amendment{Interval: firstInterval + 3, Add: listMembers(mover)})
+	source.server.SetForward(mover.key, target.route)
+	mover.isDark = true
+	n.runIntervals(firstInterval, firstInterval+4)
+	mover.isDark = false
+	n.runFor(10 * time.Minute)
+	target.checkTotal(firstInterval+3, 21)
+	target.checkTotal(firstInterval+4, 21)
+}
+
+func TestMoveToARosterUnderThePreviousCertificate(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	source, target := n.startGroup(scheme.ElGamal, 20), n.startGroup(scheme.ElGamal, 20)
+	mover, previous := n.devices[0], n.authority
+	target.amendRoster(roster.Amendment{Interval: firstInterval + 3, Add: listMembers(mover)})
+	n.authority.Key = n.generateSigningKey()
+	n.authority.Certificate = trust.Certificate{
+		Serial: 2, NotAfter: previous.Certificate.NotAfter, Key: trust.GetPublicKey(n.authority.Key),
+	}
+	requireNoError(n.authority.Certificate.Sign(n.deployment.Root, previous.Key))
+	source.amendRoster(roster.Amendment{Interval: firstInterval + 3})
+	source.rotateEpoch(scheme.ElGamal, firstInterval+3, n.devices[1:20])
+	source.server.SetForward(mover.key, target.route)
+	n.runIntervals(firstInterval, firstInterval+3)
+	target.checkTotal(firstInterval+3, 21)
+}
+
+func TestForwardRouteUnderTheKeyOfARosterWithoutTheMeter(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	source, target := n.startGroup(scheme.ElGamal, 20), n.startGroup(scheme.ElGamal, 20)
+	mover, original, rotated := n.devices[0], n.deployment, *n.deployment
+	source.amendRoster(roster.Amendment{Interval: firstInterval + 5, Remove: []string{mover.id}})
+	n.runIntervals(firstInterval, firstInterval+1)
+	n.centerKey, n.signingKey, n.deployment = requireValue(keys.Generate(n.entropy)), n.generateSigningKey(), &rotated
+	rotated.PreviousCenterKeys = []deployment.PreviousCenterKeys{{SigningKey: original.GetCenterKeys().Signing}}
+	rotated.CenterAgreementKey, rotated.CenterSigningKey = n.centerKey.Public(), []byte(n.signingKey[32:])
+	source.rotateEpoch(scheme.ElGamal, renewalInterval, n.devices[1:20])
+	target.rotateEpoch(scheme.ElGamal, firstInterval+5, append(slices.Clone(n.devices[20:]), mover))
+	source.setRoute(0, 1, 2)
+	target.setRoute(0, 1, 2)
+	source.server.SetForward(mover.key, target.route)
+	n.runIntervals(firstInterval+2, firstInterval+5)
+	target.checkTotal(firstInterval+5, 21)
+}
