@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -24,8 +25,12 @@ type neighborhoodConfig struct {
 	// epochs is in ascending order, and is not empty.
 	epochs     []*epoch
 	syncServer *rostersync.Server
-	// located holds the leaving meters whose next neighborhood has been looked up.
-	located map[keys.Public]bool
+	// checkedAt is the last time at which this config is known to have been the center's latest.
+	checkedAt time.Duration
+	// collectedBefore is leader.getCollectionEnd as of the last update of the totals.
+	collectedBefore uint32
+	// locatedUntil holds, for each leaving meter, the expiry of the lookup of its next neighborhood.
+	locatedUntil map[keys.Public]time.Duration
 	// addressBackups holds what the center is known to have, by first slot.
 	addressBackups map[uint32]*rpc.AddressBackup
 }
@@ -126,6 +131,7 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 		return
 	}
 	if g.config != nil {
+		config.checkedAt = g.config.checkedAt
 		for _, e := range config.epochs {
 			if previous := g.config.findEpoch(e.roster.Epoch); previous != nil &&
 				previous.roster.Seed == e.roster.Seed {
@@ -149,7 +155,7 @@ func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig
 		return nil, err
 	}
 	config := &neighborhoodConfig{
-		version: encoded.Version, route: route, located: map[keys.Public]bool{},
+		version: encoded.Version, route: route, locatedUntil: map[keys.Public]time.Duration{},
 	}
 	if len(encoded.MeshPrivateKey) > 0 {
 		if config.meshKey, err = keys.NewPrivate(encoded.MeshPrivateKey); err != nil {

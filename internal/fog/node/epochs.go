@@ -37,7 +37,7 @@ func (l *leader) serveEpoch(g *group, e *epoch) *servedEpoch {
 			ReportSize: e.sizes.Report,
 		}, e.served)
 	}
-	e.served.epoch = e
+	e.served.epoch, g.config.collectedBefore = e, l.getCollectionEnd(g)
 	e.served.Grow(len(r.Members))
 	return e.served
 }
@@ -90,7 +90,7 @@ func (s *servedEpoch) GetDetour(state *collection.Meter) time.Duration {
 // SendRequest implements collection.Source.
 func (s *servedEpoch) SendRequest(state *collection.Meter, request wire.ReportRequest) {
 	var buffer [wire.ReportRequestSize]byte
-	request.Generation = s.group.config.syncServer.Generation()
+	request.Generation = s.group.getGeneration(request.Interval)
 	s.leader.send(s.getMeter(int(state.Slot)), wire.TypeReportRequest, request.Append(buffer[:0]))
 	s.leader.node.stats.ReportRequests++
 }

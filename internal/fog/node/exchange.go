@@ -259,6 +259,7 @@ func (n *Node) handleResponse(exchange pendingExchange, response *rpc.ExchangeRe
 	for index, queued := range exchange.operations {
 		queued.finish(response.Results[index])
 	}
+	n.recordConfigCheck(exchange.sentAt)
 }
 
 // resetRegistration forgets everything but the store, as a restart would.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -78,24 +79,45 @@ func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Dispositio
 		return Accepted
 	}
 	// A meter that leaves must not get an answer before the center has said where it goes.
-	if isLeaving := e.roster.Members[slot].Until != 0 || e != config.getLatestEpoch(); isLeaving &&
-		!config.located[key] {
+	expiry, isLocated := config.locatedUntil[key]
+	isOutdated := g.node.now >= expiry && rostersync.IsManifestRequest(u.body) && !g.node.isCenterUnreachable()
+	if (!isLocated || isOutdated) && config.isLeaving(key) {
 		u.body = slices.Clone(u.body)
 		g.request(operationKey{kind: operationLocateMeter, subject: uint32(slot)}, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: key[:]}}}
 		}, func(result *rpc.Result) {
-			if config.located[key] = true; len(result.Route) > 0 {
-				config.syncServer.SetForward(key, result.Route)
-			}
+			config.locatedUntil[key] = g.node.now + g.mesh.timing.Interval/2
+			config.syncServer.SetForward(key, result.Route)
 			g.serveRoster(u, send)
 		})
 		return Unavailable
 	}
-	reply, err := config.syncServer.Respond(key, u.body)
+	reply, err := g.respondToSync(key, u.body)
 	if err != nil {
 		return Malformed
 	}
 	u.header.Type = wire.TypeSyncReply
 	send(u.header, reply)
 	return Accepted
+}
+
+// respondToSync withholds a manifest that may be outdated, so that the meter asks the next replica.
+func (g *group) respondToSync(key keys.Public, body []byte) ([]byte, error) {
+	if rostersync.IsManifestRequest(body) && !g.canConfirmRoster() {
+		return rostersync.MakeEmptyReply(body), nil
+	}
+	return g.config.syncServer.Respond(key, body)
+}
+
+// isLeaving reports whether an enrollment of the meter with key ends, even if a later epoch lists it again.
+func (c *neighborhoodConfig) isLeaving(key keys.Public) bool {
+	wasListed := false
+	for _, e := range c.epochs {
+		slot := e.findSlot(key)
+		if slot < 0 && wasListed || slot >= 0 && e.roster.Members[slot].Until != 0 {
+			return true
+		}
+		wasListed = slot >= 0
+	}
+	return false
 }

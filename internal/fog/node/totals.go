@@ -147,7 +147,7 @@ func (l *leader) iterateUnsettled(s *servedEpoch) iter.Seq[uint32] {
 		// As a follower, this node has learned of outcomes only from its leader.
 		oldest := max(g.GetSettledBefore(), r.FirstInterval,
 			l.openInterval-min(l.openInterval, deployment.RetainedIntervals))
-		for end := l.openInterval; end > oldest && !r.IsClosing(); end-- {
+		for end := l.getCollectionEnd(g); end > oldest && !r.IsClosing(); end-- {
 			if g.config.findEpochInForce(end-1) == s.epoch && !g.state.IsSettled(end-1) && !yield(end-1) {
 				return
 			}

@@ -32,7 +32,7 @@ func (l *leader) serveUnlisted(g *group, source netip.AddrPort, header wire.Head
 	if err != nil || !wire.Verify(datagram, &linkKey) {
 		return
 	}
-	if reply, err := g.config.syncServer.Respond(key, body); err == nil {
+	if reply, err := g.respondToSync(key, body); err == nil {
 		header.Type = wire.TypeSyncReply
 		data := wire.AppendTag(append(wire.AppendHeader(nil, header), reply...), &linkKey)
 		n.output.Datagrams = append(n.output.Datagrams, Datagram{Address: source, Data: data})

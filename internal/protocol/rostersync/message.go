@@ -91,6 +91,16 @@ func IsPublicRequest(body []byte) bool {
 	return section == SectionManifest || section == SectionEnrollment || section == SectionRoute
 }
 
+// IsManifestRequest reports whether body asks for SectionManifest.
+func IsManifestRequest(body []byte) bool {
+	return len(body) >= RequestSize && Section(body[keys.Size]) == SectionManifest
+}
+
+// MakeEmptyReply returns the reply body of a server that lacks the section of a valid request.
+func MakeEmptyReply(requestBody []byte) []byte {
+	return makeReply(parseChunkAddress(requestBody[keys.Size:]), nil)
+}
+
 // makeReply returns the reply body that carries one chunk of section.
 func makeReply(address chunkAddress, section []byte) []byte {
 	chunk := section[min(address.offset, uint32(len(section))):]

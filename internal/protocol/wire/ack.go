@@ -10,6 +10,10 @@ import (
 // AckSize is the length in bytes of an Ack.
 const AckSize = intervalSize + 10
 
+// UnconfirmedGenerationMask is XORed into the generation by a fog node whose rosters may be outdated
+// for the intervals that the generation would confirm.
+const UnconfirmedGenerationMask = 0x80
+
 // Status is what a fog node says of a Report or of Offsets.
 type Status uint8
 

@@ -1,0 +1,107 @@
+package simtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// runEpochScript provisions the cluster of plan, and runs script after the second interval.
+func runEpochScript(t *testing.T, plan Plan, script func(*simulation)) {
+	t.Helper()
+	plan.HasScriptedOutage, plan.IntervalCount = true, 200
+	s := newTestSimulation(plan)
+	if result := s.catchViolation(func() {
+		s.provisionCluster()
+		s.advanceIntervals(2)
+		script(s)
+	}); result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}
+
+// getDeadlineAfter returns the deadline of the last of the next count intervals to close.
+func (s *simulation) getDeadlineAfter(count uint32) time.Duration {
+	return s.getCloseTime(s.getOpenInterval()+count-1) + s.Timing.Deadline
+}
+
+func (s *simulation) advanceIntervals(count uint32) { s.runUntil(s.getDeadlineAfter(count)) }
+
+func (s *simulation) commitRequest(request *rpc.ApplyRequest) {
+	s.submitChange(request, func(rejection error) {
+		requireNoError(rejection)
+		s.recordChange(request)
+	})
+	s.runUntil(s.now + s.Timing.Cutoff)
+}
+
+func (s *simulation) commitAmendment(neighborhood int, amendment roster.Amendment) {
+	amended := s.amendRoster(s.operator.neighborhoods[neighborhood].roster, amendment)
+	s.commitRequest(&rpc.ApplyRequest{Rosters: [][]byte{s.signRoster(amended)}})
+}
+
+// requireCompleteTotals requires every closed interval to be settled, and from first on to include every meter.
+func (s *simulation) requireCompleteTotals(first uint32) {
+	for _, id := range s.listTotalIDs(s.getOpenInterval()) {
+		if !s.history.isSettled(id) {
+			s.failf(NoLostTotal, "%s is not published", id)
+		}
+		for _, m := range s.history.listEnrolledMeters(id) {
+			if id.interval >= first && !slices.Contains(s.history.totals[id].meters, m) {
+				s.failf(Inclusion, "%s lacks %s", id, m.name)
+			}
+		}
+	}
+}
+
+func TestBackhaulOutageOverTheNoticeOfAnEpochLosesNoTotal(t *testing.T) {
+	for name, natTimeout := range map[string]time.Duration{"direct": 0, "nat": mediumTiming.Cutoff * 2 / 3} {
+		runForSeeds(t, name, 2, func(t *testing.T, plan Plan) {
+			plan.Mesh.NATTimeout, plan.MeterCounts = natTimeout, []int{9}
+			runEpochScript(t, plan, func(s *simulation) {
+				for _, f := range s.fogs {
+					f.disconnectFrom(centerEndpoints, s.getDeadlineAfter(8))
+				}
+				s.commitRequest(s.buildChange(RotateEpoch))
+				s.advanceIntervals(12)
+				s.requireCompleteTotals(firstInterval)
+			})
+		})
+	}
+}
+
+func TestMeterReturnsAfterTheCenterHasDroppedItsEpoch(t *testing.T) {
+	runForSeeds(t, "reboot", 2, func(t *testing.T, plan Plan) {
+		plan.MeterCounts = []int{20}
+		runEpochScript(t, plan, func(s *simulation) {
+			dark := s.meters[0]
+			s.applyFault(MeterDark, &dark.process, s.getDeadlineAfter(15)-s.now)
+			for range 3 {
+				s.commitRequest(s.buildChange(RotateEpoch))
+				s.advanceIntervals(5)
+			}
+			s.applyFault(MeterReboot, &dark.process, time.Second)
+			s.advanceIntervals(6)
+			s.requireCompleteTotals(s.getOpenInterval() - 2)
+			if count := dark.machine.PendingCount(); count > 0 {
+				s.failf(Liveness, "%s has %d pending readings, expected 0", dark.name, count)
+			}
+		})
+	})
+}
+
+func TestMeterFindsADestinationThatIsAddedAfterItsRemoval(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.MeterCounts = []int{20, 20}
+	runEpochScript(t, plan, func(s *simulation) {
+		mover, interval := s.listNextMembers(s.operator.neighborhoods[0].roster, nil)[0], s.getOpenInterval()+7
+		s.commitAmendment(0, roster.Amendment{Interval: interval, Remove: []string{mover.ID}})
+		s.advanceIntervals(3)
+		s.commitAmendment(1, roster.Amendment{Interval: interval, Add: []roster.Member{mover}})
+		s.advanceIntervals(7)
+		s.requireCompleteTotals(firstInterval)
+	})
+}
