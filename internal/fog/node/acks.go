@@ -221,7 +221,7 @@ func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
 	if ack.Status == wire.StatusPending || ack.Status == wire.StatusReceipt {
 		ack.EarlierCount = uint16(min(m.group.state.CountUnsettledBefore(ack.Interval), math.MaxUint16))
 	}
-	ack.Generation = config.syncServer.Generation()
+	ack.Generation = m.group.getGeneration(ack.Interval)
 	gateway := l.findGateway(m.getState().GetGatewayIndex())
 	ack.Leader = uint8(max(slices.IndexFunc(config.route.Replicas, func(e roster.Endpoint) bool {
 		return e.Node == gateway
