@@ -66,7 +66,7 @@ class Meter:
     def handle_generation(self, interval: int, generation: int) -> None:
         """Takes the generation of an ack or a request for interval, which may be a replay."""
         self.handle_clock_step()
-        self.needs_sync |= generation != self.generation
+        self.needs_sync |= generation not in (self.generation, self.generation ^ 0x80)
         if generation == self.generation:
             self.confirmed_interval = max(
                 self.confirmed_interval, min(self.state.get_open_interval() + 1, interval + 2)
