@@ -25,10 +25,6 @@ func (s *simulation) observeAck(sender *process, m *meterNode, neighborhood uint
 	case wire.StatusReceipt:
 		s.observeReceipt(m, id)
 		s.fireTrigger(triggerAck, sender)
-	case wire.StatusWrongEpoch:
-		if r := m.readings[id.interval]; r != nil { // a poll can get this status too
-			r.isWrongEpoch = true
-		}
 	default:
 	}
 }

@@ -37,8 +37,6 @@ type fogNode struct {
 	// unread delivers the datagrams in the socket, which stay there while canDatagramsWait.
 	unread           []func()
 	canDatagramsWait bool
-	// rosterVersions holds the latest version received, by neighborhood.
-	rosterVersions map[uint32]uint16
 }
 
 func (f *fogNode) startProgram() bool {
@@ -55,7 +53,7 @@ func (f *fogNode) startProgram() bool {
 			s.failf(NoFailure, "%s reports a damaged log after a crash that kept its disk", f.name)
 		}
 	}
-	f.log, f.rosterVersions = log, map[uint32]uint16{}
+	f.log = log
 	f.machine = node.New(node.Config{
 		Node: f.number, Deployment: s.deployment, Key: f.key, Logger: s.newLogger(f.name, slog.LevelDebug),
 		MaxReportSize: s.MaxReportSize,

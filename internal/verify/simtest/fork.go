@@ -81,7 +81,7 @@ func (o *operator) cloneRecords() operator {
 		clone.meshes = append(clone.meshes, &mesh{definition: proto.CloneOf(original.definition)})
 	}
 	for _, original := range o.neighborhoods {
-		clone.addNeighborhood(original.definition, original.roster).signedVersion = original.signedVersion
+		clone.addNeighborhood(original.definition, original.roster)
 	}
 	return clone
 }

@@ -190,9 +190,7 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 	if usage := s.history.linkUsage[m]; receiver == &m.process || !m.isDark() {
 		s.history.linkUsage[m] = linkUsage{usage.datagramCount + 1, usage.byteCount + len(datagram)}
 	}
-	if receiver == &m.process {
-		s.observeContact(m, header.Neighborhood)
-	} else if !slices.Contains(s.findMesh(header.Neighborhood).Definition.Replicas,
+	if receiver != &m.process && !slices.Contains(s.findMesh(header.Neighborhood).Definition.Replicas,
 		uint32(receiver.endpoint)) {
 		m.markImpaired(s.now) // its route is outdated
 	}

@@ -2,10 +2,8 @@ package simtest
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
@@ -69,8 +67,7 @@ func (s *simulation) findOutstandingWork(end uint32) (Property, string) {
 			continue
 		}
 		for _, m := range s.history.listEnrolledMeters(id) {
-			if r := m.readings[id.interval]; r != nil && !r.isFinished && !m.isDark() &&
-				!s.hasMissedTwoEpochs(m, id) {
+			if r := m.readings[id.interval]; r != nil && !r.isFinished && !m.isDark() {
 				return Liveness, fmt.Sprintf("%s: the reading of %s has no final answer", id, m.name)
 			}
 		}
@@ -82,17 +79,6 @@ func (s *simulation) findOutstandingWork(end uint32) (Property, string) {
 		}
 	}
 	return "", ""
-}
-
-// hasMissedTwoEpochs reports whether m may need an epoch that the center no longer
-// gives to fog nodes: that of its report, or the one that it has moved out of.
-func (s *simulation) hasMissedTwoEpochs(m *meterNode, id totalID) bool {
-	isListed := func(r *roster.Roster) bool {
-		return slices.ContainsFunc(r.Members, func(member roster.Member) bool { return member.ID == m.name })
-	}
-	state := s.history.state
-	return state.GetGroup(id.neighborhood).FindRoster(id.interval) == nil ||
-		m.hasMoved && !slices.ContainsFunc(state.GetGroup(0).Rosters, isListed)
 }
 
 // checkCenterCopies requires every center node to serve every outcome.

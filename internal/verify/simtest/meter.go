@@ -34,9 +34,7 @@ type meterNode struct {
 	// impairedUntil is the end of the last fault of the meter itself or its radio.
 	impairedUntil time.Duration
 	lastLossAt    time.Duration
-	// staleRosterThrough is the last interval that an outdated fog node confirmed.
-	staleRosterThrough uint32
-	hasMoved           bool
+	hasMoved      bool
 }
 
 // reading is what became of one reading.
@@ -50,7 +48,6 @@ type reading struct {
 	// report is the untagged datagram, once it has been sent to neighborhood.
 	report       []byte
 	neighborhood uint32
-	isWrongEpoch bool
 	// holders had fsynced the report at receiptedAt, which is 0 without a receipt.
 	holders      []*fogNode
 	receiptedAt  time.Duration

@@ -29,8 +29,6 @@ type neighborhood struct {
 	meters      []*meterNode
 	cache       *meter.Cache
 	accelerator accelerator.Neighborhood
-	// signedVersion is the latest roster version, whether or not it is accepted.
-	signedVersion uint16
 }
 
 // provisionCluster starts the center, commits the deployment, and starts the fog
@@ -212,7 +210,6 @@ func (s *simulation) installNewMeters(n *neighborhood) {
 func (s *simulation) signRoster(r *roster.Roster) []byte {
 	_, signer := trust.SelfCertify(s.operator.authorityKey)
 	requireNoError(r.Sign(s.deployment, signer))
-	s.operator.neighborhoods[r.Neighborhood].signedVersion = r.Version
 	s.history.signedRosters[string(r.Signature)] = r
 	return requireValue(r.MarshalBinary())
 }

@@ -70,7 +70,7 @@ func (s *simulation) observeProposal(leader *fogNode, id totalID, fence uint64, 
 	}
 	for _, m := range s.history.listEnrolledMeters(id) {
 		r := m.readings[id.interval]
-		if r == nil || slices.Contains(p.meters, m) || s.hasFaultyParticipant() || id.interval <= m.staleRosterThrough {
+		if r == nil || slices.Contains(p.meters, m) || s.hasFaultyParticipant() {
 			continue
 		}
 		// A leader can receipt a late report while its own proposal waits to be sent.

@@ -11,7 +11,6 @@ import (
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -100,14 +99,7 @@ func (s *simulation) canMeetFloor(id totalID, isCounted func(*meterNode, totalID
 // canDeliver reports whether m keeps a reading for id that the fog can get now. No past
 // fault of a meter, a link or a server is an excuse, and neither is a receipt.
 func (s *simulation) canDeliver(m *meterNode, id totalID) bool {
-	switch r := m.readings[id.interval]; {
-	case r == nil || m.isDark() || !m.isRunning:
-		return false
-	case r.isWrongEpoch && id.interval <= m.staleRosterThrough:
-		return false // it is encrypted under the previous epoch, and a meter encrypts once
-	default: // a meter that moves needs an epoch of its old neighborhood
-		return !m.hasMoved || !r.isFinished && !s.hasMissedTwoEpochs(m, id)
-	}
+	return m.readings[id.interval] != nil && !m.isDark() && m.isRunning
 }
 
 // describeLostTotal returns "" unless id is unsettled although its meters could deliver enough readings.
@@ -133,26 +125,9 @@ func (s *simulation) describeLostTotal(id totalID) string {
 		id, len(counted), len(missing), missing[:min(len(missing), 5)])
 }
 
-// observeResponse records the first assignment and the roster versions that f receives.
+// observeResponse records the first assignment that f receives.
 func (f *fogNode) observeResponse(response *rpc.ExchangeResponse) {
 	if response.GetAssignment() != nil && (f.unavailableUntil == never || len(f.sim.Changes) > 0) {
 		f.unavailableUntil = f.sim.now
-	}
-	for _, result := range response.GetResults() {
-		for _, epoch := range result.Config.GetEpochs() {
-			r := requireValue(roster.Parse(epoch.Roster))
-			f.rosterVersions[r.Neighborhood] = max(f.rosterVersions[r.Neighborhood], r.Version)
-		}
-	}
-}
-
-// observeContact is called when a fog node answers m. If an outage has kept a
-// signed roster from a replica, m may go on to encrypt under the previous epoch.
-func (s *simulation) observeContact(m *meterNode, neighborhood uint32) {
-	if slices.ContainsFunc(s.fogs, func(f *fogNode) bool {
-		version := f.rosterVersions[neighborhood]
-		return f.isRunning && version != 0 && version < s.operator.neighborhoods[neighborhood].signedVersion
-	}) {
-		m.staleRosterThrough = s.Timing.IntervalAt(m.getWallTime().Add(s.Timing.Cutoff/15)) + 1
 	}
 }
