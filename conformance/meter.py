@@ -23,7 +23,7 @@ from link import (
     decode_included_slots,
     encode_answer,
 )
-from primitives import ProtocolError, encode_u32, require, sign_message
+from primitives import ProtocolError, encode_u32, generate_key_pair, require, sign_message
 from relay import HANDOFF, HANDOFF_ACK_BYTE, HANDOFF_BYTE, Relay
 from roster import ELGAMAL, NO_KEY, Roster, decode_enrollment, encode_key_fields, encode_key_message
 from state import State
@@ -257,7 +257,7 @@ class Meter:
             require(header.roster_version == roster_version, f"roster_version is not the manifest's {roster_version}")
             if roster.entry.listed_key != NO_KEY or any(roster.grant) or header.epoch in self.state.epochs:
                 break
-            self.upload_key(header.epoch, self.state.unused_key.public)
+            self.upload_key(header.epoch, self.state.spare_keys.setdefault(header.epoch, generate_key_pair()).public)
             self.serve_datagram(self.get_cutoff_s() / 15)
         if roster.is_holder:
             roster.load_members(self.fetch_section(Section.MEMBERS, roster_version))
@@ -296,7 +296,8 @@ class Meter:
             self.sync_rosters()
         for epoch in self.state.epochs.values():
             if epoch.needs_offsets:
-                offsets = epoch.build_message(Type.OFFSETS, epoch.scheme.offsets_payload)
+                body = epoch.scheme.offsets_payload + epoch.roster.header.context[:8]
+                offsets = epoch.build_message(Type.OFFSETS, body)
                 self.send_request(offsets, Type.ACK, encode_u32(0))
                 for interval in epoch.unacked_intervals:
                     self.link.send_message(self.preferred_index, epoch.build_report(interval))

@@ -11,6 +11,8 @@ from roster import NO_KEY, Roster, verify_amendment
 class State:
     def __init__(self, deployment: Deployment, identity: KeyPair, unused_key: KeyPair) -> None:
         self.deployment, self.identity, self.unused_key = deployment, identity, unused_key
+        # By epoch: its late key until it is installed, and then the former unused key.
+        self.spare_keys: dict[int, KeyPair] = {}
         self.retention = min(672, int(7 * 86400 / deployment.interval_s))
         self.roster_version = self.latest_epoch = self.rank = 0
         self.successor_id = b""
@@ -37,7 +39,12 @@ class State:
         listed_key, origin = roster.entry.listed_key, roster.header.first_interval
         if listed_key in (self.unused_key.public, NO_KEY):
             key, self.unused_key = self.unused_key, generate_key_pair()
+            if listed_key == NO_KEY:
+                key, self.spare_keys[roster.header.epoch] = self.spare_keys[roster.header.epoch], key
             return key, origin
+        for number, spare_key in self.spare_keys.items():
+            if number in self.epochs and spare_key.public == listed_key:
+                return self.spare_keys.pop(number), origin
         sharing = [epoch for epoch in self.epochs.values() if epoch.key.public == listed_key]
         require(len(sharing) > 0, "the listed key is neither the unused one nor that of a stored epoch")
         origin = min(origin, *(epoch.key_origin for epoch in sharing))
@@ -79,11 +86,14 @@ class State:
         return min(header.expiry_interval, roster.entry.until_interval or header.expiry_interval, *later_starts)
 
     def erase_expired_epochs(self) -> None:
+        stored_numbers = set(self.epochs)
         self.epochs = {
             number: epoch
             for number, epoch in self.epochs.items()
             if epoch.erasure_time.get_interval() < self.get_end_interval(epoch.roster) + self.retention
         }
+        for number in stored_numbers - set(self.epochs):
+            self.spare_keys.pop(number, None)
 
     def find_epoch(self, interval: int) -> Epoch:
         """Returns the epoch in force, or raises ProtocolError if the meter may not act for interval."""

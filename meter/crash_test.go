@@ -64,7 +64,7 @@ func runWithFailingStorage(t *testing.T, storage *failingStorage) {
 		if _, body, _ := wire.Split(datagram); header.Type == wire.TypeShareResponse {
 			payloads = append(payloads, requireValue(wire.ParseShareResponse(body)).Value)
 		} else if header.Type == wire.TypeOffsets {
-			payloads = append(payloads, body)
+			payloads = append(payloads, requireValue(wire.ParseOffsets(body)).Payload)
 		}
 		for _, payload := range payloads {
 			if !bytes.Contains(requireValue(storage.MarshalBinary()), payload) {

@@ -44,7 +44,9 @@ type epoch struct {
 	offsetsTimer  setupTimer
 }
 
-func (e *epoch) getID() uint64 { return e.neighborhood.getID()<<16 | uint64(e.header.Epoch) }
+func (e *epoch) getID() uint64 { return e.neighborhood.getEpochID(e.header.Epoch) }
+
+func (n *neighborhood) getEpochID(number uint16) uint64 { return n.getID()<<16 | uint64(number) }
 
 func (e *epoch) hasSlot() bool { return e != nil && e.slot != noSlot }
 

@@ -121,6 +121,10 @@ func (m *Meter) startUpload(n *neighborhood, epochNumber uint16) error {
 	if err != nil {
 		return err
 	}
+	return m.startKeyUpload(n, epochNumber, key)
+}
+
+func (m *Meter) startKeyUpload(n *neighborhood, epochNumber uint16, key *keys.Private) error {
 	var randomness keys.SignatureRandomness
 	if _, err := io.ReadFull(m.random, randomness[:]); err != nil {
 		return fmt.Errorf("read signature randomness: %w", err)
@@ -145,19 +149,19 @@ func outlastsKey(header *verifiedHeader, keyOrigin uint32) bool {
 	return int64(header.ExpiryInterval)-int64(keyOrigin) > int64(roster.MaxEpochLength/header.IntervalLength)
 }
 
-// findListedKey returns the meter's key in e if that is listedKey, or else nil.
-func (m *Meter) findListedKey(e *epoch, listedKey keys.Public) *keys.Private {
-	if key, err := m.loadPrivateKey(kindEpochKey, e.getID()); err == nil && key.Public() == listedKey {
+// findListedKey returns the key in the record of e with kind if that is listedKey, or else nil.
+func (m *Meter) findListedKey(kind recordKind, e *epoch, listedKey keys.Public) *keys.Private {
+	if key, err := m.loadPrivateKey(kind, e.getID()); err == nil && key.Public() == listedKey {
 		return key
 	}
 	return nil
 }
 
 // assignEpochKey checks that a new slot may take the unused key in candidate.key, or replaces
-// that by the key of another epoch of n. The error says why the meter cannot use the slot.
+// that by a spare key, or by the key of another epoch of n. The error says why the meter cannot use the slot.
 func (m *Meter) assignEpochKey(n *neighborhood, candidate *candidateRoster) error {
 	header, listedKey, unusedKey := candidate.header, candidate.EpochKey, candidate.key.Public()
-	if listedKey == (keys.Public{}) || listedKey == unusedKey {
+	if listedKey == (keys.Public{}) || listedKey == unusedKey || m.assignSpareKey(candidate) {
 		if n.findLaterEpoch(header.Epoch) != nil {
 			return errors.New("the unused key may have been signed for the epoch after a later one")
 		}
@@ -165,7 +169,7 @@ func (m *Meter) assignEpochKey(n *neighborhood, candidate *candidateRoster) erro
 	}
 	longest := header
 	for _, e := range n.epochs {
-		key := m.findListedKey(e, listedKey)
+		key := m.findListedKey(kindEpochKey, e, listedKey)
 		if key == nil {
 			continue
 		}

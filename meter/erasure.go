@@ -165,6 +165,7 @@ func (m *Meter) eraseEpoch(e *epoch, out *Output) error {
 		out.addEvent(EventErased, e.header.FirstInterval, nil)
 		changes = append(changes, m.makeNextKeyExpiryRecord())
 	}
+	m.discardCandidates(n) // they may hold the spare key of e
 	*e = epoch{neighborhood: n, header: e.header, slot: noSlot, timer: e.timer}
 	if needsHeader {
 		m.restartSync(n)

@@ -283,7 +283,7 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 			return []message{g.makeAck(header, answer.Interval, wire.StatusPending)}
 		}
 	case wire.TypeOffsets:
-		g.storeOnce(g.offsets, messageID{d, uint32(header.Epoch)}, body)
+		g.storeOnce(g.offsets, messageID{d, uint32(header.Epoch)}, body[:len(body)-wire.ContextPrefixSize])
 		return []message{g.makeAck(header, 0, wire.StatusOffsetsStored)}
 	case wire.TypePoll:
 		interval, status := requireValue(wire.ParsePoll(body)).Interval, wire.StatusPending

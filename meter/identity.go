@@ -51,7 +51,11 @@ func (m *Meter) storeIdentity(root RootID, changes ...Entry) error {
 		return err
 	}
 	return m.commitChanges(append(changes, nextKey, Entry{Key: kindRoot.makeKey(0), Value: root[:]},
-		Entry{Key: kindPrivateKey.makeKey(0), Value: append([]byte{stateVersion}, m.key.Bytes()...)})...)
+		m.makePrivateKeyRecord())...)
+}
+
+func (m *Meter) makePrivateKeyRecord() Entry {
+	return Entry{Key: kindPrivateKey.makeKey(0), Value: append([]byte{stateVersion}, m.key.Bytes()...)}
 }
 
 // LoadPublicKey returns the public half of the key in storage, or ErrNoKey.
@@ -150,10 +154,13 @@ func (m *Meter) checkDeployment() error {
 }
 
 // upgradeState converts state of version 1, which pinned the authority's key at the first
-// start. The root is then that key alone. All other records remain valid.
+// start. The root is then that key alone. All other records remain valid. Version 2 only lacks kindSpareKey.
 func (m *Meter) upgradeState() error {
-	if m.storage.Get(kindPrivateKey.makeKey(0))[0] == stateVersion {
+	switch m.storage.Get(kindPrivateKey.makeKey(0))[0] {
+	case stateVersion:
 		return nil
+	case 2:
+		return m.commitChanges(m.makePrivateKeyRecord())
 	}
 	root := m.deployment.Root
 	var authorityKey trust.PublicKey

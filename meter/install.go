@@ -33,6 +33,8 @@ type candidateRoster struct {
 	key *keys.Private
 	// sharedKeyOrigin is 0 unless another epoch has key: see epoch.sharedKeyOrigin.
 	sharedKeyOrigin uint32
+	// spareKeyID is the ID of the kindSpareKey record that holds key, or 0.
+	spareKeyID uint64
 }
 
 func (m *Meter) verifyEnrollment(n *neighborhood, section []byte, out *Output) (*candidateRoster, error) {
@@ -77,6 +79,8 @@ func (m *Meter) verifyEnrollment(n *neighborhood, section []byte, out *Output) (
 		// The header is installed all the same, so that later epochs can follow it.
 		out.addEvent(EventRefused, 0, fmt.Errorf("roster version %d: %w", header.Version, err))
 		candidate.key = nil
+	} else if enrollment.EpochKey == (keys.Public{}) {
+		return candidate, m.assignLateKey(n, candidate)
 	}
 	return candidate, nil
 }
@@ -149,13 +153,14 @@ func (m *Meter) appendMemberRecords(changes []Entry, e *epoch, candidate *candid
 		if err != nil {
 			return nil, err
 		}
-		keyRecord := makeIntegerRecord(kindKeyOrigin, id, candidate.sharedKeyOrigin)
+		keyRecords := []Entry{makeIntegerRecord(kindKeyOrigin, id, candidate.sharedKeyOrigin)}
 		if e.sharedKeyOrigin = candidate.sharedKeyOrigin; e.sharedKeyOrigin == 0 {
-			if keyRecord, err = m.generateNextKey(); err != nil {
+			if keyRecords, err = m.makeSpentKeyRecords(e, candidate); err != nil {
 				return nil, err
 			}
 		}
-		changes = append(changes, keyRecord, Entry{Key: kindEpochKey.makeKey(id), Value: candidate.key.Bytes()},
+		changes = append(append(changes, keyRecords...),
+			Entry{Key: kindEpochKey.makeKey(id), Value: candidate.key.Bytes()},
 			Entry{Key: kindMeterSecret.makeKey(id), Value: state})
 		if e.offsetsUnsent = len(offsets) > 0; e.offsetsUnsent {
 			changes = append(changes, Entry{Key: kindOffsets.makeKey(id), Value: offsets},

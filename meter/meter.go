@@ -99,6 +99,9 @@ type Meter struct {
 	evicted      []intervalRange // ascending
 	pending      []pendingReport // ascending by interval
 
+	// reportedInterval is that of the last reading, or the last closed one if that is later. It selects the link.
+	reportedInterval uint32
+
 	holder holderState
 	link   linkState
 	relay  *relay
@@ -202,7 +205,8 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 	if m.stopErr != nil {
 		return m.stopErr
 	}
-	m.wakeup = never
+	openInterval := m.getOpenInterval(now)
+	m.wakeup, m.reportedInterval = never, min(max(m.reportedInterval, openInterval-1), openInterval)
 	if err := m.eraseExpired(now, out); err != nil {
 		return err
 	}

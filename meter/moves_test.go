@@ -83,3 +83,49 @@ func TestForwardRouteUnderTheKeyOfARosterWithoutTheMeter(t *testing.T) {
 	n.runIntervals(firstInterval+2, firstInterval+5)
 	target.checkTotal(firstInterval+5, 21)
 }
+
+func TestLateKeyLeavesTheUnusedKeyToAnotherNeighborhood(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	source, target := n.startGroup(scheme.ElGamal, 20), n.startGroup(scheme.ElGamal, 20)
+	mover := n.devices[0]
+	unusedKey := mover.nextKey
+	source.amendRoster(roster.Amendment{Interval: firstInterval + 3, Remove: []string{mover.id}})
+	mover.nextKey = keys.Public{}
+	target.rotateEpoch(scheme.ElGamal, firstInterval+3, append(slices.Clone(n.devices[20:]), mover))
+	source.server.SetForward(mover.key, target.route)
+	n.runIntervals(firstInterval, firstInterval+3)
+	target.checkTotal(firstInterval+3, 21)
+
+	mover.startMeter()
+	target.amendRoster(roster.Amendment{Interval: firstInterval + 7, Remove: []string{mover.id}})
+	mover.nextKey = unusedKey
+	source.rotateEpoch(scheme.ElGamal, firstInterval+7, n.devices[:20])
+	target.server.SetForward(mover.key, source.route)
+	n.runIntervals(firstInterval+4, firstInterval+7)
+	source.checkTotal(firstInterval+7, 20)
+}
+
+func TestScheduledMoveKeepsTheLinkOfTheSource(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	source, target := n.startGroup(scheme.ElGamal, 20), n.startGroup(scheme.ElGamal, 20)
+	mover := n.devices[0]
+	source.link.HasNAT = true
+	source.setRoute(0, 1, 2)
+	source.amendRoster(roster.Amendment{Interval: firstInterval + 8, Remove: []string{mover.id}})
+	target.amendRoster(roster.Amendment{Interval: firstInterval + 8, Add: listMembers(mover)})
+	source.server.SetForward(mover.key, target.route)
+	n.runIntervals(firstInterval, firstInterval+5)
+	if target.offsets[messageID{mover, 1}] == nil {
+		t.Fatal("the meter has not installed the target's roster")
+	}
+	// Behind a NAT, no request reaches a meter after a failover.
+	source.isDown[0] = true
+	n.runUntil(firstInterval+6, 0)
+	mover.checkError(mover.recordReading(mover.makeReading(firstInterval + 6)))
+	n.runUntil(firstInterval+6, n.timing.Cutoff)
+	if source.reports[messageID{mover, firstInterval + 6}] == nil {
+		t.Error("the report has not reached a live replica by the cutoff")
+	}
+}

@@ -32,6 +32,8 @@ type neighborhood struct {
 	syncedThrough uint32
 	// servedFrom is the first interval whose epoch the fog nodes still have, or 0 if they may have all.
 	servedFrom uint32
+	// withheldCount counts the replicas that have withheld the manifest: see handleWithheldManifest.
+	withheldCount int
 	// rosterVersion is the highest version ever accepted.
 	rosterVersion uint16
 	// generation is that of the last complete sync.

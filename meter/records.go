@@ -57,16 +57,17 @@ const (
 	kindKeyOrigin     // ID neighborhood<<16 | epoch: epoch.sharedKeyOrigin
 	kindSchedule      // ID 0: linkState.stored, in milliseconds
 	kindAddress       // ID 0: the meter's address, as the fog nodes know it
+	kindSpareKey      // ID neighborhood<<16 | epoch: see sparekey.go
 )
 
 // epochKinds lists the records that are erased with their epoch.
 var epochKinds = []recordKind{
 	kindHeader, kindMembership, kindCommittee, kindMembers, kindMeterSecret, kindHolderSecret, kindOffsets,
-	kindOffsetsUnsent, kindEpochKey, kindGrant, kindLateKeys, kindEpochTimer, kindKeyOrigin,
+	kindOffsetsUnsent, kindEpochKey, kindGrant, kindLateKeys, kindEpochTimer, kindKeyOrigin, kindSpareKey,
 }
 
 // stateVersion is the version of the records above.
-const stateVersion = 2
+const stateVersion = 3
 
 const recordIDBits = 56
 

@@ -57,6 +57,7 @@ func (m *Meter) hasUnencryptedReading() bool {
 
 // addPendingReport commits the report record of reading together with its history records.
 func (m *Meter) addPendingReport(now Time, reading Reading, history ...Entry) error {
+	m.reportedInterval = max(m.reportedInterval, reading.Interval)
 	report := pendingReport{interval: reading.Interval, epoch: m.findConfirmedEpoch(reading.Interval)}
 	record, err := m.makeReportRecord(report.epoch, reading.Interval, reading.Wh)
 	if err != nil {
@@ -182,7 +183,8 @@ func (m *Meter) sendOffsets(now Time, e *epoch, out *Output) {
 		return
 	}
 	payload := m.storage.Get(kindOffsets.makeKey(e.getID()))
-	untagged := wire.Offsets{Payload: payload}.Append(startDatagram(e.makeHeader(wire.TypeOffsets), len(payload)))
+	offsets := wire.Offsets{Payload: payload, ContextPrefix: [wire.ContextPrefixSize]byte(e.context[:])}
+	untagged := offsets.Append(startDatagram(e.makeHeader(wire.TypeOffsets), len(payload)+wire.ContextPrefixSize))
 	replica := m.startSetupAttempt(now, &e.offsetsTimer, e.neighborhood)
 	out.Datagrams = append(out.Datagrams, m.finishDatagram(e.neighborhood, replica, untagged))
 }
@@ -206,7 +208,7 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		}
 		ack.PollDelay = 0
 	}
-	if isCurrent || ack.Status == wire.StatusOffsetsStored && e.offsetsUnsent {
+	if (isCurrent || ack.Status == wire.StatusOffsetsStored && e.offsetsUnsent) && n == m.findCurrentNeighborhood() {
 		assigned := schedule{time.Duration(max(ack.RoundTime, 1)) * tick, time.Duration(ack.SendDelay) * tick}
 		if err := m.setSchedule(assigned); err != nil {
 			return err
@@ -221,7 +223,7 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 	}
 	if isCurrent {
 		m.observeGeneration(now, n, ack.Interval, ack.Generation)
-		if found && n.sync != nil && m.hasUnencryptedReading() {
+		if found && n.sync != nil && !n.sync.isPaused && m.hasUnencryptedReading() {
 			n.sync.expedite() // The fog is back, and the ack of an old report confirms no newer interval.
 		}
 	}

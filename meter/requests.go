@@ -6,6 +6,7 @@ package meter
 import (
 	"slices"
 
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -85,7 +86,24 @@ func (m *Meter) observeRoster(now Time, n *neighborhood, header wire.Header, req
 		return
 	}
 	m.observeGeneration(now, n, request.Interval, request.Generation)
-	if e := m.findEpoch(request.Interval); request.OwnCount > 0 && e != nil && e == n.findEpochByNumber(header.Epoch) {
+	if e := m.findEpoch(request.Interval); request.OwnCount > 0 && e != nil && e == n.findEpochByNumber(header.Epoch) &&
+		e.isUnrevokedAt(request.Generation) {
 		n.confirmedThrough = max(n.confirmedThrough, request.Interval)
 	}
+}
+
+// isUnrevokedAt reports whether the number of e still names e at a fog node with generation. A roster
+// under a later certificate can reuse that number.
+func (e *epoch) isUnrevokedAt(generation uint8) bool {
+	n := e.neighborhood
+	known := n.generation
+	if s := n.sync; s != nil && s.manifest != nil {
+		if slices.ContainsFunc(s.manifest.Epochs, func(entry rostersync.ManifestEntry) bool {
+			return entry.Epoch <= e.header.Epoch && entry.CertificateRank > e.header.certificateRank
+		}) {
+			return false
+		}
+		known = s.manifest.Generation
+	}
+	return (generation^known)&^wire.UnconfirmedGenerationMask == 0
 }

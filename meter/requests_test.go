@@ -22,9 +22,10 @@ func (g *group) makeFogDatagram(d *device, node, interval uint32, datagramType w
 	return g.makeDatagram(d, node, header, body)
 }
 
+// makeRequestDatagram XORs request.Generation with the current one.
 func (g *group) makeRequestDatagram(d *device, request wire.ReportRequest) []byte {
 	g.sequence++
-	request.Sequence, request.Generation = g.sequence, g.server.Generation()
+	request.Sequence, request.Generation = g.sequence, request.Generation^g.server.Generation()
 	return g.makeFogDatagram(d, 2, request.Interval, wire.TypeReportRequest, request.Append(nil))
 }
 
@@ -147,8 +148,15 @@ func TestRequestConfirmsTheEpochOnlyForItsInterval(t *testing.T) {
 	d := n.devices[0]
 	d.isDark = true
 	n.runIntervals(firstInterval, last)
-	g.setRoute(1, 2, 0) // The requests have another generation, so they confirm no later interval.
-	answer := g.requestAnswer(d, wire.ReportRequest{Interval: last - 1, OwnCount: 1})
+	// Under another generation, the epoch's number may be that of a reset.
+	answer := g.requestAnswer(d, wire.ReportRequest{Interval: last - 1, OwnCount: 1, Generation: 1})
+	if len(answer.Reports) != 0 || !answer.AwaitsRoster {
+		t.Errorf("the answer under another generation is %+v, expected no report and AwaitsRoster", answer)
+	}
+	// A masked generation confirms no later interval.
+	answer = g.requestAnswer(d, wire.ReportRequest{
+		Interval: last - 1, OwnCount: 1, Generation: wire.UnconfirmedGenerationMask,
+	})
 	if len(answer.Reports) != 1 || answer.AwaitsRoster {
 		t.Errorf("the answer is %+v, expected the report", answer)
 	}

@@ -123,14 +123,27 @@ type retryTimer struct {
 	attemptCount uint16
 }
 
-// getLink returns the link of the neighborhood to which the meter now reports.
-func (m *Meter) getLink() (link roster.Link) {
-	for index, n := range m.neighborhoods {
-		if index == 0 || n.hasOpenEnrollment() {
-			link = n.route.Link
+// findCurrentNeighborhood returns the neighborhood to which the meter now reports, or nil if it has none.
+func (m *Meter) findCurrentNeighborhood() (current *neighborhood) {
+	if len(m.neighborhoods) > 1 {
+		if e := m.findEpoch(m.reportedInterval); e != nil {
+			return e.neighborhood
 		}
 	}
-	return link
+	for index, n := range m.neighborhoods {
+		if index == 0 || n.hasOpenEnrollment() {
+			current = n
+		}
+	}
+	return current
+}
+
+// getLink returns the link of the current neighborhood.
+func (m *Meter) getLink() roster.Link {
+	if n := m.findCurrentNeighborhood(); n != nil {
+		return n.route.Link
+	}
+	return roster.Link{}
 }
 
 func (m *Meter) getTiming() Timing { return m.getLink().ApplyTiming(m.deployment.Timing) }

@@ -8,6 +8,7 @@ package meter
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -117,7 +118,8 @@ func (m *Meter) revokeRosters(n *neighborhood, header *verifiedHeader, listedKey
 	}
 	changes := n.makeVersionRecords(header.certificateRank)
 	for _, e := range contradicted {
-		if spentKey := m.findListedKey(e, listedKey); spentKey != nil {
+		spentKey := cmp.Or(m.findListedKey(kindEpochKey, e, listedKey), m.findListedKey(kindSpareKey, e, listedKey))
+		if spentKey != nil {
 			changes = append(changes, Entry{Key: kindNextKey.makeKey(0), Value: spentKey.Bytes()})
 		}
 		for _, kind := range epochKinds {

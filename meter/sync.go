@@ -34,6 +34,8 @@ type syncSession struct {
 	confirmAt time.Duration
 	// suppressedUntil is the time at which it sends one despite unanswered reports, or 0.
 	suppressedUntil time.Duration
+	// isPaused means that the session waits for the next reading, because no replica has the center.
+	isPaused bool
 	// failureCount counts the preceding sessions that ended without a result.
 	failureCount uint16
 
@@ -105,6 +107,23 @@ func (m *Meter) retrySync(now Time, n *neighborhood) {
 	n.sync.delayStart(now, m.drawBackoff(n.sync.failureCount))
 }
 
+// handleWithheldManifest follows the reply of a replica without the center. Once each has given it, the meter
+// asks only one per interval, because a leader with the center sends requests. Behind a NAT it asks a majority.
+func (m *Meter) handleWithheldManifest(now Time, n *neighborhood) {
+	onlyConfirms, replicaCount, roundSize := n.sync.onlyConfirms, len(n.route.Replicas), 1
+	if n.route.Link.HasNAT {
+		roundSize = replicaCount/2 + 1
+	}
+	n.sync.failureCount = 0
+	m.retrySync(now, n)
+	n.sync.onlyConfirms = onlyConfirms
+	if n.withheldCount++; n.withheldCount >= replicaCount {
+		n.withheldCount = replicaCount - roundSize
+		n.sync.isPaused = true
+		n.sync.delayStart(now, m.deployment.Timing.Interval*9/8+m.drawJitter(m.deployment.Timing.Interval/4))
+	}
+}
+
 // delayStart sets a delay that only expediteSync shortens.
 func (s *syncSession) delayStart(now Time, delay time.Duration) {
 	s.timer = setupTimer{retryTimer: retryTimer{due: now.Monotonic + delay}, isUrgent: true}
@@ -126,8 +145,13 @@ func (m *Meter) deferShareRequest(n *neighborhood, request shareRequest) {
 func (m *Meter) observeGeneration(now Time, n *neighborhood, interval uint32, generation uint8) {
 	s, horizon := n.sync, m.getContactHorizon(now)
 	hasManifest, provenHorizon := s != nil && s.manifest != nil, min(horizon, interval+2)
+	if generation != n.generation^wire.UnconfirmedGenerationMask && s != nil && s.isPaused {
+		s.isPaused = false
+		s.delayStart(now, m.drawJitter(max(m.getFallbackSpread(), m.getRetryTimeout())))
+	}
 	switch {
 	case !hasManifest && generation == n.generation:
+		n.withheldCount = 0
 		n.confirmedThrough = min(max(n.confirmedThrough, provenHorizon), horizon)
 		if s != nil && s.onlyConfirms && n.confirmedThrough == horizon {
 			n.sync = nil
@@ -239,7 +263,7 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	if !s.hasProgress {
 		s.download.HandleTimeout()
 	}
-	s.hasProgress, s.suppressedUntil, s.timer.isUrgent = false, 0, isUrgent
+	s.hasProgress, s.isPaused, s.suppressedUntil, s.timer.isUrgent = false, false, 0, isUrgent
 	if isFallback && !m.isRetrying() {
 		s.confirmAt = now.Monotonic + m.drawOverdueBackoff(now, m.getOpenInterval(now)-1)
 	}

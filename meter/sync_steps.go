@@ -13,7 +13,10 @@ import (
 // handleSection processes a complete download and starts the next.
 func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error) {
 	s, section := n.sync, n.sync.download.GetResult()
-	if len(section) == 0 && s.download.Section() != rostersync.SectionLateKeys {
+	if len(section) == 0 && s.download.Section() == rostersync.SectionManifest {
+		m.handleWithheldManifest(now, n)
+		return nil
+	} else if len(section) == 0 && s.download.Section() != rostersync.SectionLateKeys {
 		m.retrySync(now, n) // the replica's versions differ from the manifest's
 		return nil
 	}
@@ -50,6 +53,7 @@ func (m *Meter) handleManifest(now Time, n *neighborhood, section []byte, out *O
 	}
 	s.manifestHorizon, s.isLeaving, n.servedFrom = m.getContactHorizon(now), s.manifest.HasForward, 0
 	entries := s.manifest.Epochs
+	n.withheldCount = 0
 	if len(entries) > 0 {
 		s.lastEntry = &entries[len(entries)-1]
 	}
@@ -80,9 +84,9 @@ func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
 		return m.installCandidate(now, n, nil, out)
 	}
 	if !s.candidate.HasGrant() {
-		epochNumber := s.candidate.header.Epoch
+		candidate := s.candidate
 		s.candidate = nil
-		return m.startUpload(n, epochNumber)
+		return m.startKeyUpload(n, candidate.header.Epoch, candidate.key)
 	}
 	switch {
 	case !s.candidate.IsHolder && (!held.hasSlot() || held.isHolder()):

@@ -4,8 +4,8 @@
 // Invariants:
 //   - A file is useless without the center's agreement key, from which, with the
 //     public roster, its content can be computed anyway.
-//   - A file opens only for the meter keys that it was written for, so a damaged,
-//     outdated or foreign one is a cache miss. No write needs an fsync or a rename.
+//   - A file opens only for the center and meter keys that it was written for, so a
+//     damaged, outdated or foreign one is a cache miss. No write needs an fsync or a rename.
 package secretcache
 
 import (
@@ -26,10 +26,10 @@ import (
 )
 
 // A file is formatVersion, and then the secrets of one epoch's first slots under
-// AES-256-GCM with a random nonce. The associated data is formatVersion and the
-// epoch keys of those slots.
+// AES-256-GCM with a random nonce. The associated data is formatVersion, the roster's
+// center agreement key and the epoch keys of those slots.
 const (
-	formatVersion  = 1
+	formatVersion  = 2
 	keyLabel       = "fogsum/v1/secret-cache"
 	directoryName  = "secret-cache"
 	fileNameFormat = "%d-%d" // Neighborhood and epoch.
@@ -63,7 +63,7 @@ func (c *Cache) getPath(r *roster.Roster) string {
 }
 
 func encodeAssociatedData(r *roster.Roster, slotCount int) []byte {
-	data := append(make([]byte, 0, 1+slotCount*keys.Size), formatVersion)
+	data := append(append(make([]byte, 0, 1+(1+slotCount)*keys.Size), formatVersion), r.Center.Agreement[:]...)
 	for slot := range slotCount {
 		key := r.GetEpochKey(slot)
 		data = append(data, key[:]...)

@@ -66,6 +66,10 @@ func TestFileOpensOnlyWithTheSameCenterAndMeterKeys(t *testing.T) {
 	if len(newCache(directory, centertest.DeriveKey("other")).LoadSecrets(r)) > 0 {
 		t.Error("another agreement key loaded the secrets")
 	}
+	rotated := *r
+	if rotated.Center.Agreement = centertest.DeriveKey("other").Public(); len(cache.LoadSecrets(&rotated)) > 0 {
+		t.Error("the secrets were loaded for a roster with another center key")
+	}
 	if r.Members[19] = centertest.NewMember("other"); len(cache.LoadSecrets(r)) > 0 {
 		t.Error("the secrets were loaded for another meter key")
 	}

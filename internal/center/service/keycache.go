@@ -38,8 +38,9 @@ type epochKeys struct {
 type epochID struct {
 	neighborhood uint32
 	epoch        uint16
-	// committeeHash tells an epoch from a revoked one with its number.
-	committeeHash roster.Hash
+	// These tell an epoch from a revoked one with its number.
+	seed, committeeHash roster.Hash
+	centerSerial        uint16
 }
 
 type keyCache struct {
@@ -56,7 +57,7 @@ type keyCacheEntry struct {
 func (c *keyCache) getEntry(r *roster.Roster) *keyCacheEntry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	id := epochID{r.Neighborhood, r.Epoch, r.CommitteeHash}
+	id := epochID{r.Neighborhood, r.Epoch, r.Seed, r.CommitteeHash, r.Center.Serial}
 	if c.entries[id] == nil {
 		c.entries[id] = &keyCacheEntry{}
 	}

@@ -46,7 +46,7 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 			return l.handleAnswer(u, &answer)
 		}
 	case wire.TypeOffsets:
-		if offsets, err := wire.ParseOffsets(u.body); err == nil && len(offsets.Payload) == sizes.Offsets {
+		if offsets, isValid := u.parseOffsets(); isValid {
 			disposition := l.handleOffsets(u, offsets)
 			return disposition, disposition == Accepted
 		}
@@ -230,6 +230,17 @@ func (l *leader) requestOffsets(u uplink, interval uint32) {
 		state.AddOneWay(wire.Overhead + u.epoch.sizes.Offsets)
 		state.AwaitOffsets()
 	})
+}
+
+// parseOffsets refuses the offsets of a revoked epoch with the number of u.epoch.
+func (u uplink) parseOffsets() (_ wire.Offsets, isValid bool) {
+	if size := u.epoch.sizes.Offsets; len(u.body) == size { // Firmware of the fourth release sends no ContextPrefix.
+		return wire.Offsets{Payload: u.body}, size > 0
+	}
+	offsets, err := wire.ParseOffsets(u.body)
+	context := u.epoch.roster.ComputeContext(u.group.node.Deployment.ID)
+	return offsets, err == nil && len(offsets.Payload) == u.epoch.sizes.Offsets &&
+		offsets.ContextPrefix == [wire.ContextPrefixSize]byte(context[:])
 }
 
 // handleOffsets replies without waiting for an fsync: a leader that lacks them asks again.

@@ -32,17 +32,28 @@ func ParseReport(body []byte) (Report, error) {
 	return Report{Interval: binary.BigEndian.Uint32(body), Payload: body[intervalSize:]}, nil
 }
 
+// ContextPrefixSize is the length in bytes of Offsets.ContextPrefix.
+const ContextPrefixSize = 8
+
 // Offsets carries a meter's public share offsets for one epoch.
 type Offsets struct {
 	Payload []byte
+	// ContextPrefix is the start of the epoch's context. It tells the epoch from a revoked one with its number.
+	ContextPrefix [ContextPrefixSize]byte
 }
 
 // Append appends the encoded body to dst.
-func (o Offsets) Append(dst []byte) []byte { return append(dst, o.Payload...) }
+func (o Offsets) Append(dst []byte) []byte {
+	return append(append(dst, o.Payload...), o.ContextPrefix[:]...)
+}
 
 // ParseOffsets decodes a body of TypeOffsets. The scheme fixes the payload length.
 func ParseOffsets(body []byte) (Offsets, error) {
-	return Offsets{Payload: body}, checkMinimumSize(TypeOffsets, body, 1)
+	if err := checkMinimumSize(TypeOffsets, body, 1+ContextPrefixSize); err != nil {
+		return Offsets{}, err
+	}
+	size := len(body) - ContextPrefixSize
+	return Offsets{Payload: body[:size], ContextPrefix: [ContextPrefixSize]byte(body[size:])}, nil
 }
 
 // ShareResponse is a holder's answer to a ShareRequest.

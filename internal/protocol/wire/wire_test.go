@@ -51,7 +51,7 @@ var bodyCases = []bodyCase{
 		"00000007"+"05"+"0102"+"09"+"02"+"0304"+"0506"+"14"),
 	newBodyCase(ReportRequest{1, 7, 9, 2, 10, 0x0102}, ParseReportRequest, ReportRequestSize,
 		"00000001"+"00000007"+"09"+"02"+"0a"+"0102"),
-	newBodyCase(Offsets{[]byte{1, 2}}, ParseOffsets, 1, "0102"),
+	newBodyCase(Offsets{[]byte{1, 2}, [ContextPrefixSize]byte{3, 7: 4}}, ParseOffsets, 9, "0102"+"0300000000000004"),
 	newBodyCase(ShareResponse{1, 8, []byte{3}}, ParseShareResponse, 9, "000000010000000803"),
 	newBodyCase(Poll{258}, ParsePoll, 4, "00000102"),
 	newBodyCase(Handoff{7, 0x0102, Bundle{}}, ParseHandoff, 6, "000000070102"),

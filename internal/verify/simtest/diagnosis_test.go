@@ -107,7 +107,7 @@ func (c diagnosisCase) buildTemplate() *simulation {
 	s := newSimulation(newIdealPlan(c.plan), nil)
 	rewriteBodies(s, func(header wire.Header, body []byte) {
 		if header.Type == wire.TypeOffsets && header.Neighborhood == 0 && int(header.Slot) < c.offsetsCount {
-			flipScalars(body, int(header.Slot))
+			flipScalars(requireValue(wire.ParseOffsets(body)).Payload, int(header.Slot))
 		}
 	})
 	s.runKeySetup()

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter"
 )
 
 // runEpochScript provisions the cluster of plan, and runs script after the second interval.
@@ -43,10 +46,14 @@ func (s *simulation) commitAmendment(neighborhood int, amendment roster.Amendmen
 	s.commitRequest(&rpc.ApplyRequest{Rosters: [][]byte{s.signRoster(amended)}})
 }
 
-// requireCompleteTotals requires every closed interval to be settled, and from first on to include every meter.
+func (s *simulation) isPublished(id totalID) bool {
+	return s.history.isSettled(id) && s.history.totals[id].record.Status == outcome.Published
+}
+
+// requireCompleteTotals requires every closed interval to be published, and from first on to include every meter.
 func (s *simulation) requireCompleteTotals(first uint32) {
 	for _, id := range s.listTotalIDs(s.getOpenInterval()) {
-		if !s.history.isSettled(id) {
+		if !s.isPublished(id) {
 			s.failf(NoLostTotal, "%s is not published", id)
 		}
 		for _, m := range s.history.listEnrolledMeters(id) {
@@ -104,4 +111,40 @@ func TestMeterFindsADestinationThatIsAddedAfterItsRemoval(t *testing.T) {
 		s.advanceIntervals(7)
 		s.requireCompleteTotals(firstInterval)
 	})
+}
+
+// Two meters hold a forged epoch with the number and the slots of the reset's, and miss the reset.
+func TestForgedEpochOfAReturningMeterSpoilsNoTotal(t *testing.T) {
+	for name, retriesOffsets := range map[string]bool{"reports": false, "offsets": true} {
+		runForSeeds(t, name, 3, func(t *testing.T, plan Plan) {
+			runEpochScript(t, plan, func(s *simulation) {
+				dark, returnAt := s.meters[:2], s.getDeadlineAfter(14)-s.Timing.Deadline
+				// The first datagram after the return is a retry of the forged epoch's offsets.
+				forgedOffsets := map[*meterNode][]byte{}
+				s.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
+					header, _, _ := wire.Split(datagram.Data)
+					isOffsets := header.Type == wire.TypeOffsets && slices.Contains(dark, m)
+					if isOffsets && retriesOffsets && s.now < returnAt {
+						forgedOffsets[m] = slices.Clone(wire.StripTag(datagram.Data))
+					} else if untagged := forgedOffsets[m]; untagged != nil && s.now >= returnAt {
+						datagram.Data, forgedOffsets[m] = s.appendLinkTag(untagged, m, datagram.Node), nil
+					}
+				}
+				forged := s.buildEpoch(2, 2, s.listNextMembers(s.operator.neighborhoods[0].roster, nil), 0)
+				s.applyRoster(forged, 1)
+				s.advanceIntervals(5)
+				for _, m := range dark {
+					s.applyFault(MeterDark, &m.process, returnAt-s.now)
+				}
+				genuine := s.buildEpoch(2, 2, s.listNextMembers(forged, nil), 0)
+				s.applyRoster(genuine, 2)
+				s.advanceIntervals(14)
+				for _, id := range s.listTotalIDs(s.getOpenInterval())[genuine.FirstInterval-firstInterval:] {
+					if !s.isPublished(id) {
+						s.failf(NoLostTotal, "%s is not published", id)
+					}
+				}
+			})
+		})
+	}
 }
