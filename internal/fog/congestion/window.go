@@ -186,7 +186,11 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 		w.Size = min(w.Size, max(w.Size-max(w.Size*step, step), request.windowSize/2))
 	case sample > w.getTarget(w.timing):
 		w.Size -= step
-	case w.limitedAt < request.SentAt-request.detour || request.isBundle: // An unused window proves nothing.
+	case w.limitedAt < request.SentAt-request.detour: // An unused window proves nothing.
+	case request.isBundle: // Long frames collide more often, so a bundle adds no more than a single report does.
+		if !isQueueing {
+			w.Size += increase
+		}
 	case isQueueing && sample > 2*w.Base:
 		w.Size += step
 	case isQueueing: // So fast an answer shows that the other delays are jitter. See journal/jitter.md.

@@ -161,3 +161,12 @@ func TestOneSlowAnswerIsNoChangeOfThePath(t *testing.T) {
 		}
 	}
 }
+
+func TestPromptAnswerToABundleGrowsAFullWindow(t *testing.T) {
+	const size, bundleCost, roundTrip = 10, 14, 100 * time.Millisecond
+	w := newWindow(size, roundTrip)
+	w.HandleAnswer(roundTrip, w.FindRequest(w.SendRequest(0, 1, bundleCost, 0)))
+	if w.Size != size+1 {
+		t.Errorf("the size is %g, expected %d", w.Size, size+1)
+	}
+}
