@@ -237,5 +237,5 @@ func (c *cluster) encodeHistoryInterval(interval uint32) []byte {
 	}
 	return ledger.EncodeCommand(&ledgerpb.Command{
 		Kind: &ledgerpb.Command_ImportOutcomes{ImportOutcomes: request},
-	}, settledAt)
+	}, c.Deployment, settledAt)
 }

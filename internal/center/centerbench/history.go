@@ -67,7 +67,8 @@ func (f *fleet) encodeImport(interval uint32) []byte {
 			Neighborhood: number, Interval: interval, Record: record.Encode(),
 		})
 	}
-	return ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_ImportOutcomes{ImportOutcomes: request}}, now)
+	command := &ledgerpb.Command{Kind: &ledgerpb.Command_ImportOutcomes{ImportOutcomes: request}}
+	return ledger.EncodeCommand(command, f.Deployment, now)
 }
 
 // measureQueries times queries through the HTTPS client, each on other data than the last.

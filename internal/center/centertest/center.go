@@ -86,7 +86,7 @@ func (c *Center) CommitEntry(entry []byte) any {
 
 // ProposeCommand is a service.ProposeFunc.
 func (c *Center) ProposeCommand(_ context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
-	return ledger.UnwrapResult(c.CommitEntry(ledger.EncodeCommand(command, c.Now)))
+	return ledger.UnwrapResult(c.CommitEntry(ledger.EncodeCommand(command, c.Deployment, c.Now)))
 }
 
 // ExpireIntervals commits one Expire command, and returns the number of intervals that it withheld.

@@ -10,8 +10,10 @@ package ledger
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -112,7 +114,7 @@ func (u *update) storeCount(group *Group, request *rpc.Count) *rpc.Result {
 		u.setMessage(makeKey(prefixCount, group.Number, interval),
 			&ledgerpb.Count{Epoch: uint32(current.Epoch), Reported: reported})
 	}
-	group.advancePassed(interval, reported.Count(), enrolledCount)
+	u.advancePassed(group, interval, reported.Count(), enrolledCount)
 	u.storeGroup(group)
 	return nil
 }
@@ -122,6 +124,25 @@ func (u *update) deleteCount(group *Group, interval uint32) {
 	if index, found := slices.BinarySearch(group.Provisional, interval); found {
 		group.Provisional = slices.Delete(group.Provisional, index, index+1)
 		u.deleteKey(makeKey(prefixCount, group.Number, interval))
+	}
+}
+
+// hasPrematureCount reports whether the last count of group is one that storeCount would refuse as too
+// early at now. Clocks that were ahead have left it behind.
+func (s *State) hasPrematureCount(group *Group, timing deployment.Timing, now time.Time) bool {
+	last := len(group.Provisional) - 1
+	return last >= 0 && !hasElapsedAt(timing, now, group.Provisional[last], s.ApplyMeshTiming(group, timing).Cutoff)
+}
+
+func (u *update) deletePrematureCounts() {
+	for _, group := range u.clone().Groups() {
+		if u.Metadata.FormatVersion <= 3 || !u.hasPrematureCount(group, u.timing, u.now) {
+			continue
+		}
+		for group = group.clone(); u.hasPrematureCount(group, u.timing, u.now); {
+			u.deleteCount(group, group.Provisional[len(group.Provisional)-1])
+		}
+		u.storeGroup(group)
 	}
 }
 

@@ -2,7 +2,7 @@ package ledger
 
 // Invariant: an interval expires only when both the center's time and the meters have
 // passed its expiry. A meter reports an interval only after its own clock has closed it,
-// and nothing else advances PassedBefore, so no server's clock expires anything.
+// and nothing else advances getExpiryProgress, so no server's clock expires anything.
 
 import (
 	"iter"
@@ -16,27 +16,36 @@ import (
 // maxExpiryCount bounds the signatures that one command computes, to about 25 ms.
 const maxExpiryCount = 1024
 
-// minorityStep is the number of intervals by which one count of a minority of the meters
-// advances PassedBefore. It exceeds 1 so that PassedBefore catches up after an outage.
-const minorityStep = 2
-
-// advancePassed records that reportedCount of enrolledCount meters have reported interval.
-// A minority cannot move PassedBefore by a week at once, because one meter may share the
-// wrong clock of the servers.
-func (g *Group) advancePassed(interval uint32, reportedCount, enrolledCount int) {
-	passedBefore := interval + 1
-	if 2*reportedCount <= enrolledCount {
-		passedBefore = min(passedBefore, max(g.PassedBefore, g.State.SettledBefore)+minorityStep)
-	}
-	if reportedCount > 0 {
-		g.PassedBefore = max(g.PassedBefore, passedBefore)
+// advancePassed records that reportedCount of enrolledCount meters have reported interval. One meter
+// may share the wrong clock of the servers, so a minority proves only that one more interval has
+// passed, and only with an interval above all that it has reported before.
+func (u *update) advancePassed(g *Group, interval uint32, reportedCount, enrolledCount int) {
+	switch {
+	case reportedCount == 0:
+	case 2*reportedCount > enrolledCount:
+		g.raisePassed(interval)
+	case u.Metadata.FormatVersion <= 3:
+		g.advanceFormat3Minority(interval)
+	case interval >= g.MinorityCountedBefore:
+		g.MinorityCountedBefore = interval + 1
+		g.MinorityPassedBefore = min(interval, max(g.getExpiryProgress(), g.State.SettledBefore)) + 1
 	}
 }
 
-// NeedsExpiry reports whether an Expire command at now would withhold an interval.
+// raisePassed records that a majority of the meters has reported interval.
+func (g *Group) raisePassed(interval uint32) {
+	if interval >= g.PassedBefore {
+		g.PassedBefore, g.MinorityPassedBefore = interval+1, 0
+	}
+}
+
+// getExpiryProgress returns the interval below which the meters of g have passed through all.
+func (g *Group) getExpiryProgress() uint32 { return max(g.PassedBefore, g.MinorityPassedBefore) }
+
+// NeedsExpiry reports whether an Expire command at now would withhold an interval or delete a count.
 func (s *State) NeedsExpiry(timing deployment.Timing, now time.Time) bool {
 	for group, overdueBefore := range s.findOverdueBounds(timing, now) {
-		if _, found := group.findExpired(overdueBefore); found {
+		if _, found := group.findExpired(overdueBefore); found || s.hasPrematureCount(group, timing, now) {
 			return true
 		}
 	}
@@ -50,7 +59,7 @@ func (s *State) findOverdueBounds(timing deployment.Timing, now time.Time) iter.
 	var passed []uint32
 	for _, group := range s.Groups() {
 		if r := group.FindRoster(timing.IntervalAt(now)); r != nil && !r.IsClosing() {
-			passed = append(passed, group.PassedBefore)
+			passed = append(passed, group.getExpiryProgress())
 		}
 	}
 	var medianPassed uint32
@@ -60,7 +69,7 @@ func (s *State) findOverdueBounds(timing deployment.Timing, now time.Time) iter.
 	return func(yield func(*Group, uint32) bool) {
 		for _, group := range s.Groups() {
 			overdueBefore := timing.IntervalAt(now.Add(-s.ApplyMeshTiming(group, timing).Deadline))
-			if !yield(group, min(overdueBefore, max(group.PassedBefore, medianPassed))) {
+			if !yield(group, min(overdueBefore, max(group.getExpiryProgress(), medianPassed))) {
 				return
 			}
 		}

@@ -6,6 +6,9 @@ import (
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func TestSilentNeighborhoodExpiresOnlyWithHalfOfTheFleet(t *testing.T) {
@@ -19,5 +22,52 @@ func TestSilentNeighborhoodExpiresOnlyWithHalfOfTheFleet(t *testing.T) {
 			t.Errorf("with %d of 3 neighborhoods at interval 772, the expiry of interval 100 is %t",
 				neighborhood+1, actual)
 		}
+	}
+}
+
+// countReports commits a count of reportedCount of 10 meters, through node 0.
+func countReports(t *testing.T, c *centertest.Center, interval uint32, reportedCount int) {
+	t.Helper()
+	result := c.RunOperation(0, 0, &rpc.Count{
+		Fence: c.GetMesh(0).Fence, Interval: interval, Epoch: 1, Reported: schemetest.NewSlotRange(0, reportedCount),
+	})
+	if result.Code != rpc.Code_CODE_OK {
+		t.Fatalf("the count of interval %d has the result %v", interval, result)
+	}
+}
+
+func TestMinorityAdvancesTheExpiryByOneForEachNewInterval(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10))
+	c.LeadMesh(0, 0, 1, 2)
+	c.SetClock(9000, 2*time.Minute)
+	for step := range uint32(deployment.RetainedIntervals + 1) {
+		if count := c.ExpireIntervals(); count > 0 {
+			t.Fatalf("%d intervals expired after %d intervals", count, step)
+		}
+		// A changed count, and one that a new leader repeats, are no further intervals.
+		countReports(t, c, 5000+step, 1)
+		countReports(t, c, 5000+step, 2)
+		countReports(t, c, 5000, 1)
+	}
+	if count := c.ExpireIntervals(); count != 1 {
+		t.Errorf("%d intervals expired after the retention, expected 1", count)
+	}
+}
+
+func TestMinorityWithAWrongClockDoesNotOutrunTheMajority(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10))
+	c.LeadMesh(0, 0, 1, 2)
+	c.SetClock(9000, 2*time.Minute)
+	for step := range uint32(600) {
+		countReports(t, c, 100+step, 6)
+		countReports(t, c, 5000+2*step, 1)
+		countReports(t, c, 5001+2*step, 1)
+	}
+	count := c.ExpireIntervals()
+	c.SetClock(699, 0)
+	if earliest := c.GetGroup(0).FindEarliestChange(c.Deployment.Timing, c.Now); count > 0 ||
+		earliest != 700+roster.MinLead {
+		t.Errorf("%d intervals expired and the earliest change is %d, expected 0 and %d",
+			count, earliest, 700+roster.MinLead)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -81,7 +82,7 @@ func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
 	}
 	u.setMessage(makeKey(prefixFrozen, group.Number, interval), group.latestFrozen)
 	u.deleteCount(group, interval)
-	group.PassedBefore = max(group.PassedBefore, interval+1)
+	group.raisePassed(interval)
 	u.storeGroup(group)
 	return nil
 }
@@ -89,7 +90,11 @@ func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
 // hasElapsed reports whether delay may have passed since the close of interval on
 // a fog node's clock.
 func (u *update) hasElapsed(interval uint32, delay time.Duration) bool {
-	return !u.now.Add(u.timing.SkewTolerance()).Before(u.timing.CloseTime(interval).Add(delay))
+	return hasElapsedAt(u.timing, u.now, interval, delay)
+}
+
+func hasElapsedAt(timing deployment.Timing, now time.Time, interval uint32, delay time.Duration) bool {
+	return !now.Add(timing.SkewTolerance()).Before(timing.CloseTime(interval).Add(delay))
 }
 
 func (u *update) failTooEarly(interval uint32, event string) *rpc.Result {

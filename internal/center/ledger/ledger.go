@@ -4,7 +4,7 @@
 // Invariants:
 //   - Apply is a function of the state and the command. It reads no clock, and
 //     no command makes it panic or fail, short of a storage error or a command
-//     of a later release.
+//     of a later release. It fails on a node whose files contradict the log.
 //   - A rejected command changes nothing.
 //   - An interval is frozen at most once and settled at most once, and an outcome
 //     record is never rewritten.
@@ -13,19 +13,19 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // formatVersion is the first byte of a command, and the version of the records.
-const formatVersion = 3
+const formatVersion = 4
 
 // Ledger implements consensus.StateMachine.
 type Ledger struct {
@@ -87,9 +87,9 @@ func New(signer outcome.Signer) *Ledger {
 	return l
 }
 
-// EncodeCommand returns the log entry of command, with the proposer's time now.
-func EncodeCommand(command *ledgerpb.Command, now time.Time) []byte {
-	command.NowUnixMs = now.UnixMilli()
+// EncodeCommand returns the log entry of command, with the proposer's deployment d and time now.
+func EncodeCommand(command *ledgerpb.Command, d *deployment.Deployment, now time.Time) []byte {
+	command.NowUnixMs, command.DeploymentId, command.Timing = now.UnixMilli(), d.ID, encodeTiming(d.Timing)
 	return appendMessage([]byte{formatVersion}, command)
 }
 
@@ -162,8 +162,8 @@ func (l *Ledger) Reload(reader keyvalue.Reader) error {
 	if err != nil {
 		return fmt.Errorf("load ledger: %w", err)
 	}
-	if id := state.Metadata.DeploymentId; len(id) > 0 && !bytes.Equal(id, l.signer.Deployment.ID) {
-		return fmt.Errorf("the ledger belongs to deployment %x, expected %x", id, []byte(l.signer.Deployment.ID))
+	if err := checkDeployment(l.signer.Deployment, state.Metadata); err != nil {
+		return err
 	}
 	for _, group := range state.Groups() {
 		if err := checkCenterKeys(l.signer.Deployment, group); err != nil {

@@ -20,7 +20,10 @@ import (
 // convertRecords converts the records to format, one format at a time, as a node that ran every
 // release has. It reads neither u.tx nor u.now.
 func (u *update) convertRecords(format uint32) error {
-	converters := map[uint32]func() error{1: u.convertFormat1, 2: u.convertFormat2}
+	converters := map[uint32]func() error{
+		1: u.convertFormat1, 2: u.convertFormat2,
+		3: func() error { return nil }, // Format 4 only adds fields.
+	}
 	for u.Metadata.FormatVersion < format {
 		convert := converters[u.Metadata.FormatVersion]
 		u.Metadata.FormatVersion++

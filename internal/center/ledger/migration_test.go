@@ -42,7 +42,7 @@ func (h releaseHistory) openCenter(appliedCount int) *centertest.Center {
 	return centertest.NewCenter(store)
 }
 
-var releases = []string{"48555e2", "cd17f01", "511d4af"}
+var releases = []string{"48555e2", "cd17f01", "511d4af", "f674837"}
 
 // selectHistory returns the records that an upgrade must not change: frozen sets, rosters,
 // outcomes and the feed.

@@ -187,8 +187,9 @@ func (s *script) runCommand(name string) string {
 		return fmt.Sprint(count)
 	case "expire":
 		isNeeded := s.Ledger().GetState().NeedsExpiry(s.Deployment.Timing, s.Now)
+		revision := s.GetGroup(0).State.Revision
 		count := s.ExpireIntervals()
-		if isNeeded != (count > 0) {
+		if isNeeded != (s.GetGroup(0).State.Revision != revision) {
 			return fmt.Sprintf("NeedsExpiry is %t, but %d intervals expired", isNeeded, count)
 		}
 		return fmt.Sprintf("expired %d", count)

@@ -55,6 +55,9 @@ func (u *update) applyEntry(entry []byte) error {
 	if err := proto.Unmarshal(entry[1:], &command); err != nil {
 		return Rejectf("command is malformed: %v", err)
 	}
+	if err := u.adoptDeployment(&command); err != nil {
+		return err
+	}
 	u.now = time.UnixMilli(command.NowUnixMs)
 	if command.NowUnixMs < 0 || u.timing.IntervalAt(u.now) > maxInterval {
 		return Rejectf("now_unix_ms %d is out of range", command.NowUnixMs)
@@ -83,6 +86,7 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 		}
 		return u.applyChange(change, func(group *Group) uint32 { return group.FindEarliestChange(u.timing, u.now) })
 	case *ledgerpb.Command_Expire:
+		u.deletePrematureCounts()
 		return u.expireOverdue()
 	case *ledgerpb.Command_ImportOutcomes:
 		return u.importOutcomes(kind.ImportOutcomes)
@@ -102,10 +106,15 @@ func (u *update) deleteKey(key []byte) {
 }
 
 func (u *update) flushWrites() (err error) {
+	if err := checkDeployment(u.signer.Deployment, u.Metadata); err != nil {
+		return err
+	}
 	if len(u.feedEntries) > 0 {
 		u.setValue(makeFeedKey(u.CountOutcomes()), u.feedEntries)
 	}
-	u.Metadata.DeploymentId = u.signer.Deployment.ID
+	if u.Metadata.FormatVersion <= 3 { // Their commands carry no ID.
+		u.Metadata.DeploymentId = u.signer.Deployment.ID
+	}
 	u.setMessage(metadataKey, u.Metadata)
 	for _, w := range u.writes {
 		if w.isDeletion {

@@ -90,7 +90,8 @@ func (s *Service) Prepare(
 	if err := s.runEach(len(computations), func(index int) error { return computations[index]() }); err != nil {
 		return nil, err
 	}
-	return ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}, now), nil
+	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}
+	return ledger.EncodeCommand(command, s.config.Deployment, now), nil
 }
 
 // isExchangeRedundant reports whether exchange needs no log entry: it is no registration,

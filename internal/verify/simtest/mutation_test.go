@@ -70,7 +70,7 @@ var mutations = []mutation{
 	},
 	{
 		"expire_by_server_clocks", "center/ledger/expiry.go",
-		"min(overdueBefore, max(group.PassedBefore, medianPassed))",
+		"min(overdueBefore, max(group.getExpiryProgress(), medianPassed))",
 		"overdueBefore+0*medianPassed",
 		NoEarlyDecision,
 	},

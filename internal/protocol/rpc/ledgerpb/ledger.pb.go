@@ -37,7 +37,10 @@ type Command struct {
 	//	*Command_Change
 	//	*Command_ImportOutcomes
 	//	*Command_Expire
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// From the proposer's deployment file. The first command that is applied stores them for good.
+	DeploymentId  []byte  `protobuf:"bytes,8,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
+	Timing        *Timing `protobuf:"bytes,9,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +134,20 @@ func (x *Command) GetExpire() *Expire {
 	return nil
 }
 
+func (x *Command) GetDeploymentId() []byte {
+	if x != nil {
+		return x.DeploymentId
+	}
+	return nil
+}
+
+func (x *Command) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -165,6 +182,67 @@ func (*Command_ImportOutcomes) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
 
+// Timing is that of a deployment file.
+type Timing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IntervalNs    int64                  `protobuf:"varint,1,opt,name=interval_ns,json=intervalNs,proto3" json:"interval_ns,omitempty"`
+	CutoffNs      int64                  `protobuf:"varint,2,opt,name=cutoff_ns,json=cutoffNs,proto3" json:"cutoff_ns,omitempty"`
+	DeadlineNs    int64                  `protobuf:"varint,3,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Timing) GetIntervalNs() int64 {
+	if x != nil {
+		return x.IntervalNs
+	}
+	return 0
+}
+
+func (x *Timing) GetCutoffNs() int64 {
+	if x != nil {
+		return x.CutoffNs
+	}
+	return 0
+}
+
+func (x *Timing) GetDeadlineNs() int64 {
+	if x != nil {
+		return x.DeadlineNs
+	}
+	return 0
+}
+
 // Exchange holds the writes of one ExchangeRequest.
 type Exchange struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -180,7 +258,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +270,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +283,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Exchange) GetNode() uint32 {
@@ -270,7 +348,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +360,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +373,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Write) GetNeighborhood() uint32 {
@@ -454,7 +532,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +544,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +557,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settle) GetInterval() uint32 {
@@ -530,7 +608,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +620,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +633,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -593,7 +671,7 @@ func (x *Upload) GetRecordsFormerReplicas() bool {
 	return false
 }
 
-// Expire withholds intervals that can no longer be published.
+// Expire withholds intervals that can no longer be published, and deletes premature counts.
 type Expire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -602,7 +680,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +692,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +705,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 type ImportOutcomes struct {
@@ -639,7 +717,7 @@ type ImportOutcomes struct {
 
 func (x *ImportOutcomes) Reset() {
 	*x = ImportOutcomes{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +729,7 @@ func (x *ImportOutcomes) String() string {
 func (*ImportOutcomes) ProtoMessage() {}
 
 func (x *ImportOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +742,7 @@ func (x *ImportOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomes.ProtoReflect.Descriptor instead.
 func (*ImportOutcomes) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportOutcomes) GetOutcomes() []*ImportedOutcome {
@@ -689,7 +767,7 @@ type ImportedOutcome struct {
 
 func (x *ImportedOutcome) Reset() {
 	*x = ImportedOutcome{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +779,7 @@ func (x *ImportedOutcome) String() string {
 func (*ImportedOutcome) ProtoMessage() {}
 
 func (x *ImportedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +792,7 @@ func (x *ImportedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedOutcome.ProtoReflect.Descriptor instead.
 func (*ImportedOutcome) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportedOutcome) GetNeighborhood() uint32 {
@@ -779,13 +857,15 @@ type Metadata struct {
 	// repetition of the last change is not counted.
 	ChangeCount    uint64 `protobuf:"varint,10,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	LastChangeHash []byte `protobuf:"bytes,11,opt,name=last_change_hash,json=lastChangeHash,proto3" json:"last_change_hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent until a command of format 4 is applied.
+	Timing        *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +877,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +890,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -890,6 +970,13 @@ func (x *Metadata) GetLastChangeHash() []byte {
 	return nil
 }
 
+func (x *Metadata) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 type FogNode struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Definition        *rpc.FogNode           `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
@@ -908,7 +995,7 @@ type FogNode struct {
 
 func (x *FogNode) Reset() {
 	*x = FogNode{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1007,7 @@ func (x *FogNode) String() string {
 func (*FogNode) ProtoMessage() {}
 
 func (x *FogNode) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1020,7 @@ func (x *FogNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNode.ProtoReflect.Descriptor instead.
 func (*FogNode) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FogNode) GetDefinition() *rpc.FogNode {
@@ -1005,7 +1092,7 @@ type Mesh struct {
 
 func (x *Mesh) Reset() {
 	*x = Mesh{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1104,7 @@ func (x *Mesh) String() string {
 func (*Mesh) ProtoMessage() {}
 
 func (x *Mesh) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1117,7 @@ func (x *Mesh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mesh.ProtoReflect.Descriptor instead.
 func (*Mesh) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mesh) GetDefinition() *rpc.Mesh {
@@ -1084,7 +1171,7 @@ type Group struct {
 	// As in NeighborhoodStatus, or empty if the replicas have never changed.
 	ReplicaSince []uint32 `protobuf:"varint,13,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
 	Mesh         uint32   `protobuf:"varint,14,opt,name=mesh,proto3" json:"mesh,omitempty"`
-	// Meters have passed through the intervals below, as their authenticated reports show.
+	// Most meters have passed through the intervals below, as their authenticated reports show.
 	PassedBefore uint32 `protobuf:"varint,15,opt,name=passed_before,json=passedBefore,proto3" json:"passed_before,omitempty"`
 	// Those of the mesh, as route_version lists them.
 	Replicas []uint32            `protobuf:"varint,16,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
@@ -1097,6 +1184,10 @@ type Group struct {
 	Provisional []uint32 `protobuf:"varint,32,rep,packed,name=provisional,proto3" json:"provisional,omitempty"`
 	// An operator has stated that no export has the held intervals. A restore that holds more clears it.
 	IsHoldDismissed bool `protobuf:"varint,33,opt,name=is_hold_dismissed,json=isHoldDismissed,proto3" json:"is_hold_dismissed,omitempty"`
+	// The interval after the highest for which a minority of the meters has been counted.
+	MinorityCountedBefore uint32 `protobuf:"varint,60,opt,name=minority_counted_before,json=minorityCountedBefore,proto3" json:"minority_counted_before,omitempty"`
+	// passed_before plus 1 for each rise of minority_counted_before since, or zero.
+	MinorityPassedBefore uint32 `protobuf:"varint,61,opt,name=minority_passed_before,json=minorityPassedBefore,proto3" json:"minority_passed_before,omitempty"`
 	// Ascending: the nodes that are no longer replicas, and may hold receipted reports.
 	// They are dropped once every interval up to former_through is settled.
 	FormerReplicas []uint32 `protobuf:"varint,50,rep,packed,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
@@ -1107,7 +1198,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1210,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1223,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Group) GetNumber() uint32 {
@@ -1282,6 +1373,20 @@ func (x *Group) GetIsHoldDismissed() bool {
 	return false
 }
 
+func (x *Group) GetMinorityCountedBefore() uint32 {
+	if x != nil {
+		return x.MinorityCountedBefore
+	}
+	return 0
+}
+
+func (x *Group) GetMinorityPassedBefore() uint32 {
+	if x != nil {
+		return x.MinorityPassedBefore
+	}
+	return 0
+}
+
 func (x *Group) GetFormerReplicas() []uint32 {
 	if x != nil {
 		return x.FormerReplicas
@@ -1307,7 +1412,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1424,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1437,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Count) GetEpoch() uint32 {
@@ -1360,7 +1465,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1477,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1490,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Withheld) GetInterval() uint32 {
@@ -1421,7 +1526,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1538,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1551,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RosterVersion) GetEpoch() uint32 {
@@ -1491,7 +1596,7 @@ type OutcomeDetail struct {
 
 func (x *OutcomeDetail) Reset() {
 	*x = OutcomeDetail{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1608,7 @@ func (x *OutcomeDetail) String() string {
 func (*OutcomeDetail) ProtoMessage() {}
 
 func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1621,7 @@ func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDetail.ProtoReflect.Descriptor instead.
 func (*OutcomeDetail) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutcomeDetail) GetEpoch() uint32 {
@@ -1579,15 +1684,23 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x16ledgerpb/upgrade.proto\"\xd8\x02\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x16ledgerpb/upgrade.proto\"\xaf\x03\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
 	"\x05stage\x18\x03 \x01(\v2\x18.fogsum.ledger.v1.UploadH\x00R\x05stage\x122\n" +
 	"\x06change\x18\x04 \x01(\v2\x18.fogsum.ledger.v1.UploadH\x00R\x06change\x12K\n" +
 	"\x0fimport_outcomes\x18\x06 \x01(\v2 .fogsum.ledger.v1.ImportOutcomesH\x00R\x0eimportOutcomes\x122\n" +
-	"\x06expire\x18\a \x01(\v2\x18.fogsum.ledger.v1.ExpireH\x00R\x06expireB\x06\n" +
-	"\x04kindJ\x04\b\x05\x10\x06\"\xea\x01\n" +
+	"\x06expire\x18\a \x01(\v2\x18.fogsum.ledger.v1.ExpireH\x00R\x06expire\x12#\n" +
+	"\rdeployment_id\x18\b \x01(\fR\fdeploymentId\x120\n" +
+	"\x06timing\x18\t \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timingB\x06\n" +
+	"\x04kindJ\x04\b\x05\x10\x06\"g\n" +
+	"\x06Timing\x12\x1f\n" +
+	"\vinterval_ns\x18\x01 \x01(\x03R\n" +
+	"intervalNs\x12\x1b\n" +
+	"\tcutoff_ns\x18\x02 \x01(\x03R\bcutoffNs\x12\x1f\n" +
+	"\vdeadline_ns\x18\x03 \x01(\x03R\n" +
+	"deadlineNs\"\xea\x01\n" +
 	"\bExchange\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +
@@ -1629,7 +1742,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\xd0\x03\n" +
+	"substation\"\x82\x04\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -1642,7 +1755,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rdeployment_id\x18\t \x01(\fR\fdeploymentId\x12!\n" +
 	"\fchange_count\x18\n" +
 	" \x01(\x04R\vchangeCount\x12(\n" +
-	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHash\"\xe5\x02\n" +
+	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHash\x120\n" +
+	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\"\xe5\x02\n" +
 	"\aFogNode\x122\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\n" +
@@ -1660,7 +1774,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"definition\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12?\n" +
-	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\x98\a\n" +
+	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\x86\b\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1685,7 +1799,9 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12?\n" +
 	"\rlast_withheld\x18\x1f \x01(\v2\x1a.fogsum.ledger.v1.WithheldR\flastWithheld\x12 \n" +
 	"\vprovisional\x18  \x03(\rR\vprovisional\x12*\n" +
-	"\x11is_hold_dismissed\x18! \x01(\bR\x0fisHoldDismissed\x12'\n" +
+	"\x11is_hold_dismissed\x18! \x01(\bR\x0fisHoldDismissed\x126\n" +
+	"\x17minority_counted_before\x18< \x01(\rR\x15minorityCountedBefore\x124\n" +
+	"\x16minority_passed_before\x18= \x01(\rR\x14minorityPassedBefore\x12'\n" +
 	"\x0fformer_replicas\x182 \x03(\rR\x0eformerReplicas\x12%\n" +
 	"\x0eformer_through\x183 \x01(\rR\rformerThrough\"9\n" +
 	"\x05Count\x12\x14\n" +
@@ -1722,69 +1838,72 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Command)(nil),            // 0: fogsum.ledger.v1.Command
-	(*Exchange)(nil),           // 1: fogsum.ledger.v1.Exchange
-	(*Write)(nil),              // 2: fogsum.ledger.v1.Write
-	(*Settle)(nil),             // 3: fogsum.ledger.v1.Settle
-	(*Upload)(nil),             // 4: fogsum.ledger.v1.Upload
-	(*Expire)(nil),             // 5: fogsum.ledger.v1.Expire
-	(*ImportOutcomes)(nil),     // 6: fogsum.ledger.v1.ImportOutcomes
-	(*ImportedOutcome)(nil),    // 7: fogsum.ledger.v1.ImportedOutcome
-	(*Metadata)(nil),           // 8: fogsum.ledger.v1.Metadata
-	(*FogNode)(nil),            // 9: fogsum.ledger.v1.FogNode
-	(*Mesh)(nil),               // 10: fogsum.ledger.v1.Mesh
-	(*Group)(nil),              // 11: fogsum.ledger.v1.Group
-	(*Count)(nil),              // 12: fogsum.ledger.v1.Count
-	(*Withheld)(nil),           // 13: fogsum.ledger.v1.Withheld
-	(*RosterVersion)(nil),      // 14: fogsum.ledger.v1.RosterVersion
-	(*OutcomeDetail)(nil),      // 15: fogsum.ledger.v1.OutcomeDetail
-	(*rpc.Freeze)(nil),         // 16: fogsum.v1.Freeze
-	(*Format2_Withhold)(nil),   // 17: fogsum.ledger.v1.Format2.Withhold
-	(*rpc.Lead)(nil),           // 18: fogsum.v1.Lead
-	(*rpc.Count)(nil),          // 19: fogsum.v1.Count
-	(*rpc.SetDiagnosis)(nil),   // 20: fogsum.v1.SetDiagnosis
-	(*rpc.StoreEpochKey)(nil),  // 21: fogsum.v1.StoreEpochKey
-	(*rpc.AddressBackup)(nil),  // 22: fogsum.v1.AddressBackup
-	(*Format1_Clock)(nil),      // 23: fogsum.ledger.v1.Format1.Clock
-	(*rpc.FogNode)(nil),        // 24: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),           // 25: fogsum.v1.Mesh
-	(*rpc.Member)(nil),         // 26: fogsum.v1.Member
-	(*rpc.GroupState)(nil),     // 27: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil), // 28: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),     // 29: fogsum.v1.SiteChange
+	(*Timing)(nil),             // 1: fogsum.ledger.v1.Timing
+	(*Exchange)(nil),           // 2: fogsum.ledger.v1.Exchange
+	(*Write)(nil),              // 3: fogsum.ledger.v1.Write
+	(*Settle)(nil),             // 4: fogsum.ledger.v1.Settle
+	(*Upload)(nil),             // 5: fogsum.ledger.v1.Upload
+	(*Expire)(nil),             // 6: fogsum.ledger.v1.Expire
+	(*ImportOutcomes)(nil),     // 7: fogsum.ledger.v1.ImportOutcomes
+	(*ImportedOutcome)(nil),    // 8: fogsum.ledger.v1.ImportedOutcome
+	(*Metadata)(nil),           // 9: fogsum.ledger.v1.Metadata
+	(*FogNode)(nil),            // 10: fogsum.ledger.v1.FogNode
+	(*Mesh)(nil),               // 11: fogsum.ledger.v1.Mesh
+	(*Group)(nil),              // 12: fogsum.ledger.v1.Group
+	(*Count)(nil),              // 13: fogsum.ledger.v1.Count
+	(*Withheld)(nil),           // 14: fogsum.ledger.v1.Withheld
+	(*RosterVersion)(nil),      // 15: fogsum.ledger.v1.RosterVersion
+	(*OutcomeDetail)(nil),      // 16: fogsum.ledger.v1.OutcomeDetail
+	(*rpc.Freeze)(nil),         // 17: fogsum.v1.Freeze
+	(*Format2_Withhold)(nil),   // 18: fogsum.ledger.v1.Format2.Withhold
+	(*rpc.Lead)(nil),           // 19: fogsum.v1.Lead
+	(*rpc.Count)(nil),          // 20: fogsum.v1.Count
+	(*rpc.SetDiagnosis)(nil),   // 21: fogsum.v1.SetDiagnosis
+	(*rpc.StoreEpochKey)(nil),  // 22: fogsum.v1.StoreEpochKey
+	(*rpc.AddressBackup)(nil),  // 23: fogsum.v1.AddressBackup
+	(*Format1_Clock)(nil),      // 24: fogsum.ledger.v1.Format1.Clock
+	(*rpc.FogNode)(nil),        // 25: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),           // 26: fogsum.v1.Mesh
+	(*rpc.Member)(nil),         // 27: fogsum.v1.Member
+	(*rpc.GroupState)(nil),     // 28: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil), // 29: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),     // 30: fogsum.v1.SiteChange
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
-	1,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
-	4,  // 1: fogsum.ledger.v1.Command.stage:type_name -> fogsum.ledger.v1.Upload
-	4,  // 2: fogsum.ledger.v1.Command.change:type_name -> fogsum.ledger.v1.Upload
-	6,  // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
-	5,  // 4: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
-	2,  // 5: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
-	16, // 6: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
-	17, // 7: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
-	3,  // 8: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
-	18, // 9: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
-	19, // 10: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
-	20, // 11: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	21, // 12: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	22, // 13: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
-	7,  // 14: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	23, // 15: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	24, // 16: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	25, // 17: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	26, // 18: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	27, // 19: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	14, // 20: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	28, // 21: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	29, // 22: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	13, // 23: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	2,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
+	5,  // 1: fogsum.ledger.v1.Command.stage:type_name -> fogsum.ledger.v1.Upload
+	5,  // 2: fogsum.ledger.v1.Command.change:type_name -> fogsum.ledger.v1.Upload
+	7,  // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
+	6,  // 4: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
+	1,  // 5: fogsum.ledger.v1.Command.timing:type_name -> fogsum.ledger.v1.Timing
+	3,  // 6: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
+	17, // 7: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
+	18, // 8: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
+	4,  // 9: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
+	19, // 10: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
+	20, // 11: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
+	21, // 12: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	22, // 13: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	23, // 14: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
+	8,  // 15: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	24, // 16: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	1,  // 17: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
+	25, // 18: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	26, // 19: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	27, // 20: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	28, // 21: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	15, // 22: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	29, // 23: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	30, // 24: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	14, // 25: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -1800,7 +1919,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Command_ImportOutcomes)(nil),
 		(*Command_Expire)(nil),
 	}
-	file_ledgerpb_ledger_proto_msgTypes[2].OneofWrappers = []any{
+	file_ledgerpb_ledger_proto_msgTypes[3].OneofWrappers = []any{
 		(*Write_Freeze)(nil),
 		(*Write_Format2Withhold)(nil),
 		(*Write_Settle)(nil),
@@ -1810,14 +1929,14 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Write_StoreEpochKey)(nil),
 		(*Write_StoreAddresses)(nil),
 	}
-	file_ledgerpb_ledger_proto_msgTypes[4].OneofWrappers = []any{}
+	file_ledgerpb_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,7 +3,7 @@
 # records that the release itself had after several prefixes of each.
 set -euo pipefail
 cd "$(dirname "$0")"
-for release in 48555e2:format1 cd17f01:format1 511d4af:format2; do
+for release in 48555e2:format1 cd17f01:format1 511d4af:format2 f674837:format3; do
   commit=${release%:*}
   source_directory=$(mktemp -d)
   git -C "$(git rev-parse --show-toplevel)" archive "$commit" | tar -x -C "$source_directory"
