@@ -101,7 +101,7 @@ func newNodeDrainCommand() *cobra.Command {
 			return err
 		}
 		if identity.Role == pki.RoleCenter {
-			err = call.client.DrainCenterNode(call.Context(), directory, identity.Node)
+			err = call.client.DrainCenterNode(call.Context(), directory, identity.Node, call.OutOrStdout())
 		} else {
 			err = call.client.DrainFogNode(call.Context(), directory, identity.Node, call.OutOrStdout())
 		}

@@ -46,6 +46,9 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 		return nil, err
 	}
 	response.NowUnixMs = s.now().UnixMilli()
+	for _, member := range s.raft.Status().Members {
+		response.CenterAddresses = append(response.CenterAddresses, member.Address)
+	}
 	s.metrics.observeExchange(request, response, time.Since(start))
 	return response, nil
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +18,6 @@ import (
 
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
-	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
@@ -41,8 +39,7 @@ const (
 
 // centerPool sends each exchange to one center node, and moves on when that one fails.
 type centerPool struct {
-	conns     []*grpc.ClientConn
-	preferred atomic.Int32
+	*centerList
 	// hedgeDelay is the silence of one center node, beyond the network delay, after
 	// which the next is asked too.
 	hedgeDelay time.Duration
@@ -50,27 +47,20 @@ type centerPool struct {
 	roundTrip atomic.Int64
 	// polls keeps at most one poll of a center node in progress.
 	polls      singleflight.Group
-	logger     *slog.Logger
 	failureLog rate.Sometimes
 	// isFailureLogged is true from a logged failure until the next response.
 	isFailureLogged atomic.Bool
 }
 
 func newCenterPool(c *config.Fog, h host.Host, logger *slog.Logger) (*centerPool, error) {
-	pool := &centerPool{
+	list, err := newCenterList(c, h, logger)
+	if err != nil {
+		return nil, err
+	}
+	return &centerPool{
+		centerList: list, failureLog: rate.Sometimes{Interval: failureLogInterval},
 		hedgeDelay: min(max(c.Deployment.Timing.Cutoff/5, 300*time.Millisecond), time.Second),
-		logger:     logger, failureLog: rate.Sometimes{Interval: failureLogInterval},
-	}
-	for _, address := range c.Centers {
-		conn, err := transport.DialBackhaul(h, c.TLS, address, pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
-		if err != nil {
-			pool.close()
-			return nil, fmt.Errorf("centers: %q: %w", address, err)
-		}
-		pool.conns = append(pool.conns, conn)
-	}
-	pool.preferred.Store(int32(c.Node % uint32(len(pool.conns))))
-	return pool, nil
+	}, nil
 }
 
 // exchange returns the first response of any center node, or nil if all fail.
@@ -81,17 +71,15 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeoutFactor*p.hedgeDelay+2*p.getNetworkDelay())
 	defer cancel()
 	// A node that has failed by its silence may still respond.
-	responses, failures := make(chan *rpc.ExchangeResponse, len(p.conns)), make(chan error, len(p.conns))
+	conns := p.listInOrder()
+	responses, failures := make(chan *rpc.ExchangeResponse, len(conns)), make(chan error, len(conns))
 	var causes []error
-	first := int(p.preferred.Load())
-	for offset := range p.conns {
-		index := (first + offset) % len(p.conns)
-		conn := p.conns[index]
+	for _, conn := range conns {
 		reportFailure := func(cause error) {
 			if !errors.Is(ctx.Err(), context.Canceled) {
-				p.preferred.CompareAndSwap(int32(index), int32((index+1)%len(p.conns)))
+				p.recordFailure(conn.address)
 			}
-			failures <- fmt.Errorf("%s: %s", path.Base(conn.Target()), status.Convert(cause).Message())
+			failures <- fmt.Errorf("%s: %s", conn.address, status.Convert(cause).Message())
 		}
 		var failure sync.Once
 		go func() {
@@ -102,10 +90,11 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 				return
 			}
 			p.roundTrip.Store(min(p.roundTrip.Load(), int64(time.Since(start))))
+			p.updateMembers(conn.address, response.CenterAddresses)
 			responses <- response
 		}()
 		defer time.AfterFunc(p.hedgeDelay/3+time.Duration(p.roundTrip.Load()), func() {
-			err := p.pollUntilFailure(ctx, conn)
+			err := p.pollUntilFailure(ctx, conn.ClientConn)
 			failure.Do(func() { reportFailure(err) })
 		}).Stop()
 		select {
@@ -168,10 +157,4 @@ func (p *centerPool) sendPoll(conn *grpc.ClientConn) error {
 	limit := min(2*time.Duration(p.roundTrip.Load())+roundTripStep, transport.MaxRoundTrip)
 	p.roundTrip.Store(int64(min(time.Since(start), limit)))
 	return nil
-}
-
-func (p *centerPool) close() {
-	for _, conn := range p.conns {
-		_ = conn.Close()
-	}
 }

@@ -30,6 +30,7 @@ type scriptedCenter struct {
 	rpcgrpc.UnimplementedCenterServer
 	requestDelay, pollDelay time.Duration
 	err                     error
+	members                 []string
 
 	incarnation uint64
 	// nonces receives the nonce of each request that is not a poll.
@@ -46,7 +47,7 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-time.After(delay):
-		return &rpc.ExchangeResponse{Incarnation: c.incarnation}, c.err
+		return &rpc.ExchangeResponse{Incarnation: c.incarnation, CenterAddresses: c.members}, c.err
 	}
 }
 
@@ -64,7 +65,7 @@ func startCenterPool(t *testing.T, centers ...*scriptedCenter) *poolFixture {
 	ca, fixture := pkitest.NewCA(t), &poolFixture{network: transporttest.NewNetwork(t)}
 	nodeConfig := &config.Fog{
 		Deployment: &deployment.Deployment{Timing: deployment.DefaultTiming()},
-		TLS:        pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleFog}),
+		TLS:        pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleFog}), DataDirectory: t.TempDir(),
 	}
 	for index, center := range centers {
 		center.incarnation, center.nonces = uint64(index+1), make(chan uint64, 100)
@@ -76,14 +77,20 @@ func startCenterPool(t *testing.T, centers ...*scriptedCenter) *poolFixture {
 		nodeConfig.Centers = append(nodeConfig.Centers, fmt.Sprintf("center-%d:1", index))
 		fixture.network.Serve(nodeConfig.Centers[index], server)
 	}
-	var err error
-	fixture.centerPool, err = newCenterPool(nodeConfig, host.Host{Dial: fixture.network.Dial},
-		slog.New(slog.NewTextHandler(&fixture.log, nil)))
+	fixture.startPool(t, *nodeConfig, nodeConfig.Centers...)
+	return fixture
+}
+
+// startPool replaces the pool, as a restart with the given value of centers does.
+func (f *poolFixture) startPool(t *testing.T, nodeConfig config.Fog, centers ...string) {
+	t.Helper()
+	nodeConfig.Centers = centers
+	pool, err := newCenterPool(&nodeConfig, host.Host{Dial: f.network.Dial}, slog.New(slog.NewTextHandler(&f.log, nil)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(fixture.close)
-	return fixture
+	f.centerPool = pool
+	t.Cleanup(pool.close)
 }
 
 // measureExchange returns the duration of an exchange that expected must answer.
@@ -174,7 +181,7 @@ func TestPoolFollowsTheRoundTrip(t *testing.T) {
 		for start := time.Now(); time.Since(start) < 10*time.Second; {
 			pool.exchange(t.Context(), &rpc.ExchangeRequest{})
 		}
-		preferred, next := centers[pool.preferred.Load()], centers[(pool.preferred.Load()+1)%3]
+		preferred, next := centers[pool.preferredIndex], centers[(pool.preferredIndex+1)%3]
 		copyCount := len(next.nonces)
 		for range 20 {
 			if latency := pool.measureExchange(t, preferred); latency != transport.MaxRoundTrip {
@@ -190,6 +197,38 @@ func TestPoolFollowsTheRoundTrip(t *testing.T) {
 		preferred.requestDelay, preferred.pollDelay = time.Hour, time.Hour
 		if delay := pool.measureExchange(t, next); delay > time.Second {
 			t.Errorf("failover took %s once the network was fast, expected at most 1s", delay)
+		}
+	})
+}
+
+func TestPoolFollowsAndStoresTheMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		centers := []*scriptedCenter{{}, {}, {}, {}}
+		pool := startCenterPool(t, centers...)
+		addresses := pool.config.Centers
+		pool.startPool(t, *pool.config, addresses[0])
+		for index, old := range centers[:2] {
+			old.members = addresses[index : index+2]
+			pool.measureExchange(t, old)
+			old.err = status.Error(codes.Unavailable, "removed")
+		}
+		centers[2].members = addresses[2:3]
+		pool.measureExchange(t, centers[2])
+		pool.startPool(t, *pool.config, addresses[0])
+		pool.measureExchange(t, centers[2])
+		// A new configuration replaces the stored members.
+		pool.startPool(t, *pool.config, addresses[3])
+		pool.measureExchange(t, centers[3])
+	})
+}
+
+func TestPoolKeepsAddressesThatTheCenterDoesNotUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		center := &scriptedCenter{members: []string{"private:1"}}
+		pool := startCenterPool(t, center)
+		pool.measureExchange(t, center)
+		if conns := pool.listInOrder(); len(conns) != 1 {
+			t.Errorf("the pool has %d addresses, expected only the configured one", len(conns))
 		}
 	})
 }

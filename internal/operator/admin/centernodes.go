@@ -204,16 +204,60 @@ func checkCenterRemoval(members []*rpc.CenterNode, states []string, node uint32)
 	return "", nil
 }
 
+// findUninformedFogNodes returns the fog nodes without a request to the center after sinceUnixMs, whose
+// response would have listed its members: those that run, and those that are down.
+func findUninformedFogNodes(nodes []*rpc.FogNodeStatus, sinceUnixMs int64) (running, down []uint32) {
+	for _, status := range nodes {
+		switch {
+		case status.Incarnation == 0 || status.LastContactUnixMs > sinceUnixMs:
+		case status.Silent:
+			down = append(down, status.Node.Node)
+		default:
+			running = append(running, status.Node.Node)
+		}
+	}
+	return running, down
+}
+
+// waitForFogNodes returns once every running fog node has been told the center's members.
+func (c *Client) waitForFogNodes(ctx context.Context, output io.Writer) error {
+	start, err := c.FetchStatus(ctx, 0)
+	if err != nil {
+		return err
+	}
+	return c.waitUntil(ctx, func() (string, error) {
+		response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListFogNodes, &rpc.ListFogNodesRequest{})
+		running, down := findUninformedFogNodes(response.GetNodes(), start.NowUnixMs)
+		if len(running) > 0 {
+			return fmt.Sprintf("%s has yet to learn the center's nodes", newFogIdentity(running[0])), nil
+		}
+		if len(down) > 0 {
+			WriteWarnings(output, []string{"these fog nodes are down, and need their new config.yaml if every " +
+				"center node that they know is gone when they return: " + formatFogNodes(down)})
+		}
+		return "", err
+	})
+}
+
 // DrainCenterNode removes node from the cluster. A voter is removed once every new member
-// votes, and a majority of the remaining voters is ready.
-func (c *Client) DrainCenterNode(ctx context.Context, directory *provision.Directory, node uint32) error {
-	err := c.waitUntil(ctx, func() (string, error) {
+// votes, the fog nodes know them, and a majority of the remaining voters is ready.
+func (c *Client) DrainCenterNode(
+	ctx context.Context, directory *provision.Directory, node uint32, output io.Writer,
+) error {
+	checkRemoval := func() (string, error) {
 		members, failure := c.fetchCenterMembers(ctx)
 		if failure != "" {
 			return failure, nil
 		}
 		return checkCenterRemoval(members, c.describeCenterStates(ctx, members), node)
-	})
+	}
+	err := c.waitUntil(ctx, checkRemoval)
+	if err == nil {
+		err = c.waitForFogNodes(ctx, output)
+	}
+	if err == nil {
+		err = c.waitUntil(ctx, checkRemoval) // A voter may have failed meanwhile.
+	}
 	if err != nil {
 		return err
 	}

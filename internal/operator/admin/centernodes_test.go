@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"testing"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -30,5 +31,14 @@ func TestCheckCenterRemoval(t *testing.T) {
 		if (condition != "") != test.expectsWait || (err != nil) != test.expectsError {
 			t.Errorf("%s: the unmet condition is %q, and the error is %v", name, condition, err)
 		}
+	}
+}
+
+func TestFindUninformedFogNodes(t *testing.T) {
+	nodes := newRing(4).FogNodes
+	nodes[0].LastContactUnixMs, nodes[1].LastContactUnixMs, nodes[2].Silent, nodes[3].Incarnation = 101, 100, true, 0
+	if running, down := findUninformedFogNodes(nodes, 100); !slices.Equal(running, []uint32{1}) ||
+		!slices.Equal(down, []uint32{2}) {
+		t.Errorf("%v run and %v are down, expected [1] and [2]", running, down)
 	}
 }

@@ -200,9 +200,11 @@ type ExchangeResponse struct {
 	// One for each operation, in order.
 	Results []*Result `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
 	// The center's time, which a minority of wrong center clocks does not affect.
-	NowUnixMs     int64 `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NowUnixMs int64 `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	// The RPC address of each center node, learners included.
+	CenterAddresses []string `protobuf:"bytes,20,rep,name=center_addresses,json=centerAddresses,proto3" json:"center_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExchangeResponse) Reset() {
@@ -268,6 +270,13 @@ func (x *ExchangeResponse) GetNowUnixMs() int64 {
 		return x.NowUnixMs
 	}
 	return 0
+}
+
+func (x *ExchangeResponse) GetCenterAddresses() []string {
+	if x != nil {
+		return x.CenterAddresses
+	}
+	return nil
 }
 
 // Assignment lists the meshes of which a node is a replica, and their neighborhoods.
@@ -2042,7 +2051,7 @@ const file_center_proto_rawDesc = "" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x06 \x01(\x03R\tnowUnixMs\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12>\n" +
-	"\fmeasurements\x18\b \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurementsJ\x04\b\x05\x10\x06\"\xe5\x01\n" +
+	"\fmeasurements\x18\b \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurementsJ\x04\b\x05\x10\x06\"\x90\x02\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2050,7 +2059,8 @@ const file_center_proto_rawDesc = "" +
 	"assignment\x18\x03 \x01(\v2\x15.fogsum.v1.AssignmentR\n" +
 	"assignment\x12+\n" +
 	"\aresults\x18\x04 \x03(\v2\x11.fogsum.v1.ResultR\aresults\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\"\x97\x02\n" +
+	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\x12)\n" +
+	"\x10center_addresses\x18\x14 \x03(\tR\x0fcenterAddresses\"\x97\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +

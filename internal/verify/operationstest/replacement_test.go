@@ -1,0 +1,10 @@
+//go:build linux
+
+package operationstest
+
+import "testing"
+
+func TestTotalsAndTheExportSurviveTheReplacementOfEveryCenterNode(test *testing.T) {
+	t := newTrial(test)
+	t.Log(t.runScript(string(t.readFile("testdata/replacement.sh"))))
+}
