@@ -128,8 +128,7 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 	if next, _ := meter.findMissingTotal(); isMiss && !meter.isHead() &&
 		(answer.AwaitsRoster || next == nil || next.Interval == r.interval) {
 		if answer.AwaitsRoster { // It sends by itself after its sync, which requests would only delay.
-			// However long the sync takes, the meter is not dark, so a late total waits for it.
-			meter.missCount = min(max(meter.missCount, silentMissCount), darkMissCount-silentMissCount)
+			meter.missCount, meter.setupSeenAt = max(meter.missCount, silentMissCount), e.mesh.now
 		}
 		meter.addMiss(true)
 		if next != nil && !next.MeetsFloor() {

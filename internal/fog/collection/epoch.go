@@ -60,7 +60,9 @@ func (m *Mesh) NewEpoch(config EpochConfig, source Source) *Epoch {
 func (e *Epoch) Grow(slotCount int) {
 	added := make([]Meter, max(slotCount-len(e.meters), 0))
 	for index := range added {
-		added[index] = Meter{Epoch: e, Slot: uint16(len(e.meters)), heardAt: longAgo, checkedAt: longAgo}
+		added[index] = Meter{
+			Epoch: e, Slot: uint16(len(e.meters)), heardAt: longAgo, checkedAt: longAgo, setupSeenAt: longAgo,
+		}
 		e.meters = append(e.meters, &added[index])
 	}
 }

@@ -86,7 +86,10 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 		c.window.StartInterval()
 		c.Completion = 0
 	}
-	m.retries.period = 0
+	// A late total may still wait for such retries.
+	if now-m.retries.arrivedAt >= m.retries.period || m.retries.period > m.Timing.Interval {
+		m.retries.period = 0
+	}
 	m.resetGateways()
 	m.locateMeters()
 	m.expectHeads()

@@ -48,6 +48,8 @@ type Meter struct {
 	dueAt     time.Duration
 	// heardAt is the time of the last datagram, and checkedAt that of the last miss.
 	heardAt, checkedAt time.Duration
+	// setupSeenAt is the last time at which it had a reading, but no roster or no stored share offsets for it.
+	setupSeenAt time.Duration
 	// replyDueAt limits the rate of the replies that need no window.
 	replyDueAt time.Duration
 	// collector is nil while the address is unknown.
@@ -255,7 +257,7 @@ func (meter *Meter) QueueAck() {
 
 // AwaitOffsets follows a request for the meter's share offsets, without which a report is of no use.
 func (meter *Meter) AwaitOffsets() {
-	meter.isHeard, meter.missCount = true, max(meter.missCount, 2)
+	meter.isHeard, meter.missCount, meter.setupSeenAt = true, max(meter.missCount, 2), meter.Epoch.mesh.now
 	meter.addMiss(true)
 }
 

@@ -9,6 +9,9 @@ import "time"
 // Each exceeds a silent meter's backoff, so that one that has returned is asked within it.
 const maxQuietTicks, lateQuietTicks = maxBackoffTicks + 4, resumedBackoffTicks + 4
 
+// maxOverloadIntervals bounds the time for which a late total waits for requests that the link has no room for.
+const maxOverloadIntervals = 16
+
 // isLate reports whether the total has missed its deadline, or was withheld at it. It then has more time.
 func (t *Total) isLate() bool { return t.isOverdue || t.floorMetAt >= t.getCountTime() }
 
@@ -69,14 +72,35 @@ func (t *Total) advanceSeal() (wakeAt time.Duration) {
 	if _, hasMeterTime := m.Clock.GetSampleTime(); !hasMeterTime {
 		return never
 	}
-	if m.now >= lastAt || t.areMissingSilent() {
+	if m.now >= lastAt && !t.awaitsLink(lastAt) || t.areMissingSilent() {
 		t.state = Sealed
 		return never
+	}
+	if m.now >= lastAt {
+		return m.now + m.GetTimeout()
 	}
 	if retryEnd := t.getRetryEnd(); m.now < retryEnd {
 		return min(retryEnd, lastAt)
 	}
 	return lastAt
+}
+
+// awaitsLink reports whether the link, and not a meter, is why reports are missing after lastAt. While it is down no
+// seal meets the deadline, and while it is overloaded the requests for a late total wait behind other traffic.
+func (t *Total) awaitsLink(lastAt time.Duration) bool {
+	m := t.epoch.mesh
+	if m.IsLinkDown() {
+		return true
+	} else if !t.isLate() || m.now >= lastAt+maxOverloadIntervals*m.Timing.Interval {
+		return false
+	}
+	for meter := range t.iterateMissing {
+		isRequestPending := meter.heap != nil || meter.isAsked
+		if isRequestPending && !meter.isSilent() && !meter.isHead() && !t.hasNoReading(meter) {
+			return true
+		}
+	}
+	return false
 }
 
 // startLastRound asks every missing meter once more, and calls for evidence that the link works.
@@ -118,6 +142,8 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	case t.isLate() && meter.missCount < darkMissCount &&
 		meter.heardAt > max(t.GetCloseTime(), m.now-m.Timing.Interval):
 		return false // A congested mesh loses four requests in a row to some live meters.
+	case t.isLate() && m.now-meter.setupSeenAt < m.Timing.Interval:
+		return false // On a full link, its key setup takes minutes, in which requests are lost too.
 	case meter.checkedAt >= since && (meter.isSilent() || meter.missCount > 0 && isQuiet):
 		return !t.isLate() || !t.awaitsRetries() || m.now >= t.getRetryEnd()
 	}

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -37,9 +39,65 @@ func TestLateTotalWaitsForAMeterThatFetchesItsRoster(t *testing.T) {
 		answer := wire.Answer{Sequence: request.Sequence, Interval: request.Interval, AwaitsRoster: true}
 		h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeAnswer, 0, answer.Append(nil)))
 	}
+	h.requireFreezeOfAll()
+}
+
+func (h *harness) requireFreezeOfAll() {
+	h.Helper()
 	h.runUntil(h.hasFreeze, nil)
 	if count := slotset.Set(h.freezes[0].Included).Count(); count != meterCount {
-		t.Errorf("a freeze of %d meters, expected %d", count, meterCount)
+		h.Errorf("a freeze of %d meters, expected %d", count, meterCount)
+	}
+}
+
+func TestLateTotalWaitsForAMeterWhoseOffsetsAreDelayed(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	for _, state := range h.stores {
+		state.Group(neighborhood).DeleteTables(func(key store.TableKey) bool { return key.Kind == store.KindOffsets })
+	}
+	for slot := 1; slot < meterCount; slot++ {
+		h.HandleDatagram(meterAddress, h.buildOffsets(slot))
+	}
+	h.advanceTime(2 * h.timing.Deadline)
+	h.respond = h.answerDatagram
+	h.advanceTime(5 * time.Minute)
+	h.HandleDatagram(meterAddress, h.buildOffsets(0))
+	h.requireFreezeOfAll()
+}
+
+func TestTotalIsNotSealedWhileTheLinkIsDown(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	h.respond = h.answerSlotsBelow(meterCount - 1)
+	h.advanceTime(h.timing.Cutoff * 3 / 4)
+	h.respond = nil
+	h.advanceTime(2 * h.timing.Deadline)
+	h.respond = h.answerDatagram
+	h.requireFreezeOfAll()
+}
+
+func TestLateTotalWaitsForRetriesAcrossAClose(t *testing.T) {
+	const retryDelay = 80
+	h := newHarness(t, meterCount, &rpc.Radio{Nat: true})
+	h.advanceTime(h.timing.Interval - 45*time.Second)
+	retry := func(slots ...int) {
+		for _, slot := range slots {
+			answer := wire.Answer{
+				Interval: interval, RetryDelay: retryDelay,
+				Reports: []wire.Report{{Interval: interval, Payload: make([]byte, h.sizes.Report)}},
+			}
+			h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypeAnswer, slot, answer.Append(nil)))
+		}
+	}
+	h.respond = h.answerSlotsBelow(meterCount - 1)
+	for range 7 {
+		retry(slices.Collect(slotset.NewFull(meterCount - 1).All())...)
+		h.advanceTime(10 * time.Second)
+	}
+	retry(meterCount - 1)
+	h.advanceTime(time.Second)
+	index := slices.IndexFunc(h.freezes, func(freeze *rpc.Freeze) bool { return freeze.Interval == interval })
+	if index < 0 || slotset.Set(h.freezes[index].Included).Count() != meterCount {
+		t.Errorf("the freezes are %v, expected one of interval %d with %d meters", h.freezes, interval, meterCount)
 	}
 }
 
