@@ -28,10 +28,13 @@ type request struct {
 	wait time.Duration
 }
 
-// retry calls attempt until it succeeds, fails permanently or timeout elapses.
+// retry calls attempt until it succeeds, fails permanently or timeout has elapsed since its first failure.
 func retry[T any](ctx context.Context, timeout time.Duration, attempt func() (T, error)) (T, error) {
-	for start := time.Now(); ; {
+	for start := (time.Time{}); ; {
 		result, err := attempt()
+		if start.IsZero() {
+			start = time.Now()
+		}
 		if err == nil || !failover.IsRetryable(err) || time.Since(start) >= timeout {
 			return result, err
 		}

@@ -27,6 +27,8 @@ type directory struct {
 
 func (s *apiStore) Barrier(ctx context.Context) error { return s.raft.ReadBarrier(ctx) }
 
+func (s *apiStore) IsClockSynchronized() bool { return s.clock.IsSynchronized() }
+
 func (s *apiStore) YieldToPublication(ctx context.Context) { s.queryGate.waitUntilOpen(ctx) }
 
 func (s *apiStore) ListNeighborhoods() []api.Neighborhood {

@@ -32,6 +32,8 @@ type group struct {
 	sumWh  int64
 	// readingCount is the number of readings that the period should have.
 	readingCount int64
+	// isNamed means that the filter names one of its spans in the period.
+	isNamed bool
 }
 
 // membership assigns a span to a group.
@@ -91,7 +93,7 @@ func (a *accumulator) beginPeriod(interval uint32) {
 	}
 	for index := range a.memberships {
 		if m := &a.memberships[index]; m.from < a.to && a.from < m.to {
-			m.latestGap.end = 0
+			m.latestGap.end, m.group.isNamed = 0, m.group.isNamed || m.isNamed
 			a.labelGroup(m)
 			a.addUnenrolled(m)
 		}
@@ -188,7 +190,7 @@ func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
 	for _, g := range a.groups {
 		rollup := &g.rollup
 		rollup.ExpectedCount = rollup.PublishedCount + rollup.WithheldCount + rollup.PendingCount
-		if rollup.ExpectedCount == 0 {
+		if rollup.ExpectedCount == 0 || !g.isNamed {
 			continue
 		}
 		rollup.Final = isMembershipFinal && rollup.PendingCount+rollup.ProvisionalCount == 0

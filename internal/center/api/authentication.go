@@ -32,6 +32,10 @@ func (s *server) authenticate(request *http.Request) (*rpc.Token, error) {
 		}
 	}
 	if expiry := time.UnixMilli(token.ExpiryUnixMs).UTC(); token.ExpiryUnixMs != 0 && !s.Now().Before(expiry) {
+		if !s.Store.IsClockSynchronized() {
+			return nil, newError(http.StatusServiceUnavailable, "unavailable",
+				"this center node cannot check the token's expiry before a majority has confirmed its clock")
+		}
 		return nil, newError(http.StatusUnauthorized, "unauthenticated", "token %q expired at %s",
 			token.Name, expiry.Format(time.RFC3339))
 	}

@@ -88,10 +88,12 @@ func (c *call) writeHeader(statusCode int, contentType string) {
 // Write sends part of the body, and holds no worker while it waits for the client.
 func (c *call) Write(data []byte) (int, error) {
 	c.lease.releaseWorker()
-	deadlineErr := http.NewResponseController(c.response).SetWriteDeadline(time.Now().Add(writeTimeout))
+	controller := http.NewResponseController(c.response)
+	deadlineErr := controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 	byteCount, err := c.response.Write(data)
-	if err != nil || deadlineErr != nil {
-		return byteCount, errors.Join(errClientClosed, deadlineErr, err)
+	// With HTTP/2, a deadline would end the response even while no write is in progress.
+	if err = errors.Join(deadlineErr, err, controller.Flush(), controller.SetWriteDeadline(time.Time{})); err != nil {
+		return byteCount, errors.Join(errClientClosed, err)
 	}
 	return byteCount, c.lease.acquireWorker(c.ctx)
 }
@@ -101,10 +103,7 @@ func (c *call) Write(data []byte) (int, error) {
 func (c *call) sendBody(contentType string, writeBody func(io.Writer) error) error {
 	c.hasHeader = true
 	c.writeHeader(http.StatusOK, contentType)
-	if err := http.NewResponseController(c.response).Flush(); err != nil {
-		return errors.Join(errClientClosed, err)
-	}
-	if err := c.lease.acquireWorker(c.ctx); err != nil {
+	if _, err := c.Write(nil); err != nil {
 		return err
 	}
 	buffer := bufferPool.Get().(*bufio.Writer)
@@ -113,7 +112,11 @@ func (c *call) sendBody(contentType string, writeBody func(io.Writer) error) err
 	if err := writeBody(buffer); err != nil {
 		return err
 	}
-	return buffer.Flush()
+	if err := buffer.Flush(); err != nil {
+		return err
+	}
+	// The server has yet to write the end of the body.
+	return http.NewResponseController(c.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 }
 
 // rowSource passes rows to emit, which does not retain them. It returns the cursor

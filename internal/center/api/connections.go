@@ -67,7 +67,23 @@ func (l *connectionList) insert(connection net.Conn, owner string) {
 	}
 	evicted := slices.MaxFunc(*l, func(a, b ownedConnection) int { return counts[a.owner] - counts[b.owner] })
 	l.remove(evicted.connection)
-	_ = evicted.connection.(*tls.Conn).NetConn().Close() // Closing the TLS layer could block on a write.
+	resetConnection(evicted.connection)
+}
+
+// resetAuthenticated resets every connection that may be in the middle of a response of the API.
+func (t *connectionTable) resetAuthenticated() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, entry := range t.authenticated {
+		resetConnection(entry.connection)
+	}
+}
+
+// resetConnection closes the TCP layer with a reset. Closing the TLS layer could block on a write, and
+// would end an HTTP/1.0 body as if it were complete.
+func resetConnection(connection net.Conn) {
+	tcp := connection.(*tls.Conn).NetConn().(*net.TCPConn)
+	_, _ = tcp.SetLinger(0), tcp.Close() // It may be closed already.
 }
 
 func (l *connectionList) remove(connection net.Conn) (found bool) {

@@ -1,9 +1,8 @@
 package api
 
 // The feed is the ledger's outcomes in commit order. Every node holds a prefix of
-// the same sequence, so a cursor is valid on all of them, and outcomes that a node
-// has need no barrier. Only the claim that there is nothing more needs one, and
-// so does a request for included lists, which a revoked token must never get.
+// the same sequence, so a cursor is valid on all of them. A request passes a barrier
+// before it waits, and another before it claims that the wait brought nothing.
 
 import (
 	"cmp"
@@ -56,21 +55,13 @@ func (s *server) serveFeed(c *call) error {
 // parseFeedCursor returns a position that this node's copy of the feed contains.
 func (s *server) parseFeedCursor(c *call) (cursor feedCursor, err error) {
 	hasCursor, err := c.parseCursor(feedCursorPrefix, &cursor)
-	isContained := func() bool {
-		head := s.Store.GetFeedHead()
-		return cursor.History == head.History && cursor.Sequence <= head.Sequence
-	}
-	if err != nil || hasCursor && isContained() {
+	head := s.Store.GetFeedHead()
+	switch {
+	case err != nil:
 		return cursor, err
-	}
-	// The cursor may come from a node that is ahead of this one.
-	if err := s.waitForReadBarrier(c.ctx); err != nil {
-		return cursor, err
-	}
-	if !hasCursor {
-		return feedCursor{History: s.Store.GetFeedHead().History}, nil
-	}
-	if !isContained() {
+	case !hasCursor:
+		return feedCursor{History: head.History}, nil
+	case cursor.History != head.History || cursor.Sequence > head.Sequence:
 		return cursor, newError(http.StatusGone, "cursor_expired",
 			"cursor is from another deployment, or from before the center was restored: take feed_cursor from "+
 				"/v1/info, then reread the recent range from /v1/totals")
@@ -79,11 +70,12 @@ func (s *server) parseFeedCursor(c *call) (cursor feedCursor, err error) {
 }
 
 func (s *server) scanFeed(after uint64, limit int, visit visitor) (rowCount int, err error) {
-	outcomes, err := s.Store.ReadFeed(after, limit)
+	// Stored outcomes can be ahead of the head, and so of the directory, while a snapshot is loaded.
+	head, directory := s.Store.GetFeedHead(), s.Store.ListNeighborhoods()
+	outcomes, err := s.Store.ReadFeed(after, int(min(uint64(limit), head.Sequence-after)))
 	if err != nil {
 		return 0, err
 	}
-	directory := s.Store.ListNeighborhoods()
 	for index := range outcomes {
 		directoryIndex, exists := findNeighborhood(directory, outcomes[index].Neighborhood)
 		if !exists {

@@ -20,11 +20,14 @@ type span struct {
 	from, to     uint32
 	// index is the span's own in the result of selectSpans.
 	index int
+	// isNamed means that the filter names the span, and not only another one of its neighborhood.
+	isNamed bool
 }
 
 // selectSpans returns the spans that the filter parameters name, or all spans if
-// there is no filter. They are in order of neighborhood, then of time.
-func selectSpans(directory []Neighborhood, parameters url.Values) ([]span, error) {
+// there is no filter. They are in order of neighborhood, then of time. withAllSites
+// adds the other spans of their neighborhoods.
+func selectSpans(directory []Neighborhood, parameters url.Values, withAllSites bool) ([]span, error) {
 	names, feeders := newNameFilter(parameters["neighborhood"]), newNameFilter(parameters["feeder"])
 	substations := newNameFilter(parameters["substation"])
 	hasFilter := slices.ContainsFunc(filterParameters, parameters.Has)
@@ -36,13 +39,18 @@ func selectSpans(directory []Neighborhood, parameters url.Values) ([]span, error
 		for _, s := range neighborhood.Sites {
 			isNamed = names.markMatch(s.Name) || isNamed
 		}
+		firstIndex := len(spans)
 		for siteIndex := range neighborhood.Sites {
 			s := newSpan(neighborhood, siteIndex)
 			hasFeeder, hasSubstation := feeders.markMatch(s.site.Feeder), substations.markMatch(s.site.Substation)
-			if (isNamed || hasFeeder || hasSubstation) && neighborhood.FirstInterval != 0 && s.from < s.to {
+			s.isNamed = isNamed || hasFeeder || hasSubstation
+			if (s.isNamed || withAllSites) && neighborhood.FirstInterval != 0 && s.from < s.to {
 				s.index = len(spans)
 				spans = append(spans, s)
 			}
+		}
+		if !slices.ContainsFunc(spans[firstIndex:], func(s span) bool { return s.isNamed }) {
+			spans = spans[:firstIndex]
 		}
 	}
 	return spans, cmp.Or(names.requireMatches("neighborhood"), feeders.requireMatches("feeder"),

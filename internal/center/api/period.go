@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 	_ "time/tzdata" // A static binary may run where no time zone database is installed.
+	"unicode"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
@@ -31,7 +32,8 @@ func (s *server) parseCalendar(c *call) (calendar, error) {
 func (c *call) parseTimeZone() (*time.Location, error) {
 	name := c.parameters.Get("time_zone")
 	location, err := time.LoadLocation(name)
-	if err != nil || name == "Local" { // Local may differ between center nodes.
+	// Local, and the files of a system such as localtime and posixrules, may differ between center nodes.
+	if err != nil || name == "Local" || name != "" && !unicode.IsUpper(rune(name[0])) {
 		return nil, newParameterError("time_zone is %.100q, expected an IANA name such as Europe/Zurich", name)
 	}
 	return location, nil

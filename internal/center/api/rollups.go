@@ -27,9 +27,7 @@ func (s *server) serveRollups(c *call) error {
 	if err != nil {
 		return err
 	}
-	// The head is read first, so that the directory has every site change up to latestInterval.
-	latestInterval := s.Store.GetFeedHead().LatestInterval
-	selected, err := s.parseSelection(c)
+	selected, err := s.parseSelection(c, groupBy == "neighborhood")
 	if err != nil {
 		return err
 	}
@@ -41,7 +39,7 @@ func (s *server) serveRollups(c *call) error {
 		}
 	}
 	sums := newAccumulator(selected.spans, groupBy, periods)
-	sums.omitMissing, sums.earliestChange = withMissing == "false", latestInterval+1
+	sums.omitMissing, sums.earliestChange = withMissing == "false", selected.earliestChange
 	emitRollups := func(emit func(*client.Rollup) error) (string, error) {
 		return s.scanRollups(c, selected, sums, limit, emit)
 	}
@@ -56,13 +54,13 @@ func (s *server) serveRollups(c *call) error {
 func (s *server) scanRollups(
 	c *call, selected selection, sums *accumulator, limit int, emit func(*client.Rollup) error,
 ) (nextCursor string, err error) {
-	if selected.from >= selected.to {
+	_, periodEnd := sums.periods.findPeriod(selected.to - 1)
+	if selected.to == 0 || selected.from >= periodEnd {
 		return "", nil
 	}
 	sums.beginPeriod(selected.from)
-	_, periodEnd := sums.periods.findPeriod(selected.to - 1)
 	scanned := selection{
-		spans: selected.spans, from: sums.from,
+		spans: selected.spans, from: sums.from, earliestChange: selected.earliestChange,
 		to: min(periodEnd, max(selected.to, s.getOpenInterval())),
 	}
 	err = s.scanByInterval(c, scanned, func(rowSpan *span, row *outcome.Outcome) error {

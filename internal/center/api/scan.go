@@ -45,7 +45,8 @@ func (s *server) scanByInterval(c *call, selected selection, visit visitor) erro
 		if err := c.lease.acquireWorker(c.ctx); err != nil {
 			return err
 		}
-		if err := s.loadTile(tile, numbers, from, to); err != nil {
+		// An outcome that is newer than the spans may belong to another site, so it is shown as pending.
+		if err := s.loadTile(tile, numbers, from, max(from, min(to, selected.earliestChange))); err != nil {
 			return err
 		}
 		for interval := from; interval < to; interval++ {
@@ -111,7 +112,10 @@ func (s *server) loadTile(tile []outcome.Outcome, numbers []uint32, from, to uin
 // scanByNeighborhood visits the selected rows by neighborhood, then by interval.
 func (s *server) scanByNeighborhood(c *call, selected selection, visit visitor) error {
 	for single := range slices.Chunk(selected.spans, 1) {
-		part := selection{spans: single, from: max(selected.from, single[0].from), to: min(selected.to, single[0].to)}
+		part := selection{
+			spans: single, from: max(selected.from, single[0].from), to: min(selected.to, single[0].to),
+			earliestChange: selected.earliestChange,
+		}
 		if err := s.scanByInterval(c, part, visit); err != nil {
 			return err
 		}

@@ -13,6 +13,8 @@ type selection struct {
 	from, to uint32
 	// firstNeighborhood is the number at which a page resumes interval from.
 	firstNeighborhood uint32
+	// earliestChange is the first interval whose site may differ from that in spans, now or later.
+	earliestChange uint32
 }
 
 // pageCursor is the first row of a page. It contains the end of the range, which
@@ -25,8 +27,11 @@ func (s *server) getOpenInterval() uint32 {
 	return max(s.timing.IntervalAt(s.Now()), s.Store.GetFeedHead().LatestInterval+1)
 }
 
-func (s *server) parseSelection(c *call) (selected selection, err error) {
-	if selected.spans, err = selectSpans(s.Store.ListNeighborhoods(), c.parameters); err != nil {
+// parseSelection passes withAllSites to selectSpans.
+func (s *server) parseSelection(c *call, withAllSites bool) (selected selection, err error) {
+	// The head is read first, so that the directory has every site change up to its latest interval.
+	selected.earliestChange = s.Store.GetFeedHead().LatestInterval + 1
+	if selected.spans, err = selectSpans(s.Store.ListNeighborhoods(), c.parameters, withAllSites); err != nil {
 		return selected, err
 	}
 	provisional, err := c.parseChoice("provisional", "false", "true")

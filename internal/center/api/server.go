@@ -100,7 +100,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: writeTimeout,
 		},
 	}
-	context.AfterFunc(ctx, func() { _ = httpServer.Close() }) // Clients fail over, so nothing is drained.
+	context.AfterFunc(ctx, func() { // Clients fail over, so nothing is drained.
+		s.connections.resetAuthenticated()
+		_ = httpServer.Close()
+	})
 	err := httpServer.ServeTLS(listener, "", "")
 	cancel()
 	s.storeUsers.Lock() // Never unlocked: later requests are refused.
@@ -148,6 +151,9 @@ func (s *server) newHandler() http.Handler {
 			statusCode := s.reportError(c, err)
 			s.requestSeconds.WithLabelValues(e.path, strconv.Itoa(statusCode)).Observe(time.Since(start).Seconds())
 			if err != nil && c.hasHeader {
+				if request.ProtoMajor == 1 {
+					resetConnection(request.Context().Value(connectionKey{}).(net.Conn))
+				}
 				panic(http.ErrAbortHandler) // A truncated body must not end like a complete one.
 			}
 		})
@@ -184,14 +190,12 @@ func (s *server) runCall(c *call, e endpoint) (err error) {
 		return err
 	}
 	defer c.lease.close()
-	if e.path != feedPath || c.withIncluded {
-		if err := s.waitForReadBarrier(c.ctx); err != nil {
-			return err
-		}
-		// The barrier may have applied the token's revocation.
-		if _, err := s.authenticate(c.request); err != nil {
-			return err
-		}
+	if err := s.waitForReadBarrier(c.ctx); err != nil {
+		return err
+	}
+	// The barrier may have applied the token's revocation.
+	if _, err := s.authenticate(c.request); err != nil {
+		return err
 	}
 	return e.handle(s, c)
 }

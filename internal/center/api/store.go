@@ -19,6 +19,8 @@ type Store interface {
 	// Barrier returns nil once this copy contains every write that was committed
 	// before the call. The API calls it before it reports anything as absent.
 	Barrier(ctx context.Context) error
+	// IsClockSynchronized reports whether a majority of the nodes has confirmed this node's time.
+	IsClockSynchronized() bool
 	// YieldToPublication blocks while this node is in a burst of publication, for
 	// less than 3 s. The API calls it before each step of a query.
 	YieldToPublication(ctx context.Context)

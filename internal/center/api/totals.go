@@ -18,7 +18,7 @@ func (s *server) serveTotals(c *call) error {
 	if err != nil {
 		return err
 	}
-	selected, err := s.parseSelection(c)
+	selected, err := s.parseSelection(c, false)
 	if err != nil {
 		return err
 	}

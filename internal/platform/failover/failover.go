@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -91,6 +92,7 @@ func NewPool(urls []string, tlsConfig *tls.Config, caFile string) (*Pool, error)
 	}
 	p.http = &http.Client{Transport: &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
+		DialContext:           (&net.Dialer{Timeout: pingTimeout}).DialContext,
 		TLSClientConfig:       tlsConfig,
 		TLSHandshakeTimeout:   2 * pingTimeout,
 		ResponseHeaderTimeout: responseTimeout,
@@ -104,8 +106,8 @@ func NewPool(urls []string, tlsConfig *tls.Config, caFile string) (*Pool, error)
 // Close closes the idle connections.
 func (p *Pool) Close() { p.http.CloseIdleConnections() }
 
-// Get asks each node at most once, starting with the preferred one, and
-// returns the first response that has status 200 or a permanent error. target is a
+// Get returns the first response that has status 200 or a permanent error, and fails once every node has. It
+// starts with the preferred node, and asks those that have failed again while another is silent. target is a
 // path and query, and wait is the time for which a healthy node may hold the request.
 func (p *Pool) Get(ctx context.Context, target string, header http.Header, wait time.Duration) (*http.Response, error) {
 	type result struct {
@@ -121,35 +123,39 @@ func (p *Pool) Get(ctx context.Context, target string, header http.Header, wait 
 			cancel()
 		}
 	}()
-	firstIndex := int(p.preferredIndex.Load())
-	var failures []error
-	for len(failures) < len(p.urls) {
-		var hedge <-chan time.Time
-		if len(cancels) < len(p.urls) {
-			index := (firstIndex + len(cancels)) % len(p.urls)
+	// idle lists the nodes without an outstanding attempt, in the order in which they are asked.
+	var idle []int
+	for offset, first := 0, int(p.preferredIndex.Load()); offset < len(p.urls); offset++ {
+		idle = append(idle, (first+offset)%len(p.urls))
+	}
+	failures := make([]error, len(p.urls))
+	for isDue := true; slices.Contains(failures, nil); {
+		if len(idle) > 0 && (isDue || failures[idle[0]] == nil) {
+			index := idle[0]
 			attemptContext, cancel := context.WithCancel(ctx)
-			cancels[index] = cancel
+			cancels[index], idle = cancel, idle[1:]
 			go func() {
 				response, err := p.send(attemptContext, p.urls[index]+target, header)
 				results <- result{index, response, err}
 			}()
-			hedge = time.After(wait + hedgeDelay)
 		}
 		select {
-		case <-hedge:
+		case <-time.After(wait + hedgeDelay):
+			isDue = true
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case first := <-results:
 			if first.err == nil {
 				p.preferredIndex.Store(int32(first.index))
-				first.response.Body = cancelingBody{first.response.Body, cancels[first.index]}
+				first.response.Body = nodeBody{first.response.Body, p, first.index, cancels[first.index]}
 				delete(cancels, first.index)
 				return first.response, nil
 			}
-			if !IsRetryable(first.err) {
+			if cancels[first.index](); !IsRetryable(first.err) {
 				return nil, first.err
 			}
-			failures = append(failures, fmt.Errorf("%s: %w", p.urls[first.index], first.err))
+			failures[first.index] = fmt.Errorf("%s: %w", p.urls[first.index], first.err)
+			idle, isDue = append(idle, first.index), false
 		}
 	}
 	if !slices.ContainsFunc(failures, func(err error) bool {
@@ -181,13 +187,25 @@ func (p *Pool) send(ctx context.Context, address string, header http.Header) (*h
 	return nil, refusal
 }
 
-// cancelingBody releases a request's context when its response is closed.
-type cancelingBody struct {
+// nodeBody is the body of a response from node index of pool.
+type nodeBody struct {
 	io.ReadCloser
+	pool   *Pool
+	index  int
 	cancel context.CancelFunc
 }
 
-func (b cancelingBody) Close() error {
+// Read makes the next node the preferred one after an error.
+func (b nodeBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, context.Canceled) {
+		b.pool.preferredIndex.CompareAndSwap(int32(b.index), int32((b.index+1)%len(b.pool.urls)))
+	}
+	return count, err
+}
+
+// Close also releases the request's context.
+func (b nodeBody) Close() error {
 	defer b.cancel()
 	return b.ReadCloser.Close()
 }

@@ -85,6 +85,9 @@ func (s *Store) Barrier(context.Context) (err error) {
 	return err
 }
 
+// IsClockSynchronized implements api.Store.
+func (s *Store) IsClockSynchronized() bool { return !s.GetState().HasNoQuorum }
+
 // YieldToPublication implements api.Store.
 func (s *Store) YieldToPublication(context.Context) {
 	if onYield := s.GetState().OnYield; onYield != nil {

@@ -56,8 +56,7 @@ func ServeLoopback(ctx context.Context, listen string, config client.Config, ann
 func forwardRequest(nodes *failover.Pool, response http.ResponseWriter, request *http.Request) {
 	response.Header().Set("Cache-Control", "no-store")
 	response.Header().Set("X-Content-Type-Options", "nosniff")
-	upstream, err := nodes.Get(request.Context(), request.URL.EscapedPath()+"?"+request.URL.Query().Encode(),
-		http.Header{"Authorization": request.Header.Values("Authorization")}, 0)
+	upstream, err := sendUpstream(nodes, request)
 	if err != nil {
 		refusal, isRefusal := errors.AsType[*client.Error](err)
 		if !isRefusal {
@@ -75,4 +74,15 @@ func forwardRequest(nodes *failover.Pool, response http.ResponseWriter, request 
 	if _, err := io.Copy(response, upstream.Body); err != nil {
 		panic(http.ErrAbortHandler) // A truncated body must not end like a complete one.
 	}
+}
+
+func sendUpstream(nodes *failover.Pool, request *http.Request) (*http.Response, error) {
+	parameters, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, &client.Error{
+			StatusCode: http.StatusBadRequest, Code: "invalid_parameter", Message: "query string: " + err.Error(),
+		}
+	}
+	return nodes.Get(request.Context(), request.URL.EscapedPath()+"?"+parameters.Encode(),
+		http.Header{"Authorization": request.Header.Values("Authorization")}, 0)
 }
