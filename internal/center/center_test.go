@@ -304,7 +304,7 @@ func TestRestoreYieldsNoDifferentTotal(t *testing.T) {
 
 	c.stopNodes()
 	c.eraseDisks(0, 1, 2)
-	schemetest.Must(Restore(c.configs[2], c.newHost(), &backup, &rpc.ApplyRequest{}, c.newHost().Now()))
+	schemetest.Must(Restore(c.configs[2], c.newHost(), &backup, nil, c.newHost().Now()))
 	c.startNodes(0, 1, 2)
 	c.applyToken()
 	c.RegisterNodes(0, 1, 2)
