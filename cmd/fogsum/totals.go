@@ -110,6 +110,8 @@ func (f *totalsFlags) parseTime(flagName, text string) (instant time.Time, err e
 	}
 	if instant, err = table.ParseTime(text, location); err != nil {
 		err = fmt.Errorf("%s: %w", flagName, err)
+	} else if instant.IsZero() {
+		instant = time.Unix(0, 0) // A query takes the zero time for an absent one.
 	}
 	return instant, err
 }

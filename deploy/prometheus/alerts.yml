@@ -57,11 +57,11 @@ groups:
         annotations:
           summary: "Neighborhood {{ $labels.neighborhood }} has lost a third of its spare share holders. Run fogsum roster renew."
       - alert: FogsumQuarantinedMeter
-        expr: max by (neighborhood, meter) (fogsum_center_quarantined_meter and on (instance) fogsum_center_is_leader == 1) > 0
+        expr: max by (neighborhood) (fogsum_center_quarantined_meter and on (instance) fogsum_center_is_leader == 1) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Meter {{ $labels.meter }} of neighborhood {{ $labels.neighborhood }} is quarantined. Repair or swap it: a repaired meter returns by itself."
+          summary: "Neighborhood {{ $labels.neighborhood }} has a quarantined meter, which fogsum status names. Repair or swap it: a repaired meter returns by itself."
       - alert: FogsumFaultyHolders
         expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="faulty_holders"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 5m

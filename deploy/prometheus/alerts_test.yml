@@ -16,7 +16,7 @@ tests:
       - {series: 'fogsum_center_finding{instance="leader",kind="authority_expiring"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="thin_committee"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="faulty_holders"}', values: _x121 1x100}
-      - {series: 'fogsum_center_quarantined_meter{instance="leader",neighborhood="n1",meter="m7"}', values: _x121 1x100}
+      - {series: 'fogsum_center_quarantined_meter{instance="leader",neighborhood="n1"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="restore_hold"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="below_floor"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="withheld",neighborhood="elm",reason="dropout"}', values: _x121 1x100}

@@ -1,7 +1,6 @@
 package center
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -109,11 +108,12 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 		emitMetric(prometheus.CounterValue, "outcomes_total", "Final outcomes in the ledger.", count,
 			prometheus.Labels{"status": name})
 	}
-	emitQuarantined := func(neighborhoodID, meterID string, value uint64) {
-		emitMetric(prometheus.GaugeValue, "quarantined_meter", "1 for each quarantined meter, up to 100 of a finding.",
-			value, prometheus.Labels{"neighborhood": neighborhoodID, "meter": meterID})
+	// The port has no authentication, so no series names a meter.
+	emitQuarantined := func(neighborhoodID string, count int) {
+		emitMetric(prometheus.GaugeValue, "quarantined_meter", "The quarantined meters of a neighborhood.",
+			uint64(count), prometheus.Labels{"neighborhood": neighborhoodID})
 	}
-	emitQuarantined("", "", 0) // The metric exists in a healthy fleet too.
+	emitQuarantined("", 0) // The metric exists in a healthy fleet too.
 	for _, finding := range status.Findings {
 		emitMetric(prometheus.GaugeValue, "finding", "1 for each finding of fogsum status, up to 100 of a kind.", 1,
 			prometheus.Labels{
@@ -121,11 +121,7 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 				"reason": finding.Reason,
 			})
 		if finding.Kind == "quarantined_meters" {
-			// A swapped meter and its replacement may have the same ID.
-			ids := slices.Compact(slices.Sorted(slices.Values(finding.MeterIds)))
-			for _, id := range ids[:min(len(ids), maxFindingSeries)] {
-				emitQuarantined(finding.NeighborhoodId, id, 1)
-			}
+			emitQuarantined(finding.NeighborhoodId, len(finding.MeterIds))
 		}
 	}
 	for kind, count := range status.FindingCounts {

@@ -53,8 +53,8 @@ func (s *apiStore) ScanOutcomes(neighborhoods []uint32, from, to uint32, visit f
 	return ledger.ScanOutcomes(s.raft.Reader(), neighborhoods, from, to, visit)
 }
 
-func (s *apiStore) DescribePending(neighborhood, interval uint32) (outcome.Reason, uint32) {
-	return s.service.DescribePending(neighborhood, interval, s.now())
+func (s *apiStore) DescribePending(neighborhood, interval uint32) (outcome.Reason, uint32, error) {
+	return s.service.DescribePending(s.raft.Reader(), neighborhood, interval, s.now())
 }
 
 func (s *apiStore) ReadProvisional(neighborhood, interval uint32) (*outcome.Outcome, error) {

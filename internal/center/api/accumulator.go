@@ -148,15 +148,19 @@ func (a *accumulator) addRow(s *span, row *outcome.Outcome) {
 
 // addFuture marks the period from firstInterval on as not closed, so that a day in
 // progress is never complete.
-func (a *accumulator) addFuture(firstInterval uint32, store Store) {
+func (a *accumulator) addFuture(firstInterval uint32, store Store) error {
 	for index := range a.memberships {
 		m := &a.memberships[index]
 		if from, to := max(firstInterval, m.from), min(a.to, m.to); from < to {
-			_, enrolledCount := store.DescribePending(m.neighborhood.Number, from)
+			_, enrolledCount, err := store.DescribePending(m.neighborhood.Number, from)
+			if err != nil {
+				return err
+			}
 			m.group.readingCount += int64(enrolledCount) * int64(to-from)
 			a.addGap(m, from, to, &outcome.Outcome{Reason: outcome.ReasonOpen})
 		}
 	}
+	return nil
 }
 
 // addGap adds the intervals from <= t < to, which have the status and reason of row.

@@ -88,7 +88,10 @@ func (s *server) serveOverdue(c *call) error {
 	var rows []*client.Overdue
 	for _, neighborhood := range s.Store.ListNeighborhoods() {
 		if count, oldestInterval := s.Store.CountOverdue(neighborhood.Number); count > 0 {
-			reason, _ := s.Store.DescribePending(neighborhood.Number, oldestInterval)
+			reason, _, err := s.Store.DescribePending(neighborhood.Number, oldestInterval)
+			if err != nil {
+				return err
+			}
 			rows = append(rows, &client.Overdue{
 				Neighborhood: neighborhood.ID, IntervalCount: int(count),
 				OldestStart: s.timing.StartTime(oldestInterval), Reason: reason.String(),

@@ -81,6 +81,8 @@ func (s *server) scanRollups(
 	} else if err != nil {
 		return "", err
 	}
-	sums.addFuture(scanned.to, s.Store)
+	if err := sums.addFuture(scanned.to, s.Store); err != nil {
+		return "", err
+	}
 	return "", sums.emitPeriod(emit)
 }

@@ -85,7 +85,7 @@ func (s *server) visitInterval(
 
 // describeUnsettled completes the cell of an interval without an outcome. A client that does not
 // ask for provisional totals expects every withheld one to be signed, so it sees them as pending.
-func (s *server) describeUnsettled(c *call, cell *outcome.Outcome) error {
+func (s *server) describeUnsettled(c *call, cell *outcome.Outcome) (err error) {
 	if c.withProvisional {
 		provisional, err := s.Store.ReadProvisional(cell.Neighborhood, cell.Interval)
 		if err != nil {
@@ -96,8 +96,8 @@ func (s *server) describeUnsettled(c *call, cell *outcome.Outcome) error {
 			return nil
 		}
 	}
-	cell.Reason, cell.EnrolledCount = s.Store.DescribePending(cell.Neighborhood, cell.Interval)
-	return nil
+	cell.Reason, cell.EnrolledCount, err = s.Store.DescribePending(cell.Neighborhood, cell.Interval)
+	return err
 }
 
 func (s *server) loadTile(tile []outcome.Outcome, numbers []uint32, from, to uint32) error {

@@ -35,7 +35,7 @@ type Store interface {
 	ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error
 	// DescribePending returns the pending reason and the enrolled count of an
 	// interval that had no outcome a moment ago.
-	DescribePending(neighborhood, interval uint32) (reason outcome.Reason, enrolledCount uint32)
+	DescribePending(neighborhood, interval uint32) (reason outcome.Reason, enrolledCount uint32, err error)
 	// ReadProvisional returns the provisional total of an interval, or nil.
 	ReadProvisional(neighborhood, interval uint32) (*outcome.Outcome, error)
 	// ListIncluded returns the meter IDs with which a published outcome was signed.

@@ -39,17 +39,16 @@ var remedies = map[outcome.Reason]string{
 
 // DescribePending returns why an interval without an outcome is pending, and its
 // enrolled count.
-func (s *Service) DescribePending(neighborhood, interval uint32, now time.Time) (outcome.Reason, uint32) {
+func (s *Service) DescribePending(
+	reader keyvalue.Reader, neighborhood, interval uint32, now time.Time,
+) (outcome.Reason, uint32, error) {
 	state := s.ledger.GetState()
 	group := state.GetGroup(neighborhood)
 	if group == nil {
-		return outcome.ReasonNoRoster, 0
+		return outcome.ReasonNoRoster, 0, nil
 	}
-	var enrolledCount int
-	if r := group.FindRoster(interval); r != nil {
-		enrolledCount = group.FindEnrolled(r, interval).Count()
-	}
-	return s.findPendingReason(state, group, interval, now), uint32(enrolledCount)
+	enrolledCount, err := s.enrolledCounts.CountEnrolled(reader, group, interval)
+	return s.findPendingReason(state, group, interval, now), enrolledCount, err
 }
 
 func (s *Service) findPendingReason(
@@ -120,7 +119,10 @@ func (s *Service) Explain(
 		}
 		record = &ledger.Record{Epoch: frozen.Epoch, RosterVersion: frozen.RosterVersion, Slots: frozen.Included}
 		record.Interval, record.ReportedCount = interval, uint32(record.Slots.Count())
-		record.Reason, record.EnrolledCount = s.DescribePending(group.Number, interval, now)
+		record.Reason, record.EnrolledCount, err = s.DescribePending(reader, group.Number, interval, now)
+		if err != nil {
+			return nil, err
+		}
 	}
 	response := &rpc.ExplainResponse{
 		Status: record.Status.String(), Reason: record.Reason.String(), Remedy: remedies[record.Reason],

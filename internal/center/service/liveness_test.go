@@ -32,7 +32,7 @@ func TestStatusNoticesFogNodesThatStopCallingAnotherCenterNode(t *testing.T) {
 			called.RecordFogRequest(node, 0)
 		}
 		local.RecordPeerResponse(1, called.ReadClocks(), 0)
-		reason, _ := s.DescribePending(0, 100, c.Now.Add(time.Hour))
+		reason, _, _ := s.DescribePending(c.Store, 0, 100, c.Now.Add(time.Hour))
 		if (reason == outcome.ReasonNoLeader) != (step.expectedActiveCount == 0) {
 			t.Errorf("after %s: the pending reason is %s", elapsed, reason)
 		}

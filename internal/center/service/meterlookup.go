@@ -125,7 +125,9 @@ func (s *Service) readMeterTotal(
 	}
 	if record == nil {
 		record = &ledger.Record{}
-		record.Reason, _ = s.DescribePending(m.Roster.Neighborhood, interval, now)
+		if record.Reason, _, err = s.DescribePending(reader, m.Roster.Neighborhood, interval, now); err != nil {
+			return nil, err
+		}
 	}
 	total := &rpc.MeterTotal{
 		NeighborhoodId: m.Roster.NeighborhoodID, Interval: interval, Status: record.Status.String(),

@@ -74,7 +74,7 @@ func (t *trial) checkQuarantineReports(api *client.Client, neighborhood, meterID
 		t.Errorf("meter show does not call %s quarantined:\n%s", meterID, output)
 	}
 
-	series := fmt.Sprintf("fogsum_center_quarantined_meter{meter=%q,neighborhood=%q} 1\n", meterID, neighborhood)
+	series := fmt.Sprintf("fogsum_center_quarantined_meter{neighborhood=%q} 1\n", neighborhood)
 	if !strings.Contains(t.fetchText("http://"+t.openDeployment().Centers[0].MetricsAddress+"/metrics"), series) {
 		t.Errorf("center-0 does not export %s", series)
 	}

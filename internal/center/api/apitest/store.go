@@ -47,6 +47,8 @@ type State struct {
 	HasNoQuorum bool
 	// CatchUp, if not nil, is applied by the next Barrier that succeeds.
 	CatchUp func(*State)
+	// UnloadedOutcomes follow Outcomes in ReadFeed and ScanOutcomes only, as while a snapshot is loaded.
+	UnloadedOutcomes []outcome.Outcome
 	// ScanError makes ScanOutcomes fail.
 	ScanError error
 	// OnYield, if not nil, is called by YieldToPublication.
@@ -105,6 +107,7 @@ func (s *Store) ListFogNodes() []*rpc.FogNodeStatus { return s.GetState().FogNod
 // the API must not depend on the order.
 func (s *Store) ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error {
 	state := s.GetState()
+	state.Outcomes = append(slices.Clip(state.Outcomes), state.UnloadedOutcomes...)
 	for index, stored := range slices.Backward(state.Outcomes) {
 		if from > stored.Interval || stored.Interval >= to {
 			continue
@@ -117,15 +120,15 @@ func (s *Store) ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func
 }
 
 // DescribePending implements api.Store.
-func (s *Store) DescribePending(neighborhood, interval uint32) (outcome.Reason, uint32) {
+func (s *Store) DescribePending(neighborhood, interval uint32) (outcome.Reason, uint32, error) {
 	state := s.GetState()
 	if state.findProvisional(neighborhood, interval) != nil {
-		return outcome.ReasonBelowFloor, state.EnrolledCount
+		return outcome.ReasonBelowFloor, state.EnrolledCount, nil
 	}
 	if interval >= Timing.IntervalAt(state.Now) {
-		return outcome.ReasonOpen, state.EnrolledCount
+		return outcome.ReasonOpen, state.EnrolledCount, nil
 	}
-	return state.PendingReason, state.EnrolledCount
+	return state.PendingReason, state.EnrolledCount, nil
 }
 
 // ReadProvisional implements api.Store.
@@ -196,7 +199,8 @@ func (s *Store) GetFeedHead() api.FeedHead {
 
 // ReadFeed implements api.Store.
 func (s *Store) ReadFeed(after uint64, limit int) ([]outcome.Outcome, error) {
-	remaining := s.GetState().Outcomes[after:]
+	state := s.GetState()
+	remaining := append(slices.Clip(state.Outcomes), state.UnloadedOutcomes...)[after:]
 	return remaining[:min(limit, len(remaining))], nil
 }
 

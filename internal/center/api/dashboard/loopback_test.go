@@ -27,9 +27,10 @@ func startLoopback(t *testing.T, cluster *apitest.Cluster) string {
 func TestLoopbackAddsNoCredentialAndFailsOver(t *testing.T) {
 	cluster := apitest.StartCluster(t, 2, apitest.NewState(1, 1, 2_000_000))
 	baseURL, token, _ := strings.Cut(startLoopback(t, cluster), "#token=")
+	target := "v1/totals"
 	checkStatus := func(authorization string, expected int) {
 		t.Helper()
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, baseURL+"v1/totals", nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, baseURL+target, nil)
 		apitest.RequireNoError(t, err)
 		request.Header.Set("Authorization", authorization)
 		response, err := http.DefaultClient.Do(request)
@@ -41,6 +42,9 @@ func TestLoopbackAddsNoCredentialAndFailsOver(t *testing.T) {
 	}
 	checkStatus("", http.StatusUnauthorized)
 	checkStatus("Bearer "+token, http.StatusOK)
+	target = "v1/totals?neighborhood=elm;east"
+	checkStatus("Bearer "+token, http.StatusBadRequest)
+	target = "v1/totals"
 	cluster.StopNode(0)
 	checkStatus("Bearer "+token, http.StatusOK)
 	cluster.StopNode(1)

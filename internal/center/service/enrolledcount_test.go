@@ -1,0 +1,31 @@
+package service_test
+
+import (
+	"testing"
+
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+func TestEnrolledCountOutlivesTheRosterInMemory(t *testing.T) {
+	const first = centertest.FirstInterval
+	spec := centertest.NewSpec(0, 20)
+	spec.Members[0].Until = first + 5
+	c := centertest.NewProvisionedCenter(spec)
+	for epoch := range uint16(2) {
+		next := centertest.NewSpec(0, 30)
+		next.Epoch, next.Version, next.FirstInterval = 2+epoch, 2+uint32(epoch), first+100*uint32(1+epoch)
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(next)}}))
+	}
+	for c.SetClock(first+1000, 0); c.ExpireIntervals() > 0; {
+	}
+	if c.GetGroup(0).FindRoster(first) != nil {
+		t.Fatal("the first roster is still in memory")
+	}
+	for offset, expected := range []uint32{20, 20, 20, 20, 20, 19, 19} {
+		if _, actual, err := c.DescribePending(c.Store, 0, first+uint32(offset), c.Now); actual != expected {
+			t.Errorf("interval %d has %d meters with error %v, expected %d", offset, actual, err, expected)
+		}
+	}
+}
