@@ -26,7 +26,8 @@ func TestCutOffExportIsAnErrorWithHTTP10(t *testing.T) {
 		config.RootCAs.AppendCertsFromPEM(certificate)
 		connection, err := tls.Dial("tcp", strings.TrimPrefix(cluster.Config.URLs[0], "https://"), config)
 		apitest.RequireNoError(t, err)
-		_, err = fmt.Fprintf(connection, "GET /v1/totals?format=csv&from=%s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n",
+		_, err = fmt.Fprintf(connection,
+			"GET /v1/totals?format=csv&from=%s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n",
 			firstStart.Format(time.RFC3339), apitest.Token)
 		apitest.RequireNoError(t, err)
 		if _, err = connection.Read(make([]byte, 1)); isShutdown {

@@ -15,10 +15,13 @@ func TestEnrolledCountOutlivesTheRosterInMemory(t *testing.T) {
 	c := centertest.NewProvisionedCenter(spec)
 	for epoch := range uint16(2) {
 		next := centertest.NewSpec(0, 30)
-		next.Epoch, next.Version, next.FirstInterval = 2+epoch, 2+uint32(epoch), first+100*uint32(1+epoch)
+		next.Epoch, next.Version, next.FirstInterval = 2+epoch, 2+epoch, first+8+uint32(epoch)
 		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(next)}}))
 	}
-	for c.SetClock(first+1000, 0); c.ExpireIntervals() > 0; {
+	c.LeadMesh(0, 0, 1, 2)
+	for interval := uint32(first); interval < first+10; interval++ {
+		c.SetClock(interval, 0)
+		c.PublishInterval(0, 0, interval, c.GetGroup(0).FindRoster(interval).Enrolled(interval))
 	}
 	if c.GetGroup(0).FindRoster(first) != nil {
 		t.Fatal("the first roster is still in memory")
