@@ -63,7 +63,8 @@ func (s *servedEpoch) getReportKey(interval uint32) store.TableKey {
 }
 
 // CanStore implements collection.Source. Half of the memory is kept for the neighborhoods with a
-// short backlog, so that one that stays below its floor takes none of theirs.
+// short backlog, so that one that stays below its floor takes none of theirs. Nor does another mesh, whose
+// leader decides what this node stores.
 func (s *servedEpoch) CanStore(interval uint32) bool {
 	records, size := s.group.Records, s.leader.node.log.State.ReportSize()
 	maxReportSize := cmp.Or(s.leader.node.MaxReportSize, defaultMaxReportSize)
@@ -73,7 +74,7 @@ func (s *servedEpoch) CanStore(interval uint32) bool {
 		sharedSize -= maxReportSize / 16
 	}
 	canStore := size < sharedSize || records.Table(s.getReportKey(interval)) != nil ||
-		size < maxReportSize && records.CountReportTables() < shortBacklogCount
+		records.CountReportTables() < shortBacklogCount && s.leader.mesh.getReportSize() < maxReportSize
 	s.hasRefusedStore = s.hasRefusedStore || !canStore
 	return canStore
 }

@@ -69,7 +69,11 @@ type harness struct {
 	frozen *rpc.Frozen
 	// isConfigDelayed leaves requests for the config unanswered.
 	isConfigDelayed bool
-	isCenterDown    bool
+	// isStateDelayed leaves requests for the state unanswered.
+	isStateDelayed bool
+	isCenterDown   bool
+	// formerNeighborhood, unless it is 0, is one of another mesh whose records the nodes keep.
+	formerNeighborhood uint32
 	// isFreezeAnswered makes the center answer a freeze, without committing it.
 	isFreezeAnswered bool
 
@@ -242,6 +246,10 @@ func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 			if result.Config = h.config; h.isConfigDelayed {
 				return
 			}
+		case *rpc.Operation_GetState:
+			if h.isStateDelayed {
+				return
+			}
 		case *rpc.Operation_GetFrozen:
 			result.Frozen = h.frozen
 		case *rpc.Operation_Lead:
@@ -265,6 +273,11 @@ func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 		Version: exchange.ID, Meshes: []*rpc.MeshState{h.mesh},
 		Neighborhoods: []*rpc.AssignedNeighborhood{{Neighborhood: neighborhood, ConfigVersion: h.config.Version}},
 		Peers:         []*rpc.FogPeer{{Node: (n.Node + 1) % 3}, {Node: (n.Node + 2) % 3}},
+	}
+	if h.formerNeighborhood != 0 {
+		response.Assignment.FormerNeighborhoods = []*rpc.FormerNeighborhood{
+			{Neighborhood: h.formerNeighborhood, Replicas: []uint32{3}},
+		}
 	}
 	n.HandleExchange(exchange.ID, proto.CloneOf(response))
 }

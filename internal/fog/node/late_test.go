@@ -26,6 +26,16 @@ func TestReportOutsideAProposedSetGetsNoReceipt(t *testing.T) {
 	h.requireAcks(wire.StatusPending)
 }
 
+func TestNewLeaderGivesNoReceiptBeforeItHasReadTheState(t *testing.T) {
+	h := newHarness(t, meterCount, &rpc.Radio{Nat: true})
+	h.isStateDelayed, h.mesh.Fence = true, 2
+	h.advanceTime(40 * time.Second)
+	h.acks = nil
+	h.HandleDatagram(meterAddress, h.buildReport(0, interval))
+	h.advanceTime(time.Second)
+	h.requireAcks()
+}
+
 func TestLateTotalWaitsForAMeterThatFetchesItsRoster(t *testing.T) {
 	h := newHarness(t, meterCount, nil)
 	h.advanceTime(2 * h.timing.Deadline)

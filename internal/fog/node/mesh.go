@@ -43,6 +43,13 @@ func (m *mesh) getNumber() uint32 { return m.state.Mesh.GetNumber() }
 
 func (m *mesh) hasReplica(node uint32) bool { return slices.Contains(m.state.Mesh.GetReplicas(), node) }
 
+func (m *mesh) getReportSize() (size int) {
+	for _, g := range m.groups {
+		size += g.Records.ReportSize()
+	}
+	return size
+}
+
 // getRecordedLeader returns the leader that the center names, or nil.
 func (m *mesh) getRecordedLeader() *rpc.Member {
 	if len(m.state.Members) == 0 {

@@ -76,6 +76,19 @@ func (s *servedEpoch) reserveMemory(t *total, interval uint32) bool {
 	return true
 }
 
+// storeVolatileReports moves the reports of t to the store once a merge has created their table there.
+func (t *total) storeVolatileReports() {
+	key := t.epoch.served.getReportKey(t.interval)
+	if t.volatile == nil || t.group.Records.Table(key) == nil {
+		return
+	}
+	reports := t.volatile.Table(key)
+	for slot := range reports.Slots().All() {
+		t.group.storeRecord(store.Record{TableKey: key, Slot: slot, Value: reports.Get(slot)})
+	}
+	t.volatile, t.examinedCount = nil, 0
+}
+
 // updateTotals lists the totals to work on: the newest interval first.
 func (l *leader) updateTotals() {
 	l.totals, l.epochs, l.areTotalsStale = nil, nil, false
@@ -208,6 +221,7 @@ func (l *leader) advanceTotal(t *total) {
 
 // addStoredReports adds the reports that were stored before t was opened, or that another replica has supplied.
 func (l *leader) addStoredReports(t *total) {
+	t.storeVolatileReports()
 	count := t.getReports().Count() + t.group.getOffsets(t.epoch).Count()
 	if t.examinedCount == count {
 		return

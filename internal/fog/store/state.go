@@ -32,7 +32,8 @@ type Group struct {
 	tables       map[TableKey]*Table
 	tableCounts  [kindMarkers]int
 	// slotCount is the number of slots for which a new table has capacity.
-	slotCount int
+	slotCount  int
+	reportSize int
 }
 
 // Group returns the records of neighborhood, which may be none.
@@ -146,6 +147,14 @@ func (g *Group) Table(key TableKey) *Table { return g.tables[key] }
 // CountReportTables returns the number of intervals that have a report.
 func (g *Group) CountReportTables() int { return g.tableCounts[KindReport] }
 
+// ReportSize returns the group's part of State.ReportSize.
+func (g *Group) ReportSize() int { return g.reportSize }
+
+func (g *Group) addReportSize(size int) {
+	g.reportSize += size
+	g.state.reportSize += size
+}
+
 // ListTableKeys returns the keys of all tables, in ascending order.
 func (g *Group) ListTableKeys() []TableKey {
 	return slices.SortedFunc(maps.Keys(g.tables), CompareTableKeys)
@@ -166,7 +175,7 @@ func (g *Group) insert(record Record) (changed bool) {
 		table.values = make([]byte, 0, g.slotCount*len(record.Value))
 	}
 	if changed = table.put(record); record.Kind == KindReport {
-		g.state.reportSize += cap(table.values) - previousCapacity
+		g.addReportSize(cap(table.values) - previousCapacity)
 	}
 	g.state.sizes[record.Kind] += (table.count - previousCount) * computeEntrySize(table.valueSize)
 	return changed
@@ -191,7 +200,7 @@ func (g *Group) DeleteTables(isObsolete func(TableKey) bool) {
 			g.state.sizes[key.Kind] -= table.count * computeEntrySize(table.valueSize)
 			g.tableCounts[key.Kind]--
 			if delete(g.tables, key); key.Kind == KindReport {
-				g.state.reportSize -= cap(table.values)
+				g.addReportSize(-cap(table.values))
 			}
 		}
 	}
