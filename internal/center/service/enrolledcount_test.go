@@ -5,17 +5,19 @@ import (
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func TestEnrolledCountOutlivesTheRosterInMemory(t *testing.T) {
 	const first = centertest.FirstInterval
-	spec := centertest.NewSpec(0, 20)
-	spec.Members[0].Until = first + 5
-	c := centertest.NewProvisionedCenter(spec)
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
+	amendment := c.SignAmendment(c.GetGroup(0).GetLatestRoster(),
+		roster.Amendment{Interval: first + 5, Remove: []string{"n0-m4"}})
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{amendment}}))
 	for epoch := range uint16(2) {
 		next := centertest.NewSpec(0, 30)
-		next.Epoch, next.Version, next.FirstInterval = 2+epoch, 2+epoch, first+8+uint32(epoch)
+		next.Epoch, next.Version, next.FirstInterval = 2+epoch, 3+epoch, first+8+uint32(epoch)
 		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(next)}}))
 	}
 	c.LeadMesh(0, 0, 1, 2)
