@@ -4,8 +4,8 @@
 
 **Cause.** A table took its value size from its first record, and refused all others.
 
-**Fix.** A record that a leader stores or replicates replaces a table of another size, and a replay does the same. A record merged from a follower never does.
-Checking each record against the roster was rejected: a follower may get a new epoch's records before its roster.
+**Fix.** A record that a leader stores or replicates replaces a table of another size, and a replay does the same. A leader merges only records of its roster's sizes.
+A follower checks none, because it may get a new epoch's records before its roster.
 
 **Cost.** A faulty node that poses as the leader can make a follower drop a table, as it already could for reports through `settled_before`.
 

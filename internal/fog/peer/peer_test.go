@@ -47,3 +47,14 @@ func TestMessagesForAnEarlierIncarnationAndRepeatedOnesAreDropped(t *testing.T) 
 		}
 	}
 }
+
+func TestTrafficExtendsTheExpiry(t *testing.T) {
+	p, _, now := connect(0)
+	expiry := p.GetExpiry()
+	if p.HandleTraffic(now); p.GetExpiry() != expiry {
+		t.Errorf("the bytes of a complete envelope move the expiry to %s, expected %s", p.GetExpiry(), expiry)
+	}
+	if p.HandleTraffic(expiry); p.GetExpiry() != expiry+tolerance {
+		t.Errorf("later bytes move the expiry to %s, expected %s", p.GetExpiry(), expiry+tolerance)
+	}
+}
