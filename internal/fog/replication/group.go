@@ -194,7 +194,8 @@ func (g *Group) handleSync(p *peer.Peer, sync *rpc.Sync) {
 
 // RefuseSync tells p not to wait for the records of neighborhood. No leader has the fence 0.
 func RefuseSync(p *peer.Peer, neighborhood uint32) {
-	p.Send(&rpc.GroupMessage{Neighborhood: neighborhood, Kind: &rpc.GroupMessage_SyncReply{SyncReply: &rpc.SyncReply{}}})
+	refusal := &rpc.GroupMessage_SyncReply{SyncReply: &rpc.SyncReply{}}
+	p.Send(&rpc.GroupMessage{Neighborhood: neighborhood, Kind: refusal})
 	p.Expedite()
 }
 

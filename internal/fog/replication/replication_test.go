@@ -205,7 +205,7 @@ func TestLeaderAwaitsASlowReplyButNoRefusedOne(t *testing.T) {
 	c.replicas[1].peers[0].Disconnect()
 	c.lead(1, 2)
 	if c.send(1, 2)(); c.replicas[1].GetMergeTime() < 10*time.Minute {
-		t.Errorf("the merge time is %s while the reply is on its way, expected at least 10m", c.replicas[1].GetMergeTime())
+		t.Errorf("the merge time is %s before the reply, expected at least 10m", c.replicas[1].GetMergeTime())
 	}
 	c.send(2, 1)()
 	c.replicas[2].RaiseFence(9)

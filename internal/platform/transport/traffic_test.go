@@ -65,7 +65,8 @@ func TestTrafficShowsAnIncompleteMessage(t *testing.T) {
 		go func() { _, _ = client.Exchange(t.Context(), newEchoRequest(make([]byte, 50_000))) }()
 		for range 4 {
 			time.Sleep(time.Second)
-			if idleTime := service.traffic.Load().GetIdleTime(); idleTime > segmentTime || service.callCount.Load() > 1 {
+			idleTime := service.traffic.Load().GetIdleTime()
+			if idleTime > segmentTime || service.callCount.Load() > 1 {
 				t.Errorf("the idle time is %s after %d calls, expected at most %s after 1",
 					idleTime, service.callCount.Load(), segmentTime)
 			}
