@@ -28,6 +28,7 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 			PeakRate: float32(w.Rate.Peak), IsCongested: w.Rate.IsCongested,
 			BaseUs: uint32(w.Base.Microseconds()), SmoothedUs: uint32(w.Smoothed.Microseconds()),
 			DeviationUs: uint32(w.Deviation.Microseconds()),
+			IdleMeanUs:  uint32(w.Jitter.GetIdleMean().Microseconds()),
 		})
 	}
 	for _, e := range m.epochs {
@@ -47,9 +48,9 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 // isPlausible reports whether new samples would correct state. A successor hands on what they cannot, like NaN.
 func (m *Mesh) isPlausible(state *rpc.CollectorState) bool {
 	const maxRate = 1e9
-	roundTrip := time.Duration(max(state.BaseUs, state.SmoothedUs, state.DeviationUs)) * time.Microsecond
+	roundTripUs := max(state.BaseUs, state.SmoothedUs, state.DeviationUs, state.IdleMeanUs)
 	return min(state.Rate, state.PeakRate) >= 0 && max(state.Rate, state.PeakRate) < maxRate &&
-		roundTrip < m.Timing.Deadline
+		time.Duration(roundTripUs)*time.Microsecond < m.Timing.Deadline
 }
 
 func decodeWindowState(state *rpc.CollectorState) congestion.State {
@@ -59,6 +60,7 @@ func decodeWindowState(state *rpc.CollectorState) congestion.State {
 			Base:      time.Duration(state.GetBaseUs()) * time.Microsecond,
 			Smoothed:  time.Duration(state.GetSmoothedUs()) * time.Microsecond,
 			Deviation: time.Duration(state.GetDeviationUs()) * time.Microsecond,
+			Jitter:    congestion.NewJitter(time.Duration(state.GetIdleMeanUs()) * time.Microsecond),
 		},
 		Rate: congestion.Rate{
 			Previous: float64(state.GetRate()), WasCongested: state.GetIsRateLimit(),
@@ -128,8 +130,7 @@ func (m *Mesh) InheritTotals(status *rpc.LeaderStatus, receivedAt time.Duration)
 		}
 		for _, absence := range status.GetAbsences() {
 			t := e.FindTotal(absence.Interval)
-			if t != nil && absence.Neighborhood == e.Neighborhood && absence.Epoch == uint32(e.Number) &&
-				m.upSince-m.downSince < 2*m.Timing.RadioTimeout() {
+			if t != nil && absence.Neighborhood == e.Neighborhood && absence.Epoch == uint32(e.Number) {
 				t.inheritAbsence(absence, receivedAt)
 			}
 		}
@@ -154,6 +155,9 @@ func (t *Total) inheritAbsence(absence *rpc.Absence, receivedAt time.Duration) {
 	t.arrivedAt = t.GetCloseTime() + time.Duration(absence.ArrivalMs)*time.Millisecond
 	if t.MeetsFloor() { // Loading its reports after the count time must not make the total late.
 		t.floorMetAt = min(t.floorMetAt, t.arrivedAt)
+	}
+	if m := t.epoch.mesh; m.upSince-m.downSince >= 2*m.Timing.RadioTimeout() {
+		return // A silent meter may have returned since.
 	}
 	if absence.IsLastRound {
 		t.lastRoundAt, t.isRoundInherited = receivedAt, true

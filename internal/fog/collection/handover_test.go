@@ -51,3 +51,19 @@ func TestExtremeValuesInAStatusDoNotStopTheCollection(t *testing.T) {
 		})
 	}
 }
+
+// A leader loads the reports after it has begun to lead, which must not look like the return of their meters.
+func TestStoredReportsDoNotDelayTheSealBehindANAT(t *testing.T) {
+	s := &script{harness: newHarness(t), interval: firstInterval}
+	s.hasNAT = true
+	s.startLeader(nil)
+	status := s.getStatus()
+	s.now += 50 * time.Second
+	s.startLeader(status)
+	s.setTime(s.now + time.Millisecond)
+	for slot := range 95 {
+		s.reports[firstInterval].Add(slot)
+		s.epoch.FindTotal(firstInterval).AddStoredReport(slot)
+	}
+	s.runCommands("replay 0-15", "expect seal 95 50s 53s")
+}

@@ -56,7 +56,8 @@ func (t *Total) getRetryEnd() time.Duration {
 		// A meter's backoff has grown with the part of the outage in which it still had attempts to make.
 		retryEnd := t.GetCloseTime() + burstEnd
 		overlap := min(retryEnd, m.upSince) - m.downSince
-		if m.HasNAT && t.floorMetAt > max(retryEnd, m.upSince) { // Meters are returning.
+		// Meters are returning, unless the floor was met by the reports that a new leader has loaded.
+		if m.HasNAT && t.floorMetAt > max(retryEnd, m.upSince) && t.arrivedAt >= t.floorMetAt {
 			retryEnd = t.floorMetAt + period
 		}
 		return max(retryEnd, m.upSince+min(overlap, max(m.getRetryTime(), m.retries.period))*3/2)

@@ -2,6 +2,8 @@ package congestion
 
 import (
 	"math/rand/v2"
+	"slices"
+	"sort"
 	"testing"
 	"time"
 )
@@ -13,6 +15,8 @@ type fifoLink struct {
 	delay, maxQueue time.Duration
 	// loss is the fraction of live meters' answers that is lost, and dark the fraction of meters that never answer.
 	loss, dark float64
+	// jitter is the upper bound of a uniform addition to the delay of each direction.
+	jitter time.Duration
 }
 
 type answer struct {
@@ -59,7 +63,7 @@ func (s *sender) run(t *testing.T, link fifoLink, duration time.Duration) (goodp
 			}
 			s.busyUntil, maxWait = s.now+wait+serviceTime, max(maxWait, wait)
 			if owner == 1 && s.random.Float64() >= link.loss {
-				s.answers = append(s.answers, answer{s.busyUntil + link.delay, sequence})
+				s.addAnswer(answer{s.busyUntil + link.delay, sequence}, link.jitter)
 			}
 		}
 		wakeAt := s.GetWakeTime(s.now)
@@ -72,6 +76,15 @@ func (s *sender) run(t *testing.T, link fifoLink, duration time.Duration) (goodp
 	}
 	possibleCount := duration.Seconds() * float64(link.perSecond) * (1 - link.loss) * (1 - link.dark)
 	return float64(answerCount) / possibleCount, maxWait
+}
+
+func (s *sender) addAnswer(added answer, jitter time.Duration) {
+	index := len(s.answers)
+	if jitter > 0 {
+		added.at += time.Duration(s.random.Int64N(int64(jitter)) + s.random.Int64N(int64(jitter)))
+		index = sort.Search(index, func(index int) bool { return s.answers[index].at > added.at })
+	}
+	s.answers = slices.Insert(s.answers, index, added)
 }
 
 // requireConvergence gives the sender settleTime, and then expects a full link with a short queue.

@@ -17,11 +17,15 @@ func GetCost(size int) float64 { return float64(frameSize+size) / exchangeSize }
 type Rate struct {
 	// Previous is the estimate from earlier intervals, and Peak the highest sample of this one.
 	Previous, Peak float64
-	// IsCongested means that the link has queued in this interval, and WasCongested in any earlier one.
+	// WasCongested means that the link has queued at some time. IsCongested means that it has done so in this
+	// interval, and for long enough that Peak is its capacity.
 	IsCongested, WasCongested bool
 
 	sampleCost  float64
 	sampleStart time.Duration
+	// slowCount is the number of answers of this interval that showed a queue, from firstSlowAt on.
+	slowCount   int
+	firstSlowAt time.Duration
 }
 
 // add counts carried traffic, and returns a lower bound of its rate in this samplePeriod.
@@ -34,6 +38,19 @@ func (r *Rate) add(now time.Duration, cost float64, samplePeriod time.Duration) 
 	r.Peak = max(r.Peak, sample)
 	return sample
 }
+
+// addSlowAnswer records an answer that shows a queue. A few of them may follow a stall of either host, at any
+// load, and Peak covers only part of the traffic until samplePeriod has passed.
+func (r *Rate) addSlowAnswer(now, samplePeriod time.Duration) {
+	const minSlowCount = 8
+	if r.slowCount++; r.slowCount == 1 {
+		r.firstSlowAt = now
+	}
+	r.WasCongested = true
+	r.IsCongested = r.IsCongested || r.slowCount >= minSlowCount && now-r.firstSlowAt >= samplePeriod
+}
+
+func (r *Rate) forgetCongestion() { r.IsCongested, r.WasCongested, r.slowCount = false, false, 0 }
 
 // Get returns the estimate, or 0 before any traffic. A congested link has shown its present capacity.
 func (r *Rate) Get() float64 {

@@ -59,3 +59,21 @@ func TestCongestionAtALowerRateLowersIt(t *testing.T) {
 	r.IsCongested = true
 	requireRate(t, &r, 20, true)
 }
+
+func TestFewSlowAnswersAtALowDemandDoNotLowerTheRate(t *testing.T) {
+	w := newWindow(4, 100*time.Millisecond)
+	w.Rate.Previous, w.Smoothed = 400, time.Second
+	now := time.Minute
+	answerSlowly := func(count int) {
+		for range count {
+			sequence := w.SendRequest(now, 0, 0, 0)
+			now += time.Second
+			w.HandleAnswer(now, w.FindRequest(sequence))
+			w.CountTraffic(now, 1)
+		}
+	}
+	answerSlowly(3)
+	requireRate(t, &w.Rate, 400, true)
+	answerSlowly(13)
+	requireRate(t, &w.Rate, 1, true)
+}

@@ -15,6 +15,7 @@ const minSlack = 25 * time.Millisecond
 type RoundTrip struct {
 	// Base is the round trip without queues. All three are 0 before the first sample.
 	Base, Smoothed, Deviation time.Duration
+	Jitter                    Jitter
 	// MeterCount is the number of meters on the link. The caller sets it.
 	MeterCount int
 
@@ -47,15 +48,24 @@ func (r *RoundTrip) startInterval() {
 		r.Base = r.least
 	}
 	r.sampleCount = 0
+	r.Jitter.startInterval()
 }
 
 func getSlack(timing deployment.Timing) time.Duration {
 	return max(timing.Tick()/4, minSlack)
 }
 
-// getTarget returns the round trip at which the window holds the link. The factor allows for jitter. The base is that
-// of the nearest meter, and the more meters a mesh has, the more hops away are the others.
+// getTarget returns the round trip at which the window holds the link.
 func (r *RoundTrip) getTarget(timing deployment.Timing) time.Duration {
+	if r.hasWideJitter(timing) {
+		return 2 * r.Jitter.GetIdleMean()
+	}
+	return r.getBaseTarget(timing)
+}
+
+// getBaseTarget returns the target that follows from the lowest round trip. The factor allows for jitter. The base is
+// that of the nearest meter, and the more meters a mesh has, the more hops away are the others.
+func (r *RoundTrip) getBaseTarget(timing deployment.Timing) time.Duration {
 	const metersPerTick, maxCount = 4000, 2200
 	pathTime := timing.Tick() * time.Duration(min(r.MeterCount, maxCount)) / metersPerTick
 	return max(3*r.Base+max(timing.Tick()/10, minSlack), pathTime)

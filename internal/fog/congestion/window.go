@@ -43,6 +43,8 @@ type Request[Owner any] struct {
 	isExpired, isAnswered bool
 	isBundle, isEcho      bool
 	detour                time.Duration
+	// sample is the round trip, or 0 without an answer.
+	sample time.Duration
 }
 
 // Window limits the cost in flight on one link so that its round trip stays at the target.
@@ -155,9 +157,11 @@ func (w *Window[Owner]) LimitRate(now time.Duration, cost float64) {
 // CountTraffic adds the cost of a datagram to the rate. What the link carries without requests shows how
 // many of them it can hold.
 func (w *Window[Owner]) CountTraffic(now time.Duration, cost float64) {
-	rate := w.Rate.add(now, cost, max(8*w.timing.Tick(), 4*w.Base))
+	rate := w.Rate.add(now, cost, w.getSamplePeriod())
 	w.Size = min(max(w.Size, rate*w.Base.Seconds()), maxSize)
 }
+
+func (w *Window[Owner]) getSamplePeriod() time.Duration { return max(8*w.timing.Tick(), 4*w.Base) }
 
 // FindRequest returns the unanswered request with sequence, or nil. It is valid until the next call to w.
 func (w *Window[Owner]) FindRequest(sequence uint32) *Request[Owner] {
@@ -198,7 +202,12 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	if !request.isEcho {
 		w.provenSize = min(w.Size, max(w.provenSize+w.Size-previousSize, w.Rate.Peak*w.Base.Seconds(), initialSize))
 	}
-	w.Rate.IsCongested = w.Rate.IsCongested || w.Smoothed > w.getTarget(w.timing)
+	if request.sample = sample; request.isExpired {
+		w.measureJitter(sample)
+	}
+	if min(sample, w.Smoothed) > w.getTarget(w.timing) {
+		w.Rate.addSlowAnswer(now, w.getSamplePeriod())
+	}
 	if w.Cancel(request); !request.isExpired {
 		w.answeredAt = now
 	}
@@ -256,6 +265,7 @@ func (w *Window[Owner]) Expire(now time.Duration, handleTimeout func(Owner)) {
 	for ; w.openIndex < len(w.requests); w.openIndex++ {
 		request := &w.requests[w.openIndex]
 		if request.isAnswered {
+			w.measureJitter(request.sample)
 			continue
 		}
 		if now < request.SentAt+timeout {

@@ -337,8 +337,10 @@ type CollectorState struct {
 	Rate        float32 `protobuf:"fixed32,6,opt,name=rate,proto3" json:"rate,omitempty"`
 	IsRateLimit bool    `protobuf:"varint,7,opt,name=is_rate_limit,json=isRateLimit,proto3" json:"is_rate_limit,omitempty"`
 	// The highest rate of this interval, and whether the link has been congested in it.
-	PeakRate      float32 `protobuf:"fixed32,8,opt,name=peak_rate,json=peakRate,proto3" json:"peak_rate,omitempty"`
-	IsCongested   bool    `protobuf:"varint,9,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
+	PeakRate    float32 `protobuf:"fixed32,8,opt,name=peak_rate,json=peakRate,proto3" json:"peak_rate,omitempty"`
+	IsCongested bool    `protobuf:"varint,9,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
+	// The mean round trip without queues, or 0 if unknown.
+	IdleMeanUs    uint32 `protobuf:"varint,10,opt,name=idle_mean_us,json=idleMeanUs,proto3" json:"idle_mean_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (x *CollectorState) GetIsCongested() bool {
 		return x.IsCongested
 	}
 	return false
+}
+
+func (x *CollectorState) GetIdleMeanUs() uint32 {
+	if x != nil {
+		return x.IdleMeanUs
+	}
+	return 0
 }
 
 // Heads lists the meters of one epoch that hold relayed reports of an interval.
@@ -1092,7 +1101,7 @@ const file_fog_proto_rawDesc = "" +
 	"collectors\x18\t \x03(\v2\x1d.fogsum.fog.v3.CollectorStateR\n" +
 	"collectors\x12*\n" +
 	"\x05heads\x18\n" +
-	" \x03(\v2\x14.fogsum.fog.v3.HeadsR\x05headsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x95\x02\n" +
+	" \x03(\v2\x14.fogsum.fog.v3.HeadsR\x05headsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xb7\x02\n" +
 	"\x0eCollectorState\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x02R\x06window\x12\x17\n" +
@@ -1103,7 +1112,10 @@ const file_fog_proto_rawDesc = "" +
 	"\x04rate\x18\x06 \x01(\x02R\x04rate\x12\"\n" +
 	"\ris_rate_limit\x18\a \x01(\bR\visRateLimit\x12\x1b\n" +
 	"\tpeak_rate\x18\b \x01(\x02R\bpeakRate\x12!\n" +
-	"\fis_congested\x18\t \x01(\bR\visCongested\"w\n" +
+	"\fis_congested\x18\t \x01(\bR\visCongested\x12 \n" +
+	"\fidle_mean_us\x18\n" +
+	" \x01(\rR\n" +
+	"idleMeanUs\"w\n" +
 	"\x05Heads\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +

@@ -108,6 +108,11 @@ func useLossyLink(p *Plan) {
 	p.Backhaul.BaseDelay = 300 * time.Millisecond
 }
 
+// useWideJitter has a round trip of 0.4 to 4.9 s, whose mean is over six times the lowest.
+func useWideJitter(p *Plan) {
+	p.Radio, p.Burst = newUniformLink(200*time.Millisecond, 2250*time.Millisecond, 14), 30*time.Second
+}
+
 func useFastLink(p *Plan) { p.Radio, p.Burst = Link{MaxDelay: 20 * time.Millisecond}, 30*time.Second }
 
 func useRealIntervals(count int) func(*Plan) {
@@ -238,6 +243,7 @@ var radioCases = []radioCase{
 		name: "lossy-setup", plan: newMeshPlan(0, useLossyLink, useMeters(500), useLongKeySetup), isKeySetup: true,
 		maxSetupDuration: 5 * time.Minute,
 	},
+	{name: "wide-jitter", plan: newMeshPlan(0, useWideJitter), faults: storm},
 	{name: "fast", plan: newMeshPlan(0, useFastLink), faults: storm, maxAddedLatency: 3500 * time.Millisecond},
 	{name: "return", plan: newMeshPlan(0), faults: newLateReturn(2000), liveBy: latestReturn},
 }

@@ -1,0 +1,37 @@
+package congestion
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWindowFillsALossyLinkWhoseMeanIsFarAboveItsBase(t *testing.T) {
+	link := fifoLink{
+		perSecond: 100, delay: 300 * time.Millisecond, maxQueue: time.Minute, loss: 0.26,
+		jitter: 1500 * time.Millisecond,
+	}
+	s := newSender()
+	s.run(t, link, 2*time.Minute)
+	for interval := range 10 { // A mean that included the queue would raise the target in each.
+		s.StartInterval()
+		if goodput, maxWait := s.run(t, link, time.Minute); goodput < 0.85 || maxWait > 2*link.jitter {
+			t.Errorf("interval %d: the goodput is %.2f with a queue of %s, expected at least 0.85 with at most %s",
+				interval, goodput, maxWait, 2*link.jitter)
+		}
+	}
+}
+
+func TestDelaysOfACongestedLinkAreNoJitter(t *testing.T) {
+	for name, milliseconds := range map[string][]time.Duration{
+		"collisions":     {90, 230, 330, 400, 550, 1050, 1400, 3000},
+		"standing queue": {2000, 2100, 2200},
+	} {
+		w := newWindow(4, 100*time.Millisecond)
+		for index := range 10 * batchSize {
+			w.measureJitter(milliseconds[index%len(milliseconds)] * time.Millisecond)
+		}
+		if target, expected := w.getTarget(timing), w.getBaseTarget(timing); target != expected {
+			t.Errorf("%s: the target is %s, expected %s", name, target, expected)
+		}
+	}
+}
