@@ -33,8 +33,11 @@ func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 }
 
 func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
+	if n.serveFormerGroup(p, message) {
+		return
+	}
 	g := n.groups[message.Neighborhood]
-	if g == nil || !g.mesh.hasReplica(p.Node) {
+	if g == nil || !g.mesh.hasReplica(p.Node) && (message.GetSyncReply() == nil || !g.HasFormerReplica(p)) {
 		n.stats.RefusedMessages++
 		n.unassignedSenders[p.Node] = true
 		n.center.requestPoll()
