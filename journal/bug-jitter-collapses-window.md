@@ -10,10 +10,10 @@
 | --- | --- |
 | Batches in the order of the answers | The first answers to a burst are the fastest, and gave 965 ms for a mean of 2,650. The window collapsed again. |
 | Any batch counts | A mesh that is congested from its first sample passed for jitter: 2 of 8 first intervals of `multihop-50` passed, against 8. |
-| **Batches in the order of the requests, with a standard deviation of at most half their mean** | `multihop-50` is as before. |
+| **Batches in the order of the requests. Two must have a standard deviation of at most half their mean, and a sample below two thirds of it** | `multihop-50` is as before. |
 
 Jitter with a longer tail than that is still taken for a queue.
 
-**Cost.** One optional field in the status between replicas. On such a link with a bandwidth limit, the queue may hold about one mean round trip.
+**Cost.** One optional field in the status between replicas. On such a link with a bandwidth limit, the queue may hold up to two mean round trips.
 
 **Tests.** `TestWindowFillsALossyLinkWhoseMeanIsFarAboveItsBase` and `TestDelaysOfACongestedLinkAreNoJitter` in `internal/fog/congestion`; `TestRadio/wide-jitter`.

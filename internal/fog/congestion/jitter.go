@@ -11,15 +11,14 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
-const batchSize, maxScore = 16, 4
+const batchSize, minScore, maxScore = 16, 2, 4
 
 // Jitter estimates the mean round trip without queues, from batches of consecutive requests.
 type Jitter struct {
 	// leastMean is the lowest mean of a batch, and intervalMean that of the batchCount batches of this interval.
 	leastMean, intervalMean time.Duration
 	batchCount              int
-	// score is positive if most recent batches had a standard deviation of at most half of their mean.
-	// The collisions of a congested multi-hop mesh give about twice that.
+	// score rises with each batch that looks like jitter, and falls with any other.
 	score int
 	batch batch
 }
@@ -29,6 +28,14 @@ type batch struct {
 	least, sum time.Duration
 	// squareSum is in square seconds.
 	squareSum float64
+}
+
+// isJitter reports whether the samples vary more than those behind a queue, and less than those of a congested
+// multi-hop mesh, whose standard deviation is near their mean.
+func (b batch) isJitter() bool {
+	mean := b.sum.Seconds() / batchSize
+	deviation := math.Sqrt(max(b.squareSum/batchSize-mean*mean, 0))
+	return b.least.Seconds() <= mean*2/3 && deviation <= mean/2
 }
 
 // NewJitter continues from a result of GetIdleMean.
@@ -41,7 +48,7 @@ func NewJitter(idleMean time.Duration) Jitter {
 
 // GetIdleMean returns the mean round trip without queues, or 0 if it is unknown.
 func (j *Jitter) GetIdleMean() time.Duration {
-	if j.score <= 0 {
+	if j.score < minScore {
 		return 0
 	}
 	return j.leastMean
@@ -62,7 +69,7 @@ func (j *Jitter) addSample(sample, queueLimit time.Duration) {
 	mean := b.sum / batchSize
 	j.leastMean, j.intervalMean = min(cmp.Or(j.leastMean, never), mean), min(cmp.Or(j.intervalMean, never), mean)
 	j.batchCount++
-	if variance := b.squareSum/batchSize - math.Pow(mean.Seconds(), 2); variance <= math.Pow(mean.Seconds()/2, 2) {
+	if b.isJitter() {
 		j.score = min(j.score+1, maxScore)
 	} else {
 		j.score = max(j.score-1, -maxScore)

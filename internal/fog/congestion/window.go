@@ -261,14 +261,13 @@ func (w *Window[Owner]) HandleLoss() { w.Size = max(w.Size-2*step, minSize) }
 
 // Expire passes each request whose timeout has passed to handleTimeout, which must not call SendRequest.
 func (w *Window[Owner]) Expire(now time.Duration, handleTimeout func(Owner)) {
-	timeout := w.GetTimeout()
 	for ; w.openIndex < len(w.requests); w.openIndex++ {
 		request := &w.requests[w.openIndex]
 		if request.isAnswered {
 			w.measureJitter(request.sample)
 			continue
 		}
-		if now < request.SentAt+timeout {
+		if now < request.SentAt+w.GetTimeout() {
 			break
 		}
 		request.isExpired, w.inFlight = true, w.inFlight-request.cost
@@ -280,7 +279,7 @@ func (w *Window[Owner]) Expire(now time.Duration, handleTimeout func(Owner)) {
 	for w.openIndex > 0 && (w.requests[0].isAnswered || now-w.requests[0].SentAt > w.timing.Cutoff) {
 		w.requests, w.openIndex = w.requests[1:], w.openIndex-1
 	}
-	if now >= w.unconfirmedAt+timeout {
+	if now >= w.unconfirmedAt+w.GetTimeout() {
 		w.inFlight, w.unconfirmed = w.inFlight-w.unconfirmed, 0
 	}
 	if w.IsIdle() {
