@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"fogsum.example/fogsum/internal/operator/energy"
 	"fogsum.example/fogsum/meter"
@@ -15,6 +16,9 @@ const (
 	rowsPerInvalidRow = 100
 	rowsPerReset      = 10
 )
+
+var errSparseRow = errors.New("the rows here are several intervals apart, so each may have the energy of several; " +
+	"if not, add the column duration_s")
 
 // fileStep is what a row does once its interval has closed.
 type fileStep struct {
@@ -33,15 +37,23 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	decreaseCount := 0
+	if subtractor, isRegister := f.converter.(*registerSubtractor); isRegister {
+		decreaseCount = subtractor.markContradictedSamples(samples)
+	}
 	steps := make([]fileStep, len(samples))
 	for index, s := range samples {
 		var next []energy.Channel
-		if index+1 < len(samples) && !samples[index+1].isDisputed {
+		f.detector.addSample(s.sample)
+		if index+1 < len(samples) && !samples[index+1].isDisputed && samples[index+1].err == nil {
 			next = samples[index+1].channels
 		}
 		steps[index] = f.planStep(path, s, next)
 	}
-	refusals, err := listRefusals(path, steps, rowErrors)
+	refusals, err := listRefusals(path, steps, rowErrors, decreaseCount)
+	if err == nil && !f.isRegister && f.detector.isCumulative() {
+		err = fmt.Errorf("%s: %w", path, errCumulative)
+	}
 	if err != nil {
 		return fmt.Errorf("%w; nothing was recorded", err)
 	}
@@ -52,9 +64,16 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 }
 
 // listRefusals returns an error for each row without a reading, or fails if there are too many.
-func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []error, err error) {
+func listRefusals(path string, steps []fileStep, rowErrors []error, decreaseCount int) (refusals []error, err error) {
 	rowCount := len(steps) + len(rowErrors)
 	var validCount, evictedCount, resetCount int
+	rowErrors = slices.DeleteFunc(rowErrors, func(err error) bool {
+		isRepeatedTime := listRepeatedInstants(err) != nil // It is no sign of a wrong layout.
+		if isRepeatedTime {
+			refusals = append(refusals, err)
+		}
+		return isRepeatedTime
+	})
 	for _, step := range steps {
 		switch {
 		case step.err == nil:
@@ -65,7 +84,8 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 		case errors.Is(step.err, errRegisterReset):
 			resetCount++
 			fallthrough
-		case errors.Is(step.err, errNoDifference), errors.Is(step.err, meter.ErrNoSupply):
+		case errors.Is(step.err, errNoDifference), errors.Is(step.err, meter.ErrNoSupply),
+			errors.Is(step.err, errSparseRow):
 			refusals = append(refusals, fmt.Errorf("%s: %w", step.position, step.err))
 		default:
 			rowErrors = append(rowErrors, fmt.Errorf("%s: %w", step.position, step.err))
@@ -74,9 +94,9 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 	switch hasValidRow := validCount+evictedCount+len(refusals) > 0; {
 	case len(rowErrors) > 1+rowCount/rowsPerInvalidRow || len(rowErrors) > 0 && !hasValidRow:
 		return nil, fmt.Errorf("%w (invalid rows: %d of %d)", rowErrors[0], len(rowErrors), rowCount)
-	case resetCount > 2+rowCount/rowsPerReset:
+	case max(resetCount, decreaseCount) > 2+rowCount/rowsPerReset:
 		return nil, fmt.Errorf("%s: a register decreases or jumps in %d of %d rows, expected cumulative values",
-			path, resetCount, rowCount)
+			path, max(resetCount, decreaseCount), rowCount)
 	case evictedCount > 0:
 		refusals = append(refusals, fmt.Errorf("%s: skipped %d rows: %w", path, evictedCount, meter.ErrEvicted))
 	}
@@ -85,7 +105,9 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 
 func (f *feeder) planStep(path string, s fileSample, next []energy.Channel) fileStep {
 	step := fileStep{position: fmt.Sprintf("%s row %d", path, s.rowNumber)}
-	if step.reading, step.err = f.convertSample(s.sample, next); step.err == nil {
+	if s.err != nil {
+		step.err = s.err
+	} else if step.reading, step.err = f.convertSample(s.sample, next); step.err == nil {
 		step.err = addRemedy(f.client.CheckReading(step.reading))
 	}
 	if s.Interval >= f.savedInterval { // Reading a file again costs no write.
