@@ -23,14 +23,14 @@ func TestWindowFillsALossyLinkWhoseMeanIsFarAboveItsBase(t *testing.T) {
 }
 
 func TestDelaysOfACongestedLinkAreNoJitter(t *testing.T) {
-	for name, milliseconds := range map[string][]time.Duration{
+	for name, milliseconds := range map[string][]int{
 		"collisions":     {90, 230, 330, 400, 550, 1050, 1400, 3000},
 		"standing queue": {2000, 2100, 2200},
 		"at the target":  {350, 400, 450},
 	} {
 		w := newWindow(4, 100*time.Millisecond)
 		for index := range 10 * batchSize {
-			w.measureJitter(milliseconds[index%len(milliseconds)] * time.Millisecond)
+			w.measureJitter(time.Duration(milliseconds[index%len(milliseconds)]) * time.Millisecond)
 		}
 		if target, expected := w.getTarget(timing), w.getBaseTarget(timing); target != expected {
 			t.Errorf("%s: the target is %s, expected %s", name, target, expected)
