@@ -2,7 +2,7 @@ package export
 
 // An archive is a directory with one JSON Lines file for each UTC day of intervals.
 // A row is durable before the cursor passes it, so there is no gap. A row that its
-// file already has is skipped, so reading any part of the feed again adds no duplicate.
+// day already has is skipped, so reading any part of the feed again adds no duplicate.
 
 import (
 	"bufio"
@@ -23,7 +23,7 @@ import (
 
 const (
 	checkpointName    = "cursor.json"
-	checkpointVersion = 2
+	checkpointVersion = 3
 	dayFileMode       = 0o600
 	// maxIndexedDayCount exceeds the days over which totals settle at one time.
 	maxIndexedDayCount = 16
@@ -33,10 +33,10 @@ type checkpoint struct {
 	FormatVersion int    `json:"format_version"`
 	DeploymentID  string `json:"deployment_id"`
 	Cursor        string `json:"cursor"`
-	// LastSettledAt is the latest of the appended rows.
+	// LastSettledAt is the latest of the appended rows. Only formats 1 and 2 have it.
 	LastSettledAt time.Time `json:"last_settled_at,omitzero"`
-	// These are from the last expiry of a cursor. A row that had settled by then, and
-	// belongs in a file before the oldest, is in a file that the user has removed.
+	// These are from the migration to format 3. A row that had settled by RewoundAt, and
+	// belongs in a file before OldestFile, is in a file that was moved away without an index.
 	OldestFile string    `json:"oldest_file,omitempty"`
 	RewoundAt  time.Time `json:"rewound_at,omitzero"`
 	// SyncedSizes has the number of bytes of each day file that are known to be durable.
@@ -47,8 +47,8 @@ type checkpoint struct {
 type archive struct {
 	directory *os.File // holds the exclusive lock
 	checkpoint
-	// rowsByFile caches the rows of recently written files.
-	rowsByFile map[string]rowSet
+	// indexByFile caches the indexes of recently written files.
+	indexByFile map[string]*dayIndex
 }
 
 func (a *archive) getPath(name string) string { return filepath.Join(a.directory.Name(), name) }
@@ -67,11 +67,29 @@ func (a *archive) readCheckpoint() error {
 			"repeats no row",
 			a.getPath(checkpointName), checkpointVersion)
 	}
-	maps.DeleteFunc(a.SyncedSizes, func(name string, _ int64) bool {
-		_, err := os.Stat(a.getPath(name))
-		return err != nil
-	})
+	if a.FormatVersion < checkpointVersion {
+		return a.migrateCheckpoint()
+	}
 	return nil
+}
+
+// migrateCheckpoint converts format 1 or 2, whose days have no index.
+func (a *archive) migrateCheckpoint() error {
+	names, err := a.listDayFiles()
+	if err != nil {
+		return err
+	}
+	a.OldestFile = formatFileName(a.LastSettledAt.AddDate(0, 0, 1))
+	if len(names) > 0 {
+		a.OldestFile = names[0]
+	}
+	a.RewoundAt, a.LastSettledAt = a.LastSettledAt, time.Time{}
+	maps.DeleteFunc(a.SyncedSizes, func(name string, _ int64) bool { return name < a.OldestFile })
+	return nil
+}
+
+func (a *archive) listDayFiles() ([]string, error) {
+	return fs.Glob(os.DirFS(a.directory.Name()), "????-??-??.jsonl")
 }
 
 func (a *archive) writeCursor(cursor string) error {
@@ -84,36 +102,26 @@ func (a *archive) writeCursor(cursor string) error {
 func formatFileName(instant time.Time) string { return instant.UTC().Format(time.DateOnly) + ".jsonl" }
 
 // rewindCursor makes the export read the feed from its start.
-func (a *archive) rewindCursor() error {
-	names, err := fs.Glob(os.DirFS(a.directory.Name()), "????-??-??.jsonl")
-	if err != nil {
-		return err
-	}
-	if len(names) > 0 {
-		a.OldestFile, a.RewoundAt = names[0], a.LastSettledAt
-	}
-	clear(a.rowsByFile) // It may have reserved rows that were not appended.
-	return a.writeCursor("")
-}
+func (a *archive) rewindCursor() error { return a.writeCursor("") }
 
 // reserveNewTotals returns those of totals that the archive lacks. The caller must append them.
 func (a *archive) reserveNewTotals(totals []client.Total) (newTotals []client.Total, err error) {
+	if len(a.indexByFile) >= maxIndexedDayCount {
+		clear(a.indexByFile)
+	}
 	for _, total := range totals {
 		name := formatFileName(total.Start)
 		if name < a.OldestFile && !total.SettledAt.After(a.RewoundAt) {
 			continue
 		}
-		if a.rowsByFile[name] == nil {
-			if len(a.rowsByFile) == maxIndexedDayCount {
-				clear(a.rowsByFile)
-			}
-			rows, err := a.recoverFile(name)
+		if a.indexByFile[name] == nil {
+			index, err := a.recoverDay(name)
 			if err != nil {
 				return nil, err
 			}
-			a.rowsByFile[name] = rows
+			a.indexByFile[name] = index
 		}
-		if a.rowsByFile[name].add(total.Neighborhood, total.Interval) {
+		if a.indexByFile[name].Rows.add(total.Neighborhood, total.Interval) {
 			newTotals = append(newTotals, total)
 		}
 	}
@@ -125,27 +133,32 @@ func (a *archive) appendBatch(batch client.Batch) error {
 	for index, total := range batch.Totals {
 		name := formatFileName(total.Start)
 		totalsByFile[name] = append(totalsByFile[name], &batch.Totals[index])
-		if total.SettledAt.After(a.LastSettledAt) {
-			a.LastSettledAt = total.SettledAt
-		}
 	}
 	for name, totals := range totalsByFile {
 		if err := a.appendTotals(name, totals); err != nil {
 			return err
 		}
 	}
-	if err := a.directory.Sync(); err != nil {
-		return err
-	}
 	return a.writeCursor(batch.Cursor)
 }
 
 func (a *archive) appendTotals(name string, totals []*client.Total) error {
-	file, err := os.OpenFile(a.getPath(name), os.O_WRONLY|os.O_APPEND|os.O_CREATE, dayFileMode)
-	if err != nil {
+	flags := os.O_WRONLY | os.O_APPEND
+	if a.SyncedSizes[name] == 0 {
+		flags |= os.O_CREATE
+	}
+	file, err := os.OpenFile(a.getPath(name), flags, dayFileMode)
+	if errors.Is(err, fs.ErrNotExist) && flags&os.O_CREATE == 0 {
+		return fmt.Errorf("%s: %w", a.getPath(name), errFileChanged)
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
+	if size, err := file.Seek(0, io.SeekEnd); err != nil {
+		return err
+	} else if size != a.SyncedSizes[name] {
+		return fmt.Errorf("%s: %w", file.Name(), errFileChanged)
+	}
 	output := bufio.NewWriter(file)
 	writer := NewJSONLinesWriter[client.Total](output)
 	for _, total := range totals {
@@ -153,9 +166,11 @@ func (a *archive) appendTotals(name string, totals []*client.Total) error {
 			return err
 		}
 	}
-	if err := errors.Join(output.Flush(), file.Sync()); err != nil {
+	if err := errors.Join(output.Flush(), file.Sync(), a.directory.Sync()); err != nil {
 		return err
 	}
-	a.SyncedSizes[name], err = file.Seek(0, io.SeekCurrent)
-	return err
+	if a.SyncedSizes[name], err = file.Seek(0, io.SeekCurrent); err != nil {
+		return err
+	}
+	return a.writeIndex(name, a.indexByFile[name])
 }

@@ -65,7 +65,7 @@ func copyRows(input io.ReaderAt, output io.Writer) (dayFile, error) {
 func (a *archive) recoverFile(name string) (rowSet, error) {
 	file, err := os.Open(a.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return rowSet{}, nil
+		return nil, fmt.Errorf("%s: %w", a.getPath(name), errFileChanged)
 	} else if err != nil {
 		return nil, err
 	}
@@ -97,9 +97,9 @@ func (a *archive) recoverFile(name string) (rowSet, error) {
 	return content.rows, nil
 }
 
-// removeInterruptedCopies deletes the temporary files that a crash in recoverFile has left.
+// removeInterruptedCopies deletes the temporary files that a crash in recoverFile or writeIndex has left.
 func (a *archive) removeInterruptedCopies() error {
-	names, err := fs.Glob(os.DirFS(a.directory.Name()), ".????-??-??.jsonl[0-9]*")
+	names, err := fs.Glob(os.DirFS(a.directory.Name()), ".*????-??-??.json*[0-9]")
 	for _, name := range names {
 		err = errors.Join(err, os.Remove(a.getPath(name)))
 	}

@@ -20,7 +20,7 @@ func FollowFeed(ctx context.Context, c *client.Client, directory string, logger 
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	a := &archive{rowsByFile: map[string]rowSet{}}
+	a := &archive{indexByFile: map[string]*dayIndex{}}
 	if a.directory, err = filelock.LockDirectory(directory); err != nil {
 		return err
 	}
@@ -30,8 +30,10 @@ func FollowFeed(ctx context.Context, c *client.Client, directory string, logger 
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "cursor_expired" {
 			logger.Warn("the cursor has expired, as after a restore; reading the feed from its start")
 			err = a.rewindCursor()
-		} else if errors.Is(err, errLostPages) {
+		} else if errors.Is(err, errLostPages) || errors.Is(err, errLostRows) {
 			logger.Warn("reading the feed from its start, to fetch lost rows again", "error", err)
+			err = nil
+		} else if errors.Is(err, errFileChanged) {
 			err = nil
 		}
 	}
@@ -51,6 +53,10 @@ func (a *archive) copyFeed(ctx context.Context, c *client.Client, logger *slog.L
 			a.directory.Name(), a.DeploymentID, info.DeploymentID)
 	}
 	a.DeploymentID = info.DeploymentID
+	clear(a.indexByFile) // An earlier call may have reserved rows that it did not append.
+	if err := a.recoverDays(); err != nil {
+		return err
+	}
 	logger.Info("following the feed", "directory", a.directory.Name())
 	failureLog := rate.Sometimes{Interval: time.Minute}
 	options := client.FeedOptions{Cursor: a.Cursor, OnRetry: func(err error) {

@@ -1,0 +1,126 @@
+package export
+
+// The index of a day stays in the archive when the user moves the day file away,
+// so that reading the feed again repeats none of the file's rows.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"fogsum.example/fogsum/internal/platform/atomicfile"
+)
+
+const dayIndexVersion = 1
+
+var (
+	// errLostRows reports a day file that lacks rows which the cursor had passed. The cursor is rewound.
+	errLostRows = errors.New("the file lacks rows that were exported")
+	// errFileChanged reports a day file that was moved or altered after its rows were read.
+	errFileChanged = errors.New("the file was moved or altered")
+)
+
+type dayIndex struct {
+	FormatVersion int `json:"format_version"`
+	// Size is that of the day file when the index was written.
+	Size int64 `json:"size"`
+	// Rows has every exported row of the day, and MovedRows those in files that were moved away.
+	Rows      rowSet `json:"rows"`
+	MovedRows rowSet `json:"moved_rows"`
+}
+
+func (a *archive) getIndexPath(name string) string {
+	return a.getPath("index-" + strings.TrimSuffix(name, ".jsonl") + ".json")
+}
+
+// readIndex returns the index of the day file name. If none is stored, its FormatVersion is 0.
+func (a *archive) readIndex(name string) (*dayIndex, error) {
+	index := &dayIndex{}
+	content, err := os.ReadFile(a.getIndexPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return index, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(content, index); err != nil || index.FormatVersion != dayIndexVersion {
+		return nil, fmt.Errorf("%s is not an index of format %d: delete it, and put %s back if it was moved away",
+			a.getIndexPath(name), dayIndexVersion, name)
+	}
+	return index, nil
+}
+
+func (a *archive) writeIndex(name string, index *dayIndex) error {
+	index.FormatVersion, index.Size = dayIndexVersion, a.SyncedSizes[name]
+	return atomicfile.Stream(a.getIndexPath(name), dayFileMode, func(output io.Writer) error {
+		return json.MarshalWrite(output, index)
+	})
+}
+
+// recoverDays recovers each day whose file differs in size from its entry in the checkpoint or from its index.
+func (a *archive) recoverDays() error {
+	names, err := a.listDayFiles()
+	if err != nil {
+		return err
+	}
+	names = slices.AppendSeq(names, maps.Keys(a.SyncedSizes))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		index, err := a.readIndex(name)
+		if err != nil {
+			return err
+		}
+		info, err := os.Stat(a.getPath(name))
+		if err != nil || info.Size() != a.SyncedSizes[name] || info.Size() != index.Size {
+			if _, err := a.recoverDay(name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// recoverDay brings the index of the day file name up to date, and returns it.
+func (a *archive) recoverDay(name string) (*dayIndex, error) {
+	index, err := a.readIndex(name)
+	if err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(a.getPath(name))
+	syncedSize := a.SyncedSizes[name]
+	switch {
+	case err == nil && info.Size() >= syncedSize:
+		if index.Rows, err = a.recoverFile(name); err != nil {
+			return nil, err
+		}
+		index.Rows.addAll(index.MovedRows)
+		return index, a.writeIndex(name, index)
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	}
+	delete(a.SyncedSizes, name)
+	switch {
+	case err == nil || index.FormatVersion == 0 && syncedSize > 0:
+		// A copy of a running export's directory may have a newer checkpoint than its day files.
+		if err := a.rewindCursor(); err != nil {
+			return nil, err
+		}
+		return nil, fmt.Errorf("%s had %d bytes: %w", a.getPath(name), syncedSize, errLostRows)
+	case index.FormatVersion == 0:
+		index.Rows = rowSet{}
+	case index.Size > 0 || syncedSize > 0:
+		// The move is recorded before a late row creates a shorter file of the same name.
+		index.MovedRows = maps.Clone(index.Rows)
+		if err := a.writeIndex(name, index); err != nil {
+			return nil, err
+		}
+		return index, a.writeCursor(a.Cursor)
+	}
+	return index, nil
+}
