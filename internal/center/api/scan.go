@@ -45,7 +45,8 @@ func (s *server) scanByInterval(c *call, selected selection, visit visitor) erro
 		if err := c.lease.acquireWorker(c.ctx); err != nil {
 			return err
 		}
-		if err := s.loadTile(tile, numbers, from, to); err != nil {
+		// An outcome that is newer than the spans may belong to another site, so it is shown as pending.
+		if err := s.loadTile(tile, numbers, from, max(from, min(to, selected.earliestChange))); err != nil {
 			return err
 		}
 		for interval := from; interval < to; interval++ {
@@ -84,7 +85,7 @@ func (s *server) visitInterval(
 
 // describeUnsettled completes the cell of an interval without an outcome. A client that does not
 // ask for provisional totals expects every withheld one to be signed, so it sees them as pending.
-func (s *server) describeUnsettled(c *call, cell *outcome.Outcome) error {
+func (s *server) describeUnsettled(c *call, cell *outcome.Outcome) (err error) {
 	if c.withProvisional {
 		provisional, err := s.Store.ReadProvisional(cell.Neighborhood, cell.Interval)
 		if err != nil {
@@ -95,8 +96,8 @@ func (s *server) describeUnsettled(c *call, cell *outcome.Outcome) error {
 			return nil
 		}
 	}
-	cell.Reason, cell.EnrolledCount = s.Store.DescribePending(cell.Neighborhood, cell.Interval)
-	return nil
+	cell.Reason, cell.EnrolledCount, err = s.Store.DescribePending(cell.Neighborhood, cell.Interval)
+	return err
 }
 
 func (s *server) loadTile(tile []outcome.Outcome, numbers []uint32, from, to uint32) error {
@@ -111,7 +112,10 @@ func (s *server) loadTile(tile []outcome.Outcome, numbers []uint32, from, to uin
 // scanByNeighborhood visits the selected rows by neighborhood, then by interval.
 func (s *server) scanByNeighborhood(c *call, selected selection, visit visitor) error {
 	for single := range slices.Chunk(selected.spans, 1) {
-		part := selection{spans: single, from: max(selected.from, single[0].from), to: min(selected.to, single[0].to)}
+		part := selection{
+			spans: single, from: max(selected.from, single[0].from), to: min(selected.to, single[0].to),
+			earliestChange: selected.earliestChange,
+		}
 		if err := s.scanByInterval(c, part, visit); err != nil {
 			return err
 		}
