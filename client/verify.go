@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -25,7 +26,8 @@ func LoadDeployment(path string) (*Deployment, error) { return deployment.Load(p
 // VerifyTotal returns nil if the center of d signed total, and its times, counts and
 // included list, if present, agree with the signed fields. A pending or provisional
 // row has no signature, and passes only if it has no value.
-// It does not use the network.
+// It does not use the network. It takes a zero Final or CoveragePercent for an absent
+// field, as in the exports of earlier releases: see VerifyCompleteTotal.
 func VerifyTotal(d *Deployment, total *Total) error {
 	if total.Status == StatusPending || total.IsProvisional() {
 		if total.TotalWh != nil || total.IncludedCount != 0 || len(total.Included) > 0 || total.Signature != "" ||
@@ -43,11 +45,39 @@ func VerifyTotal(d *Deployment, total *Total) error {
 		err = verifyIncluded(&result, total)
 	}
 	// Zero is also the value of an absent field.
-	coverage := outcome.ComputeCoveragePercent(int64(total.IncludedCount), int64(total.EnrolledCount))
-	if err == nil && total.CoveragePercent != 0 && total.CoveragePercent != coverage {
-		err = fmt.Errorf("coverage_percent is %g, expected %g", total.CoveragePercent, coverage)
+	if err == nil && total.CoveragePercent != 0 {
+		err = checkCoverage(total)
 	}
 	return err
+}
+
+// VerifyCompleteTotal is VerifyTotal for a row that has every field, as the API returns it.
+// It also checks a zero Final or CoveragePercent, and the times of an unsigned row.
+func VerifyCompleteTotal(d *Deployment, total *Total) error {
+	if err := VerifyTotal(d, total); err != nil {
+		return err
+	} else if total.Signature != "" && !total.Final {
+		return errors.New("final is false, expected true for a row with a signature")
+	}
+	return cmp.Or(checkTimes(d.Timing, total), checkCoverage(total))
+}
+
+func checkCoverage(total *Total) error {
+	coverage := outcome.ComputeCoveragePercent(int64(total.IncludedCount), int64(total.EnrolledCount))
+	if total.CoveragePercent != coverage {
+		return fmt.Errorf("coverage_percent is %g, expected %g", total.CoveragePercent, coverage)
+	}
+	return nil
+}
+
+func checkTimes(timing deployment.Timing, total *Total) error {
+	start, end := timing.StartTime(total.Interval), timing.CloseTime(total.Interval)
+	if !total.Start.Equal(start) || !total.End.Equal(end) {
+		return fmt.Errorf("interval_start and interval_end are %s and %s, expected %s and %s for interval %d",
+			total.Start.Format(time.RFC3339Nano), total.End.Format(time.RFC3339Nano),
+			start.Format(time.RFC3339Nano), end.Format(time.RFC3339Nano), total.Interval)
+	}
+	return nil
 }
 
 func (c *Client) verifyTotals(totals ...Total) error {
@@ -55,7 +85,7 @@ func (c *Client) verifyTotals(totals ...Total) error {
 		return nil
 	}
 	for _, total := range totals {
-		if err := VerifyTotal(c.deployment, &total); err != nil {
+		if err := VerifyCompleteTotal(c.deployment, &total); err != nil {
 			return fmt.Errorf("neighborhood %.100q, interval %d: %w", total.Neighborhood, total.Interval, err)
 		}
 	}
@@ -69,12 +99,10 @@ func convertTotal(timing deployment.Timing, total *Total) (result outcome.Outcom
 	if result.Reason, err = outcome.ParseReason(total.Reason); err != nil {
 		return result, err
 	}
-	start, end := timing.StartTime(total.Interval), timing.CloseTime(total.Interval)
+	if err = checkTimes(timing, total); err != nil {
+		return result, err
+	}
 	switch {
-	case !total.Start.Equal(start) || !total.End.Equal(end):
-		return result, fmt.Errorf("interval_start and interval_end are %s and %s, expected %s and %s for interval %d",
-			total.Start.Format(time.RFC3339Nano), total.End.Format(time.RFC3339Nano),
-			start.Format(time.RFC3339Nano), end.Format(time.RFC3339Nano), total.Interval)
 	case (total.TotalWh != nil) != (result.Status == outcome.Published):
 		return result, fmt.Errorf("status is %s, but total_wh is present only and always with status published",
 			total.Status)

@@ -19,7 +19,8 @@ var (
 	// AnyHeader is the Format.Ignored of a second pass over a file whose columns the first has checked.
 	AnyHeader = regexp.MustCompile(``)
 	// annotationPattern matches the headers of free text and of row numbers.
-	annotationPattern = regexp.MustCompile(`^((note|comment|remark)s?|description|index|row(number)?|unnamed0)$`)
+	annotationPattern = regexp.MustCompile(
+		`^((note|comment|remark)s?|description|index(level0)?|row(number)?|unnamed0)$`)
 )
 
 // Format describes a file. An unknown column could change what a row means, so
@@ -35,7 +36,12 @@ type Format struct {
 	// HandleLongRow, if not nil, receives the error for a row with more fields than
 	// the header or with a stray quote, or for another header above it, and reading continues.
 	HandleLongRow func(error)
+	// HasStrictQuotes refuses a space before an opening quote, after which other readers split the field.
+	HasStrictQuotes bool
 }
+
+// IsAnnotation reports whether a column of this name holds free text or row numbers.
+func IsAnnotation(name string) bool { return annotationPattern.MatchString(NormalizeName(name)) }
 
 // ReadFile calls visit for each row of the file at path, until the first error.
 func (f Format) ReadFile(path string, visit func(Row) error) error {
@@ -55,7 +61,7 @@ func (f Format) listUnknownIndexes(h header) (indexes []int) {
 	}
 	for index, field := range h.fields {
 		name := NormalizeName(field)
-		isAnnotation := index == 0 && name == "" || annotationPattern.MatchString(name)
+		isAnnotation := index == 0 && name == "" || IsAnnotation(name)
 		if !isUsed[index] && !isAnnotation && (f.Ignored == nil || !f.Ignored.MatchString(name)) {
 			indexes = append(indexes, index)
 		}

@@ -28,12 +28,13 @@ type header struct {
 	duplicateError error
 }
 
-// findHeader returns the first row of sample, under any separator, that matches
+// findHeader returns the first row of s.sample, under any separator, that matches
 // the most columns.
-func findHeader(sample []byte, columns []Column) (header, error) {
+func (s *source) findHeader() (header, error) {
+	columns := s.columns
 	var best header
 	for _, separator := range ",;\t|" {
-		reader := newCSVReader(bytes.NewReader(sample), separator)
+		reader := s.newCSVReader(bytes.NewReader(s.sample), separator)
 		reader.LazyQuotes = true
 		for range maxHeaderRow {
 			fields, err := reader.Read()

@@ -15,7 +15,7 @@ var splitNumberPattern = regexp.MustCompile(`(?m)^[+-]?[\d.]+\n[\d.]+$`)
 
 func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(Row) error) error {
 	limiter := &rowLimiter{reader: text}
-	reader := newCSVReader(limiter, s.header.separator)
+	reader := s.newCSVReader(limiter, s.header.separator)
 	var headerFieldCount int
 	for row := (Row{source: s}); ; {
 		limiter.remaining = MaxRowSize
@@ -104,5 +104,5 @@ func (l *rowLimiter) Read(buffer []byte) (int, error) {
 
 // isUnterminated reports whether the row that ends at endOffset lacks a line break.
 func (l *rowLimiter) isUnterminated(endOffset int64) bool {
-	return endOffset == l.byteCount && l.lastByte != '\n' && l.lastByte != '\r'
+	return endOffset == l.byteCount && l.lastByte != '\n'
 }

@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 )
 
@@ -28,13 +27,6 @@ const (
 	// MaxRowSize bounds the length in bytes of a row.
 	MaxRowSize = 64 << 10
 )
-
-var carriageReturnMapper = runes.Map(func(character rune) rune {
-	if character == '\r' {
-		return '\n'
-	}
-	return character
-})
 
 // Column describes a column. Headers match Name and Aliases regardless of
 // letter case, spaces and punctuation.
@@ -72,6 +64,8 @@ type source struct {
 	header  header
 	columns []Column
 	sample  []byte
+	// hasStrictQuotes is Format.HasStrictQuotes.
+	hasStrictQuotes bool
 	// decimalMarks and dateOrders cache the conventions inferred for each column.
 	decimalMarks map[string]rune
 	dateOrders   map[string]dateOrder
@@ -80,28 +74,24 @@ type source struct {
 // Read is ReadFile for an open file, which errors call name. It reads ahead by
 // up to 1 MiB, so it does not suit an interactive stream.
 func (f Format) Read(name string, input io.Reader, visit func(Row) error) error {
-	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(encoding.UTF8Validator)), sampleSize)
+	decoded := transform.NewReader(input, unicode.BOMOverride(encoding.UTF8Validator))
+	text := bufio.NewReaderSize(&lineBreakReader{reader: decoded}, sampleSize)
 	sample, err := text.Peek(sampleSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return describeReadError(name, 1+bytes.Count(sample, []byte("\n")), err)
 	}
 	file := &source{
-		name: name, columns: f.Columns, sample: bytes.Clone(sample),
+		name: name, columns: f.Columns, sample: bytes.Clone(sample), hasStrictQuotes: f.HasStrictQuotes,
 		decimalMarks: map[string]rune{}, dateOrders: map[string]dateOrder{},
-	}
-	var lines io.Reader = text
-	if !bytes.Contains(sample, []byte("\n")) {
-		// Excel's "CSV (Macintosh)" ends each row with a carriage return alone.
-		file.sample, lines = carriageReturnMapper.Bytes(sample), transform.NewReader(text, carriageReturnMapper)
 	}
 	if err == nil {
 		file.sample = file.sample[:bytes.LastIndexByte(file.sample, '\n')+1] // Omit the partial row.
 	}
-	if file.header, err = findHeader(file.sample, f.Columns); err != nil {
+	if file.header, err = file.findHeader(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	unknownIndexes := f.listUnknownIndexes(file.header)
-	return file.readRows(lines, f.HandleLongRow, func(row Row) error {
+	return file.readRows(text, f.HandleLongRow, func(row Row) error {
 		if err := f.checkUnknownFields(row, unknownIndexes); err != nil {
 			return err
 		}
@@ -161,10 +151,10 @@ func (r Row) Errorf(format string, arguments ...any) error {
 	return fmt.Errorf("%s row %d: %w", r.source.name, r.Number, fmt.Errorf(format, arguments...))
 }
 
-func newCSVReader(text io.Reader, separator rune) *csv.Reader {
+func (s *source) newCSVReader(text io.Reader, separator rune) *csv.Reader {
 	reader := csv.NewReader(text)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
-	reader.TrimLeadingSpace = separator != '\t'
+	reader.TrimLeadingSpace = separator != '\t' && !s.hasStrictQuotes
 	return reader
 }
 

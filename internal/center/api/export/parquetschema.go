@@ -15,6 +15,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/platform/table"
 )
 
 // checkParquetColumns fails unless each column of file converts exactly to its own field of client.Total.
@@ -22,6 +23,9 @@ func checkParquetColumns(file *parquet.File) error {
 	schema, isPresent := parquet.SchemaOf(client.Total{}), map[string]bool{}
 	for _, field := range file.Schema().Fields() {
 		name := field.Name()
+		if table.IsAnnotation(name) && field.Leaf() {
+			continue
+		}
 		if !slices.ContainsFunc(schema.Fields(), func(known parquet.Field) bool { return known.Name() == name }) {
 			return newUnknownColumnError(name)
 		} else if isPresent[name] {
@@ -37,6 +41,7 @@ func checkParquetColumns(file *parquet.File) error {
 		expected, isKnown := schema.Lookup(path...)
 		var err error
 		switch {
+		case table.IsAnnotation(path[0]):
 		case !isKnown || actual.ColumnIndex != index || actual.MaxRepetitionLevel != expected.MaxRepetitionLevel:
 			err = errors.New("its nesting differs from that of an export")
 		case !isDeclaredAs(&leaves[index], actual.Node.Type()):
@@ -89,6 +94,9 @@ func isLossless(value parquet.Value, actual, expected parquet.Type) bool {
 		source, isTimestamp := getLogicalType(actual).(*format.TimestampType)
 		return isTimestamp && (source.Unit.String() != "NANOS" || value.Int64()%1000 == 0) &&
 			(source.Unit.String() != "MILLIS" || math.Abs(float64(value.Int64())) < math.MaxInt64/1e6)
+	case nil:
+		// A tool may infer an integer type for coverage_percent if each value is 100.
+		return expected.Kind() == parquet.Double && isLossless(value, actual, parquet.Int(32).Type())
 	case *format.IntType:
 		number := getNumber(value)
 		source, isInteger := getLogicalType(actual).(*format.IntType)

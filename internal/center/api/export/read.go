@@ -14,13 +14,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/parquet-go/parquet-go"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/platform/table"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
 // maxLineSize bounds a line of JSON, which may list 8,000 meter IDs.
@@ -31,6 +31,7 @@ type totalVisitor = func(rowNumber int, total *client.Total) error
 
 // ReadTotals reads an export of totals in a format that holds signatures. An unknown column
 // is an error, because it could change what a row means, and no signature covers it.
+// A row without a value of final or coverage_percent gets the one that its other fields imply.
 func ReadTotals(path, formatName string, visit totalVisitor) error {
 	read := map[string]func(*os.File, totalVisitor) error{
 		"csv": readCSV, "jsonl": readJSONLines, "parquet": readParquet,
@@ -44,6 +45,19 @@ func ReadTotals(path, formatName string, visit totalVisitor) error {
 	}
 	defer file.Close()
 	return read(file, visit)
+}
+
+// derivedFields has the values that the exports of earlier releases lack.
+type derivedFields struct {
+	Final           *bool    `parquet:"final"`
+	CoveragePercent *float64 `parquet:"coverage_percent"`
+}
+
+// applyTo sets the fields of total, and derives those that are nil.
+func (f derivedFields) applyTo(total *client.Total) {
+	coverage := outcome.ComputeCoveragePercent(int64(total.IncludedCount), int64(total.EnrolledCount))
+	total.Final = *cmp.Or(f.Final, new(total.Signature != ""))
+	total.CoveragePercent = *cmp.Or(f.CoveragePercent, &coverage)
 }
 
 // unsignedColumns are not needed for verification, so a file may lack them.
@@ -65,7 +79,7 @@ func readCSV(file *os.File, visit totalVisitor) error {
 	var prefix bytes.Buffer
 	input := &struct{ io.Reader }{io.TeeReader(file, &prefix)}
 	isFirstRow := true
-	return table.Format{Columns: columns}.Read(file.Name(), input, func(row table.Row) error {
+	return table.Format{Columns: columns, HasStrictQuotes: true}.Read(file.Name(), input, func(row table.Row) error {
 		if isFirstRow {
 			isFirstRow, input.Reader = false, file
 			if err := checkTitle(file.Name(), prefix.Bytes(), row); err != nil {
@@ -105,13 +119,12 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 		Interval:      uint32(parseInteger("interval", 0, math.MaxUint32)),
 		Start:         parseTime("interval_start"),
 		End:           parseTime("interval_end"),
-		Status:        strings.ToLower(row.Text("status")),
-		Reason:        strings.ToLower(row.Text("reason")),
+		Status:        row.Text("status"),
+		Reason:        row.Text("reason"),
 		IncludedCount: int(parseInteger("included_count", 0, math.MaxInt32)),
 		EnrolledCount: int(parseInteger("enrolled_count", 0, math.MaxInt32)),
 		IncludedHash:  row.Text("included_hash"),
 		Signature:     row.Text("signature"),
-		Final:         parseBoolean("final"),
 		Closing:       parseBoolean("closing"),
 	}
 	if row.Text("total_wh") != "" {
@@ -120,12 +133,17 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 	if row.Text("reported_count") != "" {
 		total.ReportedCount = new(int(parseInteger("reported_count", 0, math.MaxInt32)))
 	}
+	var derived derivedFields
+	if row.Text("final") != "" {
+		derived.Final = new(parseBoolean("final"))
+	}
 	if text := strings.TrimRight(row.Text("coverage_percent"), "% "); text != "" {
-		var err error
-		if total.CoveragePercent, err = strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err != nil {
+		coverage, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+		if derived.CoveragePercent = &coverage; err != nil {
 			failures = append(failures, row.Errorf("coverage_percent is %.100q, expected a number", text))
 		}
 	}
+	derived.applyTo(total)
 	return total, errors.Join(failures...)
 }
 
@@ -144,17 +162,9 @@ func readJSONLines(file *os.File, visit totalVisitor) error {
 		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
 			continue
 		}
-		var total client.Total
-		// A key that occurs twice, in any letter case, is an error. Otherwise another
-		// reader could see a value that was not verified.
-		err := json.Unmarshal(scanner.Bytes(), &total, json.MatchCaseInsensitiveNames(true),
-			json.RejectUnknownMembers(true))
-		if failure, ok := errors.AsType[*json.SemanticError](err); ok && errors.Is(err, json.ErrUnknownName) {
-			err = newUnknownColumnError(failure.JSONPointer.LastToken())
-		}
-		if err != nil {
+		if total, err := parseJSONRow(scanner.Bytes()); err != nil {
 			firstRowErr = cmp.Or(firstRowErr, fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err))
-		} else if err := visit(rowNumber, &total); err != nil {
+		} else if err := visit(rowNumber, total); err != nil {
 			return errors.Join(firstRowErr, err)
 		}
 	}
@@ -185,10 +195,18 @@ func readParquet(file *os.File, visit totalVisitor) (err error) {
 	}
 	reader := parquet.NewGenericReader[client.Total](opened)
 	defer reader.Close()
+	// client.Total reads a null as false or 0.
+	derivedReader := parquet.NewGenericReader[derivedFields](opened)
+	defer derivedReader.Close()
 	for rowNumber := 1; ; {
 		totals := make([]client.Total, 256)
 		count, readErr := reader.Read(totals)
+		derived := make([]derivedFields, count)
+		if derivedCount, err := derivedReader.Read(derived); derivedCount != count {
+			return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, cmp.Or(err, io.ErrUnexpectedEOF))
+		}
 		for index := range count {
+			derived[index].applyTo(&totals[index])
 			if err := visit(rowNumber, &totals[index]); err != nil {
 				return err
 			}

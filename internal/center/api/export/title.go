@@ -23,10 +23,7 @@ func checkTitle(path string, prefix []byte, firstRow table.Row) error {
 	if err != nil {
 		return err
 	}
-	lines := strings.Split(string(text), "\n")
-	if len(lines) == 1 { // Each row ends with a carriage return alone.
-		lines = strings.Split(lines[0], "\r")
-	}
+	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n")
 	lines = lines[:min(len(lines), firstRow.Number-1)]
 	var header []string
 	for index, line := range slices.Backward(lines) {
@@ -45,7 +42,7 @@ func checkTitle(path string, prefix []byte, firstRow table.Row) error {
 
 // splitValues returns the normalized, non-empty cells of line under every separator, ignoring quotes.
 func splitValues(line string) (values []string) {
-	isSeparator := func(character rune) bool { return strings.ContainsRune(",;\t|\r", character) }
+	isSeparator := func(character rune) bool { return strings.ContainsRune(",;\t|", character) }
 	for field := range strings.FieldsFuncSeq(line, isSeparator) {
 		if value := table.NormalizeName(field); value != "" {
 			values = append(values, value)

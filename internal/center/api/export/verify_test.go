@@ -16,7 +16,7 @@ import (
 
 func verifyContent(t *testing.T, format, content string) (export.Report, error) {
 	t.Helper()
-	return export.VerifyFile(t.Context(), apitest.Signer.Deployment, writeFile(t, "totals", content), format)
+	return export.NewFileSet(apitest.Signer.Deployment).VerifyFile(t.Context(), writeFile(t, "totals", content), format)
 }
 
 func checkReport(t *testing.T, format, content string, expected export.Report) {
@@ -116,7 +116,10 @@ func TestVerifyRejectsAlteredRows(t *testing.T) {
 		{`"total_wh":0`, `"total_wh":null`, "total_wh is present only and always"},
 		{`"dropout","total_wh":null`, `"dropout","total_wh":0`, "total_wh is present only and always"},
 		{`"no_leader","total_wh":null`, `"no_leader","total_wh":5`, "status is pending, but"},
-		{`"total_wh":0`, `"total_wh":9,"TOTAL_WH":0`, `duplicate object member name "TOTAL_WH"`},
+		{`"total_wh":0`, `"total_wh":9,"TOTAL_WH":0`, `unknown column "TOTAL_WH"`},
+		{`"total_wh":0`, `"total_wh":9,"total_wh":0`, `duplicate object member name "total_wh"`},
+		{`"total_wh":0`, `"totalwh":0`, `unknown column "totalwh"`},
+		{`"total_wh":0`, `"total_wh":0,"notes":{"total_wh":9}`, `unknown column "notes"`},
 		{`"n0"`, `"n2"`, "signature does not match"},
 		{`"dropout"`, `"expired"`, "signature does not match"},
 		{`"dropout"`, `"open"`, "does not apply to status withheld"},
@@ -143,7 +146,7 @@ func TestVerifyRejectsAlteredRows(t *testing.T) {
 func TestVerifyChecksParquetThatDuckDBRewrote(t *testing.T) {
 	path := writeFile(t, "totals.parquet", exportTotals(t, startSample(t), "parquet", client.Query{Included: true}))
 	queryDuckDB(t, path, "UPDATE export SET total_wh = 1 WHERE total_wh = 0; COPY export TO '"+path+"'")
-	report, err := export.VerifyFile(t.Context(), apitest.Signer.Deployment, path, "parquet")
+	report, err := export.NewFileSet(apitest.Signer.Deployment).VerifyFile(t.Context(), path, "parquet")
 	if err == nil || report.InvalidCount != 1 || report.IncludedListCount != 397 {
 		t.Errorf("report is %+v with error %v, expected 1 invalid row and 397 lists", report, err)
 	}
