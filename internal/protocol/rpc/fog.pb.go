@@ -795,9 +795,10 @@ func (x *Sync) GetInventory() []*Inventory {
 }
 
 type SyncReply struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Fence     uint64                 `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
-	Inventory []*Inventory           `protobuf:"bytes,2,rep,name=inventory,proto3" json:"inventory,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the Sync, or zero if the receiver refuses it.
+	Fence     uint64       `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
+	Inventory []*Inventory `protobuf:"bytes,2,rep,name=inventory,proto3" json:"inventory,omitempty"`
 	// Records that the leader's inventory lacks, as encoded by package store.
 	Records []byte `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	// True if records was cut at the size limit, so that the leader must sync again.
