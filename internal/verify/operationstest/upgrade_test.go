@@ -7,10 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/verify/overlaytest"
 )
@@ -62,16 +64,22 @@ func TestUpgradeFromProtocolVersion1(t *testing.T) { checkUpgrade(newTrial(t), "
 // The center of this release was killed, and its log ends with an unapplied entry.
 func TestUpgradeFromProtocolVersion2(t *testing.T) { checkUpgrade(newTrial(t), "511d4af", 3, 2) }
 
+// The center of this release was killed too. One total is provisional, and its missing meter returns.
+func TestUpgradeFromProtocolVersion3(t *testing.T) { checkUpgrade(newTrial(t), "f674837", 3, 2) }
+
 // checkUpgrade runs the commands of CHANGELOG.md on the files of a cluster that a release left
-// with two outcomes and two pending totals. compatibilitytest/testdata/generate.sh made them.
+// with four closed intervals, of which at least two have no outcome. compatibilitytest/testdata/generate.sh made them.
 func checkUpgrade(t *trial, release string, nextProtocolVersion, expectedEpoch int) {
 	t.buildWithClockLag()
 	schemetest.Must(0, os.CopyFS(t.directory, os.DirFS("testdata/"+release)))
-	stored := t.readExport("outcomes.jsonl")
+	stored := slices.DeleteFunc(t.readExport("outcomes.jsonl"), func(total client.Total) bool {
+		return total.Signature == ""
+	})
 	stopTime := stored[0].Start.Add(50 * time.Second)
 	t.Log(t.runScript(fmt.Sprintf(
-		"export CLOCK_LAG_SECONDS=%d\nrelease=%s first_start=%d expected_epoch=%d\nfollow_changelog() {\n%s}\n%s",
-		time.Since(stopTime)/time.Second, release, stored[0].Start.Unix(), expectedEpoch,
+		"export CLOCK_LAG_SECONDS=%d\nrelease=%s first_start=%d stored_count=%d expected_epoch=%d\n"+
+			"follow_changelog() {\n%s}\n%s",
+		time.Since(stopTime)/time.Second, release, stored[0].Start.Unix(), len(stored), expectedEpoch,
 		strings.ReplaceAll(t.extractUpgradeCommands(nextProtocolVersion), "--from 48h", "--from 35s"),
 		t.readFile("testdata/upgrade.sh"))))
 

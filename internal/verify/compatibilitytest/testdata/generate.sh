@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
 # generate.sh COMMIT OUTPUT_DIRECTORY runs a trial of five meters with the program of COMMIT,
-# and keeps the files that it stores. ../../operationstest/testdata/511d4af is the output for
-# 511d4af. The version of this script in 511d4af made cd17f01 beside it, and v1 for 48555e2. Never
-# generate them again: add a directory for a later release. Their keys protect nothing.
+# and keeps the files that it stores. ../../operationstest/testdata/f674837 is the output for
+# f674837. Earlier versions of this script made the directories beside it, and v1 for 48555e2. Never
+# generate them again: add a directory for a later release, with other addresses. Their keys protect nothing.
 #
 # Meter m-N reads 100*N + OFFSET Wh, and m-5 has the first reading only.
 #
 #   OFFSET  Scheme    State of the interval
 #   0       elgamal   published
-#   1       elgamal   withheld; the center is then killed, which leaves its last log entry unapplied
+#   1       elgamal   provisional; the center is then killed, which leaves its last log entry unapplied
 #   2       elgamal   receipted by the fog nodes after the center stopped
 #   3       paillier  encrypted by the meters after the fog nodes stopped
 set -euo pipefail
@@ -28,14 +28,13 @@ fogsum authority init authority --trial
 fogsum-trial keygen m-{1..5} >keys.csv
 fogsum authority register authority keys.csv --manufacturer trial
 printf '%s\n' meter,neighborhood,feeder,substation m-{1..5},elm,feeder-1,north >meters.csv
-printf '%s\n' substation,ip_address north,127.0.76.20 south,127.0.76.21 east,127.0.76.22 >substations.csv
+printf '%s\n' substation,ip_address north,127.0.87.20 south,127.0.87.21 east,127.0.87.22 >substations.csv
 fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv --root authority/root.yaml \
-  --centers 127.0.76.10 --center-count 1 --interval 10s --cutoff 2s --deadline 5s --from "$(format_start 0)"
+  --centers 127.0.87.10 --center-count 1 --interval 10s --cutoff 2s --deadline 5s --from "$(format_start 0)"
 fogsum center bootstrap --config deployment/center-0/config.yaml
 fogsum-trial start center-0 fog-{0..2}
 fogsum authority sign authority deployment/initial.proposal --output initial.signed --yes --except size:elm --reason trial
 fogsum roster apply initial.signed
-fogsum mesh set north --rate-kbps 150
 fogsum neighborhood routes .
 fogsum token create reader --scopes totals,meters >token.txt
 for number in {1..5}; do

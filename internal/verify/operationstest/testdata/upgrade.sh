@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# shellcheck disable=SC2154 # The test sets release, first_start and expected_epoch, and defines follow_changelog.
+# shellcheck disable=SC2154 # The test sets release, first_start, stored_count and expected_epoch, and defines follow_changelog.
 export FOGSUM_CONFIG=deployment/operator-0/config.yaml FOGSUM_TOKEN
 FOGSUM_TOKEN=$(<token.txt)
 chmod -R go= .
@@ -28,7 +28,7 @@ install_meter_firmware() {
     --listen 127.0.0.1:0 --exit-when-done 2>&1 | grep 'conflicts with an earlier one'
   for number in {1..5}; do
     echo interval_start,wh >"meters/m-$number.csv"
-    for offset in {2..40}; do echo "$(format_start "$offset"),$((100 * number + offset))"; done >>"meters/m-$number.csv"
+    for offset in $(seq "$stored_count" 40); do echo "$(format_start "$offset"),$((100 * number + offset))"; done >>"meters/m-$number.csv"
   done
   fogsum-trial meters elm.route m-{1..5}
 }

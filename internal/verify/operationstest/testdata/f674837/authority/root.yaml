@@ -1,0 +1,6 @@
+format_version: 1
+threshold: 2
+keys:
+  - 81e426227b6d95c21d203f0321aacf5a896dcb73b9f0aeaf02bf4d074d263d97
+  - a146bc7fb548cba17de6d7bd512b82dfce412f5e1c4cc44451cdd17e91665c92
+  - f6f1b049c4d5e56d18de5264fc151b6be06bf4d9e624a71a19b7e0de2cf156f8
