@@ -23,16 +23,17 @@ import (
 // IsProvisional reports whether the total of interval is withheld, and may still be published.
 func (g *Group) IsProvisional(interval uint32) bool { return containsSorted(g.Provisional, interval) }
 
-// ListProvisional returns the provisional intervals below end, ascending.
+// ListProvisional returns the provisional intervals below end that are not held, ascending.
 func (g *Group) ListProvisional(end uint32) []uint32 {
-	return g.Provisional[:countBelow(g.Provisional, g.LimitToOpen(end))]
+	end = g.LimitToOpen(end)
+	return g.Provisional[countBelow(g.Provisional, min(g.HeldBefore, end)):countBelow(g.Provisional, end)]
 }
 
-// CountOverdue returns the number of intervals below end that are neither settled nor
+// CountOverdue returns the number of intervals below end that are not settled, held or
 // provisional, and the oldest of them.
 func (g *Group) CountOverdue(end uint32) (count, oldest uint32) {
-	count = g.CountUnsettled(end) - uint32(len(g.ListProvisional(end)))
-	oldest = g.State.SettledBefore
+	count = g.CountUnsettled(end) - g.CountUnsettled(min(g.HeldBefore, end)) - uint32(len(g.ListProvisional(end)))
+	oldest = max(g.State.SettledBefore, g.HeldBefore)
 	for count > 0 && (g.IsProvisional(oldest) || g.State.IsSettled(oldest)) {
 		oldest++
 	}

@@ -71,6 +71,9 @@ func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
 		return Failf(rpc.Code_CODE_INVALID, "aggregate is empty")
 	case includedCount < enrolledCount && !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).Cutoff):
 		return u.failTooEarly(interval, "cutoff")
+	case includedCount < enrolledCount && interval < group.InDoubtBefore:
+		return Failf(rpc.Code_CODE_TOO_EARLY, "included has %d of %d enrolled meters, expected all: an earlier "+
+			"release may have acked a missing report for interval %d", includedCount, enrolledCount, interval)
 	}
 	group.State.Frozen = insertSorted(group.State.Frozen, interval)
 	group.latestFrozen = &rpc.Frozen{
@@ -123,7 +126,14 @@ func (u *update) settleFrozen(group *Group, caller *rpc.Member, request *ledgerp
 		return Failf(rpc.Code_CODE_UNDECODABLE, "unmasked does not decrypt, and only the leader under the current "+
 			"fence may withhold interval %d", request.Interval)
 	}
-	u.storeOutcome(group, request.Interval, request.Record)
+	if record.Status == outcome.Published {
+		group.advanceResync(request.Interval)
+	}
+	if record.Status != outcome.Published && group.IsHeld(request.Interval) {
+		u.abandonInterval(group, request.Interval)
+	} else {
+		u.storeOutcome(group, request.Interval, request.Record)
+	}
 	u.storeGroup(group)
 	return nil
 }

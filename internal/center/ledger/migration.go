@@ -21,7 +21,7 @@ import (
 // release has. It reads neither u.tx nor u.now.
 func (u *update) convertRecords(format uint32) error {
 	converters := map[uint32]func() error{
-		1: u.convertFormat1, 2: u.convertFormat2,
+		1: func() error { return u.convertFormat1(format) }, 2: u.convertFormat2,
 		3: func() error { return nil }, // Format 4 only adds fields.
 	}
 	for u.Metadata.FormatVersion < format {
@@ -76,8 +76,9 @@ func (u *update) storeConverted(group *Group) {
 	u.storeGroup(group)
 }
 
-// convertFormat1 creates the meshes. In format 1, each group had its own replicas.
-func (u *update) convertFormat1() error {
+// convertFormat1 creates the meshes. In format 1, each group had its own replicas. If
+// targetFormat is below 4, it must do what the release with that format has done on other nodes.
+func (u *update) convertFormat1(targetFormat uint32) error {
 	u.Metadata.Format1Clocks = nil
 	groupsByPrimary := make(map[uint32][]*Group)
 	for _, group := range u.Groups() {
@@ -85,7 +86,7 @@ func (u *update) convertFormat1() error {
 		groupsByPrimary[primary] = append(groupsByPrimary[primary], group)
 	}
 	for _, primary := range slices.Sorted(maps.Keys(groupsByPrimary)) {
-		if err := u.mergeIntoMesh(groupsByPrimary[primary]); err != nil {
+		if err := u.mergeIntoMesh(groupsByPrimary[primary], targetFormat); err != nil {
 			return err
 		}
 	}
@@ -93,9 +94,9 @@ func (u *update) convertFormat1() error {
 }
 
 // mergeIntoMesh puts groups, which have one primary, into a new mesh. That has the
-// longest of their replica lists, extended until it has a replica that the meters of
-// each group know. Groups for which no route has room form a further mesh.
-func (u *update) mergeIntoMesh(groups []*Group) error {
+// longest of their replica lists, extended until it has a majority of the replicas that the
+// meters of each group know, because a minority may be down. Groups for which no route has room form a further mesh.
+func (u *update) mergeIntoMesh(groups []*Group, targetFormat uint32) error {
 	if len(groups) == 0 {
 		return nil
 	}
@@ -104,15 +105,18 @@ func (u *update) mergeIntoMesh(groups []*Group) error {
 	}).Replicas)
 	var merged, remaining []*Group
 	for _, group := range groups {
-		known := u.listKnownReplicas(group)
-		switch {
-		case slices.ContainsFunc(known, func(node uint32) bool { return slices.Contains(replicas, node) }):
-		case len(replicas) < roster.MaxRouteLength:
-			replicas = append(replicas, known[0])
-		default:
+		known, extended := u.listKnownReplicas(group), slices.Clone(replicas)
+		requiredCount := len(known)/2 + 1
+		if targetFormat < 4 {
+			requiredCount = 1
+		}
+		absent := slices.DeleteFunc(slices.Clone(known), func(node uint32) bool { return slices.Contains(replicas, node) })
+		extended = append(extended, absent[:max(requiredCount-(len(known)-len(absent)), 0)]...)
+		if len(extended) > roster.MaxRouteLength {
 			remaining = append(remaining, group)
 			continue
 		}
+		replicas = extended
 		merged = append(merged, group)
 	}
 	number, err := u.addPrimaryMesh(replicas)
@@ -122,11 +126,23 @@ func (u *update) mergeIntoMesh(groups []*Group) error {
 	for _, group := range merged {
 		group = group.clone()
 		group.Mesh, group.LastWithheld = number, nil // Format 1 had no LastWithheld, so nodes could differ.
+		if targetFormat >= 4 {
+			group.InDoubtBefore = group.findDoubtEnd()
+		}
 		group.Format1, group.Format1LostBefore = nil, 0
 		group.setReplicas(replicas, u.Metadata.LatestInterval+1)
 		u.storeConverted(group)
 	}
-	return u.mergeIntoMesh(remaining)
+	return u.mergeIntoMesh(remaining, targetFormat)
+}
+
+// findDoubtEnd returns the interval after the last that format 1 would not have published, or 0.
+func (g *Group) findDoubtEnd() uint32 {
+	end := g.Format1LostBefore
+	for _, doubt := range g.Format1.GetDoubts() {
+		end = max(end, doubt.AckHorizon+1)
+	}
+	return end
 }
 
 // listKnownReplicas returns the oldest replicas of group, and those that have been in

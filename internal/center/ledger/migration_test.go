@@ -9,14 +9,19 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // releaseHistory is a log that a release wrote. See testdata/releases/generate.sh.
@@ -119,9 +124,75 @@ func TestMigrationLeavesEveryMeterAReplicaThatItKnows(t *testing.T) {
 	// The replicas were [5 0 1], [5 2 3] and [5 3 4]. Node 5 had just joined the second list.
 	for _, neighborhood := range []uint32{2, 3, 4} {
 		if mesh := c.GetMesh(neighborhood).Definition; mesh.Name != "fog5" ||
-			!slices.Equal(mesh.Replicas, []uint32{5, 0, 1, 2}) {
-			t.Errorf("neighborhood %d is in mesh %v, expected fog5 with the replicas [5 0 1 2]", neighborhood, mesh)
+			!slices.Equal(mesh.Replicas, []uint32{5, 0, 1, 2, 3}) {
+			t.Errorf("neighborhood %d is in mesh %v, expected fog5 with [5 0 1 2 3]", neighborhood, mesh)
 		}
+	}
+}
+
+// iterateFormat1Groups visits each stored group of format 1, with the center that has converted it.
+func iterateFormat1Groups(visit func(*centertest.Center, *ledgerpb.Group, *ledgerpb.Format1_GroupState)) {
+	for _, history := range slices.Concat(readReleaseHistories("48555e2"), readReleaseHistories("cd17f01")) {
+		for appliedCount, records := range history.Stores {
+			c := history.openCenter(appliedCount)
+			c.RegisterNodes(0)
+			for key, value := range records {
+				if group, state := new(ledgerpb.Group), new(ledgerpb.Format1_GroupState); key[0] == 0x15 {
+					schemetest.Must(0, proto.Unmarshal([]byte(value), group))
+					schemetest.Must(0, proto.Unmarshal(group.State.ProtoReflect().GetUnknown(), state))
+					visit(c, group, state)
+				}
+			}
+		}
+	}
+}
+
+func TestMigrationKeepsAMajorityOfEachReplicaList(t *testing.T) {
+	iterateFormat1Groups(func(c *centertest.Center, stored *ledgerpb.Group, state *ledgerpb.Format1_GroupState) {
+		if len(stored.ReplicaSince) > 0 {
+			return // Its meters may not know the later replicas.
+		}
+		replicas := c.GetGroup(stored.Number).Replicas
+		kept := slices.DeleteFunc(slices.Clone(state.Replicas), func(node uint32) bool {
+			return !slices.Contains(replicas, node)
+		})
+		if 2*len(kept) <= len(state.Replicas) {
+			t.Errorf("the replicas %v became %v, expected a majority of them", state.Replicas, replicas)
+		}
+	})
+}
+
+func TestMigrationPublishesAnIntervalInDoubtOnlyWithEveryMeter(t *testing.T) {
+	checkedCount := 0
+	iterateFormat1Groups(func(c *centertest.Center, stored *ledgerpb.Group, state *ledgerpb.Format1_GroupState) {
+		if len(state.Doubts) == 0 {
+			return
+		}
+		group, interval := c.GetGroup(stored.Number), state.Doubts[0].AckHorizon
+		r := group.FindRoster(interval)
+		if group.State.IsDecided(interval) || r == nil || !r.Covers(interval) {
+			return
+		}
+		enrolled, leader := r.Enrolled(interval), group.Replicas[0]
+		if !r.Limits.Permit(enrolled.Count()-1, enrolled.Count()) {
+			return
+		}
+		checkedCount++
+		c.SetClock(interval, time.Hour)
+		c.RegisterNodes(leader)
+		c.LeadMesh(group.Number, leader)
+		slots := slices.Collect(enrolled.All())
+		for index, expected := range []rpc.Code{rpc.Code_CODE_TOO_EARLY, rpc.Code_CODE_OK} {
+			if result := c.RunOperation(leader, group.Number, &rpc.Freeze{
+				Fence: c.GetMesh(group.Number).Fence, Interval: interval, Epoch: uint32(r.Epoch),
+				Included: slotset.New(slots[1-index:]...), Aggregate: []byte{1},
+			}); result.Code != expected {
+				t.Errorf("freezing %d of %d meters gave %v, expected %v", len(slots)-1+index, len(slots), result, expected)
+			}
+		}
+	})
+	if checkedCount == 0 {
+		t.Error("no history has an interval in doubt")
 	}
 }
 

@@ -33,6 +33,11 @@ func (u *update) storeOutcome(group *Group, interval uint32, record []byte) {
 	u.Metadata.LatestInterval = max(u.Metadata.LatestInterval, interval)
 	u.setValue(makeOutcomeKey(group.Number, interval), record)
 	u.feedEntries = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(u.feedEntries, group.Number), interval)
+	u.endInterval(group, interval)
+}
+
+// endInterval marks interval as settled, and deletes its frozen set or count. The caller stores group.
+func (u *update) endInterval(group *Group, interval uint32) {
 	if group.State.IsFrozen(interval) {
 		u.deleteKey(makeKey(prefixFrozen, group.Number, interval))
 	}
@@ -40,9 +45,13 @@ func (u *update) storeOutcome(group *Group, interval uint32, record []byte) {
 	group.markSettled(interval)
 }
 
-// storeWithheld signs and stores a withheld outcome. Ed25519 is deterministic, so
-// every node computes the same record.
+// storeWithheld signs and stores a withheld outcome, unless interval is held. Ed25519 is
+// deterministic, so every node computes the same record.
 func (u *update) storeWithheld(group *Group, interval uint32, reason outcome.Reason, slots slotset.Set, isFrozen bool) {
+	if group.IsHeld(interval) {
+		u.abandonInterval(group, interval)
+		return
+	}
 	record := Record{Slots: slots, IsFrozen: isFrozen, Outcome: outcome.Outcome{
 		Neighborhood: group.Number, Interval: interval, Status: outcome.Withheld, Reason: reason,
 		ReportedCount: uint32(slots.Count()), SettledUnixMs: u.now.UnixMilli(),

@@ -1,32 +1,35 @@
 package ledger
 
-// A restored ledger lacks what the previous center committed between the backup
-// and its stop. Invariants:
-//   - Every interval that the previous center could have settled is held: fog
-//     nodes see it as settled, and only a signed outcome can be imported for it.
+// A restored ledger lacks what the previous center committed between the backup and its
+// stop. That stop precedes the first command of this center, whatever the operator states.
+// Invariants:
+//   - Every interval that the previous center could have settled is held. See holds.go.
 //   - Every counter and fence exceeds any value that the previous center issued.
 //   - No mesh has a leader.
 //   - No token of the backup is valid, because any may have been revoked since.
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-// historyShift converts the stop time of the previous center, in Unix seconds, to the base of the
+// historyShift converts the time of a restore, in Unix seconds, to the base of the
 // 64-bit counters. A counter that advances less than 2^20 times a second stays
 // below the base of any later restore, also of the same backup.
 const historyShift = 20
 
-// GetRestoreUnixMs returns the stop time that the latest restore was given, or 0.
+// resyncTotalCount is the number of totals by which the meters have seen the route version of a restore.
+const resyncTotalCount = 2
+
+// GetRestoreUnixMs returns the time of the latest restore, or 0.
 func (s *State) GetRestoreUnixMs() int64 { return 1000 * int64(s.Metadata.History>>historyShift) }
 
 // GetLatestRoster returns the latest roster of neighborhood, or nil.
@@ -55,16 +58,55 @@ func (l *Ledger) Restore(tx keyvalue.Transaction, change *rpc.ApplyRequest, stop
 }
 
 func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) error {
-	// One tolerance is that of hasElapsed, the other is for the center's own clocks.
-	heldBefore := u.timing.IntervalAt(stopped.Add(2 * u.timing.SkewTolerance()))
+	heldBefore := u.findHeldBefore(stopped)
 	switch text := stopped.UTC().Format(time.RFC3339); {
 	case stopped.After(u.now):
 		return Rejectf("the stop time %s is in the future", text)
 	case heldBefore <= u.Metadata.LatestInterval:
 		return Rejectf("the stop time %s is before the backup's latest outcome", text)
 	}
-	u.Metadata.History = uint64(max(stopped.Unix(), int64(u.Metadata.History>>historyShift)+1)) << historyShift
-	u.Metadata.NodeCounter = max(u.Metadata.NodeCounter, u.Metadata.History)
+	u.raiseHistory(uint64(max(stopped.Unix(), int64(u.Metadata.History>>historyShift)+1)) << historyShift)
+	u.holdIntervals(heldBefore) // A reset in change would withhold the frozen totals.
+	if err := u.restoreChange(change); err != nil {
+		return err
+	}
+	u.holdIntervals(heldBefore)
+	u.result.Count = 0
+	for _, group := range u.clone().Groups() {
+		u.result.Count += int(group.CountUnsettled(heldBefore))
+		group = group.clone()
+		u.abandonBefore(group, heldBefore-min(heldBefore, deployment.RetainedIntervals))
+		u.storeGroup(group)
+	}
+	u.result.RevokedTokens, u.Tokens = u.Tokens, nil
+	u.deleteKey(tokensKey)
+	u.Metadata.IsRestorePending = true
+	return nil
+}
+
+// findHeldBefore returns the first interval that a center which stopped at stopped cannot have settled.
+func (u *update) findHeldBefore(stopped time.Time) uint32 {
+	// One tolerance is that of hasElapsed, the other is for the center's own clocks.
+	return u.timing.IntervalAt(stopped.Add(2 * u.timing.SkewTolerance()))
+}
+
+// activateRestore precedes the first command after a restore. The time of that command, unlike the
+// arguments of the restore, is from a majority of the clocks, and differs between restores of one backup.
+func (u *update) activateRestore() {
+	if !u.Metadata.IsRestorePending {
+		return
+	}
+	u.Metadata.IsRestorePending = false
+	// The milliseconds also separate two feeds whose backup has a history from the future.
+	u.raiseHistory(max(u.Metadata.History, uint64(u.now.Unix())<<historyShift) +
+		uint64(u.now.UnixMilli())%(1<<(historyShift-1)))
+	u.holdIntervals(u.findHeldBefore(u.now))
+}
+
+// raiseHistory moves every counter above history, and ends every leadership.
+func (u *update) raiseHistory(history uint64) {
+	u.Metadata.History = history
+	u.Metadata.NodeCounter = max(u.Metadata.NodeCounter, history)
 	for _, record := range u.clone().FogNodes() {
 		record = proto.CloneOf(record)
 		// No process has this incarnation, so every node learns that its own is stale.
@@ -72,23 +114,27 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 		record.AssignmentVersion, record.RegistrationNonce = u.issueNodeCounter(), 0
 		u.storeFogNode(record)
 	}
-
-	if err := u.restoreChange(change); err != nil {
-		return err
-	}
-	u.result.RevokedTokens, u.Tokens = u.Tokens, nil
-	u.deleteKey(tokensKey)
-	u.result.Count = 0
 	for _, mesh := range u.clone().Meshes() {
-		u.storeMesh(&ledgerpb.Mesh{Definition: mesh.Definition, Fence: max(mesh.Fence+1, u.Metadata.History)})
+		u.storeMesh(&ledgerpb.Mesh{Definition: mesh.Definition, Fence: max(mesh.Fence+1, history)})
 	}
 	for _, group := range u.clone().Groups() {
 		group = group.clone()
-		u.holdIntervals(group, group.LimitToOpen(heldBefore))
-		raiseCounters(group, u.Metadata.History)
+		raiseCounters(group, history)
+		group.ResyncCountdown = resyncTotalCount
 		u.storeGroup(group)
 	}
-	return nil
+}
+
+// advanceResync follows each published total. Meters see the route version modulo 256, so that of
+// a restore may equal the one that they hold. They then sync, and upload their keys, at the second rise.
+func (g *Group) advanceResync(interval uint32) {
+	if g.ResyncCountdown == 0 || interval < g.HeldBefore {
+		return
+	}
+	if g.ResyncCountdown--; g.ResyncCountdown == 0 {
+		g.RouteVersion++
+		g.ConfigVersion++
+	}
 }
 
 // restoreChange stores what the previous center accepted at some time after the backup.
@@ -138,41 +184,6 @@ func (s *State) selectMissing(change *rpc.ApplyRequest) *rpc.ApplyRequest {
 		}
 	}
 	return missing
-}
-
-func (u *update) holdIntervals(group *Group, end uint32) {
-	heldCount := group.CountUnsettled(end)
-	if heldCount == 0 {
-		return
-	}
-	u.result.Count += int(heldCount)
-	group.HeldCount, group.HeldBefore, group.IsHoldDismissed = group.HeldCount+heldCount, end, false
-	frozenCount := countBelow(group.State.Frozen, end)
-	for _, interval := range group.State.Frozen[:frozenCount] {
-		u.deleteKey(makeKey(prefixFrozen, group.Number, interval))
-	}
-	group.State.Frozen = group.State.Frozen[frozenCount:]
-	for _, interval := range slices.Clone(group.ListProvisional(end)) {
-		u.deleteCount(group, interval)
-	}
-	group.advanceWatermark(end)
-}
-
-// HasOpenHold reports whether g has held intervals that an operator has yet to import or dismiss.
-func (g *Group) HasOpenHold() bool { return g.HeldCount > 0 && !g.IsHoldDismissed }
-
-// dismissHold signs nothing, because the previous center may have published any held interval.
-func (u *update) dismissHold(neighborhood uint32) error {
-	group := u.GetGroup(neighborhood)
-	if group == nil {
-		return Rejectf("dismissed_holds: neighborhood %d does not exist", neighborhood)
-	}
-	if group.HasOpenHold() {
-		group = group.clone()
-		group.IsHoldDismissed = true
-		u.storeGroup(group)
-	}
-	return nil
 }
 
 // raiseCounters moves the counters of group above those of the previous center.

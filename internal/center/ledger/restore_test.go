@@ -1,11 +1,14 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestRestoreRevokesEveryToken(t *testing.T) {
@@ -16,4 +19,63 @@ func TestRestoreRevokesEveryToken(t *testing.T) {
 		t.Errorf("tokens after the restore are %v, expected none", tokens)
 	}
 	checkReload(t, c)
+}
+
+func TestEachRestoreOfABackupHasItsOwnHistory(t *testing.T) {
+	backup := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	var previous uint64
+	for delay := range time.Duration(3) {
+		c := centertest.NewCenter(backup.Store.Clone())
+		schemetest.Must(c.Restore(c.Store, &rpc.ApplyRequest{}, backup.Now, backup.Now))
+		c.Now = c.Now.Add(delay * time.Second)
+		c.RegisterNodes(0)
+		if history := c.Ledger().GetState().Metadata.History; history <= previous {
+			t.Errorf("restore %d has the history %d, expected more than %d", delay, history, previous)
+		}
+		previous = c.Incarnations[0]
+		checkReload(t, c)
+	}
+}
+
+// Meters sync when the route version changes modulo 256, whichever one they hold.
+func TestRouteVersionRisesAgainAfterARestore(t *testing.T) {
+	backup := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	c := restoreCenter(backup, backup.Now)
+	first := c.GetGroup(0).RouteVersion
+	for offset, expectedRise := range []uint32{0, 1, 1} {
+		publishAtClose(c, centertest.FirstInterval+uint32(offset))
+		if rise := c.GetGroup(0).RouteVersion - first; rise != expectedRise {
+			t.Errorf("the route version rose by %d after %d totals, expected %d", rise, offset+1, expectedRise)
+		}
+	}
+}
+
+func TestRestoredResetWithholdsNoFrozenTotal(t *testing.T) {
+	spec := centertest.NewSpec(0, 5)
+	c := centertest.NewProvisionedCenter(spec)
+	c.LeadMesh(0, 0)
+	c.SetClock(100, time.Minute)
+	freeze, _ := c.BuildInterval(0, 0, 100, schemetest.NewSlotRange(0, 5))
+	centertest.RequireOK(c.RunOperation(0, 0, freeze))
+	c.ReplaceCertificate()
+	spec.FirstInterval = 110
+	schemetest.Must(c.Restore(c.Store, &rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(spec)}}, c.Now, c.Now))
+	if count := c.Ledger().GetState().CountOutcomes(); count != 0 {
+		t.Errorf("the restore signed %d outcomes, expected none", count)
+	}
+}
+
+// K7: fog nodes and meters delete the reports of a settled total.
+func TestRestoreKeepsATotalThatNobodyExported(t *testing.T) {
+	original := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	original.LeadMesh(0, 0)
+	backup := centertest.NewCenter(original.Store.Clone())
+	publishAtClose(original, 100)
+	c := restoreCenter(backup, original.Now)
+	knownbug.Expect(t, "K7", "restore_hold", func() error {
+		if reason := schemetest.Must(c.Explain(c.Store, "n0", 100, c.Now)).Reason; reason != "" {
+			return fmt.Errorf("the published total has the reason %s", reason)
+		}
+		return nil
+	})
 }

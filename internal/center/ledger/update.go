@@ -68,6 +68,7 @@ func (u *update) applyEntry(entry []byte) error {
 	case 2:
 		return u.replayFormat2(&command)
 	}
+	u.activateRestore()
 	return u.applyCommand(&command)
 }
 

@@ -22,7 +22,7 @@ func (s *Service) ReadProvisional(
 	reader keyvalue.Reader, neighborhood, interval uint32, now time.Time,
 ) (*ledger.Record, error) {
 	group := s.ledger.GetState().GetGroup(neighborhood)
-	if group == nil || interval >= s.config.Deployment.Timing.IntervalAt(now) {
+	if group == nil || group.IsHeld(interval) || interval >= s.config.Deployment.Timing.IntervalAt(now) {
 		return nil, nil
 	}
 	return group.ReadProvisional(reader, interval)

@@ -186,7 +186,7 @@ func (b *statusBuilder) checkProgress(group *ledger.Group) {
 	}
 	if group.HasOpenHold() {
 		b.addFinding("restore_hold", group, nil, "Intervals before %s without an outcome: %d.",
-			b.formatStart(group.HeldBefore), group.HeldCount)
+			b.formatStart(group.HeldBefore), group.CountHeld())
 	}
 }
 

@@ -857,6 +857,8 @@ type Metadata struct {
 	// repetition of the last change is not counted.
 	ChangeCount    uint64 `protobuf:"varint,10,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	LastChangeHash []byte `protobuf:"bytes,11,opt,name=last_change_hash,json=lastChangeHash,proto3" json:"last_change_hash,omitempty"`
+	// No command has been applied since a restore.
+	IsRestorePending bool `protobuf:"varint,30,opt,name=is_restore_pending,json=isRestorePending,proto3" json:"is_restore_pending,omitempty"`
 	// Absent until a command of format 4 is applied.
 	Timing        *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -968,6 +970,13 @@ func (x *Metadata) GetLastChangeHash() []byte {
 		return x.LastChangeHash
 	}
 	return nil
+}
+
+func (x *Metadata) GetIsRestorePending() bool {
+	if x != nil {
+		return x.IsRestorePending
+	}
+	return false
 }
 
 func (x *Metadata) GetTiming() *Timing {
@@ -1164,9 +1173,9 @@ type Group struct {
 	// The last published total, as the hint for the next decryption.
 	LastTotalWh       int64  `protobuf:"zigzag64,9,opt,name=last_total_wh,json=lastTotalWh,proto3" json:"last_total_wh,omitempty"`
 	Format1LostBefore uint32 `protobuf:"varint,10,opt,name=format1_lost_before,json=format1LostBefore,proto3" json:"format1_lost_before,omitempty"`
-	// The number of intervals below held_before that have no outcome, because of
-	// a restore.
-	HeldCount  uint32 `protobuf:"varint,11,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	// The number of intervals below held_before that count as settled, and have no outcome.
+	HeldCount uint32 `protobuf:"varint,11,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	// Before a restore, the previous center may have settled the intervals below.
 	HeldBefore uint32 `protobuf:"varint,12,opt,name=held_before,json=heldBefore,proto3" json:"held_before,omitempty"`
 	// As in NeighborhoodStatus, or empty if the replicas have never changed.
 	ReplicaSince []uint32 `protobuf:"varint,13,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
@@ -1184,6 +1193,10 @@ type Group struct {
 	Provisional []uint32 `protobuf:"varint,32,rep,packed,name=provisional,proto3" json:"provisional,omitempty"`
 	// An operator has stated that no export has the held intervals. A restore that holds more clears it.
 	IsHoldDismissed bool `protobuf:"varint,33,opt,name=is_hold_dismissed,json=isHoldDismissed,proto3" json:"is_hold_dismissed,omitempty"`
+	// The number of published totals after which route_version rises once more after a restore, or zero.
+	ResyncCountdown uint32 `protobuf:"varint,34,opt,name=resync_countdown,json=resyncCountdown,proto3" json:"resync_countdown,omitempty"`
+	// Format 1 may have acked reports for the intervals below that no reachable replica has.
+	InDoubtBefore uint32 `protobuf:"varint,35,opt,name=in_doubt_before,json=inDoubtBefore,proto3" json:"in_doubt_before,omitempty"`
 	// The interval after the highest for which a minority of the meters has been counted.
 	MinorityCountedBefore uint32 `protobuf:"varint,60,opt,name=minority_counted_before,json=minorityCountedBefore,proto3" json:"minority_counted_before,omitempty"`
 	// passed_before plus 1 for each rise of minority_counted_before since, or zero.
@@ -1371,6 +1384,20 @@ func (x *Group) GetIsHoldDismissed() bool {
 		return x.IsHoldDismissed
 	}
 	return false
+}
+
+func (x *Group) GetResyncCountdown() uint32 {
+	if x != nil {
+		return x.ResyncCountdown
+	}
+	return 0
+}
+
+func (x *Group) GetInDoubtBefore() uint32 {
+	if x != nil {
+		return x.InDoubtBefore
+	}
+	return 0
 }
 
 func (x *Group) GetMinorityCountedBefore() uint32 {
@@ -1742,7 +1769,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\x82\x04\n" +
+	"substation\"\xb0\x04\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -1755,7 +1782,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rdeployment_id\x18\t \x01(\fR\fdeploymentId\x12!\n" +
 	"\fchange_count\x18\n" +
 	" \x01(\x04R\vchangeCount\x12(\n" +
-	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHash\x120\n" +
+	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHash\x12,\n" +
+	"\x12is_restore_pending\x18\x1e \x01(\bR\x10isRestorePending\x120\n" +
 	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\"\xe5\x02\n" +
 	"\aFogNode\x122\n" +
 	"\n" +
@@ -1774,7 +1802,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"definition\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12?\n" +
-	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\x86\b\n" +
+	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\xd9\b\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1799,7 +1827,9 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12?\n" +
 	"\rlast_withheld\x18\x1f \x01(\v2\x1a.fogsum.ledger.v1.WithheldR\flastWithheld\x12 \n" +
 	"\vprovisional\x18  \x03(\rR\vprovisional\x12*\n" +
-	"\x11is_hold_dismissed\x18! \x01(\bR\x0fisHoldDismissed\x126\n" +
+	"\x11is_hold_dismissed\x18! \x01(\bR\x0fisHoldDismissed\x12)\n" +
+	"\x10resync_countdown\x18\" \x01(\rR\x0fresyncCountdown\x12&\n" +
+	"\x0fin_doubt_before\x18# \x01(\rR\rinDoubtBefore\x126\n" +
 	"\x17minority_counted_before\x18< \x01(\rR\x15minorityCountedBefore\x124\n" +
 	"\x16minority_passed_before\x18= \x01(\rR\x14minorityPassedBefore\x12'\n" +
 	"\x0fformer_replicas\x182 \x03(\rR\x0eformerReplicas\x12%\n" +

@@ -1,0 +1,64 @@
+package ledger
+
+// An interval below Group.HeldBefore without an outcome is held: the center before a restore may have
+// settled it. It can be imported. It can also be published, because holders answer for one set per
+// interval, ever, so that an earlier total can only be the same one.
+//
+// Invariant: a held interval is never withheld, not even provisionally. Where another would be, it is
+// abandoned: fog nodes see it as settled, and only an import can give it an outcome.
+
+import "slices"
+
+// IsHeld reports whether interval is held if it has no outcome.
+func (g *Group) IsHeld(interval uint32) bool { return interval < g.HeldBefore }
+
+// CountHeld returns the number of held intervals.
+func (g *Group) CountHeld() uint32 { return g.HeldCount + g.CountUnsettled(g.HeldBefore) }
+
+// HasOpenHold reports whether g has held intervals that an operator has yet to import or dismiss.
+func (g *Group) HasOpenHold() bool { return g.CountHeld() > 0 && !g.IsHoldDismissed }
+
+// holdIntervals holds the unsettled intervals below end in every group.
+func (u *update) holdIntervals(end uint32) {
+	for _, group := range u.clone().Groups() {
+		if group.CountUnsettled(end) > 0 {
+			group = group.clone()
+			group.HeldBefore, group.IsHoldDismissed = max(group.HeldBefore, group.LimitToOpen(end)), false
+			u.storeGroup(group)
+		}
+	}
+}
+
+// abandonInterval abandons an unsettled, held interval. The caller stores group.
+func (u *update) abandonInterval(group *Group, interval uint32) {
+	group.HeldCount++
+	u.endInterval(group, interval)
+}
+
+// abandonBefore is abandonInterval for every unsettled interval below end.
+func (u *update) abandonBefore(group *Group, end uint32) {
+	if end = group.LimitToOpen(end); group.CountUnsettled(end) == 0 {
+		return
+	}
+	for _, interval := range slices.Concat(group.State.Frozen, group.Provisional) {
+		if interval < end {
+			u.abandonInterval(group, interval)
+		}
+	}
+	group.HeldCount += group.CountUnsettled(end)
+	group.advanceWatermark(end)
+}
+
+// dismissHold signs nothing, because the previous center may have published any held interval.
+func (u *update) dismissHold(neighborhood uint32) error {
+	group := u.GetGroup(neighborhood)
+	if group == nil {
+		return Rejectf("dismissed_holds: neighborhood %d does not exist", neighborhood)
+	}
+	if group.HasOpenHold() {
+		group = group.clone()
+		group.IsHoldDismissed = true
+		u.storeGroup(group)
+	}
+	return nil
+}
