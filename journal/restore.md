@@ -1,5 +1,7 @@
 # Restoring the center
 
+The hold and the counters have changed since: see [provisional totals](bug-drill-holds-provisional-totals.md) and [the stop time](bug-restore-stop-time.md).
+
 ## The problem
 
 A backup is older than the center that it replaces. Loading it as it is breaks three things:

@@ -29,16 +29,15 @@ func newCenterRestoreCommand() *cobra.Command {
 Stop every center node, run this on exactly one, and start all of them: the others
 with empty data directories.
 
-The previous center may have settled intervals after the backup. Those up to
---stopped-at stay pending, with the reason restore_hold, until "fogsum backup import"
-supplies their signed outcomes. They are never computed again.
+The previous center may have settled intervals after the backup. They stay pending,
+with the reason restore_hold, until "fogsum backup import" supplies their signed
+outcomes. The others are published if enough meters have reported, and never withheld.
 
 Every API token is revoked. Replace them with "fogsum token create".`,
 		Args: cobra.ExactArgs(1),
 	}
 	stoppedText := command.Flags().String("stopped-at", "",
-		"a `time` (UTC unless stated) after which the previous center had no quorum; too early a time can change a "+
-			"total")
+		"a `time` (UTC unless stated) after which the previous center had no quorum")
 	// The clock of a rebuilt machine may be wrong, so it cannot be the default.
 	cobra.CheckErr(command.MarkFlagRequired("stopped-at"))
 	rosterPaths := command.Flags().StringArray("rosters", nil,
@@ -66,7 +65,7 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 			return fmt.Errorf("restore %s: %w", arguments[0], err)
 		}
 		fmt.Fprintf(command.OutOrStdout(),
-			"Restored center node %d.\nOutcomes: %d\nIntervals held until imported: %d\n",
+			"Restored center node %d.\nOutcomes: %d\nIntervals held until imported or published: %d\n",
 			c.Node, result.State.CountOutcomes(), result.Count)
 		for _, token := range result.RevokedTokens {
 			fmt.Fprintf(command.OutOrStdout(), "Revoked token %q (scopes %s)\n",

@@ -73,6 +73,8 @@ func (s *apiStore) ListMissing(neighborhood, interval uint32) ([]string, error) 
 	return s.service.ListMissing(s.raft.Reader(), neighborhood, interval, s.now())
 }
 
+func (s *apiStore) FindHeldRange() (from, to uint32) { return s.getState().FindHeldRange() }
+
 func (s *apiStore) GetFeedHead() api.FeedHead {
 	state := s.getState()
 	return api.FeedHead{

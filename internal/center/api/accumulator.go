@@ -25,6 +25,8 @@ type accumulator struct {
 	omitMissing bool
 	// earliestChange is the first interval from which a neighborhood can still join a group.
 	earliestChange uint32
+	// An import can also move one in [heldFrom, heldBefore).
+	heldFrom, heldBefore uint32
 }
 
 type group struct {
@@ -190,7 +192,8 @@ func hasSameCause(a, b *client.Gap) bool {
 // emitPeriod emits each group that has an interval in the current period.
 func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
 	// A group whose neighborhoods have all left has no gap, but others can join it.
-	isMembershipFinal := a.groupBy == "neighborhood" || a.to <= a.earliestChange
+	isMembershipFinal := a.groupBy == "neighborhood" ||
+		a.to <= a.earliestChange && (a.to <= a.heldFrom || a.from >= a.heldBefore)
 	for _, g := range a.groups {
 		rollup := &g.rollup
 		rollup.ExpectedCount = rollup.PublishedCount + rollup.WithheldCount + rollup.PendingCount

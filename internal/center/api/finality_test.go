@@ -28,5 +28,10 @@ func TestRollupIsNotFinalWhileANeighborhoodCanJoinItsGroup(t *testing.T) {
 		checkFirstHour("false false " + formatNullable((*int64)(nil)))
 		state.Publish(1, firstInterval+4, 1)
 		checkFirstHour("true true 7")
+		// After a restore, an import can move the second neighborhood.
+		state.HeldFrom, state.HeldBefore = firstInterval+3, firstInterval+4
+		checkFirstHour("false false " + formatNullable((*int64)(nil)))
+		state.HeldFrom, state.HeldBefore = firstInterval+4, firstInterval+5
+		checkFirstHour("true true 7")
 	}
 }

@@ -27,6 +27,8 @@ func (s *server) serveRollups(c *call) error {
 	if err != nil {
 		return err
 	}
+	// The range is read first, so that the directory has the site changes of a completed import.
+	heldFrom, heldBefore := s.Store.FindHeldRange()
 	selected, err := s.parseSelection(c, groupBy == "neighborhood")
 	if err != nil {
 		return err
@@ -40,6 +42,7 @@ func (s *server) serveRollups(c *call) error {
 	}
 	sums := newAccumulator(selected.spans, groupBy, periods)
 	sums.omitMissing, sums.earliestChange = withMissing == "false", selected.earliestChange
+	sums.heldFrom, sums.heldBefore = heldFrom, heldBefore
 	emitRollups := func(emit func(*client.Rollup) error) (string, error) {
 		return s.scanRollups(c, selected, sums, limit, emit)
 	}

@@ -44,6 +44,9 @@ type Store interface {
 	// outcome or a provisional total, or nil if they are unknown.
 	ListMissing(neighborhood, interval uint32) ([]string, error)
 
+	// FindHeldRange returns the intervals for which an import after a restore can still change a site.
+	FindHeldRange() (from, to uint32)
+
 	// GetFeedHead returns the position of the last stored outcome.
 	GetFeedHead() FeedHead
 	// ReadFeed returns up to limit outcomes, whose sequence numbers are after+1,

@@ -7,7 +7,10 @@ package ledger
 // Invariant: a held interval is never withheld, not even provisionally. Where another would be, it is
 // abandoned: fog nodes see it as settled, and only an import can give it an outcome.
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // IsHeld reports whether interval is held if it has no outcome.
 func (g *Group) IsHeld(interval uint32) bool { return interval < g.HeldBefore }
@@ -18,11 +21,24 @@ func (g *Group) CountHeld() uint32 { return g.HeldCount + g.CountUnsettled(g.Hel
 // HasOpenHold reports whether g has held intervals that an operator has yet to import or dismiss.
 func (g *Group) HasOpenHold() bool { return g.CountHeld() > 0 && !g.IsHoldDismissed }
 
+// FindHeldRange returns a range that has the intervals of every open hold. An import can move a
+// neighborhood to another feeder or substation there.
+func (s *State) FindHeldRange() (from, to uint32) {
+	for _, group := range s.Groups() {
+		if group.HasOpenHold() && group.HeldFrom != 0 {
+			from, to = min(cmp.Or(from, group.HeldFrom), group.HeldFrom), max(to, group.HeldBefore)
+		}
+	}
+	return from, to
+}
+
 // holdIntervals holds the unsettled intervals below end in every group.
 func (u *update) holdIntervals(end uint32) {
 	for _, group := range u.clone().Groups() {
 		if group.CountUnsettled(end) > 0 {
-			group = group.clone()
+			if group = group.clone(); !group.HasOpenHold() {
+				group.HeldFrom = group.State.SettledBefore
+			}
 			group.HeldBefore, group.IsHoldDismissed = max(group.HeldBefore, group.LimitToOpen(end)), false
 			u.storeGroup(group)
 		}

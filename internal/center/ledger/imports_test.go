@@ -108,6 +108,9 @@ func TestDismissedHoldSignsNothingAndCanStillBeFilled(t *testing.T) {
 		t.Helper()
 		findingCount := schemetest.Must(c.GetStatus(c.Store, 0, c.Now)).FindingCounts["restore_hold"]
 		reason := schemetest.Must(c.Explain(c.Store, "n0", 101, c.Now)).Reason
+		if from, to := c.Ledger().GetState().FindHeldRange(); (from <= 101 && 101 < to) != (findingCount > 0) {
+			t.Errorf("the held range is [%d, %d) with %d findings", from, to, findingCount)
+		}
 		if count := c.Ledger().GetState().CountOutcomes(); findingCount != expectedFindingCount ||
 			count != expectedOutcomeCount || reason != "restore_hold" {
 			t.Errorf("%d findings, %d outcomes and the reason %s, expected %d, %d and restore_hold",

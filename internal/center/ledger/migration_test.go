@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"compress/gzip"
+	"encoding/binary"
 	"encoding/gob"
 	"fmt"
 	"maps"
@@ -130,69 +131,57 @@ func TestMigrationLeavesEveryMeterAReplicaThatItKnows(t *testing.T) {
 	}
 }
 
-// iterateFormat1Groups visits each stored group of format 1, with the center that has converted it.
-func iterateFormat1Groups(visit func(*centertest.Center, *ledgerpb.Group, *ledgerpb.Format1_GroupState)) {
+func TestMigrationKeepsAMajorityOfEachReplicaList(t *testing.T) {
 	for _, history := range slices.Concat(readReleaseHistories("48555e2"), readReleaseHistories("cd17f01")) {
 		for appliedCount, records := range history.Stores {
 			c := history.openCenter(appliedCount)
-			c.RegisterNodes(0)
-			for key, value := range records {
-				if group, state := new(ledgerpb.Group), new(ledgerpb.Format1_GroupState); key[0] == 0x15 {
-					schemetest.Must(0, proto.Unmarshal([]byte(value), group))
-					schemetest.Must(0, proto.Unmarshal(group.State.ProtoReflect().GetUnknown(), state))
-					visit(c, group, state)
+			for number, group := range c.Ledger().GetState().Groups() {
+				stored, state := &ledgerpb.Group{}, &ledgerpb.Format1_GroupState{}
+				value := records[string(binary.BigEndian.AppendUint32([]byte{0x15}, number))]
+				schemetest.Must(0, proto.Unmarshal([]byte(value), stored))
+				schemetest.Must(0, proto.Unmarshal(stored.State.ProtoReflect().GetUnknown(), state))
+				kept := slices.DeleteFunc(slices.Clone(state.Replicas), func(node uint32) bool {
+					return !slices.Contains(group.Replicas, node)
+				})
+				// Meters may not know a replica that was added later.
+				if len(stored.ReplicaSince) == 0 && 2*len(kept) <= len(state.Replicas) {
+					t.Errorf("the replicas %v became %v, expected a majority of them", state.Replicas, group.Replicas)
 				}
 			}
 		}
 	}
 }
 
-func TestMigrationKeepsAMajorityOfEachReplicaList(t *testing.T) {
-	iterateFormat1Groups(func(c *centertest.Center, stored *ledgerpb.Group, state *ledgerpb.Format1_GroupState) {
-		if len(stored.ReplicaSince) > 0 {
-			return // Its meters may not know the later replicas.
-		}
-		replicas := c.GetGroup(stored.Number).Replicas
-		kept := slices.DeleteFunc(slices.Clone(state.Replicas), func(node uint32) bool {
-			return !slices.Contains(replicas, node)
-		})
-		if 2*len(kept) <= len(state.Replicas) {
-			t.Errorf("the replicas %v became %v, expected a majority of them", state.Replicas, replicas)
-		}
-	})
-}
-
 func TestMigrationPublishesAnIntervalInDoubtOnlyWithEveryMeter(t *testing.T) {
-	checkedCount := 0
-	iterateFormat1Groups(func(c *centertest.Center, stored *ledgerpb.Group, state *ledgerpb.Format1_GroupState) {
-		if len(state.Doubts) == 0 {
-			return
+	history := readReleaseHistories("cd17f01")[0]
+	records, stored := history.Stores[len(history.Log)], &ledgerpb.Group{}
+	const groupKey = "\x15\x00\x00\x00\x00"
+	schemetest.Must(0, proto.Unmarshal([]byte(records[groupKey]), stored))
+	horizon := slices.Max(slices.Concat(stored.State.Settled, stored.State.Frozen,
+		[]uint32{stored.State.SettledBefore})) + 1000
+	state := stored.State.ProtoReflect()
+	state.SetUnknown(append(state.GetUnknown(), schemetest.Must(proto.Marshal(&ledgerpb.Format1_GroupState{
+		Doubts: []*ledgerpb.Format1_Doubt{{AckHorizon: horizon}},
+	}))...))
+	records[groupKey] = string(schemetest.Must(proto.Marshal(stored)))
+
+	c := history.openCenter(len(history.Log))
+	c.SetClock(horizon+1, time.Hour)
+	r, leader := c.GetGroup(0).FindRoster(horizon), c.GetGroup(0).Replicas[0]
+	c.RegisterNodes(leader)
+	c.LeadMesh(0, leader)
+	slots := slices.Collect(r.Enrolled(horizon).All())
+	for _, step := range []struct {
+		interval     uint32
+		missingCount int
+		expected     rpc.Code
+	}{{horizon, 1, rpc.Code_CODE_TOO_EARLY}, {horizon, 0, rpc.Code_CODE_OK}, {horizon + 1, 1, rpc.Code_CODE_OK}} {
+		if result := c.RunOperation(leader, 0, &rpc.Freeze{
+			Fence: c.GetMesh(0).Fence, Interval: step.interval, Epoch: uint32(r.Epoch),
+			Included: slotset.New(slots[step.missingCount:]...), Aggregate: []byte{1},
+		}); result.Code != step.expected {
+			t.Errorf("%+v gave %v: %s", step, result.Code, result.Detail)
 		}
-		group, interval := c.GetGroup(stored.Number), state.Doubts[0].AckHorizon
-		r := group.FindRoster(interval)
-		if group.State.IsDecided(interval) || r == nil || !r.Covers(interval) {
-			return
-		}
-		enrolled, leader := r.Enrolled(interval), group.Replicas[0]
-		if !r.Limits.Permit(enrolled.Count()-1, enrolled.Count()) {
-			return
-		}
-		checkedCount++
-		c.SetClock(interval, time.Hour)
-		c.RegisterNodes(leader)
-		c.LeadMesh(group.Number, leader)
-		slots := slices.Collect(enrolled.All())
-		for index, expected := range []rpc.Code{rpc.Code_CODE_TOO_EARLY, rpc.Code_CODE_OK} {
-			if result := c.RunOperation(leader, group.Number, &rpc.Freeze{
-				Fence: c.GetMesh(group.Number).Fence, Interval: interval, Epoch: uint32(r.Epoch),
-				Included: slotset.New(slots[1-index:]...), Aggregate: []byte{1},
-			}); result.Code != expected {
-				t.Errorf("freezing %d of %d meters gave %v, expected %v", len(slots)-1+index, len(slots), result, expected)
-			}
-		}
-	})
-	if checkedCount == 0 {
-		t.Error("no history has an interval in doubt")
 	}
 }
 

@@ -27,6 +27,8 @@ type State struct {
 	// Outcomes are in commit order.
 	Outcomes []outcome.Outcome
 	History  uint64
+	// HeldFrom and HeldBefore are the result of FindHeldRange.
+	HeldFrom, HeldBefore uint32
 	// Provisional totals are ignored once their interval has an outcome.
 	Provisional []outcome.Outcome
 	// EnrolledCount and PendingReason describe every closed, pending interval.
@@ -186,6 +188,12 @@ func (s *Store) GetStatus(uint32) (*rpc.GetStatusResponse, error) {
 
 // GetRemedy implements api.Store.
 func (*Store) GetRemedy(reason outcome.Reason) string { return service.GetRemedy(reason) }
+
+// FindHeldRange implements api.Store.
+func (s *Store) FindHeldRange() (from, to uint32) {
+	state := s.GetState()
+	return state.HeldFrom, state.HeldBefore
+}
 
 // GetFeedHead implements api.Store.
 func (s *Store) GetFeedHead() api.FeedHead {

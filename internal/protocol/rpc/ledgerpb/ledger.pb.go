@@ -1197,6 +1197,8 @@ type Group struct {
 	ResyncCountdown uint32 `protobuf:"varint,34,opt,name=resync_countdown,json=resyncCountdown,proto3" json:"resync_countdown,omitempty"`
 	// Format 1 may have acked reports for the intervals below that no reachable replica has.
 	InDoubtBefore uint32 `protobuf:"varint,35,opt,name=in_doubt_before,json=inDoubtBefore,proto3" json:"in_doubt_before,omitempty"`
+	// The first interval of an open hold, or zero if an earlier release has restored the center.
+	HeldFrom uint32 `protobuf:"varint,36,opt,name=held_from,json=heldFrom,proto3" json:"held_from,omitempty"`
 	// The interval after the highest for which a minority of the meters has been counted.
 	MinorityCountedBefore uint32 `protobuf:"varint,60,opt,name=minority_counted_before,json=minorityCountedBefore,proto3" json:"minority_counted_before,omitempty"`
 	// passed_before plus 1 for each rise of minority_counted_before since, or zero.
@@ -1396,6 +1398,13 @@ func (x *Group) GetResyncCountdown() uint32 {
 func (x *Group) GetInDoubtBefore() uint32 {
 	if x != nil {
 		return x.InDoubtBefore
+	}
+	return 0
+}
+
+func (x *Group) GetHeldFrom() uint32 {
+	if x != nil {
+		return x.HeldFrom
 	}
 	return 0
 }
@@ -1802,7 +1811,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"definition\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12?\n" +
-	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\xd9\b\n" +
+	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\xf6\b\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1829,7 +1838,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vprovisional\x18  \x03(\rR\vprovisional\x12*\n" +
 	"\x11is_hold_dismissed\x18! \x01(\bR\x0fisHoldDismissed\x12)\n" +
 	"\x10resync_countdown\x18\" \x01(\rR\x0fresyncCountdown\x12&\n" +
-	"\x0fin_doubt_before\x18# \x01(\rR\rinDoubtBefore\x126\n" +
+	"\x0fin_doubt_before\x18# \x01(\rR\rinDoubtBefore\x12\x1b\n" +
+	"\theld_from\x18$ \x01(\rR\bheldFrom\x126\n" +
 	"\x17minority_counted_before\x18< \x01(\rR\x15minorityCountedBefore\x124\n" +
 	"\x16minority_passed_before\x18= \x01(\rR\x14minorityPassedBefore\x12'\n" +
 	"\x0fformer_replicas\x182 \x03(\rR\x0eformerReplicas\x12%\n" +
