@@ -309,9 +309,9 @@ func TestRestoreYieldsNoDifferentTotal(t *testing.T) {
 	c.applyToken()
 	c.RegisterNodes(0, 1, 2)
 	c.LeadMesh(0, 0, 1, 2)
-	// The holders answer for no second set, so a fog node can only freeze it.
-	freeze, _ := c.BuildInterval(0, 0, 101, schemetest.NewSlotRange(0, 10))
-	centertest.RequireOK(c.RunOperation(0, 0, freeze))
+	freeze, publish := c.BuildInterval(0, 0, 101, schemetest.NewSlotRange(0, 10))
+	c.RunOperation(0, 0, freeze)
+	c.RunOperation(0, 0, publish)
 	c.publishAtCutoff(102)
 	if totals := c.listTotals(0, 103); totals[1].Reason != "restore_hold" ||
 		totals[2].Status != client.StatusPublished {

@@ -71,6 +71,8 @@ func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
 		return Failf(rpc.Code_CODE_INVALID, "aggregate is empty")
 	case includedCount < enrolledCount && !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).Cutoff):
 		return u.failTooEarly(interval, "cutoff")
+	case u.awaitsImport(interval):
+		return Failf(rpc.Code_CODE_TOO_EARLY, "interval %d may be imported after the restore", interval)
 	case includedCount < enrolledCount && interval < group.InDoubtBefore:
 		return Failf(rpc.Code_CODE_TOO_EARLY, "included has %d of %d enrolled meters, expected all: an earlier "+
 			"release may have acked a missing report for interval %d", includedCount, enrolledCount, interval)

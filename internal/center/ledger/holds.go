@@ -12,6 +12,22 @@ import (
 	"slices"
 )
 
+// importDelayIntervals is the time that an operator has to begin the import. A total that is published
+// again would lack the site and the settlement time of its export.
+const importDelayIntervals = 4
+
+// awaitsImport reports whether an import may yet supply the outcome of interval.
+func (u *update) awaitsImport(interval uint32) bool {
+	return interval < u.Metadata.StoppedBefore && u.now.UnixMilli() < u.Metadata.ImportDeadlineUnixMs
+}
+
+// extendImportDeadline lets an import that has begun in time finish.
+func (u *update) extendImportDeadline() {
+	if deadline := &u.Metadata.ImportDeadlineUnixMs; u.now.UnixMilli() < *deadline {
+		*deadline = max(*deadline, u.now.Add(u.timing.Interval).UnixMilli())
+	}
+}
+
 // IsHeld reports whether interval is held if it has no outcome.
 func (g *Group) IsHeld(interval uint32) bool { return interval < g.HeldBefore }
 

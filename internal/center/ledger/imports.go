@@ -23,6 +23,7 @@ type outcomeImport struct {
 
 // importOutcomes stores outcomes whose signatures the proposer has verified.
 func (u *update) importOutcomes(request *ledgerpb.ImportOutcomes) error {
+	u.extendImportDeadline()
 	return applyEach(request.Outcomes, outcomeImport{u, make(map[string]*Record)}.importOutcome)
 }
 

@@ -110,7 +110,9 @@ func (u *update) mergeIntoMesh(groups []*Group, targetFormat uint32) error {
 		if targetFormat < 4 {
 			requiredCount = 1
 		}
-		absent := slices.DeleteFunc(slices.Clone(known), func(node uint32) bool { return slices.Contains(replicas, node) })
+		absent := slices.DeleteFunc(slices.Clone(known), func(node uint32) bool {
+			return slices.Contains(replicas, node)
+		})
 		extended = append(extended, absent[:max(requiredCount-(len(known)-len(absent)), 0)]...)
 		if len(extended) > roster.MaxRouteLength {
 			remaining = append(remaining, group)

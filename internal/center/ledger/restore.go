@@ -80,7 +80,7 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	}
 	u.result.RevokedTokens, u.Tokens = u.Tokens, nil
 	u.deleteKey(tokensKey)
-	u.Metadata.IsRestorePending = true
+	u.Metadata.IsRestorePending, u.Metadata.StoppedBefore = true, heldBefore
 	return nil
 }
 
@@ -97,6 +97,7 @@ func (u *update) activateRestore() {
 		return
 	}
 	u.Metadata.IsRestorePending = false
+	u.Metadata.ImportDeadlineUnixMs = u.now.Add(importDelayIntervals * u.timing.Interval).UnixMilli()
 	// The milliseconds also separate two feeds whose backup has a history from the future.
 	u.raiseHistory(max(u.Metadata.History, uint64(u.now.Unix())<<historyShift) +
 		uint64(u.now.UnixMilli())%(1<<(historyShift-1)))

@@ -24,10 +24,10 @@ func TestRestoreRevokesEveryToken(t *testing.T) {
 func TestEachRestoreOfABackupHasItsOwnHistory(t *testing.T) {
 	backup := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
 	var previous uint64
-	for delay := range time.Duration(3) {
+	for delay := range 3 {
 		c := centertest.NewCenter(backup.Store.Clone())
 		schemetest.Must(c.Restore(c.Store, &rpc.ApplyRequest{}, backup.Now, backup.Now))
-		c.Now = c.Now.Add(delay * time.Second)
+		c.Now = c.Now.Add(time.Duration(delay) * time.Second)
 		c.RegisterNodes(0)
 		if history := c.Ledger().GetState().Metadata.History; history <= previous {
 			t.Errorf("restore %d has the history %d, expected more than %d", delay, history, previous)

@@ -859,6 +859,9 @@ type Metadata struct {
 	LastChangeHash []byte `protobuf:"bytes,11,opt,name=last_change_hash,json=lastChangeHash,proto3" json:"last_change_hash,omitempty"`
 	// No command has been applied since a restore.
 	IsRestorePending bool `protobuf:"varint,30,opt,name=is_restore_pending,json=isRestorePending,proto3" json:"is_restore_pending,omitempty"`
+	// The intervals below the stated stop of the latest restore are not frozen before import_deadline_unix_ms.
+	StoppedBefore        uint32 `protobuf:"varint,31,opt,name=stopped_before,json=stoppedBefore,proto3" json:"stopped_before,omitempty"`
+	ImportDeadlineUnixMs int64  `protobuf:"varint,32,opt,name=import_deadline_unix_ms,json=importDeadlineUnixMs,proto3" json:"import_deadline_unix_ms,omitempty"`
 	// Absent until a command of format 4 is applied.
 	Timing        *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -977,6 +980,20 @@ func (x *Metadata) GetIsRestorePending() bool {
 		return x.IsRestorePending
 	}
 	return false
+}
+
+func (x *Metadata) GetStoppedBefore() uint32 {
+	if x != nil {
+		return x.StoppedBefore
+	}
+	return 0
+}
+
+func (x *Metadata) GetImportDeadlineUnixMs() int64 {
+	if x != nil {
+		return x.ImportDeadlineUnixMs
+	}
+	return 0
 }
 
 func (x *Metadata) GetTiming() *Timing {
@@ -1778,7 +1795,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\xb0\x04\n" +
+	"substation\"\x8e\x05\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -1792,7 +1809,9 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fchange_count\x18\n" +
 	" \x01(\x04R\vchangeCount\x12(\n" +
 	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHash\x12,\n" +
-	"\x12is_restore_pending\x18\x1e \x01(\bR\x10isRestorePending\x120\n" +
+	"\x12is_restore_pending\x18\x1e \x01(\bR\x10isRestorePending\x12%\n" +
+	"\x0estopped_before\x18\x1f \x01(\rR\rstoppedBefore\x125\n" +
+	"\x17import_deadline_unix_ms\x18  \x01(\x03R\x14importDeadlineUnixMs\x120\n" +
 	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\"\xe5\x02\n" +
 	"\aFogNode\x122\n" +
 	"\n" +
