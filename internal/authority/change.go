@@ -43,6 +43,8 @@ type change struct {
 	joining []roster.Member
 	// isLeaving has the keys that previous lists and spec does not.
 	isLeaving map[keys.Public]bool
+	// linked has the other sides of its moves, also of abandoned ones.
+	linked []*change
 	// epochReason says why next starts an epoch. It is "" for an amendment.
 	epochReason string
 	violations  []Violation
@@ -126,17 +128,43 @@ func (c *change) buildRosters() (roster.Schedule, error) {
 		}
 	}
 	c.spec.Newcomers = c.findNewcomers()
-	next, err := roster.New(c.spec, rand.Reader)
-	return roster.Schedule{next}, err
+	rosters, err := c.buildExtension()
+	if err != nil {
+		return nil, err
+	}
+	spec := c.spec
+	spec.Version += uint16(len(rosters))
+	next, err := roster.New(spec, rand.Reader)
+	return append(rosters, next), err
+}
+
+// buildExtension returns an amendment that extends the previous roster towards the new epoch, as far as the
+// lifetime of its keys allows, or nothing. Without it, no total between the two could be published.
+func (c *change) buildExtension() (roster.Schedule, error) {
+	previous := c.previous
+	if previous == nil || previous.IsClosing() || previous.Format != roster.CurrentFormat || c.isAbandoning ||
+		c.proposed.IsReset {
+		return nil, nil
+	}
+	expiry := min(c.spec.FirstInterval, c.getKeyExpiry(previous))
+	if expiry <= previous.ExpiryInterval {
+		return nil, nil
+	}
+	extended, err := previous.Amend(roster.Amendment{ExpiryInterval: expiry})
+	return roster.Schedule{extended}, err
+}
+
+// getKeyExpiry returns the interval from which meters refuse the keys in latest.
+func (c *change) getKeyExpiry(latest *roster.Roster) uint32 {
+	return c.review.addDuration(c.getKeyOrigin(latest), roster.MaxEpochLength)
 }
 
 func (c *change) buildAmendment() roster.Amendment {
 	amendment := roster.Amendment{
 		Interval: c.spec.FirstInterval, IssuedInterval: c.spec.IssuedInterval,
 		// Unlike c.added, these have their epoch keys.
-		Add: roster.SubtractMembers(c.spec.Members, c.schedule.ListMembers(c.spec.FirstInterval)),
-		ExpiryInterval: max(c.previous.ExpiryInterval,
-			min(c.spec.ExpiryInterval, c.review.addDuration(c.getKeyOrigin(c.previous), roster.MaxEpochLength))),
+		Add:            roster.SubtractMembers(c.spec.Members, c.schedule.ListMembers(c.spec.FirstInterval)),
+		ExpiryInterval: max(c.previous.ExpiryInterval, min(c.spec.ExpiryInterval, c.getKeyExpiry(c.previous))),
 	}
 	for _, member := range c.removed {
 		amendment.Remove = append(amendment.Remove, member.ID)

@@ -38,6 +38,26 @@ func (r *Review) findErasureInterval(expiry uint32) uint32 {
 	return r.addDuration(expiry, erasureDelay)
 }
 
+// recordReturnedHolders marks the joining holders whose removal precedes their return. The operator may have
+// collected them meanwhile, so they still count as lost.
+func (c *change) recordReturnedHolders() {
+	for _, member := range c.joining {
+		meter := c.getIdentity(member)
+		last := meter.Current
+		if !c.isLocal(last) {
+			last = meter.Former
+		}
+		if c.isLocal(last) && last.UntilInterval >= c.firstInterval {
+			continue
+		}
+		for _, committee := range c.history.Committees {
+			if slices.Contains(roster.ParseKeys(committee.HolderKeys), member.Key) {
+				committee.ReturnedKeys = append(committee.ReturnedKeys, member.Key[:]...)
+			}
+		}
+	}
+}
+
 // checkHolders counts the holders that a committee has lost over all proposals. A new epoch
 // is no remedy: the operator can withhold it, and has recorded the traffic of the old one.
 func (c *change) checkHolders(staying []roster.Member) {
@@ -51,7 +71,10 @@ func (c *change) checkHolders(staying []roster.Member) {
 	for _, committee := range c.history.Committees {
 		holders := roster.ParseKeys(committee.HolderKeys)
 		size, erasure := len(holders), c.review.findErasureInterval(committee.ExpiryInterval)
-		removed := slices.DeleteFunc(holders, func(key keys.Public) bool { return isStaying[key] })
+		returned := roster.ParseKeys(committee.ReturnedKeys)
+		removed := slices.DeleteFunc(holders, func(key keys.Public) bool {
+			return isStaying[key] && !slices.Contains(returned, key)
+		})
 		if limit := roster.ComputeExposureLimit(size); len(removed) >= limit && c.firstInterval < erasure &&
 			slices.ContainsFunc(removed, func(key keys.Public) bool { return c.isLeaving[key] }) {
 			c.report(RuleHolders, "%d of the %d share holders of epoch %d would have left, expected under %d until %s",

@@ -39,6 +39,10 @@ func (c *change) writeHeading(output io.Writer) {
 	if c.epochReason != "" {
 		kind = fmt.Sprintf("starts epoch %d (%s)", next.Epoch, c.epochReason)
 	}
+	if extended := c.rosters[0]; c.epochReason != "" && extended != next {
+		fmt.Fprintf(output, "neighborhood %q: version %d amends epoch %d, which then expires %s\n",
+			next.NeighborhoodID, extended.Version, extended.Epoch, c.review.formatInterval(extended.ExpiryInterval))
+	}
 	fmt.Fprintf(output, "neighborhood %q: version %d %s\n", next.NeighborhoodID, next.Version, kind)
 	fmt.Fprintf(output, "  %d -> %d meters; %s; %s; from %s; expires %s\n",
 		meterCount-len(c.added)+len(c.removed), meterCount, next.Scheme, formatLimits(next.Limits),

@@ -16,8 +16,11 @@ import (
 func (c *change) selectEpochKeys() {
 	var stale []roster.Member
 	useCounts, uploaded := make(map[keys.Public]int, len(c.spec.Members)), make(map[string][]byte, len(c.spec.Members))
-	for index, id := range c.proposed.MeterIds {
-		uploaded[id] = c.proposed.EpochKeys[index]
+	// The operator lists the meters of an abandoned move, with their keys, in their former neighborhood.
+	for _, lister := range slices.Concat(c.linked, []*change{c}) {
+		for index, id := range lister.proposed.MeterIds {
+			uploaded[id] = lister.proposed.EpochKeys[index]
+		}
 	}
 	for index := range c.spec.Members {
 		member := &c.spec.Members[index]

@@ -14,7 +14,7 @@ type Rule string
 const (
 	// RuleRegistry: a key without a manufacturer's record for this root. It has no exception.
 	RuleRegistry Rule = "registry"
-	// RuleRetired: a key whose removal has taken effect.
+	// RuleRetired: a key whose removal takes effect before its return.
 	RuleRetired Rule = "retired"
 	// RuleOverlap: a key in two neighborhoods' live rosters for one interval.
 	RuleOverlap Rule = "overlap"

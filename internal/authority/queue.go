@@ -73,6 +73,9 @@ func (c *change) canCenterCatchUp() bool {
 	if base == uint32(c.previous.Version) {
 		return true
 	}
+	if c.previous.IsIssuedAhead(max(c.review.currentInterval, c.review.proposal.PlannedInterval)) {
+		return false // This machine's clock was ahead at the last signing.
+	}
 	steps := listStepsAfter(c.history, base)
 	if len(steps) == 0 || steps[0].BaseVersion > base || steps[0].IsReplacement && steps[0].BaseVersion < base {
 		return false
@@ -94,15 +97,19 @@ func (c *change) updateCenterVersion() {
 	c.history.CenterVersion = c.centerVersion
 }
 
-// enqueue finds the members, the first interval and the kind of the next roster.
-func (c *change) enqueue() error {
+// compareWithCenter finds what the center holds of the signed rosters, and whether it can accept the others.
+func (c *change) compareWithCenter() {
 	if c.proposed.IsReset {
 		c.rebaseReset()
 	}
-	r, base := c.review, c.proposed.BaseVersion
-	c.history = r.advanceHistory(c.proposed.Neighborhood, base)
+	c.history = c.review.advanceHistory(c.proposed.Neighborhood, c.proposed.BaseVersion)
 	c.updateCenterVersion()
 	c.isAbandoning = c.isBehind() && !c.canCenterCatchUp()
+}
+
+// enqueue finds the members, the first interval and the kind of the next roster.
+func (c *change) enqueue() error {
+	r, base := c.review, c.proposed.BaseVersion
 	if c.firstInterval, _ = r.proposal.GetPeriod(c.proposed); c.isAbandoning && c.proposed.IsRenewal {
 		c.firstInterval = r.proposal.EffectiveInterval
 	}
@@ -149,8 +156,8 @@ func (c *change) mergeChanges() error {
 	if c.review.proposal.PlannedInterval == 0 {
 		return errors.New("the proposal is outdated, and an earlier release has written it; plan it again")
 	}
-	if c.isClosing() {
-		return nil
+	if err := c.checkLeaving(); err != nil || c.isClosing() {
+		return err
 	}
 	interval, proposedByID := c.getBaseInterval(), indexByID(c.spec.Members)
 	members := c.schedule.ListMembers(interval)
@@ -197,33 +204,6 @@ func indexByID(members []roster.Member) map[string]roster.Member {
 	return index
 }
 
-// alignMoves postpones each side of a move as far as the other.
-func (r *Review) alignMoves() error {
-	for isAligned := false; !isAligned; {
-		isAligned = true
-		for _, c := range r.changes {
-			for _, member := range c.joining {
-				current := c.getIdentity(member).GetCurrent()
-				source := r.changeByNumber[current.GetNeighborhood()]
-				if current == nil || source == nil || source.firstInterval == c.firstInterval {
-					continue
-				}
-				earlier, later := source, c
-				if c.firstInterval < source.firstInterval {
-					earlier, later = c, source
-				}
-				if later.isPostponed() {
-					isAligned = false
-					if err := earlier.resolveAt(later.firstInterval); err != nil {
-						return earlier.wrapError(err)
-					}
-				}
-			}
-		}
-	}
-	return nil
-}
-
 // isRedundant reports whether the signed rosters already do what is proposed.
 func (c *change) isRedundant() bool {
 	if c.proposed.IsReset {
@@ -243,10 +223,13 @@ func (c *change) isRedundant() bool {
 func (c *change) recordStep() {
 	step := &enrollmentpb.SigningStep{
 		BaseVersion: uint32(c.spec.Version - 1), Version: uint32(c.next.Version), FirstInterval: c.firstInterval,
-		IsReplacement: c.isAbandoning,
+		IsReplacement: c.isAbandoning, Links: c.listLinks(),
 	}
 	if c.isAbandoning {
 		step.BaseVersion = c.centerVersion
+	}
+	if step.BaseVersion == 0 && len(step.Links) > 0 {
+		step.Placement = c.review.proposal.Placement
 	}
 	c.history.Steps = append(slices.DeleteFunc(c.history.Steps, func(earlier *enrollmentpb.SigningStep) bool {
 		return earlier.Version > step.BaseVersion ||

@@ -41,6 +41,8 @@ type Review struct {
 	// changes omits those of changeByNumber that need no roster.
 	changes        []*change
 	changeByNumber map[uint32]*change
+	// getLeavingMeters reads every signed roster, so only a doubtful removal calls it.
+	getLeavingMeters func() map[string]*leavingMeter
 }
 
 // Review reads and checks the proposal in the file at path. It changes nothing.
@@ -121,7 +123,7 @@ func (r *Review) checkRoot() error {
 
 // pairRosters pairs each proposed roster with the last signed one.
 func (r *Review) pairRosters() error {
-	r.changeByNumber = map[uint32]*change{}
+	r.changeByNumber, r.getLeavingMeters = map[uint32]*change{}, r.indexLeavingMeters()
 	isProposed := map[string]bool{}
 	for _, proposed := range r.proposal.Rosters {
 		if r.changeByNumber[proposed.Neighborhood] != nil || isProposed[proposed.NeighborhoodId] {
@@ -132,14 +134,14 @@ func (r *Review) pairRosters() error {
 		c := &change{review: r, proposed: proposed, schedule: schedule, previous: schedule.GetLatest()}
 		r.changes, r.changeByNumber[proposed.Neighborhood] = append(r.changes, c), c
 		isProposed[proposed.NeighborhoodId] = true
+		c.compareWithCenter()
 	}
-	if err := r.processChanges((*change).enqueue); err != nil {
-		return err
-	}
-	if err := r.alignMoves(); err != nil {
+	if err := runSteps(r.linkUnappliedMoves, func() error { return r.processChanges((*change).enqueue) },
+		r.alignMoves); err != nil {
 		return err
 	}
 	r.changes = slices.DeleteFunc(r.changes, (*change).isRedundant)
+	r.linkMoves()
 	destinations := map[keys.Public]*change{}
 	for _, c := range r.changes {
 		for _, member := range c.joining {

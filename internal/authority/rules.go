@@ -49,7 +49,8 @@ func (c *change) checkRegistry() {
 
 // checkRules checks a change whose members are all registered. No result depends on the next committee.
 func (c *change) checkRules() {
-	c.checkJoining(RuleRetired, "that were retired", c.review.isRetired)
+	c.recordReturnedHolders()
+	c.checkJoining(RuleRetired, "that were retired", c.isRetired)
 	c.checkJoining(RuleOverlap, "also in a live roster of another neighborhood", c.isOverlapping)
 	c.checkJoining(RuleMove, "that leave their established peers in another neighborhood", c.isMoving)
 	if c.isClosing() {
@@ -84,14 +85,14 @@ func isCancelled(enrollment *enrollmentpb.MeterEnrollment) bool {
 	return enrollment.UntilInterval != 0 && enrollment.UntilInterval <= enrollment.FromInterval
 }
 
-// isRetired reports whether the meter's removal has taken effect. Until then it can be undone.
-func (r *Review) isRetired(meter *enrollmentpb.MeterIdentity) bool {
+// isRetired reports whether the meter's removal takes effect before it would join. Until then it can be undone.
+func (c *change) isRetired(meter *enrollmentpb.MeterIdentity) bool {
 	last := meter.Current
 	if last != nil && isCancelled(last) {
 		last = meter.Former
 	}
 	until := last.GetUntilInterval()
-	return until != 0 && until <= r.currentInterval && !isCancelled(last)
+	return until != 0 && (until <= c.review.currentInterval || until < c.firstInterval) && !isCancelled(last)
 }
 
 // isLiveElsewhere reports whether superseded rosters of another neighborhood list
@@ -167,5 +168,5 @@ func (c *change) reportLostPeers(membership *enrollmentpb.Membership, commonCoun
 
 // isContinuing reports whether a proposed member has been here without interruption.
 func (c *change) isContinuing(meter *enrollmentpb.MeterIdentity) bool {
-	return c.isLocal(meter.Current) && !isCancelled(meter.Current) && !c.review.isRetired(meter)
+	return c.isLocal(meter.Current) && !isCancelled(meter.Current) && !c.isRetired(meter)
 }

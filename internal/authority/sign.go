@@ -28,7 +28,7 @@ func (r *Review) Sign() (*enrollmentpb.SignedRosters, error) {
 			return nil, err
 		}
 	}
-	return result, nil
+	return result, r.appendLinkedRosters(result)
 }
 
 func (r *Review) signAndArchive() error {

@@ -78,6 +78,9 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest)
 			return ledger.Rejectf("token %q: %v", token.Name, err)
 		}
 	}
+	if err := s.service.CheckIssueTimes(change.Rosters, s.now()); err != nil {
+		return err
+	}
 	logger := s.logger.With("fog_node_count", len(change.FogNodes), "neighborhood_count", len(change.Neighborhoods),
 		"mesh_count", len(change.Meshes), "removed_fog_nodes", change.RemovedFogNodes,
 		"token_count", len(change.Tokens), "revoked_token_names", change.RevokedTokenNames)

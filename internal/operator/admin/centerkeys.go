@@ -24,15 +24,20 @@ func (c *Client) CheckPreviousKeysUnused(ctx context.Context) (time.Time, error)
 		return time.Time{}, err
 	}
 	now := time.UnixMilli(status.NowUnixMs)
-	// A closed neighborhood has no further outcomes.
 	rosters = slices.DeleteFunc(rosters, func(r *roster.Roster) bool {
-		return len(r.ListRemainingMembers()) == 0 && r.ExpiryInterval <= c.Deployment.Timing.IntervalAt(now)
+		return hasEnded(r, c.Deployment.Timing.IntervalAt(now))
 	})
 	if len(rosters) > 0 {
 		return now, fmt.Errorf("%d neighborhoods, such as %q, still use previous keys; rotate them first",
 			len(rosters), rosters[0].NeighborhoodID)
 	}
 	return now, nil
+}
+
+// hasEnded reports whether the neighborhood whose latest roster is r has no outcome from interval on.
+func hasEnded(r *roster.Roster, interval uint32) bool {
+	return r.IsClosing() && r.FirstInterval <= interval ||
+		len(r.ListRemainingMembers()) == 0 && r.ExpiryInterval <= interval
 }
 
 // CheckCenterKeys fails if a center node that answers lacks the keys of one of rosters,

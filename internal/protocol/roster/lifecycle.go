@@ -6,6 +6,13 @@ import "fogsum.example/fogsum/internal/crypto/keys"
 // roster may change. Meters encrypt that far ahead without checking their epoch.
 const MinLead = 3
 
+// maxIssueLead is the number of intervals by which the authority's clock may be ahead: 6 hours by default.
+const maxIssueLead = 24
+
+// IsIssuedAhead reports whether h claims to be issued well after interval. Meters take that time as
+// proof that their keys are due for erasure.
+func (h *Header) IsIssuedAhead(interval uint32) bool { return h.IssuedInterval > interval+maxIssueLead }
+
 // IsClosing reports whether the epoch has no members, and so closes its neighborhood.
 func (h *Header) IsClosing() bool { return h.MemberCount == 0 }
 

@@ -392,7 +392,9 @@ type Committee struct {
 	Epoch          uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ExpiryInterval uint32                 `protobuf:"varint,2,opt,name=expiry_interval,json=expiryInterval,proto3" json:"expiry_interval,omitempty"`
 	// keys.Size bytes for each holder's long-term key.
-	HolderKeys    []byte `protobuf:"bytes,3,opt,name=holder_keys,json=holderKeys,proto3" json:"holder_keys,omitempty"`
+	HolderKeys []byte `protobuf:"bytes,3,opt,name=holder_keys,json=holderKeys,proto3" json:"holder_keys,omitempty"`
+	// Those of holder_keys that have been enrolled again after a time outside the neighborhood.
+	ReturnedKeys  []byte `protobuf:"bytes,4,opt,name=returned_keys,json=returnedKeys,proto3" json:"returned_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *Committee) GetHolderKeys() []byte {
 	return nil
 }
 
+func (x *Committee) GetReturnedKeys() []byte {
+	if x != nil {
+		return x.ReturnedKeys
+	}
+	return nil
+}
+
 // SigningStep is what one proposal has added to a neighborhood.
 type SigningStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -456,6 +465,10 @@ type SigningStep struct {
 	FirstInterval uint32                 `protobuf:"varint,3,opt,name=first_interval,json=firstInterval,proto3" json:"first_interval,omitempty"`
 	// The versions between base_version and version are abandoned.
 	IsReplacement bool `protobuf:"varint,4,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
+	// The other sides of its moves.
+	Links []*StepLink `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
+	// That of the proposal, if the step has links and creates the neighborhood.
+	Placement     []byte `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +531,73 @@ func (x *SigningStep) GetIsReplacement() bool {
 	return false
 }
 
+func (x *SigningStep) GetLinks() []*StepLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *SigningStep) GetPlacement() []byte {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+// StepLink names the SigningStep of another neighborhood.
+type StepLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood  uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepLink) Reset() {
+	*x = StepLink{}
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepLink) ProtoMessage() {}
+
+func (x *StepLink) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepLink.ProtoReflect.Descriptor instead.
+func (*StepLink) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StepLink) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *StepLink) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type CommitteeDraw struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	UnixTime      int64                  `protobuf:"varint,1,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
@@ -529,7 +609,7 @@ type CommitteeDraw struct {
 
 func (x *CommitteeDraw) Reset() {
 	*x = CommitteeDraw{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +621,7 @@ func (x *CommitteeDraw) String() string {
 func (*CommitteeDraw) ProtoMessage() {}
 
 func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +634,7 @@ func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeDraw.ProtoReflect.Descriptor instead.
 func (*CommitteeDraw) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitteeDraw) GetUnixTime() int64 {
@@ -592,7 +672,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +684,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +697,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Membership) GetVersion() uint32 {
@@ -651,7 +731,7 @@ type AuthorityLogEntry struct {
 
 func (x *AuthorityLogEntry) Reset() {
 	*x = AuthorityLogEntry{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +743,7 @@ func (x *AuthorityLogEntry) String() string {
 func (*AuthorityLogEntry) ProtoMessage() {}
 
 func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +756,7 @@ func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityLogEntry.ProtoReflect.Descriptor instead.
 func (*AuthorityLogEntry) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuthorityLogEntry) GetUnixTime() int64 {
@@ -737,17 +817,23 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x13key_origin_interval\x18\b \x01(\rR\x11keyOriginInterval\x12%\n" +
 	"\x0ecenter_version\x18\t \x01(\rR\rcenterVersion\x12'\n" +
 	"\x0fcenter_interval\x18\n" +
-	" \x01(\rR\x0ecenterInterval\"k\n" +
+	" \x01(\rR\x0ecenterInterval\"\x90\x01\n" +
 	"\tCommittee\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12'\n" +
 	"\x0fexpiry_interval\x18\x02 \x01(\rR\x0eexpiryInterval\x12\x1f\n" +
 	"\vholder_keys\x18\x03 \x01(\fR\n" +
-	"holderKeys\"\x98\x01\n" +
+	"holderKeys\x12#\n" +
+	"\rreturned_keys\x18\x04 \x01(\fR\freturnedKeys\"\xe1\x01\n" +
 	"\vSigningStep\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\rR\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
 	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\x12%\n" +
-	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\"\\\n" +
+	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\x12)\n" +
+	"\x05links\x18\x05 \x03(\v2\x13.fogsum.v1.StepLinkR\x05links\x12\x1c\n" +
+	"\tplacement\x18\x06 \x01(\fR\tplacement\"H\n" +
+	"\bStepLink\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"\\\n" +
 	"\rCommitteeDraw\x12\x1b\n" +
 	"\tunix_time\x18\x01 \x01(\x03R\bunixTime\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
@@ -774,7 +860,7 @@ func file_enrollmentpb_archive_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_archive_proto_rawDescData
 }
 
-var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_enrollmentpb_archive_proto_goTypes = []any{
 	(*AuthorityArchive)(nil),    // 0: fogsum.v1.AuthorityArchive
 	(*MeterIdentity)(nil),       // 1: fogsum.v1.MeterIdentity
@@ -782,27 +868,29 @@ var file_enrollmentpb_archive_proto_goTypes = []any{
 	(*NeighborhoodHistory)(nil), // 3: fogsum.v1.NeighborhoodHistory
 	(*Committee)(nil),           // 4: fogsum.v1.Committee
 	(*SigningStep)(nil),         // 5: fogsum.v1.SigningStep
-	(*CommitteeDraw)(nil),       // 6: fogsum.v1.CommitteeDraw
-	(*Membership)(nil),          // 7: fogsum.v1.Membership
-	(*AuthorityLogEntry)(nil),   // 8: fogsum.v1.AuthorityLogEntry
-	nil,                         // 9: fogsum.v1.AuthorityArchive.HistoriesEntry
+	(*StepLink)(nil),            // 6: fogsum.v1.StepLink
+	(*CommitteeDraw)(nil),       // 7: fogsum.v1.CommitteeDraw
+	(*Membership)(nil),          // 8: fogsum.v1.Membership
+	(*AuthorityLogEntry)(nil),   // 9: fogsum.v1.AuthorityLogEntry
+	nil,                         // 10: fogsum.v1.AuthorityArchive.HistoriesEntry
 }
 var file_enrollmentpb_archive_proto_depIdxs = []int32{
 	1,  // 0: fogsum.v1.AuthorityArchive.identities:type_name -> fogsum.v1.MeterIdentity
-	9,  // 1: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
-	8,  // 2: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
+	10, // 1: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
+	9,  // 2: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
 	2,  // 3: fogsum.v1.MeterIdentity.current:type_name -> fogsum.v1.MeterEnrollment
 	2,  // 4: fogsum.v1.MeterIdentity.former:type_name -> fogsum.v1.MeterEnrollment
-	6,  // 5: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
-	7,  // 6: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
+	7,  // 5: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
+	8,  // 6: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
 	4,  // 7: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
 	5,  // 8: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
-	3,  // 9: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 9: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
+	3,  // 10: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_archive_proto_init() }
@@ -816,7 +904,7 @@ func file_enrollmentpb_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_archive_proto_rawDesc), len(file_enrollmentpb_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

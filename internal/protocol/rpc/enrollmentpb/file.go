@@ -19,7 +19,7 @@ const (
 	// maxFileSize is the limit of a protobuf message: four times the archive of 2.4 million meters.
 	maxFileSize = math.MaxInt32
 	// Each formatVersion only adds fields to the one before.
-	formatVersion = 3
+	formatVersion = 4
 )
 
 // Digest is the SHA-256 checksum of a file's content. Two people can compare it
