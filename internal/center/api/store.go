@@ -19,6 +19,8 @@ type Store interface {
 	// Barrier returns nil once this copy contains every write that was committed
 	// before the call. The API calls it before it reports anything as absent.
 	Barrier(ctx context.Context) error
+	// IsClockSynchronized reports whether a majority of the nodes has confirmed this node's time.
+	IsClockSynchronized() bool
 	// YieldToPublication blocks while this node is in a burst of publication, for
 	// less than 3 s. The API calls it before each step of a query.
 	YieldToPublication(ctx context.Context)
@@ -33,7 +35,7 @@ type Store interface {
 	ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error
 	// DescribePending returns the pending reason and the enrolled count of an
 	// interval that had no outcome a moment ago.
-	DescribePending(neighborhood, interval uint32) (reason outcome.Reason, enrolledCount uint32)
+	DescribePending(neighborhood, interval uint32) (reason outcome.Reason, enrolledCount uint32, err error)
 	// ReadProvisional returns the provisional total of an interval, or nil.
 	ReadProvisional(neighborhood, interval uint32) (*outcome.Outcome, error)
 	// ListIncluded returns the meter IDs with which a published outcome was signed.
