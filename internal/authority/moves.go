@@ -135,7 +135,9 @@ func (r *Review) appendLinkedRosters(result *enrollmentpb.SignedRosters) error {
 					isIncluded[link.Neighborhood] || history.CenterVersion >= link.Version {
 					continue
 				}
-				linked := &enrollmentpb.ProposedRoster{Neighborhood: link.Neighborhood, BaseVersion: history.CenterVersion}
+				linked := &enrollmentpb.ProposedRoster{
+					Neighborhood: link.Neighborhood, BaseVersion: history.CenterVersion,
+				}
 				isIncluded[link.Neighborhood], pending = true, append(pending, linked)
 				if err := r.appendOtherSide(result, linked); err != nil {
 					return err

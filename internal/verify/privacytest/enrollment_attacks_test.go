@@ -30,7 +30,7 @@ var enrollmentAttacks = []struct {
 	},
 	{"committee_grinding", redrawCommittee, []authority.Rule{authority.RuleDraws}},
 	{"refresh_leaves_old_roster_live", replaceEveryPeer, []authority.Rule{authority.RulePeers, authority.RuleHolders}},
-	{"cancelled_move", cancelMove, []authority.Rule{authority.RuleMove}},
+	{"cancelled_move", cancelMove, []authority.Rule{authority.RuleRetired, authority.RuleMove}},
 	{"closure_leaves_old_roster_live", closeAndEnrollAgain, []authority.Rule{authority.RuleClosure}},
 	{"retired_committee", retireCommittee, []authority.Rule{authority.RuleHolders}},
 	{"idle_meters_beside_a_move", outnumberPeersBesideMove, []authority.Rule{authority.RulePeers}},
