@@ -42,10 +42,10 @@ func (g *Group) raisePassed(interval uint32) {
 // getExpiryProgress returns the interval below which the meters of g have passed through all.
 func (g *Group) getExpiryProgress() uint32 { return max(g.PassedBefore, g.MinorityPassedBefore) }
 
-// NeedsExpiry reports whether an Expire command at now would withhold an interval or delete a count.
+// NeedsExpiry reports whether an Expire command at now would withhold an interval.
 func (s *State) NeedsExpiry(timing deployment.Timing, now time.Time) bool {
 	for group, overdueBefore := range s.findOverdueBounds(timing, now) {
-		if _, found := group.findExpired(overdueBefore); found || s.hasPrematureCount(group, timing, now) {
+		if _, found := group.findExpired(overdueBefore); found {
 			return true
 		}
 	}

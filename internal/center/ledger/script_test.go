@@ -187,9 +187,8 @@ func (s *script) runCommand(name string) string {
 		return fmt.Sprint(count)
 	case "expire":
 		isNeeded := s.Ledger().GetState().NeedsExpiry(s.Deployment.Timing, s.Now)
-		revision := s.GetGroup(0).State.Revision
 		count := s.ExpireIntervals()
-		if isNeeded != (s.GetGroup(0).State.Revision != revision) {
+		if isNeeded != (count > 0) {
 			return fmt.Sprintf("NeedsExpiry is %t, but %d intervals expired", isNeeded, count)
 		}
 		return fmt.Sprintf("expired %d", count)
