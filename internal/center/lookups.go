@@ -34,7 +34,9 @@ func (s *apiStore) ReadThresholds(neighborhood, firstInterval uint32) (deploymen
 	return s.service.ReadThresholds(s.raft.Reader(), neighborhood, firstInterval)
 }
 
-func (s *apiStore) ListCollectors() []*rpc.CollectorStatus { return s.service.ListCollectors(s.now()) }
+func (s *apiStore) ListCollectors() []*rpc.CollectorStatus {
+	return s.service.ListCollectors(s.raft.Reader(), s.now())
+}
 
 // indexRosters keeps the index of the meter lookup current, outside bursts of publication.
 func (n *node) indexRosters(ctx context.Context) {

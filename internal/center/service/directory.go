@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -55,11 +56,11 @@ func (s *Service) ListFogNodes() []*rpc.FogNodeStatus {
 }
 
 // ListMeshes returns the meshes in ascending order.
-func (s *Service) ListMeshes(now time.Time) (list []*rpc.MeshStatus) {
+func (s *Service) ListMeshes(reader keyvalue.Reader, now time.Time) (list []*rpc.MeshStatus) {
 	state := s.ledger.GetState()
 	for number := range state.Meshes() {
 		status := s.describeMesh(state, number)
-		status.Collectors = s.describeCollectors(status.Mesh, now)
+		status.Collectors = s.describeCollectors(reader, state, status.Mesh, now)
 		list = append(list, status)
 	}
 	return list

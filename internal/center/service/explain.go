@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +15,14 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-const repairRemedy = "Repair the missing meters, and retire those that will not return (fogsum roster change)."
+const (
+	// statusAbsent is the status that Explain gives an interval for which the API has no row.
+	statusAbsent = "absent"
+	// congestionCheck precedes each remedy for missing meters, because a congested link loses healthy ones.
+	congestionCheck = "If the collector is close or late (fogsum mesh list), relieve its link first. "
+	repairRemedy    = congestionCheck +
+		"Repair the meters that stay missing, and retire those that will not return (fogsum roster change)."
+)
 
 // remedies says what an operator can do about each reason.
 var remedies = map[outcome.Reason]string{
@@ -108,6 +116,10 @@ func (s *Service) Explain(
 	if err != nil {
 		return nil, err
 	}
+	if response := s.explainAbsence(group, interval, now); response != nil {
+		response.State, response.Mesh = group.State, s.describeMesh(state, group.Mesh)
+		return response, nil
+	}
 	record, err := s.ReadTotal(reader, group.Number, interval, now)
 	if err != nil {
 		return nil, err
@@ -131,14 +143,6 @@ func (s *Service) Explain(
 		State: group.State, Mesh: s.describeMesh(state, group.Mesh),
 		Quarantine: s.findCurrentDiagnosis(group, now).describeQuarantine(group.Id),
 	}
-	if interval < group.FirstInterval {
-		response.Remedy = fmt.Sprintf("None: the neighborhood's first interval starts at %s.",
-			formatTime(s.config.Deployment.Timing.StartTime(group.FirstInterval)))
-	}
-	if closing := group.GetClosingInterval(); closing != 0 && interval >= closing {
-		response.Remedy = fmt.Sprintf("None: the neighborhood is closed from %s.",
-			formatTime(s.config.Deployment.Timing.StartTime(closing)))
-	}
 	var r *roster.Roster
 	if hasReportedSlots(record) {
 		if r, err = group.ReadRoster(reader, record); err != nil {
@@ -151,10 +155,30 @@ func (s *Service) Explain(
 	if record.IsProvisional {
 		response.Detail += " " + s.describeProvisional(interval)
 		if record.Reason != outcome.ReasonNoRoster {
-			response.Remedy = belowFloorRemedy
+			response.Remedy = cmp.Or(s.describeCongestion(group, interval), belowFloorRemedy)
 		}
 	}
 	return response, nil
+}
+
+// explainAbsence returns nil unless interval precedes the first of group, or follows its last.
+// The answer is final once the change that could alter it lies in the past.
+func (s *Service) explainAbsence(group *ledger.Group, interval uint32, now time.Time) *rpc.ExplainResponse {
+	timing := s.config.Deployment.Timing
+	switch closing := group.GetClosingInterval(); {
+	case interval < group.FirstInterval:
+		return &rpc.ExplainResponse{
+			Status: statusAbsent, Reason: "not_started", Final: interval < timing.IntervalAt(now),
+			Detail: fmt.Sprintf("The neighborhood's first interval starts at %s.",
+				formatTime(timing.StartTime(group.FirstInterval))),
+		}
+	case closing != 0 && interval >= closing:
+		return &rpc.ExplainResponse{
+			Status: statusAbsent, Reason: "closed", Final: closing <= timing.IntervalAt(now),
+			Detail: fmt.Sprintf("The neighborhood is closed from %s.", formatTime(timing.StartTime(closing))),
+		}
+	}
+	return nil
 }
 
 // hasReportedSlots reports whether record.Slots is the set of meters that reported.

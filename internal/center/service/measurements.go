@@ -4,7 +4,6 @@ package service
 // center node keeps the latest in memory, and polls the others for those that it lacks.
 
 import (
-	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -87,8 +86,7 @@ func (m *measurementStore) put(measurement *rpc.LinkMeasurement) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	history := slices.Clone(m.byMesh[measurement.Mesh])
-	index, exists := slices.BinarySearchFunc(history, measurement.Interval,
-		func(stored storedMeasurement, interval uint32) int { return cmp.Compare(stored.Interval, interval) })
+	index, exists := findMeasurement(history, measurement.Interval)
 	if exists {
 		if findLongestCompletion(measurement) <= findLongestCompletion(history[index].LinkMeasurement) {
 			return

@@ -1,8 +1,10 @@
 package service_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,8 +66,12 @@ func TestStatusFlagsACollectorThatWasRecentlyCloseOrLate(t *testing.T) {
 		t.Errorf("the status has %v of %d collectors, expected the slower of 2",
 			status.Collectors, status.CollectorCount)
 	}
+	for interval := uint32(109); interval <= 112; interval++ {
+		c.SetClock(interval, time.Minute)
+		c.PublishInterval(0, 0, interval, schemetest.NewSlotRange(0, 10))
+	}
 	c.SetClock(112, 3*time.Minute)
-	if collectors := c.ListMeshes(c.Now)[0].Collectors; len(collectors) > 0 {
+	if collectors := c.ListMeshes(c.Store, c.Now)[0].Collectors; len(collectors) > 0 {
 		t.Errorf("four intervals after the last measurement, the mesh has the collectors %v", collectors)
 	}
 }
@@ -92,6 +98,7 @@ func TestInvalidMeasurementsAreDropped(t *testing.T) {
 
 func TestCenterNodesConvergeOnTheLatestMeasurement(t *testing.T) {
 	first, second := newServingCenter(10), newServingCenter(10)
+	second.PublishInterval(0, 0, 100, schemetest.NewSlotRange(0, 10))
 	first.SetClock(100, 3*time.Minute)
 	first.RecordMeasurements(0, newMeasurement(100, 150_000, false), first.Now)
 	second.RecordMeasurements(0, newMeasurement(100, 120_000, true), first.Now)
@@ -99,10 +106,68 @@ func TestCenterNodesConvergeOnTheLatestMeasurement(t *testing.T) {
 	fromSecond, _ := second.ListMeasurements(0)
 	first.MergeMeasurements(fromSecond)
 	second.MergeMeasurements(fromFirst)
-	if actual := second.ListCollectors(first.Now)[1]; actual.CompletionMs != 150_000 || actual.IntervalCount != 1 {
+	actual := second.ListCollectors(second.Store, first.Now)[1]
+	if actual.CompletionMs != 150_000 || actual.IntervalCount != 1 {
 		t.Errorf("the second node has %v, expected one interval of 150 s", actual)
 	}
 	if repeated, _ := first.ListMeasurements(revision); len(repeated) > 0 {
 		t.Errorf("the first node sends %v again", repeated)
+	}
+}
+
+func TestCollectorsAreLateWhileAndAfterTheirFogNodesAreDown(t *testing.T) {
+	c := newServingCenter(10)
+	publishInterval := func(interval uint32) { c.PublishInterval(0, 0, interval, schemetest.NewSlotRange(0, 10)) }
+	checkCollectors := func(expected string) {
+		t.Helper()
+		var actual []string
+		for _, status := range c.ListCollectors(c.Store, c.Now) {
+			actual = append(actual, fmt.Sprintf("%s %d/%d %d s",
+				status.State, status.LateCount, status.IntervalCount, status.CompletionMs/1000))
+		}
+		if !slices.Equal(actual, []string{expected, expected}) {
+			t.Errorf("at %v the collectors are %q, expected twice %q", c.Now, actual, expected)
+		}
+	}
+	publishInterval(100)
+	c.RecordMeasurements(0, newMeasurement(100, 900, false), c.Now)
+	c.SetClock(101, 119*time.Second)
+	checkCollectors("on_time 0/1 0 s")
+	c.SetClock(101, 130*time.Second)
+	checkCollectors("late 1/2 130 s")
+	c.SetClock(106, 130*time.Second)
+	checkCollectors("late 4/4 2830 s")
+	c.SetClock(107, 100*time.Second)
+	for interval := uint32(101); interval <= 107; interval++ {
+		publishInterval(interval)
+	}
+	c.RecordMeasurements(0, newMeasurement(107, 100_000, false), c.Now)
+	c.SetClock(107, 10*time.Minute)
+	checkCollectors("late 3/4 2800 s")
+}
+
+func TestSlowestTotalContinuesPastTheDeadline(t *testing.T) {
+	c := newServingCenter(10)
+	c.RecordMeasurements(0, newMeasurement(100, 120_000, true), c.Now)
+	c.SetClock(100, 200*time.Second)
+	c.PublishInterval(0, 0, 100, schemetest.NewSlotRange(0, 10))
+	c.SetClock(100, 300*time.Second)
+	collectors := c.ListCollectors(c.Store, c.Now)
+	if collectors[0].CompletionMs != 900 || collectors[1].CompletionMs != 200_000 {
+		t.Errorf("the collectors are %v, expected 0.9 s and 200 s", collectors)
+	}
+}
+
+func TestExplainBlamesNoMeterOnACongestedLink(t *testing.T) {
+	for _, isIncomplete := range []bool{false, true} {
+		c := newServingCenter(10)
+		centertest.RequireOK(c.RunOperation(0, 0, &rpc.Count{
+			Fence: c.GetMesh(0).Fence, Interval: 100, Epoch: 1, Reported: schemetest.NewSlotRange(0, 7),
+		}))
+		c.RecordMeasurements(0, newMeasurement(100, 120_000, isIncomplete), c.Now)
+		remedy := schemetest.Must(c.Explain(c.Store, "n0", 100, c.Now)).Remedy
+		if strings.Contains(remedy, "retire") == isIncomplete || strings.Contains(remedy, "10.2.0.0/16") != isIncomplete {
+			t.Errorf("with IsIncomplete %t, the remedy is %q", isIncomplete, remedy)
+		}
 	}
 }

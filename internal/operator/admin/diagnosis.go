@@ -103,7 +103,9 @@ func (c *Client) WriteExplanation(output io.Writer, interval uint32, explanation
 	} else {
 		writeField(output, "Status:", fmt.Sprintf("%s (%s)", explanation.Status, explanation.Reason))
 	}
-	if explanation.Final {
+	if explanation.Final && explanation.SettledUnixMs == 0 {
+		writeField(output, "Final:", "yes")
+	} else if explanation.Final {
 		writeField(output, "Final:", "since "+time.UnixMilli(explanation.SettledUnixMs).UTC().Format(time.RFC3339))
 	} else {
 		writeField(output, "Final:", "no")

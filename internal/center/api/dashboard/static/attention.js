@@ -8,7 +8,8 @@ import { STATE_TITLES } from "./totals.js";
 /** The states of the selected interval that need attention, most urgent first. */
 const ATTENTION_STATES = /** @type {const} */ (["withheld", "provisional", "near-limit", "pending"]);
 const NEAR_LIMIT_EXPLANATION = "Published, with at least half as many meters missing as its own limit permits.";
-const NEAR_LIMIT_REMEDY = "Repair or retire the missing meters: fogsum explain lists them.";
+const NEAR_LIMIT_REMEDY =
+  "If the collector is close or late, relieve its link first. Repair or retire the meters that stay missing: fogsum explain lists them.";
 /** The pending reasons of normal operation, which need no remedy before the deadline. */
 const PROGRESS_REASONS = ["collecting", "recovering"];
 /** renderAttention covers these kinds of findings, without their limit of 100. */

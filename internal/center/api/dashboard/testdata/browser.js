@@ -25,7 +25,7 @@ describe("dashboard", () => {
     assert.ok(lastCell && lastCell.width >= 6 && lastCell.y < 700, JSON.stringify(lastCell));
     await waitForText(page, ".notice.overdue", "n4797 2 totals since Jan 7, 19:00");
     await waitForText(page, "#fog-legend", "1,196 serving1 degraded3 down");
-    await waitForText(page, ".notice.provisional", /published by itself.*Repair the missing meters/);
+    await waitForText(page, ".notice.provisional", /published by itself.*relieve its link first.*Repair the meters/);
     await waitForText(page, "#findings", /Repair or swap the meters.*n9 .* meter-9-4/);
     await waitForText(page, "#findings", "fog-2 Its clock is 41 s ahead.");
     await saveScreenshot(page, "fleet");
