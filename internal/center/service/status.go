@@ -37,7 +37,7 @@ var findingRemedies = map[string]string{
 	"overdue":            "Run fogsum explain for the oldest interval.",
 	"restore_hold":       remedies[outcome.ReasonRestoreHold],
 	"near_dropout_limit": repairRemedy,
-	"silent_meters":      "Repair or retire the meters: each counts towards the dropout limit.",
+	"silent_meters":      congestionCheck + "Repair or retire the meters: each counts towards the dropout limit.",
 	"quarantined_meters": quarantineRemedy,
 	"faulty_holders":     "Replace the meters, and draw a new committee (fogsum roster rotate).",
 	"no_roster":          remedies[outcome.ReasonNoRoster],
@@ -99,7 +99,7 @@ func (s *Service) GetStatus(
 		}
 		b.checkRoster(group, b.checkMeters(group, records))
 	}
-	b.checkCollectors()
+	b.checkCollectors(reader)
 	b.checkClocks()
 	b.checkFogContact()
 	return b.response, nil

@@ -166,7 +166,8 @@ func TestExplainBlamesNoMeterOnACongestedLink(t *testing.T) {
 		}))
 		c.RecordMeasurements(0, newMeasurement(100, 120_000, isIncomplete), c.Now)
 		remedy := schemetest.Must(c.Explain(c.Store, "n0", 100, c.Now)).Remedy
-		if strings.Contains(remedy, "retire") == isIncomplete || strings.Contains(remedy, "10.2.0.0/16") != isIncomplete {
+		if strings.Contains(remedy, "retire") == isIncomplete ||
+			strings.Contains(remedy, "10.2.0.0/16") != isIncomplete {
 			t.Errorf("with IsIncomplete %t, the remedy is %q", isIncomplete, remedy)
 		}
 	}
