@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"compress/gzip"
+	"encoding/binary"
 	"encoding/gob"
 	"fmt"
 	"maps"
@@ -9,14 +10,19 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // releaseHistory is a log that a release wrote. See testdata/releases/generate.sh.
@@ -119,8 +125,62 @@ func TestMigrationLeavesEveryMeterAReplicaThatItKnows(t *testing.T) {
 	// The replicas were [5 0 1], [5 2 3] and [5 3 4]. Node 5 had just joined the second list.
 	for _, neighborhood := range []uint32{2, 3, 4} {
 		if mesh := c.GetMesh(neighborhood).Definition; mesh.Name != "fog5" ||
-			!slices.Equal(mesh.Replicas, []uint32{5, 0, 1, 2}) {
-			t.Errorf("neighborhood %d is in mesh %v, expected fog5 with the replicas [5 0 1 2]", neighborhood, mesh)
+			!slices.Equal(mesh.Replicas, []uint32{5, 0, 1, 2, 3}) {
+			t.Errorf("neighborhood %d is in mesh %v, expected fog5 with [5 0 1 2 3]", neighborhood, mesh)
+		}
+	}
+}
+
+func TestMigrationKeepsAMajorityOfEachReplicaList(t *testing.T) {
+	for _, history := range slices.Concat(readReleaseHistories("48555e2"), readReleaseHistories("cd17f01")) {
+		for appliedCount, records := range history.Stores {
+			c := history.openCenter(appliedCount)
+			for number, group := range c.Ledger().GetState().Groups() {
+				stored, state := &ledgerpb.Group{}, &ledgerpb.Format1_GroupState{}
+				value := records[string(binary.BigEndian.AppendUint32([]byte{0x15}, number))]
+				schemetest.Must(0, proto.Unmarshal([]byte(value), stored))
+				schemetest.Must(0, proto.Unmarshal(stored.State.ProtoReflect().GetUnknown(), state))
+				kept := slices.DeleteFunc(slices.Clone(state.Replicas), func(node uint32) bool {
+					return !slices.Contains(group.Replicas, node)
+				})
+				// Meters may not know a replica that was added later.
+				if len(stored.ReplicaSince) == 0 && 2*len(kept) <= len(state.Replicas) {
+					t.Errorf("the replicas %v became %v, expected a majority of them", state.Replicas, group.Replicas)
+				}
+			}
+		}
+	}
+}
+
+func TestMigrationPublishesAnIntervalInDoubtOnlyWithEveryMeter(t *testing.T) {
+	history := readReleaseHistories("cd17f01")[0]
+	records, stored := history.Stores[len(history.Log)], &ledgerpb.Group{}
+	const groupKey = "\x15\x00\x00\x00\x00"
+	schemetest.Must(0, proto.Unmarshal([]byte(records[groupKey]), stored))
+	horizon := slices.Max(slices.Concat(stored.State.Settled, stored.State.Frozen,
+		[]uint32{stored.State.SettledBefore})) + 1000
+	state := stored.State.ProtoReflect()
+	state.SetUnknown(append(state.GetUnknown(), schemetest.Must(proto.Marshal(&ledgerpb.Format1_GroupState{
+		Doubts: []*ledgerpb.Format1_Doubt{{AckHorizon: horizon}},
+	}))...))
+	records[groupKey] = string(schemetest.Must(proto.Marshal(stored)))
+
+	c := history.openCenter(len(history.Log))
+	c.SetClock(horizon+1, time.Hour)
+	r, leader := c.GetGroup(0).FindRoster(horizon), c.GetGroup(0).Replicas[0]
+	c.RegisterNodes(leader)
+	c.LeadMesh(0, leader)
+	slots := slices.Collect(r.Enrolled(horizon).All())
+	for _, step := range []struct {
+		interval     uint32
+		missingCount int
+		expected     rpc.Code
+	}{{horizon, 1, rpc.Code_CODE_TOO_EARLY}, {horizon, 0, rpc.Code_CODE_OK}, {horizon + 1, 1, rpc.Code_CODE_OK}} {
+		if result := c.RunOperation(leader, 0, &rpc.Freeze{
+			Fence: c.GetMesh(0).Fence, Interval: step.interval, Epoch: uint32(r.Epoch),
+			Included: slotset.New(slots[step.missingCount:]...), Aggregate: []byte{1},
+		}); result.Code != step.expected {
+			t.Errorf("%+v gave %v: %s", step, result.Code, result.Detail)
 		}
 	}
 }
