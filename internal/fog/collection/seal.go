@@ -129,7 +129,7 @@ func (t *Total) areMissingSilent() bool {
 
 // hasNoReading reports whether meter has said, after the burst, that it has no report.
 func (t *Total) hasNoReading(meter *Meter) bool {
-	return t.lacking.Contains(int(meter.Slot)) && meter.checkedAt >= t.GetCloseTime()+t.epoch.mesh.Timing.Burst()
+	return t.lacking.Contains(int(meter.Slot)) && t.rechecked.Contains(int(meter.Slot))
 }
 
 // isSilent reports whether waiting for meter is useless, by evidence no older than since.
@@ -144,6 +144,8 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 		return false // A congested mesh loses four requests in a row to some live meters.
 	case t.isLate() && m.now-meter.setupSeenAt < m.Timing.Interval:
 		return false // On a full link, its key setup takes minutes, in which requests are lost too.
+	case t.lacking.Contains(int(meter.Slot)) && meter.timeoutCount < silentMissCount && !meter.IsCutOff():
+		return false // Its answers before the end of the burst count as misses, but showed that it was alive.
 	case meter.checkedAt >= since && (meter.isSilent() || meter.missCount > 0 && isQuiet):
 		return !t.isLate() || !t.awaitsRetries() || m.now >= t.getRetryEnd()
 	}
