@@ -3,6 +3,7 @@ package meter
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // recordKind is the top byte of a storage key. The rest is the ID named below.
@@ -114,6 +115,10 @@ func describeCorruption(kind recordKind, id uint64, cause error) error {
 // commitChanges persists changes, or stops the meter: after a failed commit,
 // memory and storage may disagree about what the meter has promised.
 func (m *Meter) commitChanges(changes ...Entry) error {
+	// No report record may outlive its reading or its epoch.
+	if len(m.settled) > 0 && slices.ContainsFunc(changes, func(change Entry) bool { return change.Purge }) {
+		changes, m.settled = append(m.settled, changes...), nil
+	}
 	if err := m.storage.Commit(changes...); err != nil {
 		m.stopErr = fmt.Errorf("%w: %w", ErrStorage, err)
 	}

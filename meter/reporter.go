@@ -26,6 +26,7 @@ const reportPrefixSize = 8
 var (
 	errNotEnrolled    = errors.New("meter is not enrolled for the interval")
 	errWrongEpoch     = errors.New("fog node holds another roster for the interval")
+	errPremature      = errors.New("interval is in the future, so the reading was taken under a fast clock")
 	errEpochNotServed = errors.New("the interval's total is final, and the fog nodes no longer have its epoch")
 )
 
@@ -150,8 +151,10 @@ func (m *Meter) encryptReading(now Time, report *pendingReport, e *epoch) error 
 // settleReport removes m.pending[index] and its record.
 func (m *Meter) settleReport(index int, kind EventKind, reason error, out *Output) error {
 	interval := m.pending[index].interval
-	if err := m.commitChanges(Entry{Key: kindReport.makeKey(uint64(interval))}); err != nil {
-		return err
+	if m.settled = append(m.settled, Entry{Key: kindReport.makeKey(uint64(interval))}); !m.defersSettlement {
+		if err := m.commitSettlements(); err != nil {
+			return err
+		}
 	}
 	if e := m.pending[index].epoch; e != nil {
 		e.latestSettled = max(e.latestSettled, interval)
@@ -162,6 +165,15 @@ func (m *Meter) settleReport(index int, kind EventKind, reason error, out *Outpu
 	}
 	out.addEvent(kind, interval, reason)
 	return nil
+}
+
+// commitSettlements deletes the records of the settled reports.
+func (m *Meter) commitSettlements() error {
+	changes := m.settled
+	if m.settled = nil; len(changes) == 0 {
+		return nil
+	}
+	return m.commitChanges(changes...)
 }
 
 func (m *Meter) loadReport(report *pendingReport) wire.Report {
@@ -199,7 +211,12 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		n.setLeader(ack.Leader)
 	}
 	index, found := m.findPendingReport(ack.Interval)
-	found = found && m.pending[index].epoch == e
+	if found = found && m.pending[index].epoch == e; ack.Status == wire.StatusPremature {
+		if !found { // Such an ack confirms nothing else.
+			return nil
+		}
+		return m.settleReport(index, EventDropped, errPremature, out)
+	}
 	// Any other ack is a duplicate or a replay.
 	isCurrent := found || ack.Interval+1 >= m.getOpenInterval(now) && (n.poll.isActive || n.announcement != nil)
 	if isCurrent && !n.route.Link.HasNAT {

@@ -96,7 +96,7 @@ func TestFinalRepliesEndRetries(t *testing.T) {
 	for status, expected := range map[wire.Status]meter.EventKind{
 		wire.StatusIncluded: meter.EventAcked, wire.StatusExcluded: meter.EventTooLate,
 		wire.StatusWithheld:   meter.EventWithheld,
-		wire.StatusWrongEpoch: meter.EventDropped,
+		wire.StatusWrongEpoch: meter.EventDropped, wire.StatusPremature: meter.EventDropped,
 	} {
 		n := newNetwork(t)
 		g := n.startGroup(scheme.ElGamal, 1)

@@ -38,12 +38,14 @@ const (
 	// StatusWrongEpoch means that the header's epoch is not in force for the
 	// interval, or that the slot is not enrolled for it.
 	StatusWrongEpoch Status = 8
+	// StatusPremature means that the interval is in the future, by the center's clock and by the other meters'.
+	StatusPremature Status = 9
 )
 
 var statusNames = [...]string{
 	StatusIncluded: "included", StatusExcluded: "excluded", StatusWithheld: "withheld", StatusPending: "pending",
 	StatusReceipt: "receipt", StatusOffsetsStored: "offsets_stored", StatusNeedOffsets: "need_offsets",
-	StatusWrongEpoch: "wrong_epoch",
+	StatusWrongEpoch: "wrong_epoch", StatusPremature: "premature",
 }
 
 func (s Status) isValid() bool { return s != 0 && int(s) < len(statusNames) }
