@@ -41,6 +41,7 @@ class Status(IntEnum):
     OFFSETS_STORED = 6
     NEED_OFFSETS = 7
     WRONG_EPOCH = 8
+    PREMATURE = 9
 
 
 class Flag(IntFlag):

@@ -185,6 +185,8 @@ class Meter:
             settled = {other for other in epoch.unacked_intervals if 0 <= interval - other <= earlier_count}
         if status == Status.OFFSETS_STORED:
             epoch.needs_offsets = False
+        elif status == Status.PREMATURE:
+            settled = epoch.unacked_intervals & {interval}
         elif interval in epoch.unacked_intervals:
             self.handle_generation(interval, generation)
             if poll_delay > 0 and not self.link.route.has_nat:

@@ -5,7 +5,8 @@
 **Cause.** The directory is read once, and each tile from the live store.
 
 **Fix.** A site can change only after the latest settled interval. That interval is read before the directory, and later ones are shown as pending.
+A scan of totals reads both again when it reaches that interval.
 
-**Cost.** A total that settles during a request is in the next one.
+**Cost.** A total that settles during a roll-up or a Green Button export is in the next one.
 
 **Test.** `TestOutcomeThatIsNewerThanTheDirectoryIsNotServed` in `internal/center/api`.

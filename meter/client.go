@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,12 +36,13 @@ type Client struct {
 
 // NewClient starts a meter that uses socket, which must not be connected: see ListenUDP. The
 // client calls handleEvent for one event at a time, and handleEvent must not
-// call the client.
+// call the client. After a crash, it may get the final event of a reading a second time.
 func NewClient(config Config, socket *net.UDPConn, handleEvent func(Event)) (*Client, error) {
 	m, err := New(config)
 	if err != nil {
 		return nil, err
 	}
+	m.defersSettlement = true
 	return &Client{socket: socket, handleEvent: handleEvent, origin: time.Now(), meter: m}, nil
 }
 
@@ -131,7 +133,9 @@ func (c *Client) applyInput(input func(Time, *Output) error) error {
 	for _, event := range c.output.Events {
 		c.handleEvent(event)
 	}
-	c.output.Reset()
+	if c.output.Reset(); c.meter.stopErr == nil {
+		err = cmp.Or(c.meter.commitSettlements(), err)
+	}
 	delay := maxTickPeriod
 	if wakeup, ok := c.meter.NextWakeup(); ok {
 		delay = min(delay, wakeup-now.Monotonic)

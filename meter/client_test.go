@@ -23,8 +23,10 @@ func listenOnLoopback() *net.UDPConn {
 
 // startSocketGroup enrolls one device from an hour ago by the real clock, and
 // serves it on a loopback socket. It returns a function that runs the device's
-// process to completion.
-func startSocketGroup(t *testing.T) (runProcess func(readingsPath, input string) (events string, err error)) {
+// process to completion, and passes each event to observers.
+func startSocketGroup(
+	t *testing.T, observers ...func(meter.Storage, string),
+) (runProcess func(readingsPath, input string) (events string, err error)) {
 	n := newNetwork(t)
 	d := n.addDevices(1)[0]
 	g := n.addGroup(scheme.ElGamal, n.devices)
@@ -57,7 +59,13 @@ func startSocketGroup(t *testing.T) (runProcess func(readingsPath, input string)
 				Deployment: n.deployment, Route: requireValue(route.MarshalBinary()), Storage: d.storage,
 			},
 			Socket: listenOnLoopback(), ReadingsPath: readingsPath, Location: time.UTC,
-			Input: strings.NewReader(input), Output: &output, ExitWhenDone: true,
+			Input: strings.NewReader(input), ExitWhenDone: true,
+			Output: writerFunc(func(line []byte) {
+				for _, observe := range observers {
+					observe(d.storage, string(line))
+				}
+				output.Write(line)
+			}),
 			ReadClocks: meterinput.ReadSystemClocks,
 		}
 		// With this deadline no reading is backlog, which would wait for its window.
@@ -65,6 +73,27 @@ func startSocketGroup(t *testing.T) (runProcess func(readingsPath, input string)
 		err := process.Run(ctx)
 		requireNoError(process.Socket.Close())
 		return output.String(), err
+	}
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(data []byte) (int, error) {
+	f(data)
+	return len(data), nil
+}
+
+func TestReportIsStoredUntilItsFinalEventIsDelivered(t *testing.T) {
+	var storage meter.Storage
+	var sizeAtEvent int
+	runProcess := startSocketGroup(t, func(observed meter.Storage, line string) {
+		if strings.Contains(line, `"acked"`) {
+			storage, sizeAtEvent = observed, sumStoredBytes(observed)
+		}
+	})
+	events, err := runProcess("", fmt.Sprintf("%s,7,900,0\n", listRecentStarts()[2]))
+	if err != nil || storage == nil || sumStoredBytes(storage) >= sizeAtEvent {
+		t.Errorf("error is %v, expected the state to shrink only after the ack in:\n%s", err, events)
 	}
 }
 

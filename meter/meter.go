@@ -98,6 +98,10 @@ type Meter struct {
 	readingCount int
 	evicted      []intervalRange // ascending
 	pending      []pendingReport // ascending by interval
+	// settled has the deletions of report records that are not committed yet. With defersSettlement, a Client
+	// commits them once it has delivered their events, so that a crash loses none.
+	settled          []Entry
+	defersSettlement bool
 
 	// reportedInterval is that of the last reading, or the last closed one if that is later. It selects the link.
 	reportedInterval uint32

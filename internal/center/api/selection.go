@@ -27,11 +27,17 @@ func (s *server) getOpenInterval() uint32 {
 	return max(s.timing.IntervalAt(s.Now()), s.Store.GetFeedHead().LatestInterval+1)
 }
 
+// readSpans returns the result of selectSpans, and its earliestChange.
+func (s *server) readSpans(c *call, withAllSites bool) (spans []span, earliestChange uint32, err error) {
+	// The head is read first, so that the directory has every site change up to its latest interval.
+	earliestChange = s.Store.GetFeedHead().LatestInterval + 1
+	spans, err = selectSpans(s.Store.ListNeighborhoods(), c.parameters, withAllSites)
+	return spans, earliestChange, err
+}
+
 // parseSelection passes withAllSites to selectSpans.
 func (s *server) parseSelection(c *call, withAllSites bool) (selected selection, err error) {
-	// The head is read first, so that the directory has every site change up to its latest interval.
-	selected.earliestChange = s.Store.GetFeedHead().LatestInterval + 1
-	if selected.spans, err = selectSpans(s.Store.ListNeighborhoods(), c.parameters, withAllSites); err != nil {
+	if selected.spans, selected.earliestChange, err = s.readSpans(c, withAllSites); err != nil {
 		return selected, err
 	}
 	provisional, err := c.parseChoice("provisional", "false", "true")

@@ -26,7 +26,7 @@ func (s *server) serveTotals(c *call) error {
 	if err != nil {
 		return err
 	}
-	scan := s.scanByInterval
+	scan := s.scanWithCurrentSites
 	if format != nil && format.ByNeighborhood {
 		scan = s.scanByNeighborhood
 	}
@@ -54,4 +54,20 @@ func (s *server) serveTotals(c *call) error {
 	return sendFile(c, format, "totals", func(output io.Writer) export.Writer[client.Total] {
 		return format.NewTotalWriter(output, export.Options{DeploymentID: s.Signer.Deployment.ID, Location: location})
 	}, emitTotals)
+}
+
+// scanWithCurrentSites is scanByInterval. A long scan reads the directory again for its last intervals, whose
+// totals may have been settled meanwhile.
+func (s *server) scanWithCurrentSites(c *call, selected selection, visit visitor) (err error) {
+	if boundary := selected.earliestChange; selected.from < boundary && boundary < selected.to {
+		earlier := selected
+		earlier.to, selected.from, selected.firstNeighborhood = boundary, boundary, 0
+		if err := s.scanByInterval(c, earlier, visit); err != nil {
+			return err
+		}
+		if selected.spans, selected.earliestChange, err = s.readSpans(c, false); err != nil {
+			return err
+		}
+	}
+	return s.scanByInterval(c, selected, visit)
 }

@@ -24,6 +24,8 @@ type acks struct {
 	// unresolved and lookups wait for an outcome to be read from the center.
 	unresolved        []*announcement
 	lookups, receipts []waitingReply
+	// premature waits for a sample of the meters' time.
+	premature []waitingReply
 	// isHandoverPending means that the previous leader may not have sent its last acks.
 	isHandoverPending bool
 }

@@ -94,6 +94,7 @@ func (l *leader) advance() {
 	}
 	l.advanceTotals()
 	l.advanceAcks()
+	l.sendPrematureReplies()
 	l.checkLink() // An echo that is due takes the place of a request.
 	l.sendDue()
 	l.checkLink()

@@ -1,0 +1,46 @@
+package node
+
+// A meter whose clock is ahead labels a reading with a later interval. If it kept that report, the interval's
+// total would contain the energy of another time. The center's clock can be the wrong one, so the meter is told
+// to drop the report only if the other meters' time agrees.
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// minPrematureLead covers clock skew in deployments with short intervals.
+const minPrematureLead = 10 * time.Second
+
+// isPremature reports whether interval closes too long after the time that origin gives.
+func (l *leader) isPremature(interval uint32, origin time.Time) bool {
+	return l.timing.CloseTime(interval).Sub(origin.Add(l.node.now)) > max(2*l.timing.Interval, minPrematureLead)
+}
+
+// queuePrematureReply follows a report for an interval after the next.
+func (l *leader) queuePrematureReply(reply waitingReply) {
+	if l.isPremature(reply.interval, l.node.clock.origin) && len(l.acks.premature) < maxWaitingReplies {
+		l.acks.premature = append(l.acks.premature, reply)
+		l.node.wakeBy(l.node.now)
+	}
+}
+
+// sendPrematureReplies waits for a recent sample of the meters' time.
+func (l *leader) sendPrematureReplies() {
+	if len(l.acks.premature) == 0 {
+		return
+	}
+	clock, maxAge := &l.collection.Clock, l.timing.Interval
+	if sampledAt, found := clock.GetSampleTime(); !found || l.node.now-sampledAt >= maxAge || !clock.HasAllSamples() {
+		l.node.wakeBy(l.collection.ReadClocks(maxAge))
+		return
+	}
+	origin, _ := clock.GetTime(0)
+	for _, reply := range l.acks.premature {
+		if l.isPremature(reply.interval, origin) && l.isPremature(reply.interval, l.node.clock.origin) {
+			l.reply(reply.meter, reply.to, reply.interval, wire.StatusPremature)
+		}
+	}
+	l.acks.premature = nil
+}
