@@ -199,7 +199,9 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 	g := u.group
 	switch t := l.findTotal(u.meter, interval); {
 	case disposition == OutOfRange:
-		if interval <= l.openInterval+1 && g.hasCurrentConfig() {
+		if interval > l.openInterval+1 {
+			l.queuePrematureReply(waitingReply{meter: u.meter, to: u.from, interval: interval})
+		} else if g.hasCurrentConfig() {
 			l.replyWithStatus(u.meter, u.from, interval)
 		}
 	case disposition == Unavailable && len(l.getOffsets(u.meter)) != u.epoch.sizes.Offsets:

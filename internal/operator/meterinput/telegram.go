@@ -63,7 +63,7 @@ type telegramSampler struct {
 	previous, candidate *arrival
 	// start is the selected telegram of the latest close.
 	start *arrival
-	// firstTime is that of the first telegram. An interval that had begun by then has no start.
+	// firstTime is the earliest time of any telegram. An interval that had begun by then has no start.
 	firstTime time.Time
 }
 
@@ -72,7 +72,8 @@ func (t *telegramSampler) addTelegram(next *arrival) (s sample, isSelected bool)
 	previous, candidate := t.previous, t.candidate
 	if t.previous, t.candidate = candidate, next; candidate != nil {
 		next.totalOutage = candidate.totalOutage + candidate.measureOutage(next)
-	} else {
+	}
+	if candidate == nil || next.Time.Before(t.firstTime) {
 		t.firstTime = next.Time
 	}
 	if previous == nil || !previous.precedes(candidate) || !candidate.precedes(next) {
