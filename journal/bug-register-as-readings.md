@@ -4,8 +4,9 @@
 
 **Cause.** Only the range was checked.
 
-**Fix.** A source is a register while a column has only risen, to above 15 kWh and four times its largest step. A file is then refused, and so is each such line.
+**Fix.** A source is a register while a column has only risen, to above 15 kWh and four times its largest step. A file is then refused.
+The same rule for lines refused a factory's rising load after each start, as the model that tested the core found. So lines need two rises, each of under 2%.
 
-**Cost.** The first line is that of a factory too, and passes: see `TestIndistinguishableInputs`. A load above 60 kW loses lines after a start until it first falls.
+**Cost.** The first two lines are those of a factory too, and pass: see `TestIndistinguishableInputs`. A load above 60 kW that creeps upward from a start loses lines until it first falls.
 
 **Test.** `TestRegisterIsNotTakenForReadings` in `internal/operator/meterinput`.

@@ -8,9 +8,13 @@ import (
 var errCumulative = errors.New("the values are large and have only risen, in small steps, as a cumulative " +
 	"register does; pass --register for one")
 
+// The few lines since a start are weaker evidence than a whole file: a factory's load may rise for a while.
+const minLineRiseCount, minLineStepRatio = 2, 50
+
 // channelTrend summarizes the values of one channel so far.
 type channelTrend struct {
 	lastWh, maxStepWh float64
+	riseCount         int
 	hasDecreased      bool
 }
 
@@ -31,15 +35,19 @@ func (d *cumulativeDetector) addSample(s sample) {
 			d.trends = append(d.trends, channelTrend{lastWh: channel.Wh})
 		}
 		trend := &d.trends[index]
+		if channel.Wh > trend.lastWh {
+			trend.riseCount++
+		}
 		trend.hasDecreased = trend.hasDecreased || channel.Wh < trend.lastWh
 		trend.lastWh, trend.maxStepWh = channel.Wh, max(trend.maxStepWh, channel.Wh-trend.lastWh)
 	}
 }
 
 // isCumulative reports whether a channel has risen past what a home can use in an interval, and never fallen.
-func (d *cumulativeDetector) isCumulative() bool {
+// Its value must exceed minStepRatio times its largest step.
+func (d *cumulativeDetector) isCumulative(minRiseCount int, minStepRatio float64) bool {
 	return slices.ContainsFunc(d.trends, func(trend channelTrend) bool {
-		return !trend.hasDecreased && trend.maxStepWh > 0 &&
-			trend.lastWh > max(maxUnconfirmedWh, maxJumpFactor*trend.maxStepWh)
+		return !trend.hasDecreased && trend.riseCount >= minRiseCount &&
+			trend.lastWh > max(maxUnconfirmedWh, minStepRatio*trend.maxStepWh)
 	})
 }

@@ -51,7 +51,7 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 		steps[index] = f.planStep(path, s, next)
 	}
 	refusals, err := listRefusals(path, steps, rowErrors, decreaseCount)
-	if err == nil && !f.isRegister && f.detector.isCumulative() {
+	if err == nil && !f.isRegister && f.detector.isCumulative(1, maxJumpFactor) {
 		err = fmt.Errorf("%s: %w", path, errCumulative)
 	}
 	if err != nil {

@@ -54,7 +54,7 @@ func (f *feeder) recordLine(s sample) error {
 		return fmt.Errorf("%w: it closes in %s; interval_start must be the start of an interval that has closed",
 			meter.ErrFuture, remaining.Round(time.Second))
 	}
-	if f.detector.addSample(s); !f.isRegister && f.detector.isCumulative() {
+	if f.detector.addSample(s); !f.isRegister && f.detector.isCumulative(minLineRiseCount, minLineStepRatio) {
 		return errCumulative
 	}
 	return f.recordSample(s, nil)

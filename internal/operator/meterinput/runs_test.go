@@ -108,7 +108,7 @@ func TestIndistinguishableInputs(t *testing.T) {
 }
 
 func TestRegisterIsNotTakenForReadings(t *testing.T) {
-	for isFile, expected := range map[bool]string{true: "", false: "0:120000"} {
+	for isFile, expected := range map[bool]string{true: "", false: "0:120000 1:120412"} {
 		client := &fakeRecorder{}
 		text := formatRows("interval_start,wh,duration_s,outage_s", "120000,900,0", "120412,900,0", "120824,900,0")
 		refusals, err := feedText(t, Process{}, client, isFile, text)
@@ -159,5 +159,13 @@ func TestCheckpointOfAnEndedSourceIsErasedWithTheReadings(t *testing.T) {
 		if isErased := storage.Get(checkpointKey) == nil; isErased != test.isErased || err != nil {
 			t.Errorf("%s: isErased is %t with error %v, expected %t", name, isErased, err, test.isErased)
 		}
+	}
+}
+
+func TestRisingLoadOfAFactoryIsNoRegister(t *testing.T) {
+	client := &fakeRecorder{}
+	text := formatRows("", "120000,900,0", "121000,900,0", "135000,900,0", "150000,900,0")
+	if refusals, err := feedText(t, Process{}, client, false, text); len(client.readings) != 4 {
+		t.Errorf("readings are %q with refusals %v and error %v", client.formatReadings(), refusals, err)
 	}
 }
