@@ -49,8 +49,9 @@ type Reading struct {
 	// back makes two totals differ by one home only.
 	Wh int64
 	// Duration is the time over which Wh accumulated, measured on a monotonic
-	// timer that time synchronization cannot influence and that runs through
-	// reboots. If it came from the wall clock, an operator could step every
+	// timer that time synchronization cannot influence. An interval in which that
+	// timer restarts, as ReadRawTimer does at a reboot, has no reading.
+	// If it came from the wall clock, an operator could step every
 	// other meter's clock through an interval, and read one home in the total.
 	Duration time.Duration
 	// Outage is the part of Duration in which the home had no supply, by a blackout or

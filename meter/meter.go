@@ -9,7 +9,8 @@
 // rests on these rules, which the meter enforces by itself:
 //
 //  1. It accepts only a roster signed under the root that it has pinned,
-//     and never an older version than one it has accepted (install.go).
+//     and never an older version of an epoch than one it has accepted, except
+//     under a later certificate of the authority (install.go).
 //  2. It produces one report per interval, ever (history.go, reporter.go).
 //  3. As a holder, it answers for one included set per interval, ever (holder.go).
 //  4. It answers only if that set meets the roster's limits (holder.go).
@@ -17,8 +18,8 @@
 //     or far in the future (eviction.go, holder.go).
 //  6. It reports only an interval that lasted about its full length on a
 //     monotonic timer, with supply for at least half of it (history.go).
-//  7. Its pads come from a key that serves one epoch, and that it erases by its
-//     own timer (epochkey.go, erasure.go).
+//  7. Its pads come from a key that serves one epoch, or several that begin
+//     within days, and that it erases by its own timer (epochkey.go, erasure.go).
 //  8. Its long-term key is lost with its state, and erased only by Retire (identity.go).
 package meter
 
@@ -258,7 +259,8 @@ func (m *Meter) IsSetUp() bool {
 }
 
 // Receive processes a datagram from any source, and does not retain it. A
-// malformed, forged or replayed datagram is dropped, and is not an error.
+// malformed or forged datagram is dropped, and is not an error. A replayed request
+// gets the same report or share response as before.
 func (m *Meter) Receive(now Time, datagram []byte, out *Output) error {
 	if m.stopErr != nil {
 		return m.stopErr

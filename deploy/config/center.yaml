@@ -25,3 +25,4 @@ peers:
   2: center-2.example.net:7410
   3: center-3.example.net:7410
   4: center-4.example.net:7410
+  5: center-5.example.net:7410

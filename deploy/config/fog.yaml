@@ -24,3 +24,4 @@ centers:
   - center-2.example.net:7410
   - center-3.example.net:7410
   - center-4.example.net:7410
+  - center-5.example.net:7410

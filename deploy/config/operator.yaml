@@ -14,6 +14,7 @@ centers:
   - center-2.example.net:7410
   - center-3.example.net:7410
   - center-4.example.net:7410
+  - center-5.example.net:7410
 # For fogsum totals and fogsum dashboard.
 api_urls:
   - https://center-0.example.net:7412
@@ -21,3 +22,4 @@ api_urls:
   - https://center-2.example.net:7412
   - https://center-3.example.net:7412
   - https://center-4.example.net:7412
+  - https://center-5.example.net:7412
