@@ -16,6 +16,7 @@ func (m *Mesh) handleTimeout(r request) {
 		r.kind != requestEcho && meter.isHeard && m.now-meter.heardAt < m.Timing.Cutoff {
 		meter.collector.window.HandleLoss()
 	}
+	meter.forgetEarlyAnswers()
 	meter.timeoutCount++
 	if meter.isHeard = false; r.kind == requestReports {
 		meter.isAsked = false

@@ -132,6 +132,14 @@ func (t *Total) hasNoReading(meter *Meter) bool {
 	return t.lacking.Contains(int(meter.Slot)) && t.rechecked.Contains(int(meter.Slot))
 }
 
+// forgetEarlyAnswers precedes a timeout. A meter that had no reading within the burst was not silent.
+func (meter *Meter) forgetEarlyAnswers() {
+	if t, _ := meter.findMissingTotal(); meter.timeoutCount == 0 && t != nil &&
+		t.lacking.Contains(int(meter.Slot)) && !t.hasNoReading(meter) {
+		meter.missCount = 0
+	}
+}
+
 // isSilent reports whether waiting for meter is useless, by evidence no older than since.
 func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	m := t.epoch.mesh
@@ -144,8 +152,6 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 		return false // A congested mesh loses four requests in a row to some live meters.
 	case t.isLate() && m.now-meter.setupSeenAt < m.Timing.Interval:
 		return false // On a full link, its key setup takes minutes, in which requests are lost too.
-	case t.lacking.Contains(int(meter.Slot)) && meter.timeoutCount < silentMissCount && !meter.IsCutOff():
-		return false // Its answers before the end of the burst count as misses, but showed that it was alive.
 	case meter.checkedAt >= since && (meter.isSilent() || meter.missCount > 0 && isQuiet):
 		return !t.isLate() || !t.awaitsRetries() || m.now >= t.getRetryEnd()
 	}

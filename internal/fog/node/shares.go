@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/recovery"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -113,7 +114,7 @@ func (l *leader) requestShares(totals []*total) {
 		}
 		for holder := range r.IterateDue(now) {
 			m := t.getMeter(t.epoch.roster.Committee[holder])
-			if state := m.getState(); state.IsCutOff() {
+			if state := m.getState(); state.IsCutOff() || r.IsEarlyRetry(holder) && isSyncing(state) {
 				r.AddRequest(holder, state.GetExpiry())
 			} else if state.GetCollector().IsOpen() {
 				body := r.buildRequest(holder)
@@ -126,6 +127,12 @@ func (l *leader) requestShares(totals []*total) {
 		}
 		l.node.wakeBy(r.GetWakeTime(now))
 	}
+}
+
+// isSyncing reports whether a holder has probably met its last request with a sync request. It then answers after
+// the sync, whose replies another request would only delay.
+func isSyncing(holder *collection.Meter) bool {
+	return holder.IsAnswering() && !holder.GetCollector().UrgentSetup.IsEmpty()
 }
 
 // findRecovery returns the recovery of interval and the committee index of m in it.

@@ -84,6 +84,12 @@ func (s *Session) AddRequest(index int, expiresAt time.Duration) {
 	h.isAwaited, h.dueAt = true, expiresAt
 }
 
+// IsEarlyRetry reports whether the next request to a result of IterateDue is a retry without a backoff.
+func (s *Session) IsEarlyRetry(index int) bool {
+	count := s.findHolder(index).attemptCount
+	return count > 0 && count < undelayedAttemptCount
+}
+
 // ExpireRequests ends the requests whose time has passed.
 func (s *Session) ExpireRequests(now time.Duration) {
 	for position := range s.holders {
