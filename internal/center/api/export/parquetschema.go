@@ -46,9 +46,10 @@ func checkParquetColumns(file *parquet.File) error {
 			err = errors.New("its nesting differs from that of an export")
 		case !isDeclaredAs(&leaves[index], actual.Node.Type()):
 			err = errors.New("its type annotations contradict each other")
-		case !parquet.EqualTypes(actual.Node.Type(), expected.Node.Type()):
-			for _, rowGroup := range file.RowGroups() {
-				if err = checkColumnValues(rowGroup.ColumnChunks()[index], expected.Node.Type()); err != nil {
+		default:
+			for number, rowGroup := range file.RowGroups() {
+				statistics := &file.Metadata().RowGroups[number].Columns[index].MetaData.Statistics
+				if err = checkColumnValues(rowGroup.ColumnChunks()[index], statistics, expected); err != nil {
 					break
 				}
 			}
@@ -68,23 +69,53 @@ func isDeclaredAs(element *format.SchemaElement, columnType parquet.Type) bool {
 		(!element.ConvertedType.Valid || converted != nil && *converted == element.ConvertedType.V)
 }
 
-func checkColumnValues(chunk parquet.ColumnChunk, expected parquet.Type) error {
+// checkColumnValues fails unless each value of chunk converts exactly to the type of expected, and
+// agrees with statistics. DuckDB trusts those, and sorts a column as offsets from its minimum.
+func checkColumnValues(chunk parquet.ColumnChunk, statistics *format.Statistics, expected parquet.LeafColumn) error {
+	actualType, expectedType := chunk.Type(), expected.Node.Type()
+	isSameType := parquet.EqualTypes(actualType, expectedType)
+	minimum := parseBound(actualType, statistics.MinValue, statistics.Min)
+	maximum := parseBound(actualType, statistics.MaxValue, statistics.Max)
 	reader := parquet.NewColumnChunkValueReader(chunk)
 	defer reader.Close()
+	var nullCount int64
 	for values := make([]parquet.Value, 256); ; {
 		count, err := reader.ReadValues(values)
 		for _, value := range values[:count] {
-			if !value.IsNull() && !isLossless(value, chunk.Type(), expected) {
+			switch {
+			case value.IsNull():
+				nullCount++
+			case !isSameType && !isLossless(value, actualType, expectedType):
 				return fmt.Errorf("the stored value %.60q of type %s is not an exact %s",
-					value.String(), chunk.Type(), expected)
+					value.String(), actualType, expectedType)
+			case !minimum.IsNull() && actualType.Compare(value, minimum) < 0,
+				!maximum.IsNull() && actualType.Compare(value, maximum) > 0:
+				return fmt.Errorf("the stored value %.60q is outside the range in its statistics", value.String())
 			}
 		}
 		if errors.Is(err, io.EOF) {
-			return nil
+			break
 		} else if err != nil {
 			return err
 		}
 	}
+	// Writers disagree on whether an empty list counts as null.
+	hasStatistics := statistics.NullCount != 0 || !minimum.IsNull() || !maximum.IsNull()
+	if hasStatistics && expected.MaxRepetitionLevel == 0 && nullCount != statistics.NullCount {
+		return fmt.Errorf("it has %d nulls, and its statistics say %d", nullCount, statistics.NullCount)
+	}
+	return nil
+}
+
+// parseBound returns a minimum or maximum of a column's statistics, or null if it has none.
+func parseBound(columnType parquet.Type, encoded, deprecated []byte) parquet.Value {
+	if encoded == nil {
+		encoded = deprecated
+	}
+	if encoded == nil {
+		return parquet.NullValue()
+	}
+	return columnType.Kind().Value(encoded)
 }
 
 // isLossless reports whether value, of type actual, keeps its meaning as type expected.

@@ -1,6 +1,8 @@
 package export_test
 
 import (
+	"encoding/binary"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/center/api/export"
 )
 
 // replaceParquetField returns a file with total, in which fieldName has another tag, type and value.
@@ -61,6 +64,46 @@ func TestVerifyAcceptsOnlyLosslessParquetColumns(t *testing.T) {
 		_, err := verifyContent(t, "parquet", strings.ReplaceAll(content, "repeated", "total_wh"))
 		if (err == nil) != edit.isValid || err != nil && !strings.Contains(err.Error(), `column "`) {
 			t.Errorf("%+v: error is %v, expected one that names the column only if the file is invalid", edit, err)
+		}
+	}
+}
+
+func TestVerifyRefusesAlteredParquetStatistics(t *testing.T) {
+	content := exportTotals(t, startNamed(t, "elm"), "parquet", client.Query{})
+	footerStart := len(content) - 8 - int(binary.LittleEndian.Uint32([]byte(content[len(content)-8:])))
+	encode := func(value int64) string { return string(binary.LittleEndian.AppendUint64(nil, uint64(value))) }
+	for _, bound := range []int64{999999, -6} {
+		footer := strings.ReplaceAll(content[footerStart:], encode(-5), encode(bound))
+		_, err := verifyContent(t, "parquet", content[:footerStart]+footer)
+		if !strings.Contains(fmt.Sprint(err), `column "total_wh": the stored value "-5" is outside`) {
+			t.Errorf("with the bounds %d: error is %v, expected one about the statistics", bound, err)
+		}
+	}
+}
+
+func TestVerifyAcceptsTheStatisticsOfManyRowGroups(t *testing.T) {
+	const neighborhoodCount, intervalCount = 180, 100
+	state := apitest.NewState(neighborhoodCount, 7, firstInterval)
+	state.Neighborhoods[3].Sites[0].Name = strings.Repeat("Zürichberg ", 20)
+	for offset := range uint32(intervalCount) {
+		for number := range uint32(neighborhoodCount) {
+			if (number+offset)%50 > 0 {
+				state.Publish(number, firstInterval+offset, int64(number*offset)-5000)
+			}
+		}
+	}
+	content := exportTotals(t, apitest.StartCluster(t, 1, state).Client, "parquet", client.Query{Included: true})
+	rewritten := rewriteExport(t, writeFile(t, "totals.parquet", content), "FROM export ORDER BY total_wh", "parquet")
+	for _, content := range []string{content, rewritten} {
+		var rowCount int
+		err := export.ReadTotals(writeFile(t, "totals", content), "parquet", func(_ int, total *client.Total) error {
+			if total.Final == (total.Signature != "") {
+				rowCount++
+			}
+			return nil
+		})
+		if err != nil || rowCount != neighborhoodCount*intervalCount {
+			t.Errorf("read %d rows with error %v, expected %d", rowCount, err, neighborhoodCount*intervalCount)
 		}
 	}
 }
