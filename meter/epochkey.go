@@ -53,8 +53,8 @@ func (m *Meter) makeNextKeyExpiryRecord() Entry {
 // replaceExpiredNextKey erases an unused key for which no roster has arrived. A roster that
 // was withheld from this meter may make it a holder, so other meters' pads can depend on it.
 func (m *Meter) replaceExpiredNextKey() error {
-	if m.countEnrolledEpochs() > 0 {
-		return nil
+	if err := m.eraseUpgradeKeys(false); err != nil || m.countEnrolledEpochs() > 0 {
+		return err
 	}
 	expiry := uint32(math.MaxUint32) // The first key, which the enrollment record lists, has none.
 	err := loadIntegerRecord(m.storage, kindNextKeyExpiry, 0, &expiry)
@@ -67,6 +67,9 @@ func (m *Meter) replaceExpiredNextKey() error {
 	}
 	nextKey.Purge = true
 	m.discardCandidates(nil)
+	if err := m.eraseUpgradeKeys(true); err != nil {
+		return err
+	}
 	return m.commitChanges(nextKey, m.makeNextKeyExpiryRecord())
 }
 
@@ -161,7 +164,8 @@ func (m *Meter) findListedKey(kind recordKind, e *epoch, listedKey keys.Public) 
 // that by a spare key, or by the key of another epoch of n. The error says why the meter cannot use the slot.
 func (m *Meter) assignEpochKey(n *neighborhood, candidate *candidateRoster) error {
 	header, listedKey, unusedKey := candidate.header, candidate.EpochKey, candidate.key.Public()
-	if listedKey == (keys.Public{}) || listedKey == unusedKey || m.assignSpareKey(candidate) {
+	if listedKey == (keys.Public{}) || listedKey == unusedKey || m.assignSpareKey(candidate) ||
+		m.assignUpgradeKey(n, candidate) {
 		if n.findLaterEpoch(header.Epoch) != nil {
 			return errors.New("the unused key may have been signed for the epoch after a later one")
 		}

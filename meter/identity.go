@@ -170,5 +170,6 @@ func (m *Meter) upgradeState() error {
 	if err := m.checkDeploymentRecord(authorityKey); err != nil {
 		return err
 	}
-	return m.storeIdentity(root.ComputeID(), m.makeDeploymentRecord())
+	return m.storeIdentity(root.ComputeID(), m.makeDeploymentRecord(),
+		Entry{Key: kindNextKey.makeKey(version1MarkerID), Value: []byte{1}})
 }

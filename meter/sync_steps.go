@@ -205,6 +205,8 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 		s.download = rostersync.NewDownload(rostersync.SectionEnrollment, s.manifest.Epochs[0].Version, nil)
 	case s.manifest.NextKeyEpoch != 0 && n.canSignNextKey(s.manifest.NextKeyEpoch):
 		return m.startUpload(n, s.manifest.NextKeyEpoch)
+	case s.manifest.NextKeyEpoch != 0 && m.needsUpgradeKey(n):
+		return m.startUpgradeKeyUpload(n, s.manifest.NextKeyEpoch)
 	default:
 		return m.finishSync(now, n)
 	}
