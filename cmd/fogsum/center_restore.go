@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/internal/center"
+	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/operator/enrollment"
@@ -88,13 +90,17 @@ each remaining one, and restore the backup with the highest term, and then index
 		Args: cobra.ExactArgs(1),
 	}, func(command *cobra.Command, c *config.Center, arguments []string) error {
 		var last core.Position
+		var incompleteErr error
 		if err := atomicfile.Stream(arguments[0], 0o600, func(output io.Writer) (err error) {
 			last, err = center.BackUpOffline(c, host.System(), output)
+			if errors.Is(err, consensus.ErrIncompleteBackup) {
+				incompleteErr, err = err, nil
+			}
 			return err
 		}); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s, up to term %d, index %d.\n", arguments[0], last.Term, last.Index)
-		return nil
+		return incompleteErr
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,6 +20,9 @@ import (
 const restoreIndexGap = 1 << 36
 
 var errIncompleteRestore = errors.New("a restore into this data directory was interrupted; repeat it")
+
+// ErrIncompleteBackup means that BackupOffline has written a valid backup, which lacks the end of the log.
+var ErrIncompleteBackup = errors.New("the backup is valid, but lacks the last log entries")
 
 // Backup writes a consistent copy of the state machine that includes every
 // command committed before the call. The node keeps serving meanwhile.
@@ -57,24 +61,36 @@ func BackupOffline(config Config, machine StateMachine, destination io.Writer) (
 	batch := d.pebble.NewIndexedBatch() // It is never committed.
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	tx := transaction{reader{d, batch}, batch}
-	if err := machine.Reload(tx); err != nil {
+	replayErr := replayLog(machine, tx, state)
+	if err := setRecord(batch, appliedKey, state.Applied); err != nil {
 		return last, err
 	}
-	checkpoint := state.Applied
-	for _, entry := range state.Entries {
-		if entry.GetIndex() <= checkpoint.Index {
-			continue
-		}
+	last = core.Position{Term: state.Applied.Term, Index: state.Applied.Index}
+	if err := tx.writeStream(destination); err != nil || replayErr == nil {
+		return last, err
+	}
+	return last, fmt.Errorf("%w: %w", ErrIncompleteBackup, replayErr)
+}
+
+// replayLog applies the unapplied entries of state to tx, and advances state.Applied, until one fails.
+func replayLog(machine StateMachine, tx Transaction, state core.State) error {
+	entries := slices.DeleteFunc(state.Entries, func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() <= state.Applied.Index
+	})
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := machine.Reload(tx); err != nil {
+		return err
+	}
+	for _, entry := range entries {
 		command := core.Command{Index: entry.GetIndex(), Data: core.GetCommand(entry)}
 		if _, err := ApplyCommands(machine, tx, []core.Command{command}); err != nil {
-			return last, err
+			return err
 		}
-		checkpoint.Index, checkpoint.Term = entry.GetIndex(), entry.GetTerm()
+		state.Applied.Index, state.Applied.Term = entry.GetIndex(), entry.GetTerm()
 	}
-	if err := setRecord(batch, appliedKey, checkpoint); err != nil {
-		return last, err
-	}
-	return core.Position{Term: checkpoint.Term, Index: checkpoint.Index}, tx.writeStream(destination)
+	return nil
 }
 
 // BackupSummary describes a valid backup.

@@ -143,6 +143,29 @@ func TestOfflineBackupHasEveryConfirmedCommand(t *testing.T) {
 	}
 }
 
+// failingMachine cannot apply any command.
+type failingMachine struct{ keyValueMachine }
+
+func (*failingMachine) Apply(Transaction, uint64, []byte) (any, error) {
+	return nil, errors.New("unknown command")
+}
+
+func TestOfflineBackupEndsBeforeAnEntryThatCannotBeApplied(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.writeKeys(c.nodes[0], 0, 5)
+	c.writeKeys(c.nodes[0], 5, 6)
+	config := c.nodes[0].config
+	config.Host.FS = c.nodes[0].copyDisk()
+	var backup bytes.Buffer
+	if _, err := BackupOffline(config, &failingMachine{}, &backup); !errors.Is(err, ErrIncompleteBackup) {
+		t.Errorf("BackupOffline returned %v, expected ErrIncompleteBackup", err)
+	}
+	if summary, err := VerifyBackup(&backup); err != nil || summary.RecordCount != 5 {
+		t.Errorf("VerifyBackup returned %+v and %v, expected 5 records", summary, err)
+	}
+}
+
 func TestEveryDamageToBackupIsDetected(t *testing.T) {
 	t.Parallel()
 	backup := makeSmallBackup(t)

@@ -49,8 +49,8 @@ func (t *trial) buildWithClockLag() {
 }
 
 // extractUpgradeCommands returns the shell blocks of one upgrade in CHANGELOG.md.
-func (t *trial) extractUpgradeCommands(protocolVersion int) string {
-	heading := fmt.Sprintf("### Upgrade to protocol version %d\n", protocolVersion)
+func (t *trial) extractUpgradeCommands(title string) string {
+	heading := "### Upgrade " + title + "\n"
 	_, section, found := strings.Cut(string(t.readFile(repositoryRoot+"/CHANGELOG.md")), heading)
 	if !found {
 		t.Fatalf("CHANGELOG.md has no heading %q", heading)
@@ -59,17 +59,23 @@ func (t *trial) extractUpgradeCommands(protocolVersion int) string {
 	return strings.Join(findCommandBlocks([]byte(section)), "")
 }
 
-func TestUpgradeFromProtocolVersion1(t *testing.T) { checkUpgrade(newTrial(t), "cd17f01", 2, 3) }
+func TestUpgradeFromProtocolVersion1(t *testing.T) {
+	checkUpgrade(newTrial(t), "cd17f01", "to protocol version 2", 3)
+}
 
 // The center of this release was killed, and its log ends with an unapplied entry.
-func TestUpgradeFromProtocolVersion2(t *testing.T) { checkUpgrade(newTrial(t), "511d4af", 3, 2) }
+func TestUpgradeFromProtocolVersion2(t *testing.T) {
+	checkUpgrade(newTrial(t), "511d4af", "to protocol version 3", 2)
+}
 
 // The center of this release was killed too. One total is provisional, and its missing meter returns.
-func TestUpgradeFromProtocolVersion3(t *testing.T) { checkUpgrade(newTrial(t), "f674837", 3, 2) }
+func TestUpgradeFromTheFourthRelease(t *testing.T) {
+	checkUpgrade(newTrial(t), "f674837", "from the fourth release", 2)
+}
 
 // checkUpgrade runs the commands of CHANGELOG.md on the files of a cluster that a release left
 // with four closed intervals, of which at least two have no outcome. compatibilitytest/testdata/generate.sh made them.
-func checkUpgrade(t *trial, release string, nextProtocolVersion, expectedEpoch int) {
+func checkUpgrade(t *trial, release, title string, expectedEpoch int) {
 	t.buildWithClockLag()
 	schemetest.Must(0, os.CopyFS(t.directory, os.DirFS("testdata/"+release)))
 	stored := slices.DeleteFunc(t.readExport("outcomes.jsonl"), func(total client.Total) bool {
@@ -80,7 +86,7 @@ func checkUpgrade(t *trial, release string, nextProtocolVersion, expectedEpoch i
 		"export CLOCK_LAG_SECONDS=%d\nrelease=%s first_start=%d stored_count=%d expected_epoch=%d\n"+
 			"follow_changelog() {\n%s}\n%s",
 		time.Since(stopTime)/time.Second, release, stored[0].Start.Unix(), len(stored), expectedEpoch,
-		strings.ReplaceAll(t.extractUpgradeCommands(nextProtocolVersion), "--from 48h", "--from 35s"),
+		strings.ReplaceAll(t.extractUpgradeCommands(title), "--from 48h", "--from 35s"),
 		t.readFile("testdata/upgrade.sh"))))
 
 	totals := t.readExport("upgraded.jsonl")
