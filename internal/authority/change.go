@@ -34,6 +34,8 @@ type change struct {
 	// finalMembers differs from spec.Members if isPreceding: see precede.go.
 	finalMembers []roster.Member
 	isPreceding  bool
+	// carriedRemovals are the scheduled changes, if the epoch that replaces abandoned rosters precedes them.
+	carriedRemovals []roster.Amendment
 	// history is a copy of the archive's, brought up to the present.
 	history *enrollmentpb.NeighborhoodHistory
 	// added and removed are the difference from previous. A meter whose key or ID
@@ -135,7 +137,16 @@ func (c *change) buildRosters() (roster.Schedule, error) {
 	spec := c.spec
 	spec.Version += uint16(len(rosters))
 	next, err := roster.New(spec, rand.Reader)
-	return append(rosters, next), err
+	for _, removal := range c.carriedRemovals {
+		if err == nil {
+			next, err = next.Amend(removal)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	next.Version = spec.Version
+	return append(rosters, next), nil
 }
 
 // buildExtension returns an amendment that extends the previous roster towards the new epoch, as far as the

@@ -30,6 +30,30 @@ func (c *change) rebaseOnSchedule() {
 	c.finalMembers = append(roster.SubtractMembers(remaining, slices.Concat(c.removed, c.added)), c.added...)
 }
 
+// listCarriedRemovals returns the scheduled changes as amendments of the epoch that replaces abandoned rosters.
+// It returns nil, so that the epoch follows them, unless they are only removals, and few enough for any committee.
+func (c *change) listCarriedRemovals() (removals []roster.Amendment) {
+	if !c.isAbandoning || !c.isPreceding || c.previous.IsClosing() || c.schedule.FindRoster(c.firstInterval) == nil {
+		return nil
+	}
+	memberCount, removedCount := len(c.spec.Members), 0
+	for interval := c.schedule.FindNextChange(c.firstInterval); interval != 0; {
+		before, after := c.schedule.ListMembers(interval-1), c.schedule.ListMembers(interval)
+		if len(roster.SubtractMembers(after, before)) > 0 || interval >= c.spec.ExpiryInterval {
+			return nil
+		}
+		removal := roster.Amendment{Interval: interval}
+		for _, member := range roster.SubtractMembers(before, slices.Concat(after, c.removed)) {
+			removal.Remove, removedCount = append(removal.Remove, member.ID), removedCount+1
+		}
+		removals, interval = append(removals, removal), c.schedule.FindNextChange(interval)
+	}
+	if !roster.CanAnyEpochLose(memberCount, removedCount) {
+		return nil
+	}
+	return removals
+}
+
 func (c *change) describeConflict() error {
 	return fmt.Errorf("the change needs a new epoch (%s), which would cancel the one scheduled for %s; "+
 		"choose a later time, or pass --cancel-scheduled",

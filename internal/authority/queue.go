@@ -131,8 +131,8 @@ func (c *change) resolveAt(firstInterval uint32) error {
 	if err := c.compareMembers(); err != nil {
 		return err
 	}
-	switch c.epochReason = c.findEpochReason(); {
-	case !c.isPreceding || c.epochReason == "" || c.isRedundant():
+	switch c.epochReason, c.carriedRemovals = c.findEpochReason(), c.listCarriedRemovals(); {
+	case !c.isPreceding || c.epochReason == "" || c.isRedundant() || len(c.carriedRemovals) > 0:
 		return nil
 	case c.schedule.FindRoster(c.firstInterval) == nil:
 		return c.resolveAt(c.schedule[0].FirstInterval)

@@ -53,3 +53,18 @@ func TestNewEpochExtendsAnExpiredRosterWithinTheLifetimeOfItsKeys(t *testing.T) 
 		}
 	}
 }
+
+func TestEpochAfterAMissedFilePrecedesAScheduledRetirement(t *testing.T) {
+	f := newFixture(t)
+	retirement := f.scheduleLater(f.proposeChanges, "retire,large-1")
+	f.applyProposal(retirement)
+	f.requireSignature(f.proposeChanges("add,a,large"))
+	f.now = f.now.Add(day)
+	f.applyChanges("add,b,large")
+	f.requireMembers("large", 201, "a", "b")
+	if r := f.findRoster("large"); r.FirstInterval != f.options.EffectiveInterval ||
+		r.Members[1].Until != retirement.EffectiveInterval {
+		t.Errorf("the epoch starts at %d and the meter leaves at %d, expected %d and %d",
+			r.FirstInterval, r.Members[1].Until, f.options.EffectiveInterval, retirement.EffectiveInterval)
+	}
+}

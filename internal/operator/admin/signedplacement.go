@@ -38,7 +38,9 @@ func (t Topology) AddNeighborhood(request, placement *rpc.ApplyRequest, n *rpc.N
 	n = proto.CloneOf(n)
 	request.Neighborhoods = append(request.Neighborhoods, n)
 	if len(n.Replicas) > 0 {
-		n.Replicas = append(n.Replicas[:1], t.SelectKnownNodes(request, n.Replicas[1:])...)
+		primary := t.findSuccessor(request, placement, n.Replicas[0])
+		backups := slices.DeleteFunc(n.Replicas[1:], func(node uint32) bool { return node == primary })
+		n.Replicas = append([]uint32{primary}, t.SelectKnownNodes(request, backups)...)
 	}
 	index := slices.IndexFunc(placement.Meshes, func(mesh *rpc.Mesh) bool { return mesh.Number == n.Mesh })
 	if index < 0 {
@@ -64,6 +66,17 @@ func (t Topology) AddNeighborhood(request, placement *rpc.ApplyRequest, n *rpc.N
 		mesh.Number = max(mesh.Number, other.Number+1)
 	}
 	n.Mesh, request.Meshes = mesh.Number, append(request.Meshes, mesh)
+}
+
+// findSuccessor returns node, which is from placement, or its substation's current node if it has been removed.
+func (t Topology) findSuccessor(request, placement *rpc.ApplyRequest, node uint32) uint32 {
+	index := slices.IndexFunc(placement.FogNodes, func(planned *rpc.FogNode) bool { return planned.Node == node })
+	if index >= 0 && len(t.SelectKnownNodes(request, []uint32{node})) == 0 {
+		if successor, found := t.MapSubstations()[placement.FogNodes[index].Name]; found {
+			return successor
+		}
+	}
+	return node
 }
 
 // SelectKnownNodes returns the elements of nodes that t or request has as a fog node.

@@ -66,3 +66,10 @@ func SubtractMembers(members, excluded []Member) (difference []Member) {
 	}
 	return difference
 }
+
+// CanAnyEpochLose reports whether a new epoch of memberCount meters allows removedCount removals,
+// whichever committee it draws.
+func CanAnyEpochLose(memberCount, removedCount int) bool {
+	return removedCount <= (&Header{InitialMemberCount: memberCount}).GetChangeLimit() &&
+		removedCount < ComputeExposureLimit(computeMinCommitteeSize(memberCount))
+}
