@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 
 	"fogsum.example/fogsum/internal/platform/config"
@@ -23,7 +24,11 @@ type drainFile struct {
 // RecordDrain durably adds replicasByMesh to what earlier attempts to drain a fog node have
 // recorded, and returns the result.
 func (d *Directory) RecordDrain(node uint32, replicasByMesh map[uint32][]uint32) (map[uint32][]uint32, error) {
-	path := d.GetIdentityPath(pki.Identity{Role: pki.RoleFog, Node: node})
+	identity := pki.Identity{Role: pki.RoleFog, Node: node}
+	path := d.GetIdentityPath(identity)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		path = filepath.Join(d.Path, retiredName, identity.String()) // A restore has undone an earlier drain.
+	}
 	file := drainFile{config.FormatVersion, map[uint32][]uint32{}}
 	err := readVersionedFile(filepath.Join(path, drainName), &file, &file.FormatVersion)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
