@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // arrivalPeriod spreads reportCount reports evenly over (startSecond, endSecond].
@@ -51,6 +53,17 @@ func TestCongestedMeterLinkDelaysATotal(t *testing.T) {
 				len(h.counts), includedCount, elapsed, c)
 		}
 	}
+}
+
+func TestLateTotalWaitsWhileMetersKeepReturning(t *testing.T) {
+	knownbug.Expect(t, "late-total-omits-returning-meters", `^the total has 19\d of 200`, func() error {
+		h := newHarness(t, 200, nil)
+		h.runUntil(h.hasFreeze, h.sendArrivals(arrivalPeriod{200, 0, 800}))
+		if count := slotset.Set(h.freezes[0].Included).Count(); count != 200 {
+			return fmt.Errorf("the total has %d of 200 meters", count)
+		}
+		return nil
+	})
 }
 
 // An overloaded socket drops the answers to echoes too.

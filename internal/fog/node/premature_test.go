@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestReportIsPrematureOnlyIfTheOtherMetersAgree(t *testing.T) {
@@ -28,4 +30,17 @@ func TestReportIsPrematureOnlyIfTheOtherMetersAgree(t *testing.T) {
 			t.Errorf("isCenterBehind is %t, and isRefused %t", isCenterBehind, isRefused)
 		}
 	}
+}
+
+func TestReportOfAnIntervalThatHasNotBegunIsRefused(t *testing.T) {
+	knownbug.Expect(t, "mislabelled-reading", "is accepted", func() error {
+		h := newHarness(t, 20, nil)
+		next := h.timing.IntervalAt(h.getWallTime()) + 1
+		h.HandleDatagram(meterAddress, h.buildOffsets(0))
+		size := h.GetStats().StoreSize
+		if h.HandleDatagram(meterAddress, h.buildReport(0, next)); h.GetStats().StoreSize > size {
+			return fmt.Errorf("a report for interval %d is accepted before it begins", next)
+		}
+		return nil
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 var dropoutMeterCount = flag.Int("dropout-meters", 0,
@@ -54,9 +55,8 @@ func TestEightDaysBelowTheFloor(t *testing.T) {
 					if plan.Scheme, plan.Radio.LossPercent = id, 0; isAlone {
 						plan.MeterCounts = plan.MeterCounts[:1]
 					}
-					// As with 500 paillier meters, the cap is reached on the fourth day. Behind a NAT, what
-					// did not fit can only be fetched as meters send, which takes past the next deadline.
-					if id == scheme.ElGamal && link != natLink {
+					// As with 500 paillier meters, the cap is reached on the fourth day.
+					if id == scheme.ElGamal {
 						plan.MaxReportSize = 700 * plan.MeterCounts[0] * elGamalReportSize
 					}
 					if *dropoutMeterCount == 0 {
@@ -196,9 +196,21 @@ func (d *longDropout) checkReceipts(ids []totalID, lost *meterNode) {
 
 func (d *longDropout) checkRecovery(ids []totalID, returnTime time.Duration) {
 	limit := d.getNextDeadline(returnTime)
+	deadline, isCappedBehindNAT := limit, d.MaxReportSize > 0 && d.Mesh.NATTimeout > 0
 	if d.Mesh.BitsPerSecond > 0 || d.Mesh.isMultihop() {
-		limit = d.now // a week of reports congests these links
+		limit, isCappedBehindNAT = d.now, false // a week of reports congests these links
+	} else if isCappedBehindNAT {
+		limit += d.Timing.Interval
 	}
 	delay := requirePublishedBy(d.t, d.simulation, ids, limit) - returnTime
+	if isCappedBehindNAT && *dropoutMeterCount == 0 {
+		// What did not fit is fetched only as meters send.
+		knownbug.Expect(d.t, "capped-backlog-behind-nat", "after the next deadline", func() error {
+			if excess := returnTime + delay - deadline; excess > 0 {
+				return fmt.Errorf("the last total is published %s after the next deadline", excess)
+			}
+			return nil
+		})
+	}
 	d.t.Logf("the last is published %.0f s after the return", delay.Seconds())
 }
