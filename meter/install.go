@@ -57,7 +57,7 @@ func (m *Meter) verifyEnrollment(n *neighborhood, section []byte, out *Output) (
 			return nil, err
 		}
 	}
-	if err := m.revokeRosters(n, header, enrollment.EpochKey, out); err != nil {
+	if err := m.revokeRosters(n, header, enrollment, out); err != nil {
 		return nil, err
 	}
 	if err := m.checkSuccession(n, header); err != nil {

@@ -51,13 +51,9 @@ func TestMoveToARosterUnderThePreviousCertificate(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	source, target := n.startGroup(scheme.ElGamal, 20), n.startGroup(scheme.ElGamal, 20)
-	mover, previous := n.devices[0], n.authority
+	mover := n.devices[0]
 	target.amendRoster(roster.Amendment{Interval: firstInterval + 3, Add: listMembers(mover)})
-	n.authority.Key = n.generateSigningKey()
-	n.authority.Certificate = trust.Certificate{
-		Serial: 2, NotAfter: previous.Certificate.NotAfter, Key: trust.GetPublicKey(n.authority.Key),
-	}
-	requireNoError(n.authority.Certificate.Sign(n.deployment.Root, previous.Key))
+	n.issueSecondCertificate()
 	source.amendRoster(roster.Amendment{Interval: firstInterval + 3})
 	source.rotateEpoch(scheme.ElGamal, firstInterval+3, n.devices[1:20])
 	source.server.SetForward(mover.key, target.route)
@@ -128,4 +124,33 @@ func TestScheduledMoveKeepsTheLinkOfTheSource(t *testing.T) {
 	if source.reports[messageID{mover, firstInterval + 6}] == nil {
 		t.Error("the report has not reached a live replica by the cutoff")
 	}
+}
+
+func (n *network) issueSecondCertificate() {
+	previous := n.authority
+	n.authority.Key = n.generateSigningKey()
+	n.authority.Certificate = trust.Certificate{
+		Serial: 2, NotAfter: previous.Certificate.NotAfter, Key: trust.GetPublicKey(n.authority.Key),
+	}
+	requireNoError(n.authority.Certificate.Sign(n.deployment.Root, previous.Key))
+}
+
+func TestAmendmentUnderANewCertificateKeepsTheScheduledEpochOfAJoiningMeter(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 20)
+	joining := n.addDevices(1)[0]
+	g.rotateEpoch(scheme.ElGamal, firstInterval+8, n.devices)
+	joining.route = g.route
+	joining.startMeter()
+	n.runIntervals(firstInterval, firstInterval+5)
+	if !joining.IsSetUp() {
+		t.Fatal("the joining meter has not installed its epoch")
+	}
+	n.issueSecondCertificate()
+	amended := requireValue(roster.Schedule(g.rosters).Amend(roster.Amendment{Interval: firstInterval + 7}))
+	g.serveRosters(g.signRoster(amended[0], nil), g.signRoster(amended[1], nil))
+	joining.startMeter()
+	n.runIntervals(firstInterval+6, firstInterval+8)
+	g.checkTotal(firstInterval+8, 21)
 }

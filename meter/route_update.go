@@ -18,6 +18,23 @@ func (m *Meter) UpdateRoute(route []byte) error {
 	return m.acceptBootstrapRoute(route)
 }
 
+// followRedirect stores the route that a former replica of n has sent, if it is newer.
+func (m *Meter) followRedirect(n *neighborhood, encoded []byte) error {
+	route, err := m.parseRoute(encoded)
+	if err != nil || route.Neighborhood != n.route.Neighborhood || !m.isRouteNewer(n, route) {
+		return err
+	}
+	if err := m.verifyRoute(route, false); err != nil {
+		return err
+	}
+	if _, err := m.storeRoute(route, false); err != nil {
+		return err
+	}
+	m.restartSync(n)
+	n.sync.request, m.link.retries = nil, retryTimer{}
+	return nil
+}
+
 // isRouteNewer reports whether route replaces the stored route of n.
 func (m *Meter) isRouteNewer(n *neighborhood, route *verifiedRoute) bool {
 	switch {

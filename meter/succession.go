@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 )
@@ -82,11 +81,20 @@ func (m *Meter) checkIssuer(n *neighborhood, header *verifiedHeader) error {
 	return nil
 }
 
+// isEarlierAmendment reports whether a roster can be an amendment of an epoch that precedes every later one
+// that the meter holds. A reset with a lower epoch than a forged one has no higher version.
+func (n *neighborhood) isEarlierAmendment(epochNumber, version uint16, firstInterval uint32) bool {
+	later := n.findLaterEpoch(epochNumber)
+	return later != nil && n.findEpochByNumber(epochNumber) == nil && version > n.getLatestEpoch().header.Version &&
+		firstInterval < later.header.FirstInterval
+}
+
 // listContradictedEpochs returns the epochs under a revoked certificate that the authority
 // cannot have signed before header.
-func (n *neighborhood) listContradictedEpochs(header *verifiedHeader) (contradicted []*epoch) {
+func (n *neighborhood) listContradictedEpochs(header *verifiedHeader, isMember bool) (contradicted []*epoch) {
 	held := n.findEpochByNumber(header.Epoch)
-	isAmendment := held != nil && held.header.CommitteeHash == header.CommitteeHash
+	isAmendment := held != nil && held.header.CommitteeHash == header.CommitteeHash ||
+		!isMember && n.isEarlierAmendment(header.Epoch, header.Version, header.FirstInterval)
 	for _, e := range n.epochs {
 		if e.header.certificateRank >= header.certificateRank {
 			continue
@@ -100,10 +108,13 @@ func (n *neighborhood) listContradictedEpochs(header *verifiedHeader) (contradic
 }
 
 // revokeRosters forgets the version and the epochs by which a revoked key would block header. If
-// the meter has spent listedKey on one of them, that key becomes the unused one again. The records
+// the meter has spent the listed key on one of them, that key becomes the unused one again. The records
 // of what the meter has reported and answered stay.
-func (m *Meter) revokeRosters(n *neighborhood, header *verifiedHeader, listedKey keys.Public, out *Output) error {
-	contradicted := n.listContradictedEpochs(header)
+func (m *Meter) revokeRosters(
+	n *neighborhood, header *verifiedHeader, enrollment *rostersync.Enrollment, out *Output,
+) error {
+	listedKey := enrollment.EpochKey
+	contradicted := n.listContradictedEpochs(header, enrollment.IsMember())
 	isNewCertificate := n.rosterVersion > 0 && header.certificateRank > m.getCertificateRank(n)
 	if len(contradicted) == 0 && !isNewCertificate {
 		return nil
@@ -189,7 +200,8 @@ func (m *Meter) checkSuccession(n *neighborhood, header *verifiedHeader) error {
 func (m *Meter) needsRoster(n *neighborhood, entry rostersync.ManifestEntry) bool {
 	held, latest, rank := n.findEpochByNumber(entry.Epoch), n.getLatestEpoch(), m.getCertificateRank(n)
 	switch {
-	case latest != nil && entry.CertificateRank < rank:
+	case latest != nil && entry.CertificateRank < rank,
+		!entry.IsMember && n.isEarlierAmendment(entry.Epoch, entry.Version, entry.FirstInterval):
 		return false
 	case entry.CertificateRank > rank || held != nil && entry.CertificateRank > held.header.certificateRank:
 		return entry.IsMember || latest != nil

@@ -292,6 +292,9 @@ func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []b
 	if s == nil {
 		return nil
 	}
+	if route := s.download.ParseRedirect(body); len(route) > 0 {
+		return m.handleSyncError(now, n, m.followRedirect(n, route), out)
+	}
 	isNew, err := s.download.HandleReply(body)
 	if !isNew && err == nil {
 		return nil

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -94,6 +95,14 @@ func hashMeterID(meterID string) uint32 {
 
 // scanRosters calls visit with the latest roster of each stored epoch of a neighborhood,
 // in ascending order. visit may retain its argument.
+// HasListedKey reports whether any stored roster of neighborhood has a member with key.
+func HasListedKey(reader keyvalue.Reader, neighborhood uint32, key keys.Public) (isListed bool, err error) {
+	err = scanRosters(reader, neighborhood, func(r *roster.Roster) {
+		isListed = isListed || slices.ContainsFunc(r.Members, func(m roster.Member) bool { return m.Key == key })
+	})
+	return isListed, err
+}
+
 func scanRosters(reader keyvalue.Reader, neighborhood uint32, visit func(*roster.Roster)) error {
 	return scanRange(reader, makeKey(prefixRoster, neighborhood), makeKey(prefixRoster, neighborhood, math.MaxUint32),
 		func(_, value []byte) error {

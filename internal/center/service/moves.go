@@ -6,8 +6,10 @@ import (
 	"slices"
 	"sync"
 
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // moveIndex maps the keys of leaving meters to their enrollments, in order of time. It is
@@ -17,6 +19,8 @@ type moveIndex struct {
 	mutex    sync.Mutex
 	revision uint64
 	moves    map[keys.Public][]enrollmentPeriod
+	// formerMembers is like moves, for the keys that were looked up and that only dropped epochs of the source list.
+	formerMembers map[keys.Public][]enrollmentPeriod
 }
 
 // enrollmentPeriod is a meter's enrollment in consecutive epochs of one neighborhood.
@@ -31,10 +35,48 @@ func (m *moveIndex) listPeriods(state *ledger.State, key []byte) []enrollmentPer
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.revision < state.Metadata.DirectoryRevision {
-		m.revision, m.moves = state.Metadata.DirectoryRevision, findMoves(state)
-	}
+	m.refreshIndex(state)
 	return m.moves[keys.Public(key)]
+}
+
+// refreshIndex needs m.mutex.
+func (m *moveIndex) refreshIndex(state *ledger.State) {
+	if m.revision < state.Metadata.DirectoryRevision || m.formerMembers == nil {
+		m.revision, m.moves = state.Metadata.DirectoryRevision, findMoves(state)
+		m.formerMembers = map[keys.Public][]enrollmentPeriod{}
+	}
+}
+
+// locateMeter is findDestination, also for a meter that only the dropped epochs of source list.
+func (m *moveIndex) locateMeter(
+	reader keyvalue.Reader, state *ledger.State, source *ledger.Group, key []byte,
+) (*ledger.Group, error) {
+	if len(key) != keys.Size || slices.ContainsFunc(source.Rosters, func(r *roster.Roster) bool {
+		return slices.ContainsFunc(r.Members, func(member roster.Member) bool { return member.Key == keys.Public(key) })
+	}) {
+		return m.findDestination(state, source.Number, key), nil
+	}
+	if wasMember, err := ledger.HasListedKey(reader, source.Number, keys.Public(key)); !wasMember {
+		return nil, err
+	}
+	for _, period := range m.searchPeriods(state, keys.Public(key)) {
+		if group := state.GetGroup(period.neighborhood); group != nil && period.from < period.end &&
+			period.neighborhood != source.Number {
+			return group, nil
+		}
+	}
+	return nil, nil
+}
+
+// searchPeriods returns the enrollments of the meter with key. The first call reads every served roster.
+func (m *moveIndex) searchPeriods(state *ledger.State, key keys.Public) []enrollmentPeriod {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refreshIndex(state)
+	if _, found := m.formerMembers[key]; !found {
+		m.formerMembers[key] = fillPeriods(state, map[keys.Public][]enrollmentPeriod{key: nil})[key]
+	}
+	return m.formerMembers[key]
 }
 
 // findDestination returns the group that enrolls the meter with key after its current
@@ -63,6 +105,11 @@ func findMoves(state *ledger.State) map[keys.Public][]enrollmentPeriod {
 			moves[key] = nil
 		}
 	}
+	return fillPeriods(state, moves)
+}
+
+// fillPeriods sets the enrollments of the keys that moves has, and returns moves.
+func fillPeriods(state *ledger.State, moves map[keys.Public][]enrollmentPeriod) map[keys.Public][]enrollmentPeriod {
 	for _, group := range state.Groups() {
 		appendPeriods(moves, group)
 	}

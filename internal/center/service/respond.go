@@ -64,7 +64,7 @@ func (s *Service) Respond(
 			result, writeResults = writeResults[0], writeResults[1:]
 		}
 		response.Results[index] = result
-		if result.Code == rpc.Code_CODE_OK && hasPayload(operation) {
+		if result.Code == rpc.Code_CODE_OK && hasPayload(operation) || isRedirect(state, operation, result) {
 			incomplete = append(incomplete, index)
 			if operation.GetGetConfig() != nil {
 				requestedRosters = append(requestedRosters, state.GetGroup(operation.Neighborhood).Rosters...)
@@ -136,6 +136,12 @@ func authorizeRead(state *ledger.State, node uint32, operation *rpc.Operation, c
 	return result
 }
 
+// isRedirect reports whether result gets the route of a neighborhood of which the caller is no replica.
+func isRedirect(state *ledger.State, operation *rpc.Operation, result *rpc.Result) bool {
+	return result.Code == rpc.Code_CODE_NOT_ASSIGNED && operation.GetLocateMeter() != nil &&
+		state.GetGroup(operation.Neighborhood) != nil
+}
+
 func hasPayload(operation *rpc.Operation) bool {
 	switch operation.Kind.(type) {
 	case *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_Freeze, *rpc.Operation_LocateMeter,
@@ -163,7 +169,10 @@ func (s *Service) addPayload(
 	case *rpc.Operation_CheckDiagnostic:
 		err = s.checkDiagnostic(group, kind.CheckDiagnostic, result)
 	case *rpc.Operation_LocateMeter:
-		destination := s.moves.findDestination(state, group.Number, kind.LocateMeter.GetMeterKey())
+		destination := group
+		if result.Code == rpc.Code_CODE_OK {
+			destination, err = s.moves.locateMeter(reader, state, group, kind.LocateMeter.GetMeterKey())
+		}
 		if destination != nil {
 			result.Route, _, err = s.signRoute(state, destination, group)
 		} else {

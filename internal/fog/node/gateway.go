@@ -66,8 +66,12 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 	g := n.groups[header.Neighborhood]
 	sender, found := g.findSender(header, body)
 	if !found {
-		if header.Type == wire.TypeSyncRequest && g != nil && g.config != nil && g.mesh.leader != nil {
-			g.mesh.leader.serveUnlisted(g, source, header, body, datagram)
+		switch {
+		case header.Type != wire.TypeSyncRequest:
+		case g == nil:
+			n.redirectMeter(source, body, datagram)
+		case g.config != nil && g.mesh.leader != nil:
+			g.mesh.leader.serveUnlisted(g, source, datagram)
 		}
 		return UnknownMeter
 	}

@@ -1,40 +1,101 @@
 package node
 
-// A meter that no roster here lists gets only the manifest, the signed headers and the
-// route. It can then tell that it is not enrolled from being unreachable, and learns that
-// a move to this neighborhood was cancelled.
+// A meter that no roster here lists gets only the manifest, the signed headers and the routes. It can then tell
+// that it is not enrolled from being unreachable, and learns of a move that it has missed, or that was cancelled.
+// A meter of a neighborhood that this node does not serve gets that neighborhood's route.
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // Anyone can invent a key, and each request costs a key agreement and a reply's airtime.
-// The leader therefore handles one per period, after a burst.
+// A leader therefore handles one per period, after a burst, and so does a node for other neighborhoods.
 const (
 	unlistedRequestPeriod = 500 * time.Millisecond
 	unlistedBurstSize     = 32
 )
 
-func (l *leader) serveUnlisted(g *group, source netip.AddrPort, header wire.Header, body, datagram []byte) {
-	n := l.node
+// unlistedRequest is an authenticated sync request from a meter without a slot.
+type unlistedRequest struct {
+	key     keys.Public
+	linkKey keys.Symmetric
+	source  netip.AddrPort
+	header  wire.Header
+	body    []byte
+}
+
+// admitUnlisted returns nil unless datagram is an authentic, public sync request within the rate that dueAt limits.
+func (n *Node) admitUnlisted(dueAt *time.Duration, source netip.AddrPort, datagram []byte) *unlistedRequest {
+	header, body, _ := wire.Split(datagram)
 	key, err := rostersync.RequestKey(body)
-	if err != nil || !rostersync.IsPublicRequest(body) ||
-		l.setup.unlistedDueAt > n.now+unlistedBurstSize*unlistedRequestPeriod {
-		return
+	if err != nil || !rostersync.IsPublicRequest(body) || *dueAt > n.now+unlistedBurstSize*unlistedRequestPeriod {
+		return nil
 	}
-	l.setup.unlistedDueAt = max(l.setup.unlistedDueAt, n.now) + unlistedRequestPeriod
+	*dueAt = max(*dueAt, n.now) + unlistedRequestPeriod
 	secret, err := n.Key.Agree(key)
 	linkKey := wire.DeriveLinkKey(secret, n.Deployment.ID, key, n.Key.Public())
 	if err != nil || !wire.Verify(datagram, &linkKey) {
+		return nil
+	}
+	return &unlistedRequest{key: key, linkKey: linkKey, source: source, header: header, body: slices.Clone(body)}
+}
+
+func (n *Node) replyToUnlisted(r *unlistedRequest, reply []byte) {
+	r.header.Type = wire.TypeSyncReply
+	data := wire.AppendTag(append(wire.AppendHeader(nil, r.header), reply...), &r.linkKey)
+	n.output.Datagrams = append(n.output.Datagrams, Datagram{Address: r.source, Data: data})
+}
+
+// locateUnlisted passes the center's result for r to handle, or nil if the exchange fails.
+func (n *Node) locateUnlisted(r *unlistedRequest, handle func(*rpc.Result)) {
+	n.center.queue = append(n.center.queue, queuedOperation{finish: handle, operation: &rpc.Operation{
+		Neighborhood: r.header.Neighborhood,
+		Kind:         &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: r.key[:]}},
+	}})
+}
+
+func (l *leader) serveUnlisted(g *group, source netip.AddrPort, datagram []byte) {
+	n := l.node
+	r := n.admitUnlisted(&l.setup.unlistedDueAt, source, datagram)
+	if r == nil {
 		return
 	}
-	if reply, err := g.respondToSync(key, body); err == nil {
-		header.Type = wire.TypeSyncReply
-		data := wire.AppendTag(append(wire.AppendHeader(nil, header), reply...), &linkKey)
-		n.output.Datagrams = append(n.output.Datagrams, Datagram{Address: source, Data: data})
+	respond := func() {
+		if reply, err := g.respondToSync(r.key, r.body); err == nil {
+			n.replyToUnlisted(r, reply)
+		}
+	}
+	// The center searches stored rosters for such a key. A meter without an enrollment syncs again.
+	if !rostersync.IsManifestRequest(r.body) || n.now < l.setup.lookupDueAt || n.isCenterUnreachable() {
+		respond()
+		return
+	}
+	l.setup.lookupDueAt = n.now + l.timing.RadioTimeout()
+	n.locateUnlisted(r, func(result *rpc.Result) {
+		if result.GetCode() == rpc.Code_CODE_OK && len(result.GetRoute()) > 0 {
+			g.config.syncServer.SetForward(r.key, result.Route)
+		}
+		respond()
+	})
+}
+
+// redirectMeter answers a manifest request for a neighborhood that this node does not serve.
+func (n *Node) redirectMeter(source netip.AddrPort, body, datagram []byte) {
+	if !rostersync.IsManifestRequest(body) || n.incarnation == 0 || n.isCenterUnreachable() {
+		return
+	}
+	if r := n.admitUnlisted(&n.center.redirectDueAt, source, datagram); r != nil {
+		n.locateUnlisted(r, func(result *rpc.Result) {
+			if result.GetCode() == rpc.Code_CODE_NOT_ASSIGNED && len(result.Route) > 0 {
+				n.replyToUnlisted(r, rostersync.MakeRedirect(r.body, result.Route))
+			}
+		})
 	}
 }

@@ -12,6 +12,7 @@ package rostersync
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 )
@@ -88,7 +89,8 @@ func IsPublicRequest(body []byte) bool {
 		return false
 	}
 	section := parseChunkAddress(body[keys.Size:]).section
-	return section == SectionManifest || section == SectionEnrollment || section == SectionRoute
+	return section == SectionManifest || section == SectionEnrollment || section == SectionRoute ||
+		section == SectionForward
 }
 
 // IsManifestRequest reports whether body asks for SectionManifest.
@@ -99,6 +101,21 @@ func IsManifestRequest(body []byte) bool {
 // MakeEmptyReply returns the reply body of a server that lacks the section of a valid request.
 func MakeEmptyReply(requestBody []byte) []byte {
 	return makeReply(parseChunkAddress(requestBody[keys.Size:]), nil)
+}
+
+// MakeRedirect returns the reply body to a valid manifest request, from a node that is no replica in route.
+func MakeRedirect(requestBody, route []byte) []byte {
+	return makeReply(chunkAddress{section: SectionRoute, id: parseChunkAddress(requestBody[keys.Size:]).id}, route)
+}
+
+// ParseRedirect returns the route in body, or nil unless body redirects the manifest request of d.
+func (d *Download) ParseRedirect(body []byte) (route []byte) {
+	address, size, chunk, err := parseReply(body)
+	if err != nil || d.section != SectionManifest || size != len(chunk) ||
+		address != (chunkAddress{section: SectionRoute, id: d.id}) {
+		return nil
+	}
+	return slices.Clone(chunk)
 }
 
 // makeReply returns the reply body that carries one chunk of section.

@@ -12,9 +12,15 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-// runEpochScript provisions the cluster of plan, and runs script after the second interval.
 func runEpochScript(t *testing.T, plan Plan, script func(*simulation)) {
 	t.Helper()
+	if err := playEpochScript(plan, script); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// playEpochScript provisions the cluster of plan, runs script after the second interval, and returns any violation.
+func playEpochScript(plan Plan, script func(*simulation)) error {
 	plan.HasScriptedOutage, plan.IntervalCount = true, 200
 	s := newTestSimulation(plan)
 	if result := s.catchViolation(func() {
@@ -22,8 +28,9 @@ func runEpochScript(t *testing.T, plan Plan, script func(*simulation)) {
 		s.advanceIntervals(2)
 		script(s)
 	}); result.Violation != nil {
-		t.Fatal(result.Violation)
+		return result.Violation
 	}
+	return nil
 }
 
 // getDeadlineAfter returns the deadline of the last of the next count intervals to close.

@@ -1,0 +1,59 @@
+package simtest
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/verify/knownbug"
+)
+
+func TestMeterFindsAMoveAfterItsEpochIsDropped(t *testing.T) {
+	runForSeeds(t, "dark", 2, func(t *testing.T, plan Plan) {
+		plan.MeterCounts = []int{20, 20}
+		runEpochScript(t, plan, func(s *simulation) {
+			mover, interval := s.listNextMembers(s.operator.neighborhoods[0].roster, nil)[0], s.getOpenInterval()+4
+			s.applyFault(MeterDark, &s.history.metersByID[mover.ID].process, s.getDeadlineAfter(20)-s.now)
+			s.commitAmendment(0, roster.Amendment{Interval: interval, Remove: []string{mover.ID}})
+			s.commitAmendment(1, roster.Amendment{Interval: interval, Add: []roster.Member{mover}})
+			for range 3 {
+				s.advanceIntervals(5)
+				s.commitRequest(s.buildChange(RotateEpoch))
+			}
+			s.advanceIntervals(12)
+			s.requireCompleteTotals(s.getOpenInterval() - 2)
+		})
+	})
+}
+
+// replaceReplicasOfADarkMeter ends with the meter's return to the fog nodes 3 to 5.
+func (s *simulation) replaceReplicasOfADarkMeter(stopsFormerReplicas bool) {
+	s.applyFault(MeterDark, &s.meters[0].process, s.getDeadlineAfter(12)-s.now)
+	for index := range 3 {
+		definition := proto.CloneOf(s.operator.meshes[0].definition)
+		definition.Replicas[index] += 3
+		s.commitRequest(&rpc.ApplyRequest{Meshes: []*rpc.Mesh{definition}})
+		if s.advanceIntervals(3); stopsFormerReplicas {
+			s.fogs[index].crashFor(never / 2)
+		}
+	}
+	s.advanceIntervals(8)
+	s.requireCompleteTotals(s.getOpenInterval() - 2)
+}
+
+func TestFormerReplicaGivesAMeterItsRoute(t *testing.T) {
+	runForSeeds(t, "dark", 2, func(t *testing.T, plan Plan) {
+		plan.FogCount, plan.MeshCount = 6, 1
+		runEpochScript(t, plan, func(s *simulation) { s.replaceReplicasOfADarkMeter(false) })
+	})
+}
+
+func TestMeterReturnsAfterAllItsFogNodesHaveStopped(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.FogCount, plan.MeshCount = 6, 1
+	knownbug.Expect(t, "k3-dark-meter-stays-missing", "lacks meter0", func() error {
+		return playEpochScript(plan, func(s *simulation) { s.replaceReplicasOfADarkMeter(true) })
+	})
+}
