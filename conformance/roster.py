@@ -6,10 +6,13 @@ from typing import NamedTuple
 
 from deployment import CenterKeys, Certificate, Deployment
 from primitives import (
+    KeyPair,
+    ProtocolError,
     compute_hash,
     compute_prf,
     compute_sha256,
     compute_tag,
+    compute_x25519,
     convert_to_ed25519,
     derive_key,
     encode_u16,
@@ -140,6 +143,16 @@ class Roster:
         scale_seed = bytes(self.grant[index] ^ key_stream[index] for index in range(16))
         require(compute_tag(grant_key[:32], scale_seed) == self.grant[16:], "the grant's tag is invalid")
         return scale_seed
+
+    def matches_key(self, key: KeyPair) -> bool:
+        """Returns whether key is the listed one, or opens the grant of a slot that lists none."""
+        if self.entry.listed_key != NO_KEY:
+            return key.public == self.entry.listed_key
+        try:
+            self.decrypt_grant(compute_x25519(key.private, self.header.center_keys.agreement))
+        except ProtocolError:
+            return False
+        return True
 
     def load_committee(self, data: bytes) -> None:
         require(compute_hash("v1/committee", data) == self.header.committee_hash, "committee_hash does not match")

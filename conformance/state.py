@@ -5,7 +5,7 @@ import time
 from deployment import Deployment
 from epoch import Epoch, Report
 from primitives import KeyPair, compute_tag, derive_key, encode_u32, generate_key_pair, require
-from roster import NO_KEY, Roster, verify_amendment
+from roster import Roster, verify_amendment
 
 
 class State:
@@ -37,14 +37,15 @@ class State:
     def take_key(self, roster: Roster) -> tuple[KeyPair, int]:
         """Returns the key of a new epoch, and its origin."""
         listed_key, origin = roster.entry.listed_key, roster.header.first_interval
-        if listed_key in (self.unused_key.public, NO_KEY):
+        if roster.matches_key(self.unused_key):
             key, self.unused_key = self.unused_key, generate_key_pair()
-            if listed_key == NO_KEY:
-                key, self.spare_keys[roster.header.epoch] = self.spare_keys[roster.header.epoch], key
             return key, origin
-        for number, spare_key in self.spare_keys.items():
-            if number in self.epochs and spare_key.public == listed_key:
+        for number, key in self.spare_keys.items():
+            if number in self.epochs and roster.matches_key(key):
                 return self.spare_keys.pop(number), origin
+            if number == roster.header.epoch and roster.matches_key(key):
+                self.spare_keys[number], self.unused_key = self.unused_key, generate_key_pair()
+                return key, origin
         sharing = [epoch for epoch in self.epochs.values() if epoch.key.public == listed_key]
         require(len(sharing) > 0, "the listed key is neither the unused one nor that of a stored epoch")
         origin = min(origin, *(epoch.key_origin for epoch in sharing))

@@ -12,9 +12,11 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/trust"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -61,6 +63,30 @@ func TestDarkMetersRejoinWithLateKeys(t *testing.T) {
 			t.Errorf("%d meters had uploaded a key for the third epoch, expected 30", size)
 		}
 	})
+}
+
+func TestNextKeyThatArrivesAfterItsRosterServesAsTheLateKey(t *testing.T) {
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 20)
+	d := n.devices[0]
+	unusedKey := d.nextKey
+	d.nextKey = keys.Public{}
+	g.rotateEpoch(scheme.ElGamal, firstInterval+3, n.devices)
+	before := g.rosters
+	g.storeEpochKey(d, identity.SignEpochKey(d.secret, n.deployment, g.number, 2, unusedKey,
+		keys.SignatureRandomness{}).Append(nil))
+	after := g.rosters
+	// The meter first reaches a fog node without the grant, and the center refuses its second key.
+	g.serveRosters(before...)
+	n.observe = func(sender *device, header wire.Header, datagram []byte) {
+		_, body, _ := wire.Split(datagram)
+		if sender == d && header.Type == wire.TypeSyncRequest && rostersync.GetUploadedKey(body) != nil {
+			n.observe = nil
+			n.scheduleCall(n.delay+n.jitter+1, func() { g.serveRosters(after...) })
+		}
+	}
+	n.runIntervals(firstInterval, firstInterval+3)
+	g.checkTotal(firstInterval+3, 20)
 }
 
 func TestLateKeysSurviveARestoreOfTheCenter(t *testing.T) {

@@ -75,12 +75,17 @@ func (m *Meter) verifyEnrollment(n *neighborhood, section []byte, out *Output) (
 	if candidate.key, err = m.selectEpochKey(held); err != nil || held.hasSlot() {
 		return candidate, err
 	}
-	if err := cmp.Or(m.checkNotExpired(candidate), m.assignEpochKey(n, candidate)); err != nil {
+	isLate := enrollment.EpochKey == keys.Public{}
+	err = cmp.Or(m.checkNotExpired(candidate), m.assignEpochKey(n, candidate))
+	if err == nil && isLate && !enrollment.HasGrant() {
+		return candidate, m.reserveLateKey(n, candidate)
+	} else if err == nil && isLate {
+		err = m.assignGrantedKey(n, candidate)
+	}
+	if err != nil {
 		// The header is installed all the same, so that later epochs can follow it.
 		out.addEvent(EventRefused, 0, fmt.Errorf("roster version %d: %w", header.Version, err))
 		candidate.key = nil
-	} else if enrollment.EpochKey == (keys.Public{}) {
-		return candidate, m.assignLateKey(n, candidate)
 	}
 	return candidate, nil
 }

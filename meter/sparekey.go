@@ -8,17 +8,16 @@ package meter
 
 import (
 	"bytes"
+	"fmt"
 
+	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
 )
 
-// assignLateKey replaces the unused key of candidate by the late key of its epoch, which it stores first.
-func (m *Meter) assignLateKey(n *neighborhood, candidate *candidateRoster) (err error) {
+// reserveLateKey gives candidate, which has no grant yet, the late key of its epoch, which it stores first.
+func (m *Meter) reserveLateKey(n *neighborhood, candidate *candidateRoster) (err error) {
 	id := n.getEpochID(candidate.header.Epoch)
 	if m.storage.Get(kindSpareKey.makeKey(id)) == nil {
-		if candidate.HasGrant() { // State of version 2 has uploaded the unused key.
-			return nil
-		}
 		record, err := m.generateNextKey()
 		if err != nil {
 			return err
@@ -27,9 +26,37 @@ func (m *Meter) assignLateKey(n *neighborhood, candidate *candidateRoster) (err 
 			return err
 		}
 	}
-	candidate.spareKeyID = id
 	candidate.key, err = m.loadPrivateKey(kindSpareKey, id)
 	return err
+}
+
+// assignGrantedKey gives candidate, whose slot lists no key, the one that opens its grant. That may be the unused
+// key, because the center takes a next key that arrives after the roster for a late key.
+func (m *Meter) assignGrantedKey(n *neighborhood, candidate *candidateRoster) error {
+	header, context := candidate.header, candidate.header.ComputeContext(m.deployment.ID)
+	opensGrant := func(key *keys.Private) bool {
+		secret, err := key.Agree(header.GetCenterKeys(m.deployment).Agreement)
+		if err == nil {
+			_, err = centerlink.OpenGrant(secret, context, candidate.Slot, candidate.Grant)
+		}
+		return err == nil
+	}
+	ids := []uint64{n.getEpochID(header.Epoch)}
+	for e := range m.iterateEpochs {
+		if e.hasSlot() {
+			ids = append(ids, e.getID())
+		}
+	}
+	for _, id := range ids {
+		if key, err := m.loadPrivateKey(kindSpareKey, id); err == nil && opensGrant(key) {
+			candidate.key, candidate.spareKeyID = key, id
+			return nil
+		}
+	}
+	if !opensGrant(candidate.key) {
+		return fmt.Errorf("no key of the meter opens the grant for slot %d", candidate.Slot)
+	}
+	return nil
 }
 
 // assignSpareKey gives candidate the spare key that its roster lists, and reports whether there is one.
@@ -46,11 +73,11 @@ func (m *Meter) assignSpareKey(candidate *candidateRoster) (isFound bool) {
 // makeSpentKeyRecords returns the records by which e takes the key of candidate, which no other epoch has.
 func (m *Meter) makeSpentKeyRecords(e *epoch, candidate *candidateRoster) ([]Entry, error) {
 	spare := Entry{Key: kindSpareKey.makeKey(candidate.spareKeyID)}
-	if candidate.spareKeyID != 0 && candidate.EpochKey != (keys.Public{}) {
+	if candidate.spareKeyID != 0 && candidate.spareKeyID != e.getID() {
 		return []Entry{spare}, nil
 	}
 	nextKey, err := m.generateNextKey()
-	if candidate.spareKeyID != e.getID() {
+	if candidate.spareKeyID == 0 {
 		return []Entry{nextKey}, err
 	}
 	spare.Value = bytes.Clone(m.storage.Get(kindNextKey.makeKey(0)))

@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -154,4 +155,17 @@ func TestForgedEpochOfAReturningMeterSpoilsNoTotal(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestResetKeepsTheTotalOfItsOwnInterval(t *testing.T) {
+	knownbug.Expect(t, "reset-loses-its-interval", "interval 1000007 is not published", func() error {
+		return playEpochScript(NewFaultFreePlan(0), func(s *simulation) {
+			forged := s.buildEpoch(2, 2, s.listNextMembers(s.operator.neighborhoods[0].roster, nil), 0)
+			s.applyRoster(forged, 1)
+			s.advanceIntervals(5)
+			s.applyRoster(s.buildEpoch(2, 2, s.listNextMembers(forged, nil), 0), 2)
+			s.advanceIntervals(6)
+			s.requireCompleteTotals(firstInterval)
+		})
+	})
 }

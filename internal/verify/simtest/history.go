@@ -133,11 +133,13 @@ func (s *simulation) observeLogEntry(
 
 func (s *simulation) observeGroup(group *ledger.Group) {
 	h, number, state := &s.history, group.Number, group.State
-	if latest := h.signedRosters[string(group.GetLatestRoster().Signature)]; !slices.Contains(
-		h.committedRosters[number], latest) {
-		h.committedRosters[number] = append(slices.DeleteFunc(h.committedRosters[number], func(r *roster.Roster) bool {
-			return r.Epoch >= latest.Epoch && r.IsRevokedBy(latest)
-		}), latest)
+	for _, stored := range group.Rosters {
+		signed, committed := h.signedRosters[string(stored.Signature)], h.committedRosters[number]
+		if !slices.Contains(committed, signed) {
+			h.committedRosters[number] = append(slices.DeleteFunc(committed, func(r *roster.Roster) bool {
+				return r.Epoch >= signed.Epoch && r.IsRevokedBy(signed)
+			}), signed)
+		}
 	}
 	if h.state == nil {
 		return

@@ -15,8 +15,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
-// applyRoster signs r under the certificate with serial, and runs until the center has accepted it.
-func (s *simulation) applyRoster(r *roster.Roster, serial uint32) {
+// createSigner returns the first authority key, or a new one if serial is above its certificate's.
+func (s *simulation) createSigner(serial uint32) trust.Signer {
 	root, signer := trust.SelfCertify(s.operator.authorityKey)
 	if serial > signer.Certificate.Serial {
 		signer.Key = ed25519.NewKeyFromSeed(s.drawBytes(ed25519.SeedSize))
@@ -25,7 +25,12 @@ func (s *simulation) applyRoster(r *roster.Roster, serial uint32) {
 		}
 		requireNoError(signer.Certificate.Sign(root, s.operator.authorityKey))
 	}
-	requireNoError(r.Sign(s.deployment, signer))
+	return signer
+}
+
+// applyRoster signs r under the certificate with serial, and runs until the center has accepted it.
+func (s *simulation) applyRoster(r *roster.Roster, serial uint32) {
+	requireNoError(r.Sign(s.deployment, s.createSigner(serial)))
 	s.history.signedRosters[string(r.Signature)] = r
 	s.submitChange(&rpc.ApplyRequest{Rosters: [][]byte{requireValue(r.MarshalBinary())}}, requireNoError)
 	s.runUntil(s.now + s.Timing.Cutoff)
