@@ -32,6 +32,8 @@ type group struct {
 	sumWh  int64
 	// readingCount is the number of readings that the period should have.
 	readingCount int64
+	// isNamed means that the filter names one of its spans in the period.
+	isNamed bool
 }
 
 // membership assigns a span to a group.
@@ -91,7 +93,7 @@ func (a *accumulator) beginPeriod(interval uint32) {
 	}
 	for index := range a.memberships {
 		if m := &a.memberships[index]; m.from < a.to && a.from < m.to {
-			m.latestGap.end = 0
+			m.latestGap.end, m.group.isNamed = 0, m.group.isNamed || m.isNamed
 			a.labelGroup(m)
 			a.addUnenrolled(m)
 		}
@@ -146,15 +148,19 @@ func (a *accumulator) addRow(s *span, row *outcome.Outcome) {
 
 // addFuture marks the period from firstInterval on as not closed, so that a day in
 // progress is never complete.
-func (a *accumulator) addFuture(firstInterval uint32, store Store) {
+func (a *accumulator) addFuture(firstInterval uint32, store Store) error {
 	for index := range a.memberships {
 		m := &a.memberships[index]
 		if from, to := max(firstInterval, m.from), min(a.to, m.to); from < to {
-			_, enrolledCount := store.DescribePending(m.neighborhood.Number, from)
+			_, enrolledCount, err := store.DescribePending(m.neighborhood.Number, from)
+			if err != nil {
+				return err
+			}
 			m.group.readingCount += int64(enrolledCount) * int64(to-from)
 			a.addGap(m, from, to, &outcome.Outcome{Reason: outcome.ReasonOpen})
 		}
 	}
+	return nil
 }
 
 // addGap adds the intervals from <= t < to, which have the status and reason of row.
@@ -188,7 +194,7 @@ func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
 	for _, g := range a.groups {
 		rollup := &g.rollup
 		rollup.ExpectedCount = rollup.PublishedCount + rollup.WithheldCount + rollup.PendingCount
-		if rollup.ExpectedCount == 0 {
+		if rollup.ExpectedCount == 0 || !g.isNamed {
 			continue
 		}
 		rollup.Final = isMembershipFinal && rollup.PendingCount+rollup.ProvisionalCount == 0
