@@ -97,6 +97,10 @@ func (c *change) findEpochKey(member roster.Member, uploaded []byte) (key keys.P
 		}
 	}
 	if installed == nil && len(uploaded) == 0 {
+		// Only a proposal for the meter's neighborhood shows that its join was never applied.
+		if meter.Current != nil && c.review.changeByNumber[meter.Current.Neighborhood] == nil {
+			return keys.Public{}, false
+		}
 		copy(key[:], meter.FirstEpochKey)
 		return key, isUsed
 	}

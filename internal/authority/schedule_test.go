@@ -117,6 +117,18 @@ func TestMergeCanBePrecededAndCancelled(t *testing.T) {
 	f.requireSchedule("large 3:199 3:199 small 1:12 1:12 third 3:59 3:59")
 }
 
+func TestMeterThatJoinsBeforeAMergeKeepsNoFirstKeyForItsNextNeighborhood(t *testing.T) {
+	f := newFixture(t)
+	f.applyChanges(repeatRow(60, "add,third-%d,third,,f,s2")...)
+	f.applyExceptionally(f.scheduleLater(f.proposeMerge, "large", "third"), "move:large", "closure:third")
+	f.applyChanges("add,new,third")
+	f.applyExceptionally(f.scheduleLater(f.proposeChanges, "add,new,large"), "retired:large", "move:large")
+	if members := f.findRoster("large").Members; members[len(members)-1].ID != "new" ||
+		members[len(members)-1].HasEpochKey() {
+		t.Errorf("the last member is %+v, expected the meter \"new\" without an epoch key", members[len(members)-1])
+	}
+}
+
 func TestCancelledNeighborhoodNeverOpens(t *testing.T) {
 	f := newFixture(t)
 	f.applyProposal(f.scheduleLater(f.proposeChanges, repeatRow(50, "add,third-%d,third,,f,s2")...))

@@ -93,8 +93,6 @@ func hashMeterID(meterID string) uint32 {
 	return hash.Sum32()
 }
 
-// scanRosters calls visit with the latest roster of each stored epoch of a neighborhood,
-// in ascending order. visit may retain its argument.
 // HasListedKey reports whether any stored roster of neighborhood has a member with key.
 func HasListedKey(reader keyvalue.Reader, neighborhood uint32, key keys.Public) (isListed bool, err error) {
 	err = scanRosters(reader, neighborhood, func(r *roster.Roster) {
@@ -103,6 +101,8 @@ func HasListedKey(reader keyvalue.Reader, neighborhood uint32, key keys.Public) 
 	return isListed, err
 }
 
+// scanRosters calls visit with the latest roster of each stored epoch of a neighborhood,
+// in ascending order. visit may retain its argument.
 func scanRosters(reader keyvalue.Reader, neighborhood uint32, visit func(*roster.Roster)) error {
 	return scanRange(reader, makeKey(prefixRoster, neighborhood), makeKey(prefixRoster, neighborhood, math.MaxUint32),
 		func(_, value []byte) error {

@@ -10,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // moveIndex maps the keys of leaving meters to their enrollments, in order of time. It is
@@ -45,6 +46,28 @@ func (m *moveIndex) refreshIndex(state *ledger.State) {
 		m.revision, m.moves = state.Metadata.DirectoryRevision, findMoves(state)
 		m.formerMembers = map[keys.Public][]enrollmentPeriod{}
 	}
+}
+
+// addRoute answers a LocateMeter. A node that is no replica of source gets the route of source
+// itself, and only for the key of a present or former member.
+func (s *Service) addRoute(
+	reader keyvalue.Reader, state *ledger.State, source *ledger.Group, key []byte, result *rpc.Result,
+) (err error) {
+	var destination *ledger.Group
+	var wasMember bool
+	if result.Code == rpc.Code_CODE_OK {
+		if destination, err = s.moves.locateMeter(reader, state, source, key); destination == nil {
+			result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "meter_key has not moved to another neighborhood"
+		}
+	} else if len(key) == keys.Size {
+		if wasMember, err = ledger.HasListedKey(reader, source.Number, keys.Public(key)); wasMember {
+			destination = source
+		}
+	}
+	if destination != nil {
+		result.Route, _, err = s.signRoute(state, destination, source)
+	}
+	return err
 }
 
 // locateMeter is findDestination, also for a meter that only the dropped epochs of source list.

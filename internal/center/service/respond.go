@@ -136,7 +136,7 @@ func authorizeRead(state *ledger.State, node uint32, operation *rpc.Operation, c
 	return result
 }
 
-// isRedirect reports whether result gets the route of a neighborhood of which the caller is no replica.
+// isRedirect reports whether result may get the route of a neighborhood of which the caller is no replica.
 func isRedirect(state *ledger.State, operation *rpc.Operation, result *rpc.Result) bool {
 	return result.Code == rpc.Code_CODE_NOT_ASSIGNED && operation.GetLocateMeter() != nil &&
 		state.GetGroup(operation.Neighborhood) != nil
@@ -169,15 +169,7 @@ func (s *Service) addPayload(
 	case *rpc.Operation_CheckDiagnostic:
 		err = s.checkDiagnostic(group, kind.CheckDiagnostic, result)
 	case *rpc.Operation_LocateMeter:
-		destination := group
-		if result.Code == rpc.Code_CODE_OK {
-			destination, err = s.moves.locateMeter(reader, state, group, kind.LocateMeter.GetMeterKey())
-		}
-		if destination != nil {
-			result.Route, _, err = s.signRoute(state, destination, group)
-		} else {
-			result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "meter_key has not moved to another neighborhood"
-		}
+		return s.addRoute(reader, state, group, kind.LocateMeter.GetMeterKey(), result)
 	}
 	return err
 }
