@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -90,6 +91,14 @@ func hashMeterID(meterID string) uint32 {
 	hash := fnv.New32a()
 	_, _ = hash.Write([]byte(meterID)) // A hash returns no error.
 	return hash.Sum32()
+}
+
+// HasListedKey reports whether any stored roster of neighborhood has a member with key.
+func HasListedKey(reader keyvalue.Reader, neighborhood uint32, key keys.Public) (isListed bool, err error) {
+	err = scanRosters(reader, neighborhood, func(r *roster.Roster) {
+		isListed = isListed || slices.ContainsFunc(r.Members, func(m roster.Member) bool { return m.Key == key })
+	})
+	return isListed, err
 }
 
 // scanRosters calls visit with the latest roster of each stored epoch of a neighborhood,
