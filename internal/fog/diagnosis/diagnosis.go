@@ -87,6 +87,8 @@ type Session struct {
 	// newestInterval is that of any report so far, and intervalCount the number of its changes.
 	newestInterval uint32
 	intervalCount  int
+	// newProbation holds the meters whose probation has started since TakeNewProbation.
+	newProbation slotset.Set
 	// testedOffsets holds, by slot, those that replace stale ones.
 	testedOffsets map[int][]byte
 
@@ -105,6 +107,7 @@ func NewSession(config Config, record *rpc.Diagnosis) *Session {
 	for slot := range slotset.Set(record.Probation).All() {
 		s.ensureMeter(slot).probationCount = min(record.ProbationIntervals, probationIntervals)
 	}
+	s.restoreFailure()
 	return s
 }
 

@@ -200,6 +200,7 @@ func (h *harness) checkRecord(expected *rpc.Diagnosis) {
 		return text
 	}
 	actual := proto.CloneOf(h.session.GetRecord())
+	actual.FailureInterval, actual.FailureMeterCount, actual.Unproven = 0, 0, nil
 	if actual.Probation, actual.ProbationIntervals = nil, 0; !proto.Equal(actual, expected) {
 		h.t.Fatalf("suspects, failed, malformed, unresponsive, wrong holders, stale offsets = %s, expected %s",
 			describe(actual), describe(expected))

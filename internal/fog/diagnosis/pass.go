@@ -291,6 +291,7 @@ func (p *pass) recordResult(slots slotset.Set, hasPassed bool) {
 			p.recordFailedTest(m.Report)
 		}
 	}
+	p.recordFailure()
 }
 
 // recordSilence tolerates single passes, which healthy meters miss on a congested link, and any number for a

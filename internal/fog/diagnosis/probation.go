@@ -10,6 +10,18 @@ import "fogsum.example/fogsum/internal/protocol/slotset"
 const probationIntervals = 96
 
 func (s *Session) startProbation(slot int) {
+	s.newProbation.Add(slot)
+	s.AdoptProbation(slot)
+}
+
+// TakeNewProbation returns the meters whose probation has started since the last call, except by AdoptProbation.
+func (s *Session) TakeNewProbation() (slots slotset.Set) {
+	slots, s.newProbation = s.newProbation, nil
+	return slots
+}
+
+// AdoptProbation starts the probation of the meter in slot.
+func (s *Session) AdoptProbation(slot int) {
 	(*slotset.Set)(&s.record.Probation).Add(slot)
 	s.record.ProbationIntervals, s.ensureMeter(slot).probationCount = probationIntervals, probationIntervals
 }

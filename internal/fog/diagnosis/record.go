@@ -38,5 +38,29 @@ func BuildNextRecord(previous *rpc.Diagnosis, epoch uint32, findSlot func(previo
 		Epoch: epoch, Suspects: convert(previous.Suspects), Failed: convert(previous.Failed),
 		Malformed: convert(previous.Malformed), Unresponsive: convert(previous.Unresponsive),
 		Probation: convert(previous.Probation), ProbationIntervals: previous.ProbationIntervals,
+		FailureInterval: previous.FailureInterval, FailureMeterCount: previous.FailureMeterCount,
+		Unproven: convert(previous.Unproven),
+	}
+}
+
+// recordFailure tells the next leader which suspects may have caused the newest unexplained failure.
+func (s *Session) recordFailure() {
+	r := s.record
+	r.FailureInterval, r.FailureMeterCount, r.Unproven = 0, 0, nil
+	for interval, f := range s.failures {
+		if interval > r.FailureInterval && f.isUnexplained() && f.unresolved.Intersects(r.Suspects) {
+			r.FailureInterval, r.FailureMeterCount = interval, uint32(f.meterCount)
+			r.Unproven = f.included.Subtract(s.verdicts[interval].passed)
+		}
+	}
+}
+
+// restoreFailure is the inverse of recordFailure.
+func (s *Session) restoreFailure() {
+	r := s.record
+	if suspects := slotset.Set(r.Unproven).Intersect(r.Suspects); len(suspects) > 0 {
+		s.failures[r.FailureInterval] = &failure{
+			included: r.Unproven, meterCount: int(r.FailureMeterCount), suspected: suspects, unresolved: suspects,
+		}
 	}
 }

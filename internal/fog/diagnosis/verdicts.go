@@ -15,7 +15,9 @@ type verdicts struct{ passed, failed slotset.Set }
 
 // failure is a total that did not decrypt.
 type failure struct {
-	included slotset.Set
+	// included has meterCount meters, less those that passed their test under an earlier leader.
+	included   slotset.Set
+	meterCount int
 	// suspected holds the meters that it has made suspects, and unresolved those of included that have
 	// not been released since.
 	suspected, unresolved slotset.Set
@@ -43,10 +45,11 @@ func (s *Session) HandleFailure(interval uint32, included, enrolled slotset.Set)
 	suspected = suspected.Subtract(doubted)
 	s.failures[interval] = &failure{
 		included: included, suspected: suspected, unresolved: included, isExplained: included.Intersects(failed),
-		intervalCount: s.intervalCount,
+		intervalCount: s.intervalCount, meterCount: included.Count(),
 	}
 	s.verdicts[interval] = verdicts{failed: failed}
 	r.Suspects, s.verifiedHolders = slotset.Unite(r.Suspects, suspected), nil
+	s.recordFailure()
 }
 
 // HandlePublication ends the suspicion that the total of interval has caused, because only holders were wrong.
@@ -62,6 +65,7 @@ func (s *Session) HandlePublication(interval uint32) {
 		cleared = cleared.Subtract(f.suspected)
 	}
 	s.record.Suspects = slotset.Set(s.record.Suspects).Subtract(cleared)
+	s.recordFailure()
 	for slot := range cleared.All() {
 		s.removeSubjects(slot, func(*subject) bool { return !s.NeedsTest(slot) })
 	}
@@ -100,6 +104,7 @@ func (s *Session) DiscardSettled() {
 	maps.DeleteFunc(s.failures, func(interval uint32, f *failure) bool {
 		return isSettled(interval) && s.intervalCount-f.intervalCount > probationIntervals
 	})
+	s.recordFailure()
 	maps.DeleteFunc(s.verdicts, func(interval uint32, _ verdicts) bool {
 		return isSettled(interval) && s.failures[interval] == nil
 	})
@@ -164,7 +169,7 @@ func (s *Session) releaseSuspect(report Report) {
 	for interval, f := range s.failures {
 		// If over a third of the reports are untested, the cause of that is the link or the holders.
 		if !isProven && f.isUnexplained() && f.unresolved.Contains(slot) &&
-			3*f.included.Subtract(s.verdicts[interval].passed).Count() <= f.included.Count() {
+			3*f.included.Subtract(s.verdicts[interval].passed).Count() <= f.meterCount {
 			s.startProbation(slot)
 		}
 		f.unresolved = f.unresolved.Subtract(slotset.New(slot))

@@ -142,10 +142,14 @@ func (d *activeDiagnosis) buildNextEpochRecord(next *epoch) *rpc.Diagnosis {
 // ensureDiagnosis requires hasCurrentDiagnoses.
 func (l *leader) ensureDiagnosis(t *total) *activeDiagnosis {
 	l.updateDiagnoses()
-	if d := l.findDiagnosis(t.group, t.epoch); d != nil {
+	return l.ensureEpochDiagnosis(t.group, t.epoch)
+}
+
+func (l *leader) ensureEpochDiagnosis(g *group, e *epoch) *activeDiagnosis {
+	if d := l.findDiagnosis(g, e); d != nil {
 		return d
 	}
-	return l.startDiagnosis(t.group, t.epoch, &rpc.Diagnosis{Epoch: uint32(t.epoch.roster.Epoch)})
+	return l.startDiagnosis(g, e, &rpc.Diagnosis{Epoch: uint32(e.roster.Epoch)})
 }
 
 // drawSeed returns a number that no other leader gets, and no call with another scope or time.
@@ -211,6 +215,7 @@ func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
 			}
 		})
 	}
+	l.shareProbation(d)
 	l.applyQuarantine(d)
 	d.queueDeferredAcks()
 }

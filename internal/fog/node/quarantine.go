@@ -71,6 +71,20 @@ func (l *leader) applyQuarantine(d *activeDiagnosis) {
 	l.node.wakeBy(l.node.now)
 }
 
+// shareProbation applies the new probations of d to the other epochs that have begun, and may seal another total.
+// An epoch that begins later copies the record of its predecessor.
+func (l *leader) shareProbation(d *activeDiagnosis) {
+	for slot := range d.TakeNewProbation().All() {
+		for alias := range (meter{d.group, d.epoch, slot}).iterateAliases {
+			e := alias.epoch
+			if e.served != d.epoch.served && e.roster.FirstInterval < l.openInterval &&
+				(e.roster.Epoch > d.epoch.roster.Epoch || len(e.served.Totals) > 0) {
+				l.ensureEpochDiagnosis(d.group, e).AdoptProbation(alias.slot)
+			}
+		}
+	}
+}
+
 // repeatEarlierTests follows the release of slots in d. In an earlier epoch, no new report would cause their test.
 func (l *leader) repeatEarlierTests(d *activeDiagnosis, slots slotset.Set) {
 	for _, earlier := range l.diagnoses {

@@ -15,7 +15,7 @@ func (s *GroupState) FindDiagnosis(epoch uint16) *Diagnosis {
 // ListSlots returns every slot that d names. d may be nil.
 func (d *Diagnosis) ListSlots() slotset.Set {
 	return slotset.Unite(d.ListQuarantined(), d.GetSuspects(), d.GetWrongHolders(), d.GetProbation(),
-		d.GetEndedProbation(), d.GetStaleOffsets())
+		d.GetEndedProbation(), d.GetUnproven(), d.GetStaleOffsets())
 }
 
 // ListQuarantined returns the slots whose reports count as missing. d may be nil.

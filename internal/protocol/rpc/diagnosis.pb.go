@@ -50,8 +50,13 @@ type Diagnosis struct {
 	// still need a test, until those totals are settled.
 	EndedProbation       []byte `protobuf:"bytes,11,opt,name=ended_probation,json=endedProbation,proto3" json:"ended_probation,omitempty"`
 	EndedProbationBefore uint32 `protobuf:"varint,12,opt,name=ended_probation_before,json=endedProbationBefore,proto3" json:"ended_probation_before,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The newest total that has failed to decrypt without a known cause, while some of its meters are suspects: its
+	// interval, the number of its meters, and those whose report in it has not passed a test.
+	FailureInterval   uint32 `protobuf:"varint,13,opt,name=failure_interval,json=failureInterval,proto3" json:"failure_interval,omitempty"`
+	FailureMeterCount uint32 `protobuf:"varint,14,opt,name=failure_meter_count,json=failureMeterCount,proto3" json:"failure_meter_count,omitempty"`
+	Unproven          []byte `protobuf:"bytes,15,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Diagnosis) Reset() {
@@ -166,6 +171,27 @@ func (x *Diagnosis) GetEndedProbationBefore() uint32 {
 		return x.EndedProbationBefore
 	}
 	return 0
+}
+
+func (x *Diagnosis) GetFailureInterval() uint32 {
+	if x != nil {
+		return x.FailureInterval
+	}
+	return 0
+}
+
+func (x *Diagnosis) GetFailureMeterCount() uint32 {
+	if x != nil {
+		return x.FailureMeterCount
+	}
+	return 0
+}
+
+func (x *Diagnosis) GetUnproven() []byte {
+	if x != nil {
+		return x.Unproven
+	}
+	return nil
 }
 
 // RepairedOffsets names a meter whose stored share offsets are stale.
@@ -348,7 +374,7 @@ var File_diagnosis_proto protoreflect.FileDescriptor
 
 const file_diagnosis_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdiagnosis.proto\x12\tfogsum.v1\"\xd6\x03\n" +
+	"\x0fdiagnosis.proto\x12\tfogsum.v1\"\xcd\x04\n" +
 	"\tDiagnosis\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bsuspects\x18\x02 \x01(\fR\bsuspects\x12\x16\n" +
@@ -362,7 +388,10 @@ const file_diagnosis_proto_rawDesc = "" +
 	"\rstale_offsets\x18\n" +
 	" \x01(\fR\fstaleOffsets\x12'\n" +
 	"\x0fended_probation\x18\v \x01(\fR\x0eendedProbation\x124\n" +
-	"\x16ended_probation_before\x18\f \x01(\rR\x14endedProbationBefore\"+\n" +
+	"\x16ended_probation_before\x18\f \x01(\rR\x14endedProbationBefore\x12)\n" +
+	"\x10failure_interval\x18\r \x01(\rR\x0ffailureInterval\x12.\n" +
+	"\x13failure_meter_count\x18\x0e \x01(\rR\x11failureMeterCount\x12\x1a\n" +
+	"\bunproven\x18\x0f \x01(\fR\bunproven\"+\n" +
 	"\x0fRepairedOffsets\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slotJ\x04\b\x02\x10\x03\"X\n" +
 	"\fSetDiagnosis\x12\x14\n" +

@@ -33,6 +33,8 @@ const (
 	LateOutcome     = "late_outcome"
 	WronglyWithheld = "wrongly_withheld"
 	NeverSettled    = "never_settled"
+	// Inclusion.
+	LiveReadingsMissing = "live_readings_missing"
 	// No lost total.
 	LostTotal = "lost_total"
 	// A node exited although no fault hit it.

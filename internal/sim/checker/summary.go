@@ -40,6 +40,7 @@ func summarize(r *run, history *faultHistory) record.Summary {
 			faulted = append(faulted, v)
 		}
 	}
+	violations = append(violations, checkInclusion(r, history)...)
 	violations = append(violations, checkOtherResults(r, history)...)
 	for _, exit := range r.usage.UnexpectedExits {
 		violations = append(violations, record.Violation{Kind: NodeExited, Detail: exit})

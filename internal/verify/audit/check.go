@@ -58,6 +58,7 @@ func Check(record *Record, options Options) Report {
 		c.checkWithholding(t)
 		c.checkFreshness(t, options)
 	}
+	c.checkInclusion()
 	c.checkOutcomeTimes()
 	c.checkSummary()
 	if c.history != nil {

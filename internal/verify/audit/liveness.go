@@ -76,8 +76,7 @@ func (c *checker) checkNotLost(t *total, outages []period) {
 // listDarkFaults returns the faults that silenced meters of t after its close.
 func (c *checker) listDarkFaults(t *total) (faults []meterFault) {
 	for _, f := range c.meterFaults {
-		if (f.Action == "meters_dark" || f.Action == "meters_reboot") && f.Neighborhood == t.Neighborhood &&
-			f.StartMs > t.closeMs {
+		if f.isDark() && f.Neighborhood == t.Neighborhood && f.StartMs > t.closeMs {
 			faults = append(faults, f)
 		}
 	}
