@@ -13,7 +13,7 @@ func TestRepeatedOmissionOfLiveReadings(t *testing.T) {
 		fault         record.MeterFault
 		expectedCount int
 	}{
-		"four totals":    {[]int{8, 8, 50, 8}, record.MeterFault{}, 2},
+		"four totals":    {[]int{8, 8, 30, 8}, record.MeterFault{}, 2},
 		"interrupted":    {[]int{8, 8, 3, 8, 8}, record.MeterFault{}, 0},
 		"corrupt meters": {[]int{8, 8, 8}, record.MeterFault{Action: scenario.CorruptReports, MeterCount: 8}, 0},
 		"dead meters":    {[]int{8, 8, 8}, record.MeterFault{Action: scenario.MetersDark, MeterCount: 8}, 1},
