@@ -44,6 +44,7 @@ func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sen
 		if m.answeredAt = m.now; c.monitor.AddAnswer(isInTime) {
 			c.recoverFromOutage(wasDown)
 		}
+		c.answeredAt = m.now
 		return r, sentAt, true
 	}
 	return request{}, 0, false
@@ -53,7 +54,7 @@ func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sen
 func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	m := c.mesh
 	if wasMeshDown {
-		m.downSince, m.upSince = longAgo, m.now
+		m.downSince, m.upSince = m.heardAt, m.now
 	}
 	for _, e := range m.epochs {
 		if e.IsIn(c) {
@@ -84,7 +85,7 @@ func (meter *Meter) CancelExchange() {
 // reports have been added.
 func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	m := meter.Epoch.mesh
-	m.retries.period = max(m.retries.period, time.Duration(answer.RetryDelay)*m.Timing.Tick())
+	m.retries.period.add(meter, time.Duration(answer.RetryDelay)*m.Timing.Tick())
 	r, sentAt, isFresh := meter.finishRequest(answer.Sequence, false)
 	if isFresh && r.kind != requestReports {
 		m.addClockSample(r, sentAt+(m.now-sentAt)/2, answer.Time)

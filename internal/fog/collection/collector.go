@@ -59,14 +59,16 @@ type Collector struct {
 	gateway    collectorGateway
 	// reservedUntil is the time until which the rest of a head's answer is expected.
 	reservedUntil time.Duration
+	// answeredAt is the time of the last answer.
+	answeredAt time.Duration
 	// probedAt is the time of the last probe that preceded an ack.
 	probedAt time.Duration
 	// candidates holds the meters heard last, of which addedCount have been added.
 	candidates [16]*Meter
 	addedCount int
-	// cursor rotates through the meters to which echoes go.
-	cursor          int
-	skipsCandidates bool
+	// The cursors rotate through the meters, and the holders, to which echoes go.
+	cursor, holderCursor int
+	skipsCandidates      bool
 }
 
 // request is what the fog has asked of a meter.

@@ -26,7 +26,7 @@ func (c *Collector) addCandidate(meter *Meter) {
 
 // CheckLink sends echoes where requests go unanswered, and returns the time of the next call.
 func (m *Mesh) CheckLink() (wakeAt time.Duration) {
-	wakeAt = never
+	wakeAt = m.monitorBurst()
 	for _, c := range m.collectors {
 		timeout, maxPeriod := c.window.GetTimeout(), m.Timing.MaxBackoff()/4
 		if m.now >= c.monitor.GetEchoTime(timeout, maxPeriod) {
@@ -38,6 +38,24 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 			c.sendEchoes(1)
 		}
 		wakeAt = min(wakeAt, c.monitor.GetEchoTime(timeout, maxPeriod))
+	}
+	return wakeAt
+}
+
+// monitorBurst sends an echo when a fast link falls quiet during the burst, and returns the time of the next call.
+// No request is due then, so a cut that loses the reports would be found only after the burst.
+func (m *Mesh) monitorBurst() (wakeAt time.Duration) {
+	period, closeAt := m.Timing.RadioTimeout()/3, m.GetCloseTime(m.closedInterval)
+	if m.HasNAT || len(m.heads) > 0 || m.GetTimeout() > period/2 || !m.isCollecting() ||
+		slices.ContainsFunc(m.collectors, func(c *Collector) bool { return c.window.Rate.IsLimit() }) {
+		return never
+	}
+	if m.now < closeAt+m.Timing.Burst() && m.now >= max(closeAt, m.reportedAt, m.answeredAt, m.monitoredAt)+period {
+		m.monitoredAt = m.now
+		m.sendEchoes(1)
+	}
+	if wakeAt = max(closeAt, m.reportedAt, m.answeredAt, m.monitoredAt) + period; wakeAt <= m.now {
+		return never
 	}
 	return wakeAt
 }
@@ -63,6 +81,9 @@ func (m *Mesh) sendEchoes(count int) {
 // sendEchoes selects count meters. It prefers those that were heard since their last timeout. On a silent link
 // every other call does not, because the candidates may all be dark, and seem heard through replays.
 func (c *Collector) sendEchoes(count int) {
+	if c.mesh.HasNAT && c.monitor.IsSilent() && c.gateway.index > 0 && c.sendEchoToHolder() {
+		return
+	}
 	c.skipsCandidates = c.monitor.IsSilent() && !c.skipsCandidates
 	for index := 0; index < len(c.candidates) && count > 0 && !c.skipsCandidates; index++ {
 		c.cursor++
@@ -75,6 +96,25 @@ func (c *Collector) sendEchoes(count int) {
 	for range count {
 		c.sendEchoToAnyMeter()
 	}
+}
+
+// sendEchoToHolder reports whether it has found a reachable one. Behind a NAT only holders keep a binding to
+// another gateway. Every fourth call finds none, because they may all be dark.
+func (c *Collector) sendEchoToHolder() (isSent bool) {
+	if c.holderCursor++; c.holderCursor%4 == 0 {
+		return false
+	}
+	for index := range c.mesh.epochs {
+		e := c.mesh.epochs[(c.holderCursor+index)%len(c.mesh.epochs)]
+		for offset := range e.Committee {
+			meter := e.GetMeter(e.Committee[(c.holderCursor+offset)%len(e.Committee)])
+			if meter.collector == c && meter.IsReachable() {
+				meter.sendEcho(requestLinkCheck)
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // sendEchoToAnyMeter selects distant slots in consecutive calls, because a dark street has adjacent ones.

@@ -118,7 +118,8 @@ func (e *Epoch) resume() {
 
 // forgetSilence makes the meters of c, or all if it is nil, due as if they had never been asked.
 // After an outage of c, a meter that was dark before it is only asked once more: requests to dark
-// meters can block a multi-hop mesh for seconds, which looks like the next outage.
+// meters can block a multi-hop mesh for seconds, which looks like the next outage. So is one that was silent
+// before it, on a link that has never queued.
 func (e *Epoch) forgetSilence(c *Collector) {
 	for _, meter := range e.meters {
 		if meter.collector == c {
@@ -129,6 +130,8 @@ func (e *Epoch) forgetSilence(c *Collector) {
 			continue
 		case c != nil && meter.missCount >= darkMissCount:
 			meter.missCount = min(meter.missCount, deadMissCount-1)
+		case c != nil && meter.isSilent() && meter.silentAt < c.answeredAt && !c.window.Rate.IsLimit():
+			meter.missCount = silentMissCount - 1
 		default:
 			meter.missCount = 0
 		}

@@ -48,8 +48,10 @@ type Mesh struct {
 	heads      []*Meter
 	// answeredAt is the time of the last answer to any request.
 	answeredAt time.Duration
-	// clockReadAt is the time of the last round of ReadClocks, and confirmedAt that of confirmLink.
-	clockReadAt, confirmedAt time.Duration
+	// heardAt is the time of the last datagram on a collector that was not silent.
+	heardAt time.Duration
+	// These are the times of the last echoes of ReadClocks, confirmLink and monitorBurst.
+	clockReadAt, confirmedAt, monitoredAt time.Duration
 	// isClockDisputed means that a meter outside the sample has stated another time than Clock.
 	isClockDisputed bool
 	random          *rand.Rand
@@ -66,7 +68,7 @@ type Mesh struct {
 func NewMesh(config Config, now time.Duration) *Mesh {
 	return &Mesh{
 		Config: config, now: now, downSince: longAgo, upSince: now, retries: newRetries(),
-		reportedAt: longAgo, answeredAt: longAgo, clockReadAt: longAgo,
+		reportedAt: longAgo, answeredAt: longAgo, heardAt: longAgo, clockReadAt: longAgo,
 		random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
 	}
 }
@@ -86,7 +88,7 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 		c.window.StartInterval()
 		c.Completion = 0
 	}
-	m.retries.period = 0
+	m.retries.period = retryPeriod{}
 	m.resetGateways()
 	m.locateMeters()
 	m.expectHeads()

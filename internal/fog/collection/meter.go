@@ -46,8 +46,9 @@ type Meter struct {
 	heapIndex int32
 	heap      *meterHeap
 	dueAt     time.Duration
-	// heardAt is the time of the last datagram, and checkedAt that of the last miss.
-	heardAt, checkedAt time.Duration
+	// heardAt is the time of the last datagram, checkedAt that of the last miss, and silentAt that of
+	// the miss that made it silent.
+	heardAt, checkedAt, silentAt time.Duration
 	// replyDueAt limits the rate of the replies that need no window.
 	replyDueAt time.Duration
 	// collector is nil while the address is unknown.
@@ -92,12 +93,14 @@ func (meter *Meter) IsReachable() bool {
 	if meter.collector == nil {
 		meter.Locate() // another replica may have supplied the address
 	}
-	// A poll is due after one keepalive period, and may be delayed.
-	return meter.collector != nil && (!m.HasNAT || m.now-meter.heardAt < m.Timing.KeepalivePeriod()*5/4)
+	return meter.collector != nil && (!m.HasNAT || m.now-meter.heardAt < m.Timing.BindingTime())
 }
 
 // IsAnswering reports whether the meter is reachable, and has been heard since its last timeout.
 func (meter *Meter) IsAnswering() bool { return meter.isHeard && meter.IsReachable() }
+
+// GetTimeoutCount returns the number of consecutive requests without an answer.
+func (meter *Meter) GetTimeoutCount() int { return int(meter.timeoutCount) }
 
 func (meter *Meter) isSilent() bool { return meter.missCount >= silentMissCount }
 
@@ -111,6 +114,9 @@ func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 	// A flood of replays need not have crossed the link. A meter's own retries are seconds apart.
 	if meter.collector != nil && (isFresh || m.now-meter.heardAt >= m.Timing.Tick()/2) {
 		meter.collector.window.CountTraffic(m.now, congestion.GetCost(size))
+	}
+	if meter.collector != nil && !meter.collector.IsSilent() {
+		m.heardAt = m.now
 	}
 	if isFresh && meter.collector != nil {
 		meter.timeoutCount = 0
@@ -264,6 +270,9 @@ func (meter *Meter) AwaitOffsets() {
 func (meter *Meter) addMiss(hasAnswered bool) {
 	m := meter.Epoch.mesh
 	meter.missCount, meter.checkedAt = min(meter.missCount+1, deadMissCount), m.now
+	if meter.missCount == silentMissCount {
+		meter.silentAt = m.now
+	}
 	doublingCount := int(meter.missCount) - silentMissCount
 	if hasAnswered {
 		doublingCount = int(meter.missCount) - 1

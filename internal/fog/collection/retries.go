@@ -4,6 +4,7 @@ package collection
 // a total waits for its retries, and a holder is told when to come back. See journal/meters-behind-a-nat.md.
 
 import (
+	"cmp"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -11,14 +12,32 @@ import (
 
 // retries is what the meters that have come by themselves show of those that have yet to.
 type retries struct {
-	// period is the longest Answer.RetryDelay of this interval.
-	period time.Duration
+	period retryPeriod
 	// arrivedAt is the time of the last overdue report.
 	arrivedAt time.Duration
 	// mover got a new address at movedAt, and another meter at earlierMovedAt.
 	mover                   *Meter
 	movedAt, earlierMovedAt time.Duration
 }
+
+// retryPeriod holds the longest Answer.RetryDelay of this interval, which is that of meter, and the longest of
+// any other meter.
+type retryPeriod struct {
+	meter           *Meter
+	longest, second time.Duration
+}
+
+func (p *retryPeriod) add(meter *Meter, delay time.Duration) {
+	if meter != p.meter {
+		p.second = max(p.second, min(p.longest, delay))
+	}
+	if delay > p.longest {
+		p.meter, p.longest = meter, delay
+	}
+}
+
+// get ignores the longest delay once another meter has stated one, so that one faulty meter delays no total.
+func (p *retryPeriod) get() time.Duration { return cmp.Or(p.second, p.longest) }
 
 func newRetries() retries {
 	return retries{arrivedAt: longAgo, movedAt: longAgo, earlierMovedAt: longAgo}
@@ -50,7 +69,7 @@ func (t *Total) awaitsRetries() bool {
 // getRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
 func (t *Total) getRetryEnd() time.Duration {
 	m := t.epoch.mesh
-	burstEnd, period := m.getSpreadEnd()+m.getRetryTime(), max(m.retries.period, m.Timing.MaxBackoff())
+	burstEnd, period := m.getSpreadEnd()+m.getRetryTime(), max(m.retries.period.get(), m.Timing.MaxBackoff())
 	since := max(min(t.floorMetAt, m.now), m.upSince)
 	if !t.isLate() {
 		// A meter's backoff has grown with the part of the outage in which it still had attempts to make.
@@ -60,7 +79,7 @@ func (t *Total) getRetryEnd() time.Duration {
 		if m.HasNAT && t.floorMetAt > max(retryEnd, m.upSince) && t.arrivedAt >= t.floorMetAt {
 			retryEnd = t.floorMetAt + period
 		}
-		return max(retryEnd, m.upSince+min(overlap, max(m.getRetryTime(), m.retries.period))*3/2)
+		return max(retryEnd, m.upSince+min(overlap, max(m.getRetryTime(), m.retries.period.get()))*3/2)
 	} else if !t.awaitsRetries() {
 		return since + m.Timing.Cutoff
 	}
@@ -131,7 +150,7 @@ func (t *Total) estimateSealTime(c *Collector) time.Duration {
 	case !t.MeetsFloor():
 		return twiceTheAge
 	}
-	return max(t.getRetryEnd(), m.retries.arrivedAt+m.retries.period/3)
+	return max(t.getRetryEnd(), m.retries.arrivedAt+m.retries.period.get()/3)
 }
 
 // GetHolderDelay returns the time after which a holder behind a NAT should poll, or 0 if no total needs it. On a

@@ -224,7 +224,11 @@ func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
 		ack.EarlierCount = uint16(min(m.group.state.CountUnsettledBefore(ack.Interval), math.MaxUint16))
 	}
 	ack.Generation = m.group.getGeneration(ack.Interval)
-	gateway := l.findGateway(m.getState().GetGatewayIndex())
+	gatewayIndex := m.getState().GetGatewayIndex()
+	gateway := l.findGateway(gatewayIndex)
+	if l.collection.HasNAT && gatewayIndex > 0 { // Only the meter's own datagram shows which replica it reaches.
+		gateway = to.gateway
+	}
 	ack.Leader = uint8(max(slices.IndexFunc(config.route.Replicas, func(e roster.Endpoint) bool {
 		return e.Node == gateway
 	}), 0))

@@ -83,18 +83,24 @@ func (l *leader) recordSource(u uplink) {
 	}
 	if l.collection.HasNAT {
 		for alias := range u.iterateActiveAliases {
-			alias.epoch.served.sources[alias.slot] = u.from
+			known := alias.epoch.served.sources
+			known[alias.slot] = known[alias.slot].add(contact{u.from, l.node.now}, l.timing.BindingTime())
 		}
 	}
 }
 
-// isStoredAddress is always true behind a NAT, where a meter is reached at its last source.
+// isStoredAddress is always true behind a NAT, where a meter is reached at the source of its datagrams.
 func (l *leader) isStoredAddress(m meter, address netip.AddrPort) bool {
 	return l.collection.HasNAT || m.getStoredAddress().AddrPort == address
 }
 
 // confirmAddress follows a datagram that cannot be a replay. version is the time of an announcement, or 0.
 func (l *leader) confirmAddress(u uplink, version uint32) {
+	if l.collection.HasNAT {
+		for alias := range u.iterateActiveAliases {
+			alias.epoch.served.sources[alias.slot] = sources{primary: contact{u.from, l.node.now}}
+		}
+	}
 	hasMoved := !l.isStoredAddress(u.meter, u.from.address)
 	if hasMoved || version > 0 {
 		u.storeAddress(store.Address{AddrPort: u.from.address, Version: version})
@@ -136,7 +142,7 @@ func (l *leader) wakeMeter(u uplink, isFresh bool) {
 
 // selectPath returns the path for the next datagram to m, whose address is known.
 func (l *leader) selectPath(m meter) path {
-	if source, found := m.epoch.served.sources[m.slot]; found {
+	if source, found := l.selectNATPath(m); found {
 		return source
 	}
 	return path{m.getStoredAddress().AddrPort, l.findGateway(m.getState().GetNextGatewayIndex())}

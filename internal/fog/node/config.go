@@ -46,8 +46,8 @@ type epoch struct {
 	derivedCount int
 	// relayKeys is like linkKeys, under the mesh key. It is nil until a report has been relayed.
 	relayKeys []keys.Symmetric
-	// keepalives holds the source of each slot's last keepalive. It may be nil.
-	keepalives map[int]contact
+	// keepalives holds the sources of each slot's keepalives. It may be nil.
+	keepalives map[int]sources
 	// served is nil or belongs to the last leadership of this node.
 	served *servedEpoch
 }

@@ -19,8 +19,8 @@ type servedEpoch struct {
 	// epoch is the latest version.
 	epoch  *epoch
 	totals map[uint32]*total
-	// sources holds the source of the last datagram from each slot. It is empty without a NAT.
-	sources map[int]path
+	// sources holds those of each slot. It is empty without a NAT.
+	sources map[int]sources
 	// announcements is in descending order of interval.
 	announcements []*announcement
 	// hasRefusedStore means that CanStore has returned false since the last update of the totals.
@@ -31,7 +31,7 @@ type servedEpoch struct {
 func (l *leader) serveEpoch(g *group, e *epoch) *servedEpoch {
 	r := e.roster
 	if e.served == nil || e.served.leader != l {
-		e.served = &servedEpoch{leader: l, group: g, sources: map[int]path{}}
+		e.served = &servedEpoch{leader: l, group: g, sources: map[int]sources{}}
 		e.served.Epoch = l.collection.NewEpoch(collection.EpochConfig{
 			Neighborhood: g.neighborhood, Number: r.Epoch, Committee: r.Committee, Threshold: r.Threshold,
 			ReportSize: e.sizes.Report,

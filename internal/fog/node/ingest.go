@@ -22,6 +22,9 @@ func (l *leader) handleUplink(u uplink) Disposition {
 	if l.areTotalsStale {
 		l.updateTotals()
 	}
+	if l.node.recordKeepalive(u) { // Another gateway has relayed it.
+		return Accepted
+	}
 	l.recordSource(u)
 	disposition, isFresh := l.dispatchUplink(u)
 	if isFresh {

@@ -2,18 +2,12 @@ package node
 
 // A NAT admits datagrams only from the replicas to which a meter has recently sent. A holder therefore sends
 // keepalives to the leader's successor, which could otherwise not ask for a share until the holder's next poll.
-// See journal/nat-failover.md.
+// The leader gets them too, for the case that only its own link fails. See journal/nat-failover.md.
 
 import (
-	"time"
-
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
-
-type contact struct {
-	path
-	heardAt time.Duration
-}
 
 // recordKeepalive reports whether u is a keepalive, which needs no further handling.
 func (n *Node) recordKeepalive(u uplink) (isKeepalive bool) {
@@ -24,24 +18,36 @@ func (n *Node) recordKeepalive(u uplink) (isKeepalive bool) {
 		return false
 	}
 	if u.epoch.keepalives == nil {
-		u.epoch.keepalives = map[int]contact{}
+		u.epoch.keepalives = map[int]sources{}
 	}
-	u.epoch.keepalives[u.slot] = contact{path: u.from, heardAt: n.now}
+	mesh := u.group.mesh
+	u.epoch.keepalives[u.slot] = u.epoch.keepalives[u.slot].add(contact{u.from, n.now}, mesh.timing.BindingTime())
+	if l := mesh.leader; l != nil && !l.areTotalsStale { // Otherwise updateTotals applies it.
+		l.applyKeepalive(u.meter)
+	} else if p := mesh.findLeader(); l == nil && p.IsReachable() {
+		relay := newRelay(u.from.address, u.header, u.body)
+		p.Send(&rpc.GroupMessage{Neighborhood: u.group.neighborhood, Kind: &rpc.GroupMessage_Uplink{Uplink: relay}})
+	}
 	return true
 }
 
-// applyKeepalives makes the holders reachable that this leader has heard only through a recent keepalive.
 func (l *leader) applyKeepalives(s *servedEpoch) {
-	if !l.collection.HasNAT || s.epoch.keepalives == nil {
+	for _, slot := range s.Committee {
+		l.applyKeepalive(s.getMeter(slot))
+	}
+}
+
+// applyKeepalive makes a holder reachable that this leader has heard only through a recent keepalive.
+func (l *leader) applyKeepalive(m meter) {
+	keepalives := m.epoch.keepalives[m.slot]
+	if !l.collection.HasNAT || m.getState().IsReachable() {
 		return
 	}
-	for _, slot := range s.Committee {
-		m := s.getMeter(slot)
-		keepalive, found := s.epoch.keepalives[slot]
-		if found && l.node.now-keepalive.heardAt < l.timing.KeepalivePeriod()*5/4 && !m.getState().IsReachable() {
+	for _, keepalive := range []contact{keepalives.primary, keepalives.alternate} {
+		if keepalive.isOpen(l.node.now, l.timing.BindingTime()) {
 			l.recordSource(uplink{meter: m, from: keepalive.path})
 			m.getState().Wake()
+			l.expediteHolder(m)
 		}
 	}
-	s.epoch.keepalives = nil
 }

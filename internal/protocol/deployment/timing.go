@@ -80,6 +80,10 @@ func (t Timing) IdlePeriod() (start, end time.Duration) {
 // KeepalivePeriod is the time for which a NAT is assumed to keep a binding: 20 s by default.
 func (t Timing) KeepalivePeriod() time.Duration { return t.Burst() * 2 / 3 }
 
+// BindingTime is the time after a meter's datagram for which it is taken to be reachable behind a NAT. A poll is due
+// after one KeepalivePeriod, and may be delayed.
+func (t Timing) BindingTime() time.Duration { return t.KeepalivePeriod() * 5 / 4 }
+
 // MaxBackoff is the longest delay between two attempts near the deadline: 30 s by default.
 func (t Timing) MaxBackoff() time.Duration { return t.Deadline / 4 }
 

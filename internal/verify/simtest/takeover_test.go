@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestReportsPassADeadLeaderAndLoss(t *testing.T) {
@@ -54,6 +56,48 @@ func TestFailoverBehindANATDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 				requireAllPublished(t, s)
 			})
 		}
+	}
+}
+
+// No replica can ask for a report that went to the failed leader, and its meter retries after 3 to 3.75 s.
+func TestFailoverBehindANATDelaysTheLastReportByAtMostThreeSeconds(t *testing.T) {
+	knownbug.Expect(t, "links/nat-retry-after-failover", `published 3\.\d+s after it was ready`, func() error {
+		plan := NewFaultFreePlan(0)
+		plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, 30*time.Second
+		plan.MaxAddedLatency = 3 * time.Second
+		s := newTestSimulation(plan)
+		s.scheduleFault(FogCrash, s.getCloseTime(firstInterval+1), s.getHealTime(), 0)
+		if violation := s.runToEnd().Violation; violation != nil {
+			return violation
+		}
+		return nil
+	})
+}
+
+// The leader keeps its peers, so only its own timeouts reveal the fault.
+func TestLeaderCutFromItsMetersDelaysATotalByAtMostThreeSeconds(t *testing.T) {
+	for name, test := range map[string]struct {
+		others         endpointSet
+		afterClose     time.Duration
+		natTimeout     time.Duration
+		darkMeterSlots []int
+	}{
+		"in the burst":            {meterEndpoints, 15 * time.Second, 0, nil},
+		"and from the center":     {meterEndpoints | centerEndpoints, 44500 * time.Millisecond, 0, []int{0}},
+		"behind a NAT":            {meterEndpoints, 44500 * time.Millisecond, 30 * time.Second, []int{0}},
+		"behind a NAT, at a seal": {meterEndpoints, 45 * time.Second, 30 * time.Second, []int{0}},
+	} {
+		runForSeeds(t, name, 4, func(t *testing.T, plan Plan) {
+			plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, test.natTimeout
+			plan.HasScriptedFailure, plan.MaxAddedLatency = true, 3*time.Second
+			s := newTestSimulation(plan)
+			closeTime := s.getCloseTime(firstInterval + 1)
+			s.scheduleFault(MeterDark, closeTime, s.getHealTime(), test.darkMeterSlots...)
+			s.scheduleAt(closeTime+test.afterClose, func() {
+				s.findFogLeader().disconnectFrom(test.others, closeTime+s.Timing.Deadline)
+			})
+			requireAllPublished(t, s)
+		})
 	}
 }
 
