@@ -4,7 +4,7 @@
 
 **Cause.** The leader took the source of any authentic datagram as the meter's path, and so did a follower for keepalives.
 
-**Fix.** Only a datagram that cannot be a replay replaces a source that is still in use. Any other new source is an alternate, which gets the request after every other timeout.
+**Fix.** Only a datagram that cannot be a replay replaces a source that is still in use. Any other new source is an alternate, which gets the request after every second timeout, or every fourth once the meter has shown another address.
 Sending to both was not built: a NAT that gives each replica its own port would double the requests on a congested link.
 
 **Cost.** After a real change of the binding that only a poll shows, the first request is lost.

@@ -98,7 +98,8 @@ func (l *leader) isStoredAddress(m meter, address netip.AddrPort) bool {
 func (l *leader) confirmAddress(u uplink, version uint32) {
 	if l.collection.HasNAT {
 		for alias := range u.iterateActiveAliases {
-			alias.epoch.served.sources[alias.slot] = sources{primary: contact{u.from, l.node.now}}
+			known := alias.epoch.served.sources
+			known[alias.slot] = known[alias.slot].confirm(contact{u.from, l.node.now})
 		}
 	}
 	hasMoved := !l.isStoredAddress(u.meter, u.from.address)

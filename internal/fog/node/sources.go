@@ -14,6 +14,8 @@ type contact struct {
 // sources is what one node knows of the paths to a meter behind a NAT. alternate may be the zero value.
 type sources struct {
 	primary, alternate contact
+	// isSuperseded means that the meter has since shown another address than that of alternate.
+	isSuperseded bool
 }
 
 // add records a datagram that may be a replay. A binding stays open for bindingTime.
@@ -21,9 +23,17 @@ func (s sources) add(added contact, bindingTime time.Duration) sources {
 	if added.address == s.primary.address || !s.primary.isOpen(added.heardAt, bindingTime) {
 		s.primary = added
 	} else {
-		s.alternate = added
+		s.alternate, s.isSuperseded = added, s.isSuperseded && added.address == s.alternate.address
 	}
 	return s
+}
+
+// confirm records a datagram that cannot be a replay.
+func (s sources) confirm(confirmed contact) sources {
+	if s.primary.address != confirmed.address {
+		s.alternate = s.primary
+	}
+	return sources{primary: confirmed, alternate: s.alternate, isSuperseded: true}
 }
 
 func (c contact) isOpen(now, bindingTime time.Duration) bool {
@@ -32,7 +42,12 @@ func (c contact) isOpen(now, bindingTime time.Duration) bool {
 
 // selectContact returns the contact for a request that follows timeoutCount unanswered ones.
 func (s sources) selectContact(timeoutCount int, now, bindingTime time.Duration) contact {
-	if s.alternate.isOpen(now, bindingTime) && (timeoutCount%2 == 1 || !s.primary.isOpen(now, bindingTime)) {
+	period := 2
+	if s.isSuperseded {
+		period = 4
+	}
+	isAlternateDue := timeoutCount%period == period-1
+	if s.alternate.isOpen(now, bindingTime) && (isAlternateDue || !s.primary.isOpen(now, bindingTime)) {
 		return s.alternate
 	}
 	return s.primary
