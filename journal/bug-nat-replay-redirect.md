@@ -9,4 +9,4 @@ Sending to both was not built: a NAT that gives each replica its own port would 
 
 **Cost.** After a real change of the binding that only a poll shows, the first request is lost.
 
-**Test.** `TestReplaysBehindANATDoNotRedirectRequests` in `internal/fog/node`.
+**Test.** `TestReplaysBehindANATDoNotRedirectRequests` and `TestReplayBehindANATRedirectsNoRequest` in `internal/fog/node`.

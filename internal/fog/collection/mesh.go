@@ -88,7 +88,10 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 		c.window.StartInterval()
 		c.Completion = 0
 	}
-	m.retries.period = retryPeriod{}
+	// A late total may still wait for such retries.
+	if period := m.retries.period.get(); now-m.retries.arrivedAt >= period || period > m.Timing.Interval {
+		m.retries.period = retryPeriod{}
+	}
 	m.resetGateways()
 	m.locateMeters()
 	m.expectHeads()

@@ -83,6 +83,9 @@ func (t *Total) getRetryEnd() time.Duration {
 	} else if !t.awaitsRetries() {
 		return since + m.Timing.Cutoff
 	}
+	if m.HasNAT && m.retries.period.second == 0 { // No other meter confirms it. A correct one pauses for less.
+		period = min(period, max((since-t.GetCloseTime())*5/8, 3*m.Timing.MaxBackoff()))
+	}
 	// Meters may return one by one, but the end of an outage is the same for all.
 	retryEnd := since + period
 	if m.upSince > t.GetCloseTime() && m.upSince-m.downSince > period {

@@ -9,12 +9,19 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
-// runEpochScript provisions the cluster of plan, and runs script after the second interval.
 func runEpochScript(t *testing.T, plan Plan, script func(*simulation)) {
 	t.Helper()
+	if err := playEpochScript(plan, script); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// playEpochScript provisions the cluster of plan, runs script after the second interval, and returns any violation.
+func playEpochScript(plan Plan, script func(*simulation)) error {
 	plan.HasScriptedOutage, plan.IntervalCount = true, 200
 	s := newTestSimulation(plan)
 	if result := s.catchViolation(func() {
@@ -22,8 +29,9 @@ func runEpochScript(t *testing.T, plan Plan, script func(*simulation)) {
 		s.advanceIntervals(2)
 		script(s)
 	}); result.Violation != nil {
-		t.Fatal(result.Violation)
+		return result.Violation
 	}
+	return nil
 }
 
 // getDeadlineAfter returns the deadline of the last of the next count intervals to close.
@@ -147,4 +155,17 @@ func TestForgedEpochOfAReturningMeterSpoilsNoTotal(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestResetKeepsTheTotalOfItsOwnInterval(t *testing.T) {
+	knownbug.Expect(t, "reset-loses-its-interval", "interval 1000007 is not published", func() error {
+		return playEpochScript(NewFaultFreePlan(0), func(s *simulation) {
+			forged := s.buildEpoch(2, 2, s.listNextMembers(s.operator.neighborhoods[0].roster, nil), 0)
+			s.applyRoster(forged, 1)
+			s.advanceIntervals(5)
+			s.applyRoster(s.buildEpoch(2, 2, s.listNextMembers(forged, nil), 0), 2)
+			s.advanceIntervals(6)
+			s.requireCompleteTotals(firstInterval)
+		})
+	})
 }
