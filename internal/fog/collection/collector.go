@@ -136,7 +136,7 @@ func (c *Collector) sendNext(class Class) bool {
 			return c.excessReplies.SendNext()
 		}
 		meter := c.acks[0]
-		c.acks, meter.isAckQueued = c.acks[1:], false
+		c.acks, meter.ackCollector = c.acks[1:], nil
 		meter.Epoch.source.SendAck(meter)
 		c.window.LimitRate(c.mesh.now, congestion.GetCost(wire.Overhead+wire.AckSize))
 	default:

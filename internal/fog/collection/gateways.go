@@ -22,6 +22,17 @@ func (c *Collector) rotateGateway() {
 	}
 }
 
+// probeFurtherGateways follows an echo through another gateway. With more than three replicas it also tries the next
+// ones, so that a majority has failed before the collector counts as cut off.
+func (c *Collector) probeFurtherGateways() {
+	first := c.gateway.index
+	for offset := 1; offset < c.mesh.ReplicaCount/2 && c.monitor.IsDown(); offset++ {
+		c.gateway.index++
+		c.sendEchoes(1)
+	}
+	c.gateway.index = first
+}
+
 // GetGatewayIndex returns the index of the replica that is expected to reach the meter.
 func (meter *Meter) GetGatewayIndex() int {
 	if c := meter.collector; c != nil && (!meter.hasOwnGateway || c.monitor.IsSilent()) {
@@ -41,6 +52,9 @@ func (meter *Meter) GetNextGatewayIndex() int {
 // confirmGateway follows the answer to a request that the replica with gatewayIndex has sent.
 func (meter *Meter) confirmGateway(gatewayIndex uint8) {
 	c := meter.collector
+	if c.monitor.IsDown() && gatewayIndex-c.gateway.index < uint8(c.mesh.ReplicaCount/2) {
+		c.gateway.index = gatewayIndex
+	}
 	meter.gatewayIndex, meter.hasOwnGateway, meter.timeoutCount = gatewayIndex, gatewayIndex != c.gateway.index, 0
 	c.gateway.activeAt = c.mesh.now
 }

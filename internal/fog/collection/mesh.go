@@ -26,6 +26,8 @@ type Config struct {
 	Timing deployment.Timing
 	// HasNAT means that a meter can be reached only soon after it has sent.
 	HasNAT bool
+	// ReplicaCount is the number of possible gateways.
+	ReplicaCount int
 	// Seed makes the sequence numbers differ from those of other leaders.
 	Seed uint32
 }
@@ -186,17 +188,23 @@ func (m *Mesh) Send(first, last Class) {
 	}
 }
 
-// HasWork reports whether an ack or a sync reply waits for a window.
-func (m *Mesh) HasWork() bool {
-	return slices.ContainsFunc(m.collectors, func(c *Collector) bool {
-		return len(c.acks) > 0 || !c.excessReplies.IsEmpty() || !c.UrgentSetup.IsEmpty() || !c.Setup.IsEmpty()
+// hasReplies reports whether an ack or a sync reply waits for the window.
+func (c *Collector) hasReplies() bool {
+	return len(c.acks) > 0 || !c.excessReplies.IsEmpty() || !c.UrgentSetup.IsEmpty() || !c.Setup.IsEmpty()
+}
+
+// IsIdle reports whether no reply waits and no request is in flight. A collector that is down may stay so,
+// and does not count.
+func (m *Mesh) IsIdle() bool {
+	return !slices.ContainsFunc(m.collectors, func(c *Collector) bool {
+		return !c.monitor.HasNextGatewayFailed() && (c.hasReplies() || !c.window.IsIdle())
 	})
 }
 
 // NeedsLink reports whether a datagram is in flight, or a request or a reply is waiting.
 func (m *Mesh) NeedsLink() bool {
-	return m.HasWork() || m.AwaitsAnswer() || slices.ContainsFunc(m.collectors, func(c *Collector) bool {
-		return slices.ContainsFunc(c.due[:], func(due meterHeap) bool { return len(due) > 0 })
+	return m.AwaitsAnswer() || slices.ContainsFunc(m.collectors, func(c *Collector) bool {
+		return c.hasReplies() || slices.ContainsFunc(c.due[:], func(due meterHeap) bool { return len(due) > 0 })
 	})
 }
 

@@ -37,9 +37,8 @@ type Meter struct {
 	hasOwnGateway bool
 	gatewayIndex  uint8
 	// isHeard means that a datagram has arrived since the last timeout. It may be a replay.
-	isHeard     bool
-	isAsked     bool
-	isAckQueued bool
+	isHeard bool
+	isAsked bool
 	// exchangeSequence is that of the last share or diagnosis request.
 	exchangeSequence uint32
 	// heapIndex is the meter's position in heap, which is nil unless a request is due at dueAt.
@@ -56,6 +55,8 @@ type Meter struct {
 	// collector is nil while the address is unknown.
 	collector *Collector
 	head      *head
+	// ackCollector is the last in whose queue of acks the meter waits, or nil.
+	ackCollector *Collector
 }
 
 // GetID returns the name of the meter in a datagram's header.
@@ -69,7 +70,9 @@ func (meter *Meter) GetCollector() *Collector { return meter.collector }
 // HandleMove follows a change of the meter's stored address.
 func (meter *Meter) HandleMove() {
 	meter.Epoch.mesh.retries.addMove(meter)
-	meter.Locate()
+	if meter.Locate(); meter.ackCollector != nil {
+		meter.QueueAck()
+	}
 }
 
 // Locate assigns the meter to the collector of its stored address.
@@ -256,8 +259,8 @@ func (meter *Meter) GetExpiry() time.Duration {
 
 // QueueAck makes the Source's SendAck be called for the meter when the link is idle.
 func (meter *Meter) QueueAck() {
-	if !meter.isAckQueued && meter.IsReachable() {
-		meter.isAckQueued, meter.collector.acks = true, append(meter.collector.acks, meter)
+	if meter.IsReachable() && meter.ackCollector != meter.collector {
+		meter.ackCollector, meter.collector.acks = meter.collector, append(meter.collector.acks, meter)
 	}
 }
 

@@ -62,6 +62,7 @@ func newLeader(m *mesh) *leader {
 	}
 	l.collection = collection.NewMesh(collection.Config{
 		Timing: m.timing, HasNAT: m.state.Mesh.GetRadio().GetNat(), Seed: uint32(l.drawSeed()),
+		ReplicaCount: len(m.state.Mesh.Replicas),
 	}, n.now)
 	for _, g := range m.groups {
 		g.Lead(l.fence, m.peers)
@@ -202,8 +203,7 @@ func (l *leader) reportSynced() {
 func (l *leader) getStatus() *rpc.LeaderStatus {
 	status := &rpc.LeaderStatus{
 		Mesh: l.mesh.getNumber(), Fence: l.fence, Members: l.synced,
-		Idle: !l.isCollecting() && !l.collection.HasWork() && !l.collection.AwaitsAnswer() &&
-			len(l.acks.unresolved) == 0,
+		Idle: !l.isCollecting() && l.collection.IsIdle() && len(l.acks.unresolved) == 0,
 	}
 	l.collection.AddStatus(status)
 	return status
