@@ -75,6 +75,22 @@ func findOverdue(related []queuedProposal, plannedInterval uint32) map[string]bo
 	return isOverdue
 }
 
+// isOverdueMove reports whether p moves a meter, and is too late for the center. If it is signed, only new epochs
+// on both sides carry it. Those spend the keys that it would need if it were signed after them.
+func (p queuedProposal) isOverdueMove(plannedInterval uint32) bool {
+	isLeaving := map[string]bool{}
+	var joiningIDs []string
+	for _, proposed := range p.Rosters {
+		for _, step := range proposed.ListChanges() {
+			if step.JoiningId != step.LeavingId {
+				isLeaving[step.LeavingId], joiningIDs = true, append(joiningIDs, step.JoiningId)
+			}
+		}
+	}
+	return len(findOverdue([]queuedProposal{p}, plannedInterval)) > 0 &&
+		slices.ContainsFunc(joiningIDs, func(id string) bool { return id != "" && isLeaving[id] })
+}
+
 // queueReplay records proposals in archives that are in memory only.
 type queueReplay struct {
 	Check
@@ -121,7 +137,8 @@ func (k Check) reviewWithQueue(
 	last, lastErr := q.replayProposal(scratch, proposal)
 	q.recordReview(first)
 	for _, queued := range related {
-		if _, err := q.replayProposal(first.authority.archive, queued.RosterProposal); err != nil {
+		_, err := q.replayProposal(first.authority.archive, queued.RosterProposal)
+		if err != nil && (!errors.Is(err, roster.ErrTooFewKeys) || !queued.isOverdueMove(proposal.PlannedInterval)) {
 			return nil, &QueueConflict{[]int{queued.index}, err}
 		}
 	}

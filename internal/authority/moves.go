@@ -86,9 +86,12 @@ func (c *change) describeMissingSide(number uint32) error {
 		return fmt.Errorf("it would cancel one side of a signed move with %q; apply that move, and then cancel it",
 			otherID)
 	}
-	return fmt.Errorf("its signed move with %[2]q was not applied in time, so both need a new epoch; plan that move "+
-		"again or run fogsum roster rotate %[1]q %[2]q, and sign the rest of this proposal with --omit %[1]q",
-		id, otherID)
+	remedy := "plan that move again"
+	if c.review.getCenterVersion(number) > 0 {
+		remedy += fmt.Sprintf(" or run fogsum roster rotate %q %q", id, otherID)
+	}
+	return fmt.Errorf("its signed move with %q was not applied in time, so both need a new epoch; %s, and sign the "+
+		"rest of this proposal with --omit %q", otherID, remedy, id)
 }
 
 // alignMoves postpones each side of a move as far as the other.

@@ -131,3 +131,16 @@ func TestRetirementAndMoveOfOneMeterContradictEachOther(t *testing.T) {
 		})
 	}
 }
+
+func TestPlannerPassesTheRotationThatCarriesAMissedMerge(t *testing.T) {
+	f := newMoveFixture(t)
+	merge := f.proposeMerge("large", "third")
+	f.requireSignature(merge)
+	f.now = f.now.Add(2 * day)
+	rotation := f.proposeRotation("large", "third")
+	_, err := f.newCheck(merge).ReviewProposal(rotation)
+	f.requireSuccess(err)
+	signed, _ := f.requireSignature(rotation)
+	f.applySigned(signed)
+	f.requireOneNeighborhood("third-1", "large")
+}

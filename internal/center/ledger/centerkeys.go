@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -20,17 +21,28 @@ func (g *Group) GetCenterKeySerial() uint16 {
 // checkCenterKeys stops a node that cannot sign for group. Any other key or interval would make
 // its copy of a withheld outcome differ from the others.
 func checkCenterKeys(d *deployment.Deployment, group *Group) error {
-	local, err := d.FindCenterKeys(group.GetCenterKeySerial())
-	switch latest := group.GetLatestRoster(); {
-	case err != nil || latest == nil || latest.Format == roster.LegacyFormat:
-	case latest.Center.Signing != local.Signing || latest.Center.Agreement != local.Agreement:
-		err = fmt.Errorf("the deployment file has other center keys of serial %d than the roster", local.Serial)
-	case latest.IntervalLength != d.Timing.Interval:
-		err = fmt.Errorf("timing.interval is %s, expected the roster's %s", d.Timing.Interval, latest.IntervalLength)
+	_, err := d.FindCenterKeys(group.GetCenterKeySerial())
+	r := group.GetLatestRoster()
+	if r != nil && r.Format != roster.LegacyFormat && r.IntervalLength != d.Timing.Interval {
+		err = fmt.Errorf("timing.interval is %s, expected the roster's %s", d.Timing.Interval, r.IntervalLength)
 	}
 	if err != nil {
 		return fmt.Errorf("neighborhood %q: %w; copy the current deployment.yaml and secrets.pem to this node",
 			group.Id, err)
 	}
 	return nil
+}
+
+// recordCenterKey fixes the signing key of the serial of r, which the proposer has compared with its own.
+// An earlier release did not, so its rosters fix nothing.
+func (u *update) recordCenterKey(r *roster.Roster) {
+	if u.Metadata.FormatVersion <= 3 || r.Format == roster.LegacyFormat {
+		return
+	}
+	for len(u.Metadata.CenterSigningKeys) <= int(r.Center.Serial) {
+		u.Metadata.CenterSigningKeys = append(u.Metadata.CenterSigningKeys, nil)
+	}
+	if key := &u.Metadata.CenterSigningKeys[r.Center.Serial]; len(*key) == 0 {
+		*key = slices.Clone(r.Center.Signing[:])
+	}
 }

@@ -10,10 +10,8 @@ package ledger
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -55,7 +53,7 @@ func (g *Group) ReadProvisional(reader keyvalue.Reader, interval uint32) (*Recor
 		Neighborhood: g.Number, Interval: interval, Status: outcome.Withheld, IsProvisional: true,
 		EnrolledCount: uint32(g.FindEnrolled(r, interval).Count()),
 	}}
-	if count.Epoch == record.Epoch {
+	if record.CountedUnixMs = count.UnixMs; count.Epoch == record.Epoch {
 		record.Slots = count.Reported
 	}
 	switch record.ReportedCount = uint32(record.Slots.Count()); {
@@ -112,8 +110,11 @@ func (u *update) storeCount(group *Group, request *rpc.Count) *rpc.Result {
 		if !group.IsProvisional(interval) {
 			group.Provisional = insertSorted(group.Provisional, interval)
 		}
-		u.setMessage(makeKey(prefixCount, group.Number, interval),
-			&ledgerpb.Count{Epoch: uint32(current.Epoch), Reported: reported})
+		count := &ledgerpb.Count{Epoch: uint32(current.Epoch), Reported: reported}
+		if u.Metadata.FormatVersion > 3 {
+			count.UnixMs = u.now.UnixMilli()
+		}
+		u.setMessage(makeKey(prefixCount, group.Number, interval), count)
 	}
 	u.advancePassed(group, interval, reported.Count(), enrolledCount)
 	u.storeGroup(group)
@@ -125,25 +126,6 @@ func (u *update) deleteCount(group *Group, interval uint32) {
 	if index, found := slices.BinarySearch(group.Provisional, interval); found {
 		group.Provisional = slices.Delete(group.Provisional, index, index+1)
 		u.deleteKey(makeKey(prefixCount, group.Number, interval))
-	}
-}
-
-// hasPrematureCount reports whether the last count of group is one that storeCount would refuse as too
-// early at now. Clocks that were ahead have left it behind.
-func (s *State) hasPrematureCount(group *Group, timing deployment.Timing, now time.Time) bool {
-	last := len(group.Provisional) - 1
-	return last >= 0 && !hasElapsedAt(timing, now, group.Provisional[last], s.ApplyMeshTiming(group, timing).Cutoff)
-}
-
-func (u *update) deletePrematureCounts() {
-	for _, group := range u.clone().Groups() {
-		if u.Metadata.FormatVersion <= 3 || !u.hasPrematureCount(group, u.timing, u.now) {
-			continue
-		}
-		for group = group.clone(); u.hasPrematureCount(group, u.timing, u.now); {
-			u.deleteCount(group, group.Provisional[len(group.Provisional)-1])
-		}
-		u.storeGroup(group)
 	}
 }
 

@@ -1,7 +1,7 @@
 package ledger
 
-// Invariant: a node applies a command only if its deployment file has the ID and the timing that the
-// log has fixed. Otherwise it stops, so no local file can make its records differ from the others'.
+// Invariant: a node applies a command only if its deployment file has the ID, the timing and the keys that
+// the log has fixed. Otherwise it stops, so no local file can make its records differ from the others'.
 
 import (
 	"bytes"
@@ -48,6 +48,13 @@ func checkDeployment(d *deployment.Deployment, metadata *ledgerpb.Metadata) erro
 	if stored := decodeTiming(metadata.Timing); metadata.Timing != nil && stored != d.Timing {
 		return fmt.Errorf("timing in deployment.yaml is %+v, expected the ledger's %+v; put those values back, and "+
 			"change a cutoff or deadline with fogsum mesh set", d.Timing, stored)
+	}
+	for serial, local := range d.ListCenterKeys() {
+		if keys := metadata.CenterSigningKeys; serial < len(keys) && len(keys[serial]) > 0 &&
+			!bytes.Equal(keys[serial], local.Signing[:]) {
+			return fmt.Errorf("the center's keys of serial %d differ from the ledger's; copy deployment.yaml and "+
+				"secrets.pem from another center node", serial)
+		}
 	}
 	return nil
 }

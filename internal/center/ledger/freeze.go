@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -95,11 +94,7 @@ func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
 // hasElapsed reports whether delay may have passed since the close of interval on
 // a fog node's clock.
 func (u *update) hasElapsed(interval uint32, delay time.Duration) bool {
-	return hasElapsedAt(u.timing, u.now, interval, delay)
-}
-
-func hasElapsedAt(timing deployment.Timing, now time.Time, interval uint32, delay time.Duration) bool {
-	return !now.Add(timing.SkewTolerance()).Before(timing.CloseTime(interval).Add(delay))
+	return !u.now.Add(u.timing.SkewTolerance()).Before(u.timing.CloseTime(interval).Add(delay))
 }
 
 func (u *update) failTooEarly(interval uint32, event string) *rpc.Result {

@@ -26,6 +26,8 @@ type Record struct {
 	FaultyHolders []uint32
 	// IncludedIDs replaces Slots in an imported outcome whose roster is not stored.
 	IncludedIDs []string
+	// CountedUnixMs is the time of a provisional total's count, or 0.
+	CountedUnixMs int64
 }
 
 // Encode returns the stored form: the outcome, and then a ledgerpb.OutcomeDetail

@@ -42,6 +42,7 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 	group.ConfigVersion++
 	u.storeGroup(group)
 	u.storeRoster(next)
+	u.recordCenterKey(next)
 	u.setValue(signatureKey, next.Signature)
 	u.Metadata.DirectoryRevision++
 	u.result.Count++

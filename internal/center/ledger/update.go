@@ -87,7 +87,6 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 		}
 		return u.applyChange(change, func(group *Group) uint32 { return group.FindEarliestChange(u.timing, u.now) })
 	case *ledgerpb.Command_Expire:
-		u.deletePrematureCounts()
 		return u.expireOverdue()
 	case *ledgerpb.Command_ImportOutcomes:
 		return u.importOutcomes(kind.ImportOutcomes)

@@ -1,7 +1,7 @@
 package ledger
 
 // The commands of format 3 whose effect differs from today's: see upgrade.go. They also carry no
-// timing, and their Expire deletes no count.
+// timing, and their counts store no time.
 
 // advanceFormat3Minority applies a count of a minority of the meters, each of which advanced PassedBefore by 2.
 func (g *Group) advanceFormat3Minority(interval uint32) {

@@ -12,7 +12,8 @@ import (
 
 func TestNodeWithoutTheRotatedKeysRefusesTheRosterAndStops(t *testing.T) {
 	current := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10))
-	current.Deployment.PreviousCenterKeys = make([]deployment.PreviousCenterKeys, 1)
+	first := current.Deployment.GetCenterKeys()
+	current.Deployment.PreviousCenterKeys = []deployment.PreviousCenterKeys{{SigningKey: first.Signing}}
 	spec := centertest.NewSpec(0, 10)
 	spec.Epoch, spec.Version, spec.FirstInterval = 2, 2, spec.FirstInterval+10
 	change := &rpc.ApplyRequest{Rosters: [][]byte{current.SignRoster(spec)}}

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -51,11 +52,25 @@ func (s *Service) verifyRosters(rosters [][]byte) error {
 			err = r.Verify(s.config.Deployment)
 		}
 		if err == nil {
-			_, err = s.config.Deployment.FindCenterKeys(r.Center.Serial)
+			err = s.checkCenterKeys(r)
 		}
 		if err != nil {
 			return ledger.Rejectf("rosters[%d]: %v", index, err)
 		}
 		return nil
 	})
+}
+
+// checkCenterKeys fails unless this node has the keys that r lists. Verify compares only the current serial.
+func (s *Service) checkCenterKeys(r *roster.Roster) error {
+	listed := r.GetCenterKeys(s.config.Deployment)
+	local, err := s.config.Deployment.FindCenterKeys(listed.Serial)
+	if listed.Paillier == "" {
+		local.Paillier = ""
+	}
+	if err == nil && listed != local {
+		err = fmt.Errorf("neighborhood %q lists other center keys of serial %d than the center has; plan it again "+
+			"with the current deployment.yaml", r.NeighborhoodID, listed.Serial)
+	}
+	return err
 }

@@ -56,11 +56,12 @@ func (s *Service) DescribePending(
 		return outcome.ReasonNoRoster, 0, nil
 	}
 	enrolledCount, err := s.enrolledCounts.CountEnrolled(reader, group, interval)
-	return s.findPendingReason(state, group, interval, now), enrolledCount, err
+	count, countErr := s.readCurrentCount(reader, state, group, interval, now)
+	return s.findPendingReason(state, group, interval, now, count != nil), enrolledCount, cmp.Or(err, countErr)
 }
 
 func (s *Service) findPendingReason(
-	state *ledger.State, group *ledger.Group, interval uint32, now time.Time,
+	state *ledger.State, group *ledger.Group, interval uint32, now time.Time, isProvisional bool,
 ) outcome.Reason {
 	timing := state.ApplyMeshTiming(group, s.config.Deployment.Timing)
 	switch r := group.FindRoster(interval); {
@@ -70,7 +71,7 @@ func (s *Service) findPendingReason(
 		return outcome.ReasonNoRoster
 	case interval >= timing.IntervalAt(now) && !group.State.IsDecided(interval):
 		return outcome.ReasonOpen
-	case group.IsProvisional(interval):
+	case isProvisional:
 		return outcome.ReasonBelowFloor
 	}
 	// A minority of the replicas usually publishes too, so it is the reason only of an overdue total.

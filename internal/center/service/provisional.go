@@ -17,15 +17,33 @@ import (
 const belowFloorRemedy = "The total is published by itself if enough meters return with their readings. " + repairRemedy
 
 // ReadProvisional returns the provisional total of a neighborhood's interval, or nil. It
-// ignores the count of an interval that is open at now, which wrong clocks have left behind.
+// ignores a count that wrong clocks have left behind.
 func (s *Service) ReadProvisional(
 	reader keyvalue.Reader, neighborhood, interval uint32, now time.Time,
 ) (*ledger.Record, error) {
-	group := s.ledger.GetState().GetGroup(neighborhood)
-	if group == nil || group.IsHeld(interval) || interval >= s.config.Deployment.Timing.IntervalAt(now) {
+	state := s.ledger.GetState()
+	if group := state.GetGroup(neighborhood); group != nil {
+		return s.readCurrentCount(reader, state, group, interval, now)
+	}
+	return nil, nil
+}
+
+// readCurrentCount ignores a count that was stored after now, until a fog leader has had its time to replace
+// it. It then applies again, because the clocks may be behind now, and no leader repeats a valid count.
+func (s *Service) readCurrentCount(
+	reader keyvalue.Reader, state *ledger.State, group *ledger.Group, interval uint32, now time.Time,
+) (*ledger.Record, error) {
+	if !group.IsProvisional(interval) || group.IsHeld(interval) {
 		return nil, nil
 	}
-	return group.ReadProvisional(reader, interval)
+	timing := state.ApplyMeshTiming(group, s.config.Deployment.Timing)
+	record, err := group.ReadProvisional(reader, interval)
+	if record == nil || interval >= timing.IntervalAt(now) ||
+		record.CountedUnixMs > now.Add(s.config.Deployment.Timing.SkewTolerance()).UnixMilli() &&
+			now.Before(timing.CloseTime(interval).Add(timing.WithholdDelay())) {
+		return nil, err
+	}
+	return record, nil
 }
 
 // ReadTotal returns the outcome of a neighborhood's interval, or else its provisional total, or nil.
@@ -60,7 +78,7 @@ func (b *statusBuilder) checkProvisional(
 		if interval+recentIntervalCount+1 < openInterval {
 			continue
 		}
-		record, err := group.ReadProvisional(reader, interval)
+		record, err := b.readCurrentCount(reader, b.state, group, interval, b.now)
 		if err != nil {
 			return nil, err
 		}

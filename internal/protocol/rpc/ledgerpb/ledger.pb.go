@@ -671,7 +671,7 @@ func (x *Upload) GetRecordsFormerReplicas() bool {
 	return false
 }
 
-// Expire withholds intervals that can no longer be published, and deletes premature counts.
+// Expire withholds intervals that can no longer be published.
 type Expire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -863,9 +863,11 @@ type Metadata struct {
 	StoppedBefore        uint32 `protobuf:"varint,31,opt,name=stopped_before,json=stoppedBefore,proto3" json:"stopped_before,omitempty"`
 	ImportDeadlineUnixMs int64  `protobuf:"varint,32,opt,name=import_deadline_unix_ms,json=importDeadlineUnixMs,proto3" json:"import_deadline_unix_ms,omitempty"`
 	// Absent until a command of format 4 is applied.
-	Timing        *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timing *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
+	// By serial, from the first roster with that serial since format 4. Empty for another serial.
+	CenterSigningKeys [][]byte `protobuf:"bytes,21,rep,name=center_signing_keys,json=centerSigningKeys,proto3" json:"center_signing_keys,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -999,6 +1001,13 @@ func (x *Metadata) GetImportDeadlineUnixMs() int64 {
 func (x *Metadata) GetTiming() *Timing {
 	if x != nil {
 		return x.Timing
+	}
+	return nil
+}
+
+func (x *Metadata) GetCenterSigningKeys() [][]byte {
+	if x != nil {
+		return x.CenterSigningKeys
 	}
 	return nil
 }
@@ -1456,9 +1465,11 @@ func (x *Group) GetFormerThrough() uint32 {
 
 // Count is the leader's latest count of an interval, while that is below the privacy floor.
 type Count struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Reported      []byte                 `protobuf:"bytes,2,opt,name=reported,proto3" json:"reported,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Reported []byte                 `protobuf:"bytes,2,opt,name=reported,proto3" json:"reported,omitempty"`
+	// The center's time when it was stored. Zero before format 4.
+	UnixMs        int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1505,6 +1516,13 @@ func (x *Count) GetReported() []byte {
 		return x.Reported
 	}
 	return nil
+}
+
+func (x *Count) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 type Withheld struct {
@@ -1795,7 +1813,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\x8e\x05\n" +
+	"substation\"\xbe\x05\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -1812,7 +1830,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12is_restore_pending\x18\x1e \x01(\bR\x10isRestorePending\x12%\n" +
 	"\x0estopped_before\x18\x1f \x01(\rR\rstoppedBefore\x125\n" +
 	"\x17import_deadline_unix_ms\x18  \x01(\x03R\x14importDeadlineUnixMs\x120\n" +
-	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\"\xe5\x02\n" +
+	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12.\n" +
+	"\x13center_signing_keys\x18\x15 \x03(\fR\x11centerSigningKeys\"\xe5\x02\n" +
 	"\aFogNode\x122\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\n" +
@@ -1862,10 +1881,11 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x17minority_counted_before\x18< \x01(\rR\x15minorityCountedBefore\x124\n" +
 	"\x16minority_passed_before\x18= \x01(\rR\x14minorityPassedBefore\x12'\n" +
 	"\x0fformer_replicas\x182 \x03(\rR\x0eformerReplicas\x12%\n" +
-	"\x0eformer_through\x183 \x01(\rR\rformerThrough\"9\n" +
+	"\x0eformer_through\x183 \x01(\rR\rformerThrough\"R\n" +
 	"\x05Count\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
-	"\breported\x18\x02 \x01(\fR\breported\"f\n" +
+	"\breported\x18\x02 \x01(\fR\breported\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"f\n" +
 	"\bWithheld\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12&\n" +
