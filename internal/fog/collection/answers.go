@@ -16,6 +16,7 @@ func (m *Mesh) handleTimeout(r request) {
 		r.kind != requestEcho && meter.isHeard && m.now-meter.heardAt < m.Timing.Cutoff {
 		meter.collector.window.HandleLoss()
 	}
+	meter.forgetEarlyAnswers()
 	meter.timeoutCount++
 	if meter.isHeard = false; r.kind == requestReports {
 		meter.isAsked = false
@@ -44,6 +45,7 @@ func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sen
 		if m.answeredAt = m.now; c.monitor.AddAnswer(isInTime) {
 			c.recoverFromOutage(wasDown)
 		}
+		c.answeredAt = m.now
 		return r, sentAt, true
 	}
 	return request{}, 0, false
@@ -53,7 +55,7 @@ func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sen
 func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	m := c.mesh
 	if wasMeshDown {
-		m.downSince, m.upSince = longAgo, m.now
+		m.downSince, m.upSince = m.heardAt, m.now
 	}
 	for _, e := range m.epochs {
 		if e.IsIn(c) {
@@ -84,7 +86,7 @@ func (meter *Meter) CancelExchange() {
 // reports have been added.
 func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	m := meter.Epoch.mesh
-	m.retries.period = max(m.retries.period, time.Duration(answer.RetryDelay)*m.Timing.Tick())
+	m.retries.period.add(meter, time.Duration(answer.RetryDelay)*m.Timing.Tick())
 	r, sentAt, isFresh := meter.finishRequest(answer.Sequence, false)
 	if isFresh && r.kind != requestReports {
 		m.addClockSample(r, sentAt+(m.now-sentAt)/2, answer.Time)
@@ -128,8 +130,7 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 	if next, _ := meter.findMissingTotal(); isMiss && !meter.isHead() &&
 		(answer.AwaitsRoster || next == nil || next.Interval == r.interval) {
 		if answer.AwaitsRoster { // It sends by itself after its sync, which requests would only delay.
-			// However long the sync takes, the meter is not dark, so a late total waits for it.
-			meter.missCount = min(max(meter.missCount, silentMissCount), darkMissCount-silentMissCount)
+			meter.missCount, meter.setupSeenAt = max(meter.missCount, silentMissCount), e.mesh.now
 		}
 		meter.addMiss(true)
 		if next != nil && !next.MeetsFloor() {

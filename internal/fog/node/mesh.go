@@ -43,6 +43,13 @@ func (m *mesh) getNumber() uint32 { return m.state.Mesh.GetNumber() }
 
 func (m *mesh) hasReplica(node uint32) bool { return slices.Contains(m.state.Mesh.GetReplicas(), node) }
 
+func (m *mesh) getReportSize() (size int) {
+	for _, g := range m.groups {
+		size += g.Records.ReportSize()
+	}
+	return size
+}
+
 // getRecordedLeader returns the leader that the center names, or nil.
 func (m *mesh) getRecordedLeader() *rpc.Member {
 	if len(m.state.Members) == 0 {
@@ -128,10 +135,11 @@ func (m *mesh) handleStatus(sender uint32, status *rpc.LeaderStatus) {
 func (m *mesh) advance() {
 	n := m.node
 	m.operations.expireRetries()
+	openInterval := m.timing.IntervalAt(n.clock.origin.Add(n.now))
 	for _, g := range m.groups {
+		g.updateFilter(openInterval)
 		g.advance()
 	}
-	openInterval := m.timing.IntervalAt(n.clock.origin.Add(n.now))
 	closeAt := m.timing.CloseTime(openInterval).Sub(n.clock.origin)
 	if m.leader != nil {
 		m.leader.advance()
