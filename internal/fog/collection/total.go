@@ -194,6 +194,9 @@ func (t *Total) Advance() (wakeAt time.Duration) {
 	}
 	switch {
 	case t.MeetsFloor():
+		if m.now < t.getFloorCountTime() {
+			wakeAt = min(wakeAt, t.getFloorCountTime())
+		}
 		return min(wakeAt, t.advanceSeal())
 	case t.isOverdue && t.countedCount == t.reportedCount:
 		t.state = Suspended
@@ -248,10 +251,22 @@ func (t *Total) getNextCountTime() time.Duration {
 	}
 }
 
-// NeedsCount reports whether the total is below its floor, and the center should be told its count.
+// getFloorCountTime returns the time at which a total that meets its floor, and is not sealed, withdraws
+// its count below the floor. The freeze usually does that sooner, without another entry in the ledger.
+func (t *Total) getFloorCountTime() time.Duration {
+	timing := t.epoch.mesh.Timing
+	return max(t.floorMetAt, t.GetCloseTime()+timing.Deadline) + timing.Cutoff
+}
+
+// NeedsCount reports whether the center should be told the total's count: because it is below
+// its floor, or because the center still has a count that is.
 func (t *Total) NeedsCount() bool {
-	return t.state == Collecting && !t.MeetsFloor() && t.countedCount != t.reportedCount &&
-		t.epoch.mesh.now >= t.getNextCountTime()
+	now := t.epoch.mesh.now
+	if t.MeetsFloor() {
+		isCountStale := t.countedCount >= 0 && t.countedCount < t.requiredCount
+		return t.state == Collecting && isCountStale && now >= t.getFloorCountTime()
+	}
+	return t.state == Collecting && t.countedCount != t.reportedCount && now >= t.getNextCountTime()
 }
 
 // SetCounted records that the center has committed a count of reportedCount reports.
