@@ -74,6 +74,8 @@ type harness struct {
 	isCenterDown   bool
 	// formerNeighborhood, unless it is 0, is one of another mesh whose records the nodes keep.
 	formerNeighborhood uint32
+	// isIncarnationStale makes the center refuse the next request of the leader, as after a restore.
+	isIncarnationStale bool
 	// isFreezeAnswered makes the center answer a freeze, without committing it.
 	isFreezeAnswered bool
 
@@ -238,6 +240,11 @@ func (h *harness) applyOutput(n *node.Node, output node.Output) {
 
 // answerExchange plays a center that keeps its leader, and leaves freezes unanswered.
 func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
+	if h.isIncarnationStale && n == h.Node {
+		h.isIncarnationStale = false
+		n.HandleExchange(exchange.ID, &rpc.ExchangeResponse{StaleIncarnation: true})
+		return
+	}
 	response := &rpc.ExchangeResponse{Incarnation: incarnation, NowUnixMs: h.getWallTime().UnixMilli()}
 	for _, operation := range exchange.Request.Operations {
 		result := &rpc.Result{State: h.state}

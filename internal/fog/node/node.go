@@ -86,6 +86,8 @@ type Node struct {
 	groups map[uint32]*group
 	// successors holds the replicas of each neighborhood of which this node is a former replica.
 	successors map[uint32][]uint32
+	// frozenSets has the epoch and set of each unsettled total that this node has begun to recover.
+	frozenSets map[totalID]*rpc.Frozen
 	// unassignedSenders holds the peers whose messages this node has dropped for lack of
 	// an assignment.
 	unassignedSenders map[uint32]bool

@@ -114,6 +114,7 @@ func (l *leader) updateTotals() {
 		l.collection.InheritTotals(l.predecessor, l.predecessorAt)
 		l.predecessor = nil
 	}
+	l.forgetSettledSets()
 	maps.DeleteFunc(l.acks.outcomes, func(_ totalID, o outcome) bool { return l.node.now >= o.expiresAt })
 }
 
@@ -214,7 +215,9 @@ func (l *leader) advanceTotal(t *total) {
 	case t.NeedsCount():
 		l.proposeCount(t)
 	case t.GetState() == collection.Sealed && !l.awaitsTests(t):
-		l.removeSuspects(t)
+		if !l.restrictToFrozen(t) {
+			l.removeSuspects(t)
+		}
 		l.proposeFreeze(t)
 	}
 }
@@ -295,5 +298,6 @@ func (g *group) requestFrozen(interval uint32, handle func(*rpc.Result)) {
 func (l *leader) applyFrozen(t *total, frozen *rpc.Frozen) {
 	if t.recovery == nil && len(frozen.GetAggregate()) > 0 {
 		t.recovery = l.newRecovery(t, frozen)
+		l.node.rememberFrozen(t, frozen)
 	}
 }
