@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestReportOutsideAProposedSetGetsNoReceipt(t *testing.T) {
@@ -125,12 +123,9 @@ func TestReplayBehindANATRedirectsNoRequest(t *testing.T) {
 		}
 	}
 	h.advanceTime(h.timing.KeepalivePeriod())
-	knownbug.Expect(t, "guards/nat-replay-redirect", "got 0 requests", func() error {
-		if requestCount == 0 {
-			return fmt.Errorf("the meters got %d requests, expected the leader's echoes", requestCount)
-		}
-		return nil
-	})
+	if requestCount == 0 {
+		t.Errorf("the meters got %d requests, expected the leader's echoes", requestCount)
+	}
 }
 
 func TestRetryDelayOfOneMeterDelaysNoLateTotal(t *testing.T) {
@@ -147,12 +142,9 @@ func TestRetryDelayOfOneMeterDelaysNoLateTotal(t *testing.T) {
 		})
 	}
 	expected, actual := measureSealTime(7), measureSealTime(math.MaxUint16)
-	knownbug.Expect(t, "guards/nat-retry-delay", "the seal follows", func() error {
-		if actual > expected+time.Minute {
-			return fmt.Errorf("the seal follows the close by %s, expected about %s", actual, expected)
-		}
-		return nil
-	})
+	if actual > expected+time.Minute {
+		t.Errorf("the seal follows the close by %s, expected about %s", actual, expected)
+	}
 }
 
 func TestResumingATotalTakesNoWorkForTheOthers(t *testing.T) {
