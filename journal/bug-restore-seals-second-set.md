@@ -8,4 +8,4 @@
 
 **Cost.** None in format. The memory is not replicated, so the total is still lost if that leader restarts too, unless the backup is an offline one.
 
-**Test.** `TestLeaderProposesTheSameSetToARestoredCenter` in `internal/fog/node`.
+**Test.** `TestLeaderProposesTheSameSetToARestoredCenter`, and `TestRestartedLeaderProposesTheSameSetToARestoredCenter`, which is expected to fail, in `internal/fog/node`.

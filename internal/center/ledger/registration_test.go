@@ -31,3 +31,16 @@ func TestOnlyCopiesOfOneRegistrationShareAnIncarnation(t *testing.T) {
 	checkRegistration("no nonce", 0, true)
 	checkRegistration("no nonce again", 0, true)
 }
+
+func TestNodeThatIsAddedAgainAfterARestoreLearnsThatItIsStale(t *testing.T) {
+	c := centertest.NewProvisionedCenter()
+	schemetest.Must(c.Restore(c.Store, &rpc.ApplyRequest{}, c.Now, c.Now))
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(7)}))
+	if !schemetest.Must(c.Exchange(6, &rpc.ExchangeRequest{Incarnation: 20})).StaleIncarnation {
+		t.Error("a read with an incarnation of the previous center is not stale")
+	}
+	c.RegisterNodes(6)
+	if schemetest.Must(c.Exchange(6, &rpc.ExchangeRequest{Incarnation: c.Incarnations[6]})).StaleIncarnation {
+		t.Error("the new incarnation is stale")
+	}
+}

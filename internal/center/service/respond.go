@@ -42,8 +42,9 @@ func (s *Service) Respond(
 	}
 	// Reads report it too: a follower never writes, and while its incarnation is
 	// stale no view can include it. Incarnations only increase, so a lagging state
-	// cannot report it wrongly.
-	if written.StaleIncarnation || request.Incarnation != 0 && request.Incarnation < record.Incarnation {
+	// cannot report it wrongly. One below the history predates the restore, also if the node was added since.
+	if written.StaleIncarnation ||
+		request.Incarnation != 0 && request.Incarnation < max(record.Incarnation, state.Metadata.History) {
 		return &rpc.ExchangeResponse{StaleIncarnation: true}, nil
 	}
 

@@ -132,7 +132,7 @@ func (e fileEntry) addPlacement(request *rpc.ApplyRequest, backup admin.Topology
 			}
 		}
 		// The file of an earlier release has no fog nodes.
-		if known := backup.SelectKnownNodes(request, n.Replicas); len(known) > 0 {
+		if known := backup.SelectKnownNodes(request, n.Replicas); len(known) > 0 && len(e.placement.FogNodes) == 0 {
 			n.Replicas = known
 		}
 		backup.AddNeighborhood(request, e.placement, n)

@@ -183,3 +183,15 @@ func TestApplyOmitsAReplicaThatWasRemovedAfterPlanning(t *testing.T) {
 		t.Errorf("replicas are %v, expected [3 4]", replicas)
 	}
 }
+
+func TestRestoreFindsTheSuccessorOfAPrimaryThatWasReplacedAfterPlanning(t *testing.T) {
+	f := newRestoreFixture(t)
+	placement, successor := f.planNeighborhood(2, 5, 3, 4), centertest.NewFogNodes(7)[6]
+	successor.Name = "fog5"
+	schemetest.Must(f.center.CommitChange(&rpc.ApplyRequest{
+		FogNodes: []*rpc.FogNode{successor}, RemovedFogNodes: []uint32{5},
+	}))
+	f.takeBackup()
+	f.applyFile(placement, f.signEpoch(2, 1, 1, 0))
+	f.checkRestore(describeGroups(f.center))
+}
