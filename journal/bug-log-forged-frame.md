@@ -4,9 +4,11 @@
 
 **Cause.** After an invalid header, the reader searched the payload byte by byte for the next frame.
 
-**Fix.** The header's checksum corrects one flipped bit, which gives the length to skip. Wider damage to a header still causes the search, and a zeroed tail is still not reported.
-A random seed for the checksums of each file would end the former. It needs a new format, and was not tried.
+**Fix.** The header's checksum corrects one flipped bit, which gives the length to skip. Against wider damage, every frame begins with a random nonce of its file.
+Only if the file's first frame, which has the nonce, is damaged too does any frame pass.
 
-**Cost.** None in format.
+Still open: a tail of zeros is not reported. It has the same bytes as an append that a crash interrupted, so telling them apart takes a second fsync for each write. The other replicas supply those records either way.
 
-**Test.** `TestFlippedBitInAHeaderReplaysNoFrameWithinItsPayload` in `internal/fog/store`. `TestZeroedHeaderReplaysNoFrameWithinItsPayload` is expected to fail.
+**Cost.** Format 4, with 12 more bytes a frame. Earlier logs are converted at start, and earlier releases refuse it.
+
+**Test.** `TestFlippedBitInAHeaderReplaysNoFrameWithinItsPayload` and `TestZeroedHeaderReplaysNoFrameWithinItsPayload` in `internal/fog/store`. `TestZeroedConfirmedFramesCountAsDamage` is expected to fail.

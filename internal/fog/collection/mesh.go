@@ -233,8 +233,11 @@ func (m *Mesh) locateMeters() {
 	for _, e := range m.epochs {
 		e.isInForce, e.collectors = e.source.IsInForce(m.closedInterval+1), nil
 		for _, meter := range e.meters {
+			previous := meter.collector
 			meter.collector = nil
-			meter.Locate()
+			if meter.Locate(); meter.collector == nil {
+				meter.collector = previous // Its epoch has been dropped, and a request to it may still time out.
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package diagnosis_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 const attackerSlot = 7
@@ -182,6 +184,36 @@ func TestAttackerThatForgesItsDigestsIsQuarantined(t *testing.T) {
 			h.checkRecord(expected)
 		})
 	}
+}
+
+// The second holder shifts its response so that all 12 lie on one polynomial, which takes twice the excess.
+func TestTwoCollusiveHoldersPassNoReadingOutOfRange(t *testing.T) {
+	const accompliceSlot = 11
+	h := newHarness(t, scheme.ElGamal, 20)
+	h.forgeDigests(accompliceSlot + 1)
+	rewriteAttackerAnswer, size := h.rewriteAnswer, h.Sizes().Response
+	var shifted []byte
+	h.rewriteAnswer = func(slot int, request wire.DiagnosisRequest, payload []byte) {
+		rewriteAttackerAnswer(slot, request, payload)
+		index, challenge := slices.Index(slices.Collect(request.Slots.All()), attackerSlot), request.GetChallenge()
+		if slot == accompliceSlot && request.Query == wire.QueryShares && request.GroupSize == 1 && index >= 0 {
+			shift := big.NewInt(-2 * excessWh)
+			shift.Mul(shift, big.NewInt(int64(challenge.ComputeFactor())))
+			shift.Mul(shift, big.NewInt(int64(challenge.ComputeWeight(attackerSlot))))
+			shifted = payload[index*size:][:size]
+			copy(shifted, schemetest.AddReading(&h.Params, h.Center.Scale, shifted, shift))
+		} else if slot == attackerSlot && request.Query == wire.QueryPadDigests && shifted != nil {
+			copy(payload[accompliceSlot*scheme.DigestSize:], scheme.DigestResponse(shifted))
+		}
+	}
+	h.failTotal()
+	h.runUntilIdle()
+	knownbug.Expect(t, "fog/two-holders-pass-range-test", "has passed", func() error {
+		if !h.session.NeedsTest(attackerSlot) {
+			return errors.New("the reading out of range has passed its test")
+		}
+		return nil
+	})
 }
 
 // With 12 holders the attacker leaves one out by its digests. The other 11 include its shifted response.

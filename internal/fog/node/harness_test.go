@@ -46,7 +46,7 @@ var (
 	signingKey             = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 )
 
-// harness is a mesh of three replicas with one neighborhood. The embedded node is the leader.
+// harness is a mesh of three replicas, or replicaCount, with one neighborhood. The embedded node is the leader.
 type harness struct {
 	testing.TB
 	*node.Node
@@ -61,6 +61,7 @@ type harness struct {
 	now      time.Duration
 	// secondCollectorSize is the number of slots, from 0, at secondCollectorAddress.
 	secondCollectorSize int
+	replicaCount        uint32
 
 	// The center's state.
 	mesh   *rpc.MeshState
@@ -106,6 +107,7 @@ func newHarness(tb testing.TB, meterCount int, radio *rpc.Radio, options ...func
 	fogKey := schemetest.Must(keys.Generate(random))
 	h := &harness{
 		TB: tb, timing: deployment.DefaultTiming(), state: &rpc.GroupState{Revision: 1, SettledBefore: interval},
+		replicaCount: 3,
 	}
 	for _, apply := range options {
 		apply(h)
@@ -129,10 +131,11 @@ func newHarness(tb testing.TB, meterCount int, radio *rpc.Radio, options ...func
 	h.config = &rpc.NeighborhoodConfig{Route: schemetest.Must(route.MarshalBinary())}
 	h.addEpoch(interval - 1)
 	h.mesh = &rpc.MeshState{
-		Mesh:  &rpc.Mesh{Replicas: []uint32{0, 1, 2}, Radio: radio},
+		Mesh:  &rpc.Mesh{Radio: radio},
 		Fence: 1, Members: []*rpc.Member{{Incarnation: incarnation}},
 	}
-	for _, number := range h.mesh.Mesh.Replicas {
+	for number := range h.replicaCount {
+		h.mesh.Mesh.Replicas = append(h.mesh.Mesh.Replicas, number)
 		config := node.Config{Node: number, Deployment: h.deployment, Key: fogKey}
 		h.stores = append(h.stores, store.NewState())
 		h.nodes = append(h.nodes, node.New(config, h.stores[number]))
@@ -279,7 +282,10 @@ func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 	response.Assignment = &rpc.Assignment{
 		Version: exchange.ID, Meshes: []*rpc.MeshState{h.mesh},
 		Neighborhoods: []*rpc.AssignedNeighborhood{{Neighborhood: neighborhood, ConfigVersion: h.config.Version}},
-		Peers:         []*rpc.FogPeer{{Node: (n.Node + 1) % 3}, {Node: (n.Node + 2) % 3}},
+	}
+	for offset := uint32(1); offset < h.replicaCount; offset++ {
+		peer := &rpc.FogPeer{Node: (n.Node + offset) % h.replicaCount}
+		response.Assignment.Peers = append(response.Assignment.Peers, peer)
 	}
 	if h.formerNeighborhood != 0 {
 		response.Assignment.FormerNeighborhoods = []*rpc.FormerNeighborhood{

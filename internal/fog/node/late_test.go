@@ -83,6 +83,25 @@ func TestTotalIsNotSealedWhileTheLinkIsDown(t *testing.T) {
 	h.requireFreezeOfAll()
 }
 
+// A config that drops an epoch deletes its addresses. The collection follows only after a close in the same step.
+func TestRequestInFlightSurvivesTheDeletionOfItsAddressAtAClose(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	h.respond = h.answerSlotsBelow(meterCount / 2)
+	h.advanceTime(h.timing.Interval - 10*time.Millisecond)
+	poll := wire.Poll{Interval: interval}.Append(nil)
+	h.HandleDatagram(meterAddress, h.buildDatagram(wire.TypePoll, meterCount-1, poll))
+	h.advanceTime(5 * time.Millisecond)
+	h.stores[0].Group(neighborhood).DeleteTables(func(key store.TableKey) bool { return key.Kind == store.KindAddress })
+	h.advanceTime(time.Second)
+	h.respond = h.answerDatagram
+	for slot := range meterCount {
+		h.HandleDatagram(meterAddress, h.buildReport(slot, interval+1))
+	}
+	if h.advanceTime(time.Minute); !h.hasFreeze() {
+		t.Error("the next total has no freeze")
+	}
+}
+
 func TestLateTotalWaitsForRetriesAcrossAClose(t *testing.T) {
 	const retryDelay = 80
 	h := newHarness(t, meterCount, &rpc.Radio{Nat: true})

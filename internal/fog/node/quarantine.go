@@ -149,6 +149,10 @@ func (l *leader) awaitsTests(t *total) bool {
 	endAt := t.GetCloseTime() + l.timing.Cutoff
 	if d.IsTesting(suspects, t.interval) {
 		endAt = t.GetLastSealTime()
+		t.hasNeededSuspects = t.hasNeededSuspects || now >= endAt && !t.MeetsFloorWithout(suspects)
+		if t.hasNeededSuspects {
+			endAt += l.timing.Deadline // A late total is better than one that a suspect spoils.
+		}
 	}
 	if now < endAt {
 		l.node.wakeBy(endAt)

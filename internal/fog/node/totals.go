@@ -38,6 +38,8 @@ type total struct {
 	examinedCount int
 	// isDelayAnnounced means that the meters have been told that the outcome is late.
 	isDelayAnnounced bool
+	// hasNeededSuspects means that the floor has depended on reports whose tests were running.
+	hasNeededSuspects bool
 	// recovery is nil until the frozen set is known.
 	recovery *activeRecovery
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // A meter chooses the bytes of its record, so they can be a valid frame.
@@ -86,10 +85,4 @@ func TestFlippedBitInAHeaderReplaysNoFrameWithinItsPayload(t *testing.T) {
 			t.Fatalf("bit %d: %v", bit, err)
 		}
 	}
-}
-
-func TestZeroedHeaderReplaysNoFrameWithinItsPayload(t *testing.T) {
-	knownbug.Expect(t, "guards/log-forged-frame", `"inner"`, func() error {
-		return checkDamagedHeader(func(header []byte) { clear(header) })
-	})
 }

@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,22 +17,27 @@ const (
 	logName       = "records.log"
 	temporaryName = "records.log.tmp"
 	lockName      = "LOCK"
-	// The first frame of a log is headerPrefix, the format version and the owner.
+	// The first frame of a log is headerPrefix, the format version, the owner and the nonce.
 	// It has no trailer, like every frame of format 1, so that a program that knows
 	// only that format refuses a later log instead of rewriting it as damaged.
 	headerPrefix  = "fogsum fog log, format "
-	formatVersion = 3
+	formatVersion = 4
+	// From format 4 on, every other frame begins with its file's nonce, which tells it from a frame within a
+	// meter's record. A nonce is noncePrefix, which is no neighborhood's number, and random bytes.
+	nonceSeparator = ", nonce "
+	noncePrefix    = "\xff\xff\xff\xff"
+	nonceSize      = len(noncePrefix) + 8
 )
 
 // Log is the durable copy of a State. It is not safe for concurrent use.
 type Log struct {
-	fs        vfs.FS
-	directory string
-	owner     string
-	lock      io.Closer
-	file      vfs.File
-	buffer    []byte
-	damaged   bool
+	fs                     vfs.FS
+	directory              string
+	owner                  string
+	lock                   io.Closer
+	file                   vfs.File
+	nonce, payload, buffer []byte
+	damaged                bool
 }
 
 // Open locks directory and loads its log, or creates an empty one. owner
@@ -85,18 +92,31 @@ func (l *Log) load() (*State, error) {
 		return nil, err
 	}
 	var headerError error
+	var nonce []byte
 	isFirstFrame, hasInvalidFrame := true, false
 	isDamaged, err := readFrames(file, info.Size(), func(frame []byte) {
-		switch isHeader := isFirstFrame && bytes.HasPrefix(frame, []byte(headerPrefix)); {
-		case isHeader && !l.isOwnHeader(frame):
-			headerError = fmt.Errorf("header is %q, expected %q", frame, l.formatHeader(formatVersion))
-		case !isHeader && headerError == nil:
-			hasInvalidFrame = state.replayFrame(frame) != nil || isFirstFrame || hasInvalidFrame
+		if isFirstFrame && bytes.HasPrefix(frame, []byte(headerPrefix)) {
+			header, suffix, _ := bytes.Cut(frame, []byte(nonceSeparator))
+			if nonce = bytes.Clone(suffix); !l.isOwnHeader(header) {
+				headerError = fmt.Errorf("header is %q, expected %q", header, l.formatHeader(formatVersion))
+			}
+		} else if headerError == nil {
+			entries, isOwn := cutNonce(frame, nonce)
+			hasInvalidFrame = !isOwn || state.replayFrame(entries) != nil || isFirstFrame || hasInvalidFrame
 		}
 		isFirstFrame = false
 	})
 	l.damaged = isDamaged || hasInvalidFrame || isFirstFrame
 	return state, errors.Join(err, headerError)
+}
+
+// cutNonce returns the rest of frame, and whether that begins with nonce. nonce is empty if the header is lost or
+// has an earlier format.
+func cutNonce(frame, nonce []byte) (entries []byte, isOwn bool) {
+	if len(nonce) == 0 && len(frame) >= nonceSize && bytes.HasPrefix(frame, []byte(noncePrefix)) {
+		return frame[nonceSize:], true
+	}
+	return bytes.CutPrefix(frame, nonce)
 }
 
 // WasDamaged reports whether Open found damage that a crash does not explain.
@@ -116,8 +136,10 @@ func (l *Log) Apply(write *Write) error {
 	if err != nil {
 		return err
 	}
-	l.file = file
-	if _, err := file.Write(appendHeaderAndPayload(nil, l.formatHeader(formatVersion), 0)); err != nil {
+	l.file, l.nonce = file, make([]byte, nonceSize)
+	_, _ = rand.Read(l.nonce[copy(l.nonce, noncePrefix):]) // it never fails
+	header := slices.Concat(l.formatHeader(formatVersion), []byte(nonceSeparator), l.nonce)
+	if _, err := file.Write(appendHeaderAndPayload(nil, header, 0)); err != nil {
 		return err
 	}
 	if err := l.writeFrames(write.Frames); err != nil {
@@ -131,7 +153,8 @@ func (l *Log) Apply(write *Write) error {
 
 func (l *Log) writeFrames(payloads iter.Seq[[]byte]) error {
 	for payload := range payloads {
-		l.buffer = appendFrame(l.buffer[:0], payload)
+		l.payload = append(append(l.payload[:0], l.nonce...), payload...)
+		l.buffer = appendFrame(l.buffer[:0], l.payload)
 		if _, err := l.file.Write(l.buffer); err != nil {
 			return err
 		}

@@ -59,8 +59,8 @@ var (
 	diagnosisCases = []diagnosisCase{
 		{name: "meters", plan: uncappedPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3, maxLostCount: 1},
 		{name: "meters-paillier", plan: paillierPlan, keyCount: 10, maxLostCount: 1},
-		{name: "meters-100kbps", plan: narrowPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3, maxLostCount: 2},
-		{name: "keys-100kbps", plan: narrowPlan, keyCount: 10, maxLostCount: 2},
+		{name: "meters-100kbps", plan: narrowPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3, maxLostCount: 1},
+		{name: "keys-100kbps", plan: narrowPlan, keyCount: 10, maxLostCount: 1},
 		{name: "holders", plan: uncappedPlan, padCount: 10, responseCount: 10},
 		{name: "holders-paillier", plan: paillierPlan, padCount: 10, responseCount: 10},
 		{name: "holders-100kbps", plan: narrowPlan, padCount: 10, responseCount: 10},
@@ -225,7 +225,8 @@ func (r *diagnosisRun) checkNamed(quarantined, wrongHolders slotset.Set) {
 	}
 }
 
-// checkTotals exempts only the first total of neighborhood 0 from the deadline.
+// checkTotals exempts only the first total of neighborhood 0 from the deadline. With faulty meters on a narrow link,
+// the second has twice that, to test those that were dark for the first.
 func (r *diagnosisRun) checkTotals() {
 	const end = firstInterval + faultyIntervalCount + repairedIntervalCount
 	var lostCount int
@@ -243,7 +244,11 @@ func (r *diagnosisRun) checkTotals() {
 			summary = append(summary,
 				fmt.Sprintf("%s %d at %.0f s", record.Status, record.Slots.Count(), delay.Seconds()))
 		}
-		if id != (totalID{0, firstInterval}) && record.Status == outcome.Published && delay > r.Timing.Deadline {
+		maxDelay := r.Timing.Deadline
+		if id == (totalID{0, firstInterval + 1}) && r.keyCount > 0 && r.Mesh.BitsPerSecond > 0 {
+			maxDelay *= 2
+		}
+		if id != (totalID{0, firstInterval}) && record.Status == outcome.Published && delay > maxDelay {
 			r.t.Errorf("%s took %s", id, delay)
 		}
 	}

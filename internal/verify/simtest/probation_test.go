@@ -3,11 +3,13 @@ package simtest
 // These tests check that a meter with an intermittent fault costs one total, whatever happens in between.
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestProbationFromALateTotalHoldsInTheNextEpoch(t *testing.T) {
@@ -52,4 +54,44 @@ func TestNewLeaderKnowsWhoHasNotProvenItsReportInAFailedTotal(t *testing.T) {
 		f.expectPublished(1, 5)
 		f.expectProbation(f.nonHolders[0])
 	}, useNAT)
+}
+
+// delayTests has a failure in total 0 while suspects are dark. Their tests for total 1 then last until after its
+// deadline, because the responses of the holders are lost.
+func (f *faultScript) delayTests(suspects []int) {
+	f.corruptReports(f.nonHolders[0], true, 0)
+	closeTime := f.getCloseTime(firstInterval + 1)
+	f.rewriters = append(f.rewriters, func(header wire.Header, body []byte) {
+		if header.Type == wire.TypeDiagnosisResponse && slices.Contains(f.holders, int(header.Slot)) &&
+			f.now > closeTime+20*time.Second && f.now < closeTime+f.Timing.Deadline {
+			body[0]++ // The ID then matches no request.
+		}
+	})
+	f.runUntilClose(0)
+	for _, slot := range suspects {
+		f.applyFault(MeterDark, &f.meters[slot].process, closeTime+35*time.Second-f.now)
+	}
+}
+
+func TestTotalThatNeedsSuspectsWaitsForTheirTests(t *testing.T) {
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.corruptReports(f.nonHolders[1], true, 1)
+		f.delayTests(f.nonHolders[1:7])
+		f.disconnectSlots(f.nonHolders[7:12], 1, 2)
+		f.runUntilClose(2)
+		f.expectPublished(6, 1)
+	})
+}
+
+func TestSuspectWithASlowTestJoinsItsTotal(t *testing.T) {
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.delayTests(f.nonHolders[1:7])
+		f.runUntilClose(2)
+		knownbug.Expect(f.t, "fog/untested-suspects-omitted", "has 93 meters", func() error {
+			if count := len(f.history.totals[totalID{0, firstInterval + 1}].meters); count != 99 {
+				return fmt.Errorf("total 1 has %d meters, expected 99", count)
+			}
+			return nil
+		})
+	})
 }

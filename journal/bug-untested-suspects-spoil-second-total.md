@@ -1,0 +1,20 @@
+# Ten faulty meters cost two totals on a slow link
+
+**Found by** the model that measured diagnosis (K5). At 100 kbit/s, 4 of 8 seeds of `TestDiagnosis/keys-100kbps` lost a second total.
+
+**Cause.** Faulty meters that were dark during the first diagnosis returned as suspects. Their tests did not end by the last seal that meets the deadline, and the floor needed some suspects, so all joined.
+
+**Fix.** A total that needs suspects waits for their running tests, for up to one more deadline.
+
+| Tried, with 8 seeds | Result |
+| --- | --- |
+| Tests precede retries even below the floor | 2 still lost a second total. |
+| **The seal waits** | None did. |
+
+Still open: a suspect whose test has not ended by then is left out if the floor permits, although it may be healthy. Waiting for it would miss the deadline.
+And two colluding holders can pass a test, because the meter selects `threshold + 1` responses. Requiring more would let fewer than 20 wrong holders block a healthy meter's test.
+
+**Cost.** Such a total misses its deadline: by 6 to 17 s in those 4 seeds.
+
+**Test.** `TestTotalThatNeedsSuspectsWaitsForTheirTests` and `TestDiagnosis` in `internal/verify/simtest`. `TestTwoCollusiveHoldersPassNoReadingOutOfRange` in `internal/fog/diagnosis`
+and `TestSuspectWithASlowTestJoinsItsTotal` in `internal/verify/simtest` are expected to fail.
