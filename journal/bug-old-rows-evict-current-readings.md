@@ -4,7 +4,7 @@
 
 **Cause.** Eviction by count took the page that had been recorded first.
 
-**Fix.** It takes a page of the future, or else the earliest. Eviction by age still follows the uptime.
+**Fix.** It takes the earliest, and [counts pages of the future apart](bug-clock-step-evicts-newest-page.md). Eviction by age still follows the uptime.
 
 **Cost.** None measured.
 

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
@@ -67,8 +68,9 @@ func (m *Meter) loadEvictedRanges() error {
 	return nil
 }
 
-// evictReadings erases each page whose last reading was recorded one retention period ago, and the
-// earliest page while RetainedIntervals readings remain without it. Pages of the future come first.
+// evictReadings erases each page whose last reading was recorded one retention period ago, and the earliest
+// page while RetainedIntervals readings remain without it. Pages of the future are counted apart, so that they
+// displace no current reading. The wall clock can therefore only delay an eviction.
 func (m *Meter) evictReadings(now Time, out *Output) error {
 	for m.readingCount > 0 {
 		pageIDs := listIDs(m.storage, kindReadings)
@@ -76,12 +78,16 @@ func (m *Meter) evictReadings(now Time, out *Output) error {
 			return cmp.Compare(m.getPageUptime(a), m.getPageUptime(b))
 		})
 		if m.countUptimeIntervals() < m.getPageUptime(pageID)+readingsPerPage+m.getRetention() {
-			pageID = pageIDs[max(0, slices.IndexFunc(pageIDs, func(id uint64) bool {
-				return m.isFuture(now, getPageRange(id).first)
-			}))]
-			pageCount := len(m.storage.Get(kindReadings.makeKey(pageID))) / readingEntrySize
-			if m.readingCount-pageCount < deployment.RetainedIntervals {
-				break
+			pastCount := sort.Search(len(pageIDs), func(index int) bool {
+				return m.isFuture(now, getPageRange(pageIDs[index]).first)
+			})
+			switch {
+			case m.isFirstPageSurplus(pageIDs[:pastCount]):
+				pageID = pageIDs[0]
+			case m.isFirstPageSurplus(pageIDs[pastCount:]):
+				pageID = pageIDs[pastCount]
+			default:
+				return nil
 			}
 		}
 		if err := m.eraseReadings(getPageRange(pageID), out); err != nil {
@@ -89,6 +95,15 @@ func (m *Meter) evictReadings(now Time, out *Output) error {
 		}
 	}
 	return nil
+}
+
+// isFirstPageSurplus reports whether the pages after the first of pageIDs hold RetainedIntervals readings.
+func (m *Meter) isFirstPageSurplus(pageIDs []uint64) bool {
+	count := 0
+	for _, pageID := range pageIDs[min(1, len(pageIDs)):] {
+		count += len(m.storage.Get(kindReadings.makeKey(pageID))) / readingEntrySize
+	}
+	return count >= deployment.RetainedIntervals
 }
 
 // getPageUptime returns the uptime, in intervals, at the first reading of a page.

@@ -184,3 +184,19 @@ func TestOldRowsEvictNoNewerReading(t *testing.T) {
 	n.runFor(n.timing.Interval / 2)
 	g.checkTotal(firstInterval, 5)
 }
+
+func TestClockErrorEvictsNoCurrentPageOfAFullHistory(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 5)
+	d := n.devices[0]
+	for age := uint32(deployment.RetainedIntervals); age > 0; age-- {
+		d.checkError(d.recordReading(d.makeReading(firstInterval - age)))
+	}
+	n.runInterval(firstInterval)
+	d.skew = -8 * n.timing.Interval
+	n.runFor(3 * n.timing.Interval)
+	d.skew = 0
+	n.runInterval(firstInterval + 4)
+	g.checkTotal(firstInterval+4, 5)
+}
