@@ -88,6 +88,24 @@ func (m *Meter) storeAddress() error {
 	return m.commitChanges(Entry{Key: kindAddress.makeKey(0), Value: m.address.AppendTo(nil)})
 }
 
+// expediteAnnouncement shortens a relay's long delay if its parent cannot deliver its report: it is a head, or its
+// reading waits for a request that confirms the roster. a may be nil.
+func (m *Meter) expediteAnnouncement(now Time, a *announcement) {
+	if a == nil || m.relay == nil || a.timer.attemptCount > 0 {
+		return
+	}
+	timing, limit := m.getTiming(), never
+	if m.relay.isHead() && m.relay.held.Count() > 0 {
+		limit, a.minBackoff = timing.Tick(), min(a.minBackoff, 2*timing.RadioTimeout())
+	} else if m.hasUnencryptedReading() {
+		limit = timing.Burst()
+	}
+	if a.timer.due-now.Monotonic > limit {
+		a.timer.due = now.Monotonic + 1 + m.drawJitter(limit-1)
+		m.scheduleWakeup(a.timer.due)
+	}
+}
+
 // sendAnnouncement adds the report of the last interval, which the fog would otherwise have to request.
 func (m *Meter) sendAnnouncement(now Time, n *neighborhood, out *Output) {
 	a := n.announcement

@@ -154,7 +154,7 @@ func (m *Meter) checkDeployment() error {
 }
 
 // upgradeState converts state of version 1, which pinned the authority's key at the first
-// start. The root is then that key alone. All other records remain valid. Version 2 only lacks kindSpareKey.
+// start. The root is then that key alone. All other records remain valid. Version 2 only lacks later kinds.
 func (m *Meter) upgradeState() error {
 	switch m.storage.Get(kindPrivateKey.makeKey(0))[0] {
 	case stateVersion:

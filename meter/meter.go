@@ -232,6 +232,9 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 		m.sendReports(now, out)
 	}
 	m.relay.send(m, now, out)
+	for _, n := range m.neighborhoods {
+		m.expediteAnnouncement(now, n.announcement)
+	}
 	m.reportConnection(now, out)
 
 	if !m.hasEmittedSetUp && m.IsSetUp() {

@@ -25,8 +25,7 @@ type neighborhood struct {
 	sync *syncSession
 
 	// confirmedThrough is the highest interval for which no roster that the
-	// meter lacks can be in force. It is not stored, because it may come from a
-	// clock that was ahead, and was corrected while the meter was off.
+	// meter lacks can be in force. See storeConfirmation for what survives a restart.
 	confirmedThrough uint32
 	// syncedThrough is confirmedThrough as of the last complete sync, which includes the forward route.
 	syncedThrough uint32
@@ -49,6 +48,12 @@ func (n *neighborhood) getID() uint64 { return uint64(n.route.Neighborhood) }
 
 func (n *neighborhood) makeContactRecord() Entry {
 	return makeIntegerRecord(kindContact, n.getID(), 0, uint32(n.generation))
+}
+
+// storeConfirmation adds the part of n.confirmedThrough that a final ack of interval proves to the commit of its
+// settlement. The rest may come from a clock that was ahead, and is corrected while the meter is off.
+func (m *Meter) storeConfirmation(n *neighborhood, interval uint32) {
+	m.settled = append(m.settled, makeIntegerRecord(kindConfirmation, n.getID(), min(n.confirmedThrough, interval+2)))
 }
 
 func (n *neighborhood) setLeader(replica uint8) {
@@ -130,6 +135,9 @@ func (m *Meter) addNeighborhood(route *verifiedRoute) (*neighborhood, error) {
 	if err := loadIntegerRecord(m.storage, kindRosterVersion, n.getID(), &rosterVersion); err != nil {
 		return nil, err
 	}
+	if err := loadIntegerRecord(m.storage, kindConfirmation, n.getID(), &n.confirmedThrough); err != nil {
+		return nil, err
+	}
 	n.generation, n.rosterVersion = uint8(generation), uint16(rosterVersion)
 	m.neighborhoods = append(m.neighborhoods, n)
 	return n, nil
@@ -140,7 +148,7 @@ func (m *Meter) addNeighborhood(route *verifiedRoute) (*neighborhood, error) {
 func (m *Meter) removeNeighborhood(index int) []Entry {
 	id := m.neighborhoods[index].getID()
 	m.neighborhoods = slices.Delete(m.neighborhoods, index, index+1)
-	return []Entry{{Key: kindRoute.makeKey(id)}, {Key: kindContact.makeKey(id)}}
+	return []Entry{{Key: kindRoute.makeKey(id)}, {Key: kindContact.makeKey(id)}, {Key: kindConfirmation.makeKey(id)}}
 }
 
 func (m *Meter) loadNeighborhoods() error {

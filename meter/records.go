@@ -59,6 +59,7 @@ const (
 	kindSchedule      // ID 0: linkState.stored, in milliseconds
 	kindAddress       // ID 0: the meter's address, as the fog nodes know it
 	kindSpareKey      // ID neighborhood<<16 | epoch: see sparekey.go
+	kindConfirmation  // ID neighborhood: see storeConfirmation
 )
 
 // epochKinds lists the records that are erased with their epoch.

@@ -250,10 +250,14 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		if found && !m.link.isMeasured {
 			m.endMeasurement(now)
 		}
+		if found && ack.Generation == n.generation {
+			m.storeConfirmation(n, ack.Interval)
+		}
 		err = m.settleReports(e, ack, out)
 	case !found:
 	case ack.Status == wire.StatusWrongEpoch:
 		n.confirmedThrough = 0
+		m.storeConfirmation(n, 0)
 		m.ensureSync(n)
 		err = m.settleReport(index, EventDropped, errWrongEpoch, out)
 	case ack.Status == wire.StatusNeedOffsets:

@@ -237,18 +237,19 @@ func TestRestartedMetersSyncBeforeTheClose(t *testing.T) {
 		d.setAddress(firstAddress)
 	}
 	n.runInterval(firstInterval)
-	n.runFor(n.timing.Interval / 2)
+	const unconfirmed = firstInterval + 3 // The final ack has confirmed two intervals.
+	n.runUntil(unconfirmed-1, n.timing.Cutoff+n.timing.Interval/2)
 	requestTimes := map[time.Duration]bool{}
 	n.observe = func(_ *device, header wire.Header, _ []byte) {
-		if header.Type == wire.TypeSyncRequest && n.timing.IntervalAt(n.getWallTime()) == firstInterval+1 {
+		if header.Type == wire.TypeSyncRequest && n.timing.IntervalAt(n.getWallTime()) == unconfirmed {
 			requestTimes[n.elapsed] = true
 		}
 	}
 	for _, d := range n.devices {
 		d.startMeter()
 	}
-	n.runInterval(firstInterval + 1)
-	g.checkTotal(firstInterval+1, 5)
+	n.runInterval(unconfirmed)
+	g.checkTotal(unconfirmed, 5)
 	if len(requestTimes) != 5 {
 		t.Errorf("sync requests were sent at %d different times before the close, expected 5", len(requestTimes))
 	}
