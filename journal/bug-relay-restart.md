@@ -6,15 +6,15 @@
 At a new address no request arrived, and a relay spreads its announcement over five minutes.
 
 **Fix.** The commit that settles a report also stores what its final ack proves: the roster of two more intervals. That needs no clock, so a clock corrected while the meter was off cannot falsify it.
-A head with reports announces within a tick, and a relay whose reading still waits for its roster within a burst.
+A head with reports announces at once, and a relay whose reading still waits for its roster within a burst.
 
 Totals passing, on 12 to 16 seeds from 70000:
 
 | Case | Before | Stored confirmation | And the earlier announcements |
 | --- | --- | --- | --- |
 | `relays-reboot-same-ports` | 58% | 100% | 100% |
-| `relays-reboot`, half at new ports | 25% | 22% | RELAYS |
-| `multihop-reboot`, half at new ports | 58% | | MULTI |
+| `relays-reboot`, half at new ports | 25% | 22% | 69% (32 seeds) |
+| `multihop-reboot`, half at new ports | 58% | | 94% |
 
 An earlier announcement by every holder, and handing over a stored report again after a restart, left totals unpublished for 300 s.
 

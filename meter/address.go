@@ -96,7 +96,7 @@ func (m *Meter) expediteAnnouncement(now Time, a *announcement) {
 	}
 	timing, limit := m.getTiming(), never
 	if m.relay.isHead() && m.relay.held.Count() > 0 {
-		limit, a.minBackoff = timing.Tick(), min(a.minBackoff, 2*timing.RadioTimeout())
+		limit, a.minBackoff = 1, min(a.minBackoff, 2*timing.RadioTimeout())
 	} else if m.hasUnencryptedReading() {
 		limit = timing.Burst()
 	}

@@ -46,19 +46,20 @@ func TestRelayAtANewAddressDeliversItsReportWithinTheCutoff(t *testing.T) {
 			}
 			n.runInterval(firstInterval)
 			n.runUntil(firstInterval+test.offset, -n.timing.RadioTimeout())
-			outputs := map[*device]*[]meter.Datagram{}
+			hasSent := map[*device]bool{}
+			n.observeOutput = func(d *device, datagram meter.Datagram) {
+				header, _, _ := wire.ParseHeader(datagram.Data)
+				hasSent[d] = hasSent[d] || datagram.IsReport || header.Type == wire.TypeAnswer
+			}
 			for _, d := range n.devices[1:] {
-				d.localAddress, outputs[d] = secondAddress, d.logOutput()
+				d.localAddress = secondAddress
 				d.startMeter()
 			}
 			n.runUntil(firstInterval+test.offset, 0)
 			n.recordAndSettle(firstInterval + test.offset)
 			n.runUntil(firstInterval+test.offset, n.timing.Cutoff)
-			for d, output := range outputs {
-				if !slices.ContainsFunc(*output, func(datagram meter.Datagram) bool {
-					header, _, _ := wire.ParseHeader(datagram.Data)
-					return datagram.IsReport || header.Type == wire.TypeAnswer
-				}) {
+			for _, d := range n.devices[1:] {
+				if !hasSent[d] {
 					t.Errorf("meter %s has sent neither its report nor an announcement", d.id)
 				}
 			}
