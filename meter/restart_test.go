@@ -38,7 +38,7 @@ func TestRelayAtANewAddressDeliversItsReportWithinTheCutoff(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
 			g := n.startGroup(scheme.ElGamal, 9)
-			g.schedule.RoundTime = 2
+			g.schedule.RoundTime, g.schedule.SendDelay = 2, 1
 			g.enableRelaying(append([]int{-1}, slices.Repeat([]int{test.parent}, 8)...)...)
 			for _, d := range n.devices {
 				d.localAddress = firstAddress
