@@ -4,7 +4,7 @@
 
 **Cause.** Each node was asked once, and the last attempt had no dial timeout.
 
-**Fix.** Nodes that have failed are asked again while another is silent, and a dial ends after 5 s.
+**Fix.** Nodes that have failed are asked again while another is silent, and a dial ends after 20 s. A first limit of 5 s failed every lookup behind a silent name server, as a tester of the fix found.
 
 **Cost.** Up to two more requests a second from a waiting client.
 

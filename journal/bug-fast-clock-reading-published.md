@@ -8,6 +8,6 @@
 loses true readings when that clock is behind, and never notices a clock that stays ahead. A fog node that goes by the center's clock alone makes a whole fleet drop its readings when that clock
 is behind. So the median of the other meters' clocks must agree, and the reply waits for a sample of it.
 
-**Cost.** A new ack status, which earlier firmware ignores, and five echoes in an interval that has such a report. A clock that is up to two intervals ahead, one that is behind, and one that is wrong only while no fog node is in reach still relabel readings.
+**Cost.** A new ack status, which earlier firmware ignores, and five echoes in an interval that has such a report. A clock that is up to two intervals ahead, one that is behind, and one that is ahead while the fog or the center is out of reach still relabel readings.
 
 **Test.** `TestReportIsPrematureOnlyIfTheOtherMetersAgree` in `internal/fog/node`, and `TestFinalRepliesEndRetries` in `meter`.

@@ -6,6 +6,6 @@
 
 **Fix.** A row with more raw fields than the header is refused if two adjacent fields can be one number. Refusing every such row would reject files with trailing separators.
 
-**Cost.** None measured.
+**Cost.** Rows of whole numbers with a trailing comma that the header lacks are ambiguous, and refused.
 
 **Test.** `TestMisleadingFileGivesOnlyTrueReadings` in `internal/operator/meterinput`.

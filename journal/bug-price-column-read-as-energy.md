@@ -4,7 +4,7 @@
 
 **Cause.** Headers were matched after their symbols had been dropped.
 
-**Fix.** A header with a currency sign, a percent sign or a trailing minus matches no energy column, so the file is refused for an unknown column. The minus covers `T2 kWh-`, which the model that tested clients saw added as import.
+**Fix.** A header with a currency sign, a percent sign or a dash that joins no two words matches no energy column, so the file is refused for an unknown column. The minus covers `T2 kWh-`, which the model that tested clients saw added as import.
 
 **Cost.** None measured.
 

@@ -4,8 +4,9 @@
 
 **Cause.** A different header counted as one invalid row, which a file may have.
 
-**Fix.** A second header that differs ends the file with an error. Three successive values below 1 Wh also show a part in kWh that has no header.
+**Fix.** A second header that differs ends the file with an error, and so does any later row that has the name of a unit in place of an energy, which a tester of the fix added.
+Three successive rows with under 1 Wh in all also show a part in kWh that has no header. Counting each column alone refused a solar home for its dusk and dawn.
 
-**Cost.** A column in Wh with three such true values is refused.
+**Cost.** A file in Wh with three such true rows is refused.
 
 **Test.** `TestMisleadingFileGivesOnlyTrueReadings` in `internal/operator/meterinput`.

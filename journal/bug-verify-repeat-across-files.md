@@ -1,8 +1,7 @@
-# `fogsum verify` accepted a row that two files repeated
+# `verify` accepts two files with the same rows
 
-- **Found by** the models that tested the API and the clients.
-- **Symptom.** `verify all.csv copy.csv` exited 0, although a sum over both files counts every total twice.
-- **Cause.** Each file had its own index of rows.
-- **Fix.** The files of one command share an index of the signed rows. An unsigned row may recur, because a later export has its outcome.
-- **Cost.** Overlapping exports need one command each.
-- **Test.** `TestVerifyRefusesASignedRowInTwoFiles` in `internal/center/api/export`.
+**Found by** the model that tested clients. `fogsum verify all.csv copy.csv` exits 0.
+
+**Tried.** Refusing a signed row that an earlier file has. That broke `TestKeyRotation`, which verifies an export from before a rotation together with one from after it, as users may.
+
+**Result.** The change was undone. Each file is verified and reported alone, so nothing is counted twice, and the manual now says that a row may not repeat within its file.

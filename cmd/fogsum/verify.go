@@ -24,9 +24,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check the center's signatures in an export of totals, offline",
 		Long: `Check the center's signature on each row of a CSV, JSON Lines or Parquet export of
 totals, and any included meter lists. It fails if a row is forged, altered or
-repeated, also in another EXPORT, or if a file has an unknown column. Only final rows
-are signed, and no signature covers name, feeder, substation, settled_at, closing or
-missing_meters.`,
+repeated, or if the file has an unknown column. Only final rows are signed, and no
+signature covers name, feeder, substation, settled_at, closing or missing_meters.`,
 		Example: "  fogsum verify --deployment deployment.yaml january.parquet",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -34,9 +33,8 @@ missing_meters.`,
 			if err != nil {
 				return fmt.Errorf("--deployment: %w", err)
 			}
-			files := export.NewFileSet(d)
 			for _, path := range paths {
-				report, err := files.VerifyFile(command.Context(), path,
+				report, err := export.VerifyFile(command.Context(), d, path,
 					cmp.Or(format, export.InferFormatName(path), "csv"))
 				if err != nil {
 					return err

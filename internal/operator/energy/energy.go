@@ -61,6 +61,8 @@ func removeBinaryError(wh float64) float64 {
 type Layout struct {
 	columns    []column
 	isRegister bool
+	// runLength counts the latest rows that have some energy, but under 1 Wh.
+	runLength, maxRunLength int
 }
 
 type column struct {
@@ -143,5 +145,6 @@ func (l *Layout) ParseRow(row table.Row) ([]Channel, error) {
 	for index, channel := range channels {
 		l.columns[index].evidence.addValue(channel.Wh, l.isRegister)
 	}
+	l.addRow(channels)
 	return channels, nil
 }

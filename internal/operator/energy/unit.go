@@ -8,7 +8,7 @@ import (
 // maxTypicalKWh is 40 kW for 15 minutes if a value is kWh, and 40 W if it is Wh.
 const maxTypicalKWh = 10
 
-// minKWhRunLength is the number of successive values below 1 Wh that show a part of a column to be kWh.
+// minKWhRunLength is the number of successive rows with under 1 Wh in all that show a part of a file to be kWh.
 const minKWhRunLength = 3
 
 // unitEvidence collects the signs that a column's values are kWh.
@@ -17,8 +17,6 @@ type unitEvidence struct {
 	previousWh               float64
 	// The counts omit zeros, which both units have.
 	smallCount, largeCount int
-	// runLength counts the values below 1 Wh since the last large value.
-	runLength, maxRunLength int
 }
 
 func (e *unitEvidence) addValue(wh float64, isRegister bool) {
@@ -29,21 +27,30 @@ func (e *unitEvidence) addValue(wh float64, isRegister bool) {
 	switch {
 	case magnitude == 0 || isRegister && !e.hasPrevious:
 	case magnitude < maxTypicalKWh:
-		if e.smallCount++; !isRegister && magnitude < 1 {
-			e.runLength++
-			e.maxRunLength = max(e.maxRunLength, e.runLength)
-		}
+		e.smallCount++
 	default:
-		e.largeCount, e.runLength = e.largeCount+1, 0
+		e.largeCount++
 	}
 	e.hasFraction, e.hasPrevious, e.previousWh = e.hasFraction || wh != math.Trunc(wh), true, wh
+}
+
+// addRow extends or ends the run of rows with a tiny amount of energy.
+func (l *Layout) addRow(channels []Channel) {
+	var grossWh float64
+	for _, channel := range channels {
+		grossWh += math.Abs(channel.Wh)
+	}
+	if l.runLength++; l.isRegister || grossWh == 0 || grossWh >= 1 {
+		l.runLength = 0
+	}
+	l.maxRunLength = max(l.maxRunLength, l.runLength)
 }
 
 // CheckUnits fails if the rows that ParseRow has read look like kWh in a column of Wh.
 func (l *Layout) CheckUnits() error {
 	for _, c := range l.columns {
 		if c.unit == "wh" && c.evidence.hasFraction &&
-			(c.evidence.smallCount > c.evidence.largeCount || c.evidence.maxRunLength >= minKWhRunLength) {
+			(c.evidence.smallCount > c.evidence.largeCount || l.maxRunLength >= minKWhRunLength) {
 			return fmt.Errorf("the unit of column %q is Wh, but it has fractions and many readings are below %d, as "+
 				"kWh are; name the unit kwh, and divide the values by 1000 if they are Wh", c.header, maxTypicalKWh)
 		}

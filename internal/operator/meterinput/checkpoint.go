@@ -43,9 +43,6 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 		fields := []int64{3: unknownWh}
 		if data[0] == 1 {
 			err = binary.Read(reader, binary.BigEndian, fields[:3])
-			if b.FaultInterval == b.Interval {
-				fields[1] = unknownWh // A register that is unchanged since a fault stays suspect.
-			}
 		} else {
 			err = binary.Read(reader, binary.BigEndian, fields)
 		}

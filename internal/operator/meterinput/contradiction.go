@@ -40,7 +40,9 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample) int {
 			if highCount > 1 && (lowCount < 0 || highCount <= lowCount) {
 				markRun(samples[index-highCount : index])
 			}
-			if lowCount > 1 && (highCount < 0 || lowCount <= highCount) {
+			// A source that repeats an old sample explains the decrease, however long it does so.
+			if lowCount > 1 &&
+				(highCount < 0 || lowCount <= highCount || slices.Equal(after[0].channels, after[1].channels)) {
 				markRun(samples[index : index+lowCount])
 			}
 		}

@@ -129,7 +129,7 @@ func TestSources(t *testing.T) {
 			readings: "0:150 1:-1690 6:10", refusalCount: 4,
 		},
 		"lines without a duration": {
-			text: formatRows("interval_start,wh", "410", "411,", "415,900,0"), readings: "2:415", refusalCount: 2,
+			text: formatRows("interval_start,wh", "410", "411,,0", "415,900,0"), readings: "2:415", refusalCount: 2,
 		},
 		"lines without a stated outage": {
 			text: formatRows("", "0,900", "-9,900,", "0,900,0", "10,900"), readings: "2:0", refusalCount: 3,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"time"
 
@@ -95,7 +96,9 @@ func (r *fileReader) addRow(row table.Row) (err error) {
 		r.statesLength = row.Has("duration_s") || row.Has("interval_end")
 	}
 	s, err := r.parseRow(row)
-	if err != nil {
+	if err != nil && len(r.samples) > 0 && namesUnit(row) {
+		return row.Errorf("this is another header; give all rows the same columns and units, under one header")
+	} else if err != nil {
 		r.rowErrors = append(r.rowErrors, err)
 		return nil
 	}
@@ -113,6 +116,15 @@ func (r *fileReader) addRow(row table.Row) (err error) {
 			meter.ErrConflict, earlier.rowNumber))
 	}
 	return nil
+}
+
+// unitHeaderPattern matches a cell that starts with no number, and names a unit of energy or power.
+var unitHeaderPattern = regexp.MustCompile(`(?i)^([^\d.,+-].*[^\pL]|[^\pL\d])?[km]?wh?([^\pL]|$)`)
+
+func namesUnit(row table.Row) bool {
+	return slices.ContainsFunc(row.ListMatches(energy.Column.Name), func(header string) bool {
+		return unitHeaderPattern.MatchString(row.Text(header))
+	})
 }
 
 func (r *fileReader) parseRow(row table.Row) (s sample, err error) {

@@ -42,6 +42,9 @@ func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 			formatRows("\ninterval_start,wh,outage_s", "", "412,0"),
 		"price":         formatRows("interval_start,Import (kWh),Export (€/kWh)", "0.412,0.08"),
 		"minus sign":    formatRows("interval_start,T1 kWh+,T2 kWh-", "0.612,0.2"),
+		"leading minus": formatRows("interval_start,T1 +kWh,T2 -kWh", "0.612,0.2"),
+		"inner minus":   formatRows("interval_start,kWh+ T1,kWh– T2", "0.612,0.2"),
+		"other header":  formatRows("interval_start,kwh", "0.412") + formatRows("\nStart,kW", "", "2"),
 		"hourly part":   formatRows("interval_start,wh", "824", "", "824", "", "412", "412"),
 		"sparse values": formatRows("interval_start,wh", "824", " ", "824", " ", "824", " "),
 		"part in kWh":   formatRows("interval_start,wh", "412", "412", "412", "0.412", "0.412", "0.412"),
@@ -75,5 +78,18 @@ func TestLineOfTheOpenIntervalIsRefused(t *testing.T) {
 	if client.formatReadings() != "0:412" || !errors.Is(errors.Join(refusals...), meter.ErrFuture) || err != nil {
 		t.Errorf("readings are %q with refusals %v and error %v, expected only the first", client.formatReadings(),
 			refusals, err)
+	}
+}
+
+func TestOrdinaryFileIsNotTakenForAMisleadingOne(t *testing.T) {
+	for expected, text := range map[string]string{
+		"0:412": formatRows("interval_start,Import - T1 (kWh),Export-T1 (kWh)", "0.612,0.200,"),
+		"0:-210 1:99 2:100 3:99 4:-50 5:-50": formatRows("interval_start,import_wh,export_wh", "100,310", "100,0.6",
+			"100,0.3", "100,0.8", "100,150", "100,150"),
+	} {
+		client := &fakeRecorder{}
+		if refusals, err := feedText(t, Process{}, client, true, text); client.formatReadings() != expected {
+			t.Errorf("readings are %q, expected %q: %v, %v", client.formatReadings(), expected, refusals, err)
+		}
 	}
 }

@@ -45,7 +45,7 @@ type register struct {
 	IncreaseWh int64
 	// PeakWh is the value before a decrease or a jump until the register rises again, or else unknownWh.
 	PeakWh int64
-	// BaseWh is the value before the latest rise, or unknownWh.
+	// BaseWh is the value before the latest plausible rise, or unknownWh if there has been none.
 	BaseWh int64
 }
 
@@ -132,12 +132,14 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 	}
 	var fault error
 	isConsecutive := s.Interval == b.Interval+1
+	isStuck := !hasIncrease && !hasDecrease && b.FaultInterval == b.Interval &&
+		slices.ContainsFunc(b.registers, func(state register) bool { return state.PeakWh != unknownWh })
 	hasValue := slices.ContainsFunc(s.channels, func(channel energy.Channel) bool { return channel.Wh != 0 })
 	mayBeReplaced := !slices.ContainsFunc(b.registers, func(state register) bool {
-		return !state.isSuspect() && state.Wh != 0
+		return !state.isSuspect() && state.Wh != 0 && state.BaseWh != 0
 	})
 	intervalCount, isAnySuspectIdle := max(1, int64(s.Interval)-int64(b.Interval)), false
-	if b.IsDisputed || !hasValue {
+	if b.IsDisputed || isStuck || !hasValue {
 		fault = errDoubtfulStart
 	}
 	increases := slices.Clone(s.channels)
@@ -149,6 +151,10 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 		state := &b.registers[index]
 		if err := r.advanceRegister(state, roundRegister(channel), nextWh, intervalCount); err != nil {
 			fault = err
+		}
+		// An export or a tariff that a home has never used cannot end its suspicion by a rise.
+		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() {
+			state.IncreaseWh = 0
 		}
 		isAnySuspectIdle = isAnySuspectIdle || state.isSuspect()
 	}
@@ -180,20 +186,19 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh, intervalCount int64) error {
 	previous, increaseWh := *state, r.computeChange(state.Wh, wh)
 	nextIncreaseWh, peakDistanceWh := r.computeChange(wh, nextWh), r.computeChange(previous.Wh, previous.PeakWh)
-	*state = register{Wh: wh, IncreaseWh: unknownWh, PeakWh: unknownWh, BaseWh: previous.Wh}
-	if increaseWh == 0 {
-		state.BaseWh = previous.BaseWh
-	} else if increaseWh < 0 || previous.isSuspect() {
-		state.BaseWh = unknownWh
-	}
+	*state = register{Wh: wh, IncreaseWh: unknownWh, PeakWh: unknownWh, BaseWh: previous.BaseWh}
 	switch {
 	case increaseWh < 0 || increaseWh > r.maxReadingWh*intervalCount || wh == 0 && increaseWh > 0:
 		// A rollover to exactly 0 is far rarer than a failed read.
-		endsJump := previous.PeakWh != unknownWh && wh >= previous.PeakWh &&
-			(increaseWh < 0 || wh-previous.PeakWh <= maxUnconfirmedWh)
-		endsSpike := increaseWh < 0 && previous.BaseWh != unknownWh && wh >= previous.BaseWh
-		if state.PeakWh = previous.Wh; endsJump || endsSpike {
-			state.IncreaseWh = 0 // An idle register is back from a bad value.
+		switch {
+		case previous.PeakWh != unknownWh && wh >= previous.PeakWh && wh-previous.PeakWh <= maxUnconfirmedWh:
+			state.IncreaseWh = 0 // It is back from a run of bad values.
+		case previous.isSuspect():
+			state.PeakWh = previous.PeakWh
+		case increaseWh < 0 && previous.BaseWh != unknownWh && wh >= previous.BaseWh:
+			state.PeakWh, state.IncreaseWh = previous.Wh, 0 // Its latest rise was a spike, unless all are stuck.
+		default:
+			state.PeakWh = previous.Wh
 		}
 		return errRegisterReset
 	case increaseWh == 0:
@@ -207,11 +212,14 @@ func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh, interv
 	isConfirmed := previous.IncreaseWh > 0 && nextIncreaseWh > 0
 	maxIncreaseWh := max(maxUnconfirmedWh, maxJumpFactor*max(previous.IncreaseWh, nextIncreaseWh, 0))
 	switch {
-	case nextIncreaseWh < 0 && nextIncreaseWh >= -increaseWh:
-		return errDoubtfulEnd
 	case !isConfirmed && increaseWh > maxIncreaseWh*intervalCount:
 		state.PeakWh = previous.Wh
 		return errUnconfirmed
+	case increaseWh > 0:
+		state.BaseWh = previous.Wh
+	}
+	if nextIncreaseWh < 0 && nextIncreaseWh >= -increaseWh {
+		return errDoubtfulEnd
 	}
 	return nil
 }

@@ -169,3 +169,40 @@ func TestRisingLoadOfAFactoryIsNoRegister(t *testing.T) {
 		t.Errorf("readings are %q with refusals %v and error %v", client.formatReadings(), refusals, err)
 	}
 }
+
+func TestSourceThatRepeatsAnOldSampleGivesNoWrongReading(t *testing.T) {
+	var truth []registerRow
+	for offset := range 16 {
+		truth = append(truth, registerRow{offset, [2]int64{50_000 + 400*int64(offset)}})
+	}
+	for _, isFile := range []bool{false, true} {
+		for age := 2; age <= 5; age++ {
+			for length := 1; length <= 6; length++ {
+				rows := slices.Clone(truth)
+				for index := range length {
+					rows[6+index].wh = truth[6-age].wh
+				}
+				feedRegisterRows(t, truth, rows, isFile)
+			}
+		}
+	}
+}
+
+func TestIdleRegisterDoesNotEndTheReadings(t *testing.T) {
+	for name, exports := range map[string][]int64{
+		"bad first sample": {65535}, "two bad values": {0, 0, 65535000, 16777215},
+	} {
+		var rows []registerRow
+		for offset := range 10 {
+			rows = append(rows, registerRow{offset, [2]int64{50_000 + 400*int64(offset)}})
+			if offset < len(exports) {
+				rows[offset].wh[1] = exports[offset]
+			}
+		}
+		client := &fakeRecorder{}
+		if _, err := feedText(t, Process{IsRegister: true}, client, false, formatRegisterRows(rows)); err != nil ||
+			!strings.HasSuffix(client.formatReadings(), "6:400 7:400 8:400") {
+			t.Errorf("%s: readings are %q with error %v, expected the last three", name, client.formatReadings(), err)
+		}
+	}
+}

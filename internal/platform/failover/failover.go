@@ -24,6 +24,8 @@ import (
 const (
 	// responseTimeout bounds the time until a node's response header.
 	responseTimeout = time.Minute
+	// dialTimeout includes name resolution, which waits 5 s for each silent name server.
+	dialTimeout = 20 * time.Second
 	// pingTimeout is the silence after which a connection is probed, and then the
 	// time after which it is closed. It ends a response body that has stalled.
 	pingTimeout = 5 * time.Second
@@ -92,7 +94,7 @@ func NewPool(urls []string, tlsConfig *tls.Config, caFile string) (*Pool, error)
 	}
 	p.http = &http.Client{Transport: &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
-		DialContext:           (&net.Dialer{Timeout: pingTimeout}).DialContext,
+		DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:       tlsConfig,
 		TLSHandshakeTimeout:   2 * pingTimeout,
 		ResponseHeaderTimeout: responseTimeout,

@@ -13,8 +13,10 @@ import (
 const maxHeaderRow = 50
 
 // qualifiedUnitPattern matches the symbols that NormalizeName drops although they change a header's
-// quantity: a price such as €/kWh, a percentage, or a negative direction.
-var qualifiedUnitPattern = regexp.MustCompile(`[\p{Sc}%]|[-−][ )\]]*$`)
+// quantity: a price such as €/kWh, a percentage,
+// or a dash that does not join two words, which is a sign.
+var qualifiedUnitPattern = regexp.MustCompile(
+	`[\p{Sc}%]|(^|[ (\[])[\p{Pd}−]\S|\S[\p{Pd}−][ )\]]|^[\p{Pd}−]|[\p{Pd}−][ )\]]*$`)
 
 type header struct {
 	separator rune

@@ -11,7 +11,8 @@ import (
 )
 
 // splitNumberPattern matches fields, joined by line breaks, of which two can be one number with a comma.
-var splitNumberPattern = regexp.MustCompile(`(?m)^[+-]?[\d.]+\n[\d.]+$`)
+var splitNumberPattern = regexp.MustCompile(
+	`(?m)^[+-]?((\d+|[1-9]\d{0,2}(\.\d{3})+)\n\d+|\d{1,3}\n\d{3}\.\d+)$`)
 
 func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(Row) error) error {
 	limiter := &rowLimiter{reader: text}

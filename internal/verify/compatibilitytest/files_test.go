@@ -103,7 +103,7 @@ func TestEnrollmentFiles(t *testing.T) {
 func TestSignedOutcomes(t *testing.T) {
 	f := openFixture(t)
 	for format, listCount := range map[string]int{"jsonl": 1, "csv": 0, "parquet": 0} {
-		report := schemetest.Must(export.NewFileSet(f.Deployment).VerifyFile(t.Context(), "outcomes."+format, format))
+		report := schemetest.Must(export.VerifyFile(t.Context(), f.Deployment, "outcomes."+format, format))
 		checkEqual(t, format, report, export.Report{PublishedCount: 1, WithheldCount: 1, IncludedListCount: listCount})
 	}
 }

@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/api/export"
 )
 
@@ -75,16 +73,4 @@ func TestVerifyRefusesARowInsideANote(t *testing.T) {
 		}
 	}
 	checkReport(t, "csv", header+row+",\"two\rlines\"\r\n", export.Report{PublishedCount: 1})
-}
-
-func TestVerifyRefusesASignedRowInTwoFiles(t *testing.T) {
-	c, files := startSample(t), export.NewFileSet(apitest.Signer.Deployment)
-	for index, query := range []client.Query{
-		{Neighborhoods: []string{"n0"}}, {Neighborhoods: []string{"n1"}}, {To: firstStart.Add(time.Hour)},
-	} {
-		report, err := files.VerifyFile(t.Context(), writeFile(t, "totals", exportTotals(t, c, "csv", query)), "csv")
-		if expectedCount := []int{0, 0, 7}[index]; report.InvalidCount != expectedCount {
-			t.Errorf("file %d: error is %.200v, expected %d repeated rows", index, err, expectedCount)
-		}
-	}
 }

@@ -34,19 +34,11 @@ type Report struct {
 	Failures     []error
 }
 
-// FileSet verifies the files of one export, in which a signed row may occur once.
-type FileSet struct {
-	deployment *deployment.Deployment
-	signedRows rowSet
-}
-
-// NewFileSet returns a FileSet that checks against the signing keys of d.
-func NewFileSet(d *deployment.Deployment) *FileSet { return &FileSet{d, rowSet{}} }
-
-// VerifyFile checks each row of an export of totals, without the network. It returns
-// an error if the file cannot be read, a row is invalid, or no row is signed.
-func (s *FileSet) VerifyFile(ctx context.Context, path, formatName string) (Report, error) {
-	v := verifier{FileSet: s, index: rowIndex{rows: rowSet{}, ranges: map[string]rowRange{}}}
+// VerifyFile checks each row of an export of totals against the signing key of d,
+// without the network. It returns an error if the file cannot be read, a row is
+// invalid, or no row is signed.
+func VerifyFile(ctx context.Context, d *deployment.Deployment, path, formatName string) (Report, error) {
+	v := verifier{deployment: d, index: rowIndex{rows: rowSet{}, ranges: map[string]rowRange{}}}
 	err := ReadTotals(path, formatName, func(rowNumber int, total *client.Total) error {
 		if v.batch = append(v.batch, checkedRow{number: rowNumber, total: total}); len(v.batch) == verifyBatchRows {
 			v.verifyBatch()
@@ -70,9 +62,9 @@ func (s *FileSet) VerifyFile(ctx context.Context, path, formatName string) (Repo
 
 type verifier struct {
 	Report
-	*FileSet
-	batch []checkedRow
-	index rowIndex
+	deployment *deployment.Deployment
+	batch      []checkedRow
+	index      rowIndex
 }
 
 type checkedRow struct {
@@ -110,10 +102,6 @@ func (v *verifier) verifyBatch() {
 func (v *verifier) countRow(total *client.Total) error {
 	if !v.index.addRow(total) {
 		return fmt.Errorf("interval %d occurs in an earlier row too", total.Interval)
-	}
-	if total.Final && !v.signedRows.add(total.Neighborhood, total.Interval) {
-		return fmt.Errorf("interval %d occurs in an earlier file too; verify overlapping exports one at a time",
-			total.Interval)
 	}
 	switch {
 	case total.Status == client.StatusPublished:

@@ -16,7 +16,7 @@ import (
 
 func verifyContent(t *testing.T, format, content string) (export.Report, error) {
 	t.Helper()
-	return export.NewFileSet(apitest.Signer.Deployment).VerifyFile(t.Context(), writeFile(t, "totals", content), format)
+	return export.VerifyFile(t.Context(), apitest.Signer.Deployment, writeFile(t, "totals", content), format)
 }
 
 func checkReport(t *testing.T, format, content string, expected export.Report) {
@@ -146,7 +146,7 @@ func TestVerifyRejectsAlteredRows(t *testing.T) {
 func TestVerifyChecksParquetThatDuckDBRewrote(t *testing.T) {
 	path := writeFile(t, "totals.parquet", exportTotals(t, startSample(t), "parquet", client.Query{Included: true}))
 	queryDuckDB(t, path, "UPDATE export SET total_wh = 1 WHERE total_wh = 0; COPY export TO '"+path+"'")
-	report, err := export.NewFileSet(apitest.Signer.Deployment).VerifyFile(t.Context(), path, "parquet")
+	report, err := export.VerifyFile(t.Context(), apitest.Signer.Deployment, path, "parquet")
 	if err == nil || report.InvalidCount != 1 || report.IncludedListCount != 397 {
 		t.Errorf("report is %+v with error %v, expected 1 invalid row and 397 lists", report, err)
 	}

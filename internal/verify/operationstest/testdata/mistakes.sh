@@ -105,6 +105,7 @@ wait_until_output 'Status: *published' explain '../a b' "$cut_time"
 wait_until_output 'Status: *published' explain '../a b' "$(date -u -d '4 seconds' +%FT%TZ)"
 if fogsum totals --from "$cut_time" | grep withheld; then exit 1; fi
 fogsum-trial start fog-2
+fogsum status --wait
 
 echo "# A rotation that stopped between the operator's key and certificate can be repeated."
 cp deployment/{fog-1,operator-0}/key.pem
