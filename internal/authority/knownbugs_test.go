@@ -3,6 +3,7 @@ package authority_test
 import (
 	"testing"
 
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
@@ -13,11 +14,27 @@ func TestAuthoritySignsWhatThePlannerPassedAfterAMissedRenewal(t *testing.T) {
 	f.now, f.darkIDs = f.now.Add(41*day), repeatRow(30, "large-%d")
 	swap := f.proposeChanges("swap,a,,large-99")
 	knownbug.Expect(t, "K18", "under 90% of the meters have an epoch key", func() error {
-		if _, err := f.newCheck().ReviewProposal(swap); err != nil {
-			t.Log("the planner refuses: ", err)
-			return nil
-		}
-		_, _, err := f.signProposal(swap)
-		return err
+		return f.signReviewedProposal(swap)
 	})
+}
+
+// TestRandomQueues grants this exception in listStaleKeyException.
+func TestAuthoritySignsWhatThePlannerPassed30DaysAfterAnUnappliedEpoch(t *testing.T) {
+	f := newFixture(t)
+	f.requireSignature(f.proposeRotation("large"))
+	f.now = f.now.Add(30 * day)
+	rotation := f.proposeRotation("large")
+	knownbug.Expect(t, "K18", "with the epoch key of an earlier roster", func() error {
+		return f.signReviewedProposal(rotation)
+	})
+}
+
+// signReviewedProposal returns the authority's refusal of a proposal that the planner passes without a warning.
+func (f *fixture) signReviewedProposal(proposal *enrollmentpb.RosterProposal) error {
+	if warnings, err := f.newCheck().ReviewProposal(proposal); err != nil || len(warnings) > 0 {
+		f.Log("the planner refuses or warns: ", err, warnings)
+		return nil
+	}
+	_, _, err := f.signProposal(proposal)
+	return err
 }

@@ -1,8 +1,11 @@
 package simtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 const addressRunMeterCount, changedInterval = 100, firstInterval + 2
@@ -70,4 +73,21 @@ func TestMeterWithAnUnnoticedNewAddressIsInTheNextTotal(t *testing.T) {
 			requirePublishedBy(t, s, []totalID{{0, changedInterval + 1}}, s.getHealTime())
 		})
 	}
+}
+
+// About half of the seeds lose the only datagram of such a meter.
+func TestMeterWithAnUnnoticedNewAddressIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "unnoticed-address-change", `has 9\d of 100 meters`, func() error {
+		for seed := range uint64(20) {
+			s := newLinkSimulation(channelLink.newPlan(*firstSeed+seed, 4, addressRunMeterCount))
+			s.scheduleAddressChanges(s.getCloseTime(changedInterval)-s.Timing.Interval/2, false)
+			requireAllPublished(t, s)
+			if total := s.history.totals[totalID{0, changedInterval}]; len(total.meters) < addressRunMeterCount {
+				return fmt.Errorf("seed %d: %s has %d of %d meters",
+					s.Seed, total.totalID, len(total.meters), addressRunMeterCount)
+			}
+		}
+		return nil
+	})
 }

@@ -154,7 +154,8 @@ func (d *longDropout) checkStoreSizes() {
 	}
 }
 
-// checkHealthyNeighborhood leaves the intervals with a fog failure to the check of the deadline.
+// checkHealthyNeighborhood allows the delay of one fog failure. Behind a NAT, the intervals with a failure
+// are held only to the deadline, because of the known bug links/nat-retry-after-failover.
 func (d *longDropout) checkHealthyNeighborhood() {
 	var calm, worst time.Duration
 	for interval := uint32(firstInterval + 1); interval <= returnInterval; interval++ {
@@ -164,7 +165,7 @@ func (d *longDropout) checkHealthyNeighborhood() {
 		}
 		if delay := d.history.totals[id].settledAt - d.findReadyTime(id); interval < firstDarkInterval {
 			calm = max(calm, delay)
-		} else if !slices.Contains(d.failedIntervals, interval) {
+		} else if d.Mesh.NATTimeout == 0 || !slices.Contains(d.failedIntervals, interval) {
 			worst = max(worst, delay)
 		}
 	}
