@@ -80,13 +80,17 @@ func (c radioCase) runSeeds(t *testing.T) {
 	workers.Wait()
 	summary, current := c.formatSummary(measurements)
 	fmt.Println(summary)
-	requiredPercent := 99
-	if c.plan.Mesh.isMultihop() {
-		requiredPercent = 95
-	}
+	requiredPercent := c.getRequiredPercent()
 	if passedCount := c.countPassed(current); 100*passedCount < requiredPercent*len(current) {
 		t.Errorf("%d of %d totals pass, expected %d%%", passedCount, len(current), requiredPercent)
 	}
+}
+
+func (c radioCase) getRequiredPercent() int {
+	if c.plan.Mesh.isMultihop() {
+		return 95
+	}
+	return 99
 }
 
 func (c radioCase) isPassed(t totalResult) bool {

@@ -1,0 +1,45 @@
+package simtest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
+)
+
+// These multi-hop cases of TestRadio fail on most seeds. Move a case that passes to defaultCases.
+func TestKnownFailingRadioCases(t *testing.T) {
+	const lowPassRate = `totals fail, expected at most \d+`
+	for name, errorPattern := range map[string]string{
+		"relays-reboot":              lowPassRate + "|is published after",
+		"multihop-dark-after-report": lowPassRate,
+		"multihop-hidden-addresses":  lowPassRate + "|is not published",
+		"multihop-overload":          "the goodput is",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			index := slices.IndexFunc(radioCases, func(c radioCase) bool { return c.name == name })
+			knownbug.Expect(t, name, errorPattern, radioCases[index].checkSeeds)
+		})
+	}
+}
+
+// checkSeeds applies the rule of TestRadio to 20 seeds, and returns as soon as they cannot meet it.
+func (c radioCase) checkSeeds() error {
+	const seedCount = 20
+	failedCount := 0
+	for index := range uint64(seedCount) {
+		m, _ := c.measureSeed(*firstSeed + index)
+		if len(m.failures) > 0 {
+			return errors.New(m.failures[0])
+		}
+		failedCount += len(m.current) - c.countPassed(m.current)
+		if limit := seedCount * len(m.current) * (100 - c.getRequiredPercent()) / 100; failedCount > limit {
+			return fmt.Errorf("after %d seeds %d totals fail, expected at most %d in %d seeds",
+				index+1, failedCount, limit, seedCount)
+		}
+	}
+	return nil
+}
