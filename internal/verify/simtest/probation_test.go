@@ -1,0 +1,97 @@
+package simtest
+
+// These tests check that a meter with an intermittent fault costs one total, whatever happens in between.
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
+)
+
+func TestProbationFromALateTotalHoldsInTheNextEpoch(t *testing.T) {
+	const lastOffset = rotationLeadIntervals - 1
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.corruptReports(f.nonHolders[0], true, lastOffset, lastOffset+4)
+		rotateAllEpochs(f.simulation, 0)
+		f.disconnectSlots(f.nonHolders[1:13], lastOffset, lastOffset+2)
+		f.runUntilClose(lastOffset + 5)
+		f.expectPublished(1, lastOffset+4)
+	})
+}
+
+func TestProbationHoldsInALateTotalOfThePreviousEpoch(t *testing.T) {
+	const lastOffset = rotationLeadIntervals - 1
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.corruptReports(f.nonHolders[0], true, lastOffset, lastOffset+2)
+		rotateAllEpochs(f.simulation, 0)
+		f.runUntilClose(lastOffset)
+		rewriters := f.rewriters
+		f.rewriters = append(rewriters, func(header wire.Header, body []byte) {
+			if header.Epoch == 1 && slices.Contains(f.nonHolders[1:13], int(header.Slot)) {
+				clear(body) // That keeps the last total of the epoch below its floor.
+			}
+		})
+		f.runUntilClose(lastOffset + 4)
+		f.rewriters = rewriters
+		f.runUntilClose(lastOffset + 7)
+		f.expectPublished(1, lastOffset)
+	})
+}
+
+func TestNewLeaderKnowsWhoHasNotProvenItsReportInAFailedTotal(t *testing.T) {
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.corruptReports(f.nonHolders[0], true, 0, 5)
+		closeTime := f.getCloseTime(firstInterval)
+		f.runUntil(closeTime + 40*time.Second)
+		f.applyFault(MeterDark, &f.meters[f.nonHolders[0]].process, f.Timing.Interval*5/2)
+		f.runUntil(f.getCloseTime(firstInterval+2) - time.Minute)
+		killProcess(f.findFogLeader())
+		f.runUntilClose(7)
+		f.expectPublished(1, 5)
+		f.expectProbation(f.nonHolders[0])
+	}, useNAT)
+}
+
+// delayTests has a failure in total 0 while suspects are dark. Their tests for total 1 then last until after its
+// deadline, because the responses of the holders are lost.
+func (f *faultScript) delayTests(suspects []int) {
+	f.corruptReports(f.nonHolders[0], true, 0)
+	closeTime := f.getCloseTime(firstInterval + 1)
+	f.rewriters = append(f.rewriters, func(header wire.Header, body []byte) {
+		if header.Type == wire.TypeDiagnosisResponse && slices.Contains(f.holders, int(header.Slot)) &&
+			f.now > closeTime+20*time.Second && f.now < closeTime+f.Timing.Deadline {
+			body[0]++ // The ID then matches no request.
+		}
+	})
+	f.runUntilClose(0)
+	for _, slot := range suspects {
+		f.applyFault(MeterDark, &f.meters[slot].process, closeTime+35*time.Second-f.now)
+	}
+}
+
+func TestTotalThatNeedsSuspectsWaitsForTheirTests(t *testing.T) {
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.corruptReports(f.nonHolders[1], true, 1)
+		f.delayTests(f.nonHolders[1:7])
+		f.disconnectSlots(f.nonHolders[7:12], 1, 2)
+		f.runUntilClose(2)
+		f.expectPublished(6, 1)
+	})
+}
+
+func TestSuspectWithASlowTestJoinsItsTotal(t *testing.T) {
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.delayTests(f.nonHolders[1:7])
+		f.runUntilClose(2)
+		knownbug.Expect(f.t, "fog/untested-suspects-omitted", "has 93 meters", func() error {
+			if count := len(f.history.totals[totalID{0, firstInterval + 1}].meters); count != 99 {
+				return fmt.Errorf("total 1 has %d meters, expected 99", count)
+			}
+			return nil
+		})
+	})
+}
