@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/api/export"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // replaceParquetField returns a file with total, in which fieldName has another tag, type and value.
@@ -66,6 +68,18 @@ func TestVerifyAcceptsOnlyLosslessParquetColumns(t *testing.T) {
 			t.Errorf("%+v: error is %v, expected one that names the column only if the file is invalid", edit, err)
 		}
 	}
+}
+
+// Spark writes timestamps as INT96 by default: the nanoseconds of the day, then the Julian day.
+func TestVerifyAcceptsAnINT96Timestamp(t *testing.T) {
+	const secondsPerDay, julianDayOfUnixEpoch = 86400, 2440588
+	total := apitest.CollectRows(t, startNamed(t, "elm").ListTotals(t.Context(), client.Query{From: firstStart}))[0]
+	start := deprecated.Int64ToInt96(total.Start.Unix() % secondsPerDay * int64(time.Second))
+	start[2] = uint32(total.Start.Unix()/secondsPerDay + julianDayOfUnixEpoch)
+	knownbug.Expect(t, "parquet-int96", `column "interval_start"`, func() error {
+		_, err := verifyContent(t, "parquet", replaceParquetField(t, total, "Start", "interval_start", start))
+		return err
+	})
 }
 
 func TestVerifyRefusesAlteredParquetStatistics(t *testing.T) {
