@@ -205,6 +205,8 @@ func (meter *Meter) ask() {
 	if meter.isPreferredHead() { // Heads cannot hear each other, so two answers at once take longer than in turn.
 		cost = congestion.WholeWindow
 		meter.head.unproductiveCount++
+	} else if !isHead && meter.missCount > 0 && !t.isOverdue { // It is probably dark, and holds its cost for a timeout.
+		cost = meter.collector.window.DiscountUrgent(cost)
 	}
 	meter.isAsked = true
 	r := request{kind: requestReports, interval: body.Interval, ownCount: body.OwnCount}

@@ -84,9 +84,10 @@ func (j *Jitter) startInterval() {
 	}
 }
 
-// hasWideJitter reports whether the idle link would count as queueing by its lowest round trip.
+// hasWideJitter reports whether the idle link would count as queueing by its lowest round trip. The factor
+// is below that of isQueueing, because the lowest mean of a batch is below the true one.
 func (r *RoundTrip) hasWideJitter(timing deployment.Timing) bool {
-	return r.Jitter.GetIdleMean() > r.getBaseTarget(timing)*3/4
+	return r.Jitter.GetIdleMean() > r.getBaseTarget(timing)*2/3
 }
 
 // measureJitter takes the samples in the order of their requests. In the order of arrival, the first answers
