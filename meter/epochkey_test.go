@@ -3,6 +3,7 @@ package meter_test
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -202,4 +203,35 @@ func TestMeterFollowsRotatedCenterKeysWithItsOldFile(t *testing.T) {
 	}
 	n.runInterval(firstInterval + 3)
 	g.checkTotal(firstInterval+3, 5)
+}
+
+func TestLateKeyOfASupersededEpochIsErased(t *testing.T) {
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 20)
+	d, first := n.devices[0], g.getLatestRoster()
+	d.nextKey = keys.Public{}
+	g.rotateEpoch(scheme.ElGamal, firstInterval+8, n.devices)
+	for _, other := range n.devices[1:] {
+		other.isDark = true
+	}
+	n.observe = func(*device, wire.Header, []byte) { d.isDark = len(g.getLatestRoster().LateKeys) > 0 }
+	n.runIntervals(firstInterval, firstInterval+1)
+	lateKey := g.getLatestRoster().LateKeys[0].Key
+	hasLateKey := func() bool {
+		return slices.ContainsFunc(d.storage.List(0, math.MaxUint64), func(id uint64) bool {
+			key, err := keys.NewPrivate(d.storage.Get(id))
+			return err == nil && key.Public() == lateKey
+		})
+	}
+	if n.observe, d.isDark = nil, false; !hasLateKey() {
+		t.Fatal("the meter has not stored its late key")
+	}
+	g.serveRosters(first, g.signRoster(roster.New(g.makeSpec(scheme.ElGamal, firstInterval+6, nil), n.entropy)))
+	target := n.addGroup(scheme.ElGamal, n.addDevices(20))
+	d.nextKey = keys.Public{}
+	target.amendRoster(roster.Amendment{Interval: firstInterval + 6, Add: listMembers(d)})
+	g.server.SetForward(d.key, target.route)
+	if n.runFor(8 * 24 * time.Hour); hasLateKey() {
+		t.Error("the late key has outlived the meter's epochs in its neighborhood")
+	}
 }

@@ -161,6 +161,7 @@ func (m *Meter) eraseEpoch(e *epoch, out *Output) error {
 			changes = append(changes, Entry{Key: kind.makeKey(e.getID()), Purge: true})
 		}
 	}
+	changes = append(changes, m.makeUnusedLateKeyDeletions(e)...)
 	if e.hasSlot() {
 		out.addEvent(EventErased, e.header.FirstInterval, nil)
 		changes = append(changes, m.makeNextKeyExpiryRecord())

@@ -83,3 +83,15 @@ func (m *Meter) makeSpentKeyRecords(e *epoch, candidate *candidateRoster) ([]Ent
 	spare.Value = bytes.Clone(m.storage.Get(kindNextKey.makeKey(0)))
 	return []Entry{spare, nextKey}, err
 }
+
+// makeUnusedLateKeyDeletions erases the late keys of the epochs that the meter has not installed, and that
+// precede erased or belong to a neighborhood that it has left.
+func (m *Meter) makeUnusedLateKeyDeletions(erased *epoch) (changes []Entry) {
+	for _, id := range listIDs(m.storage, kindSpareKey) {
+		n := m.findNeighborhood(uint32(id >> 16))
+		if m.findEpochByID(id) == nil && (n == nil || n == erased.neighborhood && id < erased.getID()) {
+			changes = append(changes, Entry{Key: kindSpareKey.makeKey(id), Purge: true})
+		}
+	}
+	return changes
+}

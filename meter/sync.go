@@ -44,6 +44,8 @@ type syncSession struct {
 	// manifestHorizon is the highest interval for which the manifest is complete.
 	manifestHorizon uint32
 	candidate       *candidateRoster
+	// keyless is the header of the manifest's first epoch while its late key is being uploaded, if that has ended.
+	keyless *candidateRoster
 	// isLeaving is the manifest's HasForward, also after that download.
 	isLeaving bool
 	// lacksRouteKey means that a route waits for the roster that names its signing key.
@@ -259,6 +261,11 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		m.hasOpenEnrollment() && !isUrgent {
 		n.sync = nil // the meter has moved, and these fog nodes may no longer know it
 		return
+	}
+	// A node that no longer lists the meter, or no longer serves n, ignores requests for other sections.
+	if s.manifest != nil && s.timer.attemptCount >= replicaCycleLength && s.manifestHorizon < m.getOpenInterval(now) {
+		m.restartSync(n)
+		n.sync.timer, s = s.timer, n.sync
 	}
 	if !s.hasProgress {
 		s.download.HandleTimeout()

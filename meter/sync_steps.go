@@ -16,6 +16,10 @@ func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error
 	if len(section) == 0 && s.download.Section() == rostersync.SectionManifest {
 		m.handleWithheldManifest(now, n)
 		return nil
+	} else if len(section) == 0 && s.keyless != nil {
+		// The center has dropped the epoch, which the fog nodes list until their next configuration.
+		s.candidate, s.keyless = s.keyless, nil
+		return m.installCandidate(now, n, nil, out)
 	} else if len(section) == 0 && s.download.Section() != rostersync.SectionLateKeys {
 		m.retrySync(now, n) // the replica's versions differ from the manifest's
 		return nil
@@ -86,6 +90,10 @@ func (m *Meter) fetchPeers(now Time, n *neighborhood, out *Output) error {
 	if !s.candidate.HasGrant() {
 		candidate := s.candidate
 		s.candidate = nil
+		if entries := s.manifest.Epochs; !held.hasSlot() && len(entries) > 1 &&
+			entries[1].FirstInterval <= m.getOpenInterval(now) {
+			s.keyless = &candidateRoster{Enrollment: candidate.Enrollment, header: candidate.header}
+		}
 		return m.startKeyUpload(n, candidate.header.Epoch, candidate.key)
 	}
 	switch {

@@ -45,6 +45,8 @@ type Epoch struct {
 	source    Source
 	meters    []*Meter
 	isInForce bool
+	// pausedUntil holds, by slot, the time until which totals wait for a meter: see paused.go.
+	pausedUntil map[uint16]time.Duration
 	// collectors lists those of the meters.
 	collectors []*Collector
 	// resumedUntil is the time until which silent meters are asked for overdue reports.

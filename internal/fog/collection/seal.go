@@ -57,6 +57,9 @@ func (t *Total) advanceSeal() (wakeAt time.Duration) {
 		t.state = Sealed
 		return never
 	}
+	if pauseEnd := t.getPauseEnd(); m.now < pauseEnd {
+		return pauseEnd
+	}
 	lastAt := t.GetLastSealTime()
 	sealAt := min(t.getQuietTime(), lastAt)
 	if t.lastRoundAt == never {

@@ -125,6 +125,8 @@ type centerClient struct {
 	respondedAt  time.Duration
 	// recoveredAt is the last time at which the center stopped being unreachable.
 	recoveredAt time.Duration
+	// wallOrigin is the clock's as of the last response.
+	wallOrigin time.Time
 	// redirectDueAt limits the rate of redirectMeter.
 	redirectDueAt time.Duration
 }

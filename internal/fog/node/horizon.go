@@ -18,6 +18,7 @@ const horizonMarginDivisor = 4
 
 // recordConfigCheck follows the center's response to an exchange that was sent at sentAt.
 func (n *Node) recordConfigCheck(sentAt time.Duration) {
+	n.center.wallOrigin = n.clock.wallOrigin
 	for _, m := range n.meshes {
 		for _, g := range m.groups {
 			if g.hasCurrentConfig() {
@@ -43,7 +44,9 @@ func (l *leader) getCollectionEnd(g *group) uint32 { return min(l.openInterval, 
 // canConfirmRoster reports whether a meter may rely on g.config for the interval after its open one.
 func (g *group) canConfirmRoster() bool {
 	n, timing := g.node, g.mesh.timing
-	return timing.IntervalAt(n.clock.origin.Add(n.now+timing.Interval/horizonMarginDivisor))+1 < g.getHorizon()
+	// The monotonic clock stops while the host is suspended, which looks like a step of the wall clock.
+	now := n.now + min(max(n.clock.wallOrigin.Sub(n.center.wallOrigin), 0), roster.MinLead*timing.Interval)
+	return timing.IntervalAt(n.clock.origin.Add(now+timing.Interval/horizonMarginDivisor))+1 < g.getHorizon()
 }
 
 // getGeneration returns the generation for an ack or a request about interval.

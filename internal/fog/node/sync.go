@@ -35,6 +35,11 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 		queue = &state.GetCollector().UrgentSetup
 	}
 	serve := func() {
+		if rostersync.IsManifestRequest(u.body) {
+			for alias := range u.iterateAliases {
+				alias.getState().HandleManifestRequest(!u.group.canConfirmRoster())
+			}
+		}
 		u.group.serveRoster(u, func(header wire.Header, body []byte) {
 			u.send(u.from, header, body)
 			state.AddOneWay(wire.Overhead + len(body))

@@ -108,6 +108,38 @@ func TestMeterReturnsAfterTheCenterHasDroppedItsEpoch(t *testing.T) {
 	})
 }
 
+// The fog nodes still list epoch 3, in which the meter has a slot without a key.
+func TestMeterSkipsTheLateKeyOfADroppedEpoch(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.MeterCounts = []int{20}
+	runEpochScript(t, plan, func(s *simulation) {
+		s.applyFault(MeterDark, &s.meters[0].process, s.getDeadlineAfter(26)-s.now)
+		for range 4 {
+			s.commitRequest(s.buildChange(RotateEpoch))
+			s.advanceIntervals(6)
+		}
+		s.advanceIntervals(8)
+		s.requireCompleteTotals(s.getOpenInterval() - 2)
+	})
+}
+
+// Two meters pause their sync just before the center returns. The others first reach the fog after that.
+func TestEndOfACenterOutageBehindANATLeavesOutNoMeter(t *testing.T) {
+	runForSeeds(t, "nat", 3, func(t *testing.T, plan Plan) {
+		plan.Mesh.NATTimeout, plan.MeterCounts, plan.CenterCount = plan.Timing.Cutoff*2/3, []int{40}, 1
+		runEpochScript(t, plan, func(s *simulation) {
+			last := s.getOpenInterval() + 5
+			end := s.getCloseTime(last) + s.Timing.Burst() + s.Mesh.NATTimeout
+			for _, f := range s.fogs {
+				f.disconnectFrom(centerEndpoints, end)
+			}
+			s.scheduleFault(MeterDark, s.getCloseTime(last)-time.Second, end+2*time.Second, listIndexes(38)...)
+			s.advanceIntervals(9)
+			s.requireCompleteTotals(firstInterval)
+		})
+	})
+}
+
 func TestMeterFindsADestinationThatIsAddedAfterItsRemoval(t *testing.T) {
 	plan := NewFaultFreePlan(0)
 	plan.MeterCounts = []int{20, 20}

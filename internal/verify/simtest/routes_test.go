@@ -6,8 +6,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/verify/knownbug"
+	"fogsum.example/fogsum/meter"
 )
 
 func TestMeterFindsAMoveAfterItsEpochIsDropped(t *testing.T) {
@@ -25,6 +28,32 @@ func TestMeterFindsAMoveAfterItsEpochIsDropped(t *testing.T) {
 			s.advanceIntervals(12)
 			s.requireCompleteTotals(s.getOpenInterval() - 2)
 		})
+	})
+}
+
+func TestMeterThatGoesDarkInAKeySetupFindsItsMove(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.MeterCounts = []int{20, 20}
+	runEpochScript(t, plan, func(s *simulation) {
+		mover, returnAt := s.meters[0], s.getDeadlineAfter(24)
+		s.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
+			header, body, _ := wire.Split(datagram.Data)
+			if m == mover && s.now < returnAt && header.Type == wire.TypeSyncRequest &&
+				!rostersync.IsPublicRequest(body) && !m.isDark() {
+				s.applyFault(MeterDark, &m.process, returnAt-s.now)
+			}
+		}
+		s.commitRequest(s.buildChange(RotateEpoch))
+		s.advanceIntervals(5)
+		member, interval := s.listNextMembers(s.operator.neighborhoods[0].roster, nil)[0], s.getOpenInterval()+4
+		s.commitAmendment(0, roster.Amendment{Interval: interval, Remove: []string{member.ID}})
+		s.commitAmendment(1, roster.Amendment{Interval: interval, Add: []roster.Member{member}})
+		for range 3 {
+			s.advanceIntervals(5)
+			s.commitRequest(s.buildChange(RotateEpoch))
+		}
+		s.advanceIntervals(12)
+		s.requireCompleteTotals(s.getOpenInterval() - 2)
 	})
 }
 

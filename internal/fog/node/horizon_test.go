@@ -1,0 +1,33 @@
+package node_test
+
+import (
+	"bytes"
+	"testing"
+
+	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+func TestResumedHostWithholdsTheManifestUntilTheCenterResponds(t *testing.T) {
+	h := newHarness(t, 10, nil)
+	isWithheld := func(datagrams []node.Datagram, request []byte) bool {
+		for _, datagram := range datagrams {
+			if header, body, _ := wire.Split(datagram.Data); header.Type == wire.TypeSyncReply {
+				return bytes.Equal(body, rostersync.MakeEmptyReply(request))
+			}
+		}
+		t.Fatal("the manifest request has no reply")
+		return false
+	}
+	for slot, isExpected := range []bool{false, true} {
+		if isExpected {
+			h.SetTime(h.getWallTime().Add(4*h.timing.Interval), h.now)
+		}
+		request := rostersync.NewDownload(rostersync.SectionManifest, 0, nil).AppendRequest(nil, h.members[slot].Key)
+		h.HandleDatagram(h.getAddress(slot), h.buildDatagram(wire.TypeSyncRequest, slot, request))
+		if actual := isWithheld(h.Step().Datagrams, request); actual != isExpected {
+			t.Errorf("withheld is %t, expected %t", actual, isExpected)
+		}
+	}
+}
