@@ -13,6 +13,7 @@ import (
 func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 	p := n.findPeer(sender)
 	if p == nil {
+		n.unassignedAt = n.now
 		n.center.requestPoll()
 		return
 	}
@@ -38,6 +39,9 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 	}
 	g := n.groups[message.Neighborhood]
 	if g == nil || !g.mesh.hasReplica(p.Node) && (message.GetSyncReply() == nil || !g.HasFormerReplica(p)) {
+		if g != nil && message.GetSync() != nil {
+			n.unassignedAt = n.now
+		}
 		n.refuseMessage(p, message)
 		return
 	}

@@ -29,3 +29,7 @@ func (n *Node) serveFormerGroup(p *peer.Peer, message *rpc.GroupMessage) bool {
 	n.log.NewGroup(message.Neighborhood).ReplyToSync(p, message.GetSync())
 	return true
 }
+
+// mayBeFormerReplica reports whether a node that may have replaced this one has called since the center last
+// answered. That node cannot merge the records here before this one has its new assignment.
+func (n *Node) mayBeFormerReplica() bool { return n.unassignedAt > n.center.respondedAt }

@@ -217,7 +217,8 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 		l.replyWithStatus(u.meter, u.from, interval)
 	case t != nil && t.GetState() >= collection.Sealed: // A proposal without this report may still win.
 		l.replyWithStatus(u.meter, u.from, interval)
-	case g.HasMergedMajority() && !l.hasOldState(g): // The previous leader may have frozen the total.
+	// Under an old state or assignment, another leader may freeze the total, or may have done so.
+	case g.HasMergedMajority() && !l.hasOldState(g) && !l.node.mayBeFormerReplica():
 		l.queueReceipt(waitingReply{meter: u.meter, to: u.from, interval: interval})
 	case l.collection.IsOverdue(interval): // Until then the meter's retries may find a better leader.
 		l.replyWithStatus(u.meter, u.from, interval)

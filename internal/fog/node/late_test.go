@@ -34,6 +34,19 @@ func TestNewLeaderGivesNoReceiptBeforeItHasReadTheState(t *testing.T) {
 	h.requireAcks()
 }
 
+func TestLeaderThatMayHaveBeenRemovedGivesNoReceiptWithoutTheCenter(t *testing.T) {
+	h := newHarness(t, meterCount, &rpc.Radio{Nat: true})
+	h.isCenterDown = true
+	h.advanceTime(5 * time.Second)
+	h.HandleDatagram(meterAddress, h.buildReport(0, interval))
+	h.advanceTime(time.Second)
+	h.requireAcks(wire.StatusReceipt)
+	h.HandleEnvelope(9, &rpc.Envelope{Incarnation: 1, Sequence: 1})
+	h.HandleDatagram(meterAddress, h.buildReport(1, interval))
+	h.advanceTime(time.Second)
+	h.requireAcks()
+}
+
 func TestLateTotalWaitsForAMeterThatFetchesItsRoster(t *testing.T) {
 	h := newHarness(t, meterCount, nil)
 	h.advanceTime(2 * h.timing.Deadline)

@@ -92,6 +92,8 @@ type Node struct {
 	// an assignment.
 	unassignedSenders map[uint32]bool
 	deferredSyncs     []deferredSync
+	// unassignedAt is the time of the last envelope or Sync from a node that is no replica here, or 0.
+	unassignedAt time.Duration
 	// announced is the part of a heartbeat whose change is sent at once.
 	announced health
 
