@@ -11,3 +11,6 @@ The first alone left 16 s in one seed. With both, the 99th percentile of 24 seed
 **Cost.** Up to three times as many repeated requests in flight on such a link.
 
 **Test.** `TestFailoverAtTheCutoffOfAStormRepeatsNoRequests` in `internal/verify/simtest`.
+
+**A second bug.** With the faster requests, `TestRadio/lossy` and `wide-jitter` sealed without 3 or 4 live meters, because at 14% loss one live meter in 200 misses four requests.
+Once a meter has answered only its fourth request, a link that has never queued now needs six misses. The median total of `lossy` takes about 10 s longer.

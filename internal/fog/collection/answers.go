@@ -35,6 +35,9 @@ func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sen
 			continue
 		}
 		r, sentAt = sent.Owner, sent.SentAt
+		if meter.timeoutCount == silentMissCount-1 {
+			c.lossyUntil = m.now + m.Timing.Interval + m.Timing.Deadline
+		}
 		meter.confirmGateway(r.gatewayIndex)
 		isInTime := c.window.HandleAnswer(m.now, sent)
 		if isInTime && r.kind == requestReports {

@@ -61,6 +61,8 @@ type Collector struct {
 	reservedUntil time.Duration
 	// answeredAt is the time of the last answer.
 	answeredAt time.Duration
+	// lossyUntil follows an answer from a meter that had nearly counted as silent.
+	lossyUntil time.Duration
 	// probedAt is the time of the last probe that preceded an ack.
 	probedAt time.Duration
 	// candidates holds the meters heard last, of which addedCount have been added.

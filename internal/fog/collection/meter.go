@@ -13,7 +13,7 @@ import (
 
 const (
 	// silentMissCount is the number of consecutive misses that make a meter silent.
-	silentMissCount = 4
+	silentMissCount, lossySilentMissCount = 4, 6
 	// From then on its backoff doubles from minBackoffTicks to maxBackoffTicks.
 	// While meters are returning, the limit is resumedBackoffTicks.
 	minBackoffTicks, maxBackoffTicks, resumedBackoffTicks = 2, 16, 8
@@ -107,7 +107,15 @@ func (meter *Meter) IsAnswering() bool { return meter.isHeard && meter.IsReachab
 // GetTimeoutCount returns the number of consecutive requests without an answer.
 func (meter *Meter) GetTimeoutCount() int { return int(meter.timeoutCount) }
 
-func (meter *Meter) isSilent() bool { return meter.missCount >= silentMissCount }
+func (meter *Meter) isSilent() bool { return meter.missCount >= meter.getSilentMissCount() }
+
+// getSilentMissCount is higher on a lossy link with spare capacity. With 14% loss, one live meter in 200 misses four.
+func (meter *Meter) getSilentMissCount() uint8 {
+	if c := meter.collector; c != nil && c.mesh.now < c.lossyUntil && !c.window.Rate.IsLimit() {
+		return lossySilentMissCount
+	}
+	return silentMissCount
+}
 
 // HandleDatagram records an authentic datagram of size bytes. Call it after the datagram's
 // reports have been added. isFresh means that it cannot be a replay.
@@ -280,7 +288,7 @@ func (meter *Meter) addMiss(hasAnswered bool) {
 	if meter.missCount == silentMissCount {
 		meter.silentAt = m.now
 	}
-	doublingCount := int(meter.missCount) - silentMissCount
+	doublingCount := int(meter.missCount) - int(meter.getSilentMissCount())
 	if hasAnswered {
 		doublingCount = int(meter.missCount) - 1
 	}
