@@ -29,6 +29,9 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 	wakeAt = m.monitorBurst()
 	for _, c := range m.collectors {
 		timeout, maxPeriod := c.window.GetTimeout(), m.Timing.MaxBackoff()/4
+		if !c.window.Rate.IsLimit() { // A link with spare capacity can afford to have its return noticed sooner.
+			maxPeriod = m.Timing.RadioTimeout()
+		}
 		if m.now >= c.monitor.GetEchoTime(timeout, maxPeriod) {
 			if c.monitor.AddEcho(m.now) {
 				if c.rotateGateway(); m.now >= m.answeredAt+2*timeout {
