@@ -19,6 +19,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -85,6 +86,12 @@ func TestDiagnosis(t *testing.T) {
 			func(t *testing.T, s *simulation) {
 				(&diagnosisRun{simulation: s, diagnosisCase: c, t: t}).runIntervals(getTemplate())
 			})
+		if c.name == "keys-100kbps" {
+			t.Run("second-total-deadline", func(t *testing.T) {
+				t.Parallel()
+				c.expectLateSecondTotal(t, getTemplate())
+			})
+		}
 	}
 }
 
@@ -185,11 +192,15 @@ func (s *simulation) getDiagnosis() *rpc.Diagnosis {
 	return s.history.state.GetGroup(0).State.FindDiagnosis(s.operator.neighborhoods[0].roster.Epoch)
 }
 
-func (r *diagnosisRun) runIntervals(template *simulation) {
+func (r *diagnosisRun) startWithFaults(template *simulation) {
 	r.restoreCluster(template)
 	r.drawFaults()
 	r.toggleStoredFaults()
 	rewriteBodies(r.simulation, r.interceptBody)
+}
+
+func (r *diagnosisRun) runIntervals(template *simulation) {
+	r.startWithFaults(template)
 	faulty, wrong := slotset.Unite(r.keys, r.ciphertexts, r.offsets), slotset.Unite(r.pads, r.responses)
 	for index := range uint32(faultyIntervalCount + repairedIntervalCount + 1) {
 		for end := r.getCloseTime(firstInterval+index) - 5*time.Second; r.now < end; {
@@ -255,6 +266,31 @@ func (r *diagnosisRun) checkTotals() {
 	if r.t.Logf("%d lost: %s", lostCount, strings.Join(summary, ", ")); lostCount > r.maxLostCount {
 		r.t.Errorf("%d totals are lost, expected at most %d", lostCount, r.maxLostCount)
 	}
+}
+
+// expectLateSecondTotal tries seeds until one needs the longer limit of checkTotals, which about half of them do.
+func (c diagnosisCase) expectLateSecondTotal(t *testing.T, template *simulation) {
+	plan, id := c.plan, totalID{0, firstInterval + 1}
+	plan.HasScriptedOutage, plan.SkipsReceiptChecks, plan.IntervalCount = true, true, faultyIntervalCount
+	knownbug.Expect(t, "suspects-delay-second-total", "neither settled nor withheld", func() error {
+		for plan.Seed = *firstSeed; plan.Seed < *firstSeed+16; plan.Seed++ {
+			r := &diagnosisRun{simulation: newTestSimulation(plan), diagnosisCase: c, t: t}
+			if result := r.catchViolation(func() {
+				r.startWithFaults(template)
+				for _, interval := range []uint32{firstInterval, id.interval} {
+					r.runUntil(r.getCloseTime(interval) - 5*time.Second)
+					r.disconnectMeters()
+				}
+				r.runUntil(r.getCloseTime(id.interval) + r.Timing.Deadline)
+			}); result.Violation != nil {
+				return result.Violation
+			}
+			if !r.history.isSettled(id) && !r.isWithheldProvisionally(id) {
+				return fmt.Errorf("seed %d: %s is neither settled nor withheld at its deadline", plan.Seed, id)
+			}
+		}
+		return nil
+	})
 }
 
 func TestQuarantineCarriesOverToTheNextEpoch(t *testing.T) {
