@@ -9,7 +9,8 @@ import (
 // This is scenarios/faults/meters-return-late.yaml in virtual time, in which the midpoint at 82.5 s is exact.
 func TestOnlyATotalWhoseMetersReturnAfterTheMidpointIsWithheldFirst(t *testing.T) {
 	const meterCount = 60
-	for _, returnDelay := range []time.Duration{50 * time.Second, 60 * time.Second, 70 * time.Second, 90 * time.Second} {
+	for _, seconds := range []int{50, 60, 70, 90} {
+		returnDelay := time.Duration(seconds) * time.Second
 		runForSeeds(t, fmt.Sprint(returnDelay), 2, func(t *testing.T, seeded Plan) {
 			s := newTestSimulation(fastLink.newPlan(seeded.Seed, 2, meterCount))
 			id, closeTime := totalID{0, firstInterval + 1}, s.getCloseTime(firstInterval+1)
