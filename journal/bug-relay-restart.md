@@ -14,7 +14,7 @@ Totals passing, on 12 to 16 seeds from 70000:
 | --- | --- | --- | --- |
 | `relays-reboot-same-ports` | 58% | 100% | 100% |
 | `relays-reboot`, half at new ports | 25% | 22% | 69% (32 seeds) |
-| `multihop-reboot`, half at new ports | 58% | | 94% |
+| `multihop-reboot`, half at new ports | 22 of 32, from seed 0 | | 21 of 32: no gain |
 
 An earlier announcement by every holder, and handing over a stored report again after a restart, left totals unpublished for 300 s.
 
