@@ -4,8 +4,9 @@
 
 **Cause.** Each report for a suspended total made the leader list and sort every unsettled total of the mesh again.
 
-**Fix.** The one resumed total is inserted into the list. An outcome still causes one new listing, at the next step.
+**Fix.** Partial: the one resumed total is inserted into the list. The listing fell from 67% of a leader's CPU time to 13%, but the run still fails: 1,824 and 10,838 of 25,000 totals were published
+in two runs on 3 cores. In the second, one mesh recovered and two did not, with their leaders at 30% of a core. Each step still visits every active total. That the congestion window takes this delay for a full link is a guess.
 
 **Cost.** None.
 
-**Test.** `TestResumingATotalTakesNoWorkForTheOthers` in `internal/fog/node`.
+**Test.** `TestResumingATotalTakesNoWorkForTheOthers` in `internal/fog/node`. `taskset -c 0-2 fogsum sim run scenarios/scale/dense-backlog.yaml` shows the rest.
