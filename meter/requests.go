@@ -87,14 +87,15 @@ func (m *Meter) observeRoster(now Time, n *neighborhood, header wire.Header, req
 	}
 	m.observeGeneration(now, n, request.Interval, request.Generation)
 	if e := m.findEpoch(request.Interval); request.OwnCount > 0 && e != nil && e == n.findEpochByNumber(header.Epoch) &&
-		e.isUnrevokedAt(request.Generation) {
+		e.isUnrevokedAt(request.Interval, request.Generation) {
 		n.confirmedThrough = max(n.confirmedThrough, request.Interval)
 	}
 }
 
 // isUnrevokedAt reports whether the number of e still names e at a fog node with generation. A roster
-// under a later certificate can reuse that number.
-func (e *epoch) isUnrevokedAt(generation uint8) bool {
+// under a later certificate can reuse that number. Each rotation changes the generation too, so a meter that has
+// missed no more than one interval does not wait for its manifest: see journal/bug-rotation-stalls-congested-link.md.
+func (e *epoch) isUnrevokedAt(interval uint32, generation uint8) bool {
 	n := e.neighborhood
 	known := n.generation
 	if s := n.sync; s != nil && s.manifest != nil {
@@ -105,5 +106,5 @@ func (e *epoch) isUnrevokedAt(generation uint8) bool {
 		}
 		known = s.manifest.Generation
 	}
-	return (generation^known)&^wire.UnconfirmedGenerationMask == 0
+	return (generation^known)&^wire.UnconfirmedGenerationMask == 0 || interval <= n.confirmedThrough+2
 }

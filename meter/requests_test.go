@@ -141,8 +141,21 @@ func TestAnswerHasTheRequestedBacklogAndNamesTheRest(t *testing.T) {
 	}
 }
 
+func TestRequestUnderANewGenerationConfirmsAfterAShortAbsence(t *testing.T) {
+	const last = firstInterval + 3
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 1)
+	d := n.devices[0]
+	d.isDark = true
+	n.runIntervals(firstInterval, last)
+	answer := g.requestAnswer(d, wire.ReportRequest{Interval: last, OwnCount: 1, Generation: 1})
+	if len(answer.Reports) != 1 || answer.AwaitsRoster {
+		t.Errorf("the answer is %+v, expected the report", answer)
+	}
+}
+
 func TestRequestConfirmsTheEpochOnlyForItsInterval(t *testing.T) {
-	const last = firstInterval + 4
+	const last = firstInterval + 5
 	n := newNetwork(t)
 	g := n.startGroup(scheme.ElGamal, 1)
 	d := n.devices[0]
