@@ -8,7 +8,7 @@ Commands are flags of `go test ./internal/verify/simtest`; RADIO stands for `-ru
 | Test | Change | Verdict |
 | --- | --- | --- |
 | Memory cap behind a NAT; 200 arrivals; lossy key setup | Eased after failing | **Restored**, the first two as expected failures. |
-| Reboots | Only `multihop-reboot-same-ports` stayed in CI | `relays-reboot-same-ports` is fixed and in CI. `multihop-reboot` (46 of 64 seeds pass) and `relays-reboot` are **expected failures** in `TestKnownFailingRadioCases`. Too slow for CI: `RADIO channel-reboot -radio-seeds 4` (3 pass). |
+| Reboots | Only `multihop-reboot-same-ports` stayed in CI | `relays-reboot-same-ports` is fixed and in CI. `multihop-reboot` (46 of 64 seeds pass) and `relays-reboot` are **expected failures**, in `TestKnownFailingRadioCases` and `TestEveryTotalOfARadioCasePasses`. Too slow for CI: `RADIO channel-reboot -radio-seeds 4` (3 pass). |
 | Changed addresses | The meter is told | The earlier form still omits up to 8 of 100 meters. **Expected failures:** `TestMeterWithAnUnnoticedNewAddressIsNotLeftOut` and `multihop-hidden-addresses`. |
 | `meters-return-late.yaml` | `published_late: 0` removed | That expectation was wrong: three neighborhoods return at 90 s, and must read `withheld` from 82.5 s. A run gave exactly those. **Replaced** in virtual time by `TestOnlyATotalWhoseMetersReturnAfterTheMidpointIsWithheldFirst`, which passes 40 seeds. |
 | `TestRandomQueues` | Grants `stale-key` | The authority is right to refuse, but the planner does not warn. CI's 20 seeds pass without it. **Expected failure:** `TestAuthoritySignsWhatThePlannerPassed30DaysAfterAnUnappliedEpoch`. |
@@ -20,7 +20,7 @@ Commands are flags of `go test ./internal/verify/simtest`; RADIO stands for `-ru
 | Channel rates, `TestDiagnosis`, `links/channel-storm.yaml`, the deleted cases | 100 kbit/s, not 60 to 90 | Stay: the old rates assumed multicast, which is gone, and the documents state 100. No total passes `RADIO channel -kbps 60`, and half pass `RADIO channel-halved -meters 2000 -kbps 150`. |
 | Paillier | 130 meters, not 200; four times the rate | Stay: beyond the link's capacity. `RADIO '.*-paillier' -meters 200 -radio-seeds 4` passes 3 seeds without relays, and none with them. |
 | `TestRadio`'s 99% and 95%; a cutoff of 70 s on several hops; the scale scenarios | New targets | Stay: they are the documented promises. |
-| Scripted link tests | The fog restarts after key setup | Stays: it discards measurements of an unlimited link. Of nine tests run without it, only `TestDeadMetersDoNotSlowTheDrainOfABacklog/fast` failed, which with it failed 3 of 6 seeds (0 at `f674837`). |
+| Scripted link tests | The fog restarts after key setup | Stays: it discards measurements of an unlimited link. Of nine tests run without it, only `TestDeadMetersDoNotSlowTheDrainOfABacklog/fast` failed, which failed 3 of 6 seeds with it too, until [a fix](bug-outage-end-noticed-late.md). |
 | Outage of the center | 12 intervals, not 96 | Stays, for time: `-center-outage 96` passes. |
 | Checkers | Provisional totals; meters impaired just before an expiry; no ack for dark meters | Stay: they follow the design of late totals. Read only. |
 | CI's cores, priorities and timeout; `scenarios/kernel` | More room | Stay: they concern real time on a shared machine. The kernel's rate and burst were not rerun. |
@@ -35,7 +35,8 @@ Meter input and the API were not read.
 | simtest's checks | No excuse for a stale roster, a wrong epoch or two missed epochs | Stricter. |
 | `seal.txt` | No seal on a failed link; one more count | As strict: the old case required the bug, and the new ones bound the seal's time. |
 | `restore.txt`, `TestRestoreYieldsNoDifferentTotal` | A held interval's freeze is refused | As strict: it must still stay held, and then take the imported outcome. |
-| `TestRestartedMetersSyncBeforeTheClose`, `TestRequestConfirmsTheEpochOnlyForItsInterval` | A later restart; a masked generation | As strict: the same assertions, where the new rules need a sync. The second has one more. |
+| `TestRestartedMetersSyncBeforeTheClose` | A later restart | As strict: the same assertions, where the new rule needs a sync. |
+| `TestRequestConfirmsTheEpochOnlyForItsInterval` | A new case for another generation, then one more dark interval | As strict as at `f674837`, but the new case is **weaker** than it was first. That form is the expected failure `TestRequestUnderANewGenerationConfirmsNoEpochAfterAShortAbsence`. 30 simulated resets with short absences lost no total of the new epoch. |
 | Collectors in `status` | The intervals are published first | As strict: the old form required overdue totals to be invisible. |
 | Migration, upgrade, `cancelled_move`, routability, the quarantine metric | Another release, replica or rule; no label `meter` | As strict or stricter. |
 | Mutation patterns, format versions, harnesses | They follow the code | As strict. |

@@ -11,13 +11,9 @@ import (
 
 // These multi-hop cases of TestRadio miss its target by far. Move a case that passes to defaultCases.
 func TestKnownFailingRadioCases(t *testing.T) {
-	const lowPassRate = `totals fail, expected at most \d+`
 	for name, errorPattern := range map[string]string{
-		"relays-reboot":              lowPassRate + "|is published after",
-		"multihop-reboot":            lowPassRate + "|is published after",
-		"multihop-dark-after-report": lowPassRate,
-		"multihop-hidden-addresses":  lowPassRate + "|is not published",
-		"multihop-overload":          "the goodput is",
+		"multihop-reboot":   "totals fail|is published after",
+		"multihop-overload": "the goodput is",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
