@@ -1,6 +1,6 @@
 # Totals that still miss on slow links
 
-**Found by** the radio cases and fresh seeds of the deterministic simulation (K1, K8). These bugs are open. `TestEveryTotalOfARadioCasePasses` and `TestHoldersPollsDelayNoTotalAfterAnOutage` are expected to fail.
+**Found by** the radio cases and fresh seeds of the deterministic simulation (K1, K8). These bugs are open. `TestKnownFailingRadioCases` and `TestHoldersPollsDelayNoTotalAfterAnOutage` are expected to fail.
 
 ## Meters that go dark during a collection, and unannounced addresses
 

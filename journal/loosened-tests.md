@@ -8,7 +8,7 @@ Commands are flags of `go test ./internal/verify/simtest`; RADIO stands for `-ru
 | Test | Change | Verdict |
 | --- | --- | --- |
 | Memory cap behind a NAT; 200 arrivals; lossy key setup | Eased after failing | **Restored**, the first two as expected failures. |
-| Reboots | Only `multihop-reboot-same-ports` stayed in CI | `relays-reboot-same-ports` is fixed and in CI. `multihop-reboot` (46 of 64 seeds pass) and `relays-reboot` are **expected failures**, in `TestKnownFailingRadioCases` and `TestEveryTotalOfARadioCasePasses`. Too slow for CI: `RADIO channel-reboot -radio-seeds 4` (3 pass). |
+| Reboots | Only `multihop-reboot-same-ports` stayed in CI | `relays-reboot-same-ports` is fixed and in CI. `multihop-reboot` (46 of 64 seeds pass) and `relays-reboot` are **expected failures**, in `TestKnownFailingRadioCases`. Too slow for CI: `RADIO channel-reboot -radio-seeds 4` (3 pass). |
 | Changed addresses | The meter is told | The earlier form still omits up to 8 of 100 meters. **Expected failures:** `TestMeterWithAnUnnoticedNewAddressIsNotLeftOut` and `multihop-hidden-addresses`. |
 | `meters-return-late.yaml` | `published_late: 0` removed | That expectation was wrong: three neighborhoods return at 90 s, and must read `withheld` from 82.5 s. A run gave exactly those. **Replaced** in virtual time by `TestOnlyATotalWhoseMetersReturnAfterTheMidpointIsWithheldFirst`, which passes 40 seeds. |
 | `TestRandomQueues` | Grants `stale-key` | The authority is right to refuse, but the planner does not warn. CI's 20 seeds pass without it. **Expected failure:** `TestAuthoritySignsWhatThePlannerPassed30DaysAfterAnUnappliedEpoch`. |
