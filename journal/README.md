@@ -129,3 +129,184 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [prio3](prio3.md) | The cost of Prio3Sum, the peer. |
 | [scale](scale.md) | The bottlenecks of 2.4 million meters. |
 | [fleet-on-real-links](fleet-on-real-links.md) | Protocol version 2 at full size, under real faults, in a soak and over fresh seeds. |
+
+## Bugs
+
+Each entry says who found the bug, its cause, the fix with its cost, and the test. The [README](../README.md#known-issues) lists those that are open.
+[loosened-tests](loosened-tests.md) judges each test that was changed.
+
+| Entry | Bug |
+| --- | --- |
+| [authority-clock-erases-epoch](bug-authority-clock-erases-epoch.md) | One signing with the authority's clock ahead made all meters erase the epoch in force |
+| [authority-holder-limit-bypass](bug-authority-holder-limit-bypass.md) | The authority signed the removal of 12 of 64 holders without an exception |
+| [backlog-cpu-collapse](bug-backlog-cpu-collapse.md) | The drain of a backlog took quadratic time |
+| [backlog-window-never-grows](bug-backlog-window-never-grows.md) | A backlog drained at whatever window it began with |
+| [cached-missing-forward-route](bug-cached-missing-forward-route.md) | A fog node cached that a leaving meter had no destination |
+| [certificate-rotate-interrupted](bug-certificate-rotate-interrupted.md) | An interrupted `certificate rotate` locked the operator out |
+| [checkers-miss-omitted-meters](bug-checkers-miss-omitted-meters.md) | The checkers accepted totals that kept omitting healthy meters |
+| [client-no-failover-mid-page](bug-client-no-failover-mid-page.md) | A client did not fail over in the middle of a page |
+| [client-waits-for-unreachable-node](bug-client-waits-for-unreachable-node.md) | One unreachable node hung clients for 135 s |
+| [clock-step-evicts-newest-page](bug-clock-step-evicts-newest-page.md) | A short clock error made a meter refuse up to 32 intervals |
+| [collector-cut-from-leader](bug-collector-cut-from-leader.md) | A collector that lost its route to the leader was never served through another replica |
+| [collector-cut-from-two-of-five](bug-collector-cut-from-two-of-five.md) | With five replicas, a collector that reached three was left out |
+| [collector-on-time-in-outage](bug-collector-on-time-in-outage.md) | A mesh whose fog nodes were down read "on time" |
+| [cut-leader-delays-total](bug-cut-leader-delays-total.md) | A leader that lost its meter link added over 3 s |
+| [cut-off-node-serves-revoked-token](bug-cut-off-node-serves-revoked-token.md) | A cut-off node served its feed to a revoked token (K20) |
+| [dark-meters-fill-window](bug-dark-meters-fill-window.md) | Requests to dark meters delayed the seal after a failover |
+| [dark-through-two-epochs](bug-dark-through-two-epochs.md) | A meter that was dark through two epochs or a reset never synced |
+| [dashboard-proxy-drops-filter](bug-dashboard-proxy-drops-filter.md) | The dashboard's proxy dropped a malformed filter |
+| [dead-collector-keeps-acks](bug-dead-collector-keeps-acks.md) | A collector that failed with queued acks blocked them, and the primary's return |
+| [drain-after-restore-fails](bug-drain-after-restore-fails.md) | A drain that a restore had undone could not be repeated |
+| [drain-counts-dead-node](bug-drain-counts-dead-node.md) | `node drain` counted a voter without power as connected, and destroyed the quorum |
+| [drain-keeps-only-dead-replica](bug-drain-keeps-only-dead-replica.md) | `node drain` left a mesh with only a dead replica that its meters knew |
+| [drain-repeated-skips-handover](bug-drain-repeated-skips-handover.md) | A repeated `node drain` did not wait for the new replica |
+| [drill-holds-provisional-totals](bug-drill-holds-provisional-totals.md) | A restore lost every provisional total |
+| [dropped-epoch-crashes-leader](bug-dropped-epoch-crashes-leader.md) | An epoch that was dropped at a close could crash the leader |
+| [dst-week-refused](bug-dst-week-refused.md) | A file in local time was refused in the week in which summer time ends |
+| [early-answer-counts-as-silence](bug-early-answer-counts-as-silence.md) | An answer before the end of the burst made a live meter count as silent sooner |
+| [empty-majority-resumes](bug-empty-majority-resumes.md) | A center whose disks were mostly empty resumed from a survivor that lagged |
+| [epoch-key-used-by-two-neighborhoods](bug-epoch-key-used-by-two-neighborhoods.md) | Two neighborhoods held a meter's one unused epoch key |
+| [expired-roster-cannot-be-extended](bug-expired-roster-cannot-be-extended.md) | No command extended an expired roster |
+| [explain-after-closure](bug-explain-after-closure.md) | `explain` called an interval after a closure pending |
+| [export-rewrites-moved-days](bug-export-rewrites-moved-days.md) | The export wrote the day files that were moved away again |
+| [export-short-day-file-gap](bug-export-short-day-file-gap.md) | The export left a gap in a day file that was shorter than its synced size |
+| [fast-clock-reading-published](bug-fast-clock-reading-published.md) | A reading from a fast clock was published later, in place of the right one |
+| [feed-stale-feeder-after-snapshot](bug-feed-stale-feeder-after-snapshot.md) | The feed served final rows with an old feeder while a snapshot was loaded |
+| [feed-stays-on-aborting-node](bug-feed-stays-on-aborting-node.md) | The feed never left a node whose response bodies failed |
+| [filtered-rollup-final-changes](bug-filtered-rollup-final-changes.md) | A neighborhood's roll-up that was selected by feeder was final in mid-day |
+| [final-event-lost](bug-final-event-lost.md) | A reading had no final event if the meter was killed while it settled |
+| [final-rollup-changes](bug-final-rollup-changes.md) | A feeder's roll-up was final and complete in mid-period, and then changed |
+| [first-day-rollup-absent](bug-first-day-rollup-absent.md) | A neighborhood's first day had no roll-up if the range ended before its first interval |
+| [follower-fence-stall](bug-follower-fence-stall.md) | One heartbeat with an invented fence stopped the leader for good |
+| [follower-memory](bug-follower-memory.md) | The reports of one mesh stopped the late totals of another |
+| [follower-report-injection](bug-follower-report-injection.md) | A follower could make later totals undecodable with invented reports |
+| [forged-epoch-report-undecodable](bug-forged-epoch-report-undecodable.md) | A meter that missed a reset made totals of the genuine epoch undecodable |
+| [full-stdout-pipe](bug-full-stdout-pipe.md) | A meter whose output was not read stopped, and ignored SIGTERM |
+| [future-counts-read-withheld](bug-future-counts-read-withheld.md) | After center clocks were ahead, healthy totals read `withheld` from their close on |
+| [gmt-suffix-in-london](bug-gmt-suffix-in-london.md) | Times that end in `GMT` were refused on a device in London |
+| [held-totals-coverage-100](bug-held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
+| [hourly-rows-recorded](bug-hourly-rows-recorded.md) | Hourly rows were recorded as single intervals |
+| [import-drops-missing-meters](bug-import-drops-missing-meters.md) | An imported withheld row lost its missing meters |
+| [jitter-collapses-window](bug-jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
+| [k3-dark-meter-stays-missing](bug-k3-dark-meter-stays-missing.md) | A meter that was dark during a move or a change of replicas stayed missing |
+| [late-failure-probation](bug-late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
+| [late-key-for-dropped-epoch](bug-late-key-for-dropped-epoch.md) | A returning meter retried the late key of a dropped epoch |
+| [late-total-omits-syncing-meters](bug-late-total-omits-syncing-meters.md) | A late total was sealed without live meters that were fetching a roster |
+| [late-total-omits-unasked-meters](bug-late-total-omits-unasked-meters.md) | A late total was sealed without live meters that an overloaded link had no room to ask |
+| [learner-gives-time-to-fog](bug-learner-gives-time-to-fog.md) | Fog clocks set the center's time while a dead center node's successor was not started |
+| [learners-block-readiness](bug-learners-block-readiness.md) | Center nodes that were added and not started kept every restarted voter unready |
+| [line-without-outage](bug-line-without-outage.md) | A line without `outage_s` passed from a mean of 40 W (K22) |
+| [loaded-reports-delay-seal](bug-loaded-reports-delay-seal.md) | A new leader took its stored reports for returning meters |
+| [localtime-zone-differs](bug-localtime-zone-differs.md) | `time_zone=localtime` gave each node's own zone |
+| [log-forged-frame](bug-log-forged-frame.md) | One flipped bit in a frame header made the log replay a meter's bytes as a frame |
+| [long-query-aborted](bug-long-query-aborted.md) | A query that computed for 90 s was aborted over HTTP/2 |
+| [long-row-accepted](bug-long-row-accepted.md) | A number with an unquoted comma was cut at the comma |
+| [malformed-report-finalizes](bug-malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
+| [meter-cut-from-leader](bug-meter-cut-from-leader.md) | A meter that reached both followers but not the leader was left out of nearly every total |
+| [metrics-meter-ids](bug-metrics-meter-ids.md) | The metrics port named quarantined meters |
+| [minority-clock-expires-totals](bug-minority-clock-expires-totals.md) | Wrong center clocks and one meter that shared them expired future totals |
+| [missed-file-postpones-weeks](bug-missed-file-postpones-weeks.md) | After a missed file, a scheduled retirement postponed the next change by weeks |
+| [missed-merge-blocks-renewal](bug-missed-merge-blocks-renewal.md) | After a missed merge, the authority refused the whole fleet's renewal |
+| [move-across-certificate-rotation](bug-move-across-certificate-rotation.md) | Moved meters refused their destination's roster after a new certificate |
+| [move-after-center-key-rotation](bug-move-after-center-key-rotation.md) | A moved meter refused its forward route after `center rotate-keys` |
+| [move-before-scheduled-removal](bug-move-before-scheduled-removal.md) | A meter got no forward route to an enrollment with a scheduled end |
+| [moved-meter-drops-readings](bug-moved-meter-drops-readings.md) | A moved meter deleted its readings as not enrolled |
+| [nat-diagnosis-omits-healthy](bug-nat-diagnosis-omits-healthy.md) | Behind a NAT, one failed decryption kept healthy meters out of later totals |
+| [nat-failover-forgets-failed-total](bug-nat-failover-forgets-failed-total.md) | A new leader cleared the meter that had spoiled a total, without probation |
+| [nat-intermittent-meter](bug-nat-intermittent-meter.md) | Behind a NAT, a meter with an intermittent fault was never found |
+| [nat-replay-redirect](bug-nat-replay-redirect.md) | Behind a NAT, a replay redirected a meter's requests |
+| [nat-retry-delay](bug-nat-retry-delay.md) | One meter's `retry_delay` delayed a mesh's late totals |
+| [new-certificate-erases-scheduled-key](bug-new-certificate-erases-scheduled-key.md) | Joining meters erased their scheduled epoch's key under a new certificate |
+| [odd-cluster-cold-start](bug-odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
+| [offline-backup-lacks-applied-roster](bug-offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
+| [offsets-table-size](bug-offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
+| [old-epoch-quarantine](bug-old-epoch-quarantine.md) | A repaired meter stayed out of the late totals of the previous epoch |
+| [old-rows-evict-current-readings](bug-old-rows-evict-current-readings.md) | Old rows evicted the newest readings |
+| [one-bad-line-ends-meter](bug-one-bad-line-ends-meter.md) | One bad line or stray quote ended the meter |
+| [one-sided-move](bug-one-sided-move.md) | A later signed file carried one side of a move |
+| [open-interval-line](bug-open-interval-line.md) | A line for the interval that had just opened was accepted |
+| [outage-end-noticed-late](bug-outage-end-noticed-late.md) | The drain of a backlog began up to 7.5 s after the link's return |
+| [outage-end-omits-paused-meters](bug-outage-end-omits-paused-meters.md) | Behind a NAT, the total in which a center outage ended lacked live meters |
+| [p1-pipe-never-reopened](bug-p1-pipe-never-reopened.md) | A `--p1` meter kept reading a deleted pipe |
+| [p1-starting-interval-reported](bug-p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
+| [planner-passes-refused-proposal](bug-planner-passes-refused-proposal.md) | The authority can refuse a proposal that the planner has passed (K18, open) |
+| [planner-refuses-missed-merge-remedy](bug-planner-refuses-missed-merge-remedy.md) | After a missed merge, the planner refused the prescribed rotation |
+| [price-column-read-as-energy](bug-price-column-read-as-energy.md) | `Export (€/kWh)` was read as energy |
+| [probation-backlog](bug-probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
+| [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
+| [queued-retirement-lost](bug-queued-retirement-lost.md) | The retirement of a meter with a queued move had no effect |
+| [readded-fog-node-never-registers](bug-readded-fog-node-never-registers.md) | A running fog node that was added again after a restore never registered |
+| [reading-in-refused-event](bug-reading-in-refused-event.md) | A `refused` event printed a reading |
+| [reading-survives-erasure](bug-reading-survives-erasure.md) | The last reading of a register source outlived its erasure |
+| [receipt-under-stale-state](bug-receipt-under-stale-state.md) | A new leader could give a receipt for a total that was already frozen |
+| [receipts-lost-in-substation-move](bug-receipts-lost-in-substation-move.md) | A change of a neighborhood's replicas deleted receipted reports |
+| [refused-keygen-changes-owner](bug-refused-keygen-changes-owner.md) | A refused `meter keygen` by root made the state unreadable |
+| [register-as-readings](bug-register-as-readings.md) | A register below 250 kWh was published as readings (K11) |
+| [register-backfill-silently-skipped](bug-register-backfill-silently-skipped.md) | Samples that filled a large gap were skipped without an event |
+| [relay-restart](bug-relay-restart.md) | A restarted relay did not hand over its report |
+| [remedy-blames-congested-meters](bug-remedy-blames-congested-meters.md) | On a congested link, the remedy was to retire healthy meters |
+| [renewal-blocks-route-update](bug-renewal-blocks-route-update.md) | Meters fetched no route for a day after a renewal |
+| [repaired-meter-requarantined](bug-repaired-meter-requarantined.md) | A wrong report in a provisional total kept a repaired meter out |
+| [repeated-restore-keeps-cursors](bug-repeated-restore-keeps-cursors.md) | A repeated restore kept feed cursors valid |
+| [replaced-centers-strand-fog](bug-replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
+| [replaced-node-blocks-signed-file](bug-replaced-node-blocks-signed-file.md) | Replacing a substation's fog node made a signed file unusable |
+| [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset loses the total of the interval in which it is applied |
+| [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
+| [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
+| [restore-keeps-generation](bug-restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
+| [restore-loses-unexported-totals](bug-restore-loses-unexported-totals.md) | A restore loses the totals that were published after the last export (open) |
+| [restore-orders-reset-by-version](bug-restore-orders-reset-by-version.md) | A restore refused the files from before and after a reset |
+| [restore-refuses-newer-replica](bug-restore-refuses-newer-replica.md) | A restore refused a newer fog node, and one row ended the import |
+| [restore-refuses-superseded-roster](bug-restore-refuses-superseded-roster.md) | A restore refused a file with a superseded roster |
+| [restore-revives-old-cluster](bug-restore-revives-old-cluster.md) | The empty nodes of a restore gave the old cluster a quorum |
+| [restore-seals-second-set](bug-restore-seals-second-set.md) | A total that was being recovered when the center was lost was never published |
+| [restore-stop-time](bug-restore-stop-time.md) | Too early a `--stopped-at` gave a total a second outcome |
+| [restore-wrong-mesh-number](bug-restore-wrong-mesh-number.md) | A restore put a new neighborhood into another substation's mesh |
+| [resumed-fog-host-confirms-old-roster](bug-resumed-fog-host-confirms-old-roster.md) | A resumed fog host confirmed an outdated roster |
+| [retry-period-forgotten-at-close](bug-retry-period-forgotten-at-close.md) | Behind a NAT, a close ended a late total's wait for retries |
+| [revoke-keys-blocked-by-closure](bug-revoke-keys-blocked-by-closure.md) | `center revoke-keys` demanded the rotation of a closed neighborhood |
+| [rollup-final-before-import](bug-rollup-final-before-import.md) | A feeder's roll-up was final before the import had moved a neighborhood to it |
+| [roster-stops-every-center-node](bug-roster-stops-every-center-node.md) | One `roster apply` stopped every center node for good |
+| [rotation-stalls-congested-link](bug-rotation-stalls-congested-link.md) | A rotation stalled a congested link |
+| [rows-above-wider-header-skipped](bug-rows-above-wider-header-skipped.md) | Valid rows above a wider header were skipped as a title |
+| [scheduled-move-uses-wrong-link](bug-scheduled-move-uses-wrong-link.md) | A meter with a scheduled move used its destination's link settings |
+| [seal-during-link-outage](bug-seal-during-link-outage.md) | A total was sealed during an outage of the meter link, without live meters |
+| [second-header-ignored](bug-second-header-ignored.md) | Rows below a second header were read by the first |
+| [secret-cache-stale-center-key](bug-secret-cache-stale-center-key.md) | The secret cache returned secrets of the previous center key |
+| [selective-holders-cause-probation](bug-selective-holders-cause-probation.md) | Selectively wrong holders put healthy meters on probation |
+| [share-retries-delay-sync](bug-share-retries-delay-sync.md) | Repeated share requests delayed the holders that were fetching late keys |
+| [slow-export-stale-feeder](bug-slow-export-stale-feeder.md) | A slow export wrote a final row with an old feeder |
+| [slow-links-open](bug-slow-links-open.md) | Totals that still miss on slow links |
+| [slow-merge-omits-reports](bug-slow-merge-omits-reports.md) | A new leader on a slow backhaul sealed without its follower's reports |
+| [slow-meter-clocks](bug-slow-meter-clocks.md) | Sixteen meters with a slow clock stopped the totals of their mesh |
+| [spent-first-epoch-key](bug-spent-first-epoch-key.md) | The authority listed a meter's first epoch key after the meter had used it |
+| [stale-count-above-floor](bug-stale-count-above-floor.md) | A total kept its old count after it had met its floor |
+| [stale-freeze-omits-receipts](bug-stale-freeze-omits-receipts.md) | A report got a receipt after its total had been proposed without it |
+| [stale-replica-confirms-old-epoch](bug-stale-replica-confirms-old-epoch.md) | A fog node without the center confirmed a replaced epoch |
+| [stall-lowers-rate](bug-stall-lowers-rate.md) | One slow answer lowered a link's rate to its present demand |
+| [stalled-client-blocks-all-queries](bug-stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |
+| [stalled-download-never-restarts](bug-stalled-download-never-restarts.md) | A meter that went dark in a download never found its move |
+| [stuck-register-gives-wrong-reading](bug-stuck-register-gives-wrong-reading.md) | A register that stayed at a bad value gave readings without its energy |
+| [stuck-totals-block-older](bug-stuck-totals-block-older.md) | 32 frozen totals that lacked holders blocked every older one |
+| [sync-livelock](bug-sync-livelock.md) | A new leader's sync never ended if a follower held over 2 MiB of settled reports |
+| [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
+| [total-outlasts-probation](bug-total-outlasts-probation.md) | A wrong report spoiled a total that outlasted its meter's probation |
+| [truncated-export-looks-complete](bug-truncated-export-looks-complete.md) | An HTTP/1.0 client took a cut-off export for a whole one |
+| [truncated-last-row](bug-truncated-last-row.md) | A last row that was cut inside its number was recorded |
+| [two-learners-cannot-be-drained](bug-two-learners-cannot-be-drained.md) | Two added center nodes that never started blocked each other's `node drain` |
+| [unchanged-register-confirms-jump](bug-unchanged-register-confirms-jump.md) | A bad register sample that occurred twice confirmed itself |
+| [unsynchronized-node-expires-token](bug-unsynchronized-node-expires-token.md) | A cut-off node with a fast clock called a valid token expired |
+| [untested-suspects-spoil-second-total](bug-untested-suspects-spoil-second-total.md) | Ten faulty meters cost two totals on a slow link |
+| [unused-late-key-never-erased](bug-unused-late-key-never-erased.md) | The late key of an epoch that was never installed was never erased |
+| [upgrade-drops-doubts](bug-upgrade-drops-doubts.md) | The upgrade from format 1 could publish a total without an acked reading |
+| [upgrade-v1-dead-primary](bug-upgrade-v1-dead-primary.md) | The upgrade from format 1 cut off a neighborhood whose primary was dead |
+| [upgrade-v1-neighborhood-never-rotates](bug-upgrade-v1-neighborhood-never-rotates.md) | After the upgrade from format 1, a neighborhood with dark meters never got its new epoch |
+| [verify-accepts-altered-fields](bug-verify-accepts-altered-fields.md) | `fogsum verify` accepted an altered `final`, `coverage_percent` or key |
+| [verify-accepts-altered-parquet](bug-verify-accepts-altered-parquet.md) | `fogsum verify` accepted a Parquet file in which other readers saw altered totals |
+| [verify-refuses-converted-exports](bug-verify-refuses-converted-exports.md) | `fogsum verify` refused true exports that DuckDB had rewritten |
+| [verify-repeat-across-files](bug-verify-repeat-across-files.md) | `verify` accepts two files with the same rows |
+| [verify-row-inside-note](bug-verify-row-inside-note.md) | `fogsum verify` accepted a forged row inside a CSV note |
+| [verify-skips-rows-above-header](bug-verify-skips-rows-above-header.md) | `fogsum verify` accepted a CSV file whose altered rows lay above the header |
+| [verify-trusts-parquet-statistics](bug-verify-trusts-parquet-statistics.md) | `fogsum verify` accepted a Parquet file whose statistics were altered |
+| [volatile-total-ignores-merge](bug-volatile-total-ignores-merge.md) | A total beyond the memory cap ignored the reports of other replicas |
+| [wrong-responses-never-requested-again](bug-wrong-responses-never-requested-again.md) | A total stayed pending after its wrong holders were correct again |
