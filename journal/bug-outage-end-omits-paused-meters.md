@@ -6,6 +6,9 @@
 
 **Fix.** The leader records the meters from which it withheld a manifest, and a total that lacks one waits for it, for at most an interval and a cutoff.
 
-**Cost.** That total is up to one interval late. A new leader does not know of the pauses.
+**What failed.** A new leader does not know of the pauses, and a follower that reaches the center first takes over. On real processes the bug still showed in 3 of 11 runs.
+Recording the pause when the request arrives changed nothing: 7 of 16. Handing the pauses over with the collection state has not been tried.
 
-**Test.** `TestEndOfACenterOutageBehindANATLeavesOutNoMeter` in `internal/verify/simtest`.
+**Cost.** That total is up to one interval late.
+
+**Test.** `TestEndOfACenterOutageBehindANATLeavesOutNoMeter` in `internal/verify/simtest`. `TestFailoverAtTheEndOfACenterOutageLeavesOutNoMeter` is expected to fail.

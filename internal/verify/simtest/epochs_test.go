@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -123,20 +124,38 @@ func TestMeterSkipsTheLateKeyOfADroppedEpoch(t *testing.T) {
 	})
 }
 
-// Two meters pause their sync just before the center returns. The others first reach the fog after that.
+// playEndOfACenterOutage has two meters pause their sync before the center returns, endDelay after a close. The
+// others first reach the fog after that. With crashesLeader, a follower takes over at that time.
+func playEndOfACenterOutage(plan Plan, endDelay time.Duration, crashesLeader bool) error {
+	plan.Mesh.NATTimeout, plan.MeterCounts, plan.CenterCount = plan.Timing.Cutoff*2/3, []int{40}, 1
+	return playEpochScript(plan, func(s *simulation) {
+		last := s.getOpenInterval() + 5
+		end := s.getCloseTime(last) + endDelay
+		if crashesLeader {
+			s.scheduleFault(FogCrash, end, end+2*s.Timing.Interval, 0)
+		}
+		for _, f := range s.fogs {
+			f.disconnectFrom(centerEndpoints, end)
+		}
+		s.scheduleFault(MeterDark, s.getCloseTime(last)-time.Second, end+2*time.Second, listIndexes(38)...)
+		s.advanceIntervals(9)
+		s.requireCompleteTotals(firstInterval)
+	})
+}
+
 func TestEndOfACenterOutageBehindANATLeavesOutNoMeter(t *testing.T) {
 	runForSeeds(t, "nat", 3, func(t *testing.T, plan Plan) {
-		plan.Mesh.NATTimeout, plan.MeterCounts, plan.CenterCount = plan.Timing.Cutoff*2/3, []int{40}, 1
-		runEpochScript(t, plan, func(s *simulation) {
-			last := s.getOpenInterval() + 5
-			end := s.getCloseTime(last) + s.Timing.Burst() + s.Mesh.NATTimeout
-			for _, f := range s.fogs {
-				f.disconnectFrom(centerEndpoints, end)
-			}
-			s.scheduleFault(MeterDark, s.getCloseTime(last)-time.Second, end+2*time.Second, listIndexes(38)...)
-			s.advanceIntervals(9)
-			s.requireCompleteTotals(firstInterval)
-		})
+		if err := playEndOfACenterOutage(plan, 2*plan.Timing.Burst(), false); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestFailoverAtTheEndOfACenterOutageLeavesOutNoMeter(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.Timing, plan.Burst = deployment.DefaultTiming(), time.Second
+	knownbug.Expect(t, "outage-end-omits-paused-meters", "lacks meter3[89]", func() error {
+		return playEndOfACenterOutage(plan, 10*time.Second, true)
 	})
 }
 
