@@ -170,6 +170,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [explain-after-closure](bug-explain-after-closure.md) | `explain` called an interval after a closure pending |
 | [export-rewrites-moved-days](bug-export-rewrites-moved-days.md) | The export wrote the day files that were moved away again |
 | [export-short-day-file-gap](bug-export-short-day-file-gap.md) | The export left a gap in a day file that was shorter than its synced size |
+| [exporting-node-memory](bug-exporting-node-memory.md) | The memory of an exporting center node rises (K19, open) |
 | [fast-clock-reading-published](bug-fast-clock-reading-published.md) | A reading from a fast clock was published later, in place of the right one |
 | [feed-stale-feeder-after-snapshot](bug-feed-stale-feeder-after-snapshot.md) | The feed served final rows with an old feeder while a snapshot was loaded |
 | [feed-stays-on-aborting-node](bug-feed-stays-on-aborting-node.md) | The feed never left a node whose response bodies failed |
