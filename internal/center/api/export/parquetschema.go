@@ -4,6 +4,7 @@ package export
 // truncates, and ignores a decimal scale. Another reader would then see unverified values.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -48,8 +49,11 @@ func checkParquetColumns(file *parquet.File) error {
 			err = errors.New("its type annotations contradict each other")
 		default:
 			for number, rowGroup := range file.RowGroups() {
-				statistics := &file.Metadata().RowGroups[number].Columns[index].MetaData.Statistics
-				if err = checkColumnValues(rowGroup.ColumnChunks()[index], statistics, expected); err != nil {
+				chunk, _ := rowGroup.ColumnChunks()[index].(*parquet.FileColumnChunk)
+				metadata := &file.Metadata().RowGroups[number].Columns[index].MetaData
+				err = cmp.Or(checkColumnValues(chunk, &metadata.Statistics, expected),
+					checkPageIndexes(chunk, metadata))
+				if err != nil {
 					break
 				}
 			}
@@ -70,12 +74,11 @@ func isDeclaredAs(element *format.SchemaElement, columnType parquet.Type) bool {
 }
 
 // checkColumnValues fails unless each value of chunk converts exactly to the type of expected, and
-// agrees with statistics. DuckDB trusts those, and sorts a column as offsets from its minimum.
+// agrees with statistics and its Bloom filter. DuckDB trusts those, and sorts a column as offsets from its minimum.
 func checkColumnValues(chunk parquet.ColumnChunk, statistics *format.Statistics, expected parquet.LeafColumn) error {
 	actualType, expectedType := chunk.Type(), expected.Node.Type()
 	isSameType := parquet.EqualTypes(actualType, expectedType)
-	minimum := parseBound(actualType, statistics.MinValue, statistics.Min)
-	maximum := parseBound(actualType, statistics.MaxValue, statistics.Max)
+	bounds, filter := parseRange(actualType, statistics), chunk.BloomFilter()
 	reader := parquet.NewColumnChunkValueReader(chunk)
 	defer reader.Close()
 	var nullCount int64
@@ -88,9 +91,12 @@ func checkColumnValues(chunk parquet.ColumnChunk, statistics *format.Statistics,
 			case !isSameType && !isLossless(value, actualType, expectedType):
 				return fmt.Errorf("the stored value %.60q of type %s is not an exact %s",
 					value.String(), actualType, expectedType)
-			case !minimum.IsNull() && actualType.Compare(value, minimum) < 0,
-				!maximum.IsNull() && actualType.Compare(value, maximum) > 0:
+			case !bounds.contains(value):
 				return fmt.Errorf("the stored value %.60q is outside the range in its statistics", value.String())
+			case filter != nil:
+				if isPresent, err := filter.Check(value); !isPresent {
+					return cmp.Or(err, fmt.Errorf("the stored value %.60q is not in its Bloom filter", value.String()))
+				}
 			}
 		}
 		if errors.Is(err, io.EOF) {
@@ -100,11 +106,30 @@ func checkColumnValues(chunk parquet.ColumnChunk, statistics *format.Statistics,
 		}
 	}
 	// Writers disagree on whether an empty list counts as null.
-	hasStatistics := statistics.NullCount != 0 || !minimum.IsNull() || !maximum.IsNull()
+	hasStatistics := statistics.NullCount != 0 || !bounds.minimum.IsNull() || !bounds.maximum.IsNull()
 	if hasStatistics && expected.MaxRepetitionLevel == 0 && nullCount != statistics.NullCount {
 		return fmt.Errorf("it has %d nulls, and its statistics say %d", nullCount, statistics.NullCount)
 	}
 	return nil
+}
+
+// valueRange has inclusive bounds. A null bound is unlimited.
+type valueRange struct {
+	columnType       parquet.Type
+	minimum, maximum parquet.Value
+}
+
+func parseRange(columnType parquet.Type, statistics *format.Statistics) valueRange {
+	return valueRange{
+		columnType,
+		parseBound(columnType, statistics.MinValue, statistics.Min),
+		parseBound(columnType, statistics.MaxValue, statistics.Max),
+	}
+}
+
+func (r valueRange) contains(value parquet.Value) bool {
+	return (r.minimum.IsNull() || r.columnType.Compare(value, r.minimum) >= 0) &&
+		(r.maximum.IsNull() || r.columnType.Compare(value, r.maximum) <= 0)
 }
 
 // parseBound returns a minimum or maximum of a column's statistics, or null if it has none.
@@ -122,6 +147,9 @@ func parseBound(columnType parquet.Type, encoded, deprecated []byte) parquet.Val
 func isLossless(value parquet.Value, actual, expected parquet.Type) bool {
 	switch target := getLogicalType(expected).(type) {
 	case *format.TimestampType:
+		if actual.Kind() == parquet.Int96 {
+			return isInt96Microseconds(value.Int96())
+		}
 		source, isTimestamp := getLogicalType(actual).(*format.TimestampType)
 		return isTimestamp && (source.Unit.String() != "NANOS" || value.Int64()%1000 == 0) &&
 			(source.Unit.String() != "MILLIS" || math.Abs(float64(value.Int64())) < math.MaxInt64/1e6)

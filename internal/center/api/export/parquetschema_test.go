@@ -1,6 +1,7 @@
 package export_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"reflect"
@@ -14,7 +15,6 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/api/export"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // replaceParquetField returns a file with total, in which fieldName has another tag, type and value.
@@ -52,6 +52,7 @@ func TestVerifyAcceptsOnlyLosslessParquetColumns(t *testing.T) {
 		{"Start", "interval_start,timestamp(nanosecond)", total.Start, true},
 		{"Start", "interval_start,timestamp(millisecond)", total.Start, true},
 		{"Reason", "reason", (*int32)(nil), true},
+		{"SettledAt", "settled_at", (*deprecated.Int96)(nil), true},
 		{"Feeder", "repeated", new(int64(999999)), false},
 		{"TotalWh", "total_wh,decimal(1:18)", int64(-5), false},
 		{"TotalWh", "total_wh", -5.9, false},
@@ -76,10 +77,49 @@ func TestVerifyAcceptsAnINT96Timestamp(t *testing.T) {
 	total := apitest.CollectRows(t, startNamed(t, "elm").ListTotals(t.Context(), client.Query{From: firstStart}))[0]
 	start := deprecated.Int64ToInt96(total.Start.Unix() % secondsPerDay * int64(time.Second))
 	start[2] = uint32(total.Start.Unix()/secondsPerDay + julianDayOfUnixEpoch)
-	knownbug.Expect(t, "parquet-int96", `column "interval_start"`, func() error {
-		_, err := verifyContent(t, "parquet", replaceParquetField(t, total, "Start", "interval_start", start))
-		return err
-	})
+	for _, value := range []deprecated.Int96{
+		start, {start[0] + 1, start[1], start[2]}, {start[0] + 1000, start[1], start[2]},
+		{start[0], start[1], start[2] + 1},
+	} {
+		_, err := verifyContent(t, "parquet", replaceParquetField(t, total, "Start", "interval_start", value))
+		if (err == nil) != (value == start) {
+			t.Errorf("interval_start %v: error is %v, expected one unless it is %v", value, err, start)
+		}
+	}
+}
+
+func TestVerifyRefusesAlteredParquetIndexes(t *testing.T) {
+	totals := apitest.CollectRows(t, startNamed(t, "elm").ListTotals(t.Context(), client.Query{From: firstStart}))
+	var buffer bytes.Buffer
+	apitest.RequireNoError(t, parquet.Write(&buffer, totals[:1], parquet.DataPageStatistics(true),
+		parquet.BloomFilters(parquet.SplitBlockFilter(10, "total_wh"))))
+	intact := buffer.Bytes()
+	_, err := verifyContent(t, "parquet", buffer.String())
+	apitest.RequireNoError(t, err)
+	file, err := parquet.OpenFile(bytes.NewReader(intact), int64(len(intact)))
+	apitest.RequireNoError(t, err)
+	column, _ := file.Schema().Lookup("total_wh")
+	chunk := &file.Metadata().RowGroups[0].Columns[column.ColumnIndex]
+	replaceBounds := func(section []byte) {
+		copy(section, bytes.Replace(section, []byte("\x08\xfb\xff\xff"), []byte("\x08\xfa\xff\xff"), 4))
+	}
+	for expected, alter := range map[string]func([]byte){
+		"column index": func(data []byte) { replaceBounds(data[chunk.ColumnIndexOffset:][:chunk.ColumnIndexLength]) },
+		"the page at": func(data []byte) {
+			replaceBounds(data[chunk.MetaData.DataPageOffset:][:chunk.MetaData.TotalCompressedSize])
+		},
+		// The first page's offset follows the headers of a field, its list and the list's first field.
+		"offset index": func(data []byte) { data[chunk.OffsetIndexOffset+3] ^= 2 },
+		"Bloom filter": func(data []byte) {
+			clear(data[chunk.MetaData.BloomFilterOffset+int64(chunk.MetaData.BloomFilterLength)-32:][:32])
+		},
+	} {
+		altered := bytes.Clone(intact)
+		alter(altered)
+		if _, err := verifyContent(t, "parquet", string(altered)); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("error is %v, expected one with %q", err, expected)
+		}
+	}
 }
 
 func TestVerifyRefusesAlteredParquetStatistics(t *testing.T) {

@@ -193,21 +193,24 @@ func readParquet(file *os.File, visit totalVisitor) (err error) {
 	if err := checkParquetColumns(opened); err != nil {
 		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	reader := parquet.NewGenericReader[client.Total](opened)
+	if opened.NumRows() == 0 {
+		return nil // Package parquet cannot seek in an empty row group.
+	}
+	reader, int96Columns := parquet.NewReader(opened), listInt96Columns(opened.Schema())
 	defer reader.Close()
 	// client.Total reads a null as false or 0.
-	derivedReader := parquet.NewGenericReader[derivedFields](opened)
-	defer derivedReader.Close()
-	for rowNumber := 1; ; {
-		totals := make([]client.Total, 256)
-		count, readErr := reader.Read(totals)
-		derived := make([]derivedFields, count)
-		if derivedCount, err := derivedReader.Read(derived); derivedCount != count {
-			return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, cmp.Or(err, io.ErrUnexpectedEOF))
-		}
-		for index := range count {
-			derived[index].applyTo(&totals[index])
-			if err := visit(rowNumber, &totals[index]); err != nil {
+	decodeTotal, decodeDerived := newRowDecoder[client.Total](opened), newRowDecoder[derivedFields](opened)
+	for rowNumber, rows := 1, make([]parquet.Row, 256); ; {
+		count, readErr := reader.ReadRows(rows)
+		for _, row := range rows[:count] {
+			convertInt96Timestamps(row, int96Columns)
+			total, totalErr := decodeTotal(row)
+			derived, derivedErr := decodeDerived(row)
+			if err := cmp.Or(totalErr, derivedErr); err != nil {
+				return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err)
+			}
+			derived.applyTo(total)
+			if err := visit(rowNumber, total); err != nil {
 				return err
 			}
 			rowNumber++
@@ -217,5 +220,21 @@ func readParquet(file *os.File, visit totalVisitor) (err error) {
 		} else if readErr != nil {
 			return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, readErr)
 		}
+	}
+}
+
+// newRowDecoder returns a function that converts a row of file to a new Value, and leaves the row unchanged.
+func newRowDecoder[Value any](file *parquet.File) func(parquet.Row) (*Value, error) {
+	schema := parquet.SchemaOf(new(Value))
+	conversion, schemaErr := parquet.Convert(schema, file.Schema())
+	return func(row parquet.Row) (*Value, error) {
+		if schemaErr != nil {
+			return nil, schemaErr
+		}
+		value, rows := new(Value), []parquet.Row{row.Clone()}
+		if _, err := conversion.Convert(rows); err != nil {
+			return nil, err
+		}
+		return value, schema.Reconstruct(value, rows[0])
 	}
 }
