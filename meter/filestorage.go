@@ -21,7 +21,7 @@ const (
 )
 
 // FileStorage is a Storage in one checksummed file. A small commit writes within one
-// 512-byte sector, which the device must do atomically, and any other replaces the
+// 512-byte sector of each of the two copies of its log, and any other replaces the
 // file. With a single file, no partial loss can keep the private key and
 // drop the record of what was sent under it.
 type FileStorage struct {
@@ -114,7 +114,10 @@ func (s *FileStorage) writeChanges(changes []Entry, content *MemoryStorage) erro
 	if data == nil || slices.ContainsFunc(changes, func(change Entry) bool { return change.Purge }) {
 		return s.replaceFile(content)
 	}
-	_, err := s.file.WriteAt(data, int64(offset))
+	if _, err := s.file.WriteAt(data, int64(offset)); err != nil {
+		return err
+	}
+	_, err := s.file.WriteAt(data, int64(offset+logSize))
 	return err
 }
 

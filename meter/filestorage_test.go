@@ -94,7 +94,7 @@ func TestReopenedStorageIsDurableAfterAFailedSync(t *testing.T) {
 	// The commits fill the log, and the last one exceeds a sector.
 	valueSizes := append(slices.Repeat([]int{300}, logSectorCount+2), 20, 20, 600)
 	for _, mode := range []failureMode{failureLost, failureCached, failurePersisted} {
-		for failingIndex := range len(valueSizes) + 3 { // three commits also rename
+		for failingIndex := range 2 * len(valueSizes) { // A commit writes twice, or writes and renames.
 			for _, reopenFailureIndex := range []int{-1, 0, 1} {
 				d := &faultyDirectory{map[string]*faultyFile{}, map[string]*faultyFile{}, mode, failingIndex}
 				storage, confirmedCount := &FileStorage{directory: d}, 0

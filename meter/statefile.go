@@ -1,12 +1,13 @@
 package meter
 
 // A state file is stateFileMagic, the size of a snapshot (4 bytes), the snapshot in
-// the encoding of MemoryStorage, zeros up to a multiple of pageSize, and a log of
-// logSectorCount sectors. Format 1 was the snapshot alone.
+// the encoding of MemoryStorage, zeros up to a multiple of pageSize, and two copies of a log of
+// logSectorCount sectors. Format 2 has one copy, and format 1 is the snapshot alone.
 //
 // A sector is the changes of whole commits, a checksum, sectorTerminator and zeros.
-// Unused sectors have a checksum too, and a device writes a sector atomically. So
-// there is no torn tail to discard, which damage could imitate to undo a commit.
+// Unused sectors have a checksum too. A commit is durable in the first copy before it is
+// written to the second, so a torn write leaves one copy with every confirmed commit.
+// No torn tail is discarded, which damage could imitate to undo a commit.
 
 import (
 	"bytes"
@@ -18,11 +19,13 @@ import (
 )
 
 const (
-	stateFileMagic   = "fogsum meter state v2\n"
+	stateFileMagic   = "fogsum meter state v3\n"
+	stateFileMagicV2 = "fogsum meter state v2\n"
 	snapshotOffset   = len(stateFileMagic) + 4
 	pageSize         = 4096
 	sectorSize       = 512
 	logSectorCount   = 32
+	logSize          = logSectorCount * sectorSize
 	sectorTerminator = 0xff
 	trailerSize      = crc32.Size + 1
 	sectorCapacity   = sectorSize - trailerSize
@@ -32,9 +35,9 @@ const (
 	deletionLength   = math.MaxUint16
 )
 
-// logPosition is the end of a state file's log. The zero value has no free space.
+// logPosition is the end of the first copy of a state file's log. The zero value has no free space.
 type logPosition struct {
-	offset, fileSize int
+	offset, limit int
 	// checksum covers the snapshot and every change.
 	checksum uint32
 }
@@ -48,9 +51,9 @@ func encodeStateFile(content *MemoryStorage) ([]byte, logPosition) {
 	snapshot := content.encodeEntries()
 	data := append(binary.BigEndian.AppendUint32([]byte(stateFileMagic), uint32(len(snapshot))), snapshot...)
 	data = append(data, make([]byte, -len(data)&(pageSize-1))...)
-	end := logPosition{len(data), len(data) + logSectorCount*sectorSize, crc32.ChecksumIEEE(data)}
+	end := logPosition{len(data), len(data) + logSize, crc32.ChecksumIEEE(data)}
 	emptySector := append(appendTrailer(nil, end.checksum), make([]byte, sectorCapacity)...)
-	return append(data, bytes.Repeat(emptySector, logSectorCount)...), end
+	return append(data, bytes.Repeat(emptySector, 2*logSectorCount)...), end
 }
 
 // encodeCommit returns the bytes that add changes to the log, and their offset, and
@@ -67,7 +70,7 @@ func (p *logPosition) encodeCommit(changes []Entry) (data []byte, offset int) {
 	if offset = p.offset; offset%sectorSize+len(data) > sectorCapacity {
 		offset += sectorSize - offset%sectorSize
 	}
-	if len(data) > sectorCapacity || offset >= p.fileSize {
+	if len(data) > sectorCapacity || offset >= p.limit {
 		return nil, 0
 	}
 	p.offset, p.checksum = offset+len(data), crc32.Update(p.checksum, crc32.IEEETable, data)
@@ -76,10 +79,12 @@ func (p *logPosition) encodeCommit(changes []Entry) (data []byte, offset int) {
 
 // decodeStateFile replaces content. Its errors wrap ErrCorrupt.
 func decodeStateFile(data []byte, content *MemoryStorage) error {
-	if !bytes.HasPrefix(data, []byte(stateFileMagic)) {
+	logOffset := len(data) - logSize
+	if bytes.HasPrefix(data, []byte(stateFileMagic)) {
+		logOffset -= logSize
+	} else if !bytes.HasPrefix(data, []byte(stateFileMagicV2)) {
 		return content.UnmarshalBinary(data)
 	}
-	logOffset := len(data) - logSectorCount*sectorSize
 	if logOffset <= 0 || logOffset%pageSize != 0 {
 		return fmt.Errorf("%w: the file is truncated at %d bytes", ErrCorrupt, len(data))
 	}
@@ -88,22 +93,40 @@ func decodeStateFile(data []byte, content *MemoryStorage) error {
 	if err := content.UnmarshalBinary(snapshot[:snapshotSize]); err != nil {
 		return err
 	}
+	first, last := data[logOffset:][:logSize], data[len(data)-logSize:]
 	emptyChecksum := crc32.ChecksumIEEE(data[:logOffset])
+	changes, usedSize, err := decodeLog(first, emptyChecksum)
+	if err != nil {
+		if changes, usedSize, err = decodeLog(last, emptyChecksum); err != nil {
+			return err
+		}
+	}
+	// A commit writes to the last used sector or the next one. Any other difference is damage.
+	start, end := max(usedSize-sectorSize, 0), min(usedSize+sectorSize, logSize)
+	if !bytes.Equal(first[:start], last[:start]) || !bytes.Equal(first[end:], last[end:]) {
+		return fmt.Errorf("%w: the copies of the log differ outside the sector of the last commit", ErrCorrupt)
+	}
+	content.applyChanges(changes)
+	return nil
+}
+
+// decodeLog returns the changes in one copy of the log, and the end of its last used sector.
+func decodeLog(log []byte, emptyChecksum uint32) (changes []Entry, usedSize int, err error) {
 	logChecksum := emptyChecksum
-	for offset := logOffset; offset < len(data); offset += sectorSize {
-		sector := bytes.TrimRight(data[offset:offset+sectorSize], "\x00")
+	for offset := 0; offset < len(log); offset += sectorSize {
+		sector := bytes.TrimRight(log[offset:offset+sectorSize], "\x00")
 		encoded, checksum := sector[:max(len(sector)-trailerSize, 0)], emptyChecksum
 		if len(encoded) > 0 {
 			logChecksum = crc32.Update(logChecksum, crc32.IEEETable, encoded)
-			checksum = logChecksum
+			checksum, usedSize = logChecksum, offset+sectorSize
 		}
-		changes, isWellFormed := decodeChanges(encoded)
+		sectorChanges, isWellFormed := decodeChanges(encoded)
 		if !isWellFormed || !bytes.HasSuffix(sector, appendTrailer(nil, checksum)) {
-			return fmt.Errorf("%w: checksum mismatch in the sector at offset %d", ErrCorrupt, offset)
+			return nil, 0, fmt.Errorf("%w: checksum mismatch in sector %d of the log", ErrCorrupt, offset/sectorSize)
 		}
-		content.applyChanges(changes)
+		changes = append(changes, sectorChanges...)
 	}
-	return nil
+	return changes, usedSize, nil
 }
 
 func decodeChanges(encoded []byte) (changes []Entry, isWellFormed bool) {

@@ -46,20 +46,30 @@ func TestDamageToTheLogNeverUndoesACommit(t *testing.T) {
 	}
 	requireNoError(storage.Close())
 	intact := requireValue(os.ReadFile(path))
-	const logOffset, sectorSize = 4096, 512
+	const logOffset, logSize, sectorSize = 4096, 16384, 512
 	if !bytes.Contains(intact[logOffset+sectorSize:], []byte("vvvv")) {
 		t.Fatal("the commits did not reach the second sector of the log")
 	}
+	// The commits fill two sectors, so only the second and the third can have a torn write.
 	for index := range intact {
-		if isUsedSector := index >= logOffset && index < logOffset+2*sectorSize; !isUsedSector && index%128 != 0 {
+		sectorIndex := max(index-logOffset, 0) % logSize / sectorSize
+		if isUsedSector := index >= logOffset && sectorIndex < 2; !isUsedSector && index%128 != 0 {
 			continue
 		}
-		flipped, zeroed := bytes.Clone(intact), bytes.Clone(intact)
+		flipped, zeroed, zeroedTwice := bytes.Clone(intact), bytes.Clone(intact), bytes.Clone(intact)
 		flipped[index] ^= 0x10
 		clear(zeroed[max(index, logOffset)/sectorSize*sectorSize:][:sectorSize])
-		for _, content := range [][]byte{flipped, zeroed, intact[:index]} {
+		clear(zeroedTwice[logOffset+sectorIndex*sectorSize:][:sectorSize])
+		clear(zeroedTwice[logOffset+logSize+sectorIndex*sectorSize:][:sectorSize])
+		for variant, content := range [][]byte{flipped, zeroed, zeroedTwice, intact[:index]} {
 			requireNoError(errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600)))
-			if _, err := meter.OpenFileStorage(directory); !errors.Is(err, meter.ErrCorrupt) {
+			storage, err := meter.OpenFileStorage(directory)
+			if variant < 2 && (sectorIndex == 1 || sectorIndex == 2) {
+				if err != nil || len(storage.List(0, 4)) != 5 {
+					t.Fatalf("damage at byte %d gave error %v or undid a commit, expected the other copy", index, err)
+				}
+				requireNoError(storage.Close())
+			} else if !errors.Is(err, meter.ErrCorrupt) {
 				t.Fatalf("damage at byte %d gave error %v, expected ErrCorrupt", index, err)
 			}
 		}
