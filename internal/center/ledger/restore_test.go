@@ -79,3 +79,23 @@ func TestRestoreKeepsATotalThatNobodyExported(t *testing.T) {
 		return nil
 	})
 }
+
+func TestTotalThatIsPublishedBeforeItsImportKeepsItsFeeder(t *testing.T) {
+	original := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	original.LeadMesh(0, 0)
+	backup := centertest.NewCenter(original.Store.Clone())
+	schemetest.Must(original.CommitChange(&rpc.ApplyRequest{
+		SiteChanges: []*rpc.SiteChange{{FirstInterval: 100, Feeder: "F1"}},
+	}))
+	publishAtClose(original, 100)
+	c := restoreCenter(backup, original.Now)
+	c.SetClock(105, time.Minute)
+	c.PublishInterval(0, 0, 100, schemetest.NewSlotRange(0, 5))
+	schemetest.Must(c.ImportOutcomes(t.Context(), c.ProposeCommand, c.Store, exportOutcomes(original)))
+	knownbug.Expect(t, "late-import-keeps-backup-feeder", `expected "F1"`, func() error {
+		if actual, expected := findSite(c, 100).Feeder, findSite(original, 100).Feeder; actual != expected {
+			return fmt.Errorf("the feeder is %q, expected %q", actual, expected)
+		}
+		return nil
+	})
+}
