@@ -7,21 +7,24 @@ import (
 )
 
 const (
-	// rowGroupValues bounds the values that are buffered for one row group.
-	rowGroupValues = 1 << 18
+	// The first row groups have minRowGroupValues, so that the response begins soon. Later ones have a quarter
+	// of the values so far, because each takes about 20 KB of memory until the footer is written.
+	minRowGroupValues = 1 << 18
+	// maxRowGroupValues bounds the time without output, and maxRowGroupSize the buffered bytes.
+	maxRowGroupValues = 1 << 23
+	maxRowGroupSize   = 4 << 20
 	// scalarValuesPerRow is about the number of columns that are not lists.
 	scalarValuesPerRow = 16
-	// pageSize is buffered for each column.
-	pageSize = 64 << 10
+	// pageSize is buffered for each column. Each page also stays in the footer's index.
+	pageSize = 256 << 10
 )
 
-// parquetWriter takes its schema from the tags of Row. Only the footer grows
-// with the file, by a few kilobytes for each row group.
+// parquetWriter takes its schema from the tags of Row. Only the footer grows with the file.
 type parquetWriter[Row any] struct {
-	writer          *parquet.GenericWriter[Row]
-	countListValues func(*Row) int
-	bufferedValues  int
-	batch           [1]Row
+	writer                                     *parquet.GenericWriter[Row]
+	countListValues                            func(*Row) int
+	valueCount, flushedValueCount, flushedSize int64
+	batch                                      [1]Row
 }
 
 func newParquetWriter[Row any](output io.Writer, countListValues func(*Row) int) Writer[Row] {
@@ -37,11 +40,14 @@ func (w *parquetWriter[Row]) Write(row *Row) error {
 	if _, err := w.writer.Write(w.batch[:]); err != nil {
 		return err
 	}
-	if w.bufferedValues += scalarValuesPerRow + w.countListValues(row); w.bufferedValues < rowGroupValues {
+	w.valueCount += int64(scalarValuesPerRow + w.countListValues(row))
+	valueLimit := min(max(w.flushedValueCount/4, minRowGroupValues), maxRowGroupValues)
+	if w.valueCount-w.flushedValueCount < valueLimit && w.writer.Size()-w.flushedSize < maxRowGroupSize {
 		return nil
 	}
-	w.bufferedValues = 0
-	return w.writer.Flush()
+	err := w.writer.Flush()
+	w.flushedValueCount, w.flushedSize = w.valueCount, w.writer.Size()
+	return err
 }
 
 func (w *parquetWriter[Row]) Close() error { return w.writer.Close() }
