@@ -118,10 +118,15 @@ func (l *Layout) checkColumns() error {
 
 func isEmpty(text string) bool { return text == "" || strings.EqualFold(text, "null") }
 
+// HasValue reports whether any energy column of row is not empty.
+func (l *Layout) HasValue(row table.Row) bool {
+	return slices.ContainsFunc(l.columns, func(c column) bool { return !isEmpty(row.Text(c.header)) })
+}
+
 // ParseRow returns one channel for each column, or nil if all of them are empty.
 // Errors reach a meter's log, so they quote no value.
 func (l *Layout) ParseRow(row table.Row) ([]Channel, error) {
-	if !slices.ContainsFunc(l.columns, func(c column) bool { return !isEmpty(row.Text(c.header)) }) {
+	if !l.HasValue(row) {
 		return nil, nil
 	}
 	channels := make([]Channel, len(l.columns))
@@ -143,7 +148,9 @@ func (l *Layout) ParseRow(row table.Row) ([]Channel, error) {
 		channels[index] = Channel{Wh: removeBinaryError(wh), IsExport: c.isExport}
 	}
 	for index, channel := range channels {
-		l.columns[index].evidence.addValue(channel.Wh, l.isRegister)
+		c := &l.columns[index]
+		c.evidence.addValue(channel.Wh, l.isRegister)
+		c.evidence.addSpelling(row.Text(c.header), channel.Wh)
 	}
 	l.addRow(channels)
 	return channels, nil

@@ -11,15 +11,20 @@ var errCumulative = errors.New("the values are large and have only risen, in sma
 // The few lines since a start are weaker evidence than a whole file: a factory's load may rise for a while.
 const minLineRiseCount, minLineStepRatio = 2, 50
 
+// risesPerFailedRead is the number of small rises that outweigh one decrease, which may be a failed read.
+const risesPerFailedRead = 10
+
 // channelTrend summarizes the values of one channel so far.
 type channelTrend struct {
-	lastWh, maxStepWh float64
-	riseCount         int
-	hasDecreased      bool
+	lastWh, maxStepWh                        float64
+	riseCount, smallRiseCount, decreaseCount int
 }
 
 // cumulativeDetector recognizes registers in a source that should give readings.
 type cumulativeDetector struct {
+	minRiseCount int
+	// minStepRatio is how many times a register exceeds its increase.
+	minStepRatio   float64
 	trends         []channelTrend
 	latestInterval uint32
 }
@@ -35,19 +40,28 @@ func (d *cumulativeDetector) addSample(s sample) {
 			d.trends = append(d.trends, channelTrend{lastWh: channel.Wh})
 		}
 		trend := &d.trends[index]
-		if channel.Wh > trend.lastWh {
-			trend.riseCount++
+		stepWh := channel.Wh - trend.lastWh
+		if stepWh < 0 {
+			trend.decreaseCount++
+		} else if stepWh > 0 {
+			if trend.riseCount++; d.isSmallStep(stepWh, channel.Wh) {
+				trend.smallRiseCount++
+			}
 		}
-		trend.hasDecreased = trend.hasDecreased || channel.Wh < trend.lastWh
-		trend.lastWh, trend.maxStepWh = channel.Wh, max(trend.maxStepWh, channel.Wh-trend.lastWh)
+		trend.lastWh, trend.maxStepWh = channel.Wh, max(trend.maxStepWh, stepWh)
 	}
 }
 
-// isCumulative reports whether a channel has risen past what a home can use in an interval, and never fallen.
-// Its value must exceed minStepRatio times its largest step.
-func (d *cumulativeDetector) isCumulative(minRiseCount int, minStepRatio float64) bool {
+// isSmallStep reports whether wh is more than a home can use in an interval, and many times stepWh.
+func (d *cumulativeDetector) isSmallStep(stepWh, wh float64) bool {
+	return wh > max(maxUnconfirmedWh, d.minStepRatio*stepWh)
+}
+
+// isCumulative reports whether a channel has risen in small steps, and has fallen never or rarely.
+func (d *cumulativeDetector) isCumulative() bool {
 	return slices.ContainsFunc(d.trends, func(trend channelTrend) bool {
-		return !trend.hasDecreased && trend.riseCount >= minRiseCount &&
-			trend.lastWh > max(maxUnconfirmedWh, minStepRatio*trend.maxStepWh)
+		return trend.smallRiseCount >= risesPerFailedRead*max(1, trend.decreaseCount) ||
+			trend.decreaseCount == 0 && trend.riseCount >= d.minRiseCount &&
+				d.isSmallStep(trend.maxStepWh, trend.lastWh)
 	})
 }

@@ -29,7 +29,6 @@ type feeder struct {
 	handleRefusal func(error)
 	// savedInterval is that of the checkpoint that an earlier process left.
 	savedInterval uint32
-	detector      cumulativeDetector
 }
 
 // Feed passes the source's readings to client, until the source ends, ctx is done or the

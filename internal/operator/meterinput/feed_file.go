@@ -17,9 +17,6 @@ const (
 	rowsPerReset      = 10
 )
 
-var errSparseRow = errors.New("the rows here are several intervals apart, so each may have the energy of several; " +
-	"if not, add the column duration_s")
-
 // fileStep is what a row does once its interval has closed.
 type fileStep struct {
 	position   string
@@ -42,16 +39,17 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 		decreaseCount = subtractor.markContradictedSamples(samples)
 	}
 	steps := make([]fileStep, len(samples))
+	detector := cumulativeDetector{minRiseCount: 1, minStepRatio: maxJumpFactor}
 	for index, s := range samples {
 		var next []energy.Channel
-		f.detector.addSample(s.sample)
+		detector.addSample(s.sample)
 		if index+1 < len(samples) && !samples[index+1].isDisputed && samples[index+1].err == nil {
 			next = samples[index+1].channels
 		}
 		steps[index] = f.planStep(path, s, next)
 	}
 	refusals, err := listRefusals(path, steps, rowErrors, decreaseCount)
-	if err == nil && !f.isRegister && f.detector.isCumulative(1, maxJumpFactor) {
+	if err == nil && !f.isRegister && detector.isCumulative() {
 		err = fmt.Errorf("%s: %w", path, errCumulative)
 	}
 	if err != nil {
@@ -85,7 +83,7 @@ func listRefusals(path string, steps []fileStep, rowErrors []error, decreaseCoun
 			resetCount++
 			fallthrough
 		case errors.Is(step.err, errNoDifference), errors.Is(step.err, meter.ErrNoSupply),
-			errors.Is(step.err, errSparseRow):
+			errors.Is(step.err, errSparseRow), errors.Is(step.err, errPartialRow):
 			refusals = append(refusals, fmt.Errorf("%s: %w", step.position, step.err))
 		default:
 			rowErrors = append(rowErrors, fmt.Errorf("%s: %w", step.position, step.err))

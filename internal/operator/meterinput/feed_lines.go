@@ -22,6 +22,7 @@ var (
 // feedLines records one reading per line of input, until its end. It continues after a bad line.
 func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 	reader := bufio.NewReaderSize(input, maxLineSize)
+	detector := &cumulativeDetector{minRiseCount: minLineRiseCount, minStepRatio: minLineStepRatio}
 	for lineNumber := 1; ; lineNumber++ {
 		position := fmt.Sprint("line ", lineNumber)
 		line, err := readLine(ctx, reader)
@@ -38,7 +39,7 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 		case line != "":
 			var s sample
 			if s, err = f.parseLine(line); err == nil {
-				err = f.recordLine(s)
+				err = f.recordLine(s, detector)
 			}
 		}
 		if err := f.reportError(position, err); err != nil {
@@ -48,13 +49,13 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 }
 
 // recordLine refuses the reading of an interval that has only begun, by the clock that its source shares.
-func (f *feeder) recordLine(s sample) error {
+func (f *feeder) recordLine(s sample, detector *cumulativeDetector) error {
 	remaining := f.timing.CloseTime(s.Interval).Sub(f.readClocks().Wall)
-	if !f.isRegister && remaining > f.timing.Interval/2 {
-		return fmt.Errorf("%w: it closes in %s; interval_start must be the start of an interval that has closed",
-			meter.ErrFuture, remaining.Round(time.Second))
+	if remaining > f.timing.Interval/2 {
+		return fmt.Errorf("%w: it closes in %s; %s must be that of an interval that has closed",
+			meter.ErrFuture, remaining.Round(time.Second), f.listLineFields()[0])
 	}
-	if f.detector.addSample(s); !f.isRegister && f.detector.isCumulative(minLineRiseCount, minLineStepRatio) {
+	if detector.addSample(s); !f.isRegister && s.channels[0].Wh > maxUnconfirmedWh && detector.isCumulative() {
 		return errCumulative
 	}
 	return f.recordSample(s, nil)

@@ -2,6 +2,7 @@ package meterinput
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -12,9 +13,6 @@ import (
 	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/meter"
 )
-
-// minSpacingEvidence is the number of rows that show a file's own interval.
-const minSpacingEvidence = 3
 
 func (f format) listColumns() []table.Column {
 	columns := []table.Column{{Name: "interval_start"}, {Name: "interval_end", Optional: true}}
@@ -46,6 +44,8 @@ type fileReader struct {
 	rowErrors []error
 	// statesLength means that a column has each row's duration or end.
 	statesLength bool
+	// isSplit has the intervals within which a row with a value starts.
+	isSplit map[uint32]bool
 	// repeatedTimes is the result of resolveRepeatedTimes.
 	repeatedTimes map[int]time.Time
 }
@@ -54,7 +54,7 @@ type fileReader struct {
 // and an error for each invalid row. A row without a value is skipped, and without a
 // duration_s column each row covers its whole interval.
 func (f format) readFile(path string) (samples []fileSample, rowErrors []error, err error) {
-	r := &fileReader{format: f, path: path, samples: map[uint32]fileSample{}}
+	r := &fileReader{format: f, path: path, samples: map[uint32]fileSample{}, isSplit: map[uint32]bool{}}
 	var rows []table.Row
 	if err := (table.Format{
 		Columns: f.listColumns(), Ignored: energy.HarmlessPattern,
@@ -82,6 +82,7 @@ func (f format) readFile(path string) (samples []fileSample, rowErrors []error, 
 		}
 	}
 	r.markSparseSamples(samples)
+	r.markPartialSamples(samples)
 	if len(samples) == 0 && len(r.rowErrors) == 0 {
 		return nil, nil, fmt.Errorf("%s has no readings", path)
 	}
@@ -96,7 +97,9 @@ func (r *fileReader) addRow(row table.Row) (err error) {
 		r.statesLength = row.Has("duration_s") || row.Has("interval_end")
 	}
 	s, err := r.parseRow(row)
-	if err != nil && len(r.samples) > 0 && namesUnit(row) {
+	if _, isLocalTime := errors.AsType[*table.DaylightSavingError](err); isLocalTime && !r.layout.HasValue(row) {
+		return nil
+	} else if err != nil && len(r.samples) > 0 && namesUnit(row) {
 		return row.Errorf("this is another header; give all rows the same columns and units, under one header")
 	} else if err != nil {
 		r.rowErrors = append(r.rowErrors, err)
@@ -140,6 +143,9 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 		instant = instants[0]
 	}
 	if s, err = r.newSample(instant); err != nil {
+		if r.layout.HasValue(row) {
+			r.isSplit[r.timing.IntervalAt(instant)] = true
+		}
 		return s, row.Errorf("%w", err)
 	}
 	if s.channels, err = r.layout.ParseRow(row); s.channels == nil {
@@ -170,33 +176,4 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 		}
 	}
 	return s, nil
-}
-
-// markSparseSamples marks the rows before two equal gaps in succession, as in an hourly part of a file. The
-// row after those gaps is marked too, unless the next interval has a value.
-func (r *fileReader) markSparseSamples(samples []fileSample) {
-	for index := 2; index < len(samples) && !r.isRegister && !r.statesLength; index++ {
-		first, second, third := &samples[index-2], &samples[index-1], &samples[index]
-		if gap := second.Interval - first.Interval; gap > 1 && third.Interval-second.Interval == gap {
-			first.err, second.err = errSparseRow, errSparseRow
-			if index+1 == len(samples) || samples[index+1].Interval > third.Interval+1 {
-				third.err = errSparseRow
-			}
-		}
-	}
-}
-
-// checkSpacing fails for hourly rows, for example, each of which has the energy of four intervals.
-func (r *fileReader) checkSpacing() error {
-	intervals := slices.Sorted(maps.Keys(r.samples))
-	if r.isRegister || r.statesLength || len(intervals) < minSpacingEvidence {
-		return nil
-	}
-	for index := 1; index < len(intervals); index++ {
-		if intervals[index] == intervals[index-1]+1 {
-			return nil
-		}
-	}
-	return fmt.Errorf("no two rows are consecutive intervals of %s, so each may have the energy of several; if not, "+
-		"add the column duration_s", r.timing.Interval)
 }

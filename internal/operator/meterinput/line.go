@@ -18,9 +18,17 @@ var wordsPattern = regexp.MustCompile(`^\W*\pL[^,;\t]*([,;\t]["' ]*(\pL[^,;\t]*)
 // unitPattern matches Wh or a multiple at the end of a word.
 var unitPattern = regexp.MustCompile(`(?i)kwh|wh(\PL|$)`)
 
-// isHeader reports whether line names a unit of energy and has no value.
+// amountPattern matches a number with a unit of energy, as in a source's log message.
+var amountPattern = regexp.MustCompile(`(?i)\b\d+\s*k?wh`)
+
+// columnsPattern matches a line whose first field names a time, or which has the four or more fields of a reading.
+var columnsPattern = regexp.MustCompile(
+	`(?i)^([^,;\t]*\PL)?((date)?time(stamp)?|date|start|interval|read.?at)\PL|([,;\t].*){3}`)
+
+// isHeader reports whether line names columns, one with a unit of energy, and has no value.
 func isHeader(line string) bool {
-	return wordsPattern.MatchString(line) && unitPattern.MatchString(line)
+	return wordsPattern.MatchString(line) && unitPattern.MatchString(line) && columnsPattern.MatchString(line) &&
+		!amountPattern.MatchString(line)
 }
 
 // listLineFields returns the fields of a line.
@@ -36,7 +44,7 @@ func (f format) checkHeader(line string) error {
 	expected := strings.Join(f.listLineFields(), ",")
 	actual := strings.ReplaceAll(strings.ToLower(strings.Join(splitLine(line), ",")), " ", "_")
 	if !strings.HasPrefix(expected+",", actual+",") {
-		return fmt.Errorf("header is %.60q, expected %s; pass a CSV file with --readings", line, expected)
+		return fmt.Errorf("header is not %s; pass a CSV file with --readings", expected)
 	}
 	return nil
 }

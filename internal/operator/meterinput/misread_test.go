@@ -3,6 +3,7 @@ package meterinput
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,14 +41,18 @@ func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 		"second header": formatRows("interval_start,wh", "412") + formatRows("\ninterval_start,kwh", "", "2"),
 		"wider header": formatRows("interval_start,wh", "412") +
 			formatRows("\ninterval_start,wh,outage_s", "", "412,0"),
-		"price":         formatRows("interval_start,Import (kWh),Export (€/kWh)", "0.412,0.08"),
-		"minus sign":    formatRows("interval_start,T1 kWh+,T2 kWh-", "0.612,0.2"),
-		"leading minus": formatRows("interval_start,T1 +kWh,T2 -kWh", "0.612,0.2"),
-		"inner minus":   formatRows("interval_start,kWh+ T1,kWh– T2", "0.612,0.2"),
-		"other header":  formatRows("interval_start,kwh", "0.412") + formatRows("\nStart,kW", "", "2"),
-		"hourly part":   formatRows("interval_start,wh", "824", "", "824", "", "412", "412"),
-		"sparse values": formatRows("interval_start,wh", "824", " ", "824", " ", "824", " "),
-		"part in kWh":   formatRows("interval_start,wh", "412", "412", "412", "0.412", "0.412", "0.412"),
+		"price":                       formatRows("interval_start,Import (kWh),Export (€/kWh)", "0.412,0.08"),
+		"minus sign":                  formatRows("interval_start,T1 kWh+,T2 kWh-", "0.612,0.2"),
+		"leading minus":               formatRows("interval_start,T1 +kWh,T2 -kWh", "0.612,0.2"),
+		"inner minus":                 formatRows("interval_start,kWh+ T1,kWh– T2", "0.612,0.2"),
+		"other header":                formatRows("interval_start,kwh", "0.412") + formatRows("\nStart,kW", "", "2"),
+		"hourly part":                 formatRows("interval_start,wh", "824", "", "824", "", "412", "412"),
+		"sparse values":               formatRows("interval_start,wh", "824", " ", "824", " ", "824", " "),
+		"hourly part with a gap":      formatRows("interval_start,wh", "412", "824", "", "824", "", "", "", "824"),
+		"split interval":              formatRows("interval_start,wh", "412", "150", "412") + "\n2021-01-18T10:20:00Z,262",
+		"thousands point":             formatRows("interval_start,wh", "412", "412", "1.412"),
+		"register with a failed read": formatRows("interval_start,wh", slices.Insert(listRegisters(12, ""), 5, "0")...),
+		"part in kWh":                 formatRows("interval_start,wh", "412", "412", "412", "0.412", "0.412", "0.412"),
 	} {
 		client := &fakeRecorder{}
 		refusals, err := feedText(t, Process{IsRegister: strings.HasPrefix(text, "read_at")}, client, true, text)
@@ -59,7 +64,10 @@ func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 }
 
 func TestOneBadLineCostsOneEventWithoutItsValue(t *testing.T) {
-	for _, line := range []string{"timeout while reading, retrying", `1"0,5`, "2021-01-18T10:15:00Z;4127 Wh"} {
+	for _, line := range []string{
+		"timeout while reading, retrying", `1"0,5`, "2021-01-18T10:15:00Z;4127 Wh",
+		"slow start, retrying, got;4127 Wh", "timeout while reading kWh, retrying",
+	} {
 		for _, isFile := range []bool{false, true} {
 			client := &fakeRecorder{}
 			text := "interval_start,wh,duration_s,outage_s\n" + line + formatRows("", "412,900,0")
@@ -91,5 +99,42 @@ func TestOrdinaryFileIsNotTakenForAMisleadingOne(t *testing.T) {
 		if refusals, err := feedText(t, Process{}, client, true, text); client.formatReadings() != expected {
 			t.Errorf("readings are %q, expected %q: %v, %v", client.formatReadings(), expected, refusals, err)
 		}
+	}
+}
+
+// listRegisters returns count values of a register that rises by 412 Wh, each followed by suffix.
+func listRegisters(count int, suffix string) (values []string) {
+	for index := range count {
+		values = append(values, fmt.Sprint(120_000+412*index, suffix))
+	}
+	return values
+}
+
+func TestFailedReadLetsNoRegisterPassForReadings(t *testing.T) {
+	client, values := &fakeRecorder{}, slices.Insert(listRegisters(15, ",900,0"), 12, "0,900,0")
+	if _, err := feedText(t, Process{}, client, false, formatRows("", values...)); err != nil ||
+		client.formatReadings() != "0:120000 1:120412 12:0" {
+		t.Errorf("readings are %q with error %v, expected no register after the second", client.formatReadings(), err)
+	}
+}
+
+func TestRegisterLineOfTheNextCloseIsRefused(t *testing.T) {
+	now, client := meter.Time{Wall: testStart.Add(timing.Interval + time.Second)}, &fakeRecorder{}
+	refusals, _ := feedText(t, Process{IsRegister: true, ReadClocks: func() meter.Time { return now }}, client, false,
+		formatRows("", listRegisters(3, ",0,900,0")...))
+	if client.formatReadings() != "0:412" || !errors.Is(errors.Join(refusals...), meter.ErrFuture) {
+		t.Errorf("readings are %q with refusals %v, expected only the first", client.formatReadings(), refusals)
+	}
+}
+
+func TestEmptyRowsOfTheSkippedHourAreMissingReadings(t *testing.T) {
+	location, err := time.LoadLocation("Europe/Amsterdam")
+	if err != nil {
+		t.Fatal(err)
+	}
+	samples, rowErrors, err := format{timing: timing, location: location}.readFile(writeText(t,
+		"interval_start,wh\n2026-03-29 01:45,412\n2026-03-29 02:00,\n2026-03-29 02:15,7\n2026-03-29 03:00,412\n"))
+	if len(samples) != 2 || len(rowErrors) != 1 || err != nil {
+		t.Errorf("%d samples with errors %v and %v, expected 2, and an error for row 4", len(samples), rowErrors, err)
 	}
 }

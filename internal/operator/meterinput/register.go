@@ -152,8 +152,8 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 		if err := r.advanceRegister(state, roundRegister(channel), nextWh, intervalCount); err != nil {
 			fault = err
 		}
-		// An export or a tariff that a home has never used cannot end its suspicion by a rise.
-		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() {
+		// An export or a tariff that a home has never used cannot end the suspicion of a reset by a rise.
+		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() && state.Wh < state.PeakWh {
 			state.IncreaseWh = 0
 		}
 		isAnySuspectIdle = isAnySuspectIdle || state.isSuspect()
@@ -167,7 +167,8 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 		if fault == nil && state.isSuspect() {
 			state.IncreaseWh = 0
 		}
-		if increases[index].Wh = float64(state.IncreaseWh); !isConsecutive {
+		// An increase of 0 holds for each interval of a gap, and keeps a suspicion ended.
+		if increases[index].Wh = float64(state.IncreaseWh); !isConsecutive && state.IncreaseWh != 0 {
 			state.IncreaseWh = unknownWh
 		}
 	}

@@ -140,3 +140,25 @@ func TestCheckpointCostsNoFurtherCommit(t *testing.T) {
 		t.Errorf("a failed checkpoint gave error %v, expected ErrStorage", err)
 	}
 }
+
+func TestSuspicionOfAnIdleExportRegister(t *testing.T) {
+	const invalidWh = 1<<32 - 1
+	for expected, rows := range map[string][]registerRow{
+		// A replaced meter, and later a missing sample
+		"0:412 2:412 5:412": {
+			{0, [2]int64{5000, 7000}}, {1, [2]int64{5512, 7100}}, {2, [2]int64{400, 0}}, {3, [2]int64{812, 0}},
+			{5, [2]int64{1636, 0}}, {6, [2]int64{2048, 0}},
+		},
+		// A run of invalid values in a register that has never risen
+		"0:412": {
+			{0, [2]int64{5000, 7000}}, {1, [2]int64{5412, 7000}}, {2, [2]int64{5824, invalidWh}},
+			{3, [2]int64{6236, invalidWh}},
+		},
+	} {
+		client := &fakeRecorder{}
+		_, err := feedText(t, Process{IsRegister: true}, client, false, formatRegisterRows(rows))
+		if actual := client.formatReadings(); actual != expected {
+			t.Errorf("readings are %q with error %v, expected %q", actual, err, expected)
+		}
+	}
+}
