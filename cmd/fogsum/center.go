@@ -22,6 +22,7 @@ A node with an empty data directory copies the state of its peers. To found a ne
 center, run "fogsum center bootstrap" first.`,
 		Args: cobra.NoArgs,
 	}, func(command *cobra.Command, c *config.Center, _ []string) error {
+		ignoreBrokenPipes()
 		return center.Run(command.Context(), c, host.System(), slog.Default())
 	})
 	command.AddCommand(newCenterBootstrapCommand(), newCenterRestoreCommand(), newCenterBackupCommand(),

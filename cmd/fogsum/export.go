@@ -56,6 +56,7 @@ func (f apiFlags) exportUntilURLsChange(ctx context.Context, directory string) e
 	if len(f.urls) == 0 {
 		go f.cancelOnNewURLs(ctx, clientConfig.URLs, cancel)
 	}
+	ignoreBrokenPipes()
 	return export.FollowFeed(ctx, c, directory, slog.Default())
 }
 

@@ -22,6 +22,7 @@ func init() {
 				return err
 			}
 			fog.TuneRuntime()
+			ignoreBrokenPipes()
 			return fog.Run(command.Context(), fogConfig, host.System(), slog.Default())
 		},
 	}

@@ -40,6 +40,9 @@ func newRootCommand() *cobra.Command {
 	return command
 }
 
+// ignoreBrokenPipes keeps a service running after the reader of its log has exited.
+func ignoreBrokenPipes() { signal.Ignore(syscall.SIGPIPE) }
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand.ExecuteContext(ctx)

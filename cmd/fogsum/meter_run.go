@@ -92,6 +92,7 @@ Events are printed as JSON lines.`,
 			if err := network.openSocket(&process); err != nil {
 				return err
 			}
+			ignoreBrokenPipes()
 			return errors.Join(process.Run(command.Context()), process.Socket.Close())
 		}),
 	}

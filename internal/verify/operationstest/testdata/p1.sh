@@ -8,7 +8,9 @@ fogsum token create p1 --scopes totals,meters >api.token
 
 start_meter() {
   GOMAXPROCS=2 fogsum meter run --state "meters/$1" --deployment deployment/deployment.yaml \
-    --route routes/elm.route --listen 127.0.0.1:0 --p1 "$2" >>"run/$1.log" 2>&1
+    --route routes/elm.route --listen 127.0.0.1:0 --p1 "$2" 2>&1
 }
-for name in m-{1..4}; do start_meter "$name" "$name.p1" >/dev/null 2>&1 & done
-for name in m-{5..6}; do start_meter "$name" - <"$name.p1" >/dev/null 2>&1 & done
+for name in m-{1..4}; do start_meter "$name" "$name.p1" >>"run/$name.log" 2>&1 & done
+start_meter m-5 - <m-5.p1 >>run/m-5.log 2>&1 &
+# The reader of this meter's events exits after the first. No total is published without the meter.
+{ start_meter m-6 - <m-6.p1 | head -1; } >>run/m-6.log 2>&1 &
