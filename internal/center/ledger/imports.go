@@ -3,6 +3,7 @@ package ledger
 // Invariants:
 //   - An import never replaces an outcome, or changes the site of one.
 //   - An imported outcome has the site of its export, which the backup may predate.
+//   - An import changes no past site outside an open hold, where roll-ups may be final.
 
 import (
 	"cmp"
@@ -67,8 +68,9 @@ func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
 	return nil
 }
 
-// importSite gives group the site of item, from its interval until the next outcome or the
-// next site change. An empty field of item, as in an export of an earlier release, changes nothing.
+// importSite gives group the site of item, from its interval until the next outcome, the next site change,
+// or the end of the hold if totals have settled since. An empty field of item, as in an export of an earlier
+// release, changes nothing.
 func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) error {
 	history := site.BuildHistory(i.ListSiteChanges(group))
 	current := *history.FindSite(item.Interval)
@@ -79,7 +81,7 @@ func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) 
 	if exported.Name != current.Name && i.isNameOfAnother(group, exported.Name) {
 		exported.Name = current.Name
 	}
-	if exported == current {
+	if exported == current || group.IsHoldDismissed {
 		return nil
 	}
 	change := subtractSite(group, item.Interval, exported, current)
@@ -89,12 +91,12 @@ func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) 
 	i.insertSiteChange(group, change)
 	changedHistory := site.BuildHistory(group.SiteChanges)
 	for interval := item.Interval + 1; interval <= i.Metadata.LatestInterval; interval++ {
-		if record, err := i.readRecord(group.Number, interval); record != nil {
+		if record, err := i.readRecord(group.Number, interval); err != nil {
+			return err
+		} else if record != nil || !group.IsHeld(interval) {
 			i.insertSiteChange(group,
 				subtractSite(group, interval, *history.FindSite(interval), *changedHistory.FindSite(interval)))
 			break
-		} else if err != nil {
-			return err
 		}
 	}
 	return nil

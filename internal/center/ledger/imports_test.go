@@ -147,3 +147,33 @@ func TestImportKeepsTheMissingMeters(t *testing.T) {
 		}
 	}
 }
+
+// Outside an open hold, the roll-ups of other feeders may be final.
+func TestImportChangesNoSiteOutsideAnOpenHold(t *testing.T) {
+	original := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5), centertest.NewSpec(1, 5))
+	original.LeadMesh(0, 0)
+	backup := centertest.NewCenter(original.Store.Clone())
+	schemetest.Must(original.CommitChange(&rpc.ApplyRequest{
+		SiteChanges: []*rpc.SiteChange{{FirstInterval: 100, Feeder: "F1"}},
+	}))
+	publishAtClose(original, 100)
+	for interval, endHold := range map[uint32]func(*centertest.Center){
+		100: func(c *centertest.Center) {
+			schemetest.Must(c.CommitChange(&rpc.ApplyRequest{DismissedHolds: []uint32{0, 1}}))
+		},
+		103: func(c *centertest.Center) {
+			c.RegisterNodes(1)
+			c.LeadMesh(1, 1)
+			c.SetClock(103, time.Minute)
+			c.PublishInterval(1, 1, 103, schemetest.NewSlotRange(0, 5))
+		},
+	} {
+		c := restoreCenter(backup, original.Now)
+		endHold(c)
+		expected := findSite(c, interval)
+		schemetest.Must(c.ImportOutcomes(t.Context(), c.ProposeCommand, c.Store, exportOutcomes(original)))
+		if actual := findSite(c, interval); actual != expected {
+			t.Errorf("interval %d has the site %v after the import, expected %v", interval, actual, expected)
+		}
+	}
+}
