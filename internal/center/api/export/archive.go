@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -35,10 +34,6 @@ type checkpoint struct {
 	Cursor        string `json:"cursor"`
 	// LastSettledAt is the latest of the appended rows. Only formats 1 and 2 have it.
 	LastSettledAt time.Time `json:"last_settled_at,omitzero"`
-	// These are from the migration to format 3. A row that had settled by RewoundAt, and
-	// belongs in a file before OldestFile, is in a file that was moved away without an index.
-	OldestFile string    `json:"oldest_file,omitempty"`
-	RewoundAt  time.Time `json:"rewound_at,omitzero"`
 	// SyncedSizes has the number of bytes of each day file that are known to be durable.
 	// Format 1 lacks it.
 	SyncedSizes map[string]int64 `json:"synced_sizes"`
@@ -47,6 +42,7 @@ type checkpoint struct {
 type archive struct {
 	directory *os.File // holds the exclusive lock
 	checkpoint
+	unindexed unindexedDays
 	// indexByFile caches the indexes of recently written files.
 	indexByFile map[string]*dayIndex
 }
@@ -55,6 +51,9 @@ func (a *archive) getPath(name string) string { return filepath.Join(a.directory
 
 func (a *archive) readCheckpoint() error {
 	a.SyncedSizes = map[string]int64{}
+	if err := a.readUnindexedDays(); err != nil {
+		return err
+	}
 	content, err := os.ReadFile(a.getPath(checkpointName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -73,29 +72,18 @@ func (a *archive) readCheckpoint() error {
 	return nil
 }
 
-// migrateCheckpoint converts format 1 or 2, whose days have no index.
-func (a *archive) migrateCheckpoint() error {
-	names, err := a.listDayFiles()
-	if err != nil {
-		return err
-	}
-	a.OldestFile = formatFileName(a.LastSettledAt.AddDate(0, 0, 1))
-	if len(names) > 0 {
-		a.OldestFile = names[0]
-	}
-	a.RewoundAt, a.LastSettledAt = a.LastSettledAt, time.Time{}
-	maps.DeleteFunc(a.SyncedSizes, func(name string, _ int64) bool { return name < a.OldestFile })
-	return nil
-}
-
 func (a *archive) listDayFiles() ([]string, error) {
 	return fs.Glob(os.DirFS(a.directory.Name()), "????-??-??.jsonl")
 }
 
 func (a *archive) writeCursor(cursor string) error {
 	a.FormatVersion, a.Cursor = checkpointVersion, cursor
-	return atomicfile.Stream(a.getPath(checkpointName), 0o600, func(output io.Writer) error {
-		return json.MarshalWrite(output, a.checkpoint)
+	return writeJSONFile(a.getPath(checkpointName), a.checkpoint)
+}
+
+func writeJSONFile(path string, value any) error {
+	return atomicfile.Stream(path, dayFileMode, func(output io.Writer) error {
+		return json.MarshalWrite(output, value)
 	})
 }
 
@@ -111,7 +99,7 @@ func (a *archive) reserveNewTotals(totals []client.Total) (newTotals []client.To
 	}
 	for _, total := range totals {
 		name := formatFileName(total.Start)
-		if name < a.OldestFile && !total.SettledAt.After(a.RewoundAt) {
+		if name < a.unindexed.OldestFile && !total.SettledAt.After(a.unindexed.LastSettledAt) {
 			continue
 		}
 		if a.indexByFile[name] == nil {

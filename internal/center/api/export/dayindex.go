@@ -6,7 +6,6 @@ package export
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -14,8 +13,6 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json"
-
-	"fogsum.example/fogsum/internal/platform/atomicfile"
 )
 
 const dayIndexVersion = 1
@@ -58,9 +55,7 @@ func (a *archive) readIndex(name string) (*dayIndex, error) {
 
 func (a *archive) writeIndex(name string, index *dayIndex) error {
 	index.FormatVersion, index.Size = dayIndexVersion, a.SyncedSizes[name]
-	return atomicfile.Stream(a.getIndexPath(name), dayFileMode, func(output io.Writer) error {
-		return json.MarshalWrite(output, index)
-	})
+	return writeJSONFile(a.getIndexPath(name), index)
 }
 
 // recoverDays recovers each day whose file differs in size from its entry in the checkpoint or from its index.

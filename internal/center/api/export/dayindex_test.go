@@ -112,6 +112,12 @@ func TestContinuousExportRepeatsNoRowOfAMovedFile(t *testing.T) {
 			a.moveFiles(3)
 			a.restoreCenter()
 		},
+		"no cursor after the upgrade": func(a *threeDayArchive) {
+			a.writeReleasedFormat()
+			a.moveFiles(2)
+			followFeed(a.t, a.cluster, ".")
+			apitest.RequireNoError(a.t, os.Remove("cursor.json"))
+		},
 		"all files before the upgrade": func(a *threeDayArchive) {
 			a.writeReleasedFormat()
 			a.moveFiles(2, 3, 4)

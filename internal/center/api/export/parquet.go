@@ -15,8 +15,8 @@ const (
 	maxRowGroupSize   = 4 << 20
 	// scalarValuesPerRow is about the number of columns that are not lists.
 	scalarValuesPerRow = 16
-	// pageSize is buffered for each column. Each page also stays in the footer's index.
-	pageSize = 256 << 10
+	// pageSize is buffered for each column. Above 128 KiB, each Zstandard encoder would take 16 MB.
+	pageSize = 64 << 10
 )
 
 // parquetWriter takes its schema from the tags of Row. Only the footer grows with the file.
