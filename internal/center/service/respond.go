@@ -52,7 +52,7 @@ func (s *Service) Respond(
 		Incarnation: written.Incarnation, Results: make([]*rpc.Result, len(request.Operations)),
 	}
 	if record.AssignmentVersion > request.AssignmentVersion {
-		response.Assignment = buildAssignment(state, node)
+		response.Assignment = s.buildAssignment(state, node)
 	}
 	writeResults, configBytes := written.Results, 0
 	var incomplete []int
@@ -79,41 +79,6 @@ func (s *Service) Respond(
 		index = incomplete[index]
 		return s.addPayload(reader, state, request.Operations[index], response.Results[index])
 	})
-}
-
-func buildAssignment(state *ledger.State, node uint32) *rpc.Assignment {
-	assignment := &rpc.Assignment{Version: state.GetFogNode(node).AssignmentVersion}
-	var peers []uint32
-	for _, group := range state.ListAssignedGroups(node) {
-		formerReplicas := state.SelectFogNodes(group.FormerReplicas)
-		assignment.Neighborhoods = append(assignment.Neighborhoods, &rpc.AssignedNeighborhood{
-			Neighborhood: group.Number, ConfigVersion: group.ConfigVersion, Mesh: group.Mesh,
-			ReplicaSince: group.ReplicaSince, FormerReplicas: formerReplicas,
-		})
-		peers = append(peers, formerReplicas...)
-	}
-	for number, group := range state.Groups() {
-		if slices.Contains(group.FormerReplicas, node) {
-			assignment.FormerNeighborhoods = append(assignment.FormerNeighborhoods,
-				&rpc.FormerNeighborhood{Neighborhood: number, Replicas: group.Replicas})
-			peers = append(peers, group.Replicas...)
-		}
-	}
-	for _, mesh := range state.ListAssignedMeshes(node) {
-		assignment.Meshes = append(assignment.Meshes, &rpc.MeshState{
-			Mesh: mesh.Definition, Fence: mesh.Fence, Members: mesh.Members,
-		})
-		peers = append(peers, mesh.Definition.Replicas...)
-	}
-	slices.Sort(peers)
-	for _, peer := range slices.Compact(peers) {
-		if peer != node {
-			assignment.Peers = append(assignment.Peers, &rpc.FogPeer{
-				Node: peer, RpcAddress: state.GetFogNode(peer).Definition.RpcAddress,
-			})
-		}
-	}
-	return assignment
 }
 
 // authorizeRead returns the result of a read without its payload, and adds the size

@@ -9,7 +9,7 @@ import (
 )
 
 func (n *Node) applyAssignment(assignment *rpc.Assignment) {
-	n.assignmentVersion = assignment.Version
+	n.assignmentVersion, n.certificateKeys = assignment.Version, assignment.CertificateKeys
 	n.assignPeers(assignment.Peers)
 
 	groups, groupsByMesh := map[uint32]*group{}, map[uint32][]*group{}
@@ -20,6 +20,7 @@ func (n *Node) applyAssignment(assignment *rpc.Assignment) {
 			g = newGroup(n, assigned.Neighborhood)
 		}
 		g.latestConfigVersion, g.replicaSince = assigned.ConfigVersion, assigned.ReplicaSince
+		g.Certificate = assigned.Certificate
 		g.assignFormerReplicas(assigned.FormerReplicas)
 		groupsByMesh[assigned.Mesh] = append(groupsByMesh[assigned.Mesh], g)
 	}
@@ -44,12 +45,12 @@ func (n *Node) applyAssignment(assignment *rpc.Assignment) {
 	}
 	slices.SortFunc(meshes, func(a, b *mesh) int { return cmp.Compare(a.getNumber(), b.getNumber()) })
 	n.meshes, n.groups = meshes, groups
-	n.successors = map[uint32][]uint32{}
+	n.formerNeighborhoods = map[uint32]*rpc.FormerNeighborhood{}
 	for _, former := range assignment.FormerNeighborhoods {
-		n.successors[former.Neighborhood] = former.Replicas
+		n.formerNeighborhoods[former.Neighborhood] = former
 	}
 	n.log.State.DeleteGroups(func(neighborhood uint32) bool {
-		return groups[neighborhood] == nil && n.successors[neighborhood] == nil
+		return groups[neighborhood] == nil && n.formerNeighborhoods[neighborhood] == nil
 	})
 }
 
@@ -65,9 +66,13 @@ func (n *Node) assignPeers(assigned []*rpc.FogPeer) {
 		}
 		peers = append(peers, p)
 	}
+	n.setPeers(peers)
+	clear(n.unassignedSenders)
+}
+
+func (n *Node) setPeers(peers []*peer.Peer) {
 	slices.SortFunc(peers, func(a, b *peer.Peer) int { return cmp.Compare(a.Node, b.Node) })
 	n.peers = peers
-	clear(n.unassignedSenders)
 }
 
 // findPeer returns the peer with the given node number, or nil.

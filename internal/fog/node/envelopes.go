@@ -15,7 +15,9 @@ func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 	if p == nil {
 		n.unassignedAt = n.now
 		n.center.requestPoll()
-		return
+		if p = n.addCertifiedPeer(sender, envelope.Certificates); p == nil {
+			return
+		}
 	}
 	messages, ok := p.Receive(n.now, n.incarnation, envelope)
 	if !ok {
@@ -38,17 +40,11 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 		return
 	}
 	g := n.groups[message.Neighborhood]
-	if g == nil || !g.mesh.hasReplica(p.Node) && (message.GetSyncReply() == nil || !g.HasFormerReplica(p)) {
-		if g != nil && message.GetSync() != nil {
-			n.unassignedAt = n.now
-		}
-		n.refuseMessage(p, message)
-		return
+	if g != nil && message.GetSync() != nil && !g.mesh.hasReplica(p.Node) {
+		n.unassignedAt = n.now
+		n.center.requestPoll()
 	}
-	if sync := message.GetSync(); g.hasUnconfirmedFence(sync) {
-		n.deferSync(p, message)
-		return
-	} else if sync != nil && !g.mesh.isLedBy(p, sync.Fence) {
+	if g == nil || !g.acceptsMessage(p, message) {
 		n.refuseMessage(p, message)
 		return
 	}
@@ -135,6 +131,9 @@ func (n *Node) emitEnvelopes(isFlushed bool) {
 			envelope.CenterUnreachable, envelope.Reachable = n.announced.isCenterUnreachable, n.announced.reachable
 			envelope.DurableBatch, p.ConfirmedBatch = durableBatch, durableBatch
 			n.addLeaderStatus(p, envelope)
+			if envelope.ReceiverIncarnation == 0 {
+				envelope.Certificates = n.listCertificates(p)
+			}
 			n.output.Envelopes = append(n.output.Envelopes, Envelope{
 				Node: p.Node, Address: p.Address, Message: envelope,
 			})

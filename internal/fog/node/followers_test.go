@@ -90,7 +90,56 @@ func TestLeaderWithoutTheCenterTakesNoAppendUnderAnInventedFence(t *testing.T) {
 	h := newHarness(t, meterCount, nil)
 	h.isCenterDown = true
 	h.advanceTime(40 * time.Second)
-	knownbug.Expect(t, "guards/follower-fence-stall", "has 0 tables", h.checkInventedFence)
+	if err := h.checkInventedFence(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestReplicaWithoutTheCenterFollowsOnlyACertifiedLeader(t *testing.T) {
+	type certificate = rpc.ReplicaCertificate
+	for name, test := range map[string]struct {
+		signed     *certificate
+		sentFence  uint64
+		isAccepted bool
+	}{
+		"valid":              {&certificate{Neighborhood: neighborhood, Node: 2, Fence: 2}, 2, true},
+		"altered fence":      {&certificate{Neighborhood: neighborhood, Node: 2}, 2, false},
+		"follower":           {&certificate{Neighborhood: neighborhood, Node: 2}, 0, false},
+		"other node":         {&certificate{Neighborhood: neighborhood, Node: 1, Fence: 2}, 2, false},
+		"other neighborhood": {&certificate{Neighborhood: neighborhood + 1, Node: 2, Fence: 2}, 2, false},
+	} {
+		h := newHarness(t, meterCount, nil)
+		h.isCenterDown = true
+		h.advanceTime(40 * time.Second)
+		h.HandleDatagram(meterAddress, h.buildReport(0, interval))
+		test.signed.Sign(h.deployment.ID, signingKey)
+		test.signed.Fence = test.sentFence
+		h.alterFollowerEnvelope(func(envelope *rpc.Envelope) {
+			envelope.Messages = buildSyncAndAppend(2, &rpc.Append{SettledBefore: interval + 1})
+			envelope.Messages[0].GetSync().Certificate = test.signed
+		})
+		if isAccepted := h.stores[0].ReportSize() == 0; isAccepted != test.isAccepted {
+			t.Errorf("%s: the Append is accepted: %t, expected %t", name, isAccepted, test.isAccepted)
+		}
+	}
+}
+
+func TestUnknownNodeBecomesAPeerOnlyWithANewerCertificate(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	isPeerAfter := func(sender, certifiedNode uint32, configVersion uint64) bool {
+		certificate := &rpc.ReplicaCertificate{
+			Neighborhood: neighborhood, Node: certifiedNode, ConfigVersion: configVersion,
+		}
+		certificate.Sign(h.deployment.ID, signingKey)
+		h.HandleEnvelope(sender, &rpc.Envelope{Incarnation: 1, Certificates: []*rpc.ReplicaCertificate{certificate}})
+		return h.HasPeer(sender)
+	}
+	if isPeerAfter(9, 9, h.config.Version) || isPeerAfter(9, 8, h.config.Version+1) {
+		t.Error("an obsolete certificate, or that of another node, is accepted")
+	}
+	if !isPeerAfter(9, 9, h.config.Version+1) {
+		t.Error("a valid certificate is refused")
+	}
 }
 
 func TestFollowerTakesNoAppendFromAnotherFollower(t *testing.T) {

@@ -23,13 +23,19 @@ func (g *group) assignFormerReplicas(nodes []uint32) {
 
 // serveFormerGroup answers a Sync from a current replica of a former neighborhood, and reports whether message is one.
 func (n *Node) serveFormerGroup(p *peer.Peer, message *rpc.GroupMessage) bool {
-	if message.GetSync() == nil || !slices.Contains(n.successors[message.Neighborhood], p.Node) {
+	former, sync := n.formerNeighborhoods[message.Neighborhood], message.GetSync()
+	if former == nil || sync == nil {
 		return false
 	}
-	n.log.NewGroup(message.Neighborhood).ReplyToSync(p, message.GetSync())
+	isReplica := slices.Contains(former.Replicas, p.Node) ||
+		n.isNewerThanAssignment(sync.Certificate) && n.isSyncCertified(p, message)
+	if !isReplica {
+		return false
+	}
+	n.log.NewGroup(message.Neighborhood).ReplyToSync(p, sync)
 	return true
 }
 
 // mayBeFormerReplica reports whether a node that may have replaced this one has called since the center last
-// answered. That node cannot merge the records here before this one has its new assignment.
+// answered. That node may not hear this one, and then seals without its records.
 func (n *Node) mayBeFormerReplica() bool { return n.unassignedAt > n.center.respondedAt }

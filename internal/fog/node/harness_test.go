@@ -281,7 +281,8 @@ func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 	}
 	response.Assignment = &rpc.Assignment{
 		Version: exchange.ID, Meshes: []*rpc.MeshState{h.mesh},
-		Neighborhoods: []*rpc.AssignedNeighborhood{{Neighborhood: neighborhood, ConfigVersion: h.config.Version}},
+		CertificateKeys: [][]byte{h.deployment.CenterSigningKey},
+		Neighborhoods:   []*rpc.AssignedNeighborhood{{Neighborhood: neighborhood, ConfigVersion: h.config.Version}},
 	}
 	for offset := uint32(1); offset < h.replicaCount; offset++ {
 		peer := &rpc.FogPeer{Node: (n.Node + offset) % h.replicaCount}

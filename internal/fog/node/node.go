@@ -84,14 +84,14 @@ type Node struct {
 	meshes []*mesh
 	peers  []*peer.Peer
 	groups map[uint32]*group
-	// successors holds the replicas of each neighborhood of which this node is a former replica.
-	successors map[uint32][]uint32
+	// formerNeighborhoods holds those of which this node is a former replica.
+	formerNeighborhoods map[uint32]*rpc.FormerNeighborhood
+	certificateKeys     [][]byte
 	// frozenSets has the epoch and set of each unsettled total that this node has begun to recover.
 	frozenSets map[totalID]*rpc.Frozen
 	// unassignedSenders holds the peers whose messages this node has dropped for lack of
 	// an assignment.
 	unassignedSenders map[uint32]bool
-	deferredSyncs     []deferredSync
 	// unassignedAt is the time of the last envelope or Sync from a node that is no replica here, or 0.
 	unassignedAt time.Duration
 	// announced is the part of a heartbeat whose change is sent at once.
@@ -142,7 +142,6 @@ func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
 func (n *Node) Step() Output {
 	n.output.WakeAt = never
 	n.expirePeers()
-	n.resumeSyncs()
 	for _, m := range n.meshes {
 		m.advance()
 	}

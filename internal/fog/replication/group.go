@@ -12,7 +12,9 @@ import (
 
 // Group is one replica's records of one neighborhood.
 type Group struct {
-	Records      *store.Group
+	Records *store.Group
+	// Certificate is this node's, which each Sync carries. The caller sets it.
+	Certificate  *rpc.ReplicaCertificate
 	log          *Log
 	neighborhood uint32
 	// fence is the highest known, and leader is the peer that has synced under it, or nil.
@@ -93,6 +95,9 @@ func (g *Group) Lead(fence uint64, peers []*peer.Peer) {
 	}
 }
 
+// IsLedBy reports whether p has synced under the highest known fence.
+func (g *Group) IsLedBy(p *peer.Peer) bool { return p == g.leader }
+
 // Resign ends this node's leadership.
 func (g *Group) Resign() {
 	g.isLeader, g.followers, g.batch = false, nil, nil
@@ -163,7 +168,7 @@ func (g *Group) startSync(now time.Duration, f *follower) {
 
 func (g *Group) sendSync(f *follower) {
 	f.session, f.syncedBatch, f.hasRefused = f.GetSession(), 0, false
-	sync := &rpc.Sync{Fence: g.fence, Inventory: listInventory(g.Records, f.received)}
+	sync := &rpc.Sync{Fence: g.fence, Inventory: listInventory(g.Records, f.received), Certificate: g.Certificate}
 	f.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_Sync{Sync: sync}})
 	f.Expedite()
 }

@@ -289,8 +289,10 @@ type Assignment struct {
 	// Every change of one of these raises version.
 	Meshes              []*MeshState          `protobuf:"bytes,4,rep,name=meshes,proto3" json:"meshes,omitempty"`
 	FormerNeighborhoods []*FormerNeighborhood `protobuf:"bytes,5,rep,name=former_neighborhoods,json=formerNeighborhoods,proto3" json:"former_neighborhoods,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The public keys that verify a ReplicaCertificate: the center's signing keys in the rosters of all these neighborhoods.
+	CertificateKeys [][]byte `protobuf:"bytes,6,rep,name=certificate_keys,json=certificateKeys,proto3" json:"certificate_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -358,11 +360,19 @@ func (x *Assignment) GetFormerNeighborhoods() []*FormerNeighborhood {
 	return nil
 }
 
+func (x *Assignment) GetCertificateKeys() [][]byte {
+	if x != nil {
+		return x.CertificateKeys
+	}
+	return nil
+}
+
 // FormerNeighborhood is one whose records a former replica keeps for the current ones.
 type FormerNeighborhood struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Neighborhood  uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	Replicas      []uint32               `protobuf:"varint,2,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	ConfigVersion uint64                 `protobuf:"varint,3,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +421,101 @@ func (x *FormerNeighborhood) GetReplicas() []uint32 {
 	return nil
 }
 
+func (x *FormerNeighborhood) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+// ReplicaCertificate shows a fog node that cannot reach the center that another one is a replica of a neighborhood.
+type ReplicaCertificate struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	// That of the neighborhood. Every change of its replicas raises it.
+	ConfigVersion uint64 `protobuf:"varint,2,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	// The fence under which the node leads the neighborhood's mesh, or zero.
+	Fence      uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Node       uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
+	RpcAddress string `protobuf:"bytes,5,opt,name=rpc_address,json=rpcAddress,proto3" json:"rpc_address,omitempty"`
+	// By the center's signing key in the roster of the oldest unsettled interval.
+	Signature     []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaCertificate) Reset() {
+	*x = ReplicaCertificate{}
+	mi := &file_center_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaCertificate) ProtoMessage() {}
+
+func (x *ReplicaCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaCertificate.ProtoReflect.Descriptor instead.
+func (*ReplicaCertificate) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplicaCertificate) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *ReplicaCertificate) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+func (x *ReplicaCertificate) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *ReplicaCertificate) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *ReplicaCertificate) GetRpcAddress() string {
+	if x != nil {
+		return x.RpcAddress
+	}
+	return ""
+}
+
+func (x *ReplicaCertificate) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Mesh is the meters of one substation. They share fog replicas and a leader.
 type Mesh struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -429,7 +534,7 @@ type Mesh struct {
 
 func (x *Mesh) Reset() {
 	*x = Mesh{}
-	mi := &file_center_proto_msgTypes[4]
+	mi := &file_center_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +546,7 @@ func (x *Mesh) String() string {
 func (*Mesh) ProtoMessage() {}
 
 func (x *Mesh) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[4]
+	mi := &file_center_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +559,7 @@ func (x *Mesh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mesh.ProtoReflect.Descriptor instead.
 func (*Mesh) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{4}
+	return file_center_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mesh) GetNumber() uint32 {
@@ -510,7 +615,7 @@ type Radio struct {
 
 func (x *Radio) Reset() {
 	*x = Radio{}
-	mi := &file_center_proto_msgTypes[5]
+	mi := &file_center_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +627,7 @@ func (x *Radio) String() string {
 func (*Radio) ProtoMessage() {}
 
 func (x *Radio) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[5]
+	mi := &file_center_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +640,7 @@ func (x *Radio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Radio.ProtoReflect.Descriptor instead.
 func (*Radio) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{5}
+	return file_center_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Radio) GetNat() bool {
@@ -560,7 +665,7 @@ type MeshState struct {
 
 func (x *MeshState) Reset() {
 	*x = MeshState{}
-	mi := &file_center_proto_msgTypes[6]
+	mi := &file_center_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +677,7 @@ func (x *MeshState) String() string {
 func (*MeshState) ProtoMessage() {}
 
 func (x *MeshState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[6]
+	mi := &file_center_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +690,7 @@ func (x *MeshState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeshState.ProtoReflect.Descriptor instead.
 func (*MeshState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{6}
+	return file_center_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MeshState) GetMesh() *Mesh {
@@ -617,14 +722,15 @@ type AssignedNeighborhood struct {
 	// For each replica of the mesh, the interval in which it joined the neighborhood's route.
 	ReplicaSince []uint32 `protobuf:"varint,4,rep,packed,name=replica_since,json=replicaSince,proto3" json:"replica_since,omitempty"`
 	// Nodes that are no longer replicas, and may hold receipted reports of unsettled intervals.
-	FormerReplicas []uint32 `protobuf:"varint,10,rep,packed,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
+	FormerReplicas []uint32            `protobuf:"varint,10,rep,packed,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
+	Certificate    *ReplicaCertificate `protobuf:"bytes,11,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AssignedNeighborhood) Reset() {
 	*x = AssignedNeighborhood{}
-	mi := &file_center_proto_msgTypes[7]
+	mi := &file_center_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +742,7 @@ func (x *AssignedNeighborhood) String() string {
 func (*AssignedNeighborhood) ProtoMessage() {}
 
 func (x *AssignedNeighborhood) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[7]
+	mi := &file_center_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +755,7 @@ func (x *AssignedNeighborhood) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignedNeighborhood.ProtoReflect.Descriptor instead.
 func (*AssignedNeighborhood) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{7}
+	return file_center_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AssignedNeighborhood) GetNeighborhood() uint32 {
@@ -687,6 +793,13 @@ func (x *AssignedNeighborhood) GetFormerReplicas() []uint32 {
 	return nil
 }
 
+func (x *AssignedNeighborhood) GetCertificate() *ReplicaCertificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 type FogPeer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -697,7 +810,7 @@ type FogPeer struct {
 
 func (x *FogPeer) Reset() {
 	*x = FogPeer{}
-	mi := &file_center_proto_msgTypes[8]
+	mi := &file_center_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +822,7 @@ func (x *FogPeer) String() string {
 func (*FogPeer) ProtoMessage() {}
 
 func (x *FogPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[8]
+	mi := &file_center_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +835,7 @@ func (x *FogPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogPeer.ProtoReflect.Descriptor instead.
 func (*FogPeer) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{8}
+	return file_center_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FogPeer) GetNode() uint32 {
@@ -763,7 +876,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_center_proto_msgTypes[9]
+	mi := &file_center_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +888,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[9]
+	mi := &file_center_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +901,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{9}
+	return file_center_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Operation) GetNeighborhood() uint32 {
@@ -1009,7 +1122,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_center_proto_msgTypes[10]
+	mi := &file_center_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1134,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[10]
+	mi := &file_center_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1147,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{10}
+	return file_center_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lead) GetMesh() uint32 {
@@ -1066,7 +1179,7 @@ type GetState struct {
 
 func (x *GetState) Reset() {
 	*x = GetState{}
-	mi := &file_center_proto_msgTypes[11]
+	mi := &file_center_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1191,7 @@ func (x *GetState) String() string {
 func (*GetState) ProtoMessage() {}
 
 func (x *GetState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[11]
+	mi := &file_center_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1204,7 @@ func (x *GetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetState.ProtoReflect.Descriptor instead.
 func (*GetState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{11}
+	return file_center_proto_rawDescGZIP(), []int{12}
 }
 
 type GetConfig struct {
@@ -1102,7 +1215,7 @@ type GetConfig struct {
 
 func (x *GetConfig) Reset() {
 	*x = GetConfig{}
-	mi := &file_center_proto_msgTypes[12]
+	mi := &file_center_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1227,7 @@ func (x *GetConfig) String() string {
 func (*GetConfig) ProtoMessage() {}
 
 func (x *GetConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[12]
+	mi := &file_center_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1240,7 @@ func (x *GetConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfig.ProtoReflect.Descriptor instead.
 func (*GetConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{12}
+	return file_center_proto_rawDescGZIP(), []int{13}
 }
 
 // GetFrozen reads the frozen set of a frozen or published interval. For a withheld
@@ -1141,7 +1254,7 @@ type GetFrozen struct {
 
 func (x *GetFrozen) Reset() {
 	*x = GetFrozen{}
-	mi := &file_center_proto_msgTypes[13]
+	mi := &file_center_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1266,7 @@ func (x *GetFrozen) String() string {
 func (*GetFrozen) ProtoMessage() {}
 
 func (x *GetFrozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[13]
+	mi := &file_center_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1279,7 @@ func (x *GetFrozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFrozen.ProtoReflect.Descriptor instead.
 func (*GetFrozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{13}
+	return file_center_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetFrozen) GetInterval() uint32 {
@@ -1189,7 +1302,7 @@ type StoreEpochKey struct {
 
 func (x *StoreEpochKey) Reset() {
 	*x = StoreEpochKey{}
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1314,7 @@ func (x *StoreEpochKey) String() string {
 func (*StoreEpochKey) ProtoMessage() {}
 
 func (x *StoreEpochKey) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1327,7 @@ func (x *StoreEpochKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEpochKey.ProtoReflect.Descriptor instead.
 func (*StoreEpochKey) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{14}
+	return file_center_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreEpochKey) GetMeterKey() []byte {
@@ -1245,7 +1358,7 @@ type AddressBackup struct {
 
 func (x *AddressBackup) Reset() {
 	*x = AddressBackup{}
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1370,7 @@ func (x *AddressBackup) String() string {
 func (*AddressBackup) ProtoMessage() {}
 
 func (x *AddressBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1383,7 @@ func (x *AddressBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressBackup.ProtoReflect.Descriptor instead.
 func (*AddressBackup) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{15}
+	return file_center_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddressBackup) GetEpoch() uint32 {
@@ -1304,7 +1417,7 @@ type LocateMeter struct {
 
 func (x *LocateMeter) Reset() {
 	*x = LocateMeter{}
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1429,7 @@ func (x *LocateMeter) String() string {
 func (*LocateMeter) ProtoMessage() {}
 
 func (x *LocateMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1442,7 @@ func (x *LocateMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMeter.ProtoReflect.Descriptor instead.
 func (*LocateMeter) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{16}
+	return file_center_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LocateMeter) GetMeterKey() []byte {
@@ -1355,7 +1468,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1480,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1493,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{17}
+	return file_center_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Freeze) GetInterval() uint32 {
@@ -1436,7 +1549,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1561,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1574,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{18}
+	return file_center_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Count) GetInterval() uint32 {
@@ -1510,7 +1623,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1635,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1648,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{19}
+	return file_center_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Publish) GetInterval() uint32 {
@@ -1594,7 +1707,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1719,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1732,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{20}
+	return file_center_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetCode() Code {
@@ -1681,7 +1794,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1806,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1819,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -1742,7 +1855,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1867,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1880,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -1823,7 +1936,7 @@ type NeighborhoodConfig struct {
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1948,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1961,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -1900,7 +2013,7 @@ type EpochConfig struct {
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2025,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2038,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{24}
+	return file_center_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -1966,7 +2079,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[25]
+	mi := &file_center_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2091,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[25]
+	mi := &file_center_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2104,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{25}
+	return file_center_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -2060,17 +2173,27 @@ const file_center_proto_rawDesc = "" +
 	"assignment\x12+\n" +
 	"\aresults\x18\x04 \x03(\v2\x11.fogsum.v1.ResultR\aresults\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\x12)\n" +
-	"\x10center_addresses\x18\x14 \x03(\tR\x0fcenterAddresses\"\x97\x02\n" +
+	"\x10center_addresses\x18\x14 \x03(\tR\x0fcenterAddresses\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x1f.fogsum.v1.AssignedNeighborhoodR\rneighborhoods\x12(\n" +
 	"\x05peers\x18\x03 \x03(\v2\x12.fogsum.v1.FogPeerR\x05peers\x12,\n" +
 	"\x06meshes\x18\x04 \x03(\v2\x14.fogsum.v1.MeshStateR\x06meshes\x12P\n" +
-	"\x14former_neighborhoods\x18\x05 \x03(\v2\x1d.fogsum.v1.FormerNeighborhoodR\x13formerNeighborhoods\"T\n" +
+	"\x14former_neighborhoods\x18\x05 \x03(\v2\x1d.fogsum.v1.FormerNeighborhoodR\x13formerNeighborhoods\x12)\n" +
+	"\x10certificate_keys\x18\x06 \x03(\fR\x0fcertificateKeys\"{\n" +
 	"\x12FormerNeighborhood\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x1a\n" +
-	"\breplicas\x18\x02 \x03(\rR\breplicas\"\xb4\x01\n" +
+	"\breplicas\x18\x02 \x03(\rR\breplicas\x12%\n" +
+	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\xc8\x01\n" +
+	"\x12ReplicaCertificate\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
+	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\x12\x1f\n" +
+	"\vrpc_address\x18\x05 \x01(\tR\n" +
+	"rpcAddress\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"\xb4\x01\n" +
 	"\x04Mesh\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -2084,14 +2207,15 @@ const file_center_proto_rawDesc = "" +
 	"\tMeshState\x12#\n" +
 	"\x04mesh\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
-	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"\xc3\x01\n" +
+	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"\x84\x02\n" +
 	"\x14AssignedNeighborhood\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12\x12\n" +
 	"\x04mesh\x18\x03 \x01(\rR\x04mesh\x12#\n" +
 	"\rreplica_since\x18\x04 \x03(\rR\freplicaSince\x12'\n" +
 	"\x0fformer_replicas\x18\n" +
-	" \x03(\rR\x0eformerReplicas\">\n" +
+	" \x03(\rR\x0eformerReplicas\x12?\n" +
+	"\vcertificate\x18\v \x01(\v2\x1d.fogsum.v1.ReplicaCertificateR\vcertificate\">\n" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
@@ -2212,77 +2336,79 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
 	(*ExchangeResponse)(nil),     // 2: fogsum.v1.ExchangeResponse
 	(*Assignment)(nil),           // 3: fogsum.v1.Assignment
 	(*FormerNeighborhood)(nil),   // 4: fogsum.v1.FormerNeighborhood
-	(*Mesh)(nil),                 // 5: fogsum.v1.Mesh
-	(*Radio)(nil),                // 6: fogsum.v1.Radio
-	(*MeshState)(nil),            // 7: fogsum.v1.MeshState
-	(*AssignedNeighborhood)(nil), // 8: fogsum.v1.AssignedNeighborhood
-	(*FogPeer)(nil),              // 9: fogsum.v1.FogPeer
-	(*Operation)(nil),            // 10: fogsum.v1.Operation
-	(*Lead)(nil),                 // 11: fogsum.v1.Lead
-	(*GetState)(nil),             // 12: fogsum.v1.GetState
-	(*GetConfig)(nil),            // 13: fogsum.v1.GetConfig
-	(*GetFrozen)(nil),            // 14: fogsum.v1.GetFrozen
-	(*StoreEpochKey)(nil),        // 15: fogsum.v1.StoreEpochKey
-	(*AddressBackup)(nil),        // 16: fogsum.v1.AddressBackup
-	(*LocateMeter)(nil),          // 17: fogsum.v1.LocateMeter
-	(*Freeze)(nil),               // 18: fogsum.v1.Freeze
-	(*Count)(nil),                // 19: fogsum.v1.Count
-	(*Publish)(nil),              // 20: fogsum.v1.Publish
-	(*Result)(nil),               // 21: fogsum.v1.Result
-	(*Member)(nil),               // 22: fogsum.v1.Member
-	(*GroupState)(nil),           // 23: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 24: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 25: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 26: fogsum.v1.Frozen
-	(*LinkMeasurement)(nil),      // 27: fogsum.v1.LinkMeasurement
-	(*SetDiagnosis)(nil),         // 28: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 29: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 30: fogsum.v1.Diagnosis
+	(*ReplicaCertificate)(nil),   // 5: fogsum.v1.ReplicaCertificate
+	(*Mesh)(nil),                 // 6: fogsum.v1.Mesh
+	(*Radio)(nil),                // 7: fogsum.v1.Radio
+	(*MeshState)(nil),            // 8: fogsum.v1.MeshState
+	(*AssignedNeighborhood)(nil), // 9: fogsum.v1.AssignedNeighborhood
+	(*FogPeer)(nil),              // 10: fogsum.v1.FogPeer
+	(*Operation)(nil),            // 11: fogsum.v1.Operation
+	(*Lead)(nil),                 // 12: fogsum.v1.Lead
+	(*GetState)(nil),             // 13: fogsum.v1.GetState
+	(*GetConfig)(nil),            // 14: fogsum.v1.GetConfig
+	(*GetFrozen)(nil),            // 15: fogsum.v1.GetFrozen
+	(*StoreEpochKey)(nil),        // 16: fogsum.v1.StoreEpochKey
+	(*AddressBackup)(nil),        // 17: fogsum.v1.AddressBackup
+	(*LocateMeter)(nil),          // 18: fogsum.v1.LocateMeter
+	(*Freeze)(nil),               // 19: fogsum.v1.Freeze
+	(*Count)(nil),                // 20: fogsum.v1.Count
+	(*Publish)(nil),              // 21: fogsum.v1.Publish
+	(*Result)(nil),               // 22: fogsum.v1.Result
+	(*Member)(nil),               // 23: fogsum.v1.Member
+	(*GroupState)(nil),           // 24: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 25: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 26: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 27: fogsum.v1.Frozen
+	(*LinkMeasurement)(nil),      // 28: fogsum.v1.LinkMeasurement
+	(*SetDiagnosis)(nil),         // 29: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 30: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 31: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
-	10, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
-	27, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
+	11, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
+	28, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
 	3,  // 2: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	21, // 3: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	8,  // 4: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
-	9,  // 5: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
-	7,  // 6: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
+	22, // 3: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	9,  // 4: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
+	10, // 5: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
+	8,  // 6: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
 	4,  // 7: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
-	6,  // 8: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
-	5,  // 9: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	22, // 10: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
-	12, // 11: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	13, // 12: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	14, // 13: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	18, // 14: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	20, // 15: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	19, // 16: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	15, // 17: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	16, // 18: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	17, // 19: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	11, // 20: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	28, // 21: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	29, // 22: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	22, // 23: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	0,  // 24: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	23, // 25: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	24, // 26: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	26, // 27: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	30, // 28: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	25, // 29: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	16, // 30: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	7,  // 8: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
+	6,  // 9: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	23, // 10: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	5,  // 11: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	13, // 12: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	14, // 13: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	15, // 14: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	19, // 15: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	21, // 16: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	20, // 17: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	16, // 18: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	17, // 19: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	18, // 20: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	12, // 21: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	29, // 22: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	30, // 23: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	23, // 24: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	0,  // 25: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	24, // 26: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	25, // 27: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	27, // 28: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	31, // 29: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	26, // 30: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	17, // 31: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2292,7 +2418,7 @@ func file_center_proto_init() {
 	}
 	file_diagnosis_proto_init()
 	file_link_proto_init()
-	file_center_proto_msgTypes[9].OneofWrappers = []any{
+	file_center_proto_msgTypes[10].OneofWrappers = []any{
 		(*Operation_GetState)(nil),
 		(*Operation_GetConfig)(nil),
 		(*Operation_GetFrozen)(nil),
@@ -2312,7 +2438,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

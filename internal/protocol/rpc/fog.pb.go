@@ -88,7 +88,9 @@ type Envelope struct {
 	// The shared meshes that the sender leads.
 	Meshes []*LeaderStatus `protobuf:"bytes,13,rep,name=meshes,proto3" json:"meshes,omitempty"`
 	// Ignored unless receiver_incarnation is current.
-	Messages      []*GroupMessage `protobuf:"bytes,14,rep,name=messages,proto3" json:"messages,omitempty"`
+	Messages []*GroupMessage `protobuf:"bytes,14,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The sender's, while receiver_incarnation is zero, for the neighborhoods whose records the receiver may have.
+	Certificates  []*ReplicaCertificate `protobuf:"bytes,15,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *Envelope) GetMeshes() []*LeaderStatus {
 func (x *Envelope) GetMessages() []*GroupMessage {
 	if x != nil {
 		return x.Messages
+	}
+	return nil
+}
+
+func (x *Envelope) GetCertificates() []*ReplicaCertificate {
+	if x != nil {
+		return x.Certificates
 	}
 	return nil
 }
@@ -746,6 +755,7 @@ type Sync struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fence         uint64                 `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	Inventory     []*Inventory           `protobuf:"bytes,2,rep,name=inventory,proto3" json:"inventory,omitempty"`
+	Certificate   *ReplicaCertificate    `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +800,13 @@ func (x *Sync) GetFence() uint64 {
 func (x *Sync) GetInventory() []*Inventory {
 	if x != nil {
 		return x.Inventory
+	}
+	return nil
+}
+
+func (x *Sync) GetCertificate() *ReplicaCertificate {
+	if x != nil {
+		return x.Certificate
 	}
 	return nil
 }
@@ -1072,7 +1089,7 @@ var File_fog_proto protoreflect.FileDescriptor
 const file_fog_proto_rawDesc = "" +
 	"\n" +
 	"\tfog.proto\x12\rfogsum.fog.v3\x1a\fcenter.proto\"\x11\n" +
-	"\x0fDeliverResponse\"\x8b\x04\n" +
+	"\x0fDeliverResponse\"\xce\x04\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\x14receiver_incarnation\x18\x02 \x01(\x04R\x13receiverIncarnation\x12\x1a\n" +
@@ -1090,7 +1107,8 @@ const file_fog_proto_rawDesc = "" +
 	"awaitsDisk\x12#\n" +
 	"\rdurable_batch\x18\f \x01(\x04R\fdurableBatch\x123\n" +
 	"\x06meshes\x18\r \x03(\v2\x1b.fogsum.fog.v3.LeaderStatusR\x06meshes\x127\n" +
-	"\bmessages\x18\x0e \x03(\v2\x1b.fogsum.fog.v3.GroupMessageR\bmessages\"\xd1\x02\n" +
+	"\bmessages\x18\x0e \x03(\v2\x1b.fogsum.fog.v3.GroupMessageR\bmessages\x12A\n" +
+	"\fcertificates\x18\x0f \x03(\v2\x1d.fogsum.v1.ReplicaCertificateR\fcertificates\"\xd1\x02\n" +
 	"\fLeaderStatus\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
@@ -1138,10 +1156,11 @@ const file_fog_proto_rawDesc = "" +
 	"\x06append\x18\x04 \x01(\v2\x15.fogsum.fog.v3.AppendH\x00R\x06append\x12.\n" +
 	"\x06uplink\x18\x05 \x01(\v2\x14.fogsum.fog.v3.RelayH\x00R\x06uplink\x122\n" +
 	"\bdownlink\x18\x06 \x01(\v2\x14.fogsum.fog.v3.RelayH\x00R\bdownlinkB\x06\n" +
-	"\x04kind\"T\n" +
+	"\x04kind\"\x95\x01\n" +
 	"\x04Sync\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x126\n" +
-	"\tinventory\x18\x02 \x03(\v2\x18.fogsum.fog.v3.InventoryR\tinventory\"\x91\x01\n" +
+	"\tinventory\x18\x02 \x03(\v2\x18.fogsum.fog.v3.InventoryR\tinventory\x12?\n" +
+	"\vcertificate\x18\x03 \x01(\v2\x1d.fogsum.v1.ReplicaCertificateR\vcertificate\"\x91\x01\n" +
 	"\tSyncReply\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x126\n" +
 	"\tinventory\x18\x02 \x03(\v2\x18.fogsum.fog.v3.InventoryR\tinventory\x12\x18\n" +
@@ -1176,39 +1195,42 @@ func file_fog_proto_rawDescGZIP() []byte {
 
 var file_fog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fog_proto_goTypes = []any{
-	(*DeliverResponse)(nil), // 0: fogsum.fog.v3.DeliverResponse
-	(*Envelope)(nil),        // 1: fogsum.fog.v3.Envelope
-	(*LeaderStatus)(nil),    // 2: fogsum.fog.v3.LeaderStatus
-	(*CollectorState)(nil),  // 3: fogsum.fog.v3.CollectorState
-	(*Heads)(nil),           // 4: fogsum.fog.v3.Heads
-	(*Absence)(nil),         // 5: fogsum.fog.v3.Absence
-	(*GroupMessage)(nil),    // 6: fogsum.fog.v3.GroupMessage
-	(*Sync)(nil),            // 7: fogsum.fog.v3.Sync
-	(*SyncReply)(nil),       // 8: fogsum.fog.v3.SyncReply
-	(*Inventory)(nil),       // 9: fogsum.fog.v3.Inventory
-	(*Append)(nil),          // 10: fogsum.fog.v3.Append
-	(*Relay)(nil),           // 11: fogsum.fog.v3.Relay
-	(*Member)(nil),          // 12: fogsum.v1.Member
+	(*DeliverResponse)(nil),    // 0: fogsum.fog.v3.DeliverResponse
+	(*Envelope)(nil),           // 1: fogsum.fog.v3.Envelope
+	(*LeaderStatus)(nil),       // 2: fogsum.fog.v3.LeaderStatus
+	(*CollectorState)(nil),     // 3: fogsum.fog.v3.CollectorState
+	(*Heads)(nil),              // 4: fogsum.fog.v3.Heads
+	(*Absence)(nil),            // 5: fogsum.fog.v3.Absence
+	(*GroupMessage)(nil),       // 6: fogsum.fog.v3.GroupMessage
+	(*Sync)(nil),               // 7: fogsum.fog.v3.Sync
+	(*SyncReply)(nil),          // 8: fogsum.fog.v3.SyncReply
+	(*Inventory)(nil),          // 9: fogsum.fog.v3.Inventory
+	(*Append)(nil),             // 10: fogsum.fog.v3.Append
+	(*Relay)(nil),              // 11: fogsum.fog.v3.Relay
+	(*ReplicaCertificate)(nil), // 12: fogsum.v1.ReplicaCertificate
+	(*Member)(nil),             // 13: fogsum.v1.Member
 }
 var file_fog_proto_depIdxs = []int32{
 	2,  // 0: fogsum.fog.v3.Envelope.meshes:type_name -> fogsum.fog.v3.LeaderStatus
 	6,  // 1: fogsum.fog.v3.Envelope.messages:type_name -> fogsum.fog.v3.GroupMessage
-	12, // 2: fogsum.fog.v3.LeaderStatus.members:type_name -> fogsum.v1.Member
-	5,  // 3: fogsum.fog.v3.LeaderStatus.absences:type_name -> fogsum.fog.v3.Absence
-	3,  // 4: fogsum.fog.v3.LeaderStatus.collectors:type_name -> fogsum.fog.v3.CollectorState
-	4,  // 5: fogsum.fog.v3.LeaderStatus.heads:type_name -> fogsum.fog.v3.Heads
-	7,  // 6: fogsum.fog.v3.GroupMessage.sync:type_name -> fogsum.fog.v3.Sync
-	8,  // 7: fogsum.fog.v3.GroupMessage.sync_reply:type_name -> fogsum.fog.v3.SyncReply
-	10, // 8: fogsum.fog.v3.GroupMessage.append:type_name -> fogsum.fog.v3.Append
-	11, // 9: fogsum.fog.v3.GroupMessage.uplink:type_name -> fogsum.fog.v3.Relay
-	11, // 10: fogsum.fog.v3.GroupMessage.downlink:type_name -> fogsum.fog.v3.Relay
-	9,  // 11: fogsum.fog.v3.Sync.inventory:type_name -> fogsum.fog.v3.Inventory
-	9,  // 12: fogsum.fog.v3.SyncReply.inventory:type_name -> fogsum.fog.v3.Inventory
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 2: fogsum.fog.v3.Envelope.certificates:type_name -> fogsum.v1.ReplicaCertificate
+	13, // 3: fogsum.fog.v3.LeaderStatus.members:type_name -> fogsum.v1.Member
+	5,  // 4: fogsum.fog.v3.LeaderStatus.absences:type_name -> fogsum.fog.v3.Absence
+	3,  // 5: fogsum.fog.v3.LeaderStatus.collectors:type_name -> fogsum.fog.v3.CollectorState
+	4,  // 6: fogsum.fog.v3.LeaderStatus.heads:type_name -> fogsum.fog.v3.Heads
+	7,  // 7: fogsum.fog.v3.GroupMessage.sync:type_name -> fogsum.fog.v3.Sync
+	8,  // 8: fogsum.fog.v3.GroupMessage.sync_reply:type_name -> fogsum.fog.v3.SyncReply
+	10, // 9: fogsum.fog.v3.GroupMessage.append:type_name -> fogsum.fog.v3.Append
+	11, // 10: fogsum.fog.v3.GroupMessage.uplink:type_name -> fogsum.fog.v3.Relay
+	11, // 11: fogsum.fog.v3.GroupMessage.downlink:type_name -> fogsum.fog.v3.Relay
+	9,  // 12: fogsum.fog.v3.Sync.inventory:type_name -> fogsum.fog.v3.Inventory
+	12, // 13: fogsum.fog.v3.Sync.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	9,  // 14: fogsum.fog.v3.SyncReply.inventory:type_name -> fogsum.fog.v3.Inventory
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fog_proto_init() }

@@ -12,7 +12,11 @@ import (
 
 // Only fog0 and fog1 hold the report, and its meter is dark.
 func TestReceiptedReportSurvivesTheReplacementOfItsReplicas(t *testing.T) {
-	for name, restarted := range map[string][]int{"no restart": nil, "former replicas restart": {0, 1}} {
+	for name, faults := range map[string]struct{ restarted, withoutCenter []int }{
+		"no restart":                      {},
+		"former replicas restart":         {restarted: []int{0, 1}},
+		"former replicas lack the center": {withoutCenter: []int{0, 1}},
+	} {
 		runForSeeds(t, name, 4, func(t *testing.T, plan Plan) {
 			plan.Timing, plan.FogCount, plan.Burst = longTiming, 5, time.Second
 			plan.Mesh.NATTimeout, plan.HasScriptedOutage = plan.Timing.Cutoff, true
@@ -21,7 +25,14 @@ func TestReceiptedReportSurvivesTheReplacementOfItsReplicas(t *testing.T) {
 			changeTime := closeTime + 40*time.Second
 			s.scheduleFault(MeterDark, closeTime, changeTime+time.Second, 1) // It keeps the total open.
 			s.scheduleFault(FogPartition, closeTime-3*time.Second, changeTime+20*time.Second, 2)
-			s.scheduleFault(FogCrash, changeTime+time.Millisecond, changeTime+time.Second, restarted...)
+			s.scheduleFault(FogCrash, changeTime+time.Millisecond, changeTime+time.Second, faults.restarted...)
+			for _, index := range faults.withoutCenter {
+				s.scheduleAt(changeTime-time.Second, func() {
+					s.fogs[index].disconnectFrom(centerEndpoints, s.getHealTime())
+					// fog2 would otherwise copy the report from the old leader.
+					s.fogs[index].disconnectFrom(1<<s.fogs[2].endpoint, changeTime+time.Minute)
+				})
+			}
 			s.scheduleAt(changeTime, func() {
 				if holders := s.meters[0].readings[firstInterval].holders; !slices.Equal(holders, s.fogs[:2]) {
 					t.Fatalf("the report has %d holders, expected fog0 and fog1", len(holders))

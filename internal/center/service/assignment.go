@@ -1,0 +1,81 @@
+package service
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+func (s *Service) buildAssignment(state *ledger.State, node uint32) *rpc.Assignment {
+	assignment := &rpc.Assignment{Version: state.GetFogNode(node).AssignmentVersion}
+	var peers []uint32
+	groups := state.ListAssignedGroups(node)
+	var formerGroups []*ledger.Group
+	for _, group := range groups {
+		formerReplicas := state.SelectFogNodes(group.FormerReplicas)
+		assignment.Neighborhoods = append(assignment.Neighborhoods, &rpc.AssignedNeighborhood{
+			Neighborhood: group.Number, ConfigVersion: group.ConfigVersion, Mesh: group.Mesh,
+			ReplicaSince: group.ReplicaSince, FormerReplicas: formerReplicas,
+			Certificate: s.signCertificate(state, group, node),
+		})
+		peers = append(peers, formerReplicas...)
+	}
+	for number, group := range state.Groups() {
+		if slices.Contains(group.FormerReplicas, node) {
+			assignment.FormerNeighborhoods = append(assignment.FormerNeighborhoods, &rpc.FormerNeighborhood{
+				Neighborhood: number, Replicas: group.Replicas, ConfigVersion: group.ConfigVersion,
+			})
+			peers, formerGroups = append(peers, group.Replicas...), append(formerGroups, group)
+		}
+	}
+	assignment.CertificateKeys = s.listSigningKeys(slices.Concat(groups, formerGroups))
+	for _, mesh := range state.ListAssignedMeshes(node) {
+		assignment.Meshes = append(assignment.Meshes, &rpc.MeshState{
+			Mesh: mesh.Definition, Fence: mesh.Fence, Members: mesh.Members,
+		})
+		peers = append(peers, mesh.Definition.Replicas...)
+	}
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
+		if peer != node {
+			assignment.Peers = append(assignment.Peers, &rpc.FogPeer{
+				Node: peer, RpcAddress: state.GetFogNode(peer).Definition.RpcAddress,
+			})
+		}
+	}
+	return assignment
+}
+
+// signCertificate uses the oldest key that an unsettled interval needs, because a replica that is cut off
+// may not know a newer one. It returns nil for a group without a roster.
+func (s *Service) signCertificate(state *ledger.State, group *ledger.Group, node uint32) *rpc.ReplicaCertificate {
+	rosters := group.ListUnsettledRosters()
+	if len(rosters) == 0 {
+		return nil
+	}
+	certificate := &rpc.ReplicaCertificate{
+		Neighborhood: group.Number, ConfigVersion: group.ConfigVersion,
+		Node: node, RpcAddress: state.GetFogNode(node).Definition.RpcAddress,
+	}
+	if mesh := state.GetMesh(group.Mesh); len(mesh.GetMembers()) > 0 && mesh.Members[0].Node == node {
+		certificate.Fence = mesh.Fence
+	}
+	certificate.Sign(s.config.Deployment.ID, s.getSecrets(rosters[0].Center.Serial).Signing)
+	return certificate
+}
+
+// listSigningKeys returns the distinct public signing keys of the rosters of groups.
+func (s *Service) listSigningKeys(groups []*ledger.Group) (publicKeys [][]byte) {
+	var serials []uint16
+	for _, group := range groups {
+		for _, r := range group.Rosters {
+			if serial := r.Center.Serial; !slices.Contains(serials, serial) {
+				serials = append(serials, serial)
+				publicKeys = append(publicKeys, s.getSecrets(serial).Signing[ed25519.SeedSize:])
+			}
+		}
+	}
+	return publicKeys
+}
