@@ -62,8 +62,8 @@ func parseFrame(data []byte) (payload []byte, size int, valid bool) {
 }
 
 // readFrames is splitFrames for a file of size bytes, of which it keeps one frame in memory for as long
-// as they are valid. A payload is valid only during the call of visit.
-func readFrames(file io.ReaderAt, size int64, visit func(payload []byte)) (damaged bool, err error) {
+// as they are valid. A payload is valid only during the call of visit. validEnd is the offset of the first invalid byte.
+func readFrames(file io.ReaderAt, size int64, visit func(payload []byte)) (validEnd int64, damaged bool, err error) {
 	reader, offset := bufio.NewReader(io.NewSectionReader(file, 0, size)), int64(0)
 	for frame := []byte(nil); ; offset += int64(len(frame)) {
 		header, _ := reader.Peek(frameHeaderSize) // The read of the tail reports an error.
@@ -73,7 +73,7 @@ func readFrames(file io.ReaderAt, size int64, visit func(payload []byte)) (damag
 		}
 		frame = slices.Grow(frame[:0], int(frameSize))[:frameSize]
 		if _, err := io.ReadFull(reader, frame); err != nil {
-			return false, err
+			return 0, false, err
 		}
 		payload, _, valid := parseFrame(frame)
 		if !valid {
@@ -84,13 +84,13 @@ func readFrames(file io.ReaderAt, size int64, visit func(payload []byte)) (damag
 	start := offset % sectorSize
 	tail := make([]byte, size-offset+start)
 	if _, err := io.ReadFull(io.NewSectionReader(file, offset-start, size), tail); err != nil {
-		return false, err
+		return 0, false, err
 	}
 	payloads, damaged := splitFrames(tail, int(start))
 	for _, payload := range payloads {
 		visit(payload)
 	}
-	return damaged, nil
+	return offset, damaged, nil
 }
 
 // splitFrames returns the payload of every valid frame of file from offset start on. It reports

@@ -10,7 +10,7 @@ import (
 
 // A meter chooses the bytes of its record, so they can be a valid frame.
 func readAllFrames(file []byte) (payloads [][]byte, damaged bool) {
-	damaged, err := readFrames(bytes.NewReader(file), int64(len(file)), func(payload []byte) {
+	_, damaged, err := readFrames(bytes.NewReader(file), int64(len(file)), func(payload []byte) {
 		payloads = append(payloads, bytes.Clone(payload))
 	})
 	return payloads, schemetest.Must(damaged, err)

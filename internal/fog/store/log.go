@@ -35,7 +35,8 @@ type Log struct {
 	directory              string
 	owner                  string
 	lock                   io.Closer
-	file                   vfs.File
+	file, syncedSizeFile   vfs.File
+	size                   int64
 	nonce, payload, buffer []byte
 	damaged                bool
 }
@@ -53,6 +54,10 @@ func Open(fileSystem vfs.FS, directory, owner string) (*Log, *State, error) {
 	}
 	log := &Log{fs: fileSystem, directory: directory, owner: owner, lock: lock}
 	state, err := log.load()
+	if err == nil {
+		log.syncedSizeFile, err = fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, syncedSizeName),
+			vfs.WriteCategoryUnspecified)
+	}
 	if err == nil {
 		// After a crash or a failed fsync, what was read may exist in the page
 		// cache alone. Rewriting it makes all of state durable.
@@ -94,7 +99,7 @@ func (l *Log) load() (*State, error) {
 	var headerError error
 	var nonce []byte
 	isFirstFrame, hasInvalidFrame := true, false
-	isDamaged, err := readFrames(file, info.Size(), func(frame []byte) {
+	validEnd, isDamaged, err := readFrames(file, info.Size(), func(frame []byte) {
 		if isFirstFrame && bytes.HasPrefix(frame, []byte(headerPrefix)) {
 			header, suffix, _ := bytes.Cut(frame, []byte(nonceSeparator))
 			if nonce = bytes.Clone(suffix); !l.isOwnHeader(header) {
@@ -106,8 +111,9 @@ func (l *Log) load() (*State, error) {
 		}
 		isFirstFrame = false
 	})
-	l.damaged = isDamaged || hasInvalidFrame || isFirstFrame
-	return state, errors.Join(err, headerError)
+	syncedSize, sizeError := l.readSyncedSize(nonce)
+	l.damaged = isDamaged || hasInvalidFrame || isFirstFrame || validEnd < syncedSize
+	return state, errors.Join(err, headerError, sizeError)
 }
 
 // cutNonce returns the rest of frame, and whether that begins with nonce. nonce is empty if the header is lost or
@@ -129,7 +135,7 @@ func (l *Log) Apply(write *Write) error {
 		return l.writeFrames(write.Frames)
 	}
 	temporaryPath := l.fs.PathJoin(l.directory, temporaryName)
-	if err := l.closeFile(); err != nil {
+	if err := closeFile(&l.file); err != nil {
 		return err
 	}
 	file, err := l.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
@@ -139,7 +145,8 @@ func (l *Log) Apply(write *Write) error {
 	l.file, l.nonce = file, make([]byte, nonceSize)
 	_, _ = rand.Read(l.nonce[copy(l.nonce, noncePrefix):]) // it never fails
 	header := slices.Concat(l.formatHeader(formatVersion), []byte(nonceSeparator), l.nonce)
-	if _, err := file.Write(appendHeaderAndPayload(nil, header, 0)); err != nil {
+	l.size = 0
+	if err := l.writeBytes(appendHeaderAndPayload(nil, header, 0)); err != nil {
 		return err
 	}
 	if err := l.writeFrames(write.Frames); err != nil {
@@ -155,11 +162,20 @@ func (l *Log) writeFrames(payloads iter.Seq[[]byte]) error {
 	for payload := range payloads {
 		l.payload = append(append(l.payload[:0], l.nonce...), payload...)
 		l.buffer = appendFrame(l.buffer[:0], l.payload)
-		if _, err := l.file.Write(l.buffer); err != nil {
+		if err := l.writeBytes(l.buffer); err != nil {
 			return err
 		}
 	}
-	return l.file.SyncData()
+	if err := l.file.SyncData(); err != nil {
+		return err
+	}
+	return l.writeSyncedSize()
+}
+
+func (l *Log) writeBytes(data []byte) error {
+	writtenCount, err := l.file.Write(data)
+	l.size += int64(writtenCount)
+	return err
 }
 
 func (l *Log) syncDirectory(path string) error {
@@ -170,13 +186,15 @@ func (l *Log) syncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func (l *Log) closeFile() error {
-	file := l.file
-	if l.file = nil; file == nil {
+func closeFile(field *vfs.File) error {
+	file := *field
+	if *field = nil; file == nil {
 		return nil
 	}
 	return file.Close()
 }
 
 // Close releases the directory.
-func (l *Log) Close() error { return errors.Join(l.closeFile(), l.lock.Close()) }
+func (l *Log) Close() error {
+	return errors.Join(closeFile(&l.file), closeFile(&l.syncedSizeFile), l.lock.Close())
+}
