@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"fmt"
@@ -129,14 +130,25 @@ func (c *change) buildRosters() (roster.Schedule, error) {
 			return nil, err
 		}
 	}
-	c.spec.Newcomers = c.findNewcomers()
+	c.spec.Newcomers = c.findNewcomers(c.spec.Members)
 	rosters, err := c.buildExtension()
 	if err != nil {
 		return nil, err
 	}
 	spec := c.spec
 	spec.Version += uint16(len(rosters))
-	next, err := roster.New(spec, rand.Reader)
+	var seed roster.Seed
+	rand.Read(seed[:])
+	backfill, err := c.buildBackfill(cmp.Or(rosters.GetLatest(), c.findAppliedPredecessor()), spec, seed)
+	if err != nil {
+		return nil, err
+	}
+	if backfill != nil {
+		rosters, c.keyOrigin = append(rosters, backfill), backfill.FirstInterval
+		spec.Epoch, spec.Version = spec.Epoch+1, spec.Version+1
+		spec.ExpiryInterval = min(spec.ExpiryInterval, c.review.addDuration(c.keyOrigin, roster.MaxEpochLength))
+	}
+	next, err := roster.New(spec, bytes.NewReader(seed[:]))
 	for _, removal := range c.carriedRemovals {
 		if err == nil {
 			next, err = next.Amend(removal)
@@ -147,22 +159,6 @@ func (c *change) buildRosters() (roster.Schedule, error) {
 	}
 	next.Version = spec.Version
 	return append(rosters, next), nil
-}
-
-// buildExtension returns an amendment that extends the previous roster towards the new epoch, as far as the
-// lifetime of its keys allows, or nothing. Without it, no total between the two could be published.
-func (c *change) buildExtension() (roster.Schedule, error) {
-	previous := c.previous
-	if previous == nil || previous.IsClosing() || previous.Format != roster.CurrentFormat || c.isAbandoning ||
-		c.proposed.IsReset {
-		return nil, nil
-	}
-	expiry := min(c.spec.FirstInterval, c.getKeyExpiry(previous))
-	if expiry <= previous.ExpiryInterval {
-		return nil, nil
-	}
-	extended, err := previous.Amend(roster.Amendment{ExpiryInterval: expiry})
-	return roster.Schedule{extended}, err
 }
 
 // getKeyExpiry returns the interval from which meters refuse the keys in latest.

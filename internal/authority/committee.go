@@ -96,12 +96,12 @@ func (c *change) checkClosure() {
 	}
 }
 
-// findNewcomers returns the slots of spec.Members that have joined within peerWindow.
-func (c *change) findNewcomers() (newcomers slotset.Set) {
+// findNewcomers returns the slots of members that have joined within peerWindow.
+func (c *change) findNewcomers(members []roster.Member) (newcomers slotset.Set) {
 	if len(c.history.Memberships) == 0 {
 		return nil
 	}
-	for slot, member := range c.spec.Members {
+	for slot, member := range members {
 		meter := c.getIdentity(member)
 		if !c.isContinuing(meter) || meter.Current.JoinVersion > c.history.Memberships[0].Version {
 			newcomers.Add(slot)

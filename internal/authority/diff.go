@@ -39,9 +39,16 @@ func (c *change) writeHeading(output io.Writer) {
 	if c.epochReason != "" {
 		kind = fmt.Sprintf("starts epoch %d (%s)", next.Epoch, c.epochReason)
 	}
-	if extended := c.rosters[0]; c.epochReason != "" && extended != next {
-		fmt.Fprintf(output, "neighborhood %q: version %d amends epoch %d, which then expires %s\n",
-			next.NeighborhoodID, extended.Version, extended.Epoch, c.review.formatInterval(extended.ExpiryInterval))
+	for _, r := range c.rosters {
+		switch expiry := c.review.formatInterval(r.ExpiryInterval); {
+		case c.epochReason == "" || r == next:
+		case r.Epoch == c.previous.Epoch:
+			fmt.Fprintf(output, "neighborhood %q: version %d amends epoch %d, which then expires %s\n",
+				r.NeighborhoodID, r.Version, r.Epoch, expiry)
+		default:
+			fmt.Fprintf(output, "neighborhood %q: version %d starts epoch %d, which backfills the expired roster "+
+				"from %s to %s\n", r.NeighborhoodID, r.Version, r.Epoch, c.review.formatInterval(r.FirstInterval), expiry)
+		}
 	}
 	fmt.Fprintf(output, "neighborhood %q: version %d %s\n", next.NeighborhoodID, next.Version, kind)
 	fmt.Fprintf(output, "  %d -> %d meters; %s; %s; from %s; expires %s\n",

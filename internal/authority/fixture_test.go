@@ -280,11 +280,16 @@ func (f *fixture) tryApply(signed *enrollmentpb.SignedRosters) error {
 		return err
 	}
 	before := f.fleet.Rosters
-	for _, encoded := range request.Rosters {
+	for index, encoded := range request.Rosters {
 		next := schemetest.Must(roster.Parse(encoded))
 		schedule := f.findSchedule(next.NeighborhoodID)
 		f.requireSuccess(next.Verify(f.fleet.Deployment))
-		if err := schedule.CheckNext(next, f.fleet.Deployment.Timing.IntervalAt(f.now)+roster.MinLead); err != nil {
+		earliestChange := f.fleet.Deployment.Timing.IntervalAt(f.now) + roster.MinLead
+		if index+1 < len(request.Rosters) &&
+			schedule.IsBackfill(next, schemetest.Must(roster.Parse(request.Rosters[index+1]))) {
+			earliestChange = next.FirstInterval
+		}
+		if err := schedule.CheckNext(next, earliestChange); err != nil {
 			f.fleet.Rosters = before
 			return err
 		}

@@ -1,7 +1,6 @@
 package authority_test
 
 import (
-	"fmt"
 	"testing"
 
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -38,18 +37,4 @@ func (f *fixture) signReviewedProposal(proposal *enrollmentpb.RosterProposal) er
 	}
 	_, _, err := f.signProposal(proposal)
 	return err
-}
-
-func TestRenewalAfterTheDefaultValidityLeavesNoIntervalWithoutARoster(t *testing.T) {
-	f := newFixture(t)
-	first := f.findRoster("small").FirstInterval
-	f.now = f.now.Add(50 * day)
-	f.applyRenewal()
-	knownbug.Expect(t, "expired-roster", "no roster covers", func() error {
-		expiry, next := f.findSchedule("small").FindRoster(first).ExpiryInterval, f.findRoster("small").FirstInterval
-		if expiry < next {
-			return fmt.Errorf("no roster covers the intervals from %d to %d", expiry, next)
-		}
-		return nil
-	})
 }

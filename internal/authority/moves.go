@@ -53,6 +53,9 @@ func (c *change) listLinks() (links []*enrollmentpb.StepLink) {
 func (r *Review) linkUnappliedMoves() error {
 	for pending := slices.Clone(r.changes); len(pending) > 0; pending = pending[1:] {
 		c := pending[0]
+		if err := c.linkResetMoves(); err != nil {
+			return c.wrapError(err)
+		}
 		for _, step := range listStepsAfter(c.history, c.centerVersion) {
 			isCancelled := c.proposed.CancelsScheduled && step.FirstInterval >= r.proposal.EffectiveInterval
 			for _, link := range step.Links {
@@ -66,6 +69,28 @@ func (r *Review) linkUnappliedMoves() error {
 						other.isAbandoning, pending = true, append(pending, other)
 					}
 				}
+			}
+		}
+	}
+	return nil
+}
+
+// linkResetMoves makes the resets on both sides of a move start together, unless the center is known to hold that
+// move. It fails if the proposal cancels a scheduled move on one side only.
+func (c *change) linkResetMoves() error {
+	if !c.proposed.IsReset {
+		return nil
+	}
+	r := c.review
+	cancelsChanges := c.proposed.CancelsScheduled && c.schedule.FindNextChange(r.proposal.EffectiveInterval-1) != 0
+	for _, step := range c.history.Steps {
+		for _, link := range step.Links {
+			switch other := r.changeByNumber[link.Neighborhood]; {
+			case other == nil && cancelsChanges && step.FirstInterval >= r.proposal.EffectiveInterval:
+				return fmt.Errorf("it would cancel one side of a signed move with %q; reset both",
+					r.authority.signed[link.Neighborhood].GetLatest().NeighborhoodID)
+			case other != nil && c.history.CenterVersion < step.Version && other.history.CenterVersion < link.Version:
+				c.linkWith(other)
 			}
 		}
 	}
@@ -124,17 +149,22 @@ func (r *Review) alignMoves() error {
 }
 
 // appendLinkedRosters adds to result the other side of each move that it has, transitively. It skips the
-// steps before the proposal was planned: the center either holds those, or refuses the file.
+// steps before the proposal was planned: the center either holds those, or refuses the file. A reset
+// needs no earlier roster, so there the other side's is what makes the center refuse a missed move.
 func (r *Review) appendLinkedRosters(result *enrollmentpb.SignedRosters) error {
 	isIncluded, pending := map[uint32]bool{}, slices.Clone(r.proposal.Rosters)
 	for _, proposed := range pending {
 		isIncluded[proposed.Neighborhood] = true
 	}
 	for ; len(pending) > 0; pending = pending[1:] {
-		for _, step := range listStepsAfter(r.authority.Histories[pending[0].Neighborhood], pending[0].BaseVersion) {
+		own, baseVersion := r.authority.Histories[pending[0].Neighborhood], pending[0].BaseVersion
+		if pending[0].IsReset {
+			baseVersion = own.GetCenterVersion()
+		}
+		for _, step := range listStepsAfter(own, baseVersion) {
 			for _, link := range step.Links {
 				history := r.authority.Histories[link.Neighborhood]
-				if pending[0].IsReset || step.FirstInterval < r.proposal.PlannedInterval ||
+				if !pending[0].IsReset && step.FirstInterval < r.proposal.PlannedInterval ||
 					isIncluded[link.Neighborhood] || history.CenterVersion >= link.Version {
 					continue
 				}

@@ -88,7 +88,9 @@ func (c *change) canCenterCatchUp() bool {
 // updateCenterVersion prefers the base version of a proposal that was planned later and signed
 // earlier. Otherwise a proposal that arrives late would abandon rosters that the center has applied.
 func (c *change) updateCenterVersion() {
-	c.centerVersion = c.proposed.BaseVersion
+	if c.centerVersion = c.proposed.BaseVersion; c.proposed.IsReset {
+		return // Its base version is the archive's, and says nothing of the center.
+	}
 	if planned := c.review.proposal.PlannedInterval; planned <= c.history.CenterInterval {
 		c.centerVersion = max(c.centerVersion, c.history.CenterVersion)
 	} else {
@@ -249,8 +251,9 @@ func (a *Authority) appendMissingRosters(
 		if result.EffectiveInterval == 0 || step.FirstInterval < result.EffectiveInterval {
 			result.EffectiveInterval = step.FirstInterval
 		}
-		if step.IsReplacement {
-			baseVersion, resumeVersion = step.BaseVersion, step.Version
+		if step.IsReplacement { // It has cleared the schedule, and may begin with a backfill epoch.
+			baseVersion = step.BaseVersion
+			resumeVersion = min(step.Version, uint32(a.signed[proposed.Neighborhood][0].Version))
 		}
 	}
 	for _, signed := range a.signed[proposed.Neighborhood] {

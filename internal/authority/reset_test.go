@@ -106,3 +106,65 @@ func TestResetClosesANeighborhoodThatTheArchiveLacks(t *testing.T) {
 		t.Errorf("the second reset has %d rosters, expected none for the closed neighborhood", len(rosters))
 	}
 }
+
+func TestResetOfOneNeighborhoodCarriesBothSidesOfAMove(t *testing.T) {
+	for _, id := range []string{"third", "large"} {
+		t.Run(id, func(t *testing.T) {
+			f := newMoveFixture(t)
+			f.requireSignature(f.scheduleLater(f.proposeChanges, "move,third-1,large"))
+			signed, _ := f.requireSignature(f.proposeReset(id))
+			f.applySigned(signed)
+			f.requireOneNeighborhood("third-1", "large")
+		})
+	}
+}
+
+func TestResetCarriesAMissedMoveOnlyWithBothSides(t *testing.T) {
+	for _, id := range []string{"third", "large"} {
+		t.Run(id, func(t *testing.T) {
+			f := newMoveFixture(t)
+			f.requireSignature(f.proposeChanges("move,third-1,large"))
+			f.now = f.now.Add(2 * day)
+			signed, _ := f.requireSignature(f.proposeReset(id))
+			f.requireText(f.tryApply(signed), "the earliest interval that can change")
+			signed, _ = f.requireSignature(f.proposeReset("third", "large"))
+			f.applySigned(signed)
+			f.requireOneNeighborhood("third-1", "large")
+		})
+	}
+}
+
+func TestResetPostponesBothSidesOfAnUnappliedMove(t *testing.T) {
+	f := newMoveFixture(t)
+	f.requireSignature(f.proposeChanges("move,third-1,large"))
+	f.requireSignature(f.scheduleLater(f.proposeChanges, "retire,large-9"))
+	signed, _ := f.requireSignature(f.proposeReset())
+	f.applySigned(signed)
+	f.requireOneNeighborhood("third-1", "large")
+}
+
+func TestResetCancelsBothSidesOfAMove(t *testing.T) {
+	for id, otherID := range map[string]string{"third": "large", "large": "third"} {
+		t.Run(id, func(t *testing.T) {
+			f := newMoveFixture(t)
+			f.applyProposal(f.scheduleLater(f.proposeChanges, "move,third-1,large"))
+			f.options.CancelsScheduled, f.omittedIDs = true, []string{otherID}
+			reset := f.proposeReset(id)
+			_, _, err := f.signProposal(reset)
+			f.requireText(err, "reset both")
+			f.omittedIDs = nil
+			signed, _ := f.requireSignature(reset)
+			f.applySigned(signed)
+			f.requireOneNeighborhood("third-1", "third")
+		})
+	}
+}
+
+func TestResetAfterAnAppliedMoveChangesOnlyItsNeighborhood(t *testing.T) {
+	f := newMoveFixture(t)
+	f.applyChanges("move,third-1,large")
+	f.now = f.now.Add(2 * day)
+	if count := len(f.signReset(f.proposeReset("large"))); count != 1 {
+		t.Errorf("the center gets %d rosters, expected 1", count)
+	}
+}

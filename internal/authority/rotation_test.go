@@ -100,8 +100,9 @@ func TestMissedRotationIsProposedAtOnce(t *testing.T) {
 	f.applyProposal(f.planRenewal(40).Proposal)
 	f.now = f.fleet.Deployment.Timing.StartTime(f.findRoster("large").FirstInterval).Add(45 * day)
 	f.applyRenewal()
-	if r := f.findRoster("large"); r.Epoch != 3 || r.FirstInterval != f.options.EffectiveInterval {
-		t.Errorf("epoch %d starts at interval %d, expected epoch 3 at %d",
+	// Epoch 3 backfills the intervals since the expiry.
+	if r := f.findRoster("large"); r.Epoch != 4 || r.FirstInterval != f.options.EffectiveInterval {
+		t.Errorf("epoch %d starts at interval %d, expected epoch 4 at %d",
 			r.Epoch, r.FirstInterval, f.options.EffectiveInterval)
 	}
 }

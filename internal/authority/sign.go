@@ -48,11 +48,6 @@ func (r *Review) signAndArchive() error {
 		return err
 	}
 	r.recordChanges()
-	for number, schedule := range a.signed {
-		if r.changeByNumber[number] == nil {
-			a.signed[number] = schedule.SelectFrom(r.currentInterval)
-		}
-	}
 	a.Deployment, a.ProposalDigests = r.proposal.Deployment, append(a.ProposalDigests, r.digest[:])
 	lines := []string{
 		fmt.Sprintf("signed %d rosters of proposal %x under certificate %d",

@@ -1,10 +1,6 @@
 package authority_test
 
-import (
-	"testing"
-
-	"fogsum.example/fogsum/internal/operator/enrollment"
-)
+import "testing"
 
 func TestHoldersThatAreScheduledToReturnCountAsLost(t *testing.T) {
 	f := newFixture(t)
@@ -35,21 +31,6 @@ func TestRostersOfAClockThatWasAheadAreAbandoned(t *testing.T) {
 		if r.IsIssuedAhead(f.options.PlannedInterval) || r.FirstInterval > f.options.EffectiveInterval {
 			t.Errorf("version %d of %s is issued in %d and starts in %d, expected at most %d",
 				r.Version, r.NeighborhoodID, r.IssuedInterval, r.FirstInterval, f.options.EffectiveInterval)
-		}
-	}
-}
-
-func TestNewEpochExtendsAnExpiredRosterWithinTheLifetimeOfItsKeys(t *testing.T) {
-	f := newFixture(t)
-	for _, absentDayCount := range []uint32{12, 50} {
-		options := f.advanceOptions()
-		options.ExpiryInterval = options.EffectiveInterval + 10*96
-		f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"small"}, options)))
-		f.now = f.now.AddDate(0, 0, int(absentDayCount))
-		f.applyRenewal()
-		expected := min(f.findRoster("small").FirstInterval, options.EffectiveInterval+45*96)
-		if expiry := f.findSchedule("small").FindRoster(options.EffectiveInterval).ExpiryInterval; expiry != expected {
-			t.Errorf("after %d days the roster expires at %d, expected %d", absentDayCount, expiry, expected)
 		}
 	}
 }

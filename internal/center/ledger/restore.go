@@ -149,12 +149,13 @@ func (u *update) restoreChange(change *rpc.ApplyRequest) error {
 	if err := u.applyChange(u.selectMissing(change), findEarliestChange); err != nil {
 		return err
 	}
-	for _, data := range change.Rosters {
+	if err := applyEachRoster(change.Rosters, func(next, following *roster.Roster) error {
 		// A reset reads the earlier rosters from tx, which a failed restore discards.
-		if err := errors.Join(u.putRoster(data, findEarliestChange), u.flushWrites()); err != nil {
-			return err
-		}
+		err := errors.Join(u.putRoster(next, following, findEarliestChange), u.flushWrites())
 		u.writes = nil
+		return err
+	}); err != nil {
+		return err
 	}
 	return u.checkRosterOrder()
 }

@@ -12,12 +12,9 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-// putRoster stores a roster whose signature and hashes the proposer has verified.
-func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) error {
-	next, err := roster.Parse(data)
-	if err != nil {
-		return Rejectf("%v", err)
-	}
+// putRoster stores a roster whose signature and hashes the proposer has verified. following is the
+// next one of the same change, or nil.
+func (u *update) putRoster(next, following *roster.Roster, findEarliestChange func(*Group) uint32) error {
 	group := u.GetGroup(next.Neighborhood)
 	if group == nil || group.Id != next.NeighborhoodID {
 		return Rejectf("roster of neighborhood %q: no neighborhood has that id and the number %d",
@@ -31,6 +28,9 @@ func (u *update) putRoster(data []byte, findEarliestChange func(*Group) uint32) 
 		return err
 	}
 	earliestChange := findEarliestChange(group)
+	if u.Metadata.FormatVersion > 3 && group.Rosters.IsBackfill(next, following) {
+		earliestChange = min(earliestChange, next.FirstInterval)
+	}
 	group = group.clone()
 	if err := u.revokeEpochs(group, next); err != nil {
 		return err
@@ -88,11 +88,27 @@ func (g *Group) addRoster(next *roster.Roster, earliestChange uint32, isFirst bo
 // putRosters stores rosters. Fog nodes serve epochs in ascending order of certificate and
 // version, so an amendment must come with a higher version of each later epoch.
 func (u *update) putRosters(rosters [][]byte, findEarliestChange func(*Group) uint32) error {
-	err := applyEach(rosters, func(data []byte) error { return u.putRoster(data, findEarliestChange) })
+	err := applyEachRoster(rosters, func(next, following *roster.Roster) error {
+		return u.putRoster(next, following, findEarliestChange)
+	})
 	if err != nil || len(rosters) == 0 {
 		return err
 	}
 	return u.checkRosterOrder()
+}
+
+// applyEachRoster calls apply with each of the encoded rosters and the one that follows it, or nil.
+func applyEachRoster(encoded [][]byte, apply func(next, following *roster.Roster) error) (err error) {
+	rosters := make([]*roster.Roster, len(encoded)+1)
+	for index, data := range encoded {
+		if rosters[index], err = roster.Parse(data); err != nil {
+			return Rejectf("%v", err)
+		}
+	}
+	for index := 0; index < len(encoded) && err == nil; index++ {
+		err = apply(rosters[index], rosters[index+1])
+	}
+	return err
 }
 
 func (s *State) checkRosterOrder() error {

@@ -50,6 +50,10 @@ func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.Signe
 		if leadErr := CheckLead(client.Deployment.Timing, signed.EffectiveInterval, time.Now()); leadErr != nil {
 			return 0, fmt.Errorf("%w\n%w; plan it again, which carries every signed change", err, leadErr)
 		}
+		if entries := signed.Rosters; entries[0].IsReset && !entries[len(entries)-1].IsReset {
+			return 0, fmt.Errorf("%w\nthis reset includes the other side of a signed move; if the center refuses that "+
+				"side, reset both neighborhoods", err)
+		}
 		return 0, err
 	}
 	return len(request.Rosters), nil

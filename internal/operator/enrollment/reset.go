@@ -12,6 +12,10 @@ func PlanReset(fleet *Fleet, names []string, options Options) (*Plan, error) {
 		}
 		n.isRotated = true
 	}
+	plan := p.newPlan()
+	if options.CancelsScheduled {
+		plan.Warnings = p.cancelScheduled()
+	}
 	var selected []*neighborhood
 	var numbers []uint32
 	for _, status := range fleet.Topology.Neighborhoods {
@@ -23,7 +27,6 @@ func PlanReset(fleet *Fleet, names []string, options Options) (*Plan, error) {
 	if p.epochKeys, err = p.FetchEpochKeys(numbers); err != nil {
 		return nil, err
 	}
-	plan := p.newPlan()
 	for _, n := range selected {
 		n.members = n.previous.ListRemainingMembers()
 		proposed := p.proposeRoster(n)

@@ -127,6 +127,15 @@ func (s Schedule) CheckNext(next *Roster, earliestChange uint32) error {
 	return CheckSuccessor(previous, next, earliestChange)
 }
 
+// IsBackfill reports whether next is an epoch between the expiry of s and following, which may be nil. No meter has
+// encrypted its intervals, so it needs no notice if following, which does, is stored with it.
+func (s Schedule) IsBackfill(next, following *Roster) bool {
+	latest := s.GetLatest()
+	return latest != nil && following != nil && following.Neighborhood == next.Neighborhood &&
+		latest.Epoch < next.Epoch && next.Epoch < following.Epoch &&
+		latest.ExpiryInterval <= next.FirstInterval && following.FirstInterval <= next.ExpiryInterval
+}
+
 // Put returns s with next, which replaces the roster of its epoch, or supersedes the
 // epochs that do not start before it.
 func (s Schedule) Put(next *Roster) Schedule {

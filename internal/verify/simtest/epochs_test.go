@@ -89,6 +89,27 @@ func TestBackhaulOutageOverTheNoticeOfAnEpochLosesNoTotal(t *testing.T) {
 	}
 }
 
+// The four meters keep their readings from late in the outage unencrypted, and without a receipt.
+func TestTotalsOfACenterOutageArePublishedOnceItsDarkMetersReturn(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.MeterCounts = []int{20}
+	runEpochScript(t, plan, func(s *simulation) {
+		horizon, end := s.getOpenInterval()+roster.MinLead, s.getDeadlineAfter(6)
+		for _, f := range s.fogs {
+			f.disconnectFrom(centerEndpoints, end)
+		}
+		s.scheduleFault(MeterDark, end-time.Second, s.getDeadlineAfter(10), listIndexes(4)...)
+		s.advanceIntervals(9)
+		for _, id := range s.listTotalIDs(s.getOpenInterval()) {
+			if s.isPublished(id) != (id.interval < horizon) {
+				s.failf(NoLostTotal, "%s is published: %t; the horizon is %d", id, s.isPublished(id), horizon)
+			}
+		}
+		s.advanceIntervals(5)
+		s.requireCompleteTotals(firstInterval)
+	})
+}
+
 func TestMeterReturnsAfterTheCenterHasDroppedItsEpoch(t *testing.T) {
 	runForSeeds(t, "reboot", 2, func(t *testing.T, plan Plan) {
 		plan.MeterCounts = []int{20}

@@ -22,6 +22,8 @@ type Plan struct {
 	SetupIntervalCount int
 	// IntervalCount is the number of intervals that close before the faults heal.
 	IntervalCount int
+	// ValidIntervalCount, if not 0, is the number of intervals after which the first rosters expire.
+	ValidIntervalCount uint32
 
 	// Radio carries meter datagrams, and Backhaul all other messages.
 	Radio, Backhaul Link

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"net/netip"
@@ -173,7 +174,8 @@ func (s *simulation) createNeighborhood(meterCount int) *neighborhood {
 	}
 	spec := roster.Spec{
 		Neighborhood: definition.Number, NeighborhoodID: definition.Id, Epoch: 1, Version: 1, Scheme: s.Scheme,
-		FirstInterval: s.getFirstRosterInterval(), ExpiryInterval: firstInterval + 2*deployment.RetainedIntervals,
+		FirstInterval:  s.getFirstRosterInterval(),
+		ExpiryInterval: firstInterval + cmp.Or(s.ValidIntervalCount, 2*deployment.RetainedIntervals),
 	}
 	for range meterCount {
 		spec.Members = append(spec.Members, s.createMeter().getMember())
