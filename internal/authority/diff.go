@@ -47,7 +47,8 @@ func (c *change) writeHeading(output io.Writer) {
 				r.NeighborhoodID, r.Version, r.Epoch, expiry)
 		default:
 			fmt.Fprintf(output, "neighborhood %q: version %d starts epoch %d, which backfills the expired roster "+
-				"from %s to %s\n", r.NeighborhoodID, r.Version, r.Epoch, c.review.formatInterval(r.FirstInterval), expiry)
+				"from %s to %s\n",
+				r.NeighborhoodID, r.Version, r.Epoch, c.review.formatInterval(r.FirstInterval), expiry)
 		}
 	}
 	fmt.Fprintf(output, "neighborhood %q: version %d %s\n", next.NeighborhoodID, next.Version, kind)

@@ -24,7 +24,8 @@ func TestBackfillEpochPublishesTheTotalsAfterAnExpiry(t *testing.T) {
 				signEpoch := func(epoch uint16, first, expiry uint32, members []roster.Member) []byte {
 					return s.signRoster(requireValue(roster.New(roster.Spec{
 						NeighborhoodID: expired.NeighborhoodID, Epoch: epoch, Version: epoch, Scheme: s.Scheme,
-						FirstInterval: first, ExpiryInterval: expiry, IssuedInterval: s.getOpenInterval(), Members: members,
+						FirstInterval: first, ExpiryInterval: expiry, IssuedInterval: s.getOpenInterval(),
+						Members: members,
 					}, s.entropy)))
 				}
 				backfill := signEpoch(2, expired.ExpiryInterval, effective, members)
