@@ -4,11 +4,14 @@
 
 **Cause.** The leader believed a higher fence without any expiry. It also took the sender of a `Sync` under its own fence as its leader.
 
-**Fix.** A higher fence counts only while its sender is reachable and repeats it in every envelope. A replica takes a `Sync` only from the leader that the center names,
-and defers one under a higher fence until it has polled.
-Still open: an invented fence at a replica that cannot reach the center. Refusing it would lose the receipts that only this replica holds, so it needs a fence that the center signs.
+**Fix.** A higher fence in a heartbeat counts only while its sender is reachable and repeats it in every envelope. A replica takes a `Sync` only from the leader that the center names,
+in the replica's own assignment or in a [signed certificate](bug-move-while-cut-from-center.md).
 
-**Cost.** A replaced leader without the center resumes its requests if it loses its successor and still reaches a majority. A new leader's merge takes one more round trip to the center.
+**First attempt.** A `Sync` under a higher fence was deferred until a poll of the center, and believed if the center was unreachable, because a refusal would lose the receipts that only this replica holds.
+A follower could then still make a cut-off leader delete its reports. The certificate replaced that code, and saves its round trip in each failover.
 
-**Test.** `TestFenceInOneHeartbeatDoesNotStopTheLeader`, `TestLeaderTakesNoAppendUnderAFenceThatWasNeverIssued` and `TestFollowerTakesNoAppendFromAnotherFollower` in `internal/fog/node`.
-`TestLeaderWithoutTheCenterTakesNoAppendUnderAnInventedFence` is expected to fail.
+**Cost.** A replaced leader without the center resumes its requests if it loses its successor and still reaches a majority.
+A leader of an earlier release has no certificate, so a replica refuses it until it has polled the center.
+
+**Test.** `TestFenceInOneHeartbeatDoesNotStopTheLeader`, `TestLeaderTakesNoAppendUnderAFenceThatWasNeverIssued`, `TestFollowerTakesNoAppendFromAnotherFollower`,
+`TestReplicaWithoutTheCenterFollowsOnlyACertifiedLeader` and `TestLeaderWithoutTheCenterTakesNoAppendUnderAnInventedFence` in `internal/fog/node`. The last failed without the certificate.

@@ -12,7 +12,7 @@ for that long, also across a restart, and every leader merges them before it sea
 Confirming each receipt with the center would end receipts during its outages.
 
 **Cost.** New fields in the ledger's `Group` and in `Assignment`. A flag in the change's log entry enables them, so older logs replay to the same state.
-A dead former replica delays seals by 1.5 s and 12 round trips to the center, counted from when a node learns of it. A former replica that reaches no leader, or not the center, is not merged.
+A dead former replica delays seals by 1.5 s and 12 round trips to the center, counted from when a node learns of it. A former replica that reaches no leader is not merged. One that lacks only the center [is](bug-move-while-cut-from-center.md).
 During an outage of the center, envelopes from an unassigned node stop a leader's receipts.
 
 **Test.** `TestReceiptedReportSurvivesTheReplacementOfItsReplicas` in `internal/verify/simtest`, and `TestLeaderThatMayHaveBeenRemovedGivesNoReceiptWithoutTheCenter` in `internal/fog/node`.
