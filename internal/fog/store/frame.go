@@ -62,7 +62,8 @@ func parseFrame(data []byte) (payload []byte, size int, valid bool) {
 }
 
 // readFrames is splitFrames for a file of size bytes, of which it keeps one frame in memory for as long
-// as they are valid. A payload is valid only during the call of visit. validEnd is the offset of the first invalid byte.
+// as they are valid. A payload is valid only during the call of visit.
+// validEnd is the offset of the first invalid byte.
 func readFrames(file io.ReaderAt, size int64, visit func(payload []byte)) (validEnd int64, damaged bool, err error) {
 	reader, offset := bufio.NewReader(io.NewSectionReader(file, 0, size)), int64(0)
 	for frame := []byte(nil); ; offset += int64(len(frame)) {
