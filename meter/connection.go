@@ -10,7 +10,7 @@ import (
 // maxUnansweredCount is enough datagrams to have tried each of three replicas twice.
 const maxUnansweredCount = 6
 
-// connection is volatile, and influences nothing but events.
+// connection is volatile, and influences nothing but events and handleRouteNotice.
 type connection struct {
 	// unansweredCount counts the datagrams sent since the last authentic one arrived.
 	unansweredCount uint8

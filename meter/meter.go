@@ -277,9 +277,12 @@ func (m *Meter) Receive(now Time, datagram []byte, out *Output) error {
 			}
 			return m.performDueWork(now, out)
 		}
+		if m.handleRouteNotice(n, header, body) {
+			return m.performDueWork(now, out)
+		}
 	}
 	m.droppedCount++
-	return nil
+	return m.stopErr
 }
 
 // DroppedCount returns the number of datagrams that failed authentication.

@@ -154,3 +154,25 @@ func TestAmendmentUnderANewCertificateKeepsTheScheduledEpochOfAJoiningMeter(t *t
 	n.runIntervals(firstInterval+6, firstInterval+8)
 	g.checkTotal(firstInterval+8, 21)
 }
+
+func TestMeterReturnsPastAnAmendmentUnderARevokedCertificate(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	source, target := n.startGroup(scheme.ElGamal, 20), n.startGroup(scheme.ElGamal, 20)
+	mover, revoked := n.devices[0], n.authority
+	source.amendRoster(roster.Amendment{Interval: firstInterval + 3, Remove: []string{mover.id}})
+	n.issueSecondCertificate()
+	target.amendRoster(roster.Amendment{Interval: firstInterval + 3, Add: listMembers(mover)})
+	source.server.SetForward(mover.key, target.route)
+	n.runIntervals(firstInterval, firstInterval+3)
+
+	current := n.authority
+	n.authority = revoked
+	source.amendRoster(roster.Amendment{Interval: firstInterval + 7})
+	n.authority = current
+	source.rotateEpoch(scheme.ElGamal, firstInterval+7, n.devices[:20])
+	target.rotateEpoch(scheme.ElGamal, firstInterval+7, n.devices[20:])
+	target.server.SetForward(mover.key, source.route)
+	n.runIntervals(firstInterval+4, firstInterval+7)
+	source.checkTotal(firstInterval+7, 20)
+}

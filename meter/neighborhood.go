@@ -105,7 +105,7 @@ func (m *Meter) storeRoute(route *verifiedRoute, isConfigured bool) (*neighborho
 	if n != nil {
 		// The generation includes the route version. Without this, a route from outside the
 		// meter link would make every meter of the mesh download a manifest.
-		if isConfigured {
+		if isConfigured && route.Version-n.route.Version <= maxOrdinaryStep {
 			n.generation = uint8(n.rosterVersion) + uint8(route.Version)
 		}
 		n.setRoute(route)

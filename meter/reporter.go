@@ -72,6 +72,7 @@ func (m *Meter) addPendingReport(now Time, reading Reading, history ...Entry) er
 	}
 	index, _ := m.findPendingReport(reading.Interval)
 	m.pending = slices.Insert(m.pending, index, report)
+	m.syncBeforeMove(reading.Interval)
 	if report.epoch == nil && index == len(m.pending)-1 {
 		for _, n := range m.neighborhoods {
 			if n.hasOpenEnrollment() || !m.hasOpenEnrollment() {

@@ -87,14 +87,18 @@ func (m *Meter) observeRoster(now Time, n *neighborhood, header wire.Header, req
 	}
 	m.observeGeneration(now, n, request.Interval, request.Generation)
 	if e := m.findEpoch(request.Interval); request.OwnCount > 0 && e != nil && e == n.findEpochByNumber(header.Epoch) &&
-		e.isUnrevokedAt(request.Interval, request.Generation) {
+		e.isUnrevokedAt(max(request.Interval, m.getOpenInterval(now)-1), request.Generation) {
 		n.confirmedThrough = max(n.confirmedThrough, request.Interval)
 	}
 }
 
-// isUnrevokedAt reports whether the number of e still names e at a fog node with generation. A roster
-// under a later certificate can reuse that number. Each rotation changes the generation too, so a meter that has
-// missed no more than one interval does not wait for its manifest: see journal/bug-rotation-stalls-congested-link.md.
+// maxOrdinaryStep is the largest rise of a generation or a route version that a meter attributes to ordinary changes.
+// A reset raises either the route version, or the rest of the generation, by more.
+const maxOrdinaryStep = wire.ResetGenerationStep/2 - 1
+
+// isUnrevokedAt reports whether the number of e, which a reset can reuse, still names e at a fog node with generation.
+// A meter that was in contact shortly before interval can tell a rotation from a reset, and so need not wait for its
+// manifest: see journal/bug-rotation-stalls-congested-link.md.
 func (e *epoch) isUnrevokedAt(interval uint32, generation uint8) bool {
 	n := e.neighborhood
 	known := n.generation
@@ -106,5 +110,6 @@ func (e *epoch) isUnrevokedAt(interval uint32, generation uint8) bool {
 		}
 		known = s.manifest.Generation
 	}
-	return (generation^known)&^wire.UnconfirmedGenerationMask == 0 || interval <= n.confirmedThrough+2
+	step := (generation - known) &^ wire.UnconfirmedGenerationMask
+	return step == 0 || step <= maxOrdinaryStep && interval <= n.confirmedThrough+2
 }

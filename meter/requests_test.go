@@ -154,6 +154,39 @@ func TestRequestUnderANewGenerationConfirmsAfterAShortAbsence(t *testing.T) {
 	}
 }
 
+func TestRequestUnderANewGenerationConfirmsNoEpochAfterAShortAbsence(t *testing.T) {
+	const last = firstInterval + 4
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 1)
+	d := n.devices[0]
+	d.isDark = true
+	n.runIntervals(firstInterval, last)
+	answer := g.requestAnswer(d, wire.ReportRequest{Interval: last - 1, OwnCount: 1, Generation: 1})
+	if len(answer.Reports) != 0 {
+		t.Errorf("the answer has %d reports, expected none", len(answer.Reports))
+	}
+}
+
+func TestRequestAfterAResetConfirmsNoEpoch(t *testing.T) {
+	const last = firstInterval + 3
+	for _, hasNewRoute := range []bool{false, true} {
+		n := newNetwork(t)
+		g := n.startGroup(scheme.ElGamal, 1)
+		d := n.devices[0]
+		d.isDark = true
+		n.runIntervals(firstInterval, last)
+		for range wire.ResetGenerationStep {
+			g.setRoute(0, 1, 2)
+		}
+		if hasNewRoute {
+			d.checkError(d.UpdateRoute(g.route))
+		}
+		if answer := g.requestAnswer(d, wire.ReportRequest{Interval: last, OwnCount: 1}); len(answer.Reports) != 0 {
+			t.Errorf("with hasNewRoute %t the answer has %d reports, expected none", hasNewRoute, len(answer.Reports))
+		}
+	}
+}
+
 func TestRequestConfirmsTheEpochOnlyForItsInterval(t *testing.T) {
 	const last = firstInterval + 5
 	n := newNetwork(t)

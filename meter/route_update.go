@@ -6,6 +6,9 @@ package meter
 import (
 	"crypto/ed25519"
 	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // UpdateRoute installs a signed route that arrived outside the meter link, for
@@ -33,6 +36,36 @@ func (m *Meter) followRedirect(n *neighborhood, encoded []byte) error {
 	m.restartSync(n)
 	n.sync.request, m.link.retries = nil, retryTimer{}
 	return nil
+}
+
+// handleRouteNotice follows a datagram that no replica of the stored route has sent, and reports whether it had a
+// newer route. Only the center's signature authenticates that, so a meter that reaches its replicas ignores it.
+func (m *Meter) handleRouteNotice(n *neighborhood, header wire.Header, body []byte) bool {
+	route, stored := rostersync.ParseRouteNotice(body), n.route
+	if header.Type != wire.TypeSyncReply || route == nil || m.connection.unansweredCount < maxUnansweredCount {
+		return false
+	}
+	return m.followRedirect(n, route) == nil && n.route != stored
+}
+
+// syncBeforeMove syncs after the last reading before a move. The destination's fog nodes have sent no generation since
+// the key setup, and may all have been replaced. The source then has their route.
+func (m *Meter) syncBeforeMove(interval uint32) {
+	if last, next := m.findEpoch(interval), m.findEpoch(interval+1); last != nil && next != nil &&
+		last.neighborhood != next.neighborhood {
+		m.ensureSync(last.neighborhood)
+		m.ensureSync(next.neighborhood)
+	}
+}
+
+// syncFormerNeighborhoods fetches the forward route again, for a meter that does not reach its destination.
+func (m *Meter) syncFormerNeighborhoods(now Time) {
+	for _, n := range m.neighborhoods {
+		if !n.hasOpenEnrollment() && n.sync == nil {
+			m.ensureSync(n)
+			m.scheduleWakeup(now.Monotonic + m.getTiming().Tick())
+		}
+	}
 }
 
 // isRouteNewer reports whether route replaces the stored route of n.

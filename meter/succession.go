@@ -200,7 +200,7 @@ func (m *Meter) checkSuccession(n *neighborhood, header *verifiedHeader) error {
 func (m *Meter) needsRoster(n *neighborhood, entry rostersync.ManifestEntry) bool {
 	held, latest, rank := n.findEpochByNumber(entry.Epoch), n.getLatestEpoch(), m.getCertificateRank(n)
 	switch {
-	case latest != nil && entry.CertificateRank < rank,
+	case entry.CertificateRank < max(rank, m.certificateSerial) && (latest != nil || len(n.sync.manifest.Epochs) > 1),
 		!entry.IsMember && n.isEarlierAmendment(entry.Epoch, entry.Version, entry.FirstInterval):
 		return false
 	case entry.CertificateRank > rank || held != nil && entry.CertificateRank > held.header.certificateRank:

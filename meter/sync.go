@@ -267,6 +267,9 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		m.restartSync(n)
 		n.sync.timer, s = s.timer, n.sync
 	}
+	if s.manifest == nil && s.timer.attemptCount >= fastAttemptCount && n.hasOpenEnrollment() {
+		m.syncFormerNeighborhoods(now)
+	}
 	if !s.hasProgress {
 		s.download.HandleTimeout()
 	}

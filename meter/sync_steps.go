@@ -149,7 +149,8 @@ func (m *Meter) handleRoute(n *neighborhood, section []byte) error {
 		return fmt.Errorf("route is for neighborhood %d, expected %d", route.Neighborhood, n.route.Neighborhood)
 	}
 	known := m.findNeighborhood(route.Neighborhood)
-	isNew := known == nil || len(known.epochs) == 0 || m.isRouteNewer(known, route)
+	isReplaced := known != nil && m.isRouteNewer(known, route)
+	isNew := known == nil || len(known.epochs) == 0 || isReplaced
 	target, err := m.storeRoute(route, false)
 	if err != nil {
 		return err
@@ -158,6 +159,9 @@ func (m *Meter) handleRoute(n *neighborhood, section []byte) error {
 	if isNew || !m.hasOpenEnrollment() {
 		m.ensureSync(target)
 		target.sync.request = nil // its sender's index may have changed
+	}
+	if isForward && isReplaced {
+		target.sync.expedite()
 	}
 	if isForward {
 		s.manifest.HasForward = false

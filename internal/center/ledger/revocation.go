@@ -15,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // revokeEpochs removes from group, which is a clone, the epochs that next contradicts.
@@ -30,14 +31,18 @@ func (u *update) revokeEpochs(group *Group, next *roster.Roster) error {
 	if latest.IsClosing() && latest.FirstInterval < next.FirstInterval {
 		firstRevoked = min(firstRevoked, latest.Epoch)
 	}
+	generationStep := uint16(1)
 	if latest.Epoch >= firstRevoked {
 		if err := u.removeEpochs(group, firstRevoked); err != nil {
 			return err
 		}
+		if u.Metadata.FormatVersion > 3 {
+			generationStep = wire.ResetGenerationStep
+		}
 	}
-	if next.Version <= latest.Version {
-		// Meters sync when the sum of both versions changes modulo 256, so it advances by 1.
-		group.RouteVersion += uint32(uint8(latest.Version - next.Version + 1))
+	if next.Version <= latest.Version || generationStep > 1 {
+		// The generation is the sum of both versions, modulo 256.
+		group.RouteVersion += uint32(uint8(latest.Version - next.Version + generationStep))
 	}
 	return nil
 }

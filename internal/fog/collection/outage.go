@@ -14,6 +14,9 @@ func (m *Mesh) IsPaused() bool {
 	return !slices.ContainsFunc(m.collectors, func(c *Collector) bool { return !c.monitor.IsSilent() })
 }
 
+// HasNeverAnswered reports whether the meter is silent, and this leader has had no datagram from it in its epoch.
+func (meter *Meter) HasNeverAnswered() bool { return meter.isSilent() && meter.heardAt == longAgo }
+
 // IsCutOff reports whether a request to the meter should count as lost without being sent: it is not
 // reachable, or its collector is down through two gateways while another is not silent. Waiting for its window
 // would block the questions that need an answer or a timeout from every meter.

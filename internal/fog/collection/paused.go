@@ -18,9 +18,24 @@ func (meter *Meter) HandleManifestRequest(isWithheld bool) {
 	}
 }
 
+// HandleOutageEnd records that other replicas may have withheld the manifest from any meter until endedAt.
+func (e *Epoch) HandleOutageEnd(endedAt time.Duration) {
+	if m := e.mesh; m.HasNAT {
+		e.pausedBefore = m.Timing.IntervalAt(m.origin.Add(endedAt))
+	}
+}
+
 // getPauseEnd returns the time by which every missing meter has ended its pause, or a past time.
 func (t *Total) getPauseEnd() time.Duration {
-	end := longAgo
+	end, m := longAgo, t.epoch.mesh
+	if t.Interval < t.epoch.pausedBefore {
+		for meter := range t.iterateMissing {
+			if !t.hasNoReading(meter) {
+				end = m.GetCloseTime(t.epoch.pausedBefore) + m.Timing.Burst() + m.Timing.Cutoff
+				break
+			}
+		}
+	}
 	for slot, until := range t.epoch.pausedUntil {
 		if until <= t.epoch.mesh.now {
 			delete(t.epoch.pausedUntil, slot)

@@ -21,6 +21,8 @@ type servedEpoch struct {
 	totals map[uint32]*total
 	// sources holds those of each slot. It is empty without a NAT.
 	sources map[int]sources
+	// noticeIntervals holds, by slot, the interval of the last route notice.
+	noticeIntervals map[uint16]uint32
 	// announcements is in descending order of interval.
 	announcements []*announcement
 	// hasRefusedStore means that CanStore has returned false since the last update of the totals.
@@ -31,7 +33,7 @@ type servedEpoch struct {
 func (l *leader) serveEpoch(g *group, e *epoch) *servedEpoch {
 	r := e.roster
 	if e.served == nil || e.served.leader != l {
-		e.served = &servedEpoch{leader: l, group: g, sources: map[int]sources{}}
+		e.served = &servedEpoch{leader: l, group: g, sources: map[int]sources{}, noticeIntervals: map[uint16]uint32{}}
 		e.served.Epoch = l.collection.NewEpoch(collection.EpochConfig{
 			Neighborhood: g.neighborhood, Number: r.Epoch, Committee: r.Committee, Threshold: r.Threshold,
 			ReportSize: e.sizes.Report,
@@ -39,6 +41,9 @@ func (l *leader) serveEpoch(g *group, e *epoch) *servedEpoch {
 	}
 	e.served.epoch, g.config.collectedBefore = e, l.getCollectionEnd(g)
 	e.served.Grow(len(r.Members))
+	if endedAt, found := l.findOutageEnd(); found {
+		e.served.HandleOutageEnd(endedAt)
+	}
 	return e.served
 }
 
@@ -90,4 +95,5 @@ func (s *servedEpoch) SendRequest(state *collection.Meter, request wire.ReportRe
 	request.Generation = s.group.getGeneration(request.Interval)
 	s.leader.send(s.getMeter(int(state.Slot)), wire.TypeReportRequest, request.Append(buffer[:0]))
 	s.leader.node.stats.ReportRequests++
+	s.queueRouteNotice(state)
 }

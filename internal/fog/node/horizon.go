@@ -18,7 +18,10 @@ const horizonMarginDivisor = 4
 
 // recordConfigCheck follows the center's response to an exchange that was sent at sentAt.
 func (n *Node) recordConfigCheck(sentAt time.Duration) {
-	n.center.wallOrigin = n.clock.wallOrigin
+	if n.Deployment.Timing.IntervalAt(n.clock.origin.Add(n.now)) > n.computeHorizon(n.center.checkedAt) {
+		n.center.outageEndedAt = n.now
+	}
+	n.center.wallOrigin, n.center.checkedAt = n.clock.wallOrigin, n.now
 	for _, m := range n.meshes {
 		for _, g := range m.groups {
 			if g.hasCurrentConfig() {
@@ -32,10 +35,20 @@ func (n *Node) recordConfigCheck(sentAt time.Duration) {
 }
 
 // getHorizon returns the first interval for which the center may have a roster that g.config lacks.
-func (g *group) getHorizon() uint32 {
-	timing := g.mesh.timing
-	checkedAt := g.node.clock.origin.Add(g.config.checkedAt - timing.Interval/horizonMarginDivisor)
-	return timing.IntervalAt(checkedAt) + roster.MinLead
+func (g *group) getHorizon() uint32 { return g.node.computeHorizon(g.config.checkedAt) }
+
+func (n *Node) computeHorizon(checkedAt time.Duration) uint32 {
+	timing := n.Deployment.Timing
+	return timing.IntervalAt(n.clock.origin.Add(checkedAt-timing.Interval/horizonMarginDivisor)) + roster.MinLead
+}
+
+// findOutageEnd returns the time until which other replicas may have withheld manifests in the last long outage of
+// the center. If this node took over soon after that, its predecessor may still have been without the center.
+func (l *leader) findOutageEnd() (endedAt time.Duration, found bool) {
+	if endedAt = l.node.center.outageEndedAt; l.since < endedAt+l.timing.Cutoff {
+		return max(endedAt, l.since), endedAt != 0
+	}
+	return endedAt, endedAt != 0
 }
 
 // getCollectionEnd returns the interval after the last one of g whose reports may be requested.

@@ -118,6 +118,20 @@ func (d *Download) ParseRedirect(body []byte) (route []byte) {
 	return slices.Clone(chunk)
 }
 
+// MakeRouteNotice returns the reply body, which answers no request, that gives a meter the route. It returns nil
+// if there has been no other route.
+func (s *Server) MakeRouteNotice() []byte {
+	if s.routeVersion <= 1 {
+		return nil
+	}
+	return makeReply(chunkAddress{section: SectionRoute}, s.route)
+}
+
+// ParseRouteNotice returns the route in body, or nil. A notice has the form of a redirect with id 0.
+func ParseRouteNotice(body []byte) (route []byte) {
+	return (&Download{section: SectionManifest}).ParseRedirect(body)
+}
+
 // makeReply returns the reply body that carries one chunk of section.
 func makeReply(address chunkAddress, section []byte) []byte {
 	chunk := section[min(address.offset, uint32(len(section))):]

@@ -14,6 +14,10 @@ const AckSize = intervalSize + 10
 // for the intervals that the generation would confirm.
 const UnconfirmedGenerationMask = 0x80
 
+// ResetGenerationStep is the amount by which the generation advances when a roster revokes an epoch, whose number it
+// may reuse. Any other roster or route advances it by 1.
+const ResetGenerationStep = 32
+
 // Status is what a fog node says of a Report or of Offsets.
 type Status uint8
 

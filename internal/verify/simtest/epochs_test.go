@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -175,9 +176,9 @@ func TestEndOfACenterOutageBehindANATLeavesOutNoMeter(t *testing.T) {
 func TestFailoverAtTheEndOfACenterOutageLeavesOutNoMeter(t *testing.T) {
 	plan := NewFaultFreePlan(0)
 	plan.Timing, plan.Burst = deployment.DefaultTiming(), time.Second
-	knownbug.Expect(t, "outage-end-omits-paused-meters", "lacks meter3[89]", func() error {
-		return playEndOfACenterOutage(plan, 10*time.Second, true)
-	})
+	if err := playEndOfACenterOutage(plan, 10*time.Second, true); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestMeterFindsADestinationThatIsAddedAfterItsRemoval(t *testing.T) {
@@ -219,13 +220,44 @@ func TestForgedEpochOfAReturningMeterSpoilsNoTotal(t *testing.T) {
 				genuine := s.buildEpoch(2, 2, s.listNextMembers(forged, nil), 0)
 				s.applyRoster(genuine, 2)
 				s.advanceIntervals(14)
-				for _, id := range s.listTotalIDs(s.getOpenInterval())[genuine.FirstInterval-firstInterval:] {
-					if !s.isPublished(id) {
-						s.failf(NoLostTotal, "%s is not published", id)
-					}
-				}
+				s.requirePublishedFrom(genuine.FirstInterval)
 			})
 		})
+	}
+}
+
+// Both meters return just before the close of the reset's first or second interval. Their syncs are lost for
+// a cutoff, so a request reaches them first.
+func TestMeterThatReturnsSoonAfterAResetReportsUnderIt(t *testing.T) {
+	for delay := range uint32(2) {
+		runForSeeds(t, fmt.Sprint("delay=", delay), 2, func(t *testing.T, plan Plan) {
+			plan.MeterCounts = []int{12}
+			runEpochScript(t, plan, func(s *simulation) {
+				forged := s.buildEpoch(2, 2, s.listNextMembers(s.operator.neighborhoods[0].roster, nil), 0)
+				s.applyRoster(forged, 1)
+				s.advanceIntervals(5)
+				genuine := s.buildEpoch(2, 2, s.listNextMembers(forged, nil), 0)
+				closeAt := s.getCloseTime(genuine.FirstInterval + delay)
+				s.scheduleFault(MeterDark, s.now, closeAt-time.Second, 0, 1)
+				s.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
+					if header, _, _ := wire.Split(datagram.Data); header.Type == wire.TypeSyncRequest &&
+						slices.Contains(s.meters[:2], m) && s.now < closeAt+s.Timing.Cutoff {
+						datagram.Data = nil
+					}
+				}
+				s.applyRoster(genuine, 2)
+				s.advanceIntervals(9)
+				s.requirePublishedFrom(genuine.FirstInterval)
+			})
+		})
+	}
+}
+
+func (s *simulation) requirePublishedFrom(first uint32) {
+	for _, id := range s.listTotalIDs(s.getOpenInterval())[first-firstInterval:] {
+		if !s.isPublished(id) {
+			s.failf(NoLostTotal, "%s is not published", id)
+		}
 	}
 }
 

@@ -82,7 +82,48 @@ func TestFormerReplicaGivesAMeterItsRoute(t *testing.T) {
 func TestMeterReturnsAfterAllItsFogNodesHaveStopped(t *testing.T) {
 	plan := NewFaultFreePlan(0)
 	plan.FogCount, plan.MeshCount = 6, 1
+	runEpochScript(t, plan, func(s *simulation) { s.replaceReplicasOfADarkMeter(true) })
+}
+
+// See journal/bug-k3-dark-meter-stays-missing.md.
+func TestMeterBehindANATReturnsAfterAllItsFogNodesHaveStopped(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.FogCount, plan.MeshCount, plan.Mesh.NATTimeout = 6, 1, plan.Timing.Cutoff*2/3
 	knownbug.Expect(t, "k3-dark-meter-stays-missing", "lacks meter0", func() error {
 		return playEpochScript(plan, func(s *simulation) { s.replaceReplicasOfADarkMeter(true) })
 	})
+}
+
+// Behind a NAT, only the source of the move can give the meter the new route.
+func TestScheduledMoveOutlastsTheFogNodesOfItsDestination(t *testing.T) {
+	for name, missedCount := range map[string]uint32{"live": 0, "dark during the move": 8} {
+		runForSeeds(t, name, 2, func(t *testing.T, plan Plan) {
+			plan.MeterCounts, plan.FogCount, plan.MeshCount = []int{20, 20}, 9, 2
+			plan.Mesh.NATTimeout = plan.Timing.Cutoff * 2 / 3
+			runEpochScript(t, plan, func(s *simulation) {
+				replaceReplica := func(index int, node uint32) {
+					definition := proto.CloneOf(s.operator.meshes[1].definition)
+					definition.Replicas[index] = node
+					s.commitRequest(&rpc.ApplyRequest{Meshes: []*rpc.Mesh{definition}})
+					s.advanceIntervals(3)
+				}
+				replaceReplica(0, 4)
+				replaceReplica(1, 5)
+				mover, first := s.listNextMembers(s.operator.neighborhoods[0].roster, nil)[0], s.getOpenInterval()+24
+				s.commitAmendment(0, roster.Amendment{Interval: first, Remove: []string{mover.ID}})
+				s.commitAmendment(1, roster.Amendment{Interval: first, Add: []roster.Member{mover}})
+				s.advanceIntervals(13)
+				for index, former := range s.operator.meshes[1].definition.Replicas {
+					replaceReplica(index, former+3)
+					s.fogs[former].crashFor(never / 2)
+				}
+				if missedCount > 0 {
+					s.applyFault(MeterDark, &s.meters[0].process, s.getCloseTime(first+1)-s.now)
+					s.scheduleFault(MeterReboot, s.getCloseTime(first)+s.Timing.Deadline, s.getCloseTime(first+1), 0)
+				}
+				s.advanceIntervals(12)
+				s.requireCompleteTotals(first + missedCount)
+			})
+		})
+	}
 }
