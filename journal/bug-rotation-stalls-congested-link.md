@@ -8,6 +8,6 @@ and the link was busy with the new epoch's key setup. Bisection led to the commi
 
 **Fix.** The condition applies only to a meter whose roster has been unconfirmed for more than two intervals. Removing it altogether brought the forged epoch back.
 
-**Cost.** A meter that misses a reset and returns within two intervals can still report under the forged epoch. After a longer outage of a whole mesh during a rotation, all its meters still need a manifest first.
+**Cost.** A meter that misses a reset and returns within two intervals could still report under the forged epoch, until [a later fix](bug-forged-epoch-after-short-absence.md). After a longer outage of a whole mesh during a rotation, all its meters still need a manifest first.
 
 **Test.** `TestRequestUnderANewGenerationConfirmsAfterAShortAbsence` in `meter`, and `TestFaults/rate-drop`. The meter of `TestRequestConfirmsTheEpochOnlyForItsInterval` is now dark for one more interval.
