@@ -50,6 +50,11 @@ type schedule struct {
 	sendDelay time.Duration
 }
 
+// hasSpareCapacity reports whether the fog spreads the reports. On a full link it has them sent at once, or after burst.
+func (s schedule) hasSpareCapacity(burst time.Duration) bool {
+	return s.sendDelay > 0 && s.sendDelay <= burst
+}
+
 // linkState is what the meter has learned of its link.
 type linkState struct {
 	schedule
@@ -68,7 +73,7 @@ func (m *Meter) setSchedule(assigned schedule) error {
 	m.link.schedule = assigned
 	stored, burst := m.link.stored, m.getTiming().Burst()
 	if (assigned.roundTime-stored.roundTime).Abs() < max(min(assigned.roundTime, stored.roundTime), burst/2) &&
-		(assigned.sendDelay == 0) == (stored.sendDelay == 0) {
+		assigned.hasSpareCapacity(burst) == stored.hasSpareCapacity(burst) {
 		return nil
 	}
 	m.link.stored = assigned
@@ -96,8 +101,8 @@ func (m *Meter) getCongestedTime() time.Duration {
 func (m *Meter) getFallbackSpread() time.Duration {
 	const roundCount = 6
 	timing, roundTime := m.getTiming(), m.link.roundTime
-	// A send delay shows spare capacity, which a backlog uses up.
-	if m.getLink().HasNAT || m.link.sendDelay > 0 && m.relay == nil && len(m.pending) <= 2 {
+	// A backlog uses up the spare capacity.
+	if m.getLink().HasNAT || m.link.hasSpareCapacity(timing.Burst()) && m.relay == nil && len(m.pending) <= 2 {
 		return 0
 	}
 	if !m.link.isMeasured && len(m.pending) > 2 { // The outage began before the fog could measure the link.

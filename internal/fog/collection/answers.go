@@ -124,7 +124,9 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 		hasReading := answer.AwaitsRoster ||
 			slices.ContainsFunc(answer.Reports, func(report wire.Report) bool { return report.Interval == t.Interval })
 		if !hasReading {
-			if t.lacking.Add(slot); t.hasBurstEnded() {
+			// The burst ends later for a meter whose clock is slow.
+			timing := e.mesh.Timing
+			if t.lacking.Add(slot); e.mesh.now >= t.GetCloseTime()+timing.Burst()+timing.RadioTimeout() {
 				t.rechecked.Add(slot)
 			}
 		}

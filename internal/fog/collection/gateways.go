@@ -46,7 +46,14 @@ func (meter *Meter) GetNextGatewayIndex() int {
 	if meter.collector == nil || meter.collector.monitor.IsSilent() {
 		return meter.GetGatewayIndex()
 	}
-	return int(uint8(meter.GetGatewayIndex() + max(int(meter.timeoutCount)+1-defaultGatewayAttempts, 0)))
+	offset := max(int(meter.timeoutCount)+1-defaultGatewayAttempts, 0)
+	// A full link has time for few requests, so the replicas that have failed for the whole collector come last.
+	c, count := meter.collector, meter.Epoch.mesh.ReplicaCount
+	if failedCount := int(c.gateway.index); failedCount < count && !meter.hasOwnGateway && offset <= count &&
+		c.window.Rate.IsLimit() {
+		offset %= count - failedCount
+	}
+	return int(uint8(meter.GetGatewayIndex() + offset))
 }
 
 // confirmGateway follows the answer to a request that the replica with gatewayIndex has sent.

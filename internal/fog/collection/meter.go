@@ -300,6 +300,8 @@ func (meter *Meter) addMiss(hasAnswered bool) {
 		backoff = time.Duration(darkBackoffTicks/2+int(meter.Slot)%(darkBackoffTicks/2)) * m.Timing.Tick()
 	} else if doublingCount >= 0 {
 		backoff = time.Duration(min(minBackoffTicks<<doublingCount, maxBackoffTicks)) * m.Timing.Tick()
+	} else { // The route of a deferred meter heals later, so it is asked again before the others.
+		backoff = -meter.getDeferral()
 	}
 	meter.schedule(m.now + backoff)
 }

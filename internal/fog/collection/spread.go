@@ -26,8 +26,8 @@ func (c *Collector) GetRoundTime() time.Duration {
 }
 
 // getSpread returns the period after the close in which the meters send unasked. If the link cannot
-// carry their reports within the burst, they send at once: what it drops is then dropped early, and
-// requests take over sooner. Behind a NAT nothing can take over, and the spread leaves time for retries
+// carry their reports within the burst with headroom, it is 0: they send at once or are deferred, and
+// requests take over. Behind a NAT nothing can take over, and the spread leaves time for retries
 // whatever the rate: one that missed the deadline could not show that the capacity has returned.
 func (c *Collector) getSpread() time.Duration {
 	burst, roundTime := c.mesh.Timing.Burst(), c.GetRoundTime()
@@ -46,9 +46,11 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 	if c == nil {
 		return 0, 0
 	}
-	if spread := c.getSpread(); spread > 0 { // A delay of 0 says that the link is near its capacity.
+	if spread := c.getSpread(); spread > 0 { // A delay within the burst says that the link has spare capacity.
 		sendDelay = spread * time.Duration(meter.rank) / time.Duration(max(c.MeterCount, int(meter.rank)+1))
 		sendDelay = max(sendDelay, c.mesh.Timing.Tick())
+	} else if deferral := meter.computeDeferral(c.GetRate()); deferral > 0 {
+		sendDelay = c.mesh.Timing.Burst() + deferral
 	}
 	return max(c.GetRoundTime(), deployment.TimeoutsPerRound*c.window.GetTimeout()), sendDelay
 }

@@ -59,6 +59,8 @@ type Window[Owner any] struct {
 	openIndex    int
 	lastSequence uint32
 	inFlight     float64
+	// The requests before releaseIndex have passed releaseOverdue.
+	releaseIndex int
 	// unconfirmed is the cost of the datagrams without an answer of their own, which the next
 	// request takes over. It is part of inFlight until a timeout after unconfirmedAt.
 	unconfirmed   float64
@@ -280,8 +282,9 @@ func (w *Window[Owner]) Expire(now time.Duration, handleTimeout func(Owner)) {
 		}
 		handleTimeout(request.Owner)
 	}
+	w.releaseOverdue(now)
 	for w.openIndex > 0 && (w.requests[0].isAnswered || now-w.requests[0].SentAt > w.timing.Cutoff) {
-		w.requests, w.openIndex = w.requests[1:], w.openIndex-1
+		w.requests, w.openIndex, w.releaseIndex = w.requests[1:], w.openIndex-1, w.releaseIndex-1
 	}
 	if now >= w.unconfirmedAt+w.GetTimeout() {
 		w.inFlight, w.unconfirmed = w.inFlight-w.unconfirmed, 0
@@ -298,6 +301,9 @@ func (w *Window[Owner]) GetWakeTime(now time.Duration) time.Duration {
 		wakeAt = w.requests[w.openIndex].SentAt + w.GetTimeout()
 	} else if w.inFlight >= w.Size {
 		wakeAt = w.unconfirmedAt + w.GetTimeout()
+	}
+	if w.Rate.IsLimit() && w.releaseIndex < len(w.requests) {
+		wakeAt = min(wakeAt, w.requests[w.releaseIndex].SentAt+w.getReleaseDelay())
 	}
 	if w.getSendTime() > now {
 		wakeAt = min(wakeAt, w.getSendTime())
