@@ -58,8 +58,16 @@ func newNeighborhoodRenameCommand() *cobra.Command {
 that it has had. Signatures keep covering its permanent ID, which is its first name.`,
 		Args: cobra.ExactArgs(2),
 	}
-	changeSite := addSiteFlags(command)
+	changeSite, opener := addSiteFlags(command), addQueueFlag(command)
 	return addOperatorFlags(command, func(call operatorCall) error {
+		queue, err := opener.fetchQueue(call)
+		if err != nil {
+			return err
+		}
+		defer queue.Close()
+		if err := queue.CheckNameUnused(norm.NFC.String(call.arguments[1])); err != nil {
+			return err
+		}
 		return changeSite(call, &rpc.SiteChange{Name: call.arguments[1]}, nil)
 	})
 }

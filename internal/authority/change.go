@@ -25,6 +25,8 @@ type change struct {
 	centerVersion uint32
 	// isAbandoning means that the center can no longer accept the rosters after centerVersion.
 	isAbandoning bool
+	// isDiscarding means that the proposal does not list this closure: see discard.go.
+	isDiscarding bool
 	spec         roster.Spec
 	// keyOrigin is the history's next KeyOriginInterval, if next starts an epoch.
 	keyOrigin uint32

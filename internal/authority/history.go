@@ -84,7 +84,11 @@ func (c *change) updateRegistry() {
 			meter.Current.UntilInterval, meter.Current.LiveUntilInterval = 0, 0
 			continue
 		}
-		if meter.Current != nil && !c.isLocal(meter.Current) {
+		if c.findOriginalSource(meter) != nil {
+			// The meter still signs its epoch keys for Former, which now also stands for the discarded roster.
+			meter.Former.LiveUntilInterval = max(meter.Former.LiveUntilInterval,
+				a.Histories[meter.Current.Neighborhood].LiveUntilInterval)
+		} else if meter.Current != nil && !c.isLocal(meter.Current) {
 			meter.Former = meter.Current
 			c.endEnrollment(meter.Former)
 		}

@@ -33,6 +33,9 @@ func (r *Review) linkMoves() {
 			if source := c.findSource(c.getIdentity(member)); source != nil && source.isLeaving[member.Key] {
 				c.linkWith(source)
 			}
+			if source := c.findOriginalSource(c.getIdentity(member)); source != nil {
+				c.linkWith(source)
+			}
 		}
 	}
 }
@@ -57,11 +60,11 @@ func (r *Review) linkUnappliedMoves() error {
 			return c.wrapError(err)
 		}
 		for _, step := range listStepsAfter(c.history, c.centerVersion) {
-			isCancelled := c.proposed.CancelsScheduled && step.FirstInterval >= r.proposal.EffectiveInterval
 			for _, link := range step.Links {
 				other := r.changeByNumber[link.Neighborhood]
 				switch {
-				case !c.isAbandoning && !isCancelled || r.getCenterVersion(link.Neighborhood) >= link.Version:
+				case !c.isAbandoning && !c.cancelsStep(step) || r.getCenterVersion(link.Neighborhood) >= link.Version:
+				case r.isDiscarded(c.proposed.Neighborhood) || c.isLinkDiscarded(step, link):
 				case other == nil:
 					return c.wrapError(c.describeMissingSide(link.Neighborhood))
 				case c.isAbandoning:
@@ -112,7 +115,11 @@ func (c *change) describeMissingSide(number uint32) error {
 			otherID)
 	}
 	remedy := "plan that move again"
-	if c.review.getCenterVersion(number) > 0 {
+	if c.isDiscarding {
+		return fmt.Errorf("its signed move with %q was not applied; %s, or rotate %[1]q in the same proposal",
+			otherID, remedy)
+	}
+	if c.review.getCenterVersion(number) > 0 || c.review.isDiscarded(number) {
 		remedy += fmt.Sprintf(" or run fogsum roster rotate %q %q", id, otherID)
 	}
 	return fmt.Errorf("its signed move with %q was not applied in time, so both need a new epoch; %s, and sign the "+
@@ -165,7 +172,8 @@ func (r *Review) appendLinkedRosters(result *enrollmentpb.SignedRosters) error {
 			for _, link := range step.Links {
 				history := r.authority.Histories[link.Neighborhood]
 				if !pending[0].IsReset && step.FirstInterval < r.proposal.PlannedInterval ||
-					isIncluded[link.Neighborhood] || history.CenterVersion >= link.Version {
+					isIncluded[link.Neighborhood] || history.CenterVersion >= link.Version ||
+					r.isDiscarded(link.Neighborhood) {
 					continue
 				}
 				linked := &enrollmentpb.ProposedRoster{
@@ -233,7 +241,7 @@ func (c *change) checkLeaving() error {
 	if !c.isBehind() || c.proposed.CancelsScheduled {
 		return nil
 	}
-	remaining := indexByID(c.previous.ListRemainingMembers())
+	remaining := indexByID(c.appendReturning(c.previous.ListRemainingMembers()))
 	for _, step := range c.proposed.Changes {
 		if _, isStaying := remaining[step.LeavingId]; isStaying || step.LeavingId == "" {
 			continue

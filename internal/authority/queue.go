@@ -76,13 +76,24 @@ func (c *change) canCenterCatchUp() bool {
 	if c.previous.IsIssuedAhead(max(c.review.currentInterval, c.review.proposal.PlannedInterval)) {
 		return false // This machine's clock was ahead at the last signing.
 	}
+	// A roster that the planner has replayed is unsigned, and has no center keys yet.
+	if c.previous.Signature != nil && c.review.deployment.AreCenterKeysRevoked(c.previous.Center.Serial) {
+		return false
+	}
 	steps := listStepsAfter(c.history, base)
 	if len(steps) == 0 || steps[0].BaseVersion > base || steps[0].IsReplacement && steps[0].BaseVersion < base {
 		return false
 	}
-	return !slices.ContainsFunc(steps, func(step *enrollmentpb.SigningStep) bool {
-		return step.FirstInterval < c.review.proposal.PlannedInterval+getLead(base)
-	})
+	return !slices.ContainsFunc(steps, c.isMissed)
+}
+
+// isMissed reports whether an unapplied step was too late for the center when the operator planned.
+func (c *change) isMissed(step *enrollmentpb.SigningStep) bool {
+	return step.FirstInterval < c.review.proposal.PlannedInterval+getLead(c.centerVersion)
+}
+
+func (c *change) cancelsStep(step *enrollmentpb.SigningStep) bool {
+	return c.proposed.CancelsScheduled && step.FirstInterval >= c.review.proposal.EffectiveInterval
 }
 
 // updateCenterVersion prefers the base version of a proposal that was planned later and signed
@@ -127,7 +138,7 @@ func (c *change) enqueue() error {
 // changes, so it follows them if the operator could not know of the conflict.
 func (c *change) resolveAt(firstInterval uint32) error {
 	c.firstInterval = firstInterval
-	if c.isBehind() { // The archive has no members to merge with before its first roster.
+	if c.isBehind() && !c.isDiscarding { // The archive has no members to merge with before its first roster.
 		c.firstInterval = max(firstInterval, c.schedule[0].FirstInterval)
 	}
 	if err := c.compareMembers(); err != nil {
@@ -162,10 +173,11 @@ func (c *change) mergeChanges() error {
 		return err
 	}
 	interval, proposedByID := c.getBaseInterval(), indexByID(c.spec.Members)
-	members := c.schedule.ListMembers(interval)
-	isClosed := len(members) == 0 && c.schedule.FindRoster(interval) != nil &&
-		c.proposed.BaseVersion < uint32(c.schedule.FindRoster(interval).Version)
-	archived, final := indexByID(members), indexByID(c.schedule.ListMembers(c.schedule.FindLastChange(interval)))
+	members := c.appendReturning(c.schedule.ListMembers(interval))
+	isClosed := len(members) == 0 && !c.review.isDiscarded(c.spec.Neighborhood) &&
+		c.schedule.FindRoster(interval) != nil && c.proposed.BaseVersion < uint32(c.schedule.FindRoster(interval).Version)
+	archived := indexByID(members)
+	final := indexByID(c.appendReturning(c.schedule.ListMembers(c.schedule.FindLastChange(interval))))
 	for _, step := range c.proposed.ListChanges() {
 		joining, hasJoining := proposedByID[step.JoiningId]
 		present, isIDTaken := archived[step.JoiningId]

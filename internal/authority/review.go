@@ -34,6 +34,8 @@ type Review struct {
 	// previousDeployment is nil before the first signature.
 	deployment, previousDeployment *deployment.Deployment
 	certificate                    trust.Certificate
+	// predatesCenterKeys means that deployment has the archive's center keys, which succeed the proposal's.
+	predatesCenterKeys bool
 	// currentInterval is the open interval by the authority's clock.
 	currentInterval uint32
 	// logLength identifies the version of the archive that was reviewed.
@@ -106,7 +108,12 @@ func (r *Review) checkDeployment() (err error) {
 		return errors.New("the proposal's deployment file differs in id or timing.interval from the one for which " +
 			"this authority has signed")
 	}
-	expected := previous.GetCenterKeys()
+	expected, proposed := previous.GetCenterKeys(), d.GetCenterKeys()
+	if listed, _ := previous.FindCenterKeys(proposed.Serial); listed == proposed && proposed != expected {
+		r.predatesCenterKeys = true
+		d.PreviousCenterKeys, d.CenterSigningKey = previous.PreviousCenterKeys, previous.CenterSigningKey
+		d.CenterAgreementKey, d.CenterPaillierKey = previous.CenterAgreementKey, previous.CenterPaillierKey
+	}
 	if listed, _ := d.FindCenterKeys(expected.Serial); listed != expected {
 		return fmt.Errorf("the proposal's deployment file lacks the center keys of serial %d, for which this "+
 			"authority has signed: it is outdated or mistyped", expected.Serial)
@@ -121,6 +128,14 @@ func (r *Review) checkRoot() error {
 	return nil
 }
 
+func (r *Review) addChange(proposed *enrollmentpb.ProposedRoster) *change {
+	schedule := r.authority.signed[proposed.Neighborhood]
+	c := &change{review: r, proposed: proposed, schedule: schedule, previous: schedule.GetLatest()}
+	r.changes, r.changeByNumber[proposed.Neighborhood] = append(r.changes, c), c
+	c.compareWithCenter()
+	return c
+}
+
 // pairRosters pairs each proposed roster with the last signed one.
 func (r *Review) pairRosters() error {
 	r.changeByNumber, r.getLeavingMeters = map[uint32]*change{}, r.indexLeavingMeters()
@@ -130,12 +145,10 @@ func (r *Review) pairRosters() error {
 			return fmt.Errorf("the proposal lists neighborhood %.128q or its number %d twice",
 				proposed.NeighborhoodId, proposed.Neighborhood)
 		}
-		schedule := r.authority.signed[proposed.Neighborhood]
-		c := &change{review: r, proposed: proposed, schedule: schedule, previous: schedule.GetLatest()}
-		r.changes, r.changeByNumber[proposed.Neighborhood] = append(r.changes, c), c
 		isProposed[proposed.NeighborhoodId] = true
-		c.compareWithCenter()
+		r.addChange(proposed)
 	}
+	r.discardNewNeighborhoods()
 	if err := runSteps(r.linkUnappliedMoves, func() error { return r.processChanges((*change).enqueue) },
 		r.alignMoves); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
@@ -48,7 +49,7 @@ func (r *Review) signAndArchive() error {
 		return err
 	}
 	r.recordChanges()
-	a.Deployment, a.ProposalDigests = r.proposal.Deployment, append(a.ProposalDigests, r.digest[:])
+	a.Deployment, a.ProposalDigests = yamlfile.Encode(r.deployment), append(a.ProposalDigests, r.digest[:])
 	lines := []string{
 		fmt.Sprintf("signed %d rosters of proposal %x under certificate %d",
 			len(r.changes), r.fileDigest, r.certificate.Serial),

@@ -30,7 +30,10 @@ var notes = []struct {
 	{"Neighborhoods that gain a meter, whose other meters must still be at homes", func(c *change) bool {
 		return c.previous != nil && len(c.added) > 0
 	}},
-	{"Neighborhoods that close", (*change).isClosing},
+	{"Neighborhoods that close", func(c *change) bool { return c.isClosing() && !c.isDiscarding }},
+	{"New neighborhoods that were never applied, and are discarded with their moves and joins", func(c *change) bool {
+		return c.isDiscarding
+	}},
 	{"Neighborhoods whose last roster the operator did not apply in time", func(c *change) bool {
 		return c.isAbandoning
 	}},
@@ -66,7 +69,7 @@ func (r *Review) WriteSummary(output io.Writer) {
 	if len(r.changes) > 0 {
 		r.writeCounts(output)
 	}
-	if count := len(r.proposal.Rosters) - len(r.changes); count > 0 {
+	if count := len(r.changeByNumber) - len(r.changes); count > 0 {
 		fmt.Fprintf(output, "Neighborhoods for which the rosters that are already signed suffice: %d\n", count)
 	}
 	r.writeWarnings(output)
@@ -121,6 +124,9 @@ func (r *Review) writeWarnings(output io.Writer) {
 			"intervals of %s.\n", []byte(d.ID), d.Timing.Interval)
 	} else if center := d.GetCenterKeys(); center != r.previousDeployment.GetCenterKeys() {
 		fmt.Fprintf(output, "The center has new keys: serial %d, signing key %s\n", center.Serial, center.Signing)
+	} else if r.predatesCenterKeys {
+		fmt.Fprintf(output, "The proposal predates the center's keys of serial %d, which its new epochs get.\n",
+			center.Serial)
 	}
 	if r.certificate.IsRenewalDue(r.authority.now) {
 		fmt.Fprintf(output, "warning: this authority's certificate expires at %s; request the next one\n",

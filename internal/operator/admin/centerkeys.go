@@ -44,16 +44,16 @@ func hasEnded(r *roster.Roster, interval uint32) bool {
 // and so would stop, or if the center would sign outcomes with a revoked key.
 func (c *Client) CheckCenterKeys(ctx context.Context, rosters [][]byte) error {
 	var serial uint32
-	latestSerials := map[string]int{}
+	latestSerials := map[string]uint16{}
 	for _, encoded := range rosters {
 		r, err := roster.Parse(encoded)
 		if err != nil {
 			return err
 		}
-		serial, latestSerials[r.NeighborhoodID] = max(serial, uint32(r.Center.Serial)), int(r.Center.Serial)
+		serial, latestSerials[r.NeighborhoodID] = max(serial, uint32(r.Center.Serial)), r.Center.Serial
 	}
 	for id, latest := range latestSerials {
-		if previous := c.Deployment.PreviousCenterKeys; latest < len(previous) && !previous[latest].RevokedAt.IsZero() {
+		if c.Deployment.AreCenterKeysRevoked(latest) {
 			return fmt.Errorf("the roster of neighborhood %q has the revoked center keys of serial %d; plan it again",
 				id, latest)
 		}

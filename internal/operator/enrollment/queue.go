@@ -137,6 +137,20 @@ func (q *Queue) AddProposal(proposal *enrollmentpb.RosterProposal, digest enroll
 	return err
 }
 
+// CheckNameUnused fails if an outstanding proposal creates a neighborhood with name. The center never
+// releases a name, so after a rename to it, it would refuse that proposal's file.
+func (q *Queue) CheckNameUnused(name string) error {
+	for index, proposal := range q.Proposals {
+		for _, proposed := range proposal.Rosters {
+			if proposed.BaseVersion == 0 && proposed.NeighborhoodId == name {
+				return fmt.Errorf("the outstanding proposal %s creates a neighborhood %q; choose another name",
+					q.IDs[index], name)
+			}
+		}
+	}
+	return nil
+}
+
 // WithdrawProposal forgets the proposal whose ID is digestPrefix, or starts it.
 func (q *Queue) WithdrawProposal(digestPrefix string) error {
 	id := digestPrefix[:min(len(digestPrefix), proposalIDLength)]

@@ -59,6 +59,11 @@ func (d *Deployment) FindCenterKeys(serial uint16) (CenterKeys, error) {
 	return CenterKeys{}, fmt.Errorf("the deployment file lacks the center's keys of serial %d", serial)
 }
 
+// AreCenterKeysRevoked reports whether the keys of serial have a revocation time.
+func (d *Deployment) AreCenterKeysRevoked(serial uint16) bool {
+	return int(serial) < len(d.PreviousCenterKeys) && !d.PreviousCenterKeys[serial].RevokedAt.IsZero()
+}
+
 // ListCenterSigningKeys returns the keys, newest first, that were not revoked before
 // instant. For the zero instant it returns those that are not revoked at all.
 func (d *Deployment) ListCenterSigningKeys(instant time.Time) []ed25519.PublicKey {

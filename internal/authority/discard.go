@@ -1,0 +1,92 @@
+package authority
+
+// Only the proposal that creates a neighborhood can name it before the center has it. If a signed move into it has
+// missed its time or is cancelled, a proposal for the source alone therefore discards it: the archive closes it, and
+// its meters return. The operator holds its roster, so the rules for a closure and a move apply.
+// Invariant: no signed file has that closure, unless a later proposal shows that the center has the neighborhood.
+
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+)
+
+// discardNewNeighborhoods adds a closure for each neighborhood that the proposal discards.
+func (r *Review) discardNewNeighborhoods() {
+	for _, c := range slices.Clone(r.changes) {
+		for _, step := range listStepsAfter(c.history, c.centerVersion) {
+			if !c.isMissed(step) && !c.cancelsStep(step) {
+				continue
+			}
+			for _, link := range step.Links {
+				if c.findCreationVersion(step, link) == link.Version && r.canDiscard(link.Neighborhood) {
+					c.isAbandoning = true
+					r.addClosure(r.authority.signed[link.Neighborhood].GetLatest())
+				}
+			}
+		}
+	}
+}
+
+func (r *Review) canDiscard(number uint32) bool {
+	return r.changeByNumber[number] == nil && !r.isDiscarded(number) &&
+		!slices.Contains(r.decisions.OmittedIDs, r.authority.signed[number].GetLatest().NeighborhoodID)
+}
+
+func (r *Review) addClosure(latest *roster.Roster) {
+	c := r.addChange(&enrollmentpb.ProposedRoster{
+		Neighborhood: latest.Neighborhood, NeighborhoodId: latest.NeighborhoodID, CancelsScheduled: true,
+		Scheme: uint32(latest.Scheme), MinIncluded: uint32(latest.Limits.MinIncluded),
+		MaxMissingPermille: uint32(latest.Limits.MaxMissingPermille),
+	})
+	c.isAbandoning, c.isDiscarding = true, true
+}
+
+// findCreationVersion returns the version with which the center would first get the neighborhood of link, which
+// belongs to an unapplied step. It returns 0 if the center has that neighborhood, or a roster that step abandons.
+func (c *change) findCreationVersion(step *enrollmentpb.SigningStep, link *enrollmentpb.StepLink) uint32 {
+	steps := c.review.authority.Histories[link.Neighborhood].GetSteps()
+	if step.BaseVersion < c.centerVersion || c.review.getCenterVersion(link.Neighborhood) > 0 ||
+		len(steps) == 0 || steps[0].BaseVersion > 0 {
+		return 0
+	}
+	return steps[0].Version
+}
+
+// isDiscarded reports whether an archived closure ends a neighborhood that the center is not known to have.
+func (r *Review) isDiscarded(number uint32) bool {
+	latest := r.authority.signed[number].GetLatest()
+	return latest != nil && latest.IsClosing() && r.getCenterVersion(number) == 0
+}
+
+// isLinkDiscarded reports whether step has discarded the neighborhood of link, which may have been created again.
+func (c *change) isLinkDiscarded(step *enrollmentpb.SigningStep, link *enrollmentpb.StepLink) bool {
+	version := c.findCreationVersion(step, link)
+	return version > link.Version || version == link.Version && c.review.isDiscarded(link.Neighborhood)
+}
+
+// appendReturning adds to members the meters that have left this neighborhood for one that is being discarded.
+func (c *change) appendReturning(members []roster.Member) []roster.Member {
+	for _, other := range c.linked {
+		if !other.isDiscarding {
+			continue
+		}
+		for _, member := range roster.SubtractMembers(other.previous.ListRemainingMembers(), members) {
+			if c.isLocal(c.getIdentity(member).Former) {
+				members = append(members, member)
+			}
+		}
+	}
+	return members
+}
+
+// findOriginalSource returns the change of the neighborhood in which the center has a meter that joins
+// this one from one that is being discarded. It returns nil for any other meter, and for one that returns.
+func (c *change) findOriginalSource(meter *enrollmentpb.MeterIdentity) *change {
+	if source := c.findSource(meter); source == nil || !source.isDiscarding || meter.Former == nil ||
+		c.isLocal(meter.Former) {
+		return nil
+	}
+	return c.review.changeByNumber[meter.Former.Neighborhood]
+}

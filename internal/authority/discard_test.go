@@ -1,0 +1,130 @@
+package authority_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+)
+
+var discardExceptions = []string{"move:large", "closure:split"}
+
+func listSplitRows(neighborhoodID string) []string {
+	return repeatRow(50, "move,large-%d,"+neighborhoodID+",,f,s0")
+}
+
+// newSplitFixture signs a move of large-0 to large-49 into the new neighborhood "split", which is due in a day.
+func newSplitFixture(t *testing.T, extraRows ...string) (*fixture, *enrollmentpb.SignedRosters) {
+	f := newMoveFixture(t)
+	f.standingExceptions = []string{"move:split", "closure:third", "holders:large", "draws:large"}
+	signed, _ := f.requireSignature(f.proposeChanges(slices.Concat(listSplitRows("split"), extraRows)...))
+	f.extraLead = 0
+	return f, signed
+}
+
+func (f *fixture) requireNoSplit() {
+	f.Helper()
+	f.requireMembers("large", 200)
+	f.requireOneNeighborhood("large-1", "large")
+	if f.findRoster("split") != nil {
+		f.Error("the center has a roster of split")
+	}
+}
+
+func TestRenewalDiscardsAMissedSplit(t *testing.T) {
+	for missedCount := range 2 {
+		t.Run(fmt.Sprint("missed renewals=", missedCount), func(t *testing.T) {
+			f, _ := newSplitFixture(t)
+			f.now = f.now.Add(2 * day)
+			renewal := f.planRenewal(60).Proposal
+			f.requireRefusal(renewal, discardExceptions...)
+			signed, diff := f.requireSignature(renewal, discardExceptions...)
+			for range missedCount {
+				f.now = f.now.Add(day)
+				signed, diff = f.requireSignature(f.planRenewal(60).Proposal)
+			}
+			f.requireText(diff, "without an epoch key: 0")
+			f.applySigned(signed)
+			f.requireNoSplit()
+
+			f.applyProposal(f.proposeChanges(listSplitRows("split")...), "peers:split")
+			f.requireOneNeighborhood("large-1", "split")
+		})
+	}
+}
+
+func TestMissedSplitCanBePlannedUnderAnotherName(t *testing.T) {
+	for _, isMissedAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("missed again=", isMissedAgain), func(t *testing.T) {
+			f, _ := newSplitFixture(t)
+			f.now, f.extraLead = f.now.Add(2*day), day
+			f.requireSignature(f.proposeChanges(listSplitRows("other")...),
+				"closure:split", "move:other", "overlap:other")
+			if isMissedAgain {
+				f.now = f.now.Add(2 * day)
+				f.applyProposal(f.proposeRotation("large"), "closure:other", "move:large")
+				f.requireNoSplit()
+				return
+			}
+			f.applyChanges("add,a,large")
+			f.requireOneNeighborhood("large-1", "other")
+		})
+	}
+}
+
+func TestMeterOfADiscardedSplitCanBeSwapped(t *testing.T) {
+	f, _ := newSplitFixture(t)
+	f.now = f.now.Add(2 * day)
+	f.applyProposal(f.proposeChanges("swap,a,,large-2"), discardExceptions...)
+	f.requireNoSplit()
+	f.requireMembers("large", 200, "a")
+}
+
+func TestMissedSplitIsDiscardedOnlyWithEverySource(t *testing.T) {
+	f, _ := newSplitFixture(t, repeatRow(60, "move,third-%d,split")...)
+	f.now = f.now.Add(2 * day)
+	_, _, err := f.signProposal(f.proposeRotation("large"), discardExceptions...)
+	f.requireText(err, `rotate "third" in the same proposal`)
+	f.applyProposal(f.proposeRotation("large", "third"), "move:large", "move:third", "peers:third", "closure:split")
+	f.requireNoSplit()
+	f.requireOneNeighborhood("third-1", "third")
+}
+
+func TestUnappliedSplitCanBeCancelled(t *testing.T) {
+	f, _ := newSplitFixture(t)
+	f.options.CancelsScheduled = true
+	cancellation := f.proposeRotation("large")
+	f.applyProposal(cancellation, discardExceptions...)
+	f.requireNoSplit()
+	if first := f.findRoster("large").FirstInterval; first != cancellation.EffectiveInterval {
+		t.Errorf("the cancellation starts at interval %d, expected %d", first, cancellation.EffectiveInterval)
+	}
+}
+
+func TestSplitThatIsAppliedAfterItsCancellationClosesOnBothSides(t *testing.T) {
+	f, split := newSplitFixture(t)
+	f.options.CancelsScheduled = true
+	cancellation, _ := f.requireSignature(f.proposeRotation("large"), discardExceptions...)
+	f.options.CancelsScheduled = false
+	f.applySigned(split)
+	f.requireText(f.tryApply(cancellation), "plan the change again")
+	_, _, err := f.signProposal(f.proposeRotation("large"))
+	f.requireText(err, `roster rotate "large" "split"`)
+	f.now = f.now.Add(day)
+	f.applyProposal(f.proposeRotation("large", "split"), "closure:split")
+	f.requireOneNeighborhood("large-1", "large")
+}
+
+func TestQueueReservesTheNameOfANewNeighborhood(t *testing.T) {
+	f, path := newFixture(t), t.TempDir()
+	queue := schemetest.Must(enrollment.OpenQueue(path, f.fleet.Rosters))
+	f.requireSuccess(queue.AddProposal(f.proposeChanges(listSplitRows("split")...), enrollmentpb.Digest{}))
+	f.requireSuccess(queue.Close())
+	queue = schemetest.Must(enrollment.OpenQueue(path, f.fleet.Rosters))
+	defer queue.Close()
+	f.requireText(queue.CheckNameUnused("split"), `creates a neighborhood "split"`)
+	f.requireSuccess(queue.CheckNameUnused("large"))
+}
