@@ -10,6 +10,9 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
+// Retries count as having stopped after a gap of the retry period divided by retryGapDivisor.
+const retryGapDivisor = 8
+
 // retries is what the meters that have come by themselves show of those that have yet to.
 type retries struct {
 	period retryPeriod
@@ -59,6 +62,11 @@ func (m *Mesh) getRetryTime() time.Duration {
 	return 4 * backoff
 }
 
+// getRetryPeriod returns the time within which every meter with an overdue report makes an attempt.
+func (m *Mesh) getRetryPeriod() time.Duration {
+	return max(m.retries.period.get(), m.Timing.MaxBackoff())
+}
+
 // awaitsRetries reports whether a live meter may be silent because no request reaches it. Without a NAT that
 // takes a renumbering, of which one meter's new address is no evidence.
 func (t *Total) awaitsRetries() bool {
@@ -69,7 +77,7 @@ func (t *Total) awaitsRetries() bool {
 // getRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
 func (t *Total) getRetryEnd() time.Duration {
 	m := t.epoch.mesh
-	burstEnd, period := m.getSpreadEnd()+m.getRetryTime(), max(m.retries.period.get(), m.Timing.MaxBackoff())
+	burstEnd, period := m.getSpreadEnd()+m.getRetryTime(), m.getRetryPeriod()
 	since := max(min(t.floorMetAt, m.now), m.upSince)
 	if !t.isLate() {
 		// A meter's backoff has grown with the part of the outage in which it still had attempts to make.
@@ -92,7 +100,7 @@ func (t *Total) getRetryEnd() time.Duration {
 		retryEnd = max(m.upSince+period, since+period/4)
 	}
 	// It is longer while reports keep coming, but each meter sends at the latest with its next reading.
-	retryEnd = max(retryEnd, m.retries.arrivedAt+period/8)
+	retryEnd = max(retryEnd, m.retries.arrivedAt+period/retryGapDivisor)
 	closeAt := m.GetCloseTime(m.Timing.IntervalAt(m.origin.Add(since - burstEnd)))
 	return min(retryEnd, max(closeAt+burstEnd, since+m.Timing.Cutoff))
 }

@@ -37,14 +37,13 @@ func (t *Total) GetLastSealTime() time.Duration {
 func (t *Total) getQuietTime() time.Duration {
 	m, closeAt := t.epoch.mesh, t.GetCloseTime()
 	quiet := min((t.arrivedAt-closeAt-m.Timing.Burst())/3, maxQuietTicks*m.Timing.Tick())
-	latest := never
-	if t.MeetsFloor() && t.isLate() {
-		quiet, latest = min(quiet, lateQuietTicks*m.Timing.Tick()), t.floorMetAt+m.Timing.Cutoff
-		if m.HasNAT { // getRetryEnd says when they have stopped.
-			quiet = 0
+	if t.MeetsFloor() && t.isLate() { // Each missing meter can prolong the wait only once.
+		quiet = min(quiet, lateQuietTicks*m.Timing.Tick())
+		if m.HasNAT {
+			quiet = min(quiet, m.getRetryPeriod()/retryGapDivisor)
 		}
 	}
-	return max(min(t.arrivedAt+max(quiet, m.GetTimeout()), latest), closeAt+m.Timing.Cutoff)
+	return max(t.arrivedAt+max(quiet, m.GetTimeout()), closeAt+m.Timing.Cutoff)
 }
 
 // advanceSeal seals a total that meets its floor if that is due, and otherwise returns the time of the next call.

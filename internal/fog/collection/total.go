@@ -140,7 +140,10 @@ func (t *Total) AddReport(slot int, isFirstAttempt bool) {
 		(isFirstAttempt || meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst())
 	if t.isOverdue || isDelayed && !isLateReading {
 		sealAt := t.getQuietTime()
-		if t.arrivedAt = m.now; t.getQuietTime() > sealAt {
+		// After one cutoff, the short backoff of a resumed epoch replaces further rounds. Each total of a
+		// backlog would start one for each report, and their echoes would fill the link.
+		needsRound := !t.MeetsFloor() || !t.isLate() || sealAt < t.floorMetAt+m.Timing.Cutoff
+		if t.arrivedAt = m.now; needsRound && t.getQuietTime() > sealAt {
 			t.lastRoundAt = never
 		}
 	}

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // arrivalPeriod spreads reportCount reports evenly over (startSecond, endSecond].
@@ -42,8 +40,6 @@ func TestCongestedMeterLinkDelaysATotal(t *testing.T) {
 		// The floor is met at 99 s, after the midpoint between cutoff and deadline.
 		{endSecond: 110, minIncludedCount: 180, isWithheldFirst: true},
 		{endSecond: 280, minIncludedCount: 200, isWithheldFirst: true},
-		// The floor is met at 720 s, and the total is sealed one cutoff later.
-		{endSecond: 800, minIncludedCount: 190, isWithheldFirst: true},
 	} {
 		h := newHarness(t, 200, nil)
 		elapsed := h.runUntil(h.hasFreeze, h.sendArrivals(arrivalPeriod{200, 0, c.endSecond}))
@@ -56,14 +52,11 @@ func TestCongestedMeterLinkDelaysATotal(t *testing.T) {
 }
 
 func TestLateTotalWaitsWhileMetersKeepReturning(t *testing.T) {
-	knownbug.Expect(t, "late-total-omits-returning-meters", `^the total has 19\d of 200`, func() error {
-		h := newHarness(t, 200, nil)
-		h.runUntil(h.hasFreeze, h.sendArrivals(arrivalPeriod{200, 0, 800}))
-		if count := slotset.Set(h.freezes[0].Included).Count(); count != 200 {
-			return fmt.Errorf("the total has %d of 200 meters", count)
-		}
-		return nil
-	})
+	h := newHarness(t, 200, nil)
+	h.runUntil(h.hasFreeze, h.sendArrivals(arrivalPeriod{200, 0, 800}))
+	if count := slotset.Set(h.freezes[0].Included).Count(); count != 200 || !h.hasCount() {
+		t.Errorf("%d counts and a freeze of %d meters, expected a count and 200", len(h.counts), count)
+	}
 }
 
 // An overloaded socket drops the answers to echoes too.
