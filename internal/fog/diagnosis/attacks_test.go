@@ -2,7 +2,6 @@ package diagnosis_test
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 const attackerSlot = 7
@@ -186,34 +184,67 @@ func TestAttackerThatForgesItsDigestsIsQuarantined(t *testing.T) {
 	}
 }
 
-// The second holder shifts its response so that all 12 lie on one polynomial, which takes twice the excess.
-func TestTwoCollusiveHoldersPassNoReadingOutOfRange(t *testing.T) {
-	const accompliceSlot = 11
-	h := newHarness(t, scheme.ElGamal, 20)
-	h.forgeDigests(accompliceSlot + 1)
-	rewriteAttackerAnswer, size := h.rewriteAnswer, h.Sizes().Response
-	var shifted []byte
+// forgeMatches makes the attacker's pad digests match colluders and the first 10 other holders. The colluders, of which
+// it is one, shift their responses by a polynomial that is 0 for those 10, and cancels its excess.
+func (h *harness) forgeMatches(colluders slotset.Set) {
+	others, size := slices.Collect(slotset.NewFull(16).Subtract(colluders).All()), h.Sizes().Response
+	shifted := map[int][]byte{}
+	h.inflating = slotset.New(attackerSlot)
 	h.rewriteAnswer = func(slot int, request wire.DiagnosisRequest, payload []byte) {
-		rewriteAttackerAnswer(slot, request, payload)
 		index, challenge := slices.Index(slices.Collect(request.Slots.All()), attackerSlot), request.GetChallenge()
-		if slot == accompliceSlot && request.Query == wire.QueryShares && request.GroupSize == 1 && index >= 0 {
-			shift := big.NewInt(-2 * excessWh)
+		if colluders.Contains(slot) && request.Query == wire.QueryShares && request.GroupSize == 1 && index >= 0 {
+			shift := big.NewInt(-excessWh)
 			shift.Mul(shift, big.NewInt(int64(challenge.ComputeFactor())))
-			shift.Mul(shift, big.NewInt(int64(challenge.ComputeWeight(attackerSlot))))
-			shifted = payload[index*size:][:size]
-			copy(shifted, schemetest.AddReading(&h.Params, h.Center.Scale, shifted, shift))
-		} else if slot == attackerSlot && request.Query == wire.QueryPadDigests && shifted != nil {
-			copy(payload[accompliceSlot*scheme.DigestSize:], scheme.DigestResponse(shifted))
+			factor := curve.ConvertInteger(shift.Mul(shift, big.NewInt(int64(challenge.ComputeWeight(attackerSlot)))))
+			for _, root := range others[:10] {
+				factor.Multiply(factor, curve.ConvertInteger(big.NewInt(int64(root-slot))))
+				factor.Multiply(factor, curve.InvertInteger(big.NewInt(int64(root+1))))
+			}
+			encoded := factor.Bytes()
+			slices.Reverse(encoded)
+			shifted[slot] = payload[index*size:][:size]
+			copy(shifted[slot], schemetest.AddReading(&h.Params, h.Center.Scale, shifted[slot], shift.SetBytes(encoded)))
+		} else if slot == attackerSlot && request.Query == wire.QueryPadDigests {
+			clear(payload[others[10]*scheme.DigestSize:])
+			for colluder, response := range shifted {
+				copy(payload[colluder*scheme.DigestSize:], scheme.DigestResponse(response))
+			}
 		}
 	}
+}
+
+// The committee has 5 spare holders. 4 colluders exceed the bound, and show that the forgery is consistent.
+func TestCollusiveHoldersPassNoReadingOutOfRange(t *testing.T) {
+	for colluderCount, expected := range map[int]*rpc.Diagnosis{
+		2: {Unresponsive: slotset.New(attackerSlot)},
+		3: {Unresponsive: slotset.New(attackerSlot)},
+		4: {WrongHolders: slotset.New(14, 15)},
+	} {
+		t.Run(fmt.Sprint(colluderCount), func(t *testing.T) {
+			h := newHarness(t, scheme.ElGamal, 20)
+			h.forgeMatches(schemetest.NewSlotRange(attackerSlot, attackerSlot+colluderCount))
+			h.failTotal()
+			for range 2 {
+				h.runUntilIdle()
+				h.addReports()
+			}
+			h.checkRecord(expected)
+		})
+	}
+}
+
+// The pending total shows that holders are wrong. It needs their names, and its publication releases the meter.
+func TestDisputedTestNamesTheHoldersOfAPendingTotal(t *testing.T) {
+	h, wrong, included := newHarness(t, scheme.ElGamal, 20), schemetest.NewSlotRange(12, 16), slotset.NewFull(20)
+	for holder := range wrong.All() {
+		h.damagePads(holder, slotset.New(18))
+	}
 	h.failTotal()
+	h.session.ConfirmResponses(h.interval, included, h.CollectResponses(h.interval, included), func(scheme.Response) {})
 	h.runUntilIdle()
-	knownbug.Expect(t, "fog/two-holders-pass-range-test", "has passed", func() error {
-		if !h.session.NeedsTest(attackerSlot) {
-			return errors.New("the reading out of range has passed its test")
-		}
-		return nil
-	})
+	h.checkRecord(&rpc.Diagnosis{Suspects: slotset.New(18), WrongHolders: wrong})
+	h.session.HandlePublication(h.interval)
+	h.checkRecord(&rpc.Diagnosis{WrongHolders: wrong})
 }
 
 // With 12 holders the attacker leaves one out by its digests. The other 11 include its shifted response.

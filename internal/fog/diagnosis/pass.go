@@ -175,7 +175,7 @@ func (p *pass) startRound() {
 		}
 		var tests []groupTest
 		for index, group := range round.ListGroups() {
-			tests = append(tests, groupTest{group, received.listSlots(), index})
+			tests = append(tests, groupTest{slots: group, holders: received.listSlots(), groupIndex: index})
 		}
 		p.testGroups(received, tests, func(failing slotset.Set) {
 			if round.GroupSize == 1 {
@@ -192,6 +192,8 @@ func (p *pass) startRound() {
 type groupTest struct {
 	slots, holders slotset.Set
 	groupIndex     int
+	// isDisputed means that so many other responses contradict those of holders that the test can only fail.
+	isDisputed bool
 }
 
 // testGroups releases the groups that match their range proofs, and passes the union of the others to finish.
@@ -231,7 +233,9 @@ func (p *pass) testGroups(received shares, tests []groupTest, finish func(failin
 // omitUncheckedHolders returns the meters that test clears if it passes. Among exactly a threshold of
 // responses, a holder could shift its own so that its report passes. The next pass then looks for more.
 func (p *pass) omitUncheckedHolders(test groupTest) slotset.Set {
-	if test.holders.Count() > p.config.Threshold {
+	if test.isDisputed {
+		return nil
+	} else if test.holders.Count() > p.config.Threshold {
 		return test.slots
 	}
 	p.verifiedHolders = nil
@@ -258,7 +262,10 @@ func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, f
 				continue
 			}
 			if matches := p.listMatches(received, index, digests[slot]); matches.Count() >= requiredCount {
-				tests = append(tests, groupTest{slotset.New(slot), matches, index})
+				// Forging the matches takes one colluder for each beyond the threshold, and one more. The meter is
+				// believed only if that is more than the number of holders that contradict it.
+				isDisputed := matches.Count()-p.config.Threshold < len(received)-matches.Count()
+				tests = append(tests, groupTest{slotset.New(slot), matches, index, isDisputed})
 			} else if 2*matches.Count() <= len(received) {
 				p.recordResult(slotset.New(slot), false)
 			} else { // Either the meter has forged its digests, or a minority of the holders their responses.
@@ -268,7 +275,7 @@ func (p *pass) attributeFailures(round wire.DiagnosisRequest, received shares, f
 		p.testGroups(received, tests, func(faulty slotset.Set) {
 			p.recordResult(faulty, false)
 			for _, test := range tests {
-				if slot := slots[test.groupIndex]; p.untested[slot] != nil {
+				if slot := slots[test.groupIndex]; p.untested[slot] != nil && !p.hasWrongResponses() {
 					p.untested[slot].hasIgnored = true
 				} else if !faulty.Contains(slot) {
 					p.ExcludeHolders(received.listSlots().Subtract(test.holders))
