@@ -266,10 +266,14 @@ func (t *Total) getFloorCountTime() time.Duration {
 func (t *Total) NeedsCount() bool {
 	now := t.epoch.mesh.now
 	if t.MeetsFloor() {
-		isCountStale := t.countedCount >= 0 && t.countedCount < t.requiredCount
-		return t.state == Collecting && isCountStale && now >= t.getFloorCountTime()
+		return t.state == Collecting && t.IsCountedBelowFloor() && now >= t.getFloorCountTime()
 	}
 	return t.state == Collecting && t.countedCount != t.reportedCount && now >= t.getNextCountTime()
+}
+
+// IsCountedBelowFloor reports whether the last count that the center has committed withholds the total.
+func (t *Total) IsCountedBelowFloor() bool {
+	return t.countedCount >= 0 && t.countedCount < t.requiredCount
 }
 
 // SetCounted records that the center has committed a count of reportedCount reports.

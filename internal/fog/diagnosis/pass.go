@@ -131,13 +131,8 @@ func (p *pass) startSearch(answers replies) {
 			m.hasIgnored = m.isSilent && hasThreshold
 		}
 		if hasThreshold && len(sampled) > 0 {
-			// A few meters probably all pass, and one group shows that.
-			groupSize := sampled.Count()
-			if groupSize > splitCount*splitCount {
-				groupSize = divideGroup(groupSize)
-			}
 			p.holders = p.verifiedHolders
-			p.addRounds(sampled, groupSize)
+			p.addRounds(sampled, p.selectGroupSize(sampled))
 		}
 		p.startRound()
 	}
@@ -149,6 +144,18 @@ func (p *pass) startSearch(answers replies) {
 		p.verifyHolders(maxVerificationRounds, search)
 	} else {
 		search(true)
+	}
+}
+
+// selectGroupSize returns that of the first round. Each round waits for the timeouts of the dark holders.
+func (p *pass) selectGroupSize(sampled slotset.Set) int {
+	switch count := sampled.Count(); {
+	case count > splitCount*splitCount:
+		return divideGroup(count)
+	case count <= wire.MaxGroupCount && (p.hasSharedFault() || sampled.Intersects(p.record.Failed)):
+		return 1 // Some probably fail, and a seal may wait for the others.
+	default:
+		return count // They probably all pass, and one group shows that.
 	}
 }
 

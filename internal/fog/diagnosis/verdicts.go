@@ -82,6 +82,30 @@ func (s *Session) ListSuspects(interval uint32) slotset.Set {
 	return slotset.Unite(s.record.Suspects, s.ListProbation(interval)).Subtract(s.verdicts[interval].passed)
 }
 
+// hasSharedFault reports whether several meters are faulty, so that untested ones may have the same fault.
+func (s *Session) hasSharedFault() bool {
+	return slotset.Unite(s.ListExcluded(), s.record.Probation, s.record.StaleOffsets).Count() > 1
+}
+
+// ListImplicated returns those of ListSuspects against which there is evidence. One faulty meter is none
+// against those that were missing from its total.
+func (s *Session) ListImplicated(interval uint32) slotset.Set {
+	suspects := s.ListSuspects(interval)
+	if s.hasSharedFault() {
+		return suspects
+	}
+	implicated := slotset.Unite(s.ListProbation(interval))
+	for _, f := range s.failures {
+		implicated = slotset.Unite(implicated, f.unresolved)
+	}
+	for slot := range suspects.All() {
+		if m := s.meters[slot]; m != nil && m.ignoredCount > 0 {
+			implicated.Add(slot)
+		}
+	}
+	return suspects.Intersect(implicated)
+}
+
 // IsReportExcluded reports whether the report of slot for interval counts as missing.
 func (s *Session) IsReportExcluded(slot int, interval uint32) bool {
 	v := s.verdicts[interval]

@@ -160,13 +160,21 @@ func (l *leader) awaitsTests(t *total) bool {
 	return now < endAt
 }
 
-// removeSuspects leaves out the reports that have not passed. If t needs some, it leaves out those on probation.
+// proposeCountWithoutSuspects withholds t provisionally while it waits beyond its last seal time for the tests that
+// its floor depends on.
+func (l *leader) proposeCountWithoutSuspects(t *total) {
+	if d := l.findDiagnosis(t.group, t.epoch); d != nil && !t.MeetsFloorWithout(d.ListSuspects(t.interval)) {
+		l.proposeCount(t, t.GetReported().Subtract(d.ListSuspects(t.interval)))
+	}
+}
+
+// removeSuspects leaves out the implicated reports. If t needs some, it leaves out those on probation.
 func (l *leader) removeSuspects(t *total) {
 	d := l.findDiagnosis(t.group, t.epoch)
 	if d == nil {
 		return
 	}
-	suspects := d.ListSuspects(t.interval)
+	suspects := d.ListImplicated(t.interval)
 	if !t.MeetsFloorWithout(suspects) {
 		suspects = suspects.Intersect(d.ListProbation(t.interval))
 	}

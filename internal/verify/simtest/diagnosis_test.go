@@ -19,7 +19,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -86,12 +85,6 @@ func TestDiagnosis(t *testing.T) {
 			func(t *testing.T, s *simulation) {
 				(&diagnosisRun{simulation: s, diagnosisCase: c, t: t}).runIntervals(getTemplate())
 			})
-		if c.name == "keys-100kbps" {
-			t.Run("second-total-deadline", func(t *testing.T) {
-				t.Parallel()
-				c.expectLateSecondTotal(t, getTemplate())
-			})
-		}
 	}
 }
 
@@ -237,10 +230,10 @@ func (r *diagnosisRun) checkNamed(quarantined, wrongHolders slotset.Set) {
 }
 
 // checkTotals exempts only the first total of neighborhood 0 from the deadline. With faulty meters on a narrow link,
-// the second has twice that, to test those that were dark for the first.
+// the second may read withheld by then, and has twice that time to test those that were dark for the first.
 func (r *diagnosisRun) checkTotals() {
 	const end = firstInterval + faultyIntervalCount + repairedIntervalCount
-	var lostCount int
+	var lostCount, otherCount int
 	var summary []string
 	for _, id := range r.listTotalIDs(end) {
 		if !r.history.isSettled(id) {
@@ -254,43 +247,22 @@ func (r *diagnosisRun) checkTotals() {
 		if id.neighborhood == 0 {
 			summary = append(summary,
 				fmt.Sprintf("%s %d at %.0f s", record.Status, record.Slots.Count(), delay.Seconds()))
+		} else {
+			otherCount += record.Slots.Count()
 		}
 		maxDelay := r.Timing.Deadline
-		if id == (totalID{0, firstInterval + 1}) && r.keyCount > 0 && r.Mesh.BitsPerSecond > 0 {
+		if w := r.history.withholdings[id]; id == (totalID{0, firstInterval + 1}) && r.keyCount > 0 &&
+			r.Mesh.BitsPerSecond > 0 && w != nil && w.firstAt <= r.getCloseTime(id.interval)+maxDelay {
 			maxDelay *= 2
 		}
 		if id != (totalID{0, firstInterval}) && record.Status == outcome.Published && delay > maxDelay {
 			r.t.Errorf("%s took %s", id, delay)
 		}
 	}
-	if r.t.Logf("%d lost: %s", lostCount, strings.Join(summary, ", ")); lostCount > r.maxLostCount {
+	r.t.Logf("%d lost: %s; %d readings in the other neighborhoods", lostCount, strings.Join(summary, ", "), otherCount)
+	if lostCount > r.maxLostCount {
 		r.t.Errorf("%d totals are lost, expected at most %d", lostCount, r.maxLostCount)
 	}
-}
-
-// expectLateSecondTotal tries seeds until one needs the longer limit of checkTotals, which about half of them do.
-func (c diagnosisCase) expectLateSecondTotal(t *testing.T, template *simulation) {
-	plan, id := c.plan, totalID{0, firstInterval + 1}
-	plan.HasScriptedOutage, plan.SkipsReceiptChecks, plan.IntervalCount = true, true, faultyIntervalCount
-	knownbug.Expect(t, "suspects-delay-second-total", "neither settled nor withheld", func() error {
-		for plan.Seed = *firstSeed; plan.Seed < *firstSeed+16; plan.Seed++ {
-			r := &diagnosisRun{simulation: newTestSimulation(plan), diagnosisCase: c, t: t}
-			if result := r.catchViolation(func() {
-				r.startWithFaults(template)
-				for _, interval := range []uint32{firstInterval, id.interval} {
-					r.runUntil(r.getCloseTime(interval) - 5*time.Second)
-					r.disconnectMeters()
-				}
-				r.runUntil(r.getCloseTime(id.interval) + r.Timing.Deadline)
-			}); result.Violation != nil {
-				return result.Violation
-			}
-			if !r.history.isSettled(id) && !r.isWithheldProvisionally(id) {
-				return fmt.Errorf("seed %d: %s is neither settled nor withheld at its deadline", plan.Seed, id)
-			}
-		}
-		return nil
-	})
 }
 
 func TestQuarantineCarriesOverToTheNextEpoch(t *testing.T) {

@@ -78,6 +78,10 @@ func TestTotalThatNeedsSuspectsWaitsForTheirTests(t *testing.T) {
 		f.corruptReports(f.nonHolders[1], true, 1)
 		f.delayTests(f.nonHolders[1:7])
 		f.disconnectSlots(f.nonHolders[7:12], 1, 2)
+		f.runUntil(f.getCloseTime(firstInterval+1) + f.Timing.Deadline)
+		if !f.isWithheldProvisionally(totalID{0, firstInterval + 1}) {
+			f.t.Error("total 1 is not withheld at its deadline")
+		}
 		f.runUntilClose(2)
 		f.expectPublished(6, 1)
 	})
@@ -87,9 +91,31 @@ func TestSuspectWithASlowTestJoinsItsTotal(t *testing.T) {
 	runFaultScript(t, 100, func(f *faultScript) {
 		f.delayTests(f.nonHolders[1:7])
 		f.runUntilClose(2)
-		knownbug.Expect(f.t, "fog/untested-suspects-omitted", "has 93 meters", func() error {
-			if count := len(f.history.totals[totalID{0, firstInterval + 1}].meters); count != 99 {
-				return fmt.Errorf("total 1 has %d meters, expected 99", count)
+		f.expectPublished(0, 1)
+	})
+}
+
+func TestFaultThatSeveralMetersShareCostsOneTotalDespiteSlowTests(t *testing.T) {
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.corruptReports(f.nonHolders[0], true, 1)
+		f.corruptReports(f.nonHolders[7], true, 0, 1)
+		f.corruptReports(f.nonHolders[1], true, 1)
+		f.delayTests(f.nonHolders[1:7])
+		f.runUntil(f.getCloseTime(firstInterval+1) + f.Timing.Deadline)
+		f.expectPublished(8, 1)
+	})
+}
+
+// Until the deadline, the leader cannot tell this run from that of the previous test.
+func TestSuspectWithASlowTestJoinsItsTotalAfterASharedFault(t *testing.T) {
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.corruptReports(f.nonHolders[0], true, 1)
+		f.corruptReports(f.nonHolders[7], true, 0, 1)
+		f.delayTests(f.nonHolders[1:7])
+		f.runUntilClose(2)
+		knownbug.Expect(f.t, "fog/untested-suspects-omitted", "has 91 meters", func() error {
+			if count := len(f.history.totals[totalID{0, firstInterval + 1}].meters); count != 97 {
+				return fmt.Errorf("total 1 has %d meters, expected 97", count)
 			}
 			return nil
 		})
