@@ -202,8 +202,8 @@ func (h *harness) forgeMatches(colluders slotset.Set) {
 			}
 			encoded := factor.Bytes()
 			slices.Reverse(encoded)
-			shifted[slot] = payload[index*size:][:size]
-			copy(shifted[slot], schemetest.AddReading(&h.Params, h.Center.Scale, shifted[slot], shift.SetBytes(encoded)))
+			shifted[slot], shift = payload[index*size:][:size], shift.SetBytes(encoded)
+			copy(shifted[slot], schemetest.AddReading(&h.Params, h.Center.Scale, shifted[slot], shift))
 		} else if slot == attackerSlot && request.Query == wire.QueryPadDigests {
 			clear(payload[others[10]*scheme.DigestSize:])
 			for colluder, response := range shifted {

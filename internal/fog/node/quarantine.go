@@ -164,7 +164,7 @@ func (l *leader) awaitsTests(t *total) bool {
 // its floor depends on.
 func (l *leader) proposeCountWithoutSuspects(t *total) {
 	if d := l.findDiagnosis(t.group, t.epoch); d != nil && !t.MeetsFloorWithout(d.ListSuspects(t.interval)) {
-		l.proposeCount(t, t.GetReported().Subtract(d.ListSuspects(t.interval)))
+		l.proposeCount(t, d.ListSuspects(t.interval))
 	}
 }
 

@@ -215,7 +215,7 @@ func (l *leader) advanceTotal(t *total) {
 		t.aggregator = nil
 	case !g.hasCurrentConfig() || !l.hasCurrentDiagnoses(g):
 	case t.NeedsCount():
-		l.proposeCount(t, slices.Clone(t.GetReported()))
+		l.proposeCount(t, nil)
 	case t.GetState() == collection.Sealed && !l.awaitsTests(t):
 		if !l.restrictToFrozen(t) {
 			l.removeSuspects(t)
@@ -262,11 +262,12 @@ func (l *leader) iterateStoredReports(t *total) iter.Seq[diagnosis.Report] {
 	}
 }
 
-// proposeCount tells the center that t is below its floor, which decides nothing.
-func (l *leader) proposeCount(t *total, reported slotset.Set) {
+// proposeCount tells the center that t is below its floor without the slots of omitted, which decides nothing.
+func (l *leader) proposeCount(t *total, omitted slotset.Set) {
 	if len(t.group.operations.retryAt) >= maxBacklogTotals && l.collection.IsBacklog(t.interval) {
 		return
 	}
+	reported := t.GetReported().Subtract(omitted)
 	t.group.request(operationKey{kind: operationCount, subject: t.interval}, func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_Count{Count: &rpc.Count{
 			Fence: l.fence, Interval: t.interval, Epoch: uint32(t.epoch.roster.Epoch), Reported: reported,

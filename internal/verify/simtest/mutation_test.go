@@ -94,8 +94,8 @@ var mutations = []mutation{
 	},
 	{
 		"count_an_unsent_report", "fog/node/totals.go",
-		"reported := slices.Clone(t.GetReported())",
-		"reported := slices.Clone(t.GetReported()); reported.Add(0)",
+		"reported := t.GetReported().Subtract(omitted)",
+		"reported := t.GetReported().Subtract(omitted); reported.Add(0)",
 		JustifiedWithholding,
 	},
 	{
