@@ -11,10 +11,6 @@
 | Tests precede retries even below the floor | 2 still lost a second total. |
 | **The seal waits** | None did. |
 
-Still open: a suspect whose test has not ended by then is left out if the floor permits, although it may be healthy. Waiting for it would miss the deadline.
-And two colluding holders can pass a test, because the meter selects `threshold + 1` responses. Requiring more would let fewer than 20 wrong holders block a healthy meter's test.
+**Cost.** Such a total misses its deadline: by 6 to 17 s in those 4 seeds with a prototype, and by 26 to 47 s in 3 of 6 later runs. It now [reads `withheld` by then](bug-suspects-delay-second-total.md).
 
-**Cost.** Such a total misses its deadline: by 6 to 17 s in those 4 seeds with a prototype, and by 26 to 47 s in 3 of 6 later runs.
-
-**Test.** `TestTotalThatNeedsSuspectsWaitsForTheirTests` and `TestDiagnosis` in `internal/verify/simtest`. `TestTwoCollusiveHoldersPassNoReadingOutOfRange` in `internal/fog/diagnosis`
-and `TestSuspectWithASlowTestJoinsItsTotal` in `internal/verify/simtest` are expected to fail.
+**Test.** `TestTotalThatNeedsSuspectsWaitsForTheirTests` and `TestDiagnosis` in `internal/verify/simtest`.
