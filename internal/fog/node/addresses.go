@@ -115,9 +115,11 @@ func (l *leader) confirmAddress(u uplink, version uint32) {
 
 // handleAnnouncement keeps the time of the newest announcement as the version of the address, so that every replica can
 // refuse a replay. A time far in the future would block the announcements that follow the correction of that clock.
+// The center's time counts too, because an outdated sample of the meters' time is replaced only at their new addresses.
 func (l *leader) handleAnnouncement(u uplink, sentAt time.Time) (isFresh bool) {
+	origin := sentAt.Add(-l.node.now)
 	isFresh = sentAt.Unix() > int64(u.getStoredAddress().Version) &&
-		sentAt.Before(l.origin.Add(l.node.now+l.timing.Deadline))
+		min(origin.Sub(l.origin), origin.Sub(l.node.clock.origin).Abs()) < l.timing.Deadline
 	if isFresh {
 		l.confirmAddress(u, uint32(sentAt.Unix()))
 	}

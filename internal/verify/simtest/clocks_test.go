@@ -85,3 +85,27 @@ func TestOnlyIntervalsThatMetersHaveEvictedExpire(t *testing.T) {
 		}
 	}
 }
+
+// The leader follows the meters' time, and can read it again only at their new addresses.
+func TestMetersReturnWithCorrectedClocksAtNewAddresses(t *testing.T) {
+	for _, link := range []namedLink{fastLink, natLink} {
+		runForSeeds(t, link.name, 2, func(t *testing.T, plan Plan) {
+			plan.IntervalCount, plan.HasScriptedOutage, plan.Mesh = 3, true, link.mesh
+			s := newTestSimulation(plan)
+			correctedAt := s.getCloseTime(firstInterval+1) - s.Timing.Interval/4
+			s.scheduleAt(s.Timing.Interval/2, func() {
+				for _, m := range s.meters {
+					m.stepClockUntil(-time.Hour, correctedAt)
+				}
+			})
+			s.scheduleAt(correctedAt-time.Millisecond, func() {
+				for _, m := range s.meters {
+					m.changePort()
+					s.applyFault(MeterReboot, &m.process, time.Second)
+				}
+			})
+			requireNoViolation(t, s)
+			requirePublishedBy(t, s, []totalID{{0, firstInterval + 1}}, s.getNextDeadline(correctedAt))
+		})
+	}
+}
