@@ -33,12 +33,13 @@ func TestInputCutAtAnyByteGivesNoWrongReading(t *testing.T) {
 
 func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 	for name, text := range map[string]string{
-		"leading zeros": formatRows("read_at,wh", "0", "0", "120824", "121236"),
-		"spike twice":   formatRows("read_at,wh", "9800000", "9800412", "9999999", "9999999", "9801648"),
-		"stuck import":  formatRows("read_at,import_wh,export_wh", "9000,30", "9442,60", "0,90", "0,120"),
-		"sentinel":      formatRows("read_at,wh", "9000", "9412", "4294967295", "4294967295"),
-		"comma":         formatRows("interval_start,wh,note", "412,", "1,412,"),
-		"second header": formatRows("interval_start,wh", "412") + formatRows("\ninterval_start,kwh", "", "2"),
+		"leading zeros":       formatRows("read_at,wh", "0", "0", "120824", "121236"),
+		"spike twice":         formatRows("read_at,wh", "9800000", "9800412", "9999999", "9999999", "9801648"),
+		"stuck import":        formatRows("read_at,import_wh,export_wh", "9000,30", "9442,60", "0,90", "0,120"),
+		"sentinel":            formatRows("read_at,wh", "9000", "9412", "4294967295", "4294967295"),
+		"comma before a note": formatRows("interval_start,kwh,note", "0.412", "0,412"),
+		"comma":               formatRows("interval_start,wh,note", "412,", "1,412,"),
+		"second header":       formatRows("interval_start,wh", "412") + formatRows("\ninterval_start,kwh", "", "2"),
 		"wider header": formatRows("interval_start,wh", "412") +
 			formatRows("\ninterval_start,wh,outage_s", "", "412,0"),
 		"price":                  formatRows("interval_start,Import (kWh),Export (€/kWh)", "0.412,0.08"),

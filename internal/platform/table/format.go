@@ -20,7 +20,8 @@ var (
 	AnyHeader = regexp.MustCompile(``)
 	// annotationPattern matches the headers of free text and of row numbers.
 	annotationPattern = regexp.MustCompile(
-		`^((note|comment|remark)s?|description|index(level0)?|row(number)?|unnamed0)$`)
+		notePattern.String() + `|^(index(level0)?|row(number)?|unnamed0)$`)
+	notePattern = regexp.MustCompile(`^((note|comment|remark)s?|description)$`)
 )
 
 // Format describes a file. An unknown column could change what a row means, so

@@ -61,6 +61,14 @@ func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(
 	}
 }
 
+// MayContinueInNote reports whether the value of column and a note after it can be one number with a comma.
+func (r Row) MayContinueInNote(column string) bool {
+	index, isPresent := r.source.header.indexes[column]
+	return isPresent && r.source.header.separator == ',' && index+1 < len(r.fields) &&
+		notePattern.MatchString(NormalizeName(r.source.header.fields[index+1])) &&
+		splitNumberPattern.MatchString(r.fields[index]+"\n"+r.fields[index+1])
+}
+
 // isHeader reports whether r names every required column, and has no number or date.
 func (r Row) isHeader() bool {
 	if len(r.fields) < 2 || slices.ContainsFunc(r.fields, func(field string) bool {
