@@ -5,14 +5,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -81,27 +78,13 @@ func NewPool(urls []string, tlsConfig *tls.Config, caFile string) (*Pool, error)
 		}
 		p.urls = append(p.urls, strings.TrimSuffix(address, "/"))
 	}
-	tlsConfig = cmp.Or(tlsConfig.Clone(), &tls.Config{MinVersion: tls.VersionTLS12})
-	if caFile != "" {
-		certificates, err := os.ReadFile(caFile)
-		if err != nil {
-			return nil, fmt.Errorf("read CA certificate: %w", err)
-		}
-		tlsConfig.RootCAs = x509.NewCertPool()
-		if !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("%s contains no PEM certificate", caFile)
-		}
+	transport := &reloadingTransport{
+		tlsConfig: cmp.Or(tlsConfig.Clone(), &tls.Config{MinVersion: tls.VersionTLS12}), caFile: caFile,
 	}
-	p.http = &http.Client{Transport: &http.Transport{
-		Proxy:                 http.ProxyFromEnvironment,
-		DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSClientConfig:       tlsConfig,
-		TLSHandshakeTimeout:   2 * pingTimeout,
-		ResponseHeaderTimeout: responseTimeout,
-		IdleConnTimeout:       responseTimeout,
-		ForceAttemptHTTP2:     true,
-		HTTP2:                 &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
-	}}
+	if _, err := transport.reloadRoots(); err != nil {
+		return nil, err
+	}
+	p.http = &http.Client{Transport: transport}
 	return p, nil
 }
 
