@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
@@ -34,13 +35,19 @@ type queuedProposal struct {
 	index int
 }
 
-// selectRelated keeps the rosters that share a neighborhood or a changed meter with proposal.
+// selectRelated keeps the rosters that share a neighborhood or a changed meter with proposal,
+// and those that create a neighborhood with one of its meters.
 func selectRelated(
 	outstanding []*enrollmentpb.RosterProposal, proposal *enrollmentpb.RosterProposal,
 ) (related []queuedProposal) {
-	isProposed, isChanged := map[string]bool{}, map[string]bool{}
+	isProposed, isChanged, newIDByMeter := map[string]bool{}, map[string]bool{}, indexNewNeighborhoods(outstanding)
 	for _, proposed := range proposal.Rosters {
 		isProposed[proposed.NeighborhoodId] = true
+		for _, meterID := range proposed.MeterIds {
+			if id, isMoving := newIDByMeter[meterID]; isMoving {
+				isProposed[id] = true
+			}
+		}
 		for _, step := range proposed.ListChanges() {
 			isChanged[step.JoiningId], isChanged[step.LeavingId] = true, true
 		}
@@ -59,6 +66,21 @@ func selectRelated(
 		}
 	}
 	return related
+}
+
+// indexNewNeighborhoods maps each meter ID of the neighborhoods that proposals create to its neighborhood ID.
+func indexNewNeighborhoods(proposals []*enrollmentpb.RosterProposal) map[string]string {
+	idByMeter := map[string]string{}
+	for _, proposal := range proposals {
+		for _, proposed := range proposal.Rosters {
+			if proposed.BaseVersion == 0 {
+				for _, meterID := range proposed.MeterIds {
+					idByMeter[meterID] = proposed.NeighborhoodId
+				}
+			}
+		}
+	}
+	return idByMeter
 }
 
 // findOverdue returns the IDs of the neighborhoods with a roster that the center no longer accepts. If
@@ -157,7 +179,28 @@ func (k Check) reviewWithQueue(
 		return nil, &QueueConflict{allIndexes, err}
 	}
 	_, violations := last.listViolations()
+	if len(overdueIDs) > 0 && k.ArchivePath == "" {
+		violations = append(violations, k.reviewAfterMissedFiles(scratch, proposal, related, last.deployment.Timing)...)
+	}
 	return violations, nil
+}
+
+// reviewAfterMissedFiles returns the violations of proposal if each of related was signed as soon as it was
+// planned. The other replays sign them now, which postpones an overdue one instead of abandoning it.
+func (k Check) reviewAfterMissedFiles(
+	scratch *archive, proposal *enrollmentpb.RosterProposal, related []queuedProposal, timing deployment.Timing,
+) (violations []Violation) {
+	for _, queued := range related {
+		r, err := scratch.reviewProposal(queued.RosterProposal, timing.StartTime(queued.PlannedInterval))
+		if err == nil {
+			r.recordChanges()
+		}
+	}
+	// A refusal does not count: an overdue proposal may be unsigned.
+	if r, err := scratch.reviewProposal(proposal, k.Now); err == nil {
+		_, violations = r.listViolations()
+	}
+	return violations
 }
 
 // checkEpochKeys fails if proposal lacks the keys to start an epoch in a neighborhood of needsEpoch or isOverdue.

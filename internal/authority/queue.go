@@ -174,8 +174,9 @@ func (c *change) mergeChanges() error {
 	}
 	interval, proposedByID := c.getBaseInterval(), indexByID(c.spec.Members)
 	members := c.appendReturning(c.schedule.ListMembers(interval))
-	isClosed := len(members) == 0 && !c.review.isDiscarded(c.spec.Neighborhood) &&
-		c.schedule.FindRoster(interval) != nil && c.proposed.BaseVersion < uint32(c.schedule.FindRoster(interval).Version)
+	base := c.schedule.FindRoster(interval)
+	isClosed := len(members) == 0 && base != nil && c.proposed.BaseVersion < uint32(base.Version) &&
+		!c.review.isDiscarded(c.spec.Neighborhood)
 	archived := indexByID(members)
 	final := indexByID(c.appendReturning(c.schedule.ListMembers(c.schedule.FindLastChange(interval))))
 	for _, step := range c.proposed.ListChanges() {
