@@ -107,7 +107,9 @@ func (n *neighborhood) hasOpenEnrollment() bool {
 
 // hasEndingEnrollment reports whether the meter leaves n, even if a later epoch enrolls it again.
 func (n *neighborhood) hasEndingEnrollment() bool {
-	return slices.ContainsFunc(n.epochs, func(e *epoch) bool { return !e.hasSlot() || e.until != 0 })
+	return slices.ContainsFunc(n.epochs, func(e *epoch) bool {
+		return !e.hasSlot() || e.until != 0 || e != n.epochs[0] && e.from > e.header.FirstInterval
+	})
 }
 
 func (m *Meter) iterateEpochs(yield func(*epoch) bool) {

@@ -48,6 +48,21 @@ func (m *Meter) handleRouteNotice(n *neighborhood, header wire.Header, body []by
 	return m.followRedirect(n, route) == nil && n.route != stored
 }
 
+// observeRouteNotice follows a replica's sync reply. A notice of a newer route may announce a reset, which
+// revokes an epoch at once, so the next reading waits for a sync.
+func (m *Meter) observeRouteNotice(now Time, n *neighborhood, body []byte) {
+	encoded := rostersync.ParseRouteNotice(body)
+	if encoded == nil {
+		return
+	}
+	if route, err := m.parseRoute(encoded); err == nil && route.Version > n.route.Version {
+		n.confirmedThrough = min(n.confirmedThrough, m.getOpenInterval(now)-2)
+		if m.ensureSync(n); n.sync.manifest != nil && n.sync.manifest.RouteVersion < route.Version {
+			m.restartSync(n)
+		}
+	}
+}
+
 // syncBeforeMove syncs after the last reading before a move. The destination's fog nodes have sent no generation since
 // the key setup, and may all have been replaced. The source then has their route.
 func (m *Meter) syncBeforeMove(interval uint32) {

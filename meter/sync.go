@@ -298,6 +298,7 @@ func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []b
 		}
 		return nil
 	}
+	m.observeRouteNotice(now, n, body)
 	s := n.sync
 	if s == nil {
 		return nil

@@ -118,7 +118,15 @@ func (c *change) findEpochKey(member roster.Member, uploaded []byte) (key keys.P
 		return keys.Public{}, false
 	}
 	history, _ := c.review.findHistory(signed.Neighborhood)
-	return signed.Key, isUsed || uint32(signed.Epoch) <= history.UsedEpoch
+	return signed.Key, isUsed || uint32(signed.Epoch) <= history.UsedEpoch && !c.isSupersededByClosure(signed)
+}
+
+// isSupersededByClosure reports whether key is for an epoch that a closure, which c cancels, has kept from beginning.
+// The next epoch starts before that one would have, so it cannot outlast the key.
+func (c *change) isSupersededByClosure(key identity.EpochKey) bool {
+	open := c.findLastOpenRoster()
+	return key.Neighborhood == c.spec.Neighborhood && open.Epoch != 0 && key.Epoch > open.Epoch &&
+		c.previous.IsClosing() && c.spec.FirstInterval <= c.previous.FirstInterval
 }
 
 // findHistory returns the history of a neighborhood that has a signed roster, and

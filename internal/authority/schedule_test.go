@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
@@ -151,5 +153,24 @@ func TestClosedNeighborhoodStaysClosed(t *testing.T) {
 	renewal := f.getProposal(enrollment.PlanRenewal(f.fleet, nil, 1<<31, f.advanceOptions()))
 	for _, proposed := range slices.Concat(renewal.Rosters, f.proposeRotation().Rosters) {
 		f.requireText(proposed.NeighborhoodId, "large")
+	}
+}
+
+func TestClosureThatSupersedesARenewalCanBeCancelled(t *testing.T) {
+	for _, isRenewalInstalled := range []bool{false, true} {
+		t.Run(fmt.Sprint(isRenewalInstalled), func(t *testing.T) {
+			f := newFixture(t)
+			numbers := []uint32{f.findRoster("small").Neighborhood}
+			uploaded, _ := f.signEpochKeys(numbers)
+			if f.applyProposal(f.scheduleLater(f.proposeRotation, "small")); isRenewalInstalled {
+				uploaded, _ = f.signEpochKeys(numbers)
+			}
+			f.fleet.FetchEpochKeys = func([]uint32) (map[keys.Public]identity.EpochKey, error) { return uploaded, nil }
+			f.extraLead = 2 * day
+			f.applyProposal(f.proposeMerge("", "small"), "closure:small")
+			f.extraLead, f.standingExceptions = 0, []string{"size:small", "peers:small"}
+			f.applyProposal(f.proposeCancellation("small"))
+			f.requireSchedule("large 1:200 1:200 small 4:12 4:12")
+		})
 	}
 }

@@ -6,6 +6,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
@@ -51,6 +52,23 @@ func (u *update) storeEpochKey(group *Group, request *rpc.StoreEpochKey) *rpc.Re
 func (u *update) storeRoster(r *roster.Roster) {
 	data, _ := r.MarshalBinary() // only an unsigned roster fails
 	u.setValue(makeKey(prefixRoster, r.Neighborhood, uint32(r.Epoch)), data)
+}
+
+// ReadNextKeyRosters returns, in ascending order, the rosters under which the current next keys were uploaded. The
+// cancellation of a closure needs those of the last open epoch, and of any that the closure has superseded.
+func (g *Group) ReadNextKeyRosters(reader keyvalue.Reader) (rosters []*roster.Roster, err error) {
+	open := g.FindRoster(g.LimitToOpen(math.MaxUint32) - 1)
+	if open == nil {
+		return nil, nil
+	}
+	if rosters = append(rosters, open); g.GetLatestRoster().Epoch-open.Epoch > 1 {
+		err = scanRosters(reader, g.Number, func(r *roster.Roster) {
+			if r.Epoch > open.Epoch && !r.IsClosing() {
+				rosters = append(rosters, r)
+			}
+		})
+	}
+	return rosters, err
 }
 
 // ScanNextKeys calls visit for each member of latest that has uploaded a

@@ -1,7 +1,7 @@
 package service
 
 import (
-	"math"
+	"slices"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
@@ -26,16 +26,22 @@ func (s *Service) ListEpochKeys(reader keyvalue.Reader, neighborhood uint32) (li
 	if group == nil {
 		return nil, nil
 	}
-	// The cancellation of a removal or closure needs the keys of the meters that would leave.
-	r := group.FindRoster(group.LimitToOpen(math.MaxUint32) - 1)
-	if r == nil {
-		return nil, nil
+	rosters, err := group.ReadNextKeyRosters(reader)
+	if err != nil {
+		return nil, err
 	}
-	err = ledger.ScanNextKeys(reader, r, func(slot int, key identity.EpochKey) {
-		// A meter that moves spends this key in its next neighborhood.
-		if meterKey := r.Members[slot].Key[:]; s.moves.findDestination(state, neighborhood, meterKey) == nil {
-			list = append(list, &rpc.StoreEpochKey{MeterKey: meterKey, SignedKey: key.Append(nil)})
+	isListed := map[keys.Public]bool{}
+	for _, r := range slices.Backward(rosters) {
+		if err := ledger.ScanNextKeys(reader, r, func(slot int, key identity.EpochKey) {
+			// A meter that moves spends this key in its next neighborhood.
+			meterKey := r.Members[slot].Key
+			if !isListed[meterKey] && s.moves.findDestination(state, neighborhood, meterKey[:]) == nil {
+				list = append(list, &rpc.StoreEpochKey{MeterKey: meterKey[:], SignedKey: key.Append(nil)})
+			}
+			isListed[meterKey] = true
+		}); err != nil {
+			return nil, err
 		}
-	})
-	return list, err
+	}
+	return list, nil
 }

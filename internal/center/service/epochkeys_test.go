@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -80,5 +82,23 @@ func TestSlotCountsOnlyWithALateKey(t *testing.T) {
 	if reloaded := centertest.NewCenter(c.Store).GetGroup(0).GetLatestRoster(); !reloaded.CanReport(7) ||
 		reloaded.Verify(c.Deployment) != nil {
 		t.Error("the late key did not survive an amendment and a restart")
+	}
+}
+
+// Meter 3 has not installed the renewal, and meter 5 has.
+func TestNextKeysOutlastAClosureThatSupersedesTheirRoster(t *testing.T) {
+	c, renewal, closure := newServingCenter(40), centertest.NewSpec(0, 40), centertest.NewSpec(0, 0)
+	renewal.Epoch, renewal.Version, renewal.FirstInterval, renewal.Members = 2, 2, 200, renewal.Members[1:]
+	closure.Epoch, closure.Version, closure.FirstInterval = 3, 3, 150
+	expected := []*rpc.StoreEpochKey{makeUpload(c, "n0-m3", 0, 2, "a"), makeUpload(c, "n0-m5", 0, 3, "b")}
+	centertest.RequireOK(c.RunOperation(0, 0, makeUpload(c, "n0-m5", 0, 2, "c")))
+	for index, spec := range []roster.Spec{renewal, closure} {
+		centertest.RequireOK(c.RunOperation(0, 0, expected[index]))
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(spec)}}))
+	}
+	actual := schemetest.Must(c.ListEpochKeys(c.Store, 0))
+	slices.Reverse(expected)
+	if !slices.EqualFunc(actual, expected, func(a, b *rpc.StoreEpochKey) bool { return proto.Equal(a, b) }) {
+		t.Errorf("the keys are %v, expected %v", actual, expected)
 	}
 }

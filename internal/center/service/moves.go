@@ -70,14 +70,14 @@ func (s *Service) addRoute(
 	return err
 }
 
-// locateMeter is findDestination, also for a meter that only the dropped epochs of source list.
+// locateMeter returns the group of the forward route, also for a meter that only the dropped epochs of source list.
 func (m *moveIndex) locateMeter(
 	reader keyvalue.Reader, state *ledger.State, source *ledger.Group, key []byte,
 ) (*ledger.Group, error) {
 	if len(key) != keys.Size || slices.ContainsFunc(source.Rosters, func(r *roster.Roster) bool {
 		return slices.ContainsFunc(r.Members, func(member roster.Member) bool { return member.Key == keys.Public(key) })
 	}) {
-		return m.findDestination(state, source.Number, key), nil
+		return cmp.Or(m.findDestination(state, source.Number, key), m.findUnsettledOrigin(state, source, key)), nil
 	}
 	if wasMember, err := ledger.HasListedKey(reader, source.Number, keys.Public(key)); !wasMember {
 		return nil, err
@@ -116,6 +116,19 @@ func (m *moveIndex) findDestination(state *ledger.State, source uint32, key []by
 	for _, period := range periods[current+1:] {
 		if current >= 0 && period.neighborhood != source && period.from < period.end {
 			return state.GetGroup(period.neighborhood)
+		}
+	}
+	return nil
+}
+
+// findUnsettledOrigin returns the first other group that the meter with key has left, and that has unsettled totals
+// from before then, or nil. A meter that was dark during both moves has never heard of it.
+func (m *moveIndex) findUnsettledOrigin(state *ledger.State, source *ledger.Group, key []byte) *ledger.Group {
+	for _, period := range m.listPeriods(state, key) {
+		group := state.GetGroup(period.neighborhood)
+		if group != nil && group.Number != source.Number && max(period.from, group.State.SettledBefore) < period.end &&
+			period.end <= max(source.PassedBefore, source.State.SettledBefore) {
+			return group
 		}
 	}
 	return nil

@@ -27,6 +27,8 @@ type neighborhoodConfig struct {
 	syncServer *rostersync.Server
 	// checkedAt is the last time at which this config is known to have been the center's latest.
 	checkedAt time.Duration
+	// resetAt is the time at which this node last learned that an epoch is revoked, or 0.
+	resetAt time.Duration
 	// collectedBefore is leader.getCollectionEnd as of the last update of the totals.
 	collectedBefore uint32
 	// locatedUntil holds, for each leaving meter, the expiry of the lookup of its next neighborhood.
@@ -131,7 +133,10 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 		return
 	}
 	if g.config != nil {
-		config.checkedAt = g.config.checkedAt
+		config.checkedAt, config.resetAt = g.config.checkedAt, g.config.resetAt
+		if config.syncServer.Generation()-g.config.syncServer.Generation() >= wire.ResetGenerationStep {
+			config.resetAt = g.node.now
+		}
 		for _, e := range config.epochs {
 			if previous := g.config.findEpoch(e.roster.Epoch); previous != nil &&
 				previous.roster.Seed == e.roster.Seed {

@@ -23,6 +23,8 @@ type servedEpoch struct {
 	sources map[int]sources
 	// noticeIntervals holds, by slot, the interval of the last route notice.
 	noticeIntervals map[uint16]uint32
+	// announcedResetAt is the last neighborhoodConfig.resetAt of which the meters have been told.
+	announcedResetAt time.Duration
 	// announcements is in descending order of interval.
 	announcements []*announcement
 	// hasRefusedStore means that CanStore has returned false since the last update of the totals.
@@ -41,6 +43,7 @@ func (l *leader) serveEpoch(g *group, e *epoch) *servedEpoch {
 	}
 	e.served.epoch, g.config.collectedBefore = e, l.getCollectionEnd(g)
 	e.served.Grow(len(r.Members))
+	e.served.announceReset()
 	if endedAt, found := l.findOutageEnd(); found {
 		e.served.HandleOutageEnd(endedAt)
 	}
@@ -95,5 +98,5 @@ func (s *servedEpoch) SendRequest(state *collection.Meter, request wire.ReportRe
 	request.Generation = s.group.getGeneration(request.Interval)
 	s.leader.send(s.getMeter(int(state.Slot)), wire.TypeReportRequest, request.Append(buffer[:0]))
 	s.leader.node.stats.ReportRequests++
-	s.queueRouteNotice(state)
+	s.notifySilentMeter(state)
 }

@@ -1,7 +1,6 @@
 package node
 
-// A meter that was dark while all of its replicas were replaced can neither reach this node nor authenticate its
-// requests. It can verify the signed route. See journal/bug-k3-dark-meter-stays-missing.md.
+// A route notice makes a meter sync that would otherwise do so too late, or never. It needs a link without a NAT.
 
 import (
 	"fmt"
@@ -10,19 +9,33 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// queueRouteNotice sends the route to a meter that may lack it, once per interval and when the link is idle.
+// notifySilentMeter sends one notice per interval to a meter that may have been dark while all of its replicas were
+// replaced. It can then verify the signed route, but no request. See journal/bug-k3-dark-meter-stays-missing.md.
+func (s *servedEpoch) notifySilentMeter(state *collection.Meter) {
+	if state.HasNeverAnswered() && s.noticeIntervals[state.Slot] != s.leader.openInterval {
+		s.noticeIntervals[state.Slot] = s.leader.openInterval
+		s.queueRouteNotice(state)
+	}
+}
+
+// announceReset keeps the meters from encrypting their next reading under an epoch that has just been revoked.
+func (s *servedEpoch) announceReset() {
+	l, resetAt := s.leader, s.group.config.resetAt
+	if resetAt > s.announcedResetAt && l.node.now < resetAt+l.timing.Interval && s.IsInForce(l.openInterval) {
+		s.announcedResetAt = resetAt
+		for slot := range s.epoch.roster.Members {
+			s.queueRouteNotice(s.GetMeter(slot))
+		}
+	}
+}
+
 func (s *servedEpoch) queueRouteNotice(state *collection.Meter) {
-	l := s.leader
-	if !state.HasNeverAnswered() || l.collection.HasNAT || s.noticeIntervals[state.Slot] == l.openInterval {
-		return
-	}
 	notice := s.group.config.syncServer.MakeRouteNotice()
-	if notice == nil {
+	if notice == nil || s.leader.collection.HasNAT || !state.IsReachable() {
 		return
 	}
-	s.noticeIntervals[state.Slot] = l.openInterval
 	state.GetCollector().Setup.Add(fmt.Sprint("route", state.GetID()), func() {
-		l.send(s.getMeter(int(state.Slot)), wire.TypeSyncReply, notice)
+		s.leader.send(s.getMeter(int(state.Slot)), wire.TypeSyncReply, notice)
 		state.AddOneWay(wire.Overhead + len(notice))
 	})
 }

@@ -86,7 +86,7 @@ func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Dispositio
 	// A meter that leaves must not get an answer before the center has said where it goes.
 	expiry, isLocated := config.locatedUntil[key]
 	isOutdated := g.node.now >= expiry && rostersync.IsManifestRequest(u.body) && !g.node.isCenterUnreachable()
-	if (!isLocated || isOutdated) && config.isLeaving(key) {
+	if (!isLocated || isOutdated) && config.mayBeEnrolledElsewhere(key) {
 		u.body = slices.Clone(u.body)
 		g.request(operationKey{kind: operationLocateMeter, subject: uint32(slot)}, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: key[:]}}}
@@ -114,15 +114,10 @@ func (g *group) respondToSync(key keys.Public, body []byte) ([]byte, error) {
 	return g.config.syncServer.Respond(key, body)
 }
 
-// isLeaving reports whether an enrollment of the meter with key ends, even if a later epoch lists it again.
-func (c *neighborhoodConfig) isLeaving(key keys.Public) bool {
-	wasListed := false
-	for _, e := range c.epochs {
+// mayBeEnrolledElsewhere reports whether the meter with key lacks an enrollment for any interval of the epochs of c.
+func (c *neighborhoodConfig) mayBeEnrolledElsewhere(key keys.Public) bool {
+	return slices.ContainsFunc(c.epochs, func(e *epoch) bool {
 		slot := e.findSlot(key)
-		if slot < 0 && wasListed || slot >= 0 && e.roster.Members[slot].Until != 0 {
-			return true
-		}
-		wasListed = slot >= 0
-	}
-	return false
+		return slot < 0 || e.roster.Members[slot].Until != 0 || e.roster.Members[slot].From > e.roster.FirstInterval
+	})
 }

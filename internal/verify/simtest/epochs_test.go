@@ -261,15 +261,26 @@ func (s *simulation) requirePublishedFrom(first uint32) {
 	}
 }
 
+func (s *simulation) resetForgedEpochInForce() {
+	forged := s.buildEpoch(2, 2, s.listNextMembers(s.operator.neighborhoods[0].roster, nil), 0)
+	s.applyRoster(forged, 1)
+	s.advanceIntervals(5)
+	s.applyRoster(s.buildEpoch(2, 2, s.listNextMembers(forged, nil), 0), 2)
+	s.advanceIntervals(6)
+	s.requireCompleteTotals(firstInterval)
+}
+
 func TestResetKeepsTheTotalOfItsOwnInterval(t *testing.T) {
+	runForSeeds(t, "direct", 3, func(t *testing.T, plan Plan) {
+		runEpochScript(t, plan, (*simulation).resetForgedEpochInForce)
+	})
+}
+
+// See journal/bug-reset-loses-its-interval.md.
+func TestResetBehindANATKeepsTheTotalOfItsOwnInterval(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.Mesh.NATTimeout = plan.Timing.Cutoff * 2 / 3
 	knownbug.Expect(t, "reset-loses-its-interval", "interval 1000007 is not published", func() error {
-		return playEpochScript(NewFaultFreePlan(0), func(s *simulation) {
-			forged := s.buildEpoch(2, 2, s.listNextMembers(s.operator.neighborhoods[0].roster, nil), 0)
-			s.applyRoster(forged, 1)
-			s.advanceIntervals(5)
-			s.applyRoster(s.buildEpoch(2, 2, s.listNextMembers(forged, nil), 0), 2)
-			s.advanceIntervals(6)
-			s.requireCompleteTotals(firstInterval)
-		})
+		return playEpochScript(plan, (*simulation).resetForgedEpochInForce)
 	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -126,4 +127,25 @@ func TestScheduledMoveOutlastsTheFogNodesOfItsDestination(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The totals of the second neighborhood need the dark meter. It returns to the first with a new epoch, and the
+// center drops the one that it has left.
+func TestMeterReportsToANeighborhoodThatItJoinedAndLeftWhileDark(t *testing.T) {
+	runForSeeds(t, "dark", 2, func(t *testing.T, plan Plan) {
+		plan.MeterCounts = []int{12, 6}
+		runEpochScript(t, plan, func(s *simulation) {
+			mover := s.listNextMembers(s.operator.neighborhoods[0].roster, nil)[0]
+			s.applyFault(MeterDark, &s.meters[0].process, s.getDeadlineAfter(14)-s.now)
+			for source := range 2 {
+				interval := s.getOpenInterval() + 4
+				s.commitAmendment(source, roster.Amendment{Interval: interval, Remove: []string{mover.ID}})
+				s.commitAmendment(1-source, roster.Amendment{Interval: interval, Add: []roster.Member{mover}})
+				s.advanceIntervals(5)
+				mover.EpochKey = keys.Public{}
+			}
+			s.advanceIntervals(10)
+			s.requireCompleteTotals(s.getOpenInterval() - 2)
+		})
+	})
 }
