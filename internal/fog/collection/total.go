@@ -140,7 +140,10 @@ func (t *Total) AddReport(slot int, isFirstAttempt bool) {
 		(isFirstAttempt || meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst())
 	if t.isOverdue || isDelayed && !isLateReading {
 		sealAt := t.getQuietTime()
-		if t.arrivedAt = m.now; t.getQuietTime() > sealAt {
+		// After one cutoff, the short backoff of a resumed epoch replaces further rounds. Each total of a
+		// backlog would start one for each report, and their echoes would fill the link.
+		needsRound := !t.MeetsFloor() || !t.isLate() || sealAt < t.floorMetAt+m.Timing.Cutoff
+		if t.arrivedAt = m.now; needsRound && t.getQuietTime() > sealAt {
 			t.lastRoundAt = never
 		}
 	}
@@ -263,10 +266,14 @@ func (t *Total) getFloorCountTime() time.Duration {
 func (t *Total) NeedsCount() bool {
 	now := t.epoch.mesh.now
 	if t.MeetsFloor() {
-		isCountStale := t.countedCount >= 0 && t.countedCount < t.requiredCount
-		return t.state == Collecting && isCountStale && now >= t.getFloorCountTime()
+		return t.state == Collecting && t.IsCountedBelowFloor() && now >= t.getFloorCountTime()
 	}
 	return t.state == Collecting && t.countedCount != t.reportedCount && now >= t.getNextCountTime()
+}
+
+// IsCountedBelowFloor reports whether the last count that the center has committed withholds the total.
+func (t *Total) IsCountedBelowFloor() bool {
+	return t.countedCount >= 0 && t.countedCount < t.requiredCount
 }
 
 // SetCounted records that the center has committed a count of reportedCount reports.
