@@ -1,19 +1,20 @@
 package simtest
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
-// 400 meters offer 13 reports per second in the burst, and the mesh carries about 8 without pacing.
+// 400 meters offer 13 reports per second in the burst, and the mesh carries about 8 without pacing. A meter
+// whose report is dropped is cut off if its parent goes dark later.
 func TestBurstDoesNotCollapseAMeasuredMesh(t *testing.T) {
 	t.Parallel()
-	c := radioCase{plan: newMultihopPlan(150, 400), faults: []radioFault{disconnectMetersAfterReport}}
-	var totals []totalResult
-	var retryDropCount int
-	for index := range uint64(6) {
+	const seedCount, meterCount = 6, 400
+	c := radioCase{plan: newMultihopPlan(150, meterCount), faults: []radioFault{disconnectMetersAfterReport}}
+	passedCount, droppedCount := 0, 0
+	for index := range uint64(seedCount) {
 		m, _ := c.measureSeed(*firstSeed + index)
-		totals, retryDropCount = append(totals, m.current...), retryDropCount+m.collection.hops.RetryDropCount
+		passedCount, droppedCount = passedCount+c.countPassed(m.current), droppedCount+m.collection.hops.RetryDropCount
 	}
-	t.Log(retryDropCount, c.countPassed(totals), time.Second)
+	if limit := seedCount * meterCount / 2; droppedCount > limit || passedCount == 0 {
+		t.Errorf("%d datagrams are dropped and %d totals pass, expected at most %d and at least 1",
+			droppedCount, passedCount, limit)
+	}
 }
