@@ -17,8 +17,8 @@ Totals passing, of 60 or 100 seeds from 70000. The first five rows lack the [rel
 | 38 to 46 s | 87% | 92 to 95% |
 | The same, with one more send a round later | 87% | 92 to 97% |
 | The same, retried until an ack | 87% | 98%, but 2 of 40 totals of 500 meters failed, one after 153 s |
-| 38 to 46 s | | 92% |
-| **35 to 41 s** | 66% | 100% |
+| 38 to 46 s, with the release | | 92% |
+| **35 to 41 s, with the release** | 66% | 100% |
 
 A later send helps the storm during a collection and costs the storm before it, because the repair of a route starts with that send and takes up to 53 s.
 A fraction of 0.5 gained nothing, and 0.7 collapsed again. Without the bound on the round time, the stale rate after an overload deferred nearly every meter, and 6 of 24 totals failed.

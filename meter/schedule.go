@@ -50,7 +50,7 @@ type schedule struct {
 	sendDelay time.Duration
 }
 
-// hasSpareCapacity reports whether the fog spreads the reports. On a full link it has them sent at once, or after burst.
+// hasSpareCapacity reports whether the fog spreads the reports. On a full link they go at once, or after burst.
 func (s schedule) hasSpareCapacity(burst time.Duration) bool {
 	return s.sendDelay > 0 && s.sendDelay <= burst
 }

@@ -22,7 +22,7 @@ func TestMetersBeyondTheCapacityOfTheBurstAreDeferred(t *testing.T) {
 		h.startOnFullLink(rate)
 		for slot := range meterCount {
 			if _, sendDelay := h.epoch.GetMeter(slot).GetSchedule(); sendDelay >= timing.Cutoff {
-				t.Errorf("rate %g: slot %d has a send delay of %s, expected less than the cutoff", rate, slot, sendDelay)
+				t.Errorf("rate %g: slot %d has a send delay of %s, expected under the cutoff", rate, slot, sendDelay)
 			} else if sendDelay > timing.Burst() {
 				deferredCount++
 			}

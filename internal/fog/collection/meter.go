@@ -292,7 +292,7 @@ func (meter *Meter) addMiss(hasAnswered bool) {
 	if hasAnswered {
 		doublingCount = int(meter.missCount) - 1
 	}
-	backoff := time.Duration(0)
+	var backoff time.Duration
 	if doublingCount >= 0 && meter.Epoch.isResumed() {
 		backoff = time.Duration(min(minBackoffTicks<<doublingCount, resumedBackoffTicks)) * m.Timing.Tick()
 	} else if meter.missCount >= darkMissCount {
