@@ -3,14 +3,15 @@
 - **Found by** the model that tested the center in a soak.
 - **How it showed:** resident memory rose from 106 to 582 MB, and was [still rising](cutoff-burst.md). Under 15 exports at once it rose by about 1 MB a second, and fell back every 4 minutes, with peaks of 912, 919 and 918 MB.
 - **Cause:** 4 minutes were one Parquet export with meter lists. Its writer keeps about 30 KB for each row group until the footer, and a row group had only 509 rows. For a month of the fleet that computes to 840 MB.
-- **Fix:** row groups grow with the file, up to 4 MiB, and pages have 256 KiB. The first ones stay small, because the client asks a second node if the response has not begun after 500 ms.
+- **Fix:** row groups grow with the file, up to 4 MiB. The first ones stay small, because the client asks a second node if the response has not begun after 500 ms.
 
 | Writer, with 500 IDs in a row | Growth of the heap for 100,000 rows |
 | --- | --- |
 | Before | 6.3 MB |
 | Larger row groups, and no page bounds for the lists | 1.6 MB. The library then writes a column index with empty bounds, which `verify` caught. |
-| **Larger row groups and pages** | 0.9 MB |
+| Larger row groups, and pages of 256 KiB | 0.9 MB. But each Zstandard encoder then takes 16 MB: the node held 850 MB, and `TestExportsStreamInBoundedMemory` failed. |
+| **Larger row groups** | 1.9 MB |
 
-- **What remains:** the same load now holds a level 800 to 850 MB, in one run, and the manual of the last release gave 600 MB. The page index still grows, because the library always writes one.
-- **Cost:** up to 4 MiB of buffers for each export, and 16 MB for each active Zstandard encoder, which the larger pages need.
+- **What remains:** the same load now peaks at 747 MB, in one run, and the manual of the last release gave 600 MB. The page index still grows, because the library always writes one.
+- **Cost:** up to 4 MiB of buffers for each export.
 - **Test:** `TestLongParquetExportHasFewRowGroups` in `internal/center/api/export`. The load is `CGO_ENABLED=0 go run ./internal/center/centerbench -neighborhoods 120 -history 13000 -bursts 1 -faults=false -processors 4 -exports 520s`.

@@ -101,10 +101,10 @@ func decodeStateFile(data []byte, content *MemoryStorage) error {
 			return err
 		}
 	}
-	// A commit writes to the last used sector or the next one. Any other difference is damage.
-	start, end := max(usedSize-sectorSize, 0), min(usedSize+sectorSize, logSize)
+	// A commit writes to the page of the last used sector or of the next one. Any other difference is damage.
+	start, end := max(usedSize-sectorSize, 0)/pageSize*pageSize, min((usedSize/pageSize+1)*pageSize, logSize)
 	if !bytes.Equal(first[:start], last[:start]) || !bytes.Equal(first[end:], last[end:]) {
-		return fmt.Errorf("%w: the copies of the log differ outside the sector of the last commit", ErrCorrupt)
+		return fmt.Errorf("%w: the copies of the log differ outside the page of the last commit", ErrCorrupt)
 	}
 	content.applyChanges(changes)
 	return nil

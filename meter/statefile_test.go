@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"fogsum.example/fogsum/meter"
@@ -50,7 +51,7 @@ func TestDamageToTheLogNeverUndoesACommit(t *testing.T) {
 	if !bytes.Contains(intact[logOffset+sectorSize:], []byte("vvvv")) {
 		t.Fatal("the commits did not reach the second sector of the log")
 	}
-	// The commits fill two sectors, so only the second and the third can have a torn write.
+	// The commits fill two sectors, so only the first page can have a torn write.
 	for index := range intact {
 		sectorIndex := max(index-logOffset, 0) % logSize / sectorSize
 		if isUsedSector := index >= logOffset && sectorIndex < 2; !isUsedSector && index%128 != 0 {
@@ -64,8 +65,10 @@ func TestDamageToTheLogNeverUndoesACommit(t *testing.T) {
 		for variant, content := range [][]byte{flipped, zeroed, zeroedTwice, intact[:index]} {
 			requireNoError(errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600)))
 			storage, err := meter.OpenFileStorage(directory)
-			if variant < 2 && (sectorIndex == 1 || sectorIndex == 2) {
-				if err != nil || len(storage.List(0, 4)) != 5 {
+			if variant < 2 && sectorIndex < 8 && (index >= logOffset || variant == 1) {
+				if err != nil || slices.ContainsFunc([]uint64{0, 1, 2, 3, 4}, func(key uint64) bool {
+					return !bytes.Equal(storage.Get(key), bytes.Repeat([]byte("v"), 200))
+				}) {
 					t.Fatalf("damage at byte %d gave error %v or undid a commit, expected the other copy", index, err)
 				}
 				requireNoError(storage.Close())

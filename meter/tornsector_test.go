@@ -15,7 +15,7 @@ func TestStateSurvivesATornSector(t *testing.T) {
 		for _, offset := range []int{firstOffset, firstOffset + logSize} {
 			truncated, erased := bytes.Clone(file), bytes.Clone(file)
 			copy(truncated[offset:], commit[:3*key])
-			copy(erased[offset/sectorSize*sectorSize:], bytes.Repeat([]byte{0xff}, sectorSize))
+			copy(erased[offset/pageSize*pageSize:], bytes.Repeat([]byte{0xff}, pageSize))
 			for _, torn := range [][]byte{file, truncated, erased} {
 				var actual MemoryStorage
 				err := decodeStateFile(torn, &actual)

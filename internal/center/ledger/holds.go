@@ -53,7 +53,7 @@ func (u *update) holdIntervals(end uint32) {
 	for _, group := range u.clone().Groups() {
 		if group.CountUnsettled(end) > 0 {
 			if group = group.clone(); !group.HasOpenHold() {
-				group.HeldFrom = group.State.SettledBefore
+				group.HeldFrom = max(group.State.SettledBefore, group.HeldBefore)
 			}
 			group.HeldBefore, group.IsHoldDismissed = max(group.HeldBefore, group.LimitToOpen(end)), false
 			u.storeGroup(group)

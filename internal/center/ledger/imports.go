@@ -81,7 +81,7 @@ func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) 
 	if exported.Name != current.Name && i.isNameOfAnother(group, exported.Name) {
 		exported.Name = current.Name
 	}
-	if exported == current || group.IsHoldDismissed {
+	if exported == current || group.IsHoldDismissed || item.Interval < group.HeldFrom {
 		return nil
 	}
 	change := subtractSite(group, item.Interval, exported, current)

@@ -104,11 +104,13 @@ func TestDismissedHoldSignsNothingAndCanStillBeFilled(t *testing.T) {
 	publishAtClose(original, 100)
 	original.SetClock(101, time.Minute)
 	c := restoreCenter(backup, original.Now)
+	heldInterval := uint32(101)
 	checkHold := func(expectedFindingCount uint32, expectedOutcomeCount uint64) {
 		t.Helper()
 		findingCount := schemetest.Must(c.GetStatus(c.Store, 0, c.Now)).FindingCounts["restore_hold"]
 		reason := schemetest.Must(c.Explain(c.Store, "n0", 101, c.Now)).Reason
-		if from, to := c.Ledger().GetState().FindHeldRange(); (from <= 101 && 101 < to) != (findingCount > 0) {
+		from, to := c.Ledger().GetState().FindHeldRange()
+		if (from <= heldInterval && heldInterval < to) != (findingCount > 0) {
 			t.Errorf("the held range is [%d, %d) with %d findings", from, to, findingCount)
 		}
 		if count := c.Ledger().GetState().CountOutcomes(); findingCount != expectedFindingCount ||
@@ -123,6 +125,7 @@ func TestDismissedHoldSignsNothingAndCanStillBeFilled(t *testing.T) {
 	schemetest.Must(c.ImportOutcomes(t.Context(), c.ProposeCommand, c.Store, exportOutcomes(original)))
 	checkHold(0, 1)
 	c = restoreCenter(c, c.Now.Add(time.Hour))
+	heldInterval = 102 // A dismissed hold stays closed.
 	checkHold(1, 1)
 }
 
@@ -157,19 +160,14 @@ func TestImportChangesNoSiteOutsideAnOpenHold(t *testing.T) {
 		SiteChanges: []*rpc.SiteChange{{FirstInterval: 100, Feeder: "F1"}},
 	}))
 	publishAtClose(original, 100)
-	for interval, endHold := range map[uint32]func(*centertest.Center){
-		100: func(c *centertest.Center) {
-			schemetest.Must(c.CommitChange(&rpc.ApplyRequest{DismissedHolds: []uint32{0, 1}}))
-		},
-		103: func(c *centertest.Center) {
-			c.RegisterNodes(1)
-			c.LeadMesh(1, 1)
-			c.SetClock(103, time.Minute)
-			c.PublishInterval(1, 1, 103, schemetest.NewSlotRange(0, 5))
-		},
-	} {
-		c := restoreCenter(backup, original.Now)
-		endHold(c)
+	dismissed, resumed := restoreCenter(backup, original.Now), restoreCenter(backup, original.Now)
+	schemetest.Must(dismissed.CommitChange(&rpc.ApplyRequest{DismissedHolds: []uint32{0, 1}}))
+	restoredTwice := restoreCenter(dismissed, original.Now.Add(time.Hour))
+	resumed.RegisterNodes(1)
+	resumed.LeadMesh(1, 1)
+	resumed.SetClock(103, time.Minute)
+	resumed.PublishInterval(1, 1, 103, schemetest.NewSlotRange(0, 5))
+	for c, interval := range map[*centertest.Center]uint32{dismissed: 100, restoredTwice: 100, resumed: 103} {
 		expected := findSite(c, interval)
 		schemetest.Must(c.ImportOutcomes(t.Context(), c.ProposeCommand, c.Store, exportOutcomes(original)))
 		if actual := findSite(c, interval); actual != expected {

@@ -135,12 +135,12 @@ func (l *Layout) ParseRow(row table.Row) ([]Channel, error) {
 		if c.unit == "kwh" {
 			wh *= 1000
 		}
-		switch {
+		switch note := row.FindContinuingNote(c.header); {
 		case isEmpty(row.Text(c.header)):
 			return nil, row.Errorf("%s is empty; write its value or 0, or delete the column", c.header)
 		case err != nil:
 			return nil, row.Errorf("%s is not a number, or its thousands separator could be a decimal mark", c.header)
-		case row.MayContinueInNote(c.header):
+		case note != "" && (c.unit == "kwh" || len(note) >= 3): // Fewer digits are a fraction of a Wh.
 			return nil, row.Errorf("%s and its note can be one number; quote a number that has a comma", c.header)
 		case math.Abs(wh) >= 1<<(Bits-1):
 			return nil, row.Errorf("%s: reading is out of range", c.header)

@@ -29,7 +29,7 @@ type unitEvidence struct {
 func (e *unitEvidence) addSpelling(text string, wh float64) {
 	switch {
 	case groupedPattern.MatchString(text):
-		e.hasGrouped = e.hasGrouped || math.Abs(wh) < 1000
+		e.hasGrouped = e.hasGrouped || math.Abs(wh) < maxTypicalKWh
 	case strings.Contains(text, "."):
 		e.hasDecimalPoint = true
 	case wh != 0:

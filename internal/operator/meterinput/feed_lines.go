@@ -32,7 +32,7 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 		case errors.Is(err, errLongLine), errors.Is(err, errUnterminated):
 		case err != nil:
 			return fmt.Errorf("%s: %w", position, err)
-		case isHeader(line):
+		case f.isHeader(line):
 			if err := f.checkHeader(line); err != nil {
 				return fmt.Errorf("%s: %w", position, err)
 			}

@@ -106,6 +106,9 @@ func TestSources(t *testing.T) {
 				"5310120,900,0", "415,900,0"),
 			readings: "0:410 5:415", refusalCount: 4,
 		},
+		"header with a scale": {
+			text: formatRows("interval_start,energy 10 Wh,duration_s,outage_s", "41,900,0"), expectedError: "header is",
+		},
 		"header with another unit": {text: formatRows("interval_start,kwh", "2,900"), expectedError: "header is"},
 		"fractions": {
 			isFile: true, text: formatRows("interval_start,kwh", "2.496873", "0.0004", "0.0004", "1.001", "0.000327"),

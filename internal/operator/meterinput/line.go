@@ -19,16 +19,15 @@ var wordsPattern = regexp.MustCompile(`^\W*\pL[^,;\t]*([,;\t]["' ]*(\pL[^,;\t]*)
 var unitPattern = regexp.MustCompile(`(?i)kwh|wh(\PL|$)`)
 
 // amountPattern matches a number with a unit of energy, as in a source's log message.
-var amountPattern = regexp.MustCompile(`(?i)\b\d+\s*k?wh`)
+var amountPattern = regexp.MustCompile(`(?i)[\s=:]\d+\s*k?wh`)
 
-// columnsPattern matches a line whose first field names a time, or which has the four or more fields of a reading.
-var columnsPattern = regexp.MustCompile(
-	`(?i)^([^,;\t]*\PL)?((date)?time(stamp)?|date|start|interval|read.?at)\PL|([,;\t].*){3}`)
+// timeFieldPattern matches a line whose first field is the name of a time.
+var timeFieldPattern = regexp.MustCompile(`(?i)^\W*((interval|start|end|read|at|date|time|stamp|utc)[\W_]*)+[,;\t]`)
 
-// isHeader reports whether line names columns, one with a unit of energy, and has no value.
-func isHeader(line string) bool {
-	return wordsPattern.MatchString(line) && unitPattern.MatchString(line) && columnsPattern.MatchString(line) &&
-		!amountPattern.MatchString(line)
+// isHeader reports whether line names columns, one with a unit of energy, and is no log message.
+func (f format) isHeader(line string) bool {
+	return wordsPattern.MatchString(line) && unitPattern.MatchString(line) && (timeFieldPattern.MatchString(line) ||
+		len(splitLine(line)) >= len(f.listLineFields()) && !amountPattern.MatchString(line))
 }
 
 // listLineFields returns the fields of a line.

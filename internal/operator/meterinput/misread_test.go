@@ -93,7 +93,9 @@ func TestLineOfTheOpenIntervalIsRefused(t *testing.T) {
 
 func TestOrdinaryFileIsNotTakenForAMisleadingOne(t *testing.T) {
 	for expected, text := range map[string]string{
-		"0:412": formatRows("interval_start,Import - T1 (kWh),Export-T1 (kWh)", "0.612,0.200,"),
+		"0:412 1:83": formatRows("interval_start,wh", "412", "83.333"),
+		"0:405":      formatRows("interval_start,wh,note", "405,17"),
+		"0:412":      formatRows("interval_start,Import - T1 (kWh),Export-T1 (kWh)", "0.612,0.200,"),
 		"0:-210 1:99 2:100 3:99 4:-50 5:-50": formatRows("interval_start,import_wh,export_wh", "100,310", "100,0.6",
 			"100,0.3", "100,0.8", "100,150", "100,150"),
 	} {

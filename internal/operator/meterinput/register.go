@@ -149,11 +149,12 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 			nextWh = roundRegister(next[index])
 		}
 		state := &b.registers[index]
+		mayBeFailedRead := state.Wh == 0 && state.IncreaseWh == unknownWh
 		if err := r.advanceRegister(state, roundRegister(channel), nextWh, intervalCount); err != nil {
 			fault = err
 		}
 		// An export or a tariff that a home has never used cannot end the suspicion of a reset by a rise.
-		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() && state.Wh < state.PeakWh {
+		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() && (state.Wh < state.PeakWh || mayBeFailedRead) {
 			state.IncreaseWh = 0
 		}
 		isAnySuspectIdle = isAnySuspectIdle || state.isSuspect()

@@ -25,6 +25,9 @@ type reloadingTransport struct {
 func (t *reloadingTransport) reloadRoots() (*http.Transport, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if info, err := os.Stat(t.caFile); t.current != nil && (err != nil || !info.Mode().IsRegular()) {
+		return t.current, nil // A pipe has its content only once.
+	}
 	var certificates []byte
 	var err error
 	if t.caFile != "" {

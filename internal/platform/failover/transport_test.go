@@ -1,11 +1,15 @@
 package failover
 
 import (
+	"crypto/tls"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -33,5 +37,19 @@ func TestPoolFollowsItsCAFile(t *testing.T) {
 		if (err == nil) != step.isTrusted {
 			t.Errorf("step %d: error is %v, expected trust to be %t", index, err, step.isTrusted)
 		}
+	}
+}
+
+func TestCAFileThatIsAPipeIsReadOnce(t *testing.T) {
+	certificate := schemetest.Must(os.ReadFile(
+		pkitest.IssueFiles(t, pkitest.NewCA(t), pki.Identity{Role: pki.RoleCenter}).CA))
+	transport := &reloadingTransport{tlsConfig: &tls.Config{}, caFile: filepath.Join(t.TempDir(), "ca")}
+	schemetest.Must(0, syscall.Mkfifo(transport.caFile, 0o600))
+	go func() { _ = os.WriteFile(transport.caFile, certificate, 0) }()
+	schemetest.Must(transport.reloadRoots())
+	// A second read would block until this ends it with an empty file.
+	defer time.AfterFunc(time.Second, func() { _ = os.WriteFile(transport.caFile, nil, 0) }).Stop()
+	if _, err := transport.reloadRoots(); err != nil {
+		t.Errorf("the pipe was read again: %v", err)
 	}
 }

@@ -61,12 +61,15 @@ func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(
 	}
 }
 
-// MayContinueInNote reports whether the value of column and a note after it can be one number with a comma.
-func (r Row) MayContinueInNote(column string) bool {
+// FindContinuingNote returns the note after column if both can be one number with a comma, or else "".
+func (r Row) FindContinuingNote(column string) string {
 	index, isPresent := r.source.header.indexes[column]
-	return isPresent && r.source.header.separator == ',' && index+1 < len(r.fields) &&
+	if isPresent && r.source.header.separator == ',' && index+1 < len(r.fields) &&
 		notePattern.MatchString(NormalizeName(r.source.header.fields[index+1])) &&
-		splitNumberPattern.MatchString(r.fields[index]+"\n"+r.fields[index+1])
+		splitNumberPattern.MatchString(r.fields[index]+"\n"+r.fields[index+1]) {
+		return r.fields[index+1]
+	}
+	return ""
 }
 
 // isHeader reports whether r names every required column, and has no number or date.
