@@ -27,7 +27,7 @@ Commands are flags of `go test ./internal/verify/simtest`; RADIO stands for `-ru
 
 ## Since `f674837`
 
-Meter input and the API were not read.
+A model that had not written a change judged it. None of the tests of meter input and the API was loosened.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -39,4 +39,6 @@ Meter input and the API were not read.
 | `TestRequestConfirmsTheEpochOnlyForItsInterval` | A new case for another generation, then one more dark interval | As strict as at `f674837`, but the new case is **weaker** than it was first. That form is the expected failure `TestRequestUnderANewGenerationConfirmsNoEpochAfterAShortAbsence`. 30 simulated resets with short absences lost no total of the new epoch. |
 | Collectors in `status` | The intervals are published first | As strict: the old form required overdue totals to be invisible. |
 | Migration, upgrade, `cancelled_move`, routability, the quarantine metric | Another release, replica or rule; no label `meter` | As strict or stricter. |
+| `TestDamageToTheLogNeverUndoesACommit` | A torn copy of the log is accepted | Weaker at first, because it only counted the keys. It now compares their values. |
+| `TestReopenedStorageIsDurableAfterAFailedSync` | Twice as many operations fail in turn | As strict. |
 | Mutation patterns, format versions, harnesses | They follow the code | As strict. |
