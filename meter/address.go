@@ -4,6 +4,7 @@ package meter
 // announces it until the fog has reached it there. See journal/address-changes.md.
 
 import (
+	"bytes"
 	"net"
 	"net/netip"
 	"slices"
@@ -89,7 +90,7 @@ func (m *Meter) storeAddress() error {
 }
 
 // expediteAnnouncement shortens a relay's long delay if its parent cannot deliver its report: it is a head, or its
-// reading waits for a request that confirms the roster. a may be nil.
+// reading waits for a request that confirms the roster. A holder must be reachable by the seal. a may be nil.
 func (m *Meter) expediteAnnouncement(now Time, a *announcement) {
 	if a == nil || m.relay == nil || a.timer.attemptCount > 0 {
 		return
@@ -99,6 +100,8 @@ func (m *Meter) expediteAnnouncement(now Time, a *announcement) {
 		limit, a.minBackoff = 1, min(a.minBackoff, 2*timing.RadioTimeout())
 	} else if m.hasUnencryptedReading() {
 		limit = timing.Burst()
+	} else if m.findEpoch(m.getOpenInterval(now) - 1).isHolder() {
+		limit = timing.Cutoff
 	}
 	if a.timer.due-now.Monotonic > limit {
 		a.timer.due = now.Monotonic + 1 + m.drawJitter(limit-1)
@@ -106,10 +109,23 @@ func (m *Meter) expediteAnnouncement(now Time, a *announcement) {
 	}
 }
 
+// needsRequests reports whether the last closed total may depend on the fog reaching the meter. That of a relay
+// does not, if it is no holder and its parent takes its report.
+func (m *Meter) needsRequests(now Time) bool {
+	interval := m.getOpenInterval(now) - 1
+	e, r := m.findEpoch(interval), m.relay
+	if r == nil || !e.canRelay() || e.isHolder() || m.hasUnencryptedReading() || r.isHead() && r.held.Count() > 0 {
+		return true
+	}
+	index, isPending := m.findPendingReport(interval)
+	return isPending && !bytes.Contains(r.held, m.loadReport(&m.pending[index]).Payload)
+}
+
 // sendAnnouncement adds the report of the last interval, which the fog would otherwise have to request.
 func (m *Meter) sendAnnouncement(now Time, n *neighborhood, out *Output) {
 	a := n.announcement
-	if a == nil || n.findLastEnrollment() == nil || !m.expireOrArmTimer(now, a.timer.due) {
+	if a == nil || n.findLastEnrollment() == nil || !m.expireOrArmTimer(now, a.timer.due) ||
+		!m.needsRequests(now) && m.deferWhileRelaying(now, &a.timer.due) {
 		return
 	}
 	replica := m.startAttempt(now, &a.timer, n)

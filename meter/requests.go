@@ -16,6 +16,7 @@ func (m *Meter) handleReportRequest(
 ) error {
 	n.setLeader(uint8(replica))
 	m.observeRoster(now, n, header, request)
+	m.endSetupBackoff(now, n.sync)
 	if err := m.observeAddress(n, true); err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ import "time"
 type setupTimer struct {
 	retryTimer
 	isUrgent bool
+	// sentAt is the time of the last attempt in the first key setup.
+	sentAt time.Duration
 }
 
 func (m *Meter) expireOrArmSetupTimer(now Time, timer *setupTimer, isUrgent bool) bool {
@@ -42,7 +44,14 @@ func (m *Meter) startSetupAttempt(now Time, timer *setupTimer, n *neighborhood) 
 		m.setupLossScore += retryScore
 	}
 	delay := min(computeDelay()*5/4, limit)
-	timer.due = now.Monotonic + m.drawUpTo(delay)
+	timer.sentAt, timer.due = now.Monotonic, now.Monotonic+m.drawUpTo(delay)
 	m.scheduleWakeup(timer.due)
 	return replica
+}
+
+// endSetupBackoff follows a request, which has passed the fog's window. An attempt that has timed out is then due.
+func (m *Meter) endSetupBackoff(now Time, s *syncSession) {
+	if !m.hasEmittedSetUp && s != nil && s.timer.attemptCount > 0 && now.Monotonic >= s.timer.sentAt+m.getRetryTimeout() {
+		s.timer.due = now.Monotonic
+	}
 }

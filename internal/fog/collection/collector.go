@@ -55,6 +55,7 @@ type Collector struct {
 	excessReplies Queue[*Meter]
 	// replyCount is the number of replies since the last echo that they caused.
 	replyCount int
+	reminders  reminders
 	monitor    link.Monitor
 	gateway    collectorGateway
 	// reservedUntil is the time until which the rest of a head's answer is expected.
@@ -127,7 +128,7 @@ func (c *Collector) sendNext(class Class) bool {
 	case ClassUrgentSetup:
 		return c.UrgentSetup.SendNext()
 	case ClassSetup:
-		return c.Setup.SendNext()
+		return c.Setup.SendNext() || c.sendReminder()
 	case ClassAcks:
 		// The acks of a large mesh take minutes, in which the dark meters may return.
 		if now := c.mesh.now; now >= c.probedAt+probeTimeouts*c.window.GetTimeout() && c.sendNext(ClassProbes) {
@@ -162,6 +163,7 @@ func (c *Collector) getWakeTime() time.Duration {
 		wakeAt = min(wakeAt, c.reservedUntil)
 	}
 	if c.IsOpen() {
+		wakeAt = min(wakeAt, c.getReminderTime())
 		for _, due := range c.due {
 			if len(due) > 0 {
 				wakeAt = min(wakeAt, due[0].dueAt)

@@ -15,6 +15,8 @@ const (
 	minSize     = 1
 	// maxSize keeps the answers within a socket's buffer.
 	maxSize = 2048
+	// oneWayDiscount lets datagrams without an answer exceed that, on a link that has never queued.
+	oneWayDiscount = 4
 	// WholeWindow is the cost of a request that nothing may follow until its answer. It does not change the size.
 	WholeWindow = maxSize
 	// step is the change of the size for an answer near the target.
@@ -23,6 +25,9 @@ const (
 	growth = 0.1
 	// repliesPerRequest is the ratio of the cost of a request with its answer to that of a reply.
 	repliesPerRequest = 2
+	// maxUnconfirmed bounds the cost that one lost echo holds for a timeout. Two echoes per round trip would
+	// also take minutes to tell jitter from a queue.
+	maxUnconfirmed = 32
 )
 
 // State is what a Window has learned. It is carried to the next interval and the next leader.
@@ -142,9 +147,12 @@ func (w *Window[Owner]) SendRequest(now time.Duration, owner Owner, cost float64
 // SendOneWay records a datagram without an answer. It reports whether a request should follow,
 // so that the window learns the delay.
 func (w *Window[Owner]) SendOneWay(now time.Duration, cost float64) (needsRequest bool) {
+	if w.Size > maxSize/2 && w.hasSpareCapacity() {
+		cost /= oneWayDiscount
+	}
 	w.charge(now, cost)
 	w.unconfirmed, w.unconfirmedAt = w.unconfirmed+cost, now
-	return w.unconfirmed >= w.Size/2
+	return w.unconfirmed >= min(w.Size/2, maxUnconfirmed)
 }
 
 // LimitRate holds the next datagram until a link whose capacity is known has carried cost. Acks need that, because

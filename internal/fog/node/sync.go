@@ -43,6 +43,7 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 		u.group.serveRoster(u, func(header wire.Header, body []byte) {
 			u.send(u.from, header, body)
 			state.AddOneWay(wire.Overhead + len(body))
+			state.AwaitSetup(u.isInFirstSetup)
 			l.setup.servedAt[u.getID()] = l.node.now
 		})
 	}
@@ -53,6 +54,11 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 		queue.Add(string(u.body), serve)
 	}
 	return Accepted
+}
+
+// isInFirstSetup reports whether m has yet to upload its key for the second epoch, which ends its first sync.
+func (m meter) isInFirstSetup() bool {
+	return m.group.config.syncServer.FindNextKeyEpoch(m.epoch.roster.Members[m.slot].Key) == 2
 }
 
 // isAwaited reports whether a total may wait for m. In the first epoch, whose key setup must not delay

@@ -160,7 +160,7 @@ func (s *Server) Respond(key keys.Public, requestBody []byte) (replyBody []byte,
 func (s *Server) makeManifest(key keys.Public) *Manifest {
 	manifest := &Manifest{
 		Generation: s.Generation(), RouteVersion: s.routeVersion, HasForward: len(s.getForward(key)) > 0,
-		NextKeyEpoch: s.findNextKeyEpoch(key),
+		NextKeyEpoch: s.FindNextKeyEpoch(key),
 	}
 	for index := range s.epochs {
 		r, slot := s.epochs[index].Roster, s.epochs[index].findSlot(key)

@@ -36,7 +36,7 @@ func (s *Server) RespondToUpload(key keys.Public, requestBody []byte, isStored b
 	if !isStored {
 		return makeReply(address, nil)
 	}
-	if address.id != 0 && address.id == s.findNextKeyEpoch(key) {
+	if address.id != 0 && address.id == s.FindNextKeyEpoch(key) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.nextKeySlots.Add(s.epochs[len(s.epochs)-1].findSlot(key))
@@ -44,8 +44,8 @@ func (s *Server) RespondToUpload(key keys.Public, requestBody []byte, isStored b
 	return makeReply(address, []byte{1})
 }
 
-// findNextKeyEpoch returns Manifest.NextKeyEpoch for the meter with key.
-func (s *Server) findNextKeyEpoch(key keys.Public) uint16 {
+// FindNextKeyEpoch returns Manifest.NextKeyEpoch for the meter with key.
+func (s *Server) FindNextKeyEpoch(key keys.Public) uint16 {
 	if len(s.epochs) == 0 {
 		return 0
 	}

@@ -244,6 +244,10 @@ var radioCases = []radioCase{
 		maxSetupDuration: 5 * time.Minute,
 	},
 	{name: "wide-jitter", plan: newMeshPlan(0, useWideJitter), faults: storm},
+	{
+		name: "wide-jitter-setup", plan: newMeshPlan(0, useWideJitter, useLongKeySetup), isKeySetup: true,
+		maxSetupDuration: 5 * time.Minute,
+	},
 	{name: "fast", plan: newMeshPlan(0, useFastLink), faults: storm, maxAddedLatency: 3500 * time.Millisecond},
 	{name: "return", plan: newMeshPlan(0), faults: newLateReturn(2000), liveBy: latestReturn},
 }

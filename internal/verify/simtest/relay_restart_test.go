@@ -1,0 +1,49 @@
+package simtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
+)
+
+// Half of the relays return at a new port, and their announcements would collide with the bundles.
+func TestAnnouncementsOfRestartedRelaysCostNoTotalItsMeters(t *testing.T) {
+	t.Parallel()
+	rebootBeforeClose := func(s *simulation, closeTime time.Duration) {
+		s.scheduleFault(MeterReboot, closeTime-15*time.Second, closeTime-10*time.Second, listIndexes(len(s.meters))...)
+	}
+	c := radioCase{plan: newMultihopPlan(150, 1000, useRelays), faults: []radioFault{rebootBeforeClose}}
+	for index := range uint64(3) {
+		m, _ := c.measureSeed(*firstSeed + index)
+		for _, total := range m.current {
+			if len(m.failures) > 0 || !c.isPassed(total) || total.delay > c.plan.Timing.RetryLimit() {
+				t.Errorf("seed %d: %s lacks %d meters after %s, with failures %q",
+					*firstSeed+index, total.totalID, len(total.omitted), total.delay, m.failures)
+			}
+		}
+	}
+}
+
+// The fog sends no ack to a meter that a total lacks, so only the meter's own retry brings its too_late.
+func TestRelayThatMissesATotalHasItsAckBeforeTheNextClose(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "relay-late-ack", `^\d+ readings have no ack`, func() error {
+		missTotal := func(s *simulation, closeTime time.Duration) {
+			s.scheduleAt(closeTime-s.Timing.Interval-time.Second, func() {
+				for _, m := range s.drawMeters(stormPercent) {
+					s.applyFault(MeterDark, &m.process, s.Timing.Interval*2/3)
+				}
+			})
+		}
+		c := radioCase{
+			plan:   newMultihopPlan(150, 400, useRelays, useRealIntervals(3)),
+			faults: []radioFault{missTotal}, liveBy: permanent,
+		}
+		if m, _ := c.measureSeed(*firstSeed); m.unansweredCount > 0 {
+			return fmt.Errorf("%d readings have no ack", m.unansweredCount)
+		}
+		return nil
+	})
+}
