@@ -169,3 +169,29 @@ func TestHolderWithWrongResponsesIsExcludedUntilItPassesARetest(t *testing.T) {
 		h.checkRecord(&rpc.Diagnosis{WrongHolders: slotset.New(12)})
 	})
 }
+
+func TestConfirmationPrecedesThePass(t *testing.T) {
+	h, included := newHarness(t, scheme.ElGamal, 40), slotset.NewFull(40)
+	h.failTotal()
+	received := h.CollectResponses(h.interval, included)
+	received[15].Value[8] ^= 1
+	h.session.ConfirmResponses(h.interval, included, received, func(scheme.Response) {})
+	h.runUntil(func() bool { return len(h.session.GetRecord().WrongHolders) > 0 })
+	if h.requestCount != len(received) {
+		t.Errorf("the wrong holder is named after %d requests, expected %d", h.requestCount, len(received))
+	}
+}
+
+func TestPublicationEndsThePass(t *testing.T) {
+	for _, sentCount := range []int{5, 45} { // During the commitments, and during the openings.
+		h := newHarness(t, scheme.ElGamal, 40)
+		h.failTotal()
+		h.runUntil(func() bool { return h.requestCount == sentCount })
+		h.session.HandlePublication(h.interval)
+		h.runUntilIdle()
+		// The holders are still verified, with 4 witnesses.
+		if h.checkRecord(&rpc.Diagnosis{}); h.requestCount != sentCount+4+16 {
+			t.Errorf("%d requests follow the publication, expected 20", h.requestCount-sentCount)
+		}
+	}
+}

@@ -54,6 +54,10 @@ type exchange struct {
 	// accept, if not nil, is called for each reply as it arrives.
 	accept func(slot int, payload []byte)
 	finish func(replies)
+	// isObsolete, if not nil, reports whether the answer of the meter in slot is no longer needed.
+	isObsolete func(slot int) bool
+	// isConfirmation means that a frozen total waits for the answers.
+	isConfirmation bool
 
 	due      []int
 	inFlight []sentRequest
@@ -74,7 +78,7 @@ type sentRequest struct {
 
 func (s *Session) startExchange(slots slotset.Set, e *exchange) {
 	e.due, e.unanswered, e.replies = slices.Collect(slots.All()), map[int]pendingQuery{}, replies{}
-	if e.isFinished() {
+	if e.dropObsolete(); e.isFinished() {
 		e.finish(nil)
 		return
 	}
@@ -102,25 +106,42 @@ func (s *Session) startQuery(
 // one. send returns the time at which the request counts as lost. A pass starts only here, so that it
 // includes every meter that became due while the link was busy.
 func (s *Session) SendNext(canSend func(slot int) bool, send func(Request) (expiresAt time.Duration)) bool {
+	if s.SendConfirmation(canSend, send) {
+		return true
+	}
 	if !s.isPassRunning {
 		s.startDuePass(canSend)
 	}
 	// The newest goes first: it is short, and an older one may be for all meters.
 	for _, e := range slices.Backward(s.exchanges) {
-		if index := slices.IndexFunc(e.due, canSend); index >= 0 {
-			slot := e.due[index]
-			body, payloadSize := e.buildRequest(slot)
-			expiresAt := send(Request{slot, e.requestType, body, wire.DiagnosisResponseOverhead + payloadSize})
-			e.due, e.inFlight = slices.Delete(e.due, index, index+1), append(e.inFlight, sentRequest{slot, expiresAt})
-			query := e.unanswered[slot]
-			if s.config.IsReachable(slot) {
-				query.sentCount++
-			}
-			e.unanswered[slot] = pendingQuery{query.attemptCount + 1, query.sentCount, payloadSize}
+		if s.sendDue(e, canSend, send) {
 			return true
 		}
 	}
 	return false
+}
+
+// SendConfirmation is SendNext for only the requests that a frozen total waits for.
+func (s *Session) SendConfirmation(canSend func(slot int) bool, send func(Request) (expiresAt time.Duration)) bool {
+	index := slices.IndexFunc(s.exchanges, func(e *exchange) bool { return e.isConfirmation })
+	return index >= 0 && s.sendDue(s.exchanges[index], canSend, send)
+}
+
+func (s *Session) sendDue(e *exchange, canSend func(slot int) bool, send func(Request) time.Duration) bool {
+	index := slices.IndexFunc(e.due, canSend)
+	if index < 0 {
+		return false
+	}
+	slot := e.due[index]
+	body, payloadSize := e.buildRequest(slot)
+	expiresAt := send(Request{slot, e.requestType, body, wire.DiagnosisResponseOverhead + payloadSize})
+	e.due, e.inFlight = slices.Delete(e.due, index, index+1), append(e.inFlight, sentRequest{slot, expiresAt})
+	query := e.unanswered[slot]
+	if s.config.IsReachable(slot) {
+		query.sentCount++
+	}
+	e.unanswered[slot] = pendingQuery{query.attemptCount + 1, query.sentCount, payloadSize}
+	return true
 }
 
 // HandleResponse reports whether response is the first answer to a request. Call Advance next.
@@ -160,6 +181,13 @@ func (e *exchange) expireRequests(now time.Duration) {
 		}
 	}
 	e.inFlight = slices.DeleteFunc(e.inFlight, func(request sentRequest) bool { return request.expiresAt <= now })
+	e.dropObsolete()
+}
+
+func (e *exchange) dropObsolete() {
+	if e.isObsolete != nil {
+		e.due = slices.DeleteFunc(e.due, e.isObsolete)
+	}
 }
 
 // isIgnoredBy reports whether the meter in slot has refused, or has not answered requests that were sent.

@@ -140,7 +140,7 @@ func (s *Session) ConfirmResponses(
 	}
 	s.isConfirming = true
 	s.startQuery(values.listSlots(), &exchange{
-		enoughCount: len(values),
+		enoughCount: len(values), isConfirmation: true,
 		accept: func(slot int, payload []byte) {
 			if bytes.Equal(payload, values[slot]) {
 				return

@@ -79,7 +79,7 @@ func (s *Session) startPass(slots slotset.Set, interval uint32) {
 
 // newProofExchange returns an exchange that records why a meter has not answered.
 func (p *pass) newProofExchange(meterCount int, accept func(int, []byte), finish func(replies)) *exchange {
-	e := &exchange{enoughCount: meterCount, accept: accept}
+	e := &exchange{enoughCount: meterCount, accept: accept, isObsolete: p.isReleased}
 	e.finish = func(answers replies) {
 		for slot, m := range p.untested {
 			if e.refused.Contains(slot) && p.config.IsSettled(m.Interval) {
@@ -91,6 +91,11 @@ func (p *pass) newProofExchange(meterCount int, accept func(int, []byte), finish
 		finish(answers)
 	}
 	return e
+}
+
+// isReleased reports whether the meter in slot has ceased to need its test, as after the publication of a failed total.
+func (p *pass) isReleased(slot int) bool {
+	return p.findSubject(slot, p.challenge.Interval) == nil && !p.NeedsTest(slot)
 }
 
 func (p *pass) addCommitment(slot int, payload []byte) {
@@ -125,7 +130,7 @@ func (p *pass) startSearch(answers replies) {
 	search := func(hasThreshold bool) {
 		var sampled slotset.Set
 		for slot, m := range p.untested {
-			if m.opened != nil {
+			if m.opened != nil && !p.isReleased(slot) {
 				sampled.Add(slot)
 			}
 			m.hasIgnored = m.isSilent && hasThreshold
@@ -326,7 +331,7 @@ func (p *pass) finishPass() {
 	hasMoreHolders := p.countReachableHolders() > p.reachableCount
 	for slot, m := range p.untested {
 		switch {
-		case p.findSubject(slot, m.Interval) == nil && !p.NeedsTest(slot):
+		case p.isReleased(slot):
 			continue
 		case m.hasIgnored:
 			p.recordSilence(m.subject)

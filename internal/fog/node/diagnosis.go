@@ -232,16 +232,23 @@ func (l *leader) recordDiagnosis(d *activeDiagnosis) {
 // sendDiagnoses serves the diagnoses that a current total may wait for if isUrgent, and otherwise the others.
 // Those take minutes on a slow link, and must not delay the reports that a total needs, or the acks.
 func (l *leader) sendDiagnoses(isUrgent bool) {
+	var selected []*activeDiagnosis
 	for _, d := range l.diagnoses {
 		mayWait := func(t *total) bool { return t.epoch.served == d.epoch.served && t.MeetsFloor() }
 		if slices.ContainsFunc(l.totals[:l.currentCount], mayWait) == isUrgent {
-			l.sendDiagnosisRequests(d)
+			selected = append(selected, d)
+			l.sendDiagnosisRequests(d, d.SendConfirmation) // No other neighborhood's pass may delay it.
 		}
+	}
+	for _, d := range selected {
+		l.sendDiagnosisRequests(d, d.SendNext)
 	}
 }
 
-// sendDiagnosisRequests sends the due requests of d for which the windows have room.
-func (l *leader) sendDiagnosisRequests(d *activeDiagnosis) {
+// sendDiagnosisRequests sends the requests of sendNext, which is a method of d, for which the windows have room.
+func (l *leader) sendDiagnosisRequests(
+	d *activeDiagnosis, sendNext func(func(int) bool, func(diagnosis.Request) time.Duration) bool,
+) {
 	canSend := func(slot int) bool {
 		state := meter{d.group, d.epoch, slot}.getState()
 		return state == nil || state.IsCutOff() || state.GetCollector().IsOpen()
@@ -258,7 +265,7 @@ func (l *leader) sendDiagnosisRequests(d *activeDiagnosis) {
 		return state.GetExpiry()
 	}
 	for isSent := !l.collection.IsPaused(); isSent; {
-		isSent = d.SendNext(canSend, send)
+		isSent = sendNext(canSend, send)
 	}
 }
 
