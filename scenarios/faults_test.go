@@ -31,7 +31,7 @@ var allSchemes = flag.Bool("all-schemes", runtime.GOMAXPROCS(0) >= 8, "run the f
 var freeCores = semaphore.NewWeighted(int64(runsPerCore * runtime.GOMAXPROCS(0)))
 
 // reserveCores waits until the scenario name has its share of the CPU, for the rest of t. The diagnosis in
-// wrong-holders takes 5 core-seconds between the cutoff and the deadline, which a short timing does not reduce.
+// wrong-holders takes seconds of CPU between the cutoff and the deadline, which a short timing does not reduce.
 func reserveCores(t *testing.T, name string) {
 	t.Helper()
 	weight := int64(1)
