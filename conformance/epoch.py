@@ -1,10 +1,11 @@
 """The secrets, reports and timers of one installed epoch."""
 
 import time
+from dataclasses import replace
 from typing import NamedTuple
 
 from link import Message, Type
-from primitives import KeyPair, compute_x25519, encode_u32
+from primitives import KeyPair, compute_tag, compute_x25519, derive_key, encode_u32
 from roster import ELGAMAL, Roster
 from schemes import ElGamal, EpochInputs, KeyMaterial, Paillier
 
@@ -48,6 +49,20 @@ class Epoch:
             ElGamal(material) if header.scheme == ELGAMAL else Paillier(material, header.center_keys.paillier)
         )
         self.roster = roster
+
+    def compute_authorization(self, interval: int, set_hash: bytes) -> bytes:
+        key = derive_key(self.center_secret, "v1/authorization", self.roster.header.context, 32)
+        return compute_tag(key, encode_u32(interval) + set_hash)
+
+    def select_late_keys(self, interval: int, slots: list[int], authorization: bytes) -> bool:
+        """Returns whether authorization is valid with the keys in use, or with the last fetched, which replace them."""
+        fetched = {slot: key for slot, key in self.roster.late_keys.items() if slot in slots}
+        for roster in (self.roster, replace(self.roster, epoch_keys=self.roster.epoch_keys | fetched)):
+            if authorization == self.compute_authorization(interval, roster.hash_included_set(interval, slots)):
+                if roster is not self.roster:
+                    self.set_roster(roster)
+                return True
+        return False
 
     def build_message(self, message_type: Type, body: bytes) -> Message:
         return Message(message_type, self.roster.header.epoch, self.roster.slot, body)

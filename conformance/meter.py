@@ -207,7 +207,9 @@ class Meter:
         require(request.epoch == epoch.roster.header.epoch, f"epoch {request.epoch} is not in force")
         require(epoch.roster.is_holder, f"the meter is not a holder in epoch {request.epoch}")
         slots = decode_included_slots(slot_count, request.body[24:])
-        if not epoch.roster.epoch_keys.keys() >= set(slots):
+        if not epoch.roster.epoch_keys.keys() >= set(slots) or (
+            epoch.roster.late_keys.keys() & slots and not epoch.select_late_keys(interval, slots, authorization)
+        ):
             self.needs_sync = True
             return None
         payload = self.state.store_answer(epoch, interval, slots, authorization)
@@ -279,7 +281,7 @@ class Meter:
                 epoch = state.install_roster(self.fetch_roster(roster_version))
                 self.log_event(f"set_up {number} {type(epoch.scheme).__name__.lower()}")
         for number, epoch in state.epochs.items():
-            if len(epoch.roster.epoch_keys) < len(epoch.roster.members):
+            if epoch.roster.late_keys or len(epoch.roster.epoch_keys) < len(epoch.roster.members):
                 epoch.roster.load_late_keys(self.deployment, self.fetch_section(Section.LATE_KEYS, number))
                 epoch.set_roster(epoch.roster)
         if route_version > self.link.route.version or self.link.route.key_serial != state.center_keys.serial:

@@ -135,6 +135,8 @@ class Roster:
     committee: list[bytes] = field(default_factory=list)
     members: list[Member] = field(default_factory=list)
     epoch_keys: dict[int, bytes] = field(default_factory=dict)
+    # As last fetched. After a restore of the center, they can differ from epoch_keys.
+    late_keys: dict[int, bytes] = field(default_factory=dict)
 
     def decrypt_grant(self, center_secret: bytes) -> bytes:
         """Returns scale_seed."""
@@ -178,12 +180,13 @@ class Roster:
 
     def load_late_keys(self, deployment: Deployment, data: bytes) -> None:
         for slot, epoch_key, signature in struct.iter_unpack(">H32s64s", data):
-            if slot < len(self.members) and slot not in self.epoch_keys:
+            if slot < len(self.members) and (slot not in self.epoch_keys or slot in self.late_keys):
                 fields = encode_key_fields(self.header.neighborhood, self.header.epoch, epoch_key)
                 identity = convert_to_ed25519(self.members[slot].listed_key)
                 verify_signature(identity, "v3/epoch-key", encode_key_message(deployment, fields), signature)
                 require(is_prime_order_key(epoch_key), f"the late key of slot {slot} is outside the subgroup")
-                self.epoch_keys[slot] = epoch_key
+                self.late_keys[slot] = epoch_key
+                self.epoch_keys.setdefault(slot, epoch_key)
 
     def hash_included_set(self, interval: int, slots: list[int]) -> bytes:
         """Returns set_hash, or raises ProtocolError if slots breaks the roster's limits for interval."""

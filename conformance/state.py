@@ -4,7 +4,7 @@ import time
 
 from deployment import Deployment
 from epoch import Epoch, Report
-from primitives import KeyPair, compute_tag, derive_key, encode_u32, generate_key_pair, require
+from primitives import KeyPair, generate_key_pair, require
 from roster import Roster, verify_amendment
 
 
@@ -117,8 +117,7 @@ class State:
 
     def store_answer(self, epoch: Epoch, interval: int, slots: list[int], authorization: bytes) -> bytes:
         set_hash = epoch.roster.hash_included_set(interval, slots)
-        key = derive_key(epoch.center_secret, "v1/authorization", epoch.roster.header.context, 32)
-        require(authorization == compute_tag(key, encode_u32(interval) + set_hash), "the authorization is invalid")
+        require(authorization == epoch.compute_authorization(interval, set_hash), "the authorization is invalid")
         first_set_hash = self.answered_set_hashes.setdefault(interval, set_hash)
         require(first_set_hash == set_hash, f"interval {interval} was answered for another set")
         return epoch.compute_answer(interval, slots)

@@ -4,6 +4,7 @@ import json
 import socket
 import time
 import unittest
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -153,6 +154,21 @@ class VectorTest(unittest.TestCase):
             entry["udp_payload"] = (data + compute_tag(bytes.fromhex(vector["link_key"]), bytes(data))).hex()
             with self.subTest(expected_error), self.assertRaisesRegex(ProtocolError, expected_error):
                 replay_transcript(vectors, vector)
+
+    def test_late_key_is_replaced_only_with_an_authorization(self) -> None:
+        vectors = read_vectors("protocol.json")
+        epoch, interval = (
+            replay_transcript(vectors, vectors["meters"][1])[0].state.epochs[1],
+            vectors["interval"]["number"],
+        )
+        roster, second_key = epoch.roster, derive_key_pair(bytes(range(32))).public
+        slots = [slot for slot, member in enumerate(roster.members) if member.is_enrolled(interval)]
+        first_answer, roster.late_keys = epoch.compute_answer(interval, slots), {slots[0]: second_key}
+        set_hash = replace(roster, epoch_keys=roster.epoch_keys | roster.late_keys).hash_included_set(interval, slots)
+        self.assertFalse(epoch.select_late_keys(interval, slots, bytes(TAG_SIZE)))
+        self.assertEqual(epoch.compute_answer(interval, slots), first_answer)
+        self.assertTrue(epoch.select_late_keys(interval, slots, epoch.compute_authorization(interval, set_hash)))
+        self.assertNotEqual(epoch.compute_answer(interval, slots), first_answer)
 
     def test_partial_interval_is_refused(self) -> None:
         vectors = read_vectors("protocol.json")

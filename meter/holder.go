@@ -42,7 +42,8 @@ type shareRequest struct {
 }
 
 func (n *neighborhood) needsSyncToAnswer(request *shareRequest) bool {
-	return n.lacksRoster(request) || n.findEpochByNumber(request.epoch).isLateKeyMissing(request.Included)
+	e := n.findEpochByNumber(request.epoch)
+	return n.lacksRoster(request) || e.isLateKeyMissing(request.Included) || e.mayHaveReplacedLateKey(request)
 }
 
 func (m *Meter) handleShareRequest(now Time, n *neighborhood, request shareRequest, out *Output) error {

@@ -1,13 +1,11 @@
 package meter_test
 
 import (
-	"fmt"
 	"testing"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/identity"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestSecondLateKeyAfterARestoreSpoilsNoTotal(t *testing.T) {
@@ -24,15 +22,21 @@ func TestSecondLateKeyAfterARestoreSpoilsNoTotal(t *testing.T) {
 	// The holders fetch the key, as they do with that of any other meter.
 	g.collectResponses(g.getLatestRoster(), firstInterval+3, makeSet(20), 4)
 
+	withFirstKey := g.rosters
 	g.rosters, d.isDark = backup, false
 	g.setRoute(0, 1, 2)
 	n.runIntervals(firstInterval+4, firstInterval+6)
-	knownbug.Expect(t, "second-late-key-after-restore", "^0 responses", func() error {
-		r := g.getLatestRoster()
-		if count := len(g.collectResponses(r, firstInterval+6, makeSet(20), 8)); count < r.Threshold {
-			return fmt.Errorf("%d responses, expected at least %d", count, r.Threshold)
-		}
-		g.checkTotal(firstInterval+6, 20)
-		return nil
-	})
+	g.checkTotal(firstInterval+6, 20)
+
+	// A fog node that serves the first key again lacks the center's authorization for it.
+	withSecondKey := g.rosters
+	g.serveRosters(withFirstKey...)
+	if responses := g.collectResponses(backup[len(backup)-1], firstInterval+5, makeSet(20), 4); len(responses) != 0 {
+		t.Fatalf("%d holders answer a request that is authorized for neither key", len(responses))
+	}
+	for _, d := range n.devices {
+		d.startMeter()
+	}
+	g.rosters = withSecondKey
+	g.checkTotal(firstInterval+5, 20)
 }

@@ -32,7 +32,7 @@ func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error
 			return m.fetchPeers(now, n, out)
 		}
 	case rostersync.SectionLateKeys:
-		err = m.installLateKeys(s.lateKeyEpoch, section)
+		err = m.installLateKeys(s.lateKeyEpoch, section, s.request)
 	case rostersync.SectionEpochKey:
 		if len(s.manifest.Epochs) > 0 {
 			m.retrySync(now, n) // the grant for a late key reaches the fog nodes with their next configuration
