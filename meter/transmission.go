@@ -7,6 +7,7 @@ package meter
 import (
 	"slices"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -118,6 +119,7 @@ func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
 	if report.stage = stageSent; m.needsReply() {
 		m.link.retries = retryTimer{}
 		m.startAttempt(now, &m.link.retries, e.neighborhood)
+		m.expediteFirstRetry(now)
 		m.limitBackoff(now, &m.link.retries, report.interval)
 	} else {
 		report.due = m.drawRetryTime(now, report.interval)
@@ -132,6 +134,18 @@ func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
 		body.Append(startDatagram(e.makeHeader(wire.TypeReport), len(body.Payload))))
 	datagram.IsReport, datagram.Interval = true, report.interval
 	out.Datagrams = append(out.Datagrams, datagram)
+}
+
+// expediteFirstRetry lowers the timeout of a first attempt behind a NAT, as far as the round time allows. No replica
+// can ask for a report that went to a failed leader, and a failover may add at most RadioTimeout to its total.
+func (m *Meter) expediteFirstRetry(now Time) {
+	if !m.getLink().HasNAT || m.link.roundTime == 0 {
+		return
+	}
+	timer := &m.link.retries
+	timeout := max(m.getTiming().RadioTimeout()*2/3, m.link.roundTime/deployment.TimeoutsPerRound)
+	timer.due = min(timer.due, now.Monotonic+timeout*5/4)
+	m.scheduleWakeup(timer.due)
 }
 
 // emitOwnAnswer sends report unasked, with the other fields of answer.

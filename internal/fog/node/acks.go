@@ -210,6 +210,16 @@ func (l *leader) queueReceipt(reply waitingReply) {
 	}
 }
 
+// estimateStorageTime returns the time until the receipt for a report that a follower has relayed. The report waits
+// for a read and a flush, and crosses the backhaul for the relay and for the replication.
+func (l *leader) estimateStorageTime() time.Duration {
+	var roundTrip time.Duration
+	for _, p := range l.mesh.peers {
+		roundTrip = max(roundTrip, p.GetRoundTrip())
+	}
+	return 2 * (l.node.tuning.heartbeat + roundTrip)
+}
+
 // reply sends an ack to the source of the meter's datagram.
 func (l *leader) reply(m meter, to path, interval uint32, status wire.Status) {
 	m.getState().Reply(wire.Overhead+wire.AckSize, func() {
@@ -233,13 +243,14 @@ func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
 		return e.Node == gateway
 	}), 0))
 	roundTime, sendDelay := m.getState().GetSchedule()
-	ack.RoundTime = uint16(min(roundTime/tick, math.MaxUint16))
-	ack.SendDelay = uint16(min(sendDelay/tick, math.MaxUint16))
 	if l.collection.HasNAT {
+		roundTime = max(roundTime, m.getState().GetMinRoundTime(l.estimateStorageTime()))
 		ack.PollDelay = uint8(min((l.getPollDelay(m, ack)+tick-1)/tick, math.MaxUint8))
 	} else if !l.isStoredAddress(m, to.address) {
 		ack.PollDelay = uint8(max(l.timing.KeepalivePeriod()/tick, 1))
 	}
+	ack.RoundTime = uint16(min(roundTime/tick, math.MaxUint16))
+	ack.SendDelay = uint16(min(sendDelay/tick, math.MaxUint16))
 	var buffer [wire.AckSize]byte
 	m.send(to, m.makeHeader(wire.TypeAck), ack.Append(buffer[:0]))
 	l.node.stats.Acks++

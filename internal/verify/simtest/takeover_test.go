@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestReportsPassADeadLeaderAndLoss(t *testing.T) {
@@ -59,19 +57,19 @@ func TestFailoverBehindANATDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 	}
 }
 
-// No replica can ask for a report that went to the failed leader, and its meter retries after 3 to 3.75 s.
+// No replica can ask for a report that went to the failed leader, so the total waits for its meter's retry.
 func TestFailoverBehindANATDelaysTheLastReportByAtMostThreeSeconds(t *testing.T) {
-	knownbug.Expect(t, "links/nat-retry-after-failover", `published 3\.\d+s after it was ready`, func() error {
-		plan := NewFaultFreePlan(0)
-		plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, 30*time.Second
-		plan.MaxAddedLatency = 3 * time.Second
-		s := newTestSimulation(plan)
-		s.scheduleFault(FogCrash, s.getCloseTime(firstInterval+1), s.getHealTime(), 0)
-		if violation := s.runToEnd().Violation; violation != nil {
-			return violation
+	for _, fault := range []Fault{FogCrash, FogPause, FogPartition} {
+		for _, afterClose := range []time.Duration{0, 28 * time.Second, 29 * time.Second} {
+			runForSeeds(t, fmt.Sprintf("%s at %s", fault, afterClose), 2, func(t *testing.T, plan Plan) {
+				plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, 30*time.Second
+				plan.MaxAddedLatency = 3 * time.Second
+				s := newTestSimulation(plan)
+				s.scheduleFault(fault, s.getCloseTime(firstInterval+1)+afterClose, s.getHealTime(), 0)
+				requireAllPublished(t, s)
+			})
 		}
-		return nil
-	})
+	}
 }
 
 // The leader keeps its peers, so only its own timeouts reveal the fault.

@@ -1,0 +1,39 @@
+package collection
+
+// Behind a NAT no window limits what meters send. Their timeouts, their backoff and their keepalives follow the round
+// time in an ack, so that must reflect all of their traffic. See journal/bug-nat-polls-after-outage.md.
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// getPollTime returns the time that the link needs for the holders' polls of one deadline, or 0 if its capacity
+// is unknown. In small neighborhoods, where most meters are holders, that exceeds the time for the reports.
+func (c *Collector) getPollTime() time.Duration {
+	m, rate, holderCount := c.mesh, c.GetRate(), 0
+	if !m.HasNAT || !c.window.Rate.IsLimit() || rate == 0 {
+		return 0
+	}
+	for _, e := range m.epochs {
+		if e.isInForce {
+			holderCount += len(e.Committee)
+		}
+	}
+	// After a stall of the host, the rate of a fast link is only its demand. Its round trip shows that.
+	exchangeTime := min(time.Duration(float64(time.Second)/rate), 2*c.GetRoundTrip())
+	pollCount := holderCount * int(m.Timing.Deadline/m.Timing.KeepalivePeriod())
+	return min(time.Duration(pollCount)*exchangeTime, m.Timing.Deadline)
+}
+
+// GetMinRoundTime returns the least round time for an ack behind a NAT. storageTime is the time that a report spends
+// between the replicas and on their disks before its receipt. A meter retries early only if receipts are prompt.
+func (meter *Meter) GetMinRoundTime(storageTime time.Duration) time.Duration {
+	c := meter.collector
+	if c == nil {
+		return 0
+	}
+	receiptTime := min(c.window.GetTimeout()+storageTime, c.mesh.Timing.RadioTimeout())
+	return max(c.getPollTime(), deployment.TimeoutsPerRound*receiptTime)
+}
