@@ -50,15 +50,19 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 // No request is due then, so a cut that loses the reports would be found only after the burst.
 func (m *Mesh) monitorBurst() (wakeAt time.Duration) {
 	period, closeAt := m.Timing.RadioTimeout()/3, m.GetCloseTime(m.closedInterval)
-	if m.HasNAT || len(m.heads) > 0 || m.GetTimeout() > period/2 || !m.isCollecting() ||
+	endAt, activeAt := closeAt+m.Timing.Burst(), max(closeAt, m.reportedAt, m.answeredAt)
+	if m.HasNAT { // No request precedes the seal, and an echo needs a meter that has just sent.
+		endAt, activeAt = min(closeAt+m.Timing.Cutoff, m.heardAt+m.Timing.RadioTimeout()), max(closeAt, m.heardAt)
+	}
+	if len(m.heads) > 0 || m.GetTimeout() > period/2 || !m.isCollecting() ||
 		slices.ContainsFunc(m.collectors, func(c *Collector) bool { return c.window.Rate.IsLimit() }) {
 		return never
 	}
-	if m.now < closeAt+m.Timing.Burst() && m.now >= max(closeAt, m.reportedAt, m.answeredAt, m.monitoredAt)+period {
+	if m.now < endAt && m.now >= max(activeAt, m.monitoredAt)+period {
 		m.monitoredAt = m.now
 		m.sendEchoes(1)
 	}
-	if wakeAt = max(closeAt, m.reportedAt, m.answeredAt, m.monitoredAt) + period; wakeAt <= m.now {
+	if wakeAt = max(activeAt, m.monitoredAt) + period; wakeAt <= m.now {
 		return never
 	}
 	return wakeAt

@@ -57,7 +57,7 @@ func (r *retries) addMove(meter *Meter) {
 func (m *Mesh) getRetryTime() time.Duration {
 	backoff := max(m.Timing.RadioTimeout(), m.GetTimeout())
 	for _, c := range m.collectors {
-		backoff = max(backoff, c.GetRoundTime()/deployment.TimeoutsPerRound)
+		backoff = max(backoff, max(c.GetRoundTime(), c.getPollTime())/deployment.TimeoutsPerRound)
 	}
 	return 4 * backoff
 }
