@@ -57,6 +57,9 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 		m.emitPoll(e, m.startAttempt(now, &p.timer, n), interval, out)
 		m.limitBackoff(now, &p.timer, interval)
 		p.timer.due = max(p.timer.due, now.Monotonic+m.drawJitter(m.getFallbackSpread()/4))
+		if congestedTime := m.getCongestedTime(); congestedTime > 0 && n.route.Link.HasNAT { // Reports come first.
+			p.timer.due = max(p.timer.due, now.Monotonic+m.drawUpTo(min(congestedTime, timing.MaxBackoff())))
+		}
 		p.isActive = p.timer.attemptCount < maxPollCount
 	}
 }

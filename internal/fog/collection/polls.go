@@ -9,8 +9,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
-// getPollTime returns the time that the link needs for the holders' polls of one deadline, or 0 if its capacity
-// is unknown. In small neighborhoods, where most meters are holders, that exceeds the time for the reports.
+// getPollTime returns the time that the link needs for the holders' polls of one deadline. It is 0 unless its
+// capacity is known, and the neighborhoods are so small that those polls outnumber the reports.
 func (c *Collector) getPollTime() time.Duration {
 	m, rate, holderCount := c.mesh, c.GetRate(), 0
 	if !m.HasNAT || !c.window.Rate.IsLimit() || rate == 0 {
@@ -21,10 +21,24 @@ func (c *Collector) getPollTime() time.Duration {
 			holderCount += len(e.Committee)
 		}
 	}
+	pollCount := holderCount * m.countPollsPerDeadline()
+	if pollCount <= c.MeterCount {
+		return 0
+	}
 	// After a stall of the host, the rate of a fast link is only its demand. Its round trip shows that.
 	exchangeTime := min(time.Duration(float64(time.Second)/rate), 2*c.GetRoundTrip())
-	pollCount := holderCount * int(m.Timing.Deadline/m.Timing.KeepalivePeriod())
 	return min(time.Duration(pollCount)*exchangeTime, m.Timing.Deadline)
+}
+
+func (m *Mesh) countPollsPerDeadline() int {
+	return int(m.Timing.Deadline / m.Timing.KeepalivePeriod())
+}
+
+// getPollPeriod returns the least time between a holder's polls, which may take a third of the link. Beyond
+// KeepalivePeriod its binding expires, and it is asked for its share when it polls.
+func (c *Collector) getPollPeriod() time.Duration {
+	m := c.mesh
+	return max(m.Timing.KeepalivePeriod(), headroom*c.getPollTime()/time.Duration(m.countPollsPerDeadline()))
 }
 
 // GetMinRoundTime returns the least round time for an ack behind a NAT. storageTime is the time that a report spends

@@ -182,6 +182,6 @@ func (meter *Meter) GetHolderDelay() time.Duration {
 	}
 	// The slot varies it, so that the holders do not all return at once.
 	const stepCount = 16
-	keepalive := m.Timing.KeepalivePeriod()
-	return max(neededAt-m.now-keepalive/2*time.Duration(meter.Slot%stepCount)/stepCount, keepalive)
+	delay := neededAt - m.now - m.Timing.KeepalivePeriod()/2*time.Duration(meter.Slot%stepCount)/stepCount
+	return max(delay, meter.collector.getPollPeriod())
 }
