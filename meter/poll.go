@@ -54,7 +54,10 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	}
 	if e = cmp.Or(e, n.getLatestEpoch()); p.isActive && e.hasSlot() && m.expireOrArmTimer(now, p.timer.due) {
 		interval := max(m.getOpenInterval(now), 2) - 1
-		m.emitPoll(e, m.startAttempt(now, &p.timer, n), interval, out)
+		replica := m.startAttempt(now, &p.timer, n)
+		for _, destination := range m.listDestinations(now, n, p.timer, replica, interval) {
+			m.emitPoll(e, destination, interval, out)
+		}
 		m.limitBackoff(now, &p.timer, interval)
 		p.timer.due = max(p.timer.due, now.Monotonic+m.drawJitter(m.getFallbackSpread()/4))
 		if congestedTime := m.getCongestedTime(); congestedTime > 0 && n.route.Link.HasNAT { // Reports come first.

@@ -7,7 +7,6 @@ package meter
 import (
 	"slices"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -101,11 +100,13 @@ func (m *Meter) sendReports(now Time, out *Output) {
 		retryDelay = m.scheduleOverdueRetry(now, timer, retried.interval)
 	}
 	m.scheduleWakeup(timer.due)
-	if retried.stage == stageKnown {
-		m.emitPoll(e, replica, retried.interval, out)
-		return
+	for _, destination := range m.listDestinations(now, e.neighborhood, *timer, replica, retried.interval) {
+		if retried.stage == stageKnown {
+			m.emitPoll(e, destination, retried.interval, out)
+		} else {
+			m.emitOwnAnswer(retried, destination, wire.Answer{RetryDelay: retryDelay}, out)
+		}
 	}
-	m.emitOwnAnswer(retried, replica, wire.Answer{RetryDelay: retryDelay}, out)
 }
 
 func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
@@ -134,18 +135,6 @@ func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
 		body.Append(startDatagram(e.makeHeader(wire.TypeReport), len(body.Payload))))
 	datagram.IsReport, datagram.Interval = true, report.interval
 	out.Datagrams = append(out.Datagrams, datagram)
-}
-
-// expediteFirstRetry lowers the timeout of a first attempt behind a NAT, as far as the round time allows. No replica
-// can ask for a report that went to a failed leader, and a failover may add at most RadioTimeout to its total.
-func (m *Meter) expediteFirstRetry(now Time) {
-	if !m.getLink().HasNAT || m.link.roundTime == 0 {
-		return
-	}
-	timer := &m.link.retries
-	timeout := max(m.getTiming().RadioTimeout()*2/3, m.link.roundTime/deployment.TimeoutsPerRound)
-	timer.due = min(timer.due, now.Monotonic+timeout*5/4)
-	m.scheduleWakeup(timer.due)
 }
 
 // emitOwnAnswer sends report unasked, with the other fields of answer.

@@ -18,12 +18,19 @@ func TestReportsPassADeadLeaderAndLoss(t *testing.T) {
 		s.scheduleAt(closeTime-time.Second, func() { s.applyFault(FogCrash, s.findFogLeader(), time.Minute) })
 	}
 	requireAllPublished(t, s)
+	requireIncludedFraction(t, s, 0.995)
+}
+
+// requireIncludedFraction is for a run with one neighborhood, whose totals are all published.
+func requireIncludedFraction(t *testing.T, s *simulation, minFraction float64) {
+	t.Helper()
 	includedCount := 0
-	for _, id := range s.listTotalIDs(firstInterval + intervalCount) {
+	for _, id := range s.listTotalIDs(firstInterval + uint32(s.IntervalCount)) {
 		includedCount += len(s.history.totals[id].meters)
 	}
-	if fraction := float64(includedCount) / (meterCount * intervalCount); fraction < 0.995 {
-		t.Errorf("%.4f of the reports were included, expected at least 0.995", fraction)
+	fraction := float64(includedCount) / float64(s.MeterCounts[0]*s.IntervalCount)
+	if t.Logf("%.4f of the reports were included", fraction); fraction < minFraction {
+		t.Errorf("expected at least %.3f", minFraction)
 	}
 }
 
