@@ -53,7 +53,13 @@ func TestUnansweredMeterRotatesThroughTheReplicasAndBacksOff(t *testing.T) {
 		attempts := g.logReports()
 		n.runInterval(firstInterval)
 		n.runUntil(firstInterval, 2*time.Hour)
-		deadline, retries := n.timing.Interval+n.timing.Deadline, (*attempts)[1:]
+		sentCount := len(*attempts)
+		isCopy := func(a, b attempt) bool { return a.elapsed == b.elapsed && min(a.node, b.node) == 0 }
+		deadline, retries := n.timing.Interval+n.timing.Deadline, slices.CompactFunc(*attempts, isCopy)[1:]
+		if copyCount := sentCount - 1 - len(retries); hasNAT && copyCount != 2 || !hasNAT && copyCount != 0 {
+			t.Errorf("NAT %t: %d retries also went to node 0, expected 2 behind a NAT and otherwise none",
+				hasNAT, copyCount)
+		}
 		timelyCount := slices.IndexFunc(retries, func(a attempt) bool { return a.elapsed > deadline })
 		if hasNAT && timelyCount < 8 || !hasNAT && timelyCount != 0 {
 			t.Errorf("NAT %t: %d retries by the deadline, expected at least 8 behind a NAT and otherwise none",
