@@ -12,6 +12,6 @@ A keepalive that reached a replica just after it began to lead also made no hold
 
 **Cost.** Up to 30 echoes in an interval, on a link without a NAT whose timeout is under 0.5 s and which has never queued. Each keepalive crosses the backhaul once.
 
-**Still open.** Behind a NAT nobody can ask for a report that went to a failed leader, and its meter retries after 3 to 3.75 s. A shorter timeout would be below the time of a receipt on a slow backhaul.
+The rest, behind a NAT, has [its own entry](bug-nat-retry-after-failover.md).
 
 **Tests.** `TestLeaderCutFromItsMetersDelaysATotalByAtMostThreeSeconds` in `internal/verify/simtest`, and `TestKeepaliveToTheLeaderMakesAHolderReachable` in `internal/fog/node`.

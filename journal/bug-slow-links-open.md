@@ -1,6 +1,6 @@
 # Totals that still miss on slow links
 
-**Found by** the radio cases and fresh seeds of the deterministic simulation (K1, K8). These bugs are open. `TestKnownFailingRadioCases` and `TestHoldersPollsDelayNoTotalAfterAnOutage` are expected to fail.
+**Found by** the radio cases and fresh seeds of the deterministic simulation (K1, K8). These bugs are open. `TestKnownFailingRadioCases` is expected to fail. [Holders' polls](bug-nat-polls-after-outage.md) have their own entry.
 
 ## Meters that go dark during a collection, and unannounced addresses
 
@@ -14,20 +14,6 @@ A meter with an unnoticed new address is in the same state. Neither can tell tha
 | None | 5 | 0 | 20 | 19 |
 | Retried until its ack, three timings | 5 to 6 | 0 | 2 to 10 | 2 to 6 |
 | Once, two timings | 7 to 9 | 0 | 15 | 8 to 11 |
-
-## Holders' polls after an outage, behind a NAT at 50 kbit/s
-
-**Cause.** In these seeds all 30 meters are holders. Their polls, keepalives and retries offer more than the mesh carries, and about a third of the polls get a reply.
-
-**Tried,** on 300 seeds with that link, of which 39 failed. No variant ended the collapse, and none was kept.
-
-| Change | Failing seeds |
-| --- | --- |
-| Sync replies of the first epoch are urgent | 43 |
-| Holders stay away while a newer total is collected | 36 |
-| No poll while a report is retried; no poll for an old ack while a holder polls | 35; 33 |
-| A poll's backoff doubles even near the deadline; no keepalive with a backlog | 27; 27 |
-| All but the first | 14 |
 
 ## Readings without an ack
 

@@ -92,8 +92,8 @@ func TestLeaderCutFromItsMetersDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 		"behind a NAT":            {meterEndpoints, 44500 * time.Millisecond, 30 * time.Second, []int{0}},
 		"behind a NAT, at a seal": {meterEndpoints, 45 * time.Second, 30 * time.Second, []int{0}},
 
-		"behind a NAT, in the burst":        {meterEndpoints, 28 * time.Second, 30 * time.Second, nil},
-		"behind a NAT, and from the center": {meterEndpoints | centerEndpoints, 29 * time.Second, 30 * time.Second, nil},
+		"behind a NAT, in the burst":    {meterEndpoints, 28 * time.Second, 30 * time.Second, nil},
+		"behind a NAT, from the center": {meterEndpoints | centerEndpoints, 29 * time.Second, 30 * time.Second, nil},
 	} {
 		runForSeeds(t, name, 8, func(t *testing.T, plan Plan) {
 			plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, test.natTimeout
