@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestReportsPassADeadLeaderAndLoss(t *testing.T) {
@@ -20,12 +18,19 @@ func TestReportsPassADeadLeaderAndLoss(t *testing.T) {
 		s.scheduleAt(closeTime-time.Second, func() { s.applyFault(FogCrash, s.findFogLeader(), time.Minute) })
 	}
 	requireAllPublished(t, s)
+	requireIncludedFraction(t, s, 0.995)
+}
+
+// requireIncludedFraction is for a run with one neighborhood, whose totals are all published.
+func requireIncludedFraction(t *testing.T, s *simulation, minFraction float64) {
+	t.Helper()
 	includedCount := 0
-	for _, id := range s.listTotalIDs(firstInterval + intervalCount) {
+	for _, id := range s.listTotalIDs(firstInterval + uint32(s.IntervalCount)) {
 		includedCount += len(s.history.totals[id].meters)
 	}
-	if fraction := float64(includedCount) / (meterCount * intervalCount); fraction < 0.995 {
-		t.Errorf("%.4f of the reports were included, expected at least 0.995", fraction)
+	fraction := float64(includedCount) / float64(s.MeterCounts[0]*s.IntervalCount)
+	if t.Logf("%.4f of the reports were included", fraction); fraction < minFraction {
+		t.Errorf("expected at least %.3f", minFraction)
 	}
 }
 
@@ -59,19 +64,19 @@ func TestFailoverBehindANATDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 	}
 }
 
-// No replica can ask for a report that went to the failed leader, and its meter retries after 3 to 3.75 s.
+// No replica can ask for a report that went to the failed leader, so the total waits for its meter's retry.
 func TestFailoverBehindANATDelaysTheLastReportByAtMostThreeSeconds(t *testing.T) {
-	knownbug.Expect(t, "links/nat-retry-after-failover", `published 3\.\d+s after it was ready`, func() error {
-		plan := NewFaultFreePlan(0)
-		plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, 30*time.Second
-		plan.MaxAddedLatency = 3 * time.Second
-		s := newTestSimulation(plan)
-		s.scheduleFault(FogCrash, s.getCloseTime(firstInterval+1), s.getHealTime(), 0)
-		if violation := s.runToEnd().Violation; violation != nil {
-			return violation
+	for _, fault := range []Fault{FogCrash, FogPause, FogPartition} {
+		for _, afterClose := range []time.Duration{0, 28 * time.Second, 29 * time.Second} {
+			runForSeeds(t, fmt.Sprintf("%s at %s", fault, afterClose), 2, func(t *testing.T, plan Plan) {
+				plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, 30*time.Second
+				plan.MaxAddedLatency = 3 * time.Second
+				s := newTestSimulation(plan)
+				s.scheduleFault(fault, s.getCloseTime(firstInterval+1)+afterClose, s.getHealTime(), 0)
+				requireAllPublished(t, s)
+			})
 		}
-		return nil
-	})
+	}
 }
 
 // The leader keeps its peers, so only its own timeouts reveal the fault.
@@ -86,8 +91,11 @@ func TestLeaderCutFromItsMetersDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 		"and from the center":     {meterEndpoints | centerEndpoints, 44500 * time.Millisecond, 0, []int{0}},
 		"behind a NAT":            {meterEndpoints, 44500 * time.Millisecond, 30 * time.Second, []int{0}},
 		"behind a NAT, at a seal": {meterEndpoints, 45 * time.Second, 30 * time.Second, []int{0}},
+
+		"behind a NAT, in the burst":    {meterEndpoints, 28 * time.Second, 30 * time.Second, nil},
+		"behind a NAT, from the center": {meterEndpoints | centerEndpoints, 29 * time.Second, 30 * time.Second, nil},
 	} {
-		runForSeeds(t, name, 4, func(t *testing.T, plan Plan) {
+		runForSeeds(t, name, 8, func(t *testing.T, plan Plan) {
 			plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, test.natTimeout
 			plan.HasScriptedFailure, plan.MaxAddedLatency = true, 3*time.Second
 			s := newTestSimulation(plan)
