@@ -51,7 +51,8 @@ func (m *Meter) startSetupAttempt(now Time, timer *setupTimer, n *neighborhood) 
 
 // endSetupBackoff follows a request, which has passed the fog's window. An attempt that has timed out is then due.
 func (m *Meter) endSetupBackoff(now Time, s *syncSession) {
-	if !m.hasEmittedSetUp && s != nil && s.timer.attemptCount > 0 && now.Monotonic >= s.timer.sentAt+m.getRetryTimeout() {
+	if !m.hasEmittedSetUp && s != nil && s.timer.attemptCount > 0 &&
+		now.Monotonic >= s.timer.sentAt+m.getRetryTimeout() {
 		s.timer.due = now.Monotonic
 	}
 }
