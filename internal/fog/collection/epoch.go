@@ -53,11 +53,12 @@ type Epoch struct {
 	collectors []*Collector
 	// resumedUntil is the time until which silent meters are asked for overdue reports.
 	resumedUntil time.Duration
+	drain        drain
 }
 
 // NewEpoch returns an epoch without meters.
 func (m *Mesh) NewEpoch(config EpochConfig, source Source) *Epoch {
-	return &Epoch{EpochConfig: config, mesh: m, source: source, resumedUntil: longAgo}
+	return &Epoch{EpochConfig: config, mesh: m, source: source, resumedUntil: longAgo, drain: newDrain()}
 }
 
 // Grow adds meters until there are slotCount.

@@ -62,6 +62,9 @@ func (m *Mesh) getRetryTime() time.Duration {
 	return 4 * backoff
 }
 
+// getBurstEnd returns the time after a close by which a live meter has made three attempts.
+func (m *Mesh) getBurstEnd() time.Duration { return m.getSpreadEnd() + m.getRetryTime() }
+
 // getRetryPeriod returns the time within which every meter with an overdue report makes an attempt.
 func (m *Mesh) getRetryPeriod() time.Duration {
 	return max(m.retries.period.get(), m.Timing.MaxBackoff())
@@ -77,8 +80,8 @@ func (t *Total) awaitsRetries() bool {
 // getRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
 func (t *Total) getRetryEnd() time.Duration {
 	m := t.epoch.mesh
-	burstEnd, period := m.getSpreadEnd()+m.getRetryTime(), m.getRetryPeriod()
-	since := max(min(t.floorMetAt, m.now), m.upSince)
+	burstEnd, period := m.getBurstEnd(), m.getRetryPeriod()
+	since := max(min(t.getReturnTime(), m.now), m.upSince)
 	if !t.isLate() {
 		// A meter's backoff has grown with the part of the outage in which it still had attempts to make.
 		retryEnd := t.GetCloseTime() + burstEnd

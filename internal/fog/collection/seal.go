@@ -84,6 +84,9 @@ func (t *Total) advanceSeal() (wakeAt time.Duration) {
 	if retryEnd := t.getRetryEnd(); m.now < retryEnd {
 		return min(retryEnd, lastAt)
 	}
+	if burstEnd := m.GetCloseTime(m.closedInterval) + m.getBurstEnd(); m.HasNAT && m.now < burstEnd {
+		return min(burstEnd, lastAt)
+	}
 	return lastAt
 }
 
@@ -150,7 +153,7 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	case t.hasNoReading(meter):
 		return true
 	case t.isLate() && meter.missCount < darkMissCount &&
-		meter.heardAt > max(t.GetCloseTime(), m.now-m.Timing.Interval):
+		meter.heardAt > t.GetCloseTime() && m.now < meter.getAbsenceTime():
 		return false // A congested mesh loses four requests in a row to some live meters.
 	case t.isLate() && m.now-meter.setupSeenAt < m.Timing.Interval:
 		return false // On a full link, its key setup takes minutes, in which requests are lost too.

@@ -123,6 +123,7 @@ func (t *Total) AddReport(slot int, isFirstAttempt bool) {
 	m, meter := t.epoch.mesh, t.epoch.meters[slot]
 	hasReturned := meter.missCount > silentMissCount && !t.MeetsFloor()
 	t.AddStoredReport(slot)
+	t.recordReturn(slot)
 	if m.reportedAt, meter.missCount = m.now, 0; !t.isOverdue {
 		m.currentReportedAt = m.now
 	}

@@ -10,7 +10,6 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 var dropoutMeterCount = flag.Int("dropout-meters", 0,
@@ -37,8 +36,6 @@ type longDropout struct {
 	t *testing.T
 	// frameBytes is the traffic of neighborhood 0 by interval, and storeSizes the largest store by day.
 	frameBytes, storeSizes []int
-	// failedIntervals lists those whose collection a fog failure may have hit.
-	failedIntervals []uint32
 }
 
 func TestEightDaysBelowTheFloor(t *testing.T) {
@@ -100,7 +97,6 @@ func (d *longDropout) scheduleFogFailures() {
 	for day, fault := range []Fault{FogCrash, FogEmptyDisk, FogPause, FogCrash, FogSlowDisk, FogEmptyDisk, FogCrash} {
 		interval := firstDarkInterval + uint32(day*intervalsPerDay+intervalsPerDay/2)
 		closeTime := d.getCloseTime(interval)
-		d.failedIntervals = append(d.failedIntervals, interval)
 		d.scheduleAt(closeTime+drawDuration(d.random, d.Timing.Interval/2), func() {
 			d.applyFault(fault, d.findFogLeader(), d.Timing.Interval/3)
 		})
@@ -154,8 +150,7 @@ func (d *longDropout) checkStoreSizes() {
 	}
 }
 
-// checkHealthyNeighborhood allows the delay of one fog failure. Behind a NAT, the intervals with a failure
-// are held only to the deadline, because of the known bug links/nat-retry-after-failover.
+// checkHealthyNeighborhood allows the delay of one fog failure.
 func (d *longDropout) checkHealthyNeighborhood() {
 	var calm, worst time.Duration
 	for interval := uint32(firstInterval + 1); interval <= returnInterval; interval++ {
@@ -165,7 +160,7 @@ func (d *longDropout) checkHealthyNeighborhood() {
 		}
 		if delay := d.history.totals[id].settledAt - d.findReadyTime(id); interval < firstDarkInterval {
 			calm = max(calm, delay)
-		} else if d.Mesh.NATTimeout == 0 || !slices.Contains(d.failedIntervals, interval) {
+		} else {
 			worst = max(worst, delay)
 		}
 	}
@@ -197,21 +192,9 @@ func (d *longDropout) checkReceipts(ids []totalID, lost *meterNode) {
 
 func (d *longDropout) checkRecovery(ids []totalID, returnTime time.Duration) {
 	limit := d.getNextDeadline(returnTime)
-	deadline, isCappedBehindNAT := limit, d.MaxReportSize > 0 && d.Mesh.NATTimeout > 0
 	if d.Mesh.BitsPerSecond > 0 || d.Mesh.isMultihop() {
-		limit, isCappedBehindNAT = d.now, false // a week of reports congests these links
-	} else if isCappedBehindNAT {
-		limit += d.Timing.Interval
+		limit = d.now // a week of reports congests these links
 	}
 	delay := requirePublishedBy(d.t, d.simulation, ids, limit) - returnTime
-	if isCappedBehindNAT && *dropoutMeterCount == 0 {
-		// What did not fit is fetched only as meters send.
-		knownbug.Expect(d.t, "capped-backlog-behind-nat", "after the next deadline", func() error {
-			if excess := returnTime + delay - deadline; excess > 0 {
-				return fmt.Errorf("the last total is published %s after the next deadline", excess)
-			}
-			return nil
-		})
-	}
 	d.t.Logf("the last is published %.0f s after the return", delay.Seconds())
 }

@@ -1,0 +1,51 @@
+package collection
+
+// A backlog beyond the fog's memory is fetched in parts, each once the previous one is settled. Behind a NAT a
+// part must not wait again for the meters that have not returned.
+
+import "time"
+
+// drain is what an Epoch behind a NAT knows of its meters' returns.
+type drain struct {
+	// newestIntervals holds, by slot, the newest interval of which a report has arrived.
+	newestIntervals map[int]uint32
+	// returnedAt is the last time at which a report ended the absence of its meter.
+	returnedAt time.Duration
+}
+
+func newDrain() drain {
+	return drain{newestIntervals: map[int]uint32{}, returnedAt: longAgo}
+}
+
+// recordReturn follows a new report. One that is older than another from slot shows no return.
+func (t *Total) recordReturn(slot int) {
+	m, d := t.epoch.mesh, &t.epoch.drain
+	if newest := d.newestIntervals[slot]; m.HasNAT && t.Interval > newest {
+		if d.newestIntervals[slot] = t.Interval; t.isOverdue || t.Interval > newest+1 {
+			d.returnedAt = m.now
+		}
+	}
+}
+
+// getReturnTime returns the time at which the meters returned with which the total meets its floor.
+func (t *Total) getReturnTime() time.Duration {
+	if m := t.epoch.mesh; m.HasNAT && m.IsBacklog(t.Interval) && t.MeetsFloor() {
+		return min(t.floorMetAt, t.epoch.drain.returnedAt)
+	}
+	return t.floorMetAt
+}
+
+// getAbsenceTime returns the time from which a meter that has been heard counts as absent. Behind a NAT, one whose
+// report the fog could not store sends again only with its next reading.
+func (meter *Meter) getAbsenceTime() time.Duration {
+	m := meter.Epoch.mesh
+	absentAt := meter.heardAt + m.Timing.Interval
+	if !m.HasNAT || meter.collector == nil {
+		return absentAt
+	}
+	burstEnd := m.GetCloseTime(m.Timing.IntervalAt(m.origin.Add(meter.heardAt))) + m.getBurstEnd()
+	if meter.collector.window.Rate.IsLimit() {
+		return max(absentAt, burstEnd)
+	}
+	return burstEnd
+}
