@@ -8,6 +8,13 @@
 loses true readings when that clock is behind, and never notices a clock that stays ahead. A fog node that goes by the center's clock alone makes a whole fleet drop its readings when that clock
 is behind. So the median of the other meters' clocks must agree, and the reply waits for a sample of it.
 
-**Cost.** A new ack status, which earlier firmware ignores, and five echoes in an interval that has such a report. A clock that is up to two intervals ahead, one that is behind, and one that is ahead while the fog or the center is out of reach still relabel readings.
+**Second fix.** The fog refused only a report that was over two intervals early. It now does so while over half of the interval is to come, from where on most of a reading is another interval's.
+With the tester's script, intervals of 14 s and a clock one interval ahead, 1 of 6 totals was wrong before, and 0 of 6 after.
 
-**Test.** `TestReportIsPrematureOnlyIfTheOtherMetersAgree` in `internal/fog/node`, and `TestFinalRepliesEndRetries` in `meter`.
+**Cost.** A new ack status, which earlier firmware ignores, and five echoes in an interval that has such a report. A meter whose clock is over 7.5 minutes ahead counts as missing.
+
+**What remains.** A clock that is behind, less than half an interval ahead, or ahead while the fog or the center is out of reach still relabels readings. After a restart with the right time,
+such a meter has the same state as one with a true backlog, so neither side can tell them apart. Comparing the clock of each meter that sends a late report has not been tried.
+
+**Test.** `TestReportIsPrematureOnlyIfTheOtherMetersAgree`, `TestReportOfAnIntervalThatHasNotBegunIsRefused`, which fails without the second fix, and `TestReportIsStoredOnlyFromTheMiddleOfItsInterval` in `internal/fog/node`;
+`TestFinalRepliesEndRetries` in `meter`. `TestReadingUnderAWrongClockIsNotReportedAfterAnOutage` there is expected to fail.

@@ -135,7 +135,7 @@ func (m meter) isInForce(interval uint32) bool {
 func (l *leader) acceptReport(m meter, report wire.Report, isFirstAttempt bool) Disposition {
 	s, offsets, t := m.epoch.served, l.getOffsets(m), l.findTotal(m, report.Interval)
 	switch {
-	case report.Interval > l.openInterval+1 || !m.isInForce(report.Interval):
+	case l.isTooEarly(report.Interval) || !m.isInForce(report.Interval):
 		return OutOfRange
 	case m.group.state.IsDecided(report.Interval):
 		return Late
@@ -202,7 +202,7 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 	g := u.group
 	switch t := l.findTotal(u.meter, interval); {
 	case disposition == OutOfRange:
-		if interval > l.openInterval+1 {
+		if l.isTooEarly(interval) {
 			l.queuePrematureReply(waitingReply{meter: u.meter, to: u.from, interval: interval})
 		} else if g.hasCurrentConfig() {
 			l.replyWithStatus(u.meter, u.from, interval)

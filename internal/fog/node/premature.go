@@ -13,12 +13,17 @@ import (
 // minPrematureLead covers clock skew in deployments with short intervals.
 const minPrematureLead = 10 * time.Second
 
-// isPremature reports whether interval closes too long after the time that origin gives.
+// isPremature reports whether interval has over half of its length to come, at the time that origin gives.
 func (l *leader) isPremature(interval uint32, origin time.Time) bool {
-	return l.timing.CloseTime(interval).Sub(origin.Add(l.node.now)) > max(2*l.timing.Interval, minPrematureLead)
+	return l.timing.CloseTime(interval).Sub(origin.Add(l.node.now)) > max(l.timing.Interval/2, minPrematureLead)
 }
 
-// queuePrematureReply follows a report for an interval after the next.
+// isTooEarly reports whether a report of interval cannot be stored yet.
+func (l *leader) isTooEarly(interval uint32) bool {
+	return interval > l.openInterval+1 || interval >= l.openInterval && l.isPremature(interval, l.node.clock.origin)
+}
+
+// queuePrematureReply follows a report that is too early.
 func (l *leader) queuePrematureReply(reply waitingReply) {
 	if l.isPremature(reply.interval, l.node.clock.origin) && len(l.acks.premature) < maxWaitingReplies {
 		l.acks.premature = append(l.acks.premature, reply)

@@ -1,13 +1,11 @@
 package node_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestReportIsPrematureOnlyIfTheOtherMetersAgree(t *testing.T) {
@@ -33,14 +31,25 @@ func TestReportIsPrematureOnlyIfTheOtherMetersAgree(t *testing.T) {
 }
 
 func TestReportOfAnIntervalThatHasNotBegunIsRefused(t *testing.T) {
-	knownbug.Expect(t, "mislabelled-reading", "is accepted", func() error {
-		h := newHarness(t, 20, nil)
-		next := h.timing.IntervalAt(h.getWallTime()) + 1
-		h.HandleDatagram(meterAddress, h.buildOffsets(0))
+	h := newHarness(t, 20, nil)
+	next := h.timing.IntervalAt(h.getWallTime()) + 1
+	h.HandleDatagram(meterAddress, h.buildOffsets(0))
+	size := h.GetStats().StoreSize
+	if h.HandleDatagram(meterAddress, h.buildReport(0, next)); h.GetStats().StoreSize > size {
+		t.Errorf("a report for interval %d is accepted before it begins", next)
+	}
+}
+
+func TestReportIsStoredOnlyFromTheMiddleOfItsInterval(t *testing.T) {
+	h := newHarness(t, 20, nil)
+	next := h.timing.IntervalAt(h.getWallTime()) + 1
+	h.HandleDatagram(meterAddress, h.buildOffsets(0))
+	for _, offset := range []time.Duration{-time.Minute, time.Minute} {
+		h.advanceTime(h.timing.StartTime(next).Add(h.timing.Interval/2 + offset).Sub(h.getWallTime()))
 		size := h.GetStats().StoreSize
-		if h.HandleDatagram(meterAddress, h.buildReport(0, next)); h.GetStats().StoreSize > size {
-			return fmt.Errorf("a report for interval %d is accepted before it begins", next)
+		h.HandleDatagram(meterAddress, h.buildReport(0, next))
+		if isStored := h.GetStats().StoreSize > size; isStored != (offset > 0) {
+			t.Errorf("%s from the middle of the interval, isStored is %t", offset, isStored)
 		}
-		return nil
-	})
+	}
 }

@@ -112,8 +112,8 @@ var mutations = []mutation{
 	},
 	{
 		"ignore_one_meter", "fog/node/ingest.go",
-		"case report.Interval > l.openInterval+1 ||",
-		"case m.slot == 9 || report.Interval > l.openInterval+1 ||",
+		"case l.isTooEarly(report.Interval) ||",
+		"case m.slot == 9 || l.isTooEarly(report.Interval) ||",
 		Inclusion,
 	},
 	{
