@@ -49,6 +49,8 @@ type Total struct {
 	// countedCount is the number of reports that the center was told at countedAt, or -1.
 	countedCount int
 	countedAt    time.Duration
+	// mayHaveCount means that the total began after its cutoff, so that an earlier leader may have sent a count.
+	mayHaveCount bool
 }
 
 // NewTotal returns a total without reports. requiredCount is the privacy floor.
@@ -56,6 +58,7 @@ func (e *Epoch) NewTotal(interval uint32, enrolled slotset.Set, requiredCount in
 	return &Total{
 		Interval: interval, epoch: e, enrolled: enrolled, enrolledCount: enrolled.Count(), requiredCount: requiredCount,
 		floorMetAt: never, arrivedAt: longAgo, lastRoundAt: never, countedCount: -1, countedAt: longAgo,
+		mayHaveCount: e.mesh.now >= e.mesh.GetCloseTime(interval)+e.mesh.Timing.Cutoff,
 	}
 }
 
@@ -266,7 +269,8 @@ func (t *Total) getFloorCountTime() time.Duration {
 func (t *Total) NeedsCount() bool {
 	now := t.epoch.mesh.now
 	if t.MeetsFloor() {
-		return t.state == Collecting && t.IsCountedBelowFloor() && now >= t.getFloorCountTime()
+		isCountStale := t.IsCountedBelowFloor() || t.countedCount < 0 && t.mayHaveCount
+		return t.state == Collecting && isCountStale && now >= t.getFloorCountTime()
 	}
 	return t.state == Collecting && t.countedCount != t.reportedCount && now >= t.getNextCountTime()
 }

@@ -1,40 +1,31 @@
 package node
 
 // A restore of the center forgets a set that was frozen after its backup. Holders that have answered
-// for that set answer for no other, so the leader proposes it again.
+// for that set answer for no other, so the replicas store it, and any leader proposes it again.
 
 import (
-	"maps"
-
-	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-func (t *total) getID() totalID { return totalID{t.group.neighborhood, t.interval} }
-
-// rememberFrozen keeps the set of t until it is settled, also through a new registration.
-func (n *Node) rememberFrozen(t *total, frozen *rpc.Frozen) {
-	if n.frozenSets == nil {
-		n.frozenSets = map[totalID]*rpc.Frozen{}
+// storeFrozenSet replicates and writes the set in the step that sends its first share requests.
+func (g *group) storeFrozenSet(frozen *rpc.Frozen) {
+	key := store.TableKey{Kind: store.KindFrozenSet, Epoch: uint16(frozen.Epoch), Interval: frozen.Interval}
+	if g.storeRecord(store.Record{TableKey: key, Value: frozen.Included}) {
+		g.node.scheduleFlush(0)
+		g.node.scheduleWrite(true)
 	}
-	n.frozenSets[t.getID()] = &rpc.Frozen{Epoch: frozen.Epoch, Included: frozen.Included}
 }
 
 // restrictToFrozen reduces t to the set that a center has frozen before, and reports whether it can.
 func (l *leader) restrictToFrozen(t *total) bool {
-	frozen := l.node.frozenSets[t.getID()]
-	if frozen == nil || frozen.Epoch != uint32(t.epoch.roster.Epoch) ||
-		slotset.Set(frozen.Included).Subtract(t.GetReported()).Count() > 0 {
+	key := store.TableKey{Kind: store.KindFrozenSet, Epoch: t.epoch.roster.Epoch, Interval: t.interval}
+	frozen := slotset.Set(t.group.Records.Table(key).Get(0))
+	others := t.GetReported().Subtract(frozen)
+	if frozen.Subtract(t.GetReported()).Count() > 0 || !t.MeetsFloorWithout(others) {
 		return false
 	}
-	l.removeReports(t, t.GetReported().Subtract(frozen.Included))
+	l.removeReports(t, others)
 	return true
-}
-
-func (l *leader) forgetSettledSets() {
-	maps.DeleteFunc(l.node.frozenSets, func(id totalID, _ *rpc.Frozen) bool {
-		g := l.node.groups[id.neighborhood]
-		return g != nil && g.state.IsSettled(id.interval) || id.interval+deployment.RetainedIntervals < l.openInterval
-	})
 }

@@ -1,30 +1,41 @@
 package node_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestLeaderProposesTheSameSetToARestoredCenter(t *testing.T) {
-	if err := checkSetAfterRestore(t, false); err != nil {
-		t.Error(err)
+	for name, applyFault := range map[string]func(*harness){
+		"running":    func(*harness) {},
+		"restarted":  func(h *harness) { h.restartLeader(h.stores[0]) },
+		"empty disk": func(h *harness) { h.restartLeader(store.NewState()) },
+	} {
+		t.Run(name, func(t *testing.T) { checkSetAfterRestore(t, applyFault) })
 	}
 }
 
-func TestRestartedLeaderProposesTheSameSetToARestoredCenter(t *testing.T) {
-	knownbug.Expect(t, "restore-seals-second-set-after-restart", "the second set is", func() error {
-		return checkSetAfterRestore(t, true)
-	})
+func TestFrozenSetBelowTheFloorIsIgnored(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	key := store.TableKey{Kind: store.KindFrozenSet, Epoch: 1, Interval: interval}
+	h.mergeFollowerRecords(store.Record{TableKey: key, Value: slotset.New(0)})
+	h.respond = h.answerDatagram
+	h.requireTimelyFreeze(meterCount, nil)
 }
 
-func checkSetAfterRestore(t *testing.T, restartsLeader bool) error {
+func (h *harness) restartLeader(state *store.State) {
+	h.Node = node.New(h.Config, state)
+	h.nodes[0], h.stores[0] = h.Node, state
+	h.advanceTime(time.Second)
+}
+
+func checkSetAfterRestore(t *testing.T, applyFault func(*harness)) {
 	h := newHarness(t, meterCount, nil)
 	h.respond, h.isFreezeAnswered = h.answerSlotsBelow(meterCount-1), true
 	h.runUntil(h.hasFreeze, nil)
@@ -37,15 +48,19 @@ func checkSetAfterRestore(t *testing.T, restartsLeader bool) error {
 
 	h.state, h.frozen = &rpc.GroupState{Revision: 3, SettledBefore: interval}, nil
 	h.isIncarnationStale, h.respond, h.freezes = true, h.answerDatagram, nil
-	if restartsLeader {
-		h.nodes[0] = node.New(h.Config, h.stores[0])
-		h.Node = h.nodes[0]
-		h.advanceTime(time.Second)
-	}
+	applyFault(h)
 	h.runUntil(h.hasFreeze, func() { h.HandleDatagram(meterAddress, h.buildReport(meterCount-1, interval)) })
 	if second := h.freezes[0]; !slices.Equal(second.Aggregate, first.Aggregate) ||
 		slotset.Set(second.Included).Count() != meterCount-1 {
-		return fmt.Errorf("the second set is %x, expected %x", second.Included, first.Included)
+		t.Errorf("the second set is %x, expected %x", second.Included, first.Included)
 	}
-	return nil
+
+	h.state = &rpc.GroupState{Revision: 4, SettledBefore: interval + 1}
+	h.advanceTime(10 * time.Second)
+	for number, state := range h.stores {
+		keys := state.Group(neighborhood).ListTableKeys()
+		if slices.ContainsFunc(keys, func(key store.TableKey) bool { return key.Kind.IsPerTotal() }) {
+			t.Errorf("node %d has the tables %v, expected none of the settled total", number, keys)
+		}
+	}
 }

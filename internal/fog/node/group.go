@@ -115,7 +115,7 @@ func (g *group) getFirstRetained() uint32 {
 // handleChange follows a change of the group's state or config.
 func (g *group) handleChange() {
 	g.Records.DeleteTables(func(key store.TableKey) bool {
-		if key.Kind == store.KindReport {
+		if key.Kind.IsPerTotal() {
 			return g.state.IsSettled(key.Interval) && key.Interval != g.getFirstRetained()
 		}
 		return g.config != nil && key.Epoch < g.config.epochs[0].roster.Epoch

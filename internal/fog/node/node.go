@@ -87,8 +87,6 @@ type Node struct {
 	// formerNeighborhoods holds those of which this node is a former replica.
 	formerNeighborhoods map[uint32]*rpc.FormerNeighborhood
 	certificateKeys     [][]byte
-	// frozenSets has the epoch and set of each unsettled total that this node has begun to recover.
-	frozenSets map[totalID]*rpc.Frozen
 	// unassignedSenders holds the peers whose messages this node has dropped for lack of
 	// an assignment.
 	unassignedSenders map[uint32]bool

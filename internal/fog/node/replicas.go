@@ -52,9 +52,13 @@ func (g *group) acceptsRecord(record store.Record) bool {
 	switch size := len(record.Value); {
 	case !found:
 		return false
+	case record.Kind.IsPerTotal() &&
+		(record.Interval < m.epoch.roster.FirstInterval || record.Interval > g.filterVersion.Interval+1):
+		return false
 	case record.Kind == store.KindReport:
-		return size == m.epoch.sizes.Report && record.Interval >= m.epoch.roster.FirstInterval &&
-			record.Interval <= g.filterVersion.Interval+1
+		return size == m.epoch.sizes.Report
+	case record.Kind == store.KindFrozenSet:
+		return record.Slot == 0
 	case record.TableKey != m.epoch.getTableKey(record.Kind):
 		return false
 	case record.Kind == store.KindOffsets:

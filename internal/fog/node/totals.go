@@ -34,6 +34,8 @@ type total struct {
 	// volatile holds the reports if the store has no room. They get no receipt, and are
 	// requested again if the total becomes backlog.
 	volatile *store.Group
+	// directSlots holds the slots whose report has reached this leader without another replica.
+	directSlots slotset.Set
 	// examinedCount is the number of stored reports and offsets that Total reflects.
 	examinedCount int
 	// isDelayAnnounced means that the meters have been told that the outcome is late.
@@ -116,7 +118,6 @@ func (l *leader) updateTotals() {
 		l.collection.InheritTotals(l.predecessor, l.predecessorAt)
 		l.predecessor = nil
 	}
-	l.forgetSettledSets()
 	maps.DeleteFunc(l.acks.outcomes, func(_ totalID, o outcome) bool { return l.node.now >= o.expiresAt })
 }
 
@@ -302,6 +303,6 @@ func (g *group) requestFrozen(interval uint32, handle func(*rpc.Result)) {
 func (l *leader) applyFrozen(t *total, frozen *rpc.Frozen) {
 	if t.recovery == nil && len(frozen.GetAggregate()) > 0 {
 		t.recovery = l.newRecovery(t, frozen)
-		l.node.rememberFrozen(t, frozen)
+		t.group.storeFrozenSet(frozen)
 	}
 }

@@ -123,7 +123,7 @@ func (g *Group) SetSettledBefore(interval uint32) {
 	if interval != g.settledBefore {
 		g.settledBefore = interval
 		g.Records.DeleteTables(func(key store.TableKey) bool {
-			return key.Kind == store.KindReport && key.Interval < interval
+			return key.Kind.IsPerTotal() && key.Interval < interval
 		})
 		g.markUnflushed()
 	}

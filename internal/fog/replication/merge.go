@@ -30,7 +30,7 @@ func (g *Group) SetFilter(filter Filter) { g.filter = filter }
 // mergeRecord is Put for a record of another replica.
 func (g *Group) mergeRecord(record store.Record) (isNew bool, err error) {
 	switch {
-	case record.Kind == store.KindReport && record.Interval < g.settledBefore:
+	case record.Kind.IsPerTotal() && record.Interval < g.settledBefore:
 		return false, nil
 	case g.filter.Accepts != nil && !g.filter.Accepts(record):
 		g.rejectedCount++

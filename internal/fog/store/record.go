@@ -22,7 +22,13 @@ const (
 	KindReport
 	// kindMarkers occurs only in logs of formats 1 and 2, and is dropped when they are read.
 	kindMarkers
+	// KindFrozenSet has the included set of a total in slot 0.
+	KindFrozenSet
+	kindCount
 )
+
+// IsPerTotal reports whether records of this kind are obsolete once their interval is settled.
+func (k Kind) IsPerTotal() bool { return k == KindReport || k == KindFrozenSet }
 
 const (
 	recordHeaderSize = 11
@@ -35,7 +41,7 @@ const (
 type TableKey struct {
 	Kind  Kind
 	Epoch uint16
-	// Interval is that of the reports. For other kinds it distinguishes epochs that have one number.
+	// Interval is that of the total if Kind.IsPerTotal. Otherwise it distinguishes epochs that have one number.
 	Interval uint32
 }
 
@@ -74,7 +80,7 @@ func parseRecord(data []byte) (record Record, rest []byte, err error) {
 	valueSize := int(binary.BigEndian.Uint16(data[9:]))
 	data = data[recordHeaderSize:]
 	switch {
-	case record.Kind < KindOffsets || record.Kind > kindMarkers:
+	case record.Kind < KindOffsets || record.Kind >= kindCount:
 		return Record{}, nil, fmt.Errorf("unknown record kind %d", record.Kind)
 	case record.Slot >= maxSlotCount:
 		return Record{}, nil, fmt.Errorf("record slot is %d, expected under %d", record.Slot, maxSlotCount)

@@ -18,7 +18,7 @@ type State struct {
 	groups  map[uint32]*Group
 	changes []byte
 	// sizes is the encoded size of the live records of each kind.
-	sizes      [kindMarkers]int
+	sizes      [kindCount]int
 	reportSize int
 }
 
@@ -30,7 +30,7 @@ type Group struct {
 	state        *State
 	neighborhood uint32
 	tables       map[TableKey]*Table
-	tableCounts  [kindMarkers]int
+	tableCounts  [kindCount]int
 	// slotCount is the number of slots for which a new table has capacity.
 	slotCount  int
 	reportSize int
@@ -57,7 +57,12 @@ func (s *State) DeleteGroups(isObsolete func(neighborhood uint32) bool) {
 }
 
 // Size returns the approximate length in bytes of a snapshot.
-func (s *State) Size() int { return s.sizes[KindOffsets] + s.sizes[KindAddress] + s.sizes[KindReport] }
+func (s *State) Size() (size int) {
+	for _, kindSize := range s.sizes {
+		size += kindSize
+	}
+	return size
+}
 
 // ReportSize returns the memory that the tables of reports take, however few slots they have.
 func (s *State) ReportSize() int { return s.reportSize }
