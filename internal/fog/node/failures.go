@@ -40,7 +40,7 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 			n.wakeBy(r.confirmAt)
 		}
 	}
-	if attempt != nil && attempt.Conclusive && !d.isRecorded() {
+	if attempt != nil && attempt.Conclusive && (!l.verifyReports(t) || !d.isRecorded()) {
 		return nil // Once the total is settled, only the record tells a new leader of the failure.
 	}
 	return attempt

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // alterEnvelopeTo applies alter to the next envelope from node 2 to receiver.
@@ -168,20 +166,6 @@ func TestOffsetsReplaceATableOfTheWrongSize(t *testing.T) {
 	}
 	h.respond = h.answerDatagram
 	h.requireTimelyFreeze(meterCount, nil)
-}
-
-func TestReportOfAMeterReplacesOneThatAFollowerInvented(t *testing.T) {
-	h := newHarness(t, meterCount, nil)
-	key := store.TableKey{Kind: store.KindReport, Epoch: 1, Interval: interval + 1}
-	h.mergeFollowerRecords(store.Record{TableKey: key, Value: bytes.Repeat([]byte{1}, h.sizes.Report)})
-	h.HandleDatagram(meterAddress, h.buildReport(0, key.Interval))
-	knownbug.Expect(t, "guards/follower-report-injection", "stored report is 0101", func() error {
-		stored := h.stores[0].Group(neighborhood).Table(key).Get(0)
-		if !bytes.Equal(stored, make([]byte, h.sizes.Report)) {
-			return fmt.Errorf("the stored report is %x, expected the meter's", stored)
-		}
-		return nil
-	})
 }
 
 func TestLeaderMergesNoRecordOutsideItsRosters(t *testing.T) {

@@ -39,7 +39,7 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 	switch sizes := u.epoch.sizes; u.header.Type {
 	case wire.TypeReport:
 		if report, err := wire.ParseReport(u.body); err == nil && len(report.Payload) == sizes.Report {
-			disposition := l.acceptReport(u.meter, report, true)
+			disposition := l.acceptReport(u.meter, u.from, report, true)
 			needsReply := l.collection.HasNAT || l.collection.IsOverdue(report.Interval)
 			l.replyToReport(u, report.Interval, disposition, needsReply)
 			return disposition, disposition == Accepted
@@ -75,13 +75,16 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 
 // handleAnswer returns the disposition of the meter's newest report, unless something else was new.
 func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Disposition, isFresh bool) {
+	if l.handleVerification(u, answer) {
+		return Accepted, true
+	}
 	disposition = Replayed
 	isFresh = answer.Sequence == 0 && l.handleAnnouncement(u, answer.Time)
 	if answer.RetryDelay > 0 && len(answer.Reports) == 0 {
 		l.replyWithStatus(u.meter, u.from, answer.Interval)
 	}
 	for index, report := range answer.Reports {
-		result := l.acceptReport(u.meter, report, false)
+		result := l.acceptReport(u.meter, u.from, report, false)
 		if isFresh = isFresh || result == Accepted; index == 0 {
 			disposition = result
 			needsReply := answer.RetryDelay > 0 || l.collection.HasNAT && !l.collection.IsOverdue(report.Interval)
@@ -89,7 +92,7 @@ func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Dispos
 		}
 	}
 	for datagram := range answer.Relayed.All() {
-		l.node.stats.RelayedReports[l.acceptRelayedReport(datagram)]++
+		l.node.stats.RelayedReports[l.acceptRelayedReport(u.from, datagram)]++
 	}
 	if isFresh = u.getState().HandleAnswer(answer) || isFresh; isFresh && disposition == Replayed {
 		disposition = Accepted
@@ -98,7 +101,7 @@ func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Dispos
 }
 
 // acceptRelayedReport takes a report that others have carried. It shows no address, and gets no reply.
-func (l *leader) acceptRelayedReport(datagram []byte) Disposition {
+func (l *leader) acceptRelayedReport(from path, datagram []byte) Disposition {
 	header, body, err := wire.Split(datagram)
 	report, reportErr := wire.ParseReport(body)
 	if err != nil || reportErr != nil || header.Type != wire.TypeReport {
@@ -115,7 +118,7 @@ func (l *leader) acceptRelayedReport(datagram []byte) Disposition {
 	if key := m.getRelayKey(); key == nil || !wire.Verify(datagram, key) {
 		return Forged
 	}
-	return l.acceptReport(m, report, false)
+	return l.acceptReport(m, from, report, false)
 }
 
 // findTotal returns the open total of interval in which m is enrolled, or nil.
@@ -132,7 +135,7 @@ func (m meter) isInForce(interval uint32) bool {
 }
 
 // acceptReport combines and stores an authentic report. A repeated one changes nothing.
-func (l *leader) acceptReport(m meter, report wire.Report, isFirstAttempt bool) Disposition {
+func (l *leader) acceptReport(m meter, from path, report wire.Report, isFirstAttempt bool) Disposition {
 	s, offsets, t := m.epoch.served, l.getOffsets(m), l.findTotal(m, report.Interval)
 	switch {
 	case report.Interval > l.openInterval+1 || !m.isInForce(report.Interval):
@@ -156,6 +159,9 @@ func (l *leader) acceptReport(m meter, report wire.Report, isFirstAttempt bool) 
 		return Malformed
 	}
 	isNew := t.storeReport(record)
+	if isNew && from.gateway == l.node.Node {
+		t.directSlots.Add(m.slot)
+	}
 	if !isIncluded {
 		t.RemoveReports(slotset.New(m.slot))
 		return selectDisposition(isNew)

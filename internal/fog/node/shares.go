@@ -27,6 +27,8 @@ type activeRecovery struct {
 	// isFailureReported means that the diagnosis knows of the first failed attempt.
 	isFailureReported bool
 	isAggregateWrong  bool
+	// verification is nil until the total is about to be given up.
+	verification *verification
 }
 
 // buildRequest returns a body that is valid until the next call.
@@ -112,6 +114,7 @@ func (l *leader) requestShares(totals []*total) {
 		if r == nil {
 			continue
 		}
+		l.requestVerifications(t)
 		for holder := range r.IterateDue(now) {
 			m := t.getMeter(t.epoch.roster.Committee[holder])
 			if state := m.getState(); state.IsCutOff() || r.IsEarlyRetry(holder) && isSyncing(state) {

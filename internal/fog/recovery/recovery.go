@@ -126,6 +126,12 @@ func (s *Session) Reject() {
 	}
 }
 
+// ReplaceAggregate starts again with another aggregate of the same set, and keeps the responses.
+func (s *Session) ReplaceAggregate(aggregate []byte) {
+	s.config.Aggregate, s.attempt = aggregate, nil
+	s.isRejected, s.isSearched, s.isUnanimous = false, false, false
+}
+
 // SetWrongHolders names the holders that are asked only if too few others answer.
 func (s *Session) SetWrongHolders(isWrong func(index int) bool) {
 	s.wrongHolders = s.wrongHolders[:0]

@@ -1,0 +1,121 @@
+package node
+
+// Only the replica that receives a report can check its tag, so a follower can invent one, in a merge or as a gateway.
+// Before a total becomes undecodable, its leader therefore fetches such reports from the meters themselves. The
+// holders' responses depend on the frozen set alone, so they also unmask a corrected aggregate.
+
+import (
+	"bytes"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+const maxVerificationRoundCount = 4
+
+// verification compares the stored reports of a failed total with those of the meters.
+type verification struct {
+	// unverified holds the slots without an answer, and asked those that have had their request of this round.
+	unverified, asked slotset.Set
+	roundCount        int
+	// expiresAt is the timeout of the last request.
+	expiresAt, endAt time.Duration
+	// corrections holds, by slot, the payloads that differ from the stored ones.
+	corrections map[int][]byte
+	isFinished  bool
+}
+
+// verifyReports reports whether t may be given up. It restarts the recovery if a meter has corrected a report.
+func (l *leader) verifyReports(t *total) (isConclusive bool) {
+	r, now := t.recovery, l.node.now
+	if r.verification == nil {
+		r.verification = &verification{
+			unverified: r.included.Subtract(t.directSlots), roundCount: 1, corrections: map[int][]byte{},
+			endAt: max(t.GetLastSealTime(), now+l.collection.GetTimeout()),
+		}
+	}
+	v := r.verification
+	if v.isFinished {
+		return true
+	}
+	if now >= v.expiresAt && v.unverified.Subtract(v.asked).Count() == 0 {
+		v.asked, v.roundCount, v.expiresAt = nil, v.roundCount+1, now+l.collection.GetTimeout()
+	}
+	if v.unverified.Count() > 0 && v.roundCount <= maxVerificationRoundCount && now < v.endAt {
+		l.node.wakeBy(v.endAt)
+		return false
+	}
+	v.isFinished, v.unverified = true, nil
+	return len(v.corrections) == 0 || !l.correctAggregate(t)
+}
+
+// requestVerifications asks for the unverified reports of t, without a gateway.
+func (l *leader) requestVerifications(t *total) {
+	v := t.recovery.verification
+	if v == nil || v.isFinished {
+		return
+	}
+	for slot := range v.unverified.Subtract(v.asked).All() {
+		m := t.getMeter(slot)
+		state := m.getState()
+		if !state.IsCutOff() {
+			if !state.GetCollector().IsOpen() {
+				continue
+			}
+			request := wire.ReportRequest{
+				Sequence: state.StartExchange(wire.Overhead+wire.ReportRequestSize, wire.Overhead+t.epoch.sizes.Report),
+				Interval: t.interval, Generation: t.group.getGeneration(t.interval), OwnCount: 1,
+			}
+			to := path{l.selectPath(m).address, l.node.Node}
+			m.send(to, m.makeHeader(wire.TypeReportRequest), request.Append(nil))
+		}
+		v.asked.Add(slot)
+		v.expiresAt = max(v.expiresAt, state.GetExpiry())
+	}
+	if v.expiresAt > l.node.now {
+		l.node.wakeBy(v.expiresAt)
+	}
+}
+
+// handleVerification reports whether answer is the first to a request of requestVerifications.
+func (l *leader) handleVerification(u uplink, answer *wire.Answer) (isFresh bool) {
+	r, _ := l.findRecovery(u.meter, answer.Interval)
+	if r == nil || r.verification == nil || u.from.gateway != l.node.Node ||
+		!u.getState().FinishExchange(answer.Sequence) {
+		return false
+	}
+	v, stored := r.verification, l.findTotal(u.meter, answer.Interval).getReports().Get(u.slot)
+	if !v.unverified.Contains(u.slot) {
+		return true
+	}
+	v.unverified.Remove(u.slot)
+	for _, report := range answer.Reports {
+		if report.Interval == answer.Interval && !bytes.Equal(report.Payload, stored) {
+			v.corrections[u.slot] = bytes.Clone(report.Payload)
+		}
+	}
+	return true
+}
+
+// correctAggregate reports whether it has given the recovery of t the aggregate with the corrected reports.
+func (l *leader) correctAggregate(t *total) bool {
+	r, aggregator, d := t.recovery, t.epoch.scheme.NewAggregator(), l.findDiagnosis(t.group, t.epoch)
+	for slot := range r.included.All() {
+		payload := t.getReports().Get(slot)
+		if corrected := r.verification.corrections[slot]; corrected != nil {
+			if payload != nil {
+				t.group.logger.Warn("a report from another replica differs from that of its meter",
+					"interval", t.interval, "meter", t.epoch.roster.Members[slot].ID)
+			}
+			payload = corrected
+		}
+		offsets, _ := d.selectOffsets(slot, t.interval, l.getOffsets(t.getMeter(slot)))
+		if aggregator.Add(payload, offsets) != nil {
+			return false
+		}
+	}
+	r.ReplaceAggregate(aggregator.Bytes())
+	l.node.wakeBy(l.node.now)
+	return true
+}
