@@ -1,5 +1,19 @@
 package node
 
+import "fogsum.example/fogsum/internal/fog/collection"
+
+// advanceBacklog is advanceTotals for the totals that are backlog.
+func (l *leader) advanceBacklog(backlog []*total) {
+	var limit backlogLimit
+	for _, t := range backlog {
+		if t.GetState() < collection.Sealed || limit.admitTotal(t, l.openInterval) {
+			l.advanceTotal(t)
+		} else if t.recovery != nil && t.recovery.IsExhausted() {
+			l.submitAttempt(t) // Its confirmations have their own backoff.
+		}
+	}
+}
+
 // backlogLimit counts, in one step, the sealed and frozen backlog totals of each neighborhood. Stalled ones have
 // their own count, so that they never keep an older total from its recovery.
 type backlogLimit struct{ counts map[backlogClass]int }

@@ -99,7 +99,11 @@ func (g *group) applyState(state *rpc.GroupState) {
 	}
 	g.state = state
 	g.SetSettledBefore(g.getFirstRetained())
-	g.handleChange()
+	g.deleteObsoleteRecords()
+	if l := g.mesh.leader; l != nil && !slices.Contains(l.changedGroups, g) {
+		l.changedGroups = append(l.changedGroups, g)
+		g.node.scheduleFlush(g.node.tuning.heartbeat)
+	}
 }
 
 // getFirstRetained returns the oldest interval whose reports are kept. While there are suspects,
@@ -112,14 +116,18 @@ func (g *group) getFirstRetained() uint32 {
 	return first
 }
 
-// handleChange follows a change of the group's state or config.
-func (g *group) handleChange() {
+func (g *group) deleteObsoleteRecords() {
 	g.Records.DeleteTables(func(key store.TableKey) bool {
 		if key.Kind.IsPerTotal() {
 			return g.state.IsSettled(key.Interval) && key.Interval != g.getFirstRetained()
 		}
 		return g.config != nil && key.Epoch < g.config.epochs[0].roster.Epoch
 	})
+}
+
+// handleChange follows a merge, or a change of the group's config.
+func (g *group) handleChange() {
+	g.deleteObsoleteRecords()
 	if l := g.mesh.leader; l != nil {
 		l.areTotalsStale = true
 		g.node.scheduleFlush(g.node.tuning.heartbeat)

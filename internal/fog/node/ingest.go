@@ -1,9 +1,7 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/store"
@@ -19,9 +17,7 @@ func (l *leader) handleUplink(u uplink) Disposition {
 	if l.node.now != l.collection.GetTime() {
 		l.updateTime()
 	}
-	if l.areTotalsStale {
-		l.updateTotals()
-	}
+	l.refreshTotals()
 	if l.node.recordKeepalive(u) { // Another gateway has relayed it.
 		return Accepted
 	}
@@ -169,19 +165,9 @@ func (l *leader) acceptReport(m meter, from path, report wire.Report, isFirstAtt
 	wasSuspended := t.GetState() == collection.Suspended
 	if t.AddReport(m.slot, isFirstAttempt); wasSuspended {
 		l.insertTotal(t)
-	}
-	return Accepted
-}
-
-// insertTotal adds a resumed total to l.totals. Listing them all again for each would make a drain quadratic.
-func (l *leader) insertTotal(t *total) {
-	index, found := slices.BinarySearchFunc(l.totals, t, func(a, b *total) int {
-		return cmp.Or(cmp.Compare(b.interval, a.interval), cmp.Compare(a.group.neighborhood, b.group.neighborhood))
-	})
-	if !found {
-		l.totals = slices.Insert(l.totals, index, t)
 		l.countCurrentTotals()
 	}
+	return Accepted
 }
 
 func (t *total) storeReport(record store.Record) (isNew bool) {

@@ -41,7 +41,11 @@ type leader struct {
 	totals         []*total
 	currentCount   int
 	areTotalsStale bool
-	diagnoses      []*activeDiagnosis
+	// changedGroups lists the groups whose state has changed since the last update of their totals.
+	changedGroups []*group
+	// These are the times at which the current totals and the backlog were last advanced.
+	currentScannedAt, backlogScannedAt time.Duration
+	diagnoses                          []*activeDiagnosis
 	// measuredInterval is the last whose link measurement the center has been sent.
 	measuredInterval uint32
 	// backedUpAt is the time of the last comparison of the addresses with the center's.
@@ -82,9 +86,7 @@ func (l *leader) advance() {
 		}
 	}
 	l.reportSynced()
-	if l.areTotalsStale {
-		l.updateTotals()
-	}
+	l.refreshTotals()
 	if l.isReplaced() {
 		return
 	}

@@ -111,7 +111,7 @@ func (l *leader) requestShares(totals []*total) {
 	now := l.node.now
 	for _, t := range totals {
 		r := t.recovery
-		if r == nil {
+		if r == nil || len(totals) > maxStepTotals && !t.epoch.served.hasOpenCollector() {
 			continue
 		}
 		l.requestVerifications(t)
@@ -130,6 +130,12 @@ func (l *leader) requestShares(totals []*total) {
 		}
 		l.node.wakeBy(r.GetWakeTime(now))
 	}
+}
+
+func (s *servedEpoch) hasOpenCollector() bool {
+	return slices.ContainsFunc(s.leader.collection.ListCollectors(), func(c *collection.Collector) bool {
+		return c.IsOpen() && s.IsIn(c)
+	})
 }
 
 // isSyncing reports whether a holder has probably met its last request with a sync request. It then answers after

@@ -6,14 +6,13 @@ package node
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
@@ -93,97 +92,29 @@ func (t *total) storeVolatileReports() {
 	t.volatile, t.examinedCount = nil, 0
 }
 
-// updateTotals lists the totals to work on: the newest interval first.
-func (l *leader) updateTotals() {
-	l.totals, l.epochs, l.areTotalsStale = nil, nil, false
-	var epochs []*collection.Epoch
-	for _, g := range l.mesh.groups {
-		if g.config != nil {
-			for _, e := range g.config.epochs {
-				l.epochs = append(l.epochs, l.serveEpoch(g, e))
-			}
-		}
-	}
-	for _, s := range l.epochs {
-		epochs = append(epochs, s.Epoch)
-	}
-	l.collection.SetEpochs(epochs)
-	for _, s := range l.epochs {
-		l.updateEpochTotals(s)
-		l.applyKeepalives(s)
-	}
-	slices.SortStableFunc(l.totals, func(a, b *total) int { return cmp.Compare(b.interval, a.interval) })
-	l.countCurrentTotals()
-	if l.predecessor != nil && len(l.epochs) > 0 {
-		l.collection.InheritTotals(l.predecessor, l.predecessorAt)
-		l.predecessor = nil
-	}
-	maps.DeleteFunc(l.acks.outcomes, func(_ totalID, o outcome) bool { return l.node.now >= o.expiresAt })
-}
-
-func (l *leader) updateEpochTotals(s *servedEpoch) {
-	g, previous := s.group, s.totals
-	for _, old := range s.Totals {
-		if g.state.IsSettled(old.Interval) {
-			s.RecordCompletion(old.Interval)
-			s.announce(old.Interval, old.GetReported())
-		}
-	}
-	s.Totals, s.totals = nil, make(map[uint32]*total, len(previous))
-	for interval := range l.iterateUnsettled(s) {
-		t := previous[interval]
-		if t == nil || !t.epoch.hasSameMeters(s.epoch, interval) || t.HasClockSteppedBack() ||
-			t.volatile != nil && t.GetState() <= collection.Suspended && l.collection.IsBacklog(interval) {
-			t = l.newTotal(s, interval)
-		}
-		t.epoch, s.totals[interval], s.Totals = s.epoch, t, append(s.Totals, t.Total)
-		if g.state.IsFrozen(interval) {
-			t.Freeze()
-		}
-		if l.addStoredReports(t); t.GetState() != collection.Suspended {
-			l.totals = append(l.totals, t)
-		}
-	}
-	if s.hasRefusedStore {
-		s.hasRefusedStore = false
-		s.Reschedule()
-	}
-}
-
-func (l *leader) countCurrentTotals() {
-	l.currentCount = slices.IndexFunc(l.totals, func(t *total) bool { return l.collection.IsBacklog(t.interval) })
-	if l.currentCount < 0 {
-		l.currentCount = len(l.totals)
-	}
-}
-
-// iterateUnsettled yields the closed intervals of s without an outcome, newest first.
-func (l *leader) iterateUnsettled(s *servedEpoch) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		g, r := s.group, s.epoch.roster
-		// As a follower, this node has learned of outcomes only from its leader.
-		oldest := max(g.GetSettledBefore(), r.FirstInterval,
-			l.openInterval-min(l.openInterval, deployment.RetainedIntervals))
-		for end := l.getCollectionEnd(g); end > oldest && !r.IsClosing(); end-- {
-			if g.config.findEpochInForce(end-1) == s.epoch && !g.state.IsSettled(end-1) && !yield(end-1) {
-				return
-			}
-		}
-	}
-}
-
 // advanceTotals moves the totals toward their outcomes, without using airtime.
 func (l *leader) advanceTotals() {
-	var limit backlogLimit
-	for index, t := range l.totals {
-		if index < l.currentCount || t.GetState() < collection.Sealed || limit.admitTotal(t, l.openInterval) {
+	if l.startScan(&l.currentScannedAt, l.currentCount) {
+		for _, t := range l.totals[:l.currentCount] {
 			l.advanceTotal(t)
-		} else if t.recovery != nil && t.recovery.IsExhausted() {
-			l.submitAttempt(t) // Its confirmations have their own backoff.
 		}
+	}
+	if backlog := l.totals[l.currentCount:]; l.startScan(&l.backlogScannedAt, len(backlog)) {
+		l.advanceBacklog(backlog)
 	}
 	l.totals = slices.DeleteFunc(l.totals, func(t *total) bool { return t.GetState() == collection.Suspended })
 	l.countCurrentTotals()
+}
+
+// startScan reports whether to advance totalCount totals in this step, and then sets scannedAt. If each step
+// visited a long list, a backlog would slow the steps that drain it.
+func (l *leader) startScan(scannedAt *time.Duration, totalCount int) bool {
+	if dueAt := *scannedAt + time.Duration(totalCount-maxStepTotals)*scanDelayPerTotal; l.node.now < dueAt {
+		l.node.wakeBy(dueAt)
+		return false
+	}
+	*scannedAt = l.node.now
+	return true
 }
 
 func (l *leader) advanceTotal(t *total) {

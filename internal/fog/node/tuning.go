@@ -22,6 +22,9 @@ const (
 
 	// maxBacklogTotals is the number of overdue totals of a neighborhood that are frozen and recovered at once.
 	maxBacklogTotals = 32
+	// Each total beyond maxStepTotals adds scanDelayPerTotal to the time between two scans of its list. That is
+	// over ten times the cost of its visit.
+	maxStepTotals, scanDelayPerTotal = 256, 30 * time.Microsecond
 	// outcomeCacheIntervals is the time for which an outcome is kept for acks.
 	outcomeCacheIntervals = 4
 
