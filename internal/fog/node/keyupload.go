@@ -40,7 +40,7 @@ func (l *leader) announceLateKeys(m meter) {
 			if current := m.group.config.findEpoch(r.Epoch); current != nil {
 				notice := rostersync.MakeLateKeyNotice(current.roster)
 				l.send(holder, wire.TypeSyncReply, notice)
-				state.AddOneWay(wire.Overhead + len(notice))
+				state.AddNotice(wire.Overhead + len(notice))
 			}
 		})
 	}
