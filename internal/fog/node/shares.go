@@ -117,7 +117,7 @@ func (l *leader) requestShares(totals []*total) {
 		l.requestVerifications(t)
 		for holder := range r.IterateDue(now) {
 			m := t.getMeter(t.epoch.roster.Committee[holder])
-			if state := m.getState(); state.IsCutOff() || r.IsEarlyRetry(holder) && isSyncing(state) {
+			if state := m.getState(); state.IsCutOff() || r.IsEarlyRetry(holder) && l.isSyncing(m) {
 				r.AddRequest(holder, state.GetExpiry())
 			} else if state.GetCollector().IsOpen() {
 				body := r.buildRequest(holder)
@@ -140,8 +140,11 @@ func (s *servedEpoch) hasOpenCollector() bool {
 
 // isSyncing reports whether a holder has probably met its last request with a sync request. It then answers after
 // the sync, whose replies another request would only delay.
-func isSyncing(holder *collection.Meter) bool {
-	return holder.IsAnswering() && !holder.GetCollector().UrgentSetup.IsEmpty()
+func (l *leader) isSyncing(holder meter) bool {
+	state := holder.getState()
+	servedAt, wasServed := l.setup.servedAt[holder.getID()]
+	return wasServed && l.node.now < servedAt+l.collection.GetTimeout() ||
+		state.IsAnswering() && !state.GetCollector().UrgentSetup.IsEmpty()
 }
 
 // findRecovery returns the recovery of interval and the committee index of m in it.
