@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -30,14 +31,40 @@ func (l *leader) announceLateKeys(m meter) {
 		return
 	}
 	l.setup.announcedSlots = append(announced, m.getID())
-	for _, slot := range r.Committee {
-		holder := meter{m.group, m.epoch, slot}
+	l.notices.epochs = append(l.notices.epochs, m.epoch.served)
+}
+
+// lateKeyNotices lets the keys of meters that return together share a notice, because each causes a sync
+// of every holder.
+type lateKeyNotices struct {
+	epochs []*servedEpoch
+	dueAt  time.Duration
+}
+
+func (l *leader) advanceNotices() {
+	if len(l.notices.epochs) == 0 {
+		return
+	} else if l.node.now < l.notices.dueAt {
+		l.node.wakeBy(l.notices.dueAt)
+		return
+	}
+	for _, s := range l.epochs {
+		if slices.Contains(l.notices.epochs, s) {
+			l.queueNotices(s)
+		}
+	}
+	l.notices = lateKeyNotices{dueAt: l.node.now + l.timing.MaxBackoff()}
+}
+
+func (l *leader) queueNotices(s *servedEpoch) {
+	for _, slot := range s.Committee {
+		holder := s.getMeter(slot)
 		state := holder.getState()
 		if !state.IsReachable() {
 			continue
 		}
 		state.GetCollector().Setup.Add(fmt.Sprint(holder.getID()), func() {
-			if current := m.group.config.findEpoch(r.Epoch); current != nil {
+			if current := s.group.config.findEpoch(s.Number); current != nil {
 				notice := rostersync.MakeLateKeyNotice(current.roster)
 				l.send(holder, wire.TypeSyncReply, notice)
 				state.AddNotice(wire.Overhead + len(notice))

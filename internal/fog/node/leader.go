@@ -51,8 +51,9 @@ type leader struct {
 	// backedUpAt is the time of the last comparison of the addresses with the center's.
 	backedUpAt time.Duration
 
-	acks  acks
-	setup setup
+	acks    acks
+	setup   setup
+	notices lateKeyNotices
 }
 
 func newLeader(m *mesh) *leader {
@@ -97,6 +98,7 @@ func (l *leader) advance() {
 	}
 	l.advanceTotals()
 	l.advanceAcks()
+	l.advanceNotices()
 	l.sendPrematureReplies()
 	l.checkLink() // An echo that is due takes the place of a request.
 	l.sendDue()

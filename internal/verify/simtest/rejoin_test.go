@@ -1,9 +1,21 @@
 package simtest
 
 import (
+	"bytes"
+	"regexp"
 	"testing"
 	"time"
 )
+
+// checkNoticeDelivery requires that the link's queue drops at most a quarter of the late key notices in trace.
+func checkNoticeDelivery(t *testing.T, trace []byte) {
+	const noticePattern = `\{sync_reply [^}]*\} 11\n`
+	sentCount := len(regexp.MustCompile(noticePattern).FindAll(trace, -1))
+	droppedCount := len(regexp.MustCompile(noticePattern+`.*the full queue`).FindAll(trace, -1))
+	if sentCount == 0 || 4*droppedCount > sentCount {
+		t.Errorf("%d of %d notices are dropped, expected at most a quarter", droppedCount, sentCount)
+	}
+}
 
 // Meters that are dark from their installation until after a rotation have slots without
 // a key. They all return in the idle time of one interval, on a narrow mesh.
@@ -26,7 +38,11 @@ func TestDarkMetersRejoinWithoutDelayingATotal(t *testing.T) {
 			s.recordChange(request)
 		})
 	})
+	var trace bytes.Buffer
+	s.scheduleAt(returnTime, func() { s.output = &trace })
+	s.scheduleAt(s.getCloseTime(returnInterval), func() { s.output = nil })
 	requireNoViolation(t, s)
+	checkNoticeDelivery(t, trace.Bytes())
 	if r := s.operator.neighborhoods[0].roster; r.FirstInterval >= returnInterval || r.CanReport(0) {
 		t.Fatalf("epoch %d is not in force with a slot without a key before the meters return", r.Epoch)
 	}
