@@ -100,11 +100,13 @@ func (m *Meter) sendReports(now Time, out *Output) {
 		retryDelay = m.scheduleOverdueRetry(now, timer, retried.interval)
 	}
 	m.scheduleWakeup(timer.due)
-	if retried.stage == stageKnown {
-		m.emitPoll(e, replica, retried.interval, out)
-		return
+	for _, destination := range m.listDestinations(now, e.neighborhood, *timer, replica, retried.interval) {
+		if retried.stage == stageKnown {
+			m.emitPoll(e, destination, retried.interval, out)
+		} else {
+			m.emitOwnAnswer(retried, destination, wire.Answer{RetryDelay: retryDelay}, out)
+		}
 	}
-	m.emitOwnAnswer(retried, replica, wire.Answer{RetryDelay: retryDelay}, out)
 }
 
 func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
@@ -118,6 +120,7 @@ func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
 	if report.stage = stageSent; m.needsReply() {
 		m.link.retries = retryTimer{}
 		m.startAttempt(now, &m.link.retries, e.neighborhood)
+		m.expediteFirstRetry(now)
 		m.limitBackoff(now, &m.link.retries, report.interval)
 	} else {
 		report.due = m.drawRetryTime(now, report.interval)
