@@ -3,12 +3,19 @@
 **Found by** the model that tested guards. One envelope made 6 of 6 totals final as `undecodable`.
 
 **Cause.** The leader stored the `Append` of any replica that had sent a `Sync` under the current fence, and a stored report wins over that of the meter.
+It must also believe what a follower supplies in a merge or as a gateway, because only that one can check the tag.
 
-**Fix.** Partial: a replica takes a `Sync` only from the leader that the center names, and a leader merges no report beyond the next interval.
+**Fix.** A replica takes a `Sync` only from the leader that the center names, and a leader merges no report beyond the next interval.
+Before it gives up a total, the leader asks each meter directly for a report that came through another replica. If one differs, it unmasks the corrected aggregate
+with the same responses: the set is unchanged, so no holder answers twice. On real processes, 0 of 4 totals with an invented report were published before, and 4 of 4 after, each within 0.3 s.
 
-No fix in the fog can close the rest. A follower may be the only replica with a receipted report of a dark meter, or the only gateway of a meter. It alone has checked the tag, under a
-symmetric key, so the leader cannot tell that report from an invented one. That needs a signature of the meter. Any replica can also ask to lead, and then withhold a total.
+**Rejected.** Letting the meter's report replace the stored one on arrival. A follower that invents the last missing report has the total sealed before that.
 
-**Cost.** None.
+**What remains.** A report that is invented for a meter that the leader cannot reach. An honest follower may be the only replica with the receipted report of a dark meter, and the two differ only in
+bytes that look random to the leader. So it must freeze either, and the meter may never return. A signature would tell them apart, but adds 64 bytes to a report of 57,
+and would take nothing from the attacker: any replica can ask to lead, and then withhold a total. Invented share offsets are left to the diagnosis.
 
-**Test.** `TestLeaderTakesNoAppendUnderItsOwnFence` in `internal/fog/node`. `TestReportOfAMeterReplacesOneThatAFollowerInvented` is expected to fail.
+**Cost.** After a failover, a total with a faulty meter is `undecodable` up to four rounds of requests later. Past its last seal time, it waits one timeout. Other totals get no request.
+
+**Test.** `TestLeaderTakesNoAppendUnderItsOwnFence` in `internal/fog/node`, and `TestReportOfAMeterReplacesOneThatAFollowerInvented` in `internal/verify/simtest`, which fails without the fix.
+It replaces a test of that name that compared the stored bytes, and requires the exact total instead. `TestInventedReportOfADarkMeterCostsNoTotal` is expected to fail.

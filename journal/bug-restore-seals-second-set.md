@@ -4,8 +4,14 @@
 
 **Cause.** The backup lacked the frozen set, and the leader proposed a larger one. The holders had answered for the first, and refused it.
 
-**Fix.** A node remembers each set that it has begun to recover until that is settled, and proposes the same one again.
+**Fix.** The frozen set is a record of the fog log, which is replicated, merged and deleted like the reports. Any leader that has its reports proposes it again.
+On real processes, with all three fog nodes killed too, the total stayed `restore_hold` before, and was published with its 19 meters after.
 
-**Cost.** None in format. The memory is not replicated, so the total is still lost if that leader restarts too, unless the backup is an offline one.
+**First attempt.** The set was only in the leader's memory, so its restart still lost the total.
 
-**Test.** `TestLeaderProposesTheSameSetToARestoredCenter`, and `TestRestartedLeaderProposesTheSameSetToARestoredCenter`, which is expected to fail, in `internal/fog/node`.
+**Rejected.** Share requests do not wait for the record's fsync, because a slow disk would then delay totals. The record goes to the disk and the followers in the step that sends them.
+A merged set below the floor is ignored, or a follower could withhold a total with one.
+
+**Cost.** One more fsync and envelope for each batch of freezes, and one bit for each meter. A fog node of the fourth release refuses the record, so it cannot sync with a newer one that has a frozen total.
+
+**Test.** `TestLeaderProposesTheSameSetToARestoredCenter`, whose restarted leader failed without the record, and `TestFrozenSetBelowTheFloorIsIgnored` in `internal/fog/node`.
