@@ -139,7 +139,31 @@ func (m *Meter) deferShareRequest(n *neighborhood, request shareRequest) {
 		}
 	}
 	m.expediteSync(n)
+	// Every holder lacks the same late key, and their manifests would double the traffic that the total waits for.
+	if s := n.sync; s.manifest == nil && s.request == nil && !n.lacksRoster(&request) {
+		s.fetchLateKeys(n.findEpochByNumber(request.epoch), true)
+		s.timer.retryTimer = retryTimer{}
+	}
 	n.sync.request = &request
+}
+
+// hasSkippedManifest reports whether the download is that of the late keys for request, ahead of the manifest.
+func (s *syncSession) hasSkippedManifest() bool {
+	return s.manifest == nil && s.download.Section() == rostersync.SectionLateKeys
+}
+
+// answerWithLateKeys ends the download of hasSkippedManifest. An ordinary sync follows, which is urgent only if
+// the request still waits.
+func (m *Meter) answerWithLateKeys(now Time, n *neighborhood, out *Output) error {
+	s := n.sync
+	if err := m.installLateKeys(s.lateKeyEpoch, s.download.GetResult(), s.request); err != nil {
+		return err
+	}
+	if m.restartSync(n); s.request == nil || n.needsSyncToAnswer(s.request) {
+		return nil
+	}
+	n.sync.request = nil
+	return m.handleShareRequest(now, n, *s.request, out)
 }
 
 // observeGeneration handles the generation of an ack or a request about interval. That may be a replay
@@ -263,7 +287,8 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		return
 	}
 	// A node that no longer lists the meter, or no longer serves n, ignores requests for other sections.
-	if s.manifest != nil && s.timer.attemptCount >= replicaCycleLength && s.manifestHorizon < m.getOpenInterval(now) {
+	if (s.manifest != nil || s.hasSkippedManifest()) && s.timer.attemptCount >= replicaCycleLength &&
+		s.manifestHorizon < m.getOpenInterval(now) {
 		m.restartSync(n)
 		n.sync.timer, s = s.timer, n.sync
 	}
@@ -323,6 +348,9 @@ func (m *Meter) finishDownload(now Time, n *neighborhood, out *Output) error {
 	s, acquire := n.sync, m.hook.AcquireKeySetup
 	if s == nil || !s.download.IsComplete() {
 		return nil
+	}
+	if s.hasSkippedManifest() {
+		return m.handleSyncError(now, n, m.answerWithLateKeys(now, n, out), out)
 	}
 	if s.candidate != nil && acquire != nil && !acquire(m.hook.SyncSlot, s.candidate.IsHolder) {
 		return nil
