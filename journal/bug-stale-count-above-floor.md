@@ -6,5 +6,5 @@
 - **Fix.** If the total is still not sealed one cutoff (45 s) after both its floor and its deadline, the leader sends one more count, which makes it `pending`.
   That is the lag of any other count. Sending it at once was rejected: it adds a ledger entry for each total of a backlog, and makes totals overdue that are about to be published.
 - **Cost.** A total that waits for holders is now overdue, and alerts.
-- **What remains.** A leader withdraws only a count that it has sent itself. After a failover the old one stays until the freeze.
-- **Test.** `TestUnsealedTotalWithdrawsItsCountBelowTheFloor` in `internal/fog/node`.
+- **After a failover** the old count at first stayed, because a leader withdrew only its own. It now assumes one for each total that it has opened after the cutoff, which can cost one needless ledger entry.
+- **Test.** `TestUnsealedTotalWithdrawsItsCountBelowTheFloor` and `TestNewLeaderWithdrawsTheCountBelowTheFloor`, which failed before that, in `internal/fog/node`.
