@@ -27,6 +27,8 @@ type activeRecovery struct {
 	// isFailureReported means that the diagnosis knows of the first failed attempt.
 	isFailureReported bool
 	isAggregateWrong  bool
+	// verification is nil until the total is about to be given up.
+	verification *verification
 }
 
 // buildRequest returns a body that is valid until the next call.
@@ -109,12 +111,13 @@ func (l *leader) requestShares(totals []*total) {
 	now := l.node.now
 	for _, t := range totals {
 		r := t.recovery
-		if r == nil {
+		if r == nil || len(totals) > maxStepTotals && !t.epoch.served.hasOpenCollector() {
 			continue
 		}
+		l.requestVerifications(t)
 		for holder := range r.IterateDue(now) {
 			m := t.getMeter(t.epoch.roster.Committee[holder])
-			if state := m.getState(); state.IsCutOff() || r.IsEarlyRetry(holder) && isSyncing(state) {
+			if state := m.getState(); state.IsCutOff() || r.IsEarlyRetry(holder) && l.isSyncing(m) {
 				r.AddRequest(holder, state.GetExpiry())
 			} else if state.GetCollector().IsOpen() {
 				body := r.buildRequest(holder)
@@ -129,10 +132,19 @@ func (l *leader) requestShares(totals []*total) {
 	}
 }
 
+func (s *servedEpoch) hasOpenCollector() bool {
+	return slices.ContainsFunc(s.leader.collection.ListCollectors(), func(c *collection.Collector) bool {
+		return c.IsOpen() && s.IsIn(c)
+	})
+}
+
 // isSyncing reports whether a holder has probably met its last request with a sync request. It then answers after
 // the sync, whose replies another request would only delay.
-func isSyncing(holder *collection.Meter) bool {
-	return holder.IsAnswering() && !holder.GetCollector().UrgentSetup.IsEmpty()
+func (l *leader) isSyncing(holder meter) bool {
+	state := holder.getState()
+	servedAt, wasServed := l.setup.servedAt[holder.getID()]
+	return wasServed && l.node.now < servedAt+l.collection.GetTimeout() ||
+		state.IsAnswering() && !state.GetCollector().UrgentSetup.IsEmpty()
 }
 
 // findRecovery returns the recovery of interval and the committee index of m in it.
