@@ -57,10 +57,13 @@ func (r *retries) addMove(meter *Meter) {
 func (m *Mesh) getRetryTime() time.Duration {
 	backoff := max(m.Timing.RadioTimeout(), m.GetTimeout())
 	for _, c := range m.collectors {
-		backoff = max(backoff, c.GetRoundTime()/deployment.TimeoutsPerRound)
+		backoff = max(backoff, max(c.GetRoundTime(), c.getPollTime())/deployment.TimeoutsPerRound)
 	}
 	return 4 * backoff
 }
+
+// getBurstEnd returns the time after a close by which a live meter has made three attempts.
+func (m *Mesh) getBurstEnd() time.Duration { return m.getSpreadEnd() + m.getRetryTime() }
 
 // getRetryPeriod returns the time within which every meter with an overdue report makes an attempt.
 func (m *Mesh) getRetryPeriod() time.Duration {
@@ -77,8 +80,8 @@ func (t *Total) awaitsRetries() bool {
 // getRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
 func (t *Total) getRetryEnd() time.Duration {
 	m := t.epoch.mesh
-	burstEnd, period := m.getSpreadEnd()+m.getRetryTime(), m.getRetryPeriod()
-	since := max(min(t.floorMetAt, m.now), m.upSince)
+	burstEnd, period := m.getBurstEnd(), m.getRetryPeriod()
+	since := max(min(t.getReturnTime(), m.now), m.upSince)
 	if !t.isLate() {
 		// A meter's backoff has grown with the part of the outage in which it still had attempts to make.
 		retryEnd := t.GetCloseTime() + burstEnd
@@ -182,6 +185,6 @@ func (meter *Meter) GetHolderDelay() time.Duration {
 	}
 	// The slot varies it, so that the holders do not all return at once.
 	const stepCount = 16
-	keepalive := m.Timing.KeepalivePeriod()
-	return max(neededAt-m.now-keepalive/2*time.Duration(meter.Slot%stepCount)/stepCount, keepalive)
+	delay := neededAt - m.now - m.Timing.KeepalivePeriod()/2*time.Duration(meter.Slot%stepCount)/stepCount
+	return max(delay, meter.collector.getPollPeriod())
 }

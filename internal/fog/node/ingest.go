@@ -1,9 +1,7 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/store"
@@ -19,9 +17,7 @@ func (l *leader) handleUplink(u uplink) Disposition {
 	if l.node.now != l.collection.GetTime() {
 		l.updateTime()
 	}
-	if l.areTotalsStale {
-		l.updateTotals()
-	}
+	l.refreshTotals()
 	if l.node.recordKeepalive(u) { // Another gateway has relayed it.
 		return Accepted
 	}
@@ -39,7 +35,7 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 	switch sizes := u.epoch.sizes; u.header.Type {
 	case wire.TypeReport:
 		if report, err := wire.ParseReport(u.body); err == nil && len(report.Payload) == sizes.Report {
-			disposition := l.acceptReport(u.meter, report, true)
+			disposition := l.acceptReport(u.meter, u.from, report, true)
 			needsReply := l.collection.HasNAT || l.collection.IsOverdue(report.Interval)
 			l.replyToReport(u, report.Interval, disposition, needsReply)
 			return disposition, disposition == Accepted
@@ -75,13 +71,16 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 
 // handleAnswer returns the disposition of the meter's newest report, unless something else was new.
 func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Disposition, isFresh bool) {
+	if l.handleVerification(u, answer) {
+		return Accepted, true
+	}
 	disposition = Replayed
 	isFresh = answer.Sequence == 0 && l.handleAnnouncement(u, answer.Time)
 	if answer.RetryDelay > 0 && len(answer.Reports) == 0 {
 		l.replyWithStatus(u.meter, u.from, answer.Interval)
 	}
 	for index, report := range answer.Reports {
-		result := l.acceptReport(u.meter, report, false)
+		result := l.acceptReport(u.meter, u.from, report, false)
 		if isFresh = isFresh || result == Accepted; index == 0 {
 			disposition = result
 			needsReply := answer.RetryDelay > 0 || l.collection.HasNAT && !l.collection.IsOverdue(report.Interval)
@@ -89,7 +88,7 @@ func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Dispos
 		}
 	}
 	for datagram := range answer.Relayed.All() {
-		l.node.stats.RelayedReports[l.acceptRelayedReport(datagram)]++
+		l.node.stats.RelayedReports[l.acceptRelayedReport(u.from, datagram)]++
 	}
 	if isFresh = u.getState().HandleAnswer(answer) || isFresh; isFresh && disposition == Replayed {
 		disposition = Accepted
@@ -98,7 +97,7 @@ func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Dispos
 }
 
 // acceptRelayedReport takes a report that others have carried. It shows no address, and gets no reply.
-func (l *leader) acceptRelayedReport(datagram []byte) Disposition {
+func (l *leader) acceptRelayedReport(from path, datagram []byte) Disposition {
 	header, body, err := wire.Split(datagram)
 	report, reportErr := wire.ParseReport(body)
 	if err != nil || reportErr != nil || header.Type != wire.TypeReport {
@@ -115,7 +114,7 @@ func (l *leader) acceptRelayedReport(datagram []byte) Disposition {
 	if key := m.getRelayKey(); key == nil || !wire.Verify(datagram, key) {
 		return Forged
 	}
-	return l.acceptReport(m, report, false)
+	return l.acceptReport(m, from, report, false)
 }
 
 // findTotal returns the open total of interval in which m is enrolled, or nil.
@@ -132,10 +131,10 @@ func (m meter) isInForce(interval uint32) bool {
 }
 
 // acceptReport combines and stores an authentic report. A repeated one changes nothing.
-func (l *leader) acceptReport(m meter, report wire.Report, isFirstAttempt bool) Disposition {
+func (l *leader) acceptReport(m meter, from path, report wire.Report, isFirstAttempt bool) Disposition {
 	s, offsets, t := m.epoch.served, l.getOffsets(m), l.findTotal(m, report.Interval)
 	switch {
-	case report.Interval > l.openInterval+1 || !m.isInForce(report.Interval):
+	case l.isTooEarly(report.Interval) || !m.isInForce(report.Interval):
 		return OutOfRange
 	case m.group.state.IsDecided(report.Interval):
 		return Late
@@ -156,6 +155,9 @@ func (l *leader) acceptReport(m meter, report wire.Report, isFirstAttempt bool) 
 		return Malformed
 	}
 	isNew := t.storeReport(record)
+	if isNew && from.gateway == l.node.Node {
+		t.directSlots.Add(m.slot)
+	}
 	if !isIncluded {
 		t.RemoveReports(slotset.New(m.slot))
 		return selectDisposition(isNew)
@@ -163,19 +165,9 @@ func (l *leader) acceptReport(m meter, report wire.Report, isFirstAttempt bool) 
 	wasSuspended := t.GetState() == collection.Suspended
 	if t.AddReport(m.slot, isFirstAttempt); wasSuspended {
 		l.insertTotal(t)
-	}
-	return Accepted
-}
-
-// insertTotal adds a resumed total to l.totals. Listing them all again for each would make a drain quadratic.
-func (l *leader) insertTotal(t *total) {
-	index, found := slices.BinarySearchFunc(l.totals, t, func(a, b *total) int {
-		return cmp.Or(cmp.Compare(b.interval, a.interval), cmp.Compare(a.group.neighborhood, b.group.neighborhood))
-	})
-	if !found {
-		l.totals = slices.Insert(l.totals, index, t)
 		l.countCurrentTotals()
 	}
+	return Accepted
 }
 
 func (t *total) storeReport(record store.Record) (isNew bool) {
@@ -202,7 +194,7 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 	g := u.group
 	switch t := l.findTotal(u.meter, interval); {
 	case disposition == OutOfRange:
-		if interval > l.openInterval+1 {
+		if l.isTooEarly(interval) {
 			l.queuePrematureReply(waitingReply{meter: u.meter, to: u.from, interval: interval})
 		} else if g.hasCurrentConfig() {
 			l.replyWithStatus(u.meter, u.from, interval)
