@@ -141,17 +141,24 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [authority-holder-limit-bypass](bug-authority-holder-limit-bypass.md) | The authority signed the removal of 12 of 64 holders without an exception |
 | [backlog-cpu-collapse](bug-backlog-cpu-collapse.md) | The drain of a backlog took quadratic time |
 | [backlog-window-never-grows](bug-backlog-window-never-grows.md) | A backlog drained at whatever window it began with |
+| [burst-collapses-mesh](bug-burst-collapses-mesh.md) | The unasked reports collapsed a multi-hop mesh in every interval |
 | [cached-missing-forward-route](bug-cached-missing-forward-route.md) | A fog node cached that a leaving meter had no destination |
+| [capped-backlog-behind-nat](bug-capped-backlog-behind-nat.md) | A backlog beyond the fog's memory is late behind a NAT, and lacked live meters |
 | [certificate-rotate-interrupted](bug-certificate-rotate-interrupted.md) | An interrupted `certificate rotate` locked the operator out |
 | [checkers-miss-omitted-meters](bug-checkers-miss-omitted-meters.md) | The checkers accepted totals that kept omitting healthy meters |
+| [client-keeps-replaced-ca](bug-client-keeps-replaced-ca.md) | A running API client kept the CA that it had started with |
 | [client-no-failover-mid-page](bug-client-no-failover-mid-page.md) | A client did not fail over in the middle of a page |
 | [client-waits-for-unreachable-node](bug-client-waits-for-unreachable-node.md) | One unreachable node hung clients for 135 s |
 | [clock-step-evicts-newest-page](bug-clock-step-evicts-newest-page.md) | A short clock error made a meter refuse up to 32 intervals |
+| [closed-event-pipe](bug-closed-event-pipe.md) | The meter died when the reader of its events exited |
+| [closure-cannot-be-cancelled](bug-closure-cannot-be-cancelled.md) | A closure that superseded a renewal could not be cancelled |
 | [collector-cut-from-leader](bug-collector-cut-from-leader.md) | A collector that lost its route to the leader was never served through another replica |
 | [collector-cut-from-two-of-five](bug-collector-cut-from-two-of-five.md) | With five replicas, a collector that reached three was left out |
 | [collector-on-time-in-outage](bug-collector-on-time-in-outage.md) | A mesh whose fog nodes were down read "on time" |
+| [confirmation-waits-behind-pass](bug-confirmation-waits-behind-pass.md) | A total with wrong holders waited for the tests of all meters |
 | [cut-leader-delays-total](bug-cut-leader-delays-total.md) | A leader that lost its meter link added over 3 s |
 | [cut-off-node-serves-revoked-token](bug-cut-off-node-serves-revoked-token.md) | A cut-off node served its feed to a revoked token (K20) |
+| [dark-meters-block-small-window](bug-dark-meters-block-small-window.md) | Requests to dark meters left a multi-hop mesh idle |
 | [dark-meters-fill-window](bug-dark-meters-fill-window.md) | Requests to dark meters delayed the seal after a failover |
 | [dark-through-two-epochs](bug-dark-through-two-epochs.md) | A meter that was dark through two epochs or a reset never synced |
 | [dashboard-proxy-drops-filter](bug-dashboard-proxy-drops-filter.md) | The dashboard's proxy dropped a malformed filter |
@@ -164,34 +171,44 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [dropped-epoch-crashes-leader](bug-dropped-epoch-crashes-leader.md) | An epoch that was dropped at a close could crash the leader |
 | [dst-week-refused](bug-dst-week-refused.md) | A file in local time was refused in the week in which summer time ends |
 | [early-answer-counts-as-silence](bug-early-answer-counts-as-silence.md) | An answer before the end of the burst made a live meter count as silent sooner |
+| [early-register-line](bug-early-register-line.md) | A register line with the time of the next close shifted every reading |
 | [empty-majority-resumes](bug-empty-majority-resumes.md) | A center whose disks were mostly empty resumed from a survivor that lagged |
 | [epoch-key-used-by-two-neighborhoods](bug-epoch-key-used-by-two-neighborhoods.md) | Two neighborhoods held a meter's one unused epoch key |
-| [expired-roster-cannot-be-extended](bug-expired-roster-cannot-be-extended.md) | No command extended an expired roster |
+| [expired-roster-cannot-be-extended](bug-expired-roster-cannot-be-extended.md) | The totals between an expiry and the next epoch were lost |
 | [explain-after-closure](bug-explain-after-closure.md) | `explain` called an interval after a closure pending |
 | [export-rewrites-moved-days](bug-export-rewrites-moved-days.md) | The export wrote the day files that were moved away again |
 | [export-short-day-file-gap](bug-export-short-day-file-gap.md) | The export left a gap in a day file that was shorter than its synced size |
-| [exporting-node-memory](bug-exporting-node-memory.md) | The memory of an exporting center node rises (K19, open) |
+| [exporting-node-memory](bug-exporting-node-memory.md) | The memory of an exporting center node rose (K19, partly open) |
 | [fast-clock-reading-published](bug-fast-clock-reading-published.md) | A reading from a fast clock was published later, in place of the right one |
 | [feed-stale-feeder-after-snapshot](bug-feed-stale-feeder-after-snapshot.md) | The feed served final rows with an old feeder while a snapshot was loaded |
 | [feed-stays-on-aborting-node](bug-feed-stays-on-aborting-node.md) | The feed never left a node whose response bodies failed |
 | [filtered-rollup-final-changes](bug-filtered-rollup-final-changes.md) | A neighborhood's roll-up that was selected by feeder was final in mid-day |
 | [final-event-lost](bug-final-event-lost.md) | A reading had no final event if the meter was killed while it settled |
 | [final-rollup-changes](bug-final-rollup-changes.md) | A feeder's roll-up was final and complete in mid-period, and then changed |
+| [finer-rows-recorded](bug-finer-rows-recorded.md) | A row for part of an interval was recorded as its whole reading |
 | [first-day-rollup-absent](bug-first-day-rollup-absent.md) | A neighborhood's first day had no roll-up if the range ended before its first interval |
 | [follower-fence-stall](bug-follower-fence-stall.md) | One heartbeat with an invented fence stopped the leader for good |
 | [follower-memory](bug-follower-memory.md) | The reports of one mesh stopped the late totals of another |
 | [follower-report-injection](bug-follower-report-injection.md) | A follower could make later totals undecodable with invented reports |
+| [forged-epoch-after-short-absence](bug-forged-epoch-after-short-absence.md) | A meter that returned soon after a reset reported under the forged epoch |
 | [forged-epoch-report-undecodable](bug-forged-epoch-report-undecodable.md) | A meter that missed a reset made totals of the genuine epoch undecodable |
 | [full-stdout-pipe](bug-full-stdout-pipe.md) | A meter whose output was not read stopped, and ignored SIGTERM |
 | [future-counts-read-withheld](bug-future-counts-read-withheld.md) | After center clocks were ahead, healthy totals read `withheld` from their close on |
 | [gmt-suffix-in-london](bug-gmt-suffix-in-london.md) | Times that end in `GMT` were refused on a device in London |
 | [held-totals-coverage-100](bug-held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
 | [hourly-rows-recorded](bug-hourly-rows-recorded.md) | Hourly rows were recorded as single intervals |
+| [idle-register-suspicion](bug-idle-register-suspicion.md) | An idle export register stopped all readings, or let wrong ones pass |
+| [import-changes-rollup-outside-hold](bug-import-changes-rollup-outside-hold.md) | An import changed a final roll-up outside the hold |
 | [import-drops-missing-meters](bug-import-drops-missing-meters.md) | An imported withheld row lost its missing meters |
+| [irregular-row-defeats-file-checks](bug-irregular-row-defeats-file-checks.md) | One irregular row defeated each of three checks of a readings file |
 | [jitter-collapses-window](bug-jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
 | [k3-dark-meter-stays-missing](bug-k3-dark-meter-stays-missing.md) | A meter that was dark during a move or a change of replicas stayed missing |
 | [late-failure-probation](bug-late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
+| [late-import-keeps-backup-feeder](bug-late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (open) |
 | [late-key-for-dropped-epoch](bug-late-key-for-dropped-epoch.md) | A returning meter retried the late key of a dropped epoch |
+| [late-key-notices-dropped](bug-late-key-notices-dropped.md) | The link's queue dropped most notices of late keys |
+| [late-key-waits-for-manifest](bug-late-key-waits-for-manifest.md) | A total waited for a manifest to every holder that lacked a late key |
+| [late-total-omits-returning-meters](bug-late-total-omits-returning-meters.md) | A late total was sealed while its meters were still returning |
 | [late-total-omits-syncing-meters](bug-late-total-omits-syncing-meters.md) | A late total was sealed without live meters that were fetching a roster |
 | [late-total-omits-unasked-meters](bug-late-total-omits-unasked-meters.md) | A late total was sealed without live meters that an overloaded link had no room to ask |
 | [learner-gives-time-to-fog](bug-learner-gives-time-to-fog.md) | Fog clocks set the center's time while a dead center node's successor was not started |
@@ -200,6 +217,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [loaded-reports-delay-seal](bug-loaded-reports-delay-seal.md) | A new leader took its stored reports for returning meters |
 | [localtime-zone-differs](bug-localtime-zone-differs.md) | `time_zone=localtime` gave each node's own zone |
 | [log-forged-frame](bug-log-forged-frame.md) | One flipped bit in a frame header made the log replay a meter's bytes as a frame |
+| [log-line-ends-meter](bug-log-line-ends-meter.md) | A log message of the source ended the meter, and leaked its reading |
+| [log-zeroed-tail](bug-log-zeroed-tail.md) | A fog log whose end was zeroed reported no damage |
 | [long-query-aborted](bug-long-query-aborted.md) | A query that computed for 90 s was aborted over HTTP/2 |
 | [long-row-accepted](bug-long-row-accepted.md) | A number with an unquoted comma was cut at the comma |
 | [malformed-report-finalizes](bug-malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
@@ -211,11 +230,15 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [move-across-certificate-rotation](bug-move-across-certificate-rotation.md) | Moved meters refused their destination's roster after a new certificate |
 | [move-after-center-key-rotation](bug-move-after-center-key-rotation.md) | A moved meter refused its forward route after `center rotate-keys` |
 | [move-before-scheduled-removal](bug-move-before-scheduled-removal.md) | A meter got no forward route to an enrollment with a scheduled end |
+| [move-while-cut-from-center](bug-move-while-cut-from-center.md) | Removed replicas that were cut off from the center were not merged |
 | [moved-meter-drops-readings](bug-moved-meter-drops-readings.md) | A moved meter deleted its readings as not enrolled |
 | [nat-diagnosis-omits-healthy](bug-nat-diagnosis-omits-healthy.md) | Behind a NAT, one failed decryption kept healthy meters out of later totals |
 | [nat-failover-forgets-failed-total](bug-nat-failover-forgets-failed-total.md) | A new leader cleared the meter that had spoiled a total, without probation |
 | [nat-intermittent-meter](bug-nat-intermittent-meter.md) | Behind a NAT, a meter with an intermittent fault was never found |
+| [nat-polls-after-outage](bug-nat-polls-after-outage.md) | Holders' polls kept a slow mesh behind a NAT collapsed |
 | [nat-replay-redirect](bug-nat-replay-redirect.md) | Behind a NAT, a replay redirected a meter's requests |
+| [nat-retries-avoid-leader](bug-nat-retries-avoid-leader.md) | Behind a NAT, retries never returned to a live leader |
+| [nat-retry-after-failover](bug-nat-retry-after-failover.md) | Behind a NAT, a failover added over 3 s |
 | [nat-retry-delay](bug-nat-retry-delay.md) | One meter's `retry_delay` delayed a mesh's late totals |
 | [new-certificate-erases-scheduled-key](bug-new-certificate-erases-scheduled-key.md) | Joining meters erased their scheduled epoch's key under a new certificate |
 | [odd-cluster-cold-start](bug-odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
@@ -227,14 +250,16 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [one-sided-move](bug-one-sided-move.md) | A later signed file carried one side of a move |
 | [open-interval-line](bug-open-interval-line.md) | A line for the interval that had just opened was accepted |
 | [outage-end-noticed-late](bug-outage-end-noticed-late.md) | The drain of a backlog began up to 7.5 s after the link's return |
-| [outage-end-omits-paused-meters](bug-outage-end-omits-paused-meters.md) | Behind a NAT, the total in which a center outage ended lacked live meters |
+| [outage-end-omits-paused-meters](bug-outage-end-omits-paused-meters.md) | Behind a NAT, the totals of a center outage lacked live meters |
 | [p1-pipe-never-reopened](bug-p1-pipe-never-reopened.md) | A `--p1` meter kept reading a deleted pipe |
 | [p1-starting-interval-reported](bug-p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
+| [parquet-int96](bug-parquet-int96.md) | `fogsum verify` refused a true export with Spark's timestamps |
 | [planner-passes-refused-proposal](bug-planner-passes-refused-proposal.md) | The authority can refuse a proposal that the planner has passed (K18, open) |
 | [planner-refuses-missed-merge-remedy](bug-planner-refuses-missed-merge-remedy.md) | After a missed merge, the planner refused the prescribed rotation |
 | [price-column-read-as-energy](bug-price-column-read-as-energy.md) | `Export (€/kWh)` was read as energy |
 | [probation-backlog](bug-probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
+| [queue-across-center-key-rotation](bug-queue-across-center-key-rotation.md) | Outstanding roster changes did not survive a rotation of the center's keys |
 | [queued-retirement-lost](bug-queued-retirement-lost.md) | The retirement of a meter with a queued move had no effect |
 | [readded-fog-node-never-registers](bug-readded-fog-node-never-registers.md) | A running fog node that was added again after a restore never registered |
 | [reading-in-refused-event](bug-reading-in-refused-event.md) | A `refused` event printed a reading |
@@ -242,8 +267,11 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [receipt-under-stale-state](bug-receipt-under-stale-state.md) | A new leader could give a receipt for a total that was already frozen |
 | [receipts-lost-in-substation-move](bug-receipts-lost-in-substation-move.md) | A change of a neighborhood's replicas deleted receipted reports |
 | [refused-keygen-changes-owner](bug-refused-keygen-changes-owner.md) | A refused `meter keygen` by root made the state unreadable |
+| [refused-split-blocks-source](bug-refused-split-blocks-source.md) | A signed move into a new neighborhood could not be given up, and blocked its source |
 | [register-as-readings](bug-register-as-readings.md) | A register below 250 kWh was published as readings (K11) |
 | [register-backfill-silently-skipped](bug-register-backfill-silently-skipped.md) | Samples that filled a large gap were skipped without an event |
+| [relay-address-lost-with-disks](bug-relay-address-lost-with-disks.md) | A relay is left out if every replica loses its new address |
+| [relay-announcements-collapse-collection](bug-relay-announcements-collapse-collection.md) | The announcements of restarted relays collapsed a collection |
 | [relay-restart](bug-relay-restart.md) | A restarted relay did not hand over its report |
 | [remedy-blames-congested-meters](bug-remedy-blames-congested-meters.md) | On a congested link, the remedy was to retire healthy meters |
 | [renewal-blocks-route-update](bug-renewal-blocks-route-update.md) | Meters fetched no route for a day after a renewal |
@@ -251,7 +279,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [repeated-restore-keeps-cursors](bug-repeated-restore-keeps-cursors.md) | A repeated restore kept feed cursors valid |
 | [replaced-centers-strand-fog](bug-replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
 | [replaced-node-blocks-signed-file](bug-replaced-node-blocks-signed-file.md) | Replacing a substation's fog node made a signed file unusable |
-| [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset loses the total of the interval in which it is applied |
+| [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
+| [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset lost the total of the interval in which it was applied |
 | [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
 | [restore-keeps-generation](bug-restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
@@ -265,22 +294,29 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [restore-wrong-mesh-number](bug-restore-wrong-mesh-number.md) | A restore put a new neighborhood into another substation's mesh |
 | [resumed-fog-host-confirms-old-roster](bug-resumed-fog-host-confirms-old-roster.md) | A resumed fog host confirmed an outdated roster |
 | [retry-period-forgotten-at-close](bug-retry-period-forgotten-at-close.md) | Behind a NAT, a close ended a late total's wait for retries |
+| [return-after-certificate-rotation](bug-return-after-certificate-rotation.md) | A meter that moved back after a new certificate never arrived |
 | [revoke-keys-blocked-by-closure](bug-revoke-keys-blocked-by-closure.md) | `center revoke-keys` demanded the rotation of a closed neighborhood |
 | [rollup-final-before-import](bug-rollup-final-before-import.md) | A feeder's roll-up was final before the import had moved a neighborhood to it |
 | [roster-stops-every-center-node](bug-roster-stops-every-center-node.md) | One `roster apply` stopped every center node for good |
 | [rotation-stalls-congested-link](bug-rotation-stalls-congested-link.md) | A rotation stalled a congested link |
+| [round-trip-drops-readings](bug-round-trip-drops-readings.md) | A meter that was moved away and back while dark deleted the readings in between |
 | [rows-above-wider-header-skipped](bug-rows-above-wider-header-skipped.md) | Valid rows above a wider header were skipped as a title |
+| [scheduled-move-stale-route](bug-scheduled-move-stale-route.md) | Meters with a scheduled move kept an outdated route of their destination |
 | [scheduled-move-uses-wrong-link](bug-scheduled-move-uses-wrong-link.md) | A meter with a scheduled move used its destination's link settings |
 | [seal-during-link-outage](bug-seal-during-link-outage.md) | A total was sealed during an outage of the meter link, without live meters |
 | [second-header-ignored](bug-second-header-ignored.md) | Rows below a second header were read by the first |
+| [second-late-key-after-restore](bug-second-late-key-after-restore.md) | A restore could give a slot a second late key, which holders ignored |
 | [secret-cache-stale-center-key](bug-secret-cache-stale-center-key.md) | The secret cache returned secrets of the previous center key |
 | [selective-holders-cause-probation](bug-selective-holders-cause-probation.md) | Selectively wrong holders put healthy meters on probation |
+| [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
 | [share-retries-delay-sync](bug-share-retries-delay-sync.md) | Repeated share requests delayed the holders that were fetching late keys |
+| [slow-clock-sample-blocks-announcements](bug-slow-clock-sample-blocks-announcements.md) | An outdated sample of the meters' time stopped a mesh for good |
 | [slow-export-stale-feeder](bug-slow-export-stale-feeder.md) | A slow export wrote a final row with an old feeder |
 | [slow-links-open](bug-slow-links-open.md) | Totals that still miss on slow links |
 | [slow-merge-omits-reports](bug-slow-merge-omits-reports.md) | A new leader on a slow backhaul sealed without its follower's reports |
 | [slow-meter-clocks](bug-slow-meter-clocks.md) | Sixteen meters with a slow clock stopped the totals of their mesh |
 | [spent-first-epoch-key](bug-spent-first-epoch-key.md) | The authority listed a meter's first epoch key after the meter had used it |
+| [split-blocks-rotation](bug-split-blocks-rotation.md) | An outstanding split blocked every rotation of its source |
 | [stale-count-above-floor](bug-stale-count-above-floor.md) | A total kept its old count after it had met its floor |
 | [stale-freeze-omits-receipts](bug-stale-freeze-omits-receipts.md) | A report got a receipt after its total had been proposed without it |
 | [stale-replica-confirms-old-epoch](bug-stale-replica-confirms-old-epoch.md) | A fog node without the center confirmed a replaced epoch |
@@ -289,21 +325,28 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [stalled-download-never-restarts](bug-stalled-download-never-restarts.md) | A meter that went dark in a download never found its move |
 | [stuck-register-gives-wrong-reading](bug-stuck-register-gives-wrong-reading.md) | A register that stayed at a bad value gave readings without its energy |
 | [stuck-totals-block-older](bug-stuck-totals-block-older.md) | 32 frozen totals that lacked holders blocked every older one |
+| [suspects-delay-second-total](bug-suspects-delay-second-total.md) | A total that waited for its suspects was pending at its deadline |
 | [sync-livelock](bug-sync-livelock.md) | A new leader's sync never ended if a follower held over 2 MiB of settled reports |
+| [thousands-point](bug-thousands-point.md) | `1.412` in a column of whole Wh was read as 1 Wh |
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
+| [torn-meter-sector](bug-torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |
 | [total-outlasts-probation](bug-total-outlasts-probation.md) | A wrong report spoiled a total that outlasted its meter's probation |
 | [truncated-export-looks-complete](bug-truncated-export-looks-complete.md) | An HTTP/1.0 client took a cut-off export for a whole one |
 | [truncated-last-row](bug-truncated-last-row.md) | A last row that was cut inside its number was recorded |
+| [two-holders-pass-range-test](bug-two-holders-pass-range-test.md) | Two colluding holders passed a reading out of range |
 | [two-learners-cannot-be-drained](bug-two-learners-cannot-be-drained.md) | Two added center nodes that never started blocked each other's `node drain` |
 | [unchanged-register-confirms-jump](bug-unchanged-register-confirms-jump.md) | A bad register sample that occurred twice confirmed itself |
 | [unsynchronized-node-expires-token](bug-unsynchronized-node-expires-token.md) | A cut-off node with a fast clock called a valid token expired |
+| [untested-suspects-omitted](bug-untested-suspects-omitted.md) | Healthy suspects were left out when their tests outlasted the seal |
 | [untested-suspects-spoil-second-total](bug-untested-suspects-spoil-second-total.md) | Ten faulty meters cost two totals on a slow link |
 | [unused-late-key-never-erased](bug-unused-late-key-never-erased.md) | The late key of an epoch that was never installed was never erased |
 | [upgrade-drops-doubts](bug-upgrade-drops-doubts.md) | The upgrade from format 1 could publish a total without an acked reading |
 | [upgrade-v1-dead-primary](bug-upgrade-v1-dead-primary.md) | The upgrade from format 1 cut off a neighborhood whose primary was dead |
 | [upgrade-v1-neighborhood-never-rotates](bug-upgrade-v1-neighborhood-never-rotates.md) | After the upgrade from format 1, a neighborhood with dark meters never got its new epoch |
+| [upgraded-export-repeats-moved-days](bug-upgraded-export-repeats-moved-days.md) | After an upgrade, deleting the cursor exported moved days again |
 | [verify-accepts-altered-fields](bug-verify-accepts-altered-fields.md) | `fogsum verify` accepted an altered `final`, `coverage_percent` or key |
 | [verify-accepts-altered-parquet](bug-verify-accepts-altered-parquet.md) | `fogsum verify` accepted a Parquet file in which other readers saw altered totals |
+| [verify-ignores-parquet-indexes](bug-verify-ignores-parquet-indexes.md) | `fogsum verify` accepted forged page indexes and Bloom filters |
 | [verify-refuses-converted-exports](bug-verify-refuses-converted-exports.md) | `fogsum verify` refused true exports that DuckDB had rewritten |
 | [verify-repeat-across-files](bug-verify-repeat-across-files.md) | `verify` accepts two files with the same rows |
 | [verify-row-inside-note](bug-verify-row-inside-note.md) | `fogsum verify` accepted a forged row inside a CSV note |

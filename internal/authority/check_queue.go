@@ -113,6 +113,12 @@ func (p queuedProposal) isOverdueMove(plannedInterval uint32) bool {
 		slices.ContainsFunc(joiningIDs, func(id string) bool { return id != "" && isLeaving[id] })
 }
 
+// createsNeighborhood reports whether p has a first roster. A rotation of its meters' source spends their keys if it
+// is signed first. p must then be planned again, which is better than blocking a rotation of the whole fleet.
+func (p queuedProposal) createsNeighborhood() bool {
+	return slices.ContainsFunc(p.Rosters, func(r *enrollmentpb.ProposedRoster) bool { return r.BaseVersion == 0 })
+}
+
 // queueReplay records proposals in archives that are in memory only.
 type queueReplay struct {
 	Check
@@ -160,7 +166,8 @@ func (k Check) reviewWithQueue(
 	q.recordReview(first)
 	for _, queued := range related {
 		_, err := q.replayProposal(first.authority.archive, queued.RosterProposal)
-		if err != nil && (!errors.Is(err, roster.ErrTooFewKeys) || !queued.isOverdueMove(proposal.PlannedInterval)) {
+		mayLoseKeys := queued.isOverdueMove(proposal.PlannedInterval) || queued.createsNeighborhood()
+		if err != nil && (!errors.Is(err, roster.ErrTooFewKeys) || !mayLoseKeys) {
 			return nil, &QueueConflict{[]int{queued.index}, err}
 		}
 	}

@@ -113,3 +113,11 @@ func TestQueueKeepsWhatIsNotApplied(t *testing.T) {
 	})
 	useQueue(func(q *enrollment.Queue) { f.requireText(q.IDs, "[080000000000]") })
 }
+
+func TestOutstandingSplitBlocksNoRotationOfItsSource(t *testing.T) {
+	f := newMoveFixture(t)
+	split := f.proposeChanges(listSplitRows("split")...)
+	f.requireSignature(split, "holders:large")
+	_, err := f.newCheck(split).ReviewProposal(f.proposeRotation("large"))
+	f.requireSuccess(err)
+}
