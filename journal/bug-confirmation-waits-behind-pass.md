@@ -13,3 +13,8 @@ whose passes went on after their totals were published. Those range proofs slowe
 **Cost.** None measured.
 
 **Test.** `TestConfirmationPrecedesThePass` and `TestPublicationEndsThePass` in `internal/fog/diagnosis`. Without the fix, they count 132 requests for 16, and 111 for 20.
+
+`TestDiagnosis` kills the leader at a random response, and assumed two from each meter. 8 of 60 runs with wrong holders now ended before theirs. It keeps its draw, and kills the leader at the
+publication if that comes first.
+
+In the same runs, one total on 100 kbit/s took 120.9 s. It was sealed at 99 s with exactly 44 correct holders, and one of them missed four requests in a row. That is not fixed.

@@ -195,3 +195,12 @@ func TestPublicationEndsThePass(t *testing.T) {
 		}
 	}
 }
+
+func TestPublicationUnderANewLeaderReleasesTheSuspects(t *testing.T) {
+	h, included := newHarness(t, scheme.ElGamal, 20), slotset.NewFull(20)
+	h.failTotal()
+	h.startSession(h.session.GetRecord())
+	h.session.HandleFailure(h.interval, included, included)
+	h.session.HandlePublication(h.interval)
+	h.checkRecord(&rpc.Diagnosis{})
+}

@@ -43,6 +43,9 @@ func (s *Session) HandleFailure(interval uint32, included, enrolled slotset.Set)
 		suspected = enrolled
 	}
 	suspected = suspected.Subtract(doubted)
+	if restored := s.failures[interval]; restored != nil {
+		suspected = slotset.Unite(suspected, restored.suspected)
+	}
 	s.failures[interval] = &failure{
 		included: included, suspected: suspected, unresolved: included, isExplained: included.Intersects(failed),
 		intervalCount: s.intervalCount, meterCount: included.Count(),

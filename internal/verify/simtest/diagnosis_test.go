@@ -169,6 +169,16 @@ func (r *diagnosisRun) interceptBody(header wire.Header, body []byte) {
 	}
 }
 
+// ensureCrashByPublication kills the leader if the first total's publication has ended the diagnosis before
+// responseCountAtCrash.
+func (r *diagnosisRun) ensureCrashByPublication() {
+	if r.maxLostCount == 0 && r.diagnosisCount > 0 && r.diagnosisCount < r.responseCountAtCrash &&
+		r.history.isSettled(totalID{0, firstInterval}) {
+		r.responseCountAtCrash = r.diagnosisCount
+		killProcess(r.findFogLeader())
+	}
+}
+
 // disconnectMeters spares the holders if only 44 of them are correct.
 func (r *diagnosisRun) disconnectMeters() {
 	for _, n := range r.operator.neighborhoods {
@@ -198,6 +208,7 @@ func (r *diagnosisRun) runIntervals(template *simulation) {
 	for index := range uint32(faultyIntervalCount + repairedIntervalCount + 1) {
 		for end := r.getCloseTime(firstInterval+index) - 5*time.Second; r.now < end; {
 			r.runUntil(min(r.now+time.Second, end))
+			r.ensureCrashByPublication()
 			if d := r.getDiagnosis(); len(d.ListQuarantined().Subtract(faulty)) > 0 ||
 				len(slotset.Set(d.GetWrongHolders()).Subtract(wrong)) > 0 {
 				r.t.Fatalf("a healthy meter is quarantined or counts as a wrong holder at %s: %v", r.now, d)
