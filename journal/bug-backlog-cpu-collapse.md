@@ -2,11 +2,22 @@
 
 **Found by** the model that tested receipts. With 500 neighborhoods and 2 s intervals, publication did not resume after a pause of 40 s.
 
-**Cause.** Each report for a suspended total made the leader list and sort every unsettled total of the mesh again.
+**Cause.** The work of one step grew with the backlog, so a longer backlog got fewer steps, and grew further. At first each report for a suspended total listed and sorted all totals again,
+in 67% of a leader's CPU time. Inserting that one total was not enough: 1,824 and 10,838 of 25,000 totals were then published. A second profile showed three more places.
 
-**Fix.** Partial: the one resumed total is inserted into the list. The listing fell from 67% of a leader's CPU time to 13%, but the run still fails: 1,824 and 10,838 of 25,000 totals were published
-in two runs on 3 cores. In the second, one mesh recovered and two did not, with their leaders at 30% of a core. Each step still visits every active total. That the congestion window takes this delay for a full link is a guess.
+| Work | Share of the leader's CPU | Fix |
+| --- | --- | --- |
+| Each step advanced every total | 27% | Each total beyond 256 adds 30 µs to the time between two scans of its list |
+| Each outcome listed the totals of all neighborhoods | 26% | Only those of the changed neighborhood are updated |
+| Each step sorted the holders of every recovery, also with a closed window | 24% | In a long list, those recoveries are skipped |
 
-**Cost.** None.
+With all three, 25,000 of 25,000 totals were published in 3 of 3 runs on 3 cores, and a leader's CPU time fell from 35 s to 18 s. They were not measured one by one.
+With the scan limit for the backlog alone, and not for the current totals, the drain took 68 s instead of 45, in one run each.
 
-**Test.** `TestResumingATotalTakesNoWorkForTheOthers` in `internal/fog/node`. `taskset -c 0-2 fogsum sim run scenarios/scale/dense-backlog.yaml` shows the rest.
+**What remains.** The simulator, the center and the fog share those 3 cores, and the simulated meters fall up to 3 s behind. During the drain, 10 to 15% of the eligible totals miss their deadline of 8 s, so the scenario still reports violations.
+Whether that is the lack of CPU alone has not been shown.
+
+**Cost.** A week's backlog of four neighborhoods is advanced up to 73 ms later. Lists of up to 256 totals are treated as before.
+
+**Test.** `TestResumingATotalTakesNoWorkForTheOthers` and `TestStepWithAClosedWindowTakesNoWorkForALongBacklog` in `internal/fog/node`. Without the fix, the second has 255 allocations in a step, for a limit of 10.
+The whole case is `taskset -c 0-2 fogsum sim run scenarios/scale/dense-backlog.yaml`.
