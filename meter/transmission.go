@@ -58,6 +58,12 @@ func (m *Meter) isUrgent(now Time, interval uint32) bool {
 // needsReply reports whether the fog may be unable to ask for a lost report.
 func (m *Meter) needsReply() bool { return m.getLink().HasNAT || !m.link.isAnswered }
 
+// suspectsNewAddress reports whether a first attempt hints at a change that the firmware would not have reported.
+// The fog usually asks before a send delay above the burst has passed.
+func (m *Meter) suspectsNewAddress() bool {
+	return !m.address.IsValid() && m.link.roundTime > 0 && m.link.sendDelay > m.getTiming().Burst()
+}
+
 // isRetrying reports whether the attempts of a report go unanswered.
 func (m *Meter) isRetrying() bool {
 	return !m.link.isAnswered &&
@@ -122,11 +128,15 @@ func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
 		m.startAttempt(now, &m.link.retries, e.neighborhood)
 		m.expediteFirstRetry(now)
 		m.limitBackoff(now, &m.link.retries, report.interval)
+	} else if m.suspectsNewAddress() { // The fog may merely be slow, so it gets a round to ask.
+		round := m.link.roundTime
+		m.link.retries = retryTimer{due: now.Monotonic + round + m.drawJitter(round/3), attemptCount: 1}
+		m.scheduleWakeup(m.link.retries.due)
 	} else {
 		report.due = m.drawRetryTime(now, report.interval)
 		m.scheduleWakeup(report.due)
 	}
-	if m.needsReply() && !m.getLink().HasNAT {
+	if (m.needsReply() || m.suspectsNewAddress()) && !m.getLink().HasNAT {
 		m.emitOwnAnswer(report, replica, wire.Answer{RetryDelay: m.getRetryDelay(now, m.link.retries)}, out)
 		return
 	}

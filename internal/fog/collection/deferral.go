@@ -15,20 +15,26 @@ const (
 	minDeferralTicks, maxDeferralTicks = 5, 11
 )
 
+// countDeferred returns the number of deferred meters on a link with rate. They have the lowest ranks.
+func (c *Collector) countDeferred(rate float64) int {
+	m := c.mesh
+	burstCapacity := rate * m.Timing.Burst().Seconds()
+	if !c.window.Rate.IsLimit() || m.HasNAT || len(m.heads) > 0 ||
+		float64(c.MeterCount) > maxRoundBursts*burstCapacity {
+		return 0
+	}
+	return max(c.MeterCount-int(unaskedFraction*burstCapacity), 0)
+}
+
 // computeDeferral returns the time after the burst at which the meter sends on a link with rate, or 0 if it sends
 // within the burst.
 func (meter *Meter) computeDeferral(rate float64) time.Duration {
-	c, m := meter.collector, meter.Epoch.mesh
-	if c == nil || !c.window.Rate.IsLimit() || m.HasNAT || len(m.heads) > 0 {
-		return 0
-	}
-	burstCapacity := rate * m.Timing.Burst().Seconds()
-	deferredCount := c.MeterCount - int(unaskedFraction*burstCapacity)
-	if int(meter.rank) >= deferredCount || float64(c.MeterCount) > maxRoundBursts*burstCapacity {
+	deferredCount := meter.collector.countDeferred(rate)
+	if int(meter.rank) >= deferredCount {
 		return 0
 	}
 	tickCount := minDeferralTicks + (maxDeferralTicks-minDeferralTicks)*int(meter.rank)/deferredCount
-	return time.Duration(tickCount) * m.Timing.Tick()
+	return time.Duration(tickCount) * meter.Epoch.mesh.Timing.Tick()
 }
 
 // getDeferral estimates the deferral that the ack of the previous interval has assigned.

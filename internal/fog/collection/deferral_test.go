@@ -8,6 +8,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // startOnFullLink starts a leader whose link is known to carry rate requested reports per second.
@@ -66,5 +67,20 @@ func TestMeterWithoutAReadingAtTheEndOfTheBurstIsAskedAgainInAStorm(t *testing.T
 	h.runUntil(closeAt+timing.Deadline, hasReported)
 	if count := h.meters[meterCount-1].requestCount; !hasReported() || count > 1 {
 		t.Errorf("a dark meter has had %d requests before slot 0 was asked again, expected 1", count)
+	}
+}
+
+// A deferred meter's route heals late, and a storm can hide the rate that the shares will have.
+func TestFewAnswersAfterADeferralDoNotAdvanceTheLastSeal(t *testing.T) {
+	h := newHarness(t)
+	h.startOnFullLink(4.5)
+	status := h.getStatus()
+	status.Collectors[0].IsCongested, status.Collectors[0].PeakRate = true, 1.5
+	status.Collectors[0].BaseUs, status.Collectors[0].SmoothedUs = 100_000, 100_000
+	*h.reports[firstInterval] = slotset.NewFull(requiredCount)
+	h.startLeader(status)
+	h.step()
+	if delay := h.epoch.FindTotal(firstInterval).GetLastSealTime() - closeAt; delay < 85*time.Second {
+		t.Errorf("the last seal is %s after the close, expected at least 85s", delay)
 	}
 }

@@ -168,6 +168,8 @@ func (m *Mesh) estimateRecoveryTime(totalCount int) time.Duration {
 		rate := c.GetRate()
 		if len(m.heads) > 0 { // The bundles of this interval do not show how many shares the link carries.
 			rate = max(rate, c.window.Rate.Previous)
+		} else if c.countDeferred(c.window.Rate.Previous) > 0 { // In a storm, too few answers may follow the burst.
+			rate = max(rate, c.window.Rate.Previous*2/3)
 		}
 		if rate > 0 && c.window.Rate.IsLimit() && c.MeterCount > 0 {
 			seconds = max(seconds, float64(totalCount*exchangeCount*c.MeterCount)/float64(meterCount)/rate)

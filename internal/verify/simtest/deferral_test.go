@@ -18,3 +18,18 @@ func TestBurstDoesNotCollapseAMeasuredMesh(t *testing.T) {
 			droppedCount, passedCount, limit)
 	}
 }
+
+// No request reaches a fifth of the meters, so the deferred ones among them must retry by themselves.
+func TestDeferredMetersWithHiddenAddressesRetry(t *testing.T) {
+	t.Parallel()
+	const seedCount, meterCount = 8, 400
+	c := radioCase{plan: newMultihopPlan(150, meterCount, hideAddresses), faults: []radioFault{changeAddresses}}
+	passedCount := 0
+	for index := range uint64(seedCount) {
+		m, _ := c.measureSeed(*firstSeed + index)
+		passedCount += c.countPassed(m.current)
+	}
+	if passedCount < seedCount/2 {
+		t.Errorf("%d of %d totals pass, expected at least half", passedCount, seedCount)
+	}
+}
