@@ -26,7 +26,21 @@ A fraction of 0.5 gained nothing, and 0.7 collapsed again. Without the bound on 
 **A second bug.** A meter with a slow clock that was asked in the first second after the burst had no reading yet. That answer counted as final, and it was asked again only after every dark meter.
 An answer is now final from one radio timeout after the burst.
 
-**Cost.** Firmware of the fourth release takes a deferral for spare capacity, and retries sooner after an outage. The storm before the close passes about 1% less often: see [the open cases](bug-slow-links-open.md).
+**Two bugs that the fix caused.** On seeds from 90000 the storm before the close passed 96 of 100. Few answers follow the burst in a storm, so the measured rate fell, the recovery seemed to need 22 s, and the seal came 7 s early.
+With a deferral, that estimate now takes at least two thirds of the previous interval's rate, and 200 of 200 pass.
+With a fifth of the addresses changed unnoticed, totals now met their floor, and 85 of 100 were final without about 7% of the meters. Before, none was published within 300 s.
+A deferred meter whose firmware reports no address now retries until its ack, from one round later.
+
+| Totals passing, of 100 seeds from 90000 | Before (24 seeds from 70000) | Now |
+| --- | --- | --- |
+| `multihop-dark-after-report` | 25% | 69% |
+| `multihop-hidden-addresses` | 0% | 59%, with 98.6% of the live meters |
+| `multihop-reboot` | 79% | 89% |
+
+[The rest is open](bug-slow-links-open.md).
+
+**Cost.** Firmware of the fourth release takes a deferral for spare capacity, and retries sooner after an outage. A deferred meter whose route heals after 85 s can still be left out: one in 5 of 200 storms.
 
 **Tests.** `TestBurstDoesNotCollapseAMeasuredMesh` in `internal/verify/simtest`: 469 datagrams were dropped, and 1,847 without the fix, for a limit of 1,200.
 `TestMetersBeyondTheCapacityOfTheBurstAreDeferred` and `TestMeterWithoutAReadingAtTheEndOfTheBurstIsAskedAgainInAStorm` in `internal/fog/collection`; the second was seen to fail without its fix.
+So were `TestFewAnswersAfterADeferralDoNotAdvanceTheLastSeal` and `TestDeferredMetersWithHiddenAddressesRetry`.

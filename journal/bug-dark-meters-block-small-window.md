@@ -16,7 +16,7 @@ Totals passing, of 100 seeds from 80000:
 | Four fifths after 12 | 90 | 98 |
 | **Half after 7** | 93 | 98 |
 
-At 50 kbit/s the last hop's 20 attempts fill most of the timeout, so the link is not idle, and more requests only collide. A release by the answer to any later request, and a third of the cost for each retry, did no better.
+`multihop-first` now passes 100 of 100 seeds from 90000. It passed 93 from 70000. At 50 kbit/s the last hop's 20 attempts fill most of the timeout, so the link is not idle, and more requests only collide. A release by the answer to any later request, and a third of the cost for each retry, did no better.
 
 **Cost.** A meter that only an abandoned replica reaches gets its first request from it after six timeouts, instead of three.
 

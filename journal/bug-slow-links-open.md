@@ -15,6 +15,25 @@ A meter with an unnoticed new address is in the same state. Neither can tell tha
 | Retried until its ack, three timings | 5 to 6 | 0 | 2 to 10 | 2 to 6 |
 | Once, two timings | 7 to 9 | 0 | 15 | 8 to 11 |
 
+The [deferral](bug-burst-collapses-mesh.md) removed the loss of most first sends, and raised the two cases to 69% and 59%. A first send is still lost if it goes to a failed leader, or in the short collapse when the deferral ends.
+A repair without a send takes 44 to 423 s, so only 7% finish within 70 s. For a single unnoticed address, a second send would still lose one meter in 400 at 5% loss. Only an ack for every report would end that, and was not built.
+
+## Restarts during a collection
+
+Every moved meter announces, because it cannot know that the fog has its report. On the multi-hop mesh, 200 announcements in 33 s are 6 per second, each with an ack, of the 8 that it carries without pacing. They collapse it for part of the 40 s that remain.
+On the channel, 1,000 with their acks take 33 s of the 30 s to spare. A restart of relays 32 to 42 s after the close also erases the bundles, and single requests bring 12 reports per second at best.
+
+**Tried.** A restarted relay hands its stored report over again. Of the ten totals that failed in 24 seeds, eight were then on time but lacked 4 to 49 meters, probably because the fog keeps its cursors into the heads' new lists. It was not kept.
+
+## Overload and backlogs
+
+`multihop-overload` cannot be on time: 900 reports at the best 3.4 per second take 265 s. Its late totals have every live meter, and take 463 s in the median. The excess is our own traffic: the burst, which was scheduled for eight times the rate, costs the first 70 s,
+and from 350 s on the meters' overdue retries collide with the requests. No change was tried for that.
+
+`multihop-50` needs 37 s for 150 requests at 4 per second, and 20 s for the shares. It passes 92%. The omitted meters had a route, but their answer was lost, and their retry waited behind those of dark meters.
+
+After a four-hour outage, every late total of 8, 3 and 3 seeds of `multihop-backlog`, `relays-backlog` and `channel-backlog` had its live meters. The first total after it lacked up to 19 when the outage ended within 4 minutes of the close. That was not traced.
+
 ## Readings without an ack
 
-In the two seeds that were traced, a relay had missed a total, so only its own poll brings the `too_late`. It delays that poll by up to 15 minutes, which is longer than the check waits. No change was tried.
+In the two seeds that were traced, a relay had missed a total, so only its own poll brings the `too_late`. It delays that poll by up to 15 minutes, which is longer than the check waits. No change was tried. `TestRelayThatMissesATotalHasItsAckBeforeTheNextClose` is expected to fail.
