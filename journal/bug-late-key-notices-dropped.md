@@ -17,6 +17,7 @@ Other seeds showed that this was no regression: 3 of 20 exceeded the limit befor
 Pacing alone made things worse for the returning meters: the delivered notices caused syncs that delayed their own. With all three, 43 of 1,031 notices are dropped.
 
 **What remains.** A key that arrives during the collection still costs each holder a sync in the recovery. The slowest of the 40 seeds took 75.1 s, of a deadline of 120.
+That sync [is now one exchange](bug-late-key-waits-for-manifest.md), and the slowest of 24 seeds took 64.5 s.
 
 **Cost.** A notice is up to 30 s later.
 

@@ -7,7 +7,7 @@ On 60 kbit/s the replies queued, and the holders sent about 250 requests.
 
 **Fix.** A holder that lacks only a late key fetches that first, and answers. The ordinary sync follows in idle time, or at once if the key is still missing.
 
-**Result.** The mean of the 24 seeds fell from 61 to 55 s. One seed still took 68.5 s.
+**Result.** The mean of the 24 seeds fell from 61 to 55 s. One seed still took 68.5 s. With [the fix of the notices](bug-late-key-notices-dropped.md), all 24 pass.
 
 **Cost.** One more exchange if a restore has changed the order of the keys. No message has changed.
 

@@ -21,6 +21,8 @@ After two or more faulty meters, up to 32 meters are tested singly in one round.
 The last looked like the fix until we counted the other neighborhoods. The tests take about 15 s of a link that has none to spare, and one healthy total had 452 of 475 meters.
 The two before it gain too little for their code.
 
+A second reader saw that a total that returns to collecting could send this count and its withdrawal in turn. Only a sealed total sends it now. That case has no test.
+
 **Cost.** Such a round has up to 32 values in each response, and a check at the center for each. Until the freeze, `status` names the suspects as missing.
 
 **Test.** `TestTotalThatNeedsSuspectsWaitsForTheirTests` and `TestDiagnosis/keys-100kbps` in `internal/verify/simtest` require an outcome by the deadline, and fail without the fix.

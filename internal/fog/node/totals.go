@@ -153,7 +153,7 @@ func (l *leader) advanceTotal(t *total) {
 			l.removeSuspects(t)
 		}
 		l.proposeFreeze(t)
-	case t.hasNeededSuspects && !t.IsCountedBelowFloor():
+	case t.GetState() == collection.Sealed && t.hasNeededSuspects && !t.IsCountedBelowFloor():
 		l.proposeCountWithoutSuspects(t)
 	}
 }
